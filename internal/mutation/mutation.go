@@ -1,0 +1,29 @@
+// Package mutation lets a test-only build remove one safety protection, to
+// show that the promise checker detects its absence. Without the build tag
+// "mutation", IsDisabled is constant false and the compiler drops its branches.
+package mutation
+
+// EnvironmentVariable names the Protection that a mutation build removes.
+const EnvironmentVariable = "FENCEFS_DISABLED_PROTECTION"
+
+// Protection names one safety mechanism.
+type Protection string
+
+const (
+	// AbortOnPreempt aborts a preempted key's queued commands.
+	AbortOnPreempt Protection = "abort-on-preempt"
+	// RetirePreemptedKey keeps a preempted key from being registered and used again.
+	RetirePreemptedKey Protection = "retire-preempted-key"
+	// FenceBeforeReissue withholds a fenced host's ranges until every unit confirms.
+	FenceBeforeReissue Protection = "fence-before-reissue"
+	// HoldMediatedRange makes grants wait for the server's own I/O.
+	HoldMediatedRange Protection = "hold-mediated-range"
+	// BarOlderAttachments refuses writes from attachments older than an image's writer.
+	BarOlderAttachments Protection = "bar-older-attachments"
+	// ReplayUnsyncedWrites resends retained writes on every new session.
+	ReplayUnsyncedWrites Protection = "replay-unsynced-writes"
+	// ZeroBeforeReuse zeroes new and freed space before it is allocated.
+	ZeroBeforeReuse Protection = "zero-before-reuse"
+	// ConfirmLocalReads proves the key live before a read is answered from memory.
+	ConfirmLocalReads Protection = "confirm-local-reads"
+)

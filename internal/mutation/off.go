@@ -1,0 +1,6 @@
+//go:build !mutation
+
+package mutation
+
+// IsDisabled reports false: a production build has every protection.
+func IsDisabled(Protection) bool { return false }
