@@ -1,0 +1,80 @@
+package iscsi
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// KeyFlushCounter is a private login key. The initiator sends the highest
+// flush counter that it has seen from the unit. A unit that answers with its
+// own counter also puts it in every SCSI Response of the session.
+const KeyFlushCounter = "X-io.fencefs.FlushCounter"
+
+// Pair is one key=value item of a login or text PDU (§6.1).
+type Pair struct{ Key, Value string }
+
+// Text is the data segment of a login or text PDU, in wire order.
+type Text []Pair
+
+// ParseText decodes NUL-terminated key=value items.
+func ParseText(data []byte) (Text, error) {
+	var text Text
+	for item := range strings.FieldsFuncSeq(string(data), func(r rune) bool { return r == 0 }) {
+		key, value, ok := strings.Cut(item, "=")
+		if !ok {
+			return nil, fmt.Errorf("iSCSI text item %d has no '='", len(text))
+		}
+		text.Add(key, value)
+	}
+	return text, nil
+}
+
+// Add appends one item.
+func (t *Text) Add(key, value string) { *t = append(*t, Pair{key, value}) }
+
+// Get returns the first value of key, or "" if it is absent.
+func (t Text) Get(key string) string {
+	for _, pair := range t {
+		if pair.Key == key {
+			return pair.Value
+		}
+	}
+	return ""
+}
+
+// Encode returns t as a data segment, without padding.
+func (t Text) Encode() []byte {
+	var data []byte
+	for _, pair := range t {
+		data = fmt.Appendf(data, "%s=%s\x00", pair.Key, pair.Value)
+	}
+	return data
+}
+
+// ParseNumber decodes a decimal or hexadecimal numerical value (§6.1).
+func ParseNumber(value string) (uint64, error) {
+	if digits, ok := strings.CutPrefix(strings.ToLower(value), "0x"); ok {
+		return strconv.ParseUint(digits, 16, 64)
+	}
+	return strconv.ParseUint(value, 10, 64)
+}
+
+// ParseBinary decodes a hexadecimal or base64 binary value (§6.1).
+func ParseBinary(value string) ([]byte, error) {
+	prefixLength := min(2, len(value))
+	digits := value[prefixLength:]
+	switch strings.ToLower(value[:prefixLength]) {
+	case "0x":
+		return hex.DecodeString(strings.Repeat("0", len(digits)%2) + digits)
+	case "0b":
+		return base64.StdEncoding.DecodeString(digits)
+	}
+	return nil, errors.New("iSCSI binary value starts with neither 0x nor 0b")
+}
+
+// FormatBinary encodes a binary value in hexadecimal.
+func FormatBinary(value []byte) string { return "0x" + hex.EncodeToString(value) }

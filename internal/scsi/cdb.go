@@ -1,0 +1,101 @@
+// Package scsi encodes and decodes the SPC-4 and SBC-3 commands, status codes
+// and sense data that hosts and units exchange.
+package scsi
+
+import (
+	"encoding/binary"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// CDB is a command descriptor block, zero-padded to the size that iSCSI carries.
+type CDB [16]byte
+
+// Opcode is the first byte of a CDB.
+type Opcode byte
+
+// Operation codes (SPC-4 annex E).
+const (
+	OpTestUnitReady        Opcode = 0x00
+	OpRequestSense         Opcode = 0x03
+	OpRead6                Opcode = 0x08
+	OpInquiry              Opcode = 0x12
+	OpModeSense6           Opcode = 0x1a
+	OpReadCapacity10       Opcode = 0x25
+	OpRead10               Opcode = 0x28
+	OpWrite10              Opcode = 0x2a
+	OpSynchronizeCache10   Opcode = 0x35
+	OpWriteSame10          Opcode = 0x41
+	OpUnmap                Opcode = 0x42
+	OpModeSense10          Opcode = 0x5a
+	OpPersistentReserveIn  Opcode = 0x5e
+	OpPersistentReserveOut Opcode = 0x5f
+	OpRead16               Opcode = 0x88
+	OpWrite16              Opcode = 0x8a
+	OpSynchronizeCache16   Opcode = 0x91
+	OpWriteSame16          Opcode = 0x93
+	OpServiceActionIn16    Opcode = 0x9e
+	OpReportLUNs           Opcode = 0xa0
+	OpMaintenanceIn        Opcode = 0xa3
+	OpRead12               Opcode = 0xa8
+	OpWrite12              Opcode = 0xaa
+)
+
+// Service actions of SERVICE ACTION IN (16).
+const (
+	ServiceActionReadCapacity16 = 0x10
+	ServiceActionGetLBAStatus   = 0x12
+)
+
+// Bits of CDB byte 1.
+const (
+	FlagFUA   = 0x08 // READ and WRITE.
+	FlagUnmap = 0x08 // WRITE SAME.
+)
+
+// Opcode returns the operation code of c.
+func (c *CDB) Opcode() Opcode { return Opcode(c[0]) }
+
+// ServiceAction returns the service action field, for the opcodes that have one.
+func (c *CDB) ServiceAction() byte { return c[1] & 0x1f }
+
+func newBlockCDB(opcode Opcode, flags byte, address base.LBA, sectorCount uint32) CDB {
+	cdb := CDB{byte(opcode), flags}
+	binary.BigEndian.PutUint64(cdb[2:], uint64(address))
+	binary.BigEndian.PutUint32(cdb[10:], sectorCount)
+	return cdb
+}
+
+// NewRead returns READ (16).
+func NewRead(address base.LBA, sectorCount uint32) CDB {
+	return newBlockCDB(OpRead16, 0, address, sectorCount)
+}
+
+// NewWrite returns WRITE (16).
+func NewWrite(address base.LBA, sectorCount uint32) CDB {
+	return newBlockCDB(OpWrite16, 0, address, sectorCount)
+}
+
+// NewWriteZeroes returns WRITE SAME (16) with the UNMAP bit. Its data is one
+// zeroed sector. Unlike UNMAP, which is a hint, it guarantees zeros.
+func NewWriteZeroes(address base.LBA, sectorCount uint32) CDB {
+	return newBlockCDB(OpWriteSame16, FlagUnmap, address, sectorCount)
+}
+
+// NewSynchronizeCache returns SYNCHRONIZE CACHE (10) for the whole logical unit.
+func NewSynchronizeCache() CDB { return CDB{byte(OpSynchronizeCache10)} }
+
+// NewTestUnitReady returns TEST UNIT READY.
+func NewTestUnitReady() CDB { return CDB{byte(OpTestUnitReady)} }
+
+// NewReadCapacity returns READ CAPACITY (16).
+func NewReadCapacity(allocationLength uint32) CDB {
+	return newBlockCDB(OpServiceActionIn16, ServiceActionReadCapacity16, 0, allocationLength)
+}
+
+// NewInquiryVPD returns INQUIRY for one vital product data page.
+func NewInquiryVPD(page byte, allocationLength uint16) CDB {
+	cdb := CDB{byte(OpInquiry), 0x01, page}
+	binary.BigEndian.PutUint16(cdb[3:], allocationLength)
+	return cdb
+}

@@ -1,0 +1,69 @@
+package scsi
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// SenseKey is the class of a CHECK CONDITION (SPC-4 §4.5.6).
+type SenseKey byte
+
+// Sense keys.
+const (
+	NoSense        SenseKey = 0x0
+	NotReady       SenseKey = 0x2
+	MediumError    SenseKey = 0x3
+	HardwareError  SenseKey = 0x4
+	IllegalRequest SenseKey = 0x5
+	UnitAttention  SenseKey = 0x6
+	DataProtect    SenseKey = 0x7
+	AbortedCommand SenseKey = 0xb
+)
+
+// Sense says why a command ended with CHECK CONDITION.
+type Sense struct {
+	Key  SenseKey
+	Code uint16 // Additional sense code in the high byte, its qualifier in the low byte.
+}
+
+// Sense codes that both initiator and target act on.
+var (
+	SenseWriteError             = Sense{MediumError, 0x0c00}
+	SenseUnrecoveredReadError   = Sense{MediumError, 0x1100}
+	SenseInvalidOpcode          = Sense{IllegalRequest, 0x2000}
+	SenseLBAOutOfRange          = Sense{IllegalRequest, 0x2100}
+	SenseInvalidFieldInCDB      = Sense{IllegalRequest, 0x2400}
+	SenseSpaceAllocationFailed  = Sense{DataProtect, 0x2707}
+	SenseRegistrationsPreempted = Sense{UnitAttention, 0x2a05}
+)
+
+// FixedSenseSize is the length of fixed-format sense data (SPC-4 §4.5.3).
+const FixedSenseSize = 18
+
+const (
+	fixedSenseFormat      = 0x70
+	descriptorSenseFormat = 0x72
+)
+
+func (s Sense) String() string {
+	return fmt.Sprintf("sense key %Xh, ASC/ASCQ %02Xh/%02Xh", byte(s.Key), s.Code>>8, s.Code&0xff)
+}
+
+// AppendFixed appends s to buffer as fixed-format sense data.
+func (s Sense) AppendFixed(buffer []byte) []byte {
+	data := [FixedSenseSize]byte{0: fixedSenseFormat, 2: byte(s.Key), 7: FixedSenseSize - 8}
+	binary.BigEndian.PutUint16(data[12:], s.Code)
+	return append(buffer, data[:]...)
+}
+
+// ParseSense decodes sense data of either format. Truncated data gives the zero Sense.
+func ParseSense(data []byte) Sense {
+	const formatMask = 0x7e // Ignores the VALID bit and the current or deferred bit.
+	switch {
+	case len(data) >= 14 && data[0]&formatMask == fixedSenseFormat:
+		return Sense{SenseKey(data[2] & 0x0f), binary.BigEndian.Uint16(data[12:])}
+	case len(data) >= 4 && data[0]&formatMask == descriptorSenseFormat:
+		return Sense{SenseKey(data[1] & 0x0f), binary.BigEndian.Uint16(data[2:])}
+	}
+	return Sense{}
+}
