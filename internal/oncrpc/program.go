@@ -1,0 +1,97 @@
+package oncrpc
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+)
+
+// A connection stops reading while MaxConcurrentCalls incoming calls are
+// running, or fewer whose messages add up to requestBudgetSize.
+const (
+	MaxConcurrentCalls = 1024
+	requestBudgetSize  = 32 << 20
+	minRequestCost     = requestBudgetSize / MaxConcurrentCalls
+)
+
+const nullProcedure = 0
+
+// Request is an incoming call.
+type Request struct {
+	Conn       *Conn
+	Procedure  uint32
+	Credential Credential
+	Arguments  []byte // Owned by the handler.
+	RecordSize int    // Size of the whole message in bytes.
+}
+
+// Handler runs one call, on a goroutine of its own, and returns its encoded
+// results. ctx ends with the connection. An AcceptStatus error is sent as such,
+// xdr.ErrMalformed as ErrGarbageArguments, and any other as ErrSystem.
+type Handler func(ctx context.Context, request *Request) (results []byte, err error)
+
+// Program is one version of an RPC program. Handle never sees the NULL procedure.
+type Program struct {
+	Number, Version uint32
+	Handle          Handler
+}
+
+func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error {
+	header := decodeCallHeader(decoder)
+	if err := decoder.Err(); err != nil {
+		return err
+	}
+	cost := int64(max(recordSize, minRequestCost))
+	if err := c.requestBudget.Acquire(c.lifetime, cost); err != nil {
+		return err
+	}
+	request := &Request{Conn: c, Procedure: header.procedure.Number, Arguments: decoder.Remaining(), RecordSize: recordSize}
+	c.goroutines.Go(func() {
+		defer c.requestBudget.Release(cost)
+		select {
+		case c.sendQueue <- c.runCall(xid, header, request):
+		case <-c.Done():
+		}
+	})
+	return nil
+}
+
+func (c *Conn) runCall(xid uint32, header callHeader, request *Request) record {
+	if header.rpcVersion != protocolVersion {
+		return record{header: encodeWords(xid, messageReply, replyDenied, deniedVersionMismatch, protocolVersion, protocolVersion)}
+	}
+	var isValid bool
+	if request.Credential, isValid = header.decodeCredential(); !isValid {
+		return record{header: encodeWords(xid, messageReply, replyDenied, deniedAuthentication, authBadCredential)}
+	}
+	body, status := c.runProcedure(header.procedure, request)
+	return record{encodeAcceptedHeader(xid, "", status), body}
+}
+
+func (c *Conn) runProcedure(procedure Procedure, request *Request) ([]byte, AcceptStatus) {
+	index := slices.IndexFunc(c.programs, func(program Program) bool { return program.Number == procedure.Program })
+	if index < 0 {
+		return nil, ErrProgramUnavailable
+	}
+	program := c.programs[index]
+	if procedure.Version != program.Version {
+		return encodeWords(program.Version, program.Version), ErrProgramMismatch
+	}
+	if procedure.Number == nullProcedure {
+		return nil, acceptSuccess
+	}
+	results, err := program.Handle(c.lifetime, request)
+	var status AcceptStatus
+	switch {
+	case err == nil:
+		return results, acceptSuccess
+	case errors.As(err, &status):
+		return nil, status
+	case errors.Is(err, xdr.ErrMalformed):
+		return nil, ErrGarbageArguments
+	default:
+		return nil, ErrSystem
+	}
+}
