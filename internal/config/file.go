@@ -1,0 +1,100 @@
+// Package config defines the TOML configuration files and loads them strictly.
+// Every error is one line that names the file, the cause and the fix.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
+)
+
+// File is the root table of a configuration file.
+type File interface {
+	// Validate reports invalid values to validator and makes paths absolute.
+	Validate(validator *Validator)
+}
+
+// Load decodes the file at path over the defaults in file, and validates it.
+// Relative paths in the file are resolved against its directory.
+func Load(path string, file File) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if err := decodeTOML(data, file); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := Validate(file, directory); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Save writes file to path. Configuration files hold no secrets, only their paths.
+func Save(path string, file File) error {
+	data, err := toml.Marshal(file)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return atomicfile.Write(path, data, 0o644)
+}
+
+func decodeTOML(data []byte, file File) error {
+	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
+	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: %s", line, describeUnknownKey(reflect.TypeOf(file), unknown.Errors[0].Key()))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := invalid.Position()
+		return fmt.Errorf("line %d, column %d: %s", line, column, describeDecodeError(invalid))
+	}
+	return err
+}
+
+func describeDecodeError(err *toml.DecodeError) string {
+	message := strings.TrimPrefix(err.Error(), "toml: ")
+	if strings.Contains(message, "; ") { // Size and Duration errors state their own fix.
+		return message
+	}
+	return message + `; write key = value, with quotes around strings, sizes and durations only, as in size = "40GiB"`
+}
+
+// describeUnknownKey follows key from the table type and lists the valid keys
+// of the innermost table that exists.
+func describeUnknownKey(table reflect.Type, key toml.Key) string {
+	for table.Kind() == reflect.Pointer || table.Kind() == reflect.Slice {
+		table = table.Elem()
+	}
+	if table.Kind() != reflect.Struct {
+		return fmt.Sprintf("unknown key %q; remove it", key[0])
+	}
+	var validKeys []string
+	for _, field := range reflect.VisibleFields(table) {
+		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		if name == key[0] && len(key) > 1 {
+			return describeUnknownKey(field.Type, key[1:])
+		}
+		if name != "" && name != "-" {
+			validKeys = append(validKeys, name)
+		}
+	}
+	slices.Sort(validKeys)
+	return fmt.Sprintf("unknown key %q; use one of %s", key[0], strings.Join(validKeys, ", "))
+}

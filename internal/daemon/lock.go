@@ -1,0 +1,59 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
+)
+
+const (
+	// lockTimeout covers the exit of a predecessor that has just been killed.
+	lockTimeout       = 2 * time.Second
+	lockRetryInterval = 20 * time.Millisecond
+)
+
+// LockDirectory creates path if it is missing and locks it until the result is
+// closed or the process exits. The lock is on the directory itself and leaves no file.
+func LockDirectory(path string) (io.Closer, error) {
+	if err := createDirectory(path); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		switch err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+		case err == nil:
+			return directory, nil
+		case !errors.Is(err, unix.EWOULDBLOCK):
+			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), directory.Close())
+		case time.Now().After(deadline):
+			return nil, errors.Join(
+				fmt.Errorf("directory %s is in use by another fencefs process; stop that process or choose another directory", path),
+				directory.Close())
+		}
+	}
+}
+
+// createDirectory creates path and its missing ancestors, and makes their entries durable.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(parent)
+}
