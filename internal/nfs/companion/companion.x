@@ -1,0 +1,148 @@
+package "github.com/fencefs/fencefs/internal/nfs/companion";
+
+const MAX_NAME_LENGTH = 255;
+const MAX_OWNER_LENGTH = 1024;
+const MAX_PORTAL_COUNT = 8;
+const MAX_UNIT_COUNT = 1024;
+
+enum status {
+    OK = 0,
+    /* Connect to the leader and send the same call again. */
+    ERR_NOT_LEADER = 1,
+    /* The server stopped waiting, or a recall must be answered first. Send the call again. */
+    ERR_DELAY = 2,
+    /* The client id is unknown. Start again from EXCHANGE_ID. */
+    ERR_STALE_CLIENT = 3,
+    /* The key is fenced, being fenced, or not this client's. */
+    ERR_KEY_REVOKED = 4,
+    /* No such file, attachment or unit. */
+    ERR_NOT_FOUND = 5,
+    /* A newer attachment has taken the image. Permanent. */
+    ERR_BARRED = 6,
+    /* The image is pinned to another host. */
+    ERR_PINNED = 7,
+    /* Another writer has touched the range since it was revoked. Permanent. */
+    ERR_RANGE_LOST = 8,
+    /* The client id belongs to another host, or the host has been removed. */
+    ERR_ACCESS = 9,
+    /* The file is an ordinary file, which needs no attachment. */
+    ERR_NOT_IMAGE = 10,
+    /* An argument is out of range, or the client has reached a state limit. */
+    ERR_INVALID = 11
+};
+
+struct status_result {
+    status status;
+};
+
+struct leader_result {
+    bool is_leader;
+    /* Empty while the server knows no leader. */
+    string leader_address<MAX_NAME_LENGTH>;
+};
+
+struct client_arguments {
+    unsigned hyper client;
+};
+
+struct key_arguments {
+    unsigned hyper client;
+    unsigned hyper key;
+};
+
+struct key_result {
+    status status;
+    unsigned hyper key;
+};
+
+struct flush_witness {
+    unsigned int unit;
+    /* The highest flush counter that the client has received from the unit. */
+    unsigned hyper flush_counter;
+};
+
+struct heartbeat_arguments {
+    unsigned hyper client;
+    /* 0 while the client has no key. */
+    unsigned hyper key;
+    flush_witness witnesses<MAX_UNIT_COUNT>;
+};
+
+struct units_arguments {
+    unsigned hyper client;
+    unsigned hyper key;
+    /* The unit to wait for, or 0 for all units that accept the key by now. */
+    unsigned int unit;
+};
+
+typedef string portal<MAX_NAME_LENGTH>;
+
+struct unit_login {
+    unsigned int unit;
+    string initiator_name<MAX_NAME_LENGTH>;
+    string target_name<MAX_NAME_LENGTH>;
+    portal portals<MAX_PORTAL_COUNT>;
+    unsigned int lun;
+    /* Both empty if the target needs no authentication. */
+    string chap_name<MAX_NAME_LENGTH>;
+    opaque chap_secret<MAX_NAME_LENGTH>;
+    /* The highest flush counter that the leader knows of. */
+    unsigned hyper flush_counter;
+};
+
+struct units_result {
+    status status;
+    unit_login units<MAX_UNIT_COUNT>;
+};
+
+struct attach_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    /* The open owner of the client's OPEN of the file. */
+    opaque owner<MAX_OWNER_LENGTH>;
+};
+
+struct attach_result {
+    status status;
+    unsigned hyper attachment;
+    /* The attachment is resumed, and no other has written since it last did. */
+    bool is_writer;
+};
+
+struct take_arguments {
+    unsigned hyper client;
+    /* 0 takes the image for mediated writes, without a layout. */
+    unsigned hyper key;
+    unsigned hyper file;
+    unsigned hyper attachment;
+};
+
+struct detach_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    unsigned hyper attachment;
+};
+
+struct regrant_arguments {
+    unsigned hyper client;
+    unsigned hyper key;
+    unsigned hyper file;
+    unsigned hyper offset;
+    unsigned hyper length;
+};
+
+program COMPANION_PROGRAM {
+    version COMPANION_V1 {
+        void PING(void) = 0;
+        leader_result GET_LEADER(void) = 1;
+        status_result HEARTBEAT(heartbeat_arguments) = 2;
+        key_result ISSUE_KEY(client_arguments) = 3;
+        status_result CONFIRM_KEY(key_arguments) = 4;
+        status_result RETIRE_KEY(key_arguments) = 5;
+        units_result GET_UNITS(units_arguments) = 6;
+        attach_result ATTACH_IMAGE(attach_arguments) = 7;
+        status_result TAKE_IMAGE(take_arguments) = 8;
+        status_result DETACH_IMAGE(detach_arguments) = 9;
+        status_result REGRANT(regrant_arguments) = 10;
+    } = 1;
+} = 543581542;

@@ -1,0 +1,121 @@
+// Package companion is the ONC RPC program that fencefs's own clients call next
+// to NFS, on the same connection, for what NFS cannot express: leader discovery,
+// the short recall timeout, reservation keys and image ownership. companion.x
+// defines it. Every procedure is idempotent and uses no session slot, so a call
+// with an unknown outcome is sent again, to any leader.
+//
+// GET_UNITS, RETIRE_KEY, TAKE_IMAGE and REGRANT wait in the server, as LAYOUTGET
+// and mediated I/O do, for at most MaxWait. They then answer ERR_DELAY
+// (NFS4ERR_DELAY, NFS4ERR_LAYOUTTRYLATER). Only HEARTBEAT tells whether the
+// server is alive.
+//
+// # Start-up
+//
+//  1. GET_LEADER on the configured servers until one is the leader.
+//  2. EXCHANGE_ID, CREATE_SESSION with a back channel, RECLAIM_COMPLETE. The
+//     verifier is new in every process. The client owner is constant for a client
+//     that resumes after a restart, and random for any other.
+//  3. ISSUE_KEY, before any LAYOUTGET: a client that asks for a layout without a
+//     key is taken for a stock client. ISSUE_KEY returns the live key if there is one.
+//  4. HEARTBEAT every HeartbeatInterval from then on. It renews the NFS lease.
+//  5. Per unit, eagerly or on first use: GET_UNITS, log in with the key's ISID,
+//     REGISTER once, CONFIRM_KEY, and only then send I/O (safety rule 3). One
+//     CONFIRM_KEY covers every registration that completed before it was sent. A
+//     later session to that unit reuses the ISID and never registers again.
+//
+// # Opening a file
+//
+// OPEN, and for an image that may be written, ATTACH_IMAGE with the open owner.
+// Neither takes anything from another host. An attachment is identified by host,
+// file and owner, and lasts until DETACH_IMAGE, across fences and client ids.
+// DETACH_IMAGE forgets that an attachment is barred, so it is sent only when the
+// owner cannot return.
+//
+// # First write
+//
+// On an image, TAKE_IMAGE recalls or fences every other client's layout, bars all
+// older attachments, and grants a read-write layout of the whole file, whose
+// stateid arrives with the next LAYOUTGET reply or recall. The server does not
+// recall the caller's own layout: a client with two attachments of one image
+// syncs and bars the older one itself, before TAKE_IMAGE. After a recall or a
+// fence the next write starts with TAKE_IMAGE again, and ERR_BARRED tells that
+// the image has moved. NFS operations report that as NFS4ERR_ACCESS.
+//
+// On any file, LAYOUTGET(RW, offset, length, minlength) grants [offset,
+// offset+length) and allocates at least [offset, offset+minlength). New extents
+// are INVALID_DATA and zeroed on the unit. LAYOUTCOMMIT of any byte commits the
+// whole extent.
+//
+// # Fetching extents without allocation
+//
+// LAYOUTGET(RW) with minlength 0 allocates nothing. Departing from RFC 8154
+// §2.4.1, a read-write layout sent to a client of this program lists holes as
+// NONE_DATA. The extents tile the reply's range, which starts at or before
+// offset and may end early to fit maxcount; the client asks again for the rest.
+//
+// LAYOUTGET(READ) of a range that has another writer fails with
+// NFS4ERR_BADLAYOUT and recalls nothing. The client reads through the server.
+//
+// # Recall
+//
+// The client answers every CB_LAYOUTRECALL with NFS4_OK, never with
+// NFS4ERR_NOMATCHING_LAYOUT, because it may hold a grant that it has not seen yet.
+// It waits for the replies to its LAYOUTGET, TAKE_IMAGE and REGRANT calls on that
+// file, settles and flushes its I/O in the range, sends LAYOUTCOMMIT, forgets the
+// extents, and sends LAYOUTRETURN of at least the recalled range. That wait cannot
+// deadlock: while a recall is outstanding, the client's requests on that file do
+// not queue, but fail with NFS4ERR_RECALLCONFLICT, NFS4ERR_DELAY or ERR_DELAY.
+// A recall may arrive more than once.
+//
+// # Fence recovery
+//
+// A fence revokes the key and all layouts. The client id, session, opens and
+// attachments remain. The client learns of it from RESERVATION CONFLICT or TASK
+// ABORTED at a unit, ERR_KEY_REVOKED, or an NFS error on a layout stateid, and then:
+//
+//  1. Stops using the key: closes its iSCSI sessions and forgets all layouts.
+//     Uncommitted extents are gone, so the writes in them count as unsent.
+//  2. RETIRE_KEY, which starts a fence if none has started. A client also uses it
+//     to settle I/O on a unit that it cannot reach (safety rule 6).
+//  3. ISSUE_KEY, then step 5 of start-up.
+//  4. For each file with retained writes, TAKE_IMAGE (an image) or REGRANT of each
+//     revoked range that has such writes (an ordinary file). Both wait until the
+//     old key is preempted on the file's units. ERR_BARRED and ERR_RANGE_LOST fail
+//     the handle for good. No LAYOUTGET or WRITE of the range may come first.
+//  5. LAYOUTGET to allocate, and replay of the retained writes.
+//
+// ERR_STALE_CLIENT means that the client has expired as well. It then starts from
+// step 2 of start-up with the same owner, repeats OPEN and ATTACH_IMAGE, and
+// continues with step 4 above.
+//
+// # Agent restart
+//
+// The new process does the same as an expired client. Its CREATE_SESSION replaces
+// the previous incarnation, whose key the server fences.
+//
+// # Failover
+//
+// After ERR_NOT_LEADER, a closed connection, or FailoverTimeout without a
+// HEARTBEAT reply, the client calls GET_LEADER on the other servers, keeping the
+// old connection until it finds a different leader. It then sends
+// BIND_CONN_TO_SESSION for both channels and retransmits its unanswered requests
+// with their slots and sequence ids. Keys, layouts and iSCSI sessions stay valid,
+// and direct I/O continues throughout.
+package companion
+
+import "time"
+
+//go:generate sh -c "rm -f companion_xdr.go && go tool xdr_compiler -I . companion.x companion_xdr.go && gofmt -w companion_xdr.go"
+
+const (
+	// HeartbeatInterval is the time between a client's HEARTBEAT calls.
+	HeartbeatInterval = 400 * time.Millisecond
+	// FailoverTimeout is how long a HEARTBEAT may stay unanswered before the
+	// client looks for another leader.
+	FailoverTimeout = 500 * time.Millisecond
+	// MaxWait is the longest time for which the server queues a request.
+	MaxWait = 15 * time.Second
+	// MaxWaitingCalls bounds the calls that one client has waiting in the server,
+	// so that they never take all of a connection's capacity from HEARTBEAT.
+	MaxWaitingCalls = 128
+)
