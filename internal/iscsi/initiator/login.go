@@ -1,0 +1,102 @@
+package initiator
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+const (
+	defaultLoginTimeout = 10 * time.Second
+	receiveBufferSize   = 64 << 10
+)
+
+// CHAP is an initiator's credentials. The zero value logs in without authentication.
+type CHAP struct{ Name, Secret string }
+
+// Config describes one session.
+type Config struct {
+	InitiatorName string
+	TargetName    string
+	// Portals are the target's host:port addresses, tried in order. A login
+	// redirect moves on to the next one; no other address is ever dialed.
+	Portals []string
+	LUN     uint16
+	ISID    iscsi.ISID
+	CHAP    CHAP
+	// FlushCounter is the highest value seen from this unit on earlier sessions.
+	FlushCounter base.FlushCounter
+	// SilenceTimeout ends a session whose target answers neither commands nor
+	// pings, and bounds the login at each portal. With 0, a session waits
+	// indefinitely and a login for 10 s.
+	SilenceTimeout time.Duration
+	// Dial opens a connection. It defaults to net.Dialer.DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Login opens a session at the first portal that accepts it. It reinstates
+// any session with the same initiator name and ISID.
+func Login(ctx context.Context, config Config) (*Session, error) {
+	if len(config.Portals) == 0 {
+		return nil, fmt.Errorf("iSCSI target %s has no portal", config.TargetName)
+	}
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	var errs []error
+	for _, portal := range config.Portals {
+		session, err := loginAtPortal(ctx, &config, portal)
+		if err == nil {
+			return session, nil
+		}
+		errs = append(errs, fmt.Errorf("log in to %s at %s: %w", config.TargetName, portal, err))
+	}
+	return nil, errors.Join(errs...)
+}
+
+func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session, error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(config.SilenceTimeout, defaultLoginTimeout))
+	defer cancel()
+	conn, err := config.Dial(ctx, "tcp", portal)
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{
+		conn:           rawsocket.New(conn),
+		portal:         portal,
+		lun:            encodeLUN(config.LUN),
+		silenceTimeout: config.SilenceTimeout,
+		done:           make(chan struct{}),
+	}
+	session.senderIdle.L = &session.mutex
+	r := &receiver{Session: session, reader: bufio.NewReaderSize(session.conn, receiveBufferSize)}
+
+	stopWatching := context.AfterFunc(ctx, func() { conn.Close() })
+	err = (&negotiator{receiver: r, config: config}).negotiate()
+	if !stopWatching() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	go r.run()
+	return session, nil
+}
+
+// encodeLUN uses peripheral addressing below 256 and flat addressing above (SAM-5 §4.7).
+func encodeLUN(lun uint16) uint64 {
+	const flatAddressing = 0x4000
+	if lun > 0xff {
+		lun |= flatAddressing
+	}
+	return uint64(lun) << 48
+}

@@ -1,0 +1,164 @@
+package initiator
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/fencefs/fencefs/internal/iscsi"
+)
+
+const (
+	// maxSegmentLength is the offered MaxRecvDataSegmentLength and FirstBurstLength.
+	maxSegmentLength = 256 << 10
+	maxBurstLength   = 1 << 20
+	minSegmentLength = 512
+	// maxStageRoundTrips bounds a login stage against a target that never ends it.
+	maxStageRoundTrips = 8
+)
+
+// limits is the outcome of operational negotiation (§13).
+type limits struct {
+	segmentLength   int // Largest data segment that the target accepts.
+	immediateLength int // Most data that may accompany a command.
+	hasFlushCounter bool
+}
+
+// negotiator runs the login phase (§6.3).
+type negotiator struct {
+	*receiver
+	config *Config
+	stage  iscsi.Stage
+}
+
+func (n *negotiator) negotiate() error {
+	if err := n.authenticate(); err != nil {
+		return err
+	}
+	var offer iscsi.Text
+	offer.Add("HeaderDigest", "None")
+	offer.Add("DataDigest", "None")
+	offer.Add("ErrorRecoveryLevel", "0")
+	offer.Add("DefaultTime2Wait", "0")
+	offer.Add("DefaultTime2Retain", "0")
+	offer.Add("InitialR2T", "Yes")
+	offer.Add("ImmediateData", "Yes")
+	offer.Add("MaxRecvDataSegmentLength", strconv.Itoa(maxSegmentLength))
+	offer.Add("MaxBurstLength", strconv.Itoa(maxBurstLength))
+	offer.Add("FirstBurstLength", strconv.Itoa(maxSegmentLength))
+	offer.Add(iscsi.KeyFlushCounter, strconv.FormatUint(uint64(n.config.FlushCounter), 10))
+	answer, err := n.advanceStage(iscsi.StageFullFeature, offer)
+	if err != nil {
+		return err
+	}
+
+	n.limits.segmentLength = getLength(answer, "MaxRecvDataSegmentLength", iscsi.MaxLoginDataLength)
+	if answer.Get("ImmediateData") != "No" {
+		n.limits.immediateLength = min(n.limits.segmentLength, getLength(answer, "FirstBurstLength", 64<<10))
+	}
+	flushCounter, err := iscsi.ParseNumber(answer.Get(iscsi.KeyFlushCounter))
+	n.limits.hasFlushCounter = err == nil // Other targets answer NotUnderstood.
+	n.flushCounter.Store(max(flushCounter, uint64(n.config.FlushCounter)))
+	return nil
+}
+
+// getLength returns a negotiated length, or its §13 default if the target gave no number.
+func getLength(answer iscsi.Text, key string, defaultLength int) int {
+	length, err := iscsi.ParseNumber(answer.Get(key))
+	if err != nil {
+		return defaultLength
+	}
+	return int(min(max(length, minSegmentLength), maxSegmentLength))
+}
+
+func (n *negotiator) authenticate() error {
+	var request iscsi.Text
+	request.Add("InitiatorName", n.config.InitiatorName)
+	request.Add("TargetName", n.config.TargetName)
+	request.Add("SessionType", "Normal")
+	if n.config.CHAP.Secret == "" {
+		request.Add("AuthMethod", "None")
+	} else {
+		request.Add("AuthMethod", "CHAP,None")
+	}
+	answer, err := n.exchange(iscsi.StageOperational, request)
+	if err != nil {
+		return err
+	}
+	var credentials iscsi.Text
+	if answer.Get("AuthMethod") == "CHAP" {
+		if credentials, err = n.answerChallenge(); err != nil {
+			return err
+		}
+	}
+	_, err = n.advanceStage(iscsi.StageOperational, credentials)
+	return err
+}
+
+// answerChallenge fetches a CHAP challenge and returns the keys that answer it (§12.1.3).
+func (n *negotiator) answerChallenge() (iscsi.Text, error) {
+	answer, err := n.exchange(n.stage, iscsi.Text{{Key: "CHAP_A", Value: iscsi.CHAPAlgorithmMD5}})
+	if err != nil {
+		return nil, err
+	}
+	identifier, identifierErr := iscsi.ParseNumber(answer.Get("CHAP_I"))
+	challenge, challengeErr := iscsi.ParseBinary(answer.Get("CHAP_C"))
+	if err := errors.Join(identifierErr, challengeErr); err != nil {
+		return nil, fmt.Errorf("malformed CHAP_I or CHAP_C: %w", err)
+	}
+	response := iscsi.ComputeCHAPResponse(byte(identifier), n.config.CHAP.Secret, challenge)
+	return iscsi.Text{{Key: "CHAP_N", Value: n.config.CHAP.Name}, {Key: "CHAP_R", Value: iscsi.FormatBinary(response)}}, nil
+}
+
+// advanceStage sends request, then empty requests until the target enters
+// stage next. It returns all the keys that the target sent.
+func (n *negotiator) advanceStage(next iscsi.Stage, request iscsi.Text) (iscsi.Text, error) {
+	var answers iscsi.Text
+	for roundTripCount := 0; n.stage != next; roundTripCount++ {
+		if roundTripCount == maxStageRoundTrips {
+			return nil, fmt.Errorf("target did not enter login stage %d in %d round trips", next, maxStageRoundTrips)
+		}
+		answer, err := n.exchange(next, request)
+		if err != nil {
+			return nil, err
+		}
+		answers, request = append(answers, answer...), nil
+	}
+	return answers, nil
+}
+
+// exchange makes one login round trip, offering to move to stage next.
+func (n *negotiator) exchange(next iscsi.Stage, request iscsi.Text) (iscsi.Text, error) {
+	flags := iscsi.EncodeStages(n.stage, 0)
+	if next != n.stage {
+		flags = iscsi.FlagTransit | iscsi.EncodeStages(n.stage, next)
+	}
+	data := request.Encode()
+	header := iscsi.NewHeader(iscsi.OpLoginRequest, flags, len(data))
+	header.SetImmediate()
+	*header.ISID() = n.config.ISID
+	header.Set(iscsi.FieldCmdSN, n.cmdSN)
+	header.Set(iscsi.FieldExpStatSN, n.expStatSN)
+	if err := n.conn.WriteBuffers([][]byte{header[:], data, padding[:iscsi.PaddingLength(len(data))]}); err != nil {
+		return nil, err
+	}
+
+	if err := n.readHeader(); err != nil {
+		return nil, err
+	}
+	if opcode := n.header.Opcode(); opcode != iscsi.OpLoginResponse {
+		return nil, fmt.Errorf("received opcode %02Xh instead of a Login Response", byte(opcode))
+	}
+	if status := n.header.LoginStatus(); status != iscsi.LoginSuccess {
+		return nil, status
+	}
+	if err := n.readData(); err != nil {
+		return nil, err
+	}
+	if n.header.Flags()&iscsi.FlagTransit != 0 {
+		_, n.stage = n.header.Stages()
+	}
+	n.expStatSN = n.header.Get(iscsi.FieldStatSN) + 1
+	n.maxCmdSN = n.header.Get(iscsi.FieldMaxCmdSN)
+	return iscsi.ParseText(n.data)
+}

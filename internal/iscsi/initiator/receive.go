@@ -1,0 +1,227 @@
+package initiator
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/scsi"
+)
+
+// maxReplyCount bounds the PDUs that a target can solicit without reading them.
+const maxReplyCount = 1 << 14
+
+// receiver is the state of a session's reading goroutine.
+type receiver struct {
+	*Session
+	reader *bufio.Reader
+	header iscsi.Header
+	data   []byte // Data segment of the current PDU, unless it is a Data-In.
+	// mustSend is set when a PDU solicited a reply or opened the command window.
+	mustSend bool
+}
+
+func (r *receiver) run() {
+	for {
+		if err := r.receivePDU(); err != nil {
+			r.end(err)
+			return
+		}
+		if r.mustSend && r.reader.Buffered() < iscsi.HeaderSize {
+			r.mustSend = false
+			r.Send()
+		}
+	}
+}
+
+func (r *receiver) readHeader() error {
+	if _, err := io.ReadFull(r.reader, r.header[:]); err != nil {
+		return err
+	}
+	if length := r.header.DataLength(); length > maxSegmentLength {
+		return fmt.Errorf("data segment of %d bytes exceeds MaxRecvDataSegmentLength %d", length, maxSegmentLength)
+	}
+	_, err := r.reader.Discard(r.header.AdditionalLength())
+	return err
+}
+
+func (r *receiver) readDataInto(buffer []byte) error {
+	if _, err := io.ReadFull(r.reader, buffer); err != nil {
+		return err
+	}
+	_, err := r.reader.Discard(iscsi.PaddingLength(len(buffer)))
+	return err
+}
+
+func (r *receiver) readData() error {
+	length := r.header.DataLength()
+	r.data = slices.Grow(r.data[:0], length)[:length]
+	return r.readDataInto(r.data)
+}
+
+func (r *receiver) receivePDU() error {
+	if err := r.readHeader(); err != nil {
+		return err
+	}
+	opcode := r.header.Opcode()
+	if opcode == iscsi.OpDataIn {
+		return r.receiveDataIn()
+	}
+	if err := r.readData(); err != nil {
+		return err
+	}
+	switch opcode {
+	case iscsi.OpResponse:
+		return r.handleResponse()
+	case iscsi.OpR2T:
+		return r.handleR2T()
+	case iscsi.OpNOPIn:
+		return r.handleNOPIn()
+	}
+	// At ErrorRecoveryLevel 0, a new session is a valid answer to a Reject or
+	// to any Asynchronous Message (§7.1.4.4).
+	return fmt.Errorf("unexpected PDU with opcode %02Xh, reason %02Xh", byte(opcode), r.header[2])
+}
+
+// updateWindowLocked applies the sequence numbers of the current PDU (§4.2.2).
+func (r *receiver) updateWindowLocked(hasStatus bool) {
+	r.silentTicks = 0
+	if hasStatus {
+		r.expStatSN = r.header.Get(iscsi.FieldStatSN) + 1
+	}
+	if maxCmdSN := r.header.Get(iscsi.FieldMaxCmdSN); iscsi.IsSerialLess(r.maxCmdSN, maxCmdSN) {
+		r.mustSend = r.mustSend || iscsi.IsSerialLess(r.maxCmdSN, r.cmdSN)
+		r.maxCmdSN = maxCmdSN
+	}
+}
+
+// findTask returns the command that the current PDU names. With hasStatus, it
+// also releases the task tag, and the caller must complete the command.
+func (r *receiver) findTask(hasStatus bool) (*Command, error) {
+	tag := r.header.Get(iscsi.FieldTaskTag)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if tag >= uint32(len(r.tasks)) || r.tasks[tag] == nil {
+		return nil, fmt.Errorf("PDU with opcode %02Xh names unknown task tag %#x", byte(r.header.Opcode()), tag)
+	}
+	r.updateWindowLocked(hasStatus)
+	command := r.tasks[tag]
+	if hasStatus {
+		r.tasks[tag] = nil
+		r.freeTags = append(r.freeTags, tag)
+	}
+	return command, nil
+}
+
+func (r *receiver) handleResponse() error {
+	if response := r.header[2]; response != 0 {
+		return fmt.Errorf("target failure, iSCSI response %02Xh", response)
+	}
+	if counter := r.header.FlushCounter(); r.limits.hasFlushCounter && counter > r.FlushCounter() {
+		r.flushCounter.Store(uint64(counter))
+	}
+	const senseLengthSize = 2 // §11.4.7
+	return r.completeTask(scsi.ParseSense(r.data[min(senseLengthSize, len(r.data)):]))
+}
+
+func (r *receiver) completeTask(sense scsi.Sense) error {
+	command, err := r.findTask(true)
+	if err != nil {
+		return err
+	}
+	var result error
+	if status := r.header.Status(); status != scsi.StatusGood {
+		result = &scsi.StatusError{Status: status, Sense: sense}
+	} else if r.isTruncated(command) {
+		err = fmt.Errorf("command %02Xh returned GOOD without transferring all its data", byte(command.CDB.Opcode()))
+		r.fail(err)
+		result = r.Err()
+	}
+	command.Completer.Complete(command, result)
+	return err
+}
+
+// isTruncated reports a short transfer of sectors. Other commands may
+// legitimately return less than their allocation length.
+func (r *receiver) isTruncated(command *Command) bool {
+	switch command.CDB.Opcode() {
+	case scsi.OpRead16:
+		return command.InputLength < len(command.Input)
+	case scsi.OpWrite16:
+		return r.header.Flags()&(iscsi.FlagUnderflow|iscsi.FlagOverflow) != 0
+	}
+	return false
+}
+
+func (r *receiver) receiveDataIn() error {
+	command, err := r.findTask(false)
+	if err != nil {
+		return err
+	}
+	offset, length := int(r.header.Get(iscsi.FieldBufferOffset)), r.header.DataLength()
+	if offset != command.InputLength || length > len(command.Input)-offset {
+		return fmt.Errorf("received Data-In of %d bytes at offset %d, expected offset %d of %d bytes",
+			length, offset, command.InputLength, len(command.Input))
+	}
+	if err := r.readDataInto(command.Input[offset : offset+length]); err != nil {
+		return err
+	}
+	command.InputLength += length
+	if r.header.Flags()&iscsi.FlagStatus == 0 {
+		return nil
+	}
+	return r.completeTask(scsi.Sense{})
+}
+
+// handleR2T queues the solicited data (§11.8). It copies the data, because the
+// target may complete the command before the Data-Out PDUs are written.
+func (r *receiver) handleR2T() error {
+	command, err := r.findTask(false)
+	if err != nil {
+		return err
+	}
+	offset := int(r.header.Get(iscsi.FieldBufferOffset))
+	end := offset + int(r.header.Get(iscsi.FieldDesiredLength))
+	if end > len(command.Output) {
+		return fmt.Errorf("R2T for bytes %d to %d of a command with %d", offset, end, len(command.Output))
+	}
+	var burst []pdu
+	for data := range slices.Chunk(slices.Clone(command.Output[offset:end]), r.limits.segmentLength) {
+		var flags byte
+		if offset+len(data) == end {
+			flags = iscsi.FlagFinal
+		}
+		header := iscsi.NewHeader(iscsi.OpDataOut, flags, len(data))
+		header.SetLUN(r.lun)
+		header.Set(iscsi.FieldTaskTag, r.header.Get(iscsi.FieldTaskTag))
+		header.Set(iscsi.FieldTransferTag, r.header.Get(iscsi.FieldTransferTag))
+		header.Set(iscsi.FieldDataSN, uint32(len(burst)))
+		header.Set(iscsi.FieldBufferOffset, uint32(offset))
+		burst = append(burst, pdu{header, data})
+		offset += len(data)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.queueRepliesLocked(burst...)
+}
+
+func (r *receiver) handleNOPIn() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.updateWindowLocked(r.header.Get(iscsi.FieldTaskTag) != iscsi.ReservedTag)
+	if transferTag := r.header.Get(iscsi.FieldTransferTag); transferTag != iscsi.ReservedTag {
+		return r.queueRepliesLocked(newNOPOut(r.header.LUN(), iscsi.ReservedTag, transferTag))
+	}
+	return nil
+}
+
+func (r *receiver) queueRepliesLocked(replies ...pdu) error {
+	if len(r.replies) > maxReplyCount {
+		return fmt.Errorf("target solicited more than %d PDUs without reading them", maxReplyCount)
+	}
+	r.replies = append(r.replies, replies...)
+	r.mustSend = true
+	return nil
+}

@@ -1,0 +1,197 @@
+// Package initiator is an iSCSI initiator (RFC 7143) that moves commands in
+// batches: one socket write for everything enqueued, and no allocation or
+// goroutine per command.
+//
+// A session has one connection at ErrorRecoveryLevel 0 and never reconnects.
+// After ErrSessionLost the outcome of its commands is unknown until a new
+// Login with the same ISID succeeds: that reinstatement ends them (§6.3.5).
+package initiator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/rawsocket"
+	"github.com/fencefs/fencefs/internal/scsi"
+)
+
+// ErrSessionLost is wrapped by the result of every command that got no status.
+var ErrSessionLost = errors.New("iSCSI session lost")
+
+// Completer receives the result of a command: nil, a *scsi.StatusError, or an
+// error that wraps ErrSessionLost. It runs on a goroutine of the session and
+// must not block. It may call Enqueue, Send and Close.
+type Completer interface {
+	Complete(command *Command, err error)
+}
+
+// CompleterFunc adapts a function to Completer.
+type CompleterFunc func(command *Command, err error)
+
+// Complete calls f.
+func (f CompleterFunc) Complete(command *Command, err error) { f(command, err) }
+
+// Command is one SCSI command. It and its buffers belong to the session from
+// Enqueue until its completion, after which it may be reused.
+type Command struct {
+	CDB       scsi.CDB
+	Ordered   bool   // The ORDERED task attribute instead of SIMPLE.
+	Output    []byte // Data to send. At most one of Output and Input is set.
+	Input     []byte // Buffer for received data.
+	Completer Completer
+
+	InputLength int // Result: the number of bytes received into Input.
+
+	next *Command // Link in Session.waiting.
+}
+
+// Session is a logged-in iSCSI session. Its methods are safe for concurrent use.
+type Session struct {
+	// Constant after login.
+	conn           *rawsocket.Conn
+	portal         string
+	lun            uint64
+	limits         limits
+	silenceTimeout time.Duration
+	done           chan struct{}
+
+	flushCounter atomic.Uint64
+	batch        batch // Owned by the goroutine that set isSending.
+
+	mutex       sync.Mutex
+	senderIdle  sync.Cond
+	isSending   bool
+	waiting     commandQueue // Enqueued, without a CmdSN yet.
+	replies     []pdu        // Data-Out and NOP-Out PDUs to send.
+	tasks       []*Command   // Sent and unanswered, indexed by task tag.
+	freeTags    []uint32
+	cmdSN       uint32
+	maxCmdSN    uint32
+	expStatSN   uint32
+	isWatched   bool // A silence check is scheduled.
+	silentTicks int
+	err         error // The first failure.
+	hasEnded    bool  // The receiver has taken the remaining commands.
+}
+
+// pdu is a request other than a SCSI Command. It owns its data.
+type pdu struct {
+	header iscsi.Header
+	data   []byte
+}
+
+// commandQueue is a FIFO linked through Command.next.
+type commandQueue struct{ head, tail *Command }
+
+func (q *commandQueue) push(command *Command) {
+	command.next = nil
+	if q.head == nil {
+		q.head = command
+	} else {
+		q.tail.next = command
+	}
+	q.tail = command
+}
+
+func (q *commandQueue) pop() *Command {
+	command := q.head
+	q.head = command.next
+	return command
+}
+
+func (q commandQueue) completeAll(err error) {
+	for q.head != nil {
+		command := q.pop()
+		command.Completer.Complete(command, err)
+	}
+}
+
+// Enqueue adds commands to the next Send, in order. It neither blocks nor runs
+// a completion, so the caller may hold a lock that its Completer takes.
+func (s *Session) Enqueue(commands ...*Command) {
+	s.mutex.Lock()
+	for _, command := range commands {
+		command.InputLength = 0
+		s.waiting.push(command)
+	}
+	if s.hasEnded {
+		go s.waiting.completeAll(s.err)
+		s.waiting = commandQueue{}
+	}
+	s.watchLocked()
+	s.mutex.Unlock()
+}
+
+// Execute runs one command and waits for it, replacing its Completer. A command
+// cannot be withdrawn, so cancelling ctx closes the session.
+func (s *Session) Execute(ctx context.Context, command *Command) error {
+	result := make(chan error, 1)
+	command.Completer = CompleterFunc(func(_ *Command, err error) { result <- err })
+	s.Enqueue(command)
+	s.Send()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		s.fail(context.Cause(ctx))
+		return <-result
+	}
+}
+
+// Close drops the connection without waiting. Unanswered commands complete with ErrSessionLost.
+func (s *Session) Close() { s.fail(net.ErrClosed) }
+
+// Done is closed once the session is lost and the commands that it held have completed.
+func (s *Session) Done() <-chan struct{} { return s.done }
+
+// Err returns why the session was lost, or nil while it is up.
+func (s *Session) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// Portal returns the address that accepted the login.
+func (s *Session) Portal() string { return s.portal }
+
+// FlushCounter returns the highest flush counter seen from the unit. It is
+// updated before the completion of the command that carried it.
+func (s *Session) FlushCounter() base.FlushCounter { return base.FlushCounter(s.flushCounter.Load()) }
+
+func (s *Session) fail(cause error) {
+	s.mutex.Lock()
+	if s.err == nil {
+		s.err = fmt.Errorf("%w: portal %s: %w", ErrSessionLost, s.portal, cause)
+	}
+	s.mutex.Unlock()
+	s.conn.Conn.Close()
+}
+
+// end completes the remaining commands, once no sender refers to their buffers.
+func (s *Session) end(cause error) {
+	s.fail(cause)
+	s.mutex.Lock()
+	for s.isSending {
+		s.senderIdle.Wait()
+	}
+	var sent commandQueue
+	for _, command := range s.tasks {
+		if command != nil {
+			sent.push(command)
+		}
+	}
+	unsent, err := s.waiting, s.err
+	s.tasks, s.freeTags, s.waiting, s.hasEnded = nil, nil, commandQueue{}, true
+	s.mutex.Unlock()
+
+	sent.completeAll(err)
+	unsent.completeAll(err)
+	close(s.done)
+}

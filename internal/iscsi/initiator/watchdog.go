@@ -1,0 +1,59 @@
+package initiator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/iscsi"
+)
+
+const (
+	// Silence is counted in ticks instead of elapsed time, so that a process
+	// that was itself paused does not drop a healthy session on waking.
+	ticksUntilPing    = 2
+	ticksUntilTimeout = 5
+	// pingTag is a task tag that no command can have.
+	pingTag = iscsi.ReservedTag - 1
+)
+
+// watchLocked schedules a silence check. An idle session has no timer.
+func (s *Session) watchLocked() {
+	if !s.isWatched && s.silenceTimeout > 0 && s.err == nil {
+		s.isWatched = true
+		time.AfterFunc(s.silenceTimeout/ticksUntilTimeout, s.checkSilence)
+	}
+}
+
+// checkSilence tells a slow target, which answers pings, from an unreachable one.
+func (s *Session) checkSilence() {
+	s.mutex.Lock()
+	s.isWatched = false
+	if isIdle := len(s.tasks) == len(s.freeTags) && s.waiting.head == nil; isIdle {
+		s.mutex.Unlock()
+		return
+	}
+	s.silentTicks++
+	silentTicks := s.silentTicks
+	if silentTicks == ticksUntilPing {
+		s.replies = append(s.replies, newNOPOut(s.lun, pingTag, iscsi.ReservedTag))
+	}
+	s.watchLocked()
+	s.mutex.Unlock()
+
+	switch silentTicks {
+	case ticksUntilPing:
+		s.Send()
+	case ticksUntilTimeout:
+		s.fail(fmt.Errorf("target silent for %v", s.silenceTimeout))
+	}
+}
+
+// newNOPOut returns a ping or the answer to one (§11.18).
+func newNOPOut(lun uint64, taskTag, transferTag uint32) pdu {
+	header := iscsi.NewHeader(iscsi.OpNOPOut, iscsi.FlagFinal, 0)
+	header.SetImmediate()
+	header.SetLUN(lun)
+	header.Set(iscsi.FieldTaskTag, taskTag)
+	header.Set(iscsi.FieldTransferTag, transferTag)
+	return pdu{header: header}
+}
