@@ -44,6 +44,11 @@ const (
 	ExclusiveAccessAllRegistrants  ReservationType = 8
 )
 
+// IsValid reports whether t is one of the six persistent reservation types.
+func (t ReservationType) IsValid() bool {
+	return t == WriteExclusive || t == ExclusiveAccess || WriteExclusiveRegistrantsOnly <= t && t <= ExclusiveAccessAllRegistrants
+}
+
 // ReserveOutParametersSize is the length of the basic PERSISTENT RESERVE OUT parameter list.
 const ReserveOutParametersSize = 24
 

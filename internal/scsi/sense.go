@@ -26,16 +26,30 @@ type Sense struct {
 	Code uint16 // Additional sense code in the high byte, its qualifier in the low byte.
 }
 
-// Sense codes that both initiator and target act on.
+// Sense codes (SPC-4 annex D).
 var (
-	SenseWriteError             = Sense{MediumError, 0x0c00}
-	SenseUnrecoveredReadError   = Sense{MediumError, 0x1100}
-	SenseInvalidOpcode          = Sense{IllegalRequest, 0x2000}
-	SenseLBAOutOfRange          = Sense{IllegalRequest, 0x2100}
-	SenseInvalidFieldInCDB      = Sense{IllegalRequest, 0x2400}
-	SenseSpaceAllocationFailed  = Sense{DataProtect, 0x2707}
-	SenseRegistrationsPreempted = Sense{UnitAttention, 0x2a05}
+	SenseWriteError                        = Sense{MediumError, 0x0c00}
+	SenseUnrecoveredReadError              = Sense{MediumError, 0x1100}
+	SenseInvalidFieldInInformationUnit     = Sense{IllegalRequest, 0x0e03}
+	SenseParameterListLengthError          = Sense{IllegalRequest, 0x1a00}
+	SenseInvalidOpcode                     = Sense{IllegalRequest, 0x2000}
+	SenseLBAOutOfRange                     = Sense{IllegalRequest, 0x2100}
+	SenseInvalidFieldInCDB                 = Sense{IllegalRequest, 0x2400}
+	SenseLUNNotSupported                   = Sense{IllegalRequest, 0x2500}
+	SenseInvalidFieldInParameterList       = Sense{IllegalRequest, 0x2600}
+	SenseInvalidRelease                    = Sense{IllegalRequest, 0x2604}
+	SenseSavingParametersNotSupported      = Sense{IllegalRequest, 0x3900}
+	SenseInsufficientRegistrationResources = Sense{IllegalRequest, 0x5504}
+	SenseWriteProtected                    = Sense{DataProtect, 0x2700}
+	SenseSpaceAllocationFailed             = Sense{DataProtect, 0x2707}
+	SenseLogicalUnitReset                  = Sense{UnitAttention, 0x2903}
+	SenseReservationsPreempted             = Sense{UnitAttention, 0x2a03}
+	SenseReservationsReleased              = Sense{UnitAttention, 0x2a04}
+	SenseRegistrationsPreempted            = Sense{UnitAttention, 0x2a05}
 )
+
+// Err returns the outcome of a command that ends with CHECK CONDITION and s.
+func (s Sense) Err() error { return &StatusError{StatusCheckCondition, s} }
 
 // FixedSenseSize is the length of fixed-format sense data (SPC-4 §4.5.3).
 const FixedSenseSize = 18

@@ -40,6 +40,13 @@ type StatusError struct {
 	Sense  Sense // Set only with StatusCheckCondition.
 }
 
+// Outcomes that carry no sense data.
+var (
+	ErrReservationConflict error = &StatusError{Status: StatusReservationConflict}
+	ErrTaskAborted         error = &StatusError{Status: StatusTaskAborted}
+	ErrTaskSetFull         error = &StatusError{Status: StatusTaskSetFull}
+)
+
 func (e *StatusError) Error() string {
 	if e.Status == StatusCheckCondition {
 		return fmt.Sprintf("SCSI %v, %v", e.Status, e.Sense)

@@ -1,0 +1,113 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// URL paths of the fault controls. They are on a unit's metrics listener, and
+// exist only with fault_injection = true.
+const (
+	FaultsPath    = "/faults/unit"
+	PowerLossPath = "/faults/power-loss"
+	CorruptPath   = "/faults/corrupt"
+	LandingsPath  = "/faults/landings"
+	CountersPath  = "/faults/counters"
+)
+
+// Faults is the set of active faults. The zero value is a healthy unit.
+type Faults struct {
+	// IsQueueHeld makes the unit accept medium access commands without running
+	// them. Reservation commands still run, and abort held commands.
+	IsQueueHeld bool `json:"is_queue_held"`
+	// HasIOErrors makes reads and writes fail with MEDIUM ERROR.
+	HasIOErrors bool `json:"has_io_errors"`
+	// IsDiskFull makes writes fail with SPACE ALLOCATION FAILED.
+	IsDiskFull bool `json:"is_disk_full"`
+}
+
+const (
+	// LandingRegionSize is the granularity, in bytes, at which the landing record tracks the writing key.
+	LandingRegionSize = 64 << 10
+	// LandingPrefixSize is the number of data bytes that a Landing keeps.
+	LandingPrefixSize = 64
+)
+
+// LandingKind says what a Landing records.
+type LandingKind string
+
+const (
+	// LandingWrite is a write that touched a region whose previous writer was
+	// another key or none. A preempt makes the unit forget which regions the key
+	// wrote, so any later write under that key is recorded.
+	LandingWrite LandingKind = "write"
+	// LandingZero is an UNMAP or a zeroing WRITE SAME. All are recorded.
+	LandingZero LandingKind = "zero"
+	// LandingPreempt is the moment after which no command of Key may land.
+	LandingPreempt LandingKind = "preempt"
+)
+
+// Landing is one entry of a unit's own record of what reached its medium under which key.
+type Landing struct {
+	Kind          LandingKind      `json:"kind"`
+	UnixNanos     int64            `json:"unix_nanos"`
+	Key           base.Key         `json:"key"`
+	InitiatorName string           `json:"initiator_name,omitempty"` // Owner of Key; empty if it was not registered.
+	Range         base.DeviceRange `json:"range,omitzero"`
+	DataPrefix    []byte           `json:"data_prefix,omitempty"` // The start of a write's data.
+}
+
+// LandingPage is a run of the landing record, in landing order. The record is
+// in memory: fetch it before killing the process.
+type LandingPage struct {
+	// FirstIndex is the index of Landings[0]. It exceeds the requested index
+	// if the bounded record has dropped its oldest entries.
+	FirstIndex int       `json:"first_index"`
+	Landings   []Landing `json:"landings"`
+}
+
+// FaultClient drives the fault controls of one unit process. Each call returns
+// once the change has taken effect.
+type FaultClient struct {
+	MetricsURL string // Its path is ignored.
+}
+
+// SetFaults replaces the active faults. Releasing the queue runs the held commands.
+func (c FaultClient) SetFaults(ctx context.Context, faults Faults) error {
+	return c.call(ctx, http.MethodPut, FaultsPath, faults, nil)
+}
+
+// CutPower closes all sessions, and drops or tears the unflushed writes as seed
+// decides. The process serves nothing afterwards: kill and restart it.
+func (c FaultClient) CutPower(ctx context.Context, seed uint64) error {
+	return c.call(ctx, http.MethodPost, PowerLossPath, seed, nil)
+}
+
+// Corrupt damages the stored data of byteRange without updating its checksums.
+func (c FaultClient) Corrupt(ctx context.Context, byteRange base.DeviceRange) error {
+	return c.call(ctx, http.MethodPost, CorruptPath, byteRange, nil)
+}
+
+// GetCounters returns the counters of the process without a certificate.
+func (c FaultClient) GetCounters(ctx context.Context) (counters Counters, err error) {
+	err = c.call(ctx, http.MethodGet, CountersPath, nil, &counters)
+	return counters, err
+}
+
+// GetLandings returns a page that starts at firstIndex. An empty page marks the end of the record.
+func (c FaultClient) GetLandings(ctx context.Context, firstIndex int) (page LandingPage, err error) {
+	err = c.call(ctx, http.MethodGet, fmt.Sprintf("%s?first_index=%d", LandingsPath, firstIndex), nil, &page)
+	return page, err
+}
+
+func (c FaultClient) call(ctx context.Context, method, path string, input, output any) error {
+	metricsURL, err := url.Parse(c.MetricsURL)
+	if err != nil {
+		return err
+	}
+	return callJSON(ctx, http.DefaultClient, method, "http://"+metricsURL.Host+path, input, output)
+}

@@ -1,0 +1,152 @@
+// Package control defines the API through which the leader manages a unit
+// process: JSON over HTTP with mutual TLS. It carries what SCSI cannot express.
+// Fencing itself is PREEMPT AND ABORT over iSCSI.
+//
+// A unit process refuses every login, the leader's included, until it has been
+// reconciled. The leader polls GetStatus and calls Reconcile whenever
+// Status.NeedsReconcile says so.
+package control
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/admission"
+)
+
+// URL paths of the control API.
+const (
+	StatusPath    = "/v1/status"
+	ReconcilePath = "/v1/reconcile"
+	AdmitPath     = "/v1/admit"
+	WithdrawPath  = "/v1/withdraw"
+)
+
+// MaxMessageSize bounds the body of a request or a response, in bytes.
+const MaxMessageSize = 64 << 20
+
+// Designator is the 16-byte NAA designator of a logical unit (VPD page 83h). A
+// unit draws it at random when its directory is empty, so it also identifies
+// the data. A secondary adopts its primary's once it has all of that data.
+type Designator [16]byte
+
+func (d Designator) String() string { return hex.EncodeToString(d[:]) }
+
+// MarshalText returns d in hexadecimal.
+func (d Designator) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText parses the result of MarshalText.
+func (d *Designator) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(d)) {
+		return fmt.Errorf("designator %q does not have 32 hexadecimal digits", text)
+	}
+	_, err := hex.Decode(d[:], text)
+	return err
+}
+
+// Status describes one unit process.
+type Status struct {
+	TargetName     string     `json:"target_name"` // The logical unit is LUN 0 of this target.
+	Designator     Designator `json:"designator"`
+	SizeBytes      uint64     `json:"size_bytes"`
+	AllocatedBytes uint64     `json:"allocated_bytes"`
+	// FlushCounter is durable on every in-sync replica, so the leader may
+	// remember it as a minimum. It is 0 unless IsServing.
+	FlushCounter base.FlushCounter `json:"flush_counter"`
+	// ReconciledTerm is the term of the latest Reconcile of this process; 0 after a restart.
+	ReconciledTerm base.Term `json:"reconciled_term"`
+	// IsServing reports whether the process accepts logins.
+	IsServing bool `json:"is_serving"`
+	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
+	QuarantineReason string       `json:"quarantine_reason,omitempty"`
+	Mirror           MirrorStatus `json:"mirror"`
+	Counters         Counters     `json:"counters"`
+}
+
+// NeedsReconcile reports whether the process has yet to be reconciled for term
+// and mirror epoch. The epoch of a unit that was never mirrored is 0.
+func (s *Status) NeedsReconcile(term base.Term, epoch Epoch) bool {
+	return s.ReconciledTerm != term || s.Mirror.Epoch != epoch
+}
+
+// Counters counts initiators' commands since the process started.
+type Counters struct {
+	ReadCount           uint64 `json:"read_count"`
+	ReadBytes           uint64 `json:"read_bytes"`
+	WriteCount          uint64 `json:"write_count"`
+	WrittenBytes        uint64 `json:"written_bytes"`
+	FlushCount          uint64 `json:"flush_count"`
+	ConflictCount       uint64 `json:"conflict_count"` // Commands refused by the reservation.
+	AbortedCommandCount uint64 `json:"aborted_command_count"`
+	HeldCommandCount    uint64 `json:"held_command_count"` // Commands that entered the held queue.
+	MediumErrorCount    uint64 `json:"medium_error_count"`
+}
+
+// Stamp orders the requests that change a unit. The unit refuses a request
+// whose stamp is below one it has seen, so a request that timed out can never
+// take effect after a later one. Client sets it.
+type Stamp struct {
+	Term     base.Term `json:"term"`
+	Sequence uint64    `json:"sequence"`
+}
+
+// Initiator lets one initiator name log in. The CHAP name is not checked.
+type Initiator struct {
+	Name       string `json:"name"`
+	CHAPSecret string `json:"chap_secret"`
+	IsServer   bool   `json:"is_server,omitempty"` // It may register the key of the newest term.
+}
+
+// Grant admits a host key for one initiator. Leader keys need no grant.
+type Grant = admission.Grant
+
+// KeyRanges names block ranges of a stock client's key.
+type KeyRanges struct {
+	Key    base.Key           `json:"key"`
+	Ranges []base.DeviceRange `json:"ranges"`
+}
+
+// Admissions lists who may log in, register and write.
+type Admissions struct {
+	Initiators     []Initiator `json:"initiators,omitempty"`
+	Grants         []Grant     `json:"grants,omitempty"`
+	WritableRanges []KeyRanges `json:"writable_ranges,omitempty"`
+}
+
+// Identity is what the cluster expects of a unit's data.
+type Identity struct {
+	// Designator is the one that the unit reported when it joined.
+	Designator Designator `json:"designator"`
+	// MinimumFlushCounter is the highest counter that the leader has seen.
+	MinimumFlushCounter base.FlushCounter `json:"minimum_flush_counter"`
+}
+
+// ReconcileRequest gives a unit process its complete configuration.
+type ReconcileRequest struct {
+	Stamp    Stamp    `json:"stamp"`
+	Identity Identity `json:"identity"`
+	// Admissions replaces the previous admissions. The sessions of an
+	// initiator that is no longer listed are closed.
+	Admissions Admissions `json:"admissions"`
+	// HighestKey is the highest host key issued when Admissions was read. Every
+	// key up to it without a grant is preempted and retired.
+	HighestKey base.Key `json:"highest_key"`
+	// Mirror is the zero value for a unit that was never mirrored.
+	Mirror MirrorAssignment `json:"mirror"`
+	// AcceptDataLoss is an operator's order to end a quarantine: the unit
+	// adopts Identity and serves the data that it has.
+	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+// AdmitRequest adds to the admissions of a reconciled unit.
+type AdmitRequest struct {
+	Stamp      Stamp      `json:"stamp"`
+	Admissions Admissions `json:"admissions"`
+}
+
+// WithdrawRequest removes writable ranges.
+type WithdrawRequest struct {
+	Stamp  Stamp       `json:"stamp"`
+	Ranges []KeyRanges `json:"ranges"`
+}
