@@ -1,0 +1,87 @@
+// Package replication runs a deterministic state machine on several servers
+// with etcd raft.
+//
+// Core is the protocol: it has no clock, goroutine or I/O, so a simulator can
+// step it (see package replicationtest). Node drives a Core with a ticker, a
+// Pebble log, snapshot files and a mutual-TLS transport.
+package replication
+
+import (
+	"errors"
+	"io"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// StateMachine is the replicated state. Its methods are called from one
+// goroutine; it does its own locking against readers, and must not call back
+// into this package.
+type StateMachine interface {
+	// Apply executes a committed command. Its result goes to the proposer.
+	// It may retain command but must not modify it.
+	Apply(command []byte) (result any)
+	// Snapshot cheaply captures the state. The capture is written later, from
+	// another goroutine, while Apply continues.
+	Snapshot() io.WriterTo
+	// Restore replaces the state with one that a Snapshot wrote.
+	Restore(snapshot io.Reader) error
+}
+
+// Member is one server of the cluster.
+type Member struct {
+	// Name identifies the server, and is the common name of its certificate.
+	Name string `json:"name"`
+	// RaftAddress is where the server accepts replication connections.
+	RaftAddress string `json:"raft_address"`
+	// NFSAddress and AdminAddress are carried for leader discovery.
+	NFSAddress   string `json:"nfs_address,omitempty"`
+	AdminAddress string `json:"admin_address,omitempty"`
+}
+
+// Role is a server's part in the protocol.
+type Role string
+
+const (
+	// RoleRecovering is a server that cannot prove its disk current, and
+	// neither votes nor acknowledges until the other servers have answered it.
+	RoleRecovering Role = "recovering"
+	// RoleLearner is a server that receives the log but is not in the quorum.
+	RoleLearner Role = "learner"
+	// RoleFollower is a voter that does not lead.
+	RoleFollower Role = "follower"
+	// RoleLeader is a leader that has applied every entry of earlier terms.
+	RoleLeader Role = "leader"
+)
+
+// Status is one server's view of the cluster.
+type Status struct {
+	Role Role      `json:"role"`
+	Term base.Term `json:"term"`
+	// Leader is the zero Member while no leader is known.
+	Leader        Member         `json:"leader"`
+	AppliedIndex  uint64         `json:"applied_index"`
+	SnapshotIndex uint64         `json:"snapshot_index"`
+	Members       []MemberStatus `json:"members"`
+}
+
+// MemberStatus describes one member. Only a leader fills MatchIndex and IsCaughtUp.
+type MemberStatus struct {
+	Member
+	IsVoter    bool   `json:"is_voter"`
+	MatchIndex uint64 `json:"match_index"`
+	// IsCaughtUp reports that the member answers and follows the end of the log.
+	IsCaughtUp bool `json:"is_caught_up"`
+}
+
+var (
+	// ErrNotLeader means that the request was refused and had no effect.
+	ErrNotLeader = errors.New("this server is not the leader")
+	// ErrLeadershipLost means that the term ended first. A later leader may still apply the proposal.
+	ErrLeadershipLost = errors.New("leadership was lost before the proposal was committed")
+	// ErrOverloaded means that too many proposals are uncommitted. The request had no effect.
+	ErrOverloaded = errors.New("too many uncommitted proposals")
+	// ErrMembershipBusy means that another membership change is in progress.
+	ErrMembershipBusy = errors.New("another membership change is in progress")
+	// ErrStopped means that Node.Run has returned.
+	ErrStopped = errors.New("replication has stopped")
+)

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// blockSize is the unit of checksums and of allocation, in bytes.
+const blockSize = base.BlockSize
+
+// blockNumber is the index of a block in the logical unit.
+type blockNumber uint64
+
+func blockAt(offset base.DeviceOffset) blockNumber { return blockNumber(offset / blockSize) }
+
+func (n blockNumber) offset() base.DeviceOffset { return base.DeviceOffset(n) * blockSize }
+
+// checksum is the CRC-32C of a block, with 0 replaced by 1.
+type checksum uint32
+
+// holeChecksum marks a block that is not allocated.
+const holeChecksum checksum = 0
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	zeroBlock       [blockSize]byte
+)
+
+func computeChecksum(block []byte) checksum {
+	return checksum(max(1, crc32.Checksum(block, castagnoliTable)))
+}
+
+// sliceBlock returns the block at index of buffer.
+func sliceBlock(buffer []byte, index int) []byte { return buffer[index*blockSize:][:blockSize] }
+
+func bufferRange(buffer []byte, offset base.DeviceOffset) base.DeviceRange {
+	return base.NewRange(offset, uint64(len(buffer)))
+}
+
+func validateRange(extent base.DeviceRange, size uint64) error {
+	if (extent.Start|extent.End)%base.SectorSize != 0 || extent.Start > extent.End || uint64(extent.End) > size {
+		return fmt.Errorf("%w: bytes [%d, %d) of %d", ErrInvalidRange, extent.Start, extent.End, size)
+	}
+	return nil
+}
+
+// firstPiece returns the longest prefix of extent that is either part of one
+// block, or whole blocks that cross no multiple of stride.
+func firstPiece(extent base.DeviceRange, stride base.DeviceOffset) base.DeviceRange {
+	start := extent.Start
+	if start%blockSize != 0 || extent.Length() < blockSize {
+		return base.DeviceRange{Start: start, End: min(extent.End, (blockAt(start) + 1).offset())}
+	}
+	return base.DeviceRange{Start: start, End: min(blockAt(extent.End).offset(), start-start%stride+stride)}
+}
+
+// transferPieces validates a read or write and calls transfer for each piece (see firstPiece).
+func transferPieces(buffer []byte, offset base.DeviceOffset, size uint64, stride base.DeviceOffset,
+	transfer func(piece []byte, offset base.DeviceOffset) error,
+) error {
+	extent := bufferRange(buffer, offset)
+	if err := validateRange(extent, size); err != nil {
+		return err
+	}
+	for !extent.IsEmpty() {
+		piece := firstPiece(extent, stride)
+		extent.Start = piece.End
+		if err := transfer(buffer[piece.Start-offset:piece.End-offset], piece.Start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deallocatePieces implements Store.Deallocate. It skips holes, writes zeros
+// to partial blocks, and calls deallocate for each other piece (see firstPiece).
+func deallocatePieces(store Store, extent base.DeviceRange, stride base.DeviceOffset,
+	deallocate func(piece base.DeviceRange) error,
+) error {
+	if err := validateRange(extent, store.Size()); err != nil {
+		return err
+	}
+	for !extent.IsEmpty() {
+		piece := firstPiece(extent, stride)
+		allocation, err := store.AllocationStatus(extent)
+		switch {
+		case err != nil:
+		case !allocation.IsAllocated && allocation.Length >= piece.Length():
+			holeEnd := extent.Start + base.DeviceOffset(allocation.Length)
+			piece.End = max(piece.End, holeEnd-holeEnd%stride)
+		case piece.Length() < blockSize:
+			err = store.Write(zeroBlock[:piece.Length()], piece.Start)
+		default:
+			err = deallocate(piece)
+		}
+		if err != nil {
+			return err
+		}
+		extent.Start = piece.End
+	}
+	return nil
+}
+
+// describeAllocation implements Store.AllocationStatus. findRunEnd returns the
+// state of block first, and a later block up to which all have that state.
+func describeAllocation(extent base.DeviceRange, size uint64,
+	findRunEnd func(first blockNumber) (end blockNumber, isAllocated bool, err error),
+) (Allocation, error) {
+	if err := validateRange(extent, size); err != nil || extent.IsEmpty() {
+		return Allocation{}, err
+	}
+	end, isAllocated, err := findRunEnd(blockAt(extent.Start))
+	if err != nil {
+		return Allocation{}, err
+	}
+	return Allocation{Length: uint64(min(end.offset(), extent.End) - extent.Start), IsAllocated: isAllocated}, nil
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Faults selects the failures that a FaultInjector simulates.
+type Faults struct {
+	// TrackUnflushed keeps what each change overwrites until it is flushed, so that CutPower can undo it.
+	TrackUnflushed bool `json:"track_unflushed,omitempty"`
+	// HoldFlushes delays new flushes until it is cleared.
+	HoldFlushes bool `json:"hold_flushes,omitempty"`
+	// FailReads, FailWrites and FailFlushes give EIO. FailWrites includes Deallocate.
+	FailReads   bool `json:"fail_reads,omitempty"`
+	FailWrites  bool `json:"fail_writes,omitempty"`
+	FailFlushes bool `json:"fail_flushes,omitempty"`
+	// NoSpace makes Write give ErrNoSpace.
+	NoSpace bool `json:"no_space,omitempty"`
+}
+
+// maxUndoBytes bounds the simulated write cache. Older changes count as written back.
+const maxUndoBytes = 256 << 20
+
+var (
+	errInjectedIO      = fmt.Errorf("injected fault: %w", syscall.EIO)
+	errInjectedNoSpace = fmt.Errorf("injected fault: %w", ErrNoSpace)
+	errPowerCut        = fmt.Errorf("%w: injected power loss", ErrFailed)
+)
+
+// FaultInjector is a Store that simulates the failures of a disk under another Store.
+type FaultInjector struct {
+	Store
+
+	// stateMutex is held for reading during each operation, so a change of
+	// faults has taken effect when it returns.
+	stateMutex sync.RWMutex
+	faults     Faults
+	isPowerCut bool
+
+	// cacheMutex serializes tracked changes, so undoRecords has their true order.
+	cacheMutex  sync.Mutex
+	undoRecords []undoRecord
+	undoBytes   int
+	heldWaiters []FlushWaiter
+}
+
+// undoRecord holds the bytes that an unflushed change replaced.
+type undoRecord struct {
+	offset base.DeviceOffset
+	data   []byte
+}
+
+// NewFaultInjector wraps a store that Open returned. It starts with no fault.
+func NewFaultInjector(store Store) *FaultInjector { return &FaultInjector{Store: store} }
+
+// SetFaults replaces the active faults.
+func (f *FaultInjector) SetFaults(faults Faults) {
+	f.stateMutex.Lock()
+	f.faults = faults
+	if !faults.TrackUnflushed {
+		f.undoRecords, f.undoBytes = nil, 0
+	}
+	waiters := f.heldWaiters
+	f.heldWaiters = nil
+	f.stateMutex.Unlock()
+	for _, waiter := range waiters {
+		if counter, isComplete := f.Flush(waiter); isComplete {
+			waiter.CompleteFlush(counter, nil)
+		}
+	}
+}
+
+// CutPower simulates a power loss: each tracked unflushed change is dropped,
+// torn at sector boundaries or kept, as seed decides. The result is made
+// durable, and every later operation fails with ErrFailed.
+func (f *FaultInjector) CutPower(seed uint64) error {
+	f.stateMutex.Lock()
+	f.isPowerCut = true
+	records := f.undoRecords
+	f.stateMutex.Unlock()
+	defer f.SetFaults(Faults{})
+
+	random := rand.New(rand.NewPCG(seed, 0))
+	for _, record := range slices.Backward(records) {
+		lossProbability := [...]float64{1, 1, 0.5, 0}[random.IntN(4)]
+		for start := 0; start < len(record.data); start += base.SectorSize {
+			if random.Float64() >= lossProbability {
+				continue
+			}
+			if err := f.Store.Write(record.data[start:][:base.SectorSize], record.offset+base.DeviceOffset(start)); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := Sync(f.Store)
+	return err
+}
+
+// CorruptBlock flips one stored bit of the allocated block that contains offset.
+func (f *FaultInjector) CorruptBlock(offset base.DeviceOffset) error {
+	engine, isEngine := f.Store.(interface{ corruptBlock(blockNumber) error })
+	if !isEngine {
+		return fmt.Errorf("corrupt a block of %T: %w", f.Store, errors.ErrUnsupported)
+	}
+	allocation, err := f.AllocationStatus(base.NewRange(blockAt(offset).offset(), blockSize))
+	if err != nil {
+		return err
+	}
+	if !allocation.IsAllocated {
+		return fmt.Errorf("the block at offset %d is not allocated", offset)
+	}
+	return engine.corruptBlock(blockAt(offset))
+}
+
+// selectError returns the error of an operation whose fault flag is isFailing.
+func (f *FaultInjector) selectError(isFailing bool) error {
+	switch {
+	case f.isPowerCut:
+		return errPowerCut
+	case isFailing:
+		return errInjectedIO
+	default:
+		return nil
+	}
+}
+
+// Read implements Store.
+func (f *FaultInjector) Read(buffer []byte, offset base.DeviceOffset) error {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if err := f.selectError(f.faults.FailReads); err != nil {
+		return err
+	}
+	return f.Store.Read(buffer, offset)
+}
+
+// Write implements Store.
+func (f *FaultInjector) Write(data []byte, offset base.DeviceOffset) error {
+	return f.applyChange(bufferRange(data, offset), func() error {
+		if f.faults.NoSpace {
+			return errInjectedNoSpace
+		}
+		return f.Store.Write(data, offset)
+	})
+}
+
+// Deallocate implements Store.
+func (f *FaultInjector) Deallocate(extent base.DeviceRange) error {
+	return f.applyChange(extent, func() error { return f.Store.Deallocate(extent) })
+}
+
+func (f *FaultInjector) applyChange(extent base.DeviceRange, change func() error) error {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if err := f.selectError(f.faults.FailWrites); err != nil {
+		return err
+	}
+	if f.faults.TrackUnflushed {
+		f.cacheMutex.Lock()
+		defer f.cacheMutex.Unlock()
+		f.recordUndo(extent)
+	}
+	return change()
+}
+
+// recordUndo saves the start of extent. What it cannot read, it cannot undo.
+func (f *FaultInjector) recordUndo(extent base.DeviceRange) {
+	const maxRecordBytes = 4 << 20
+	data := make([]byte, min(extent.Length(), maxRecordBytes))
+	if f.Store.Read(data, extent.Start) != nil {
+		return
+	}
+	f.undoRecords = append(f.undoRecords, undoRecord{extent.Start, data})
+	for f.undoBytes += len(data); f.undoBytes > maxUndoBytes; f.undoRecords = f.undoRecords[1:] {
+		f.undoBytes -= len(f.undoRecords[0].data)
+	}
+}
+
+// Flush implements Store.
+func (f *FaultInjector) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if err := f.selectError(f.faults.FailFlushes); err != nil && !f.faults.HoldFlushes {
+		go waiter.CompleteFlush(0, err)
+		return 0, false
+	}
+	if f.faults.HoldFlushes || f.faults.TrackUnflushed {
+		f.cacheMutex.Lock()
+		defer f.cacheMutex.Unlock()
+		if f.faults.HoldFlushes {
+			f.heldWaiters = append(f.heldWaiters, waiter)
+			return 0, false
+		}
+		f.undoRecords, f.undoBytes = nil, 0
+	}
+	return f.Store.Flush(waiter)
+}
+
+// Close releases held flushes and closes the wrapped store.
+func (f *FaultInjector) Close() error {
+	f.SetFaults(Faults{})
+	return f.Store.Close()
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// file is an open file that is accessed by offset. It bypasses os.File, whose
+// reference count is a contended cache line on the write path.
+type file struct {
+	descriptor int
+	path       string
+}
+
+func openFile(path string, flags int) (file, error) {
+	descriptor, err := unix.Open(path, flags|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	opened := file{descriptor, path}
+	return opened, opened.wrapError("open", err)
+}
+
+// creationFlags keeps a missing file of an existing store from being recreated as zeros.
+func creationFlags(isNew bool) int {
+	if isNew {
+		return unix.O_CREAT
+	}
+	return 0
+}
+
+func (f file) wrapError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.PathError{Op: operation, Path: f.path, Err: err}
+}
+
+func (f file) readAt(buffer []byte, offset int64) error {
+	for len(buffer) > 0 {
+		count, err := unix.Pread(f.descriptor, buffer, offset)
+		if err == nil && count == 0 {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return f.wrapError("read", err)
+		}
+		buffer, offset = buffer[count:], offset+int64(count)
+	}
+	return nil
+}
+
+func (f file) writeAt(data []byte, offset int64) error {
+	for len(data) > 0 {
+		count, err := unix.Pwrite(f.descriptor, data, offset)
+		if err != nil {
+			return f.wrapError("write", err)
+		}
+		data, offset = data[count:], offset+int64(count)
+	}
+	return nil
+}
+
+func (f file) allocate(mode uint32, offset, length int64) error {
+	for {
+		// tmpfs abandons fallocate at any signal, and the Go runtime sends many.
+		if err := unix.Fallocate(f.descriptor, mode, offset, length); !errors.Is(err, unix.EINTR) {
+			return f.wrapError("fallocate", err)
+		}
+	}
+}
+
+func (f file) punchHole(offset, length int64) error {
+	return f.allocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func (f file) truncate(size int64) error {
+	return f.wrapError("truncate", unix.Ftruncate(f.descriptor, size))
+}
+
+func (f file) sync() error { return f.wrapError("fdatasync", unix.Fdatasync(f.descriptor)) }
+
+func (f file) close() error { return f.wrapError("close", unix.Close(f.descriptor)) }
+
+// flipBit corrupts the block at offset, using block as its buffer.
+func (f file) flipBit(block []byte, offset int64) error {
+	if err := f.readAt(block, offset); err != nil {
+		return err
+	}
+	block[len(block)/2] ^= 1
+	return f.writeAt(block, offset)
+}
+
+// measureSpace fills the space fields of Statistics. A field that cannot be measured is 0.
+func measureSpace(files ...file) (statistics Statistics) {
+	for _, measured := range files {
+		var status unix.Stat_t
+		if unix.Fstat(measured.descriptor, &status) == nil {
+			statistics.UsedBytes += uint64(status.Blocks) * 512
+		}
+	}
+	var status unix.Statfs_t
+	if unix.Fstatfs(files[0].descriptor, &status) == nil {
+		statistics.AvailableBytes = status.Bavail * uint64(status.Bsize)
+	}
+	return statistics
+}
+
+// IsMemoryBacked reports whether directory is on tmpfs, where no call of a store waits for a device.
+func IsMemoryBacked(directory string) bool {
+	var status unix.Statfs_t
+	return unix.Statfs(directory, &status) == nil && status.Type == unix.TMPFS_MAGIC
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// replaceFile atomically and durably gives path the content that write produces.
+func replaceFile(path string, write func(io.Writer) error) error {
+	temporary, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriterSize(temporary, 1<<20)
+	if err := errors.Join(write(writer), writer.Flush(), temporary.Sync(), temporary.Close()); err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	if err := os.Rename(temporary.Name(), path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Engine names an on-disk format.
+type Engine string
+
+const (
+	// EngineAutomatic keeps the engine of an existing store. For a new one it
+	// selects EngineInPlace on tmpfs and EngineLog elsewhere.
+	EngineAutomatic Engine = ""
+	// EngineInPlace overwrites a sparse file. On a disk it needs no index
+	// memory or spare space and keeps sequential data sequential, but it saves
+	// random writes several times slower than EngineLog; select it there for
+	// read-mostly units. See journal/unit-store.md.
+	EngineInPlace Engine = "in-place"
+	// EngineLog appends to a log and cleans it in the background.
+	EngineLog Engine = "log"
+)
+
+// MaxSize is the largest capacity of a store, in bytes.
+const MaxSize = 1 << 50
+
+// Options configure Open.
+type Options struct {
+	// Directory holds the store's files and nothing else. Open creates it.
+	Directory string
+	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
+	// from one Open to the next, but not shrink.
+	Size   uint64
+	Engine Engine
+	// Logger receives background errors. Nil discards them.
+	Logger *slog.Logger
+}
+
+const (
+	manifestFileName = "store.json"
+	formatVersion    = 1
+)
+
+// manifest identifies the format of a directory. It is written after the
+// engine's files, so a directory that has it also has them.
+type manifest struct {
+	Version int    `json:"version"`
+	Engine  Engine `json:"engine"`
+	Size    uint64 `json:"size"`
+}
+
+// Open opens the store in options.Directory, or creates one that reads as zeros.
+func Open(options Options) (Store, error) {
+	store, err := openDirectory(options)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
+	}
+	return store, nil
+}
+
+func openDirectory(options Options) (Store, error) {
+	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
+		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, base.BlockSize, MaxSize)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	existing, err := readManifest(options)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isNew {
+		return nil, err
+	}
+	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
+	store, err := openEngine(options, isNew)
+	if err != nil || existing.Size == options.Size {
+		return store, err
+	}
+	if err := writeManifest(options); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+func selectEngine(string) Engine { return EngineInPlace }
+
+func openEngine(options Options, isNew bool) (Store, error) {
+	switch options.Engine {
+	case EngineInPlace:
+		return openInPlaceStore(options, isNew)
+	default:
+		return nil, fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
+	}
+}
+
+// readManifest returns the directory's manifest, if options are compatible with it.
+func readManifest(options Options) (existing manifest, err error) {
+	encoded, err := os.ReadFile(filepath.Join(options.Directory, manifestFileName))
+	if err != nil {
+		return existing, err
+	}
+	switch err = json.Unmarshal(encoded, &existing); {
+	case err != nil:
+		err = fmt.Errorf("decode %s: %w", manifestFileName, err)
+	case existing.Version != formatVersion:
+		err = fmt.Errorf("format version is %d, but this release reads version %d", existing.Version, formatVersion)
+	case options.Engine != EngineAutomatic && options.Engine != existing.Engine:
+		err = fmt.Errorf("engine cannot change from %q to %q", existing.Engine, options.Engine)
+	case options.Size < existing.Size:
+		err = fmt.Errorf("size cannot shrink from %d to %d bytes", existing.Size, options.Size)
+	}
+	return existing, err
+}
+
+func writeManifest(options Options) error {
+	if err := errors.Join(syncDirectory(options.Directory), syncDirectory(filepath.Dir(options.Directory))); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(options.Directory, manifestFileName), func(writer io.Writer) error {
+		return json.NewEncoder(writer).Encode(manifest{Version: formatVersion, Engine: options.Engine, Size: options.Size})
+	})
+}
