@@ -6,8 +6,6 @@ const (
 	// maxBatchPDUCount and maxBatchLength bound one socket write.
 	maxBatchPDUCount = 256
 	maxBatchLength   = 1 << 20
-	// maxInlineBatchCount bounds the work that one caller of Send does for others.
-	maxInlineBatchCount = 4
 )
 
 var padding [3]byte
@@ -48,28 +46,7 @@ func (s *Session) Send() {
 	}
 	buffers := s.buildBatchLocked()
 	s.mutex.Unlock()
-
-	for batchCount := 1; len(buffers) > 0; batchCount++ {
-		unsent, err := s.conn.TryWriteBuffers(buffers)
-		if err != nil {
-			s.fail(err)
-		} else if len(unsent) > 0 || batchCount == maxInlineBatchCount {
-			go s.sendInBackground(unsent)
-			return
-		}
-		buffers = s.buildBatch()
-	}
-}
-
-func (s *Session) sendInBackground(buffers [][]byte) {
-	for {
-		if err := s.conn.WriteBuffers(buffers); err != nil {
-			s.fail(err)
-		}
-		if buffers = s.buildBatch(); len(buffers) == 0 {
-			return
-		}
-	}
+	s.sender.Send(buffers)
 }
 
 func (s *Session) buildBatch() [][]byte {

@@ -56,6 +56,7 @@ type Command struct {
 type Session struct {
 	// Constant after login.
 	conn           *rawsocket.Conn
+	sender         rawsocket.Sender
 	portal         string
 	lun            uint64
 	limits         limits

@@ -1,0 +1,242 @@
+package nbd
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+var bigEndian = binary.BigEndian
+
+// handshake runs the option phase of one connection.
+type handshake struct {
+	socket  *rawsocket.Conn
+	reader  *bufio.Reader
+	exports Exports
+
+	option option // The option being answered.
+	output []byte // Its replies.
+
+	clientFlags          uint32
+	hasStructuredReplies bool
+	hasAllocationContext bool
+	device               Device // Set when the phase ends.
+	size                 int64  // The size that the client was told.
+}
+
+func (h *handshake) negotiate(ctx context.Context) error {
+	h.output = bigEndian.AppendUint64(h.output, magicInitial)
+	h.output = bigEndian.AppendUint64(h.output, magicOption)
+	h.output = bigEndian.AppendUint16(h.output, flagFixedNewstyle|flagNoZeroes)
+	if err := h.flushOutput(); err != nil {
+		return err
+	}
+	if err := binary.Read(h.reader, bigEndian, &h.clientFlags); err != nil {
+		return err
+	}
+	if h.clientFlags&^(flagFixedNewstyle|flagNoZeroes) != 0 {
+		return fmt.Errorf("unknown NBD client flags %#x", h.clientFlags)
+	}
+	for h.device == nil {
+		data, err := h.readOption()
+		if err != nil {
+			return err
+		}
+		if err := h.handleOption(ctx, data); err != nil {
+			return err
+		}
+		if err := h.flushOutput(); err != nil {
+			return err
+		}
+	}
+	return h.socket.SetDeadline(time.Time{})
+}
+
+// flushOutput writes the replies and starts the timeout for the client's next option.
+func (h *handshake) flushOutput() error {
+	if err := h.socket.SetDeadline(time.Now().Add(optionTimeout)); err != nil {
+		return err
+	}
+	_, err := h.socket.Write(h.output)
+	h.output = nil
+	return err
+}
+
+func (h *handshake) readOption() ([]byte, error) {
+	var header struct {
+		Magic  uint64
+		Option option
+		Length uint32
+	}
+	if err := binary.Read(h.reader, bigEndian, &header); err != nil {
+		return nil, err
+	}
+	if header.Magic != magicOption {
+		return nil, fmt.Errorf("NBD option has magic %#x, expected %#x", header.Magic, magicOption)
+	}
+	if header.Length > maxOptionLength {
+		return nil, fmt.Errorf("NBD option %d has %d bytes, the limit is %d", header.Option, header.Length, maxOptionLength)
+	}
+	h.option = header.Option
+	data := make([]byte, header.Length)
+	_, err := io.ReadFull(h.reader, data)
+	return data, err
+}
+
+func (h *handshake) addReply(reply optionReply, data []byte) {
+	h.output = bigEndian.AppendUint64(h.output, magicOptionReply)
+	h.output = bigEndian.AppendUint32(h.output, uint32(h.option))
+	h.output = bigEndian.AppendUint32(h.output, uint32(reply))
+	h.output = bigEndian.AppendUint32(h.output, uint32(len(data)))
+	h.output = append(h.output, data...)
+}
+
+func (h *handshake) addError(reply optionReply, message string) { h.addReply(reply, []byte(message)) }
+
+// handleOption answers one option. An error ends the connection.
+func (h *handshake) handleOption(ctx context.Context, data []byte) error {
+	switch {
+	case h.option == optionExportName:
+		return h.handleExportName(ctx, string(data))
+	case h.option == optionAbort:
+		h.addReply(replyAck, nil)
+		_ = h.flushOutput() // The client need not wait for this reply.
+		return errDisconnect
+	case (h.option == optionList || h.option == optionStructuredReply) && len(data) > 0:
+		h.addError(replyErrorInvalid, "option takes no data")
+	case h.option == optionList:
+		h.handleList(ctx)
+	case h.option == optionStructuredReply:
+		h.hasStructuredReplies = true
+		h.addReply(replyAck, nil)
+	case h.option == optionInfo || h.option == optionGo:
+		h.handleInfo(ctx, decoder{data: data})
+	case h.option == optionListMetaContext || h.option == optionSetMetaContext:
+		h.handleMetaContext(decoder{data: data})
+	default:
+		h.addError(replyErrorUnsupported, fmt.Sprintf("option %d is not supported", h.option))
+	}
+	return nil
+}
+
+func (h *handshake) openDevice(ctx context.Context, name string) (int64, error) {
+	device, err := h.exports.OpenDevice(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	h.device, h.size = device, device.Size()
+	return h.size, nil
+}
+
+func appendExportInfo(buffer []byte, size int64) []byte {
+	return bigEndian.AppendUint16(bigEndian.AppendUint64(buffer, uint64(size)), transmissionFlags)
+}
+
+func (h *handshake) handleExportName(ctx context.Context, name string) error {
+	const reservedLength = 124
+	size, err := h.openDevice(ctx, name)
+	if err != nil {
+		return err
+	}
+	h.output = appendExportInfo(h.output, size)
+	if h.clientFlags&flagNoZeroes == 0 {
+		h.output = append(h.output, make([]byte, reservedLength)...)
+	}
+	return nil
+}
+
+func (h *handshake) handleList(ctx context.Context) {
+	names, err := h.exports.ListNames(ctx)
+	if err != nil {
+		h.addError(replyErrorUnknown, err.Error())
+		return
+	}
+	for _, name := range names {
+		h.addReply(replyServer, append(bigEndian.AppendUint32(nil, uint32(len(name))), name...))
+	}
+	h.addReply(replyAck, nil)
+}
+
+func (h *handshake) handleInfo(ctx context.Context, d decoder) {
+	name := d.takeString()
+	d.takeBytes(2 * d.takeInteger(2)) // The requested items: the reply is always the same.
+	if !d.isConsumed() {
+		h.addError(replyErrorInvalid, "lengths of the name and the information requests do not match the option length")
+		return
+	}
+	getSize := h.exports.GetSize
+	if h.option == optionGo {
+		getSize = h.openDevice
+	}
+	size, err := getSize(ctx, name)
+	if err != nil {
+		h.addError(replyErrorUnknown, err.Error())
+		return
+	}
+	h.addReply(replyInfo, appendExportInfo(bigEndian.AppendUint16(nil, infoExport), size))
+	blockSizes := bigEndian.AppendUint16(nil, infoBlockSize)
+	for _, blockSize := range []uint32{1, preferredBlockSize, MaxPayloadLength} {
+		blockSizes = bigEndian.AppendUint32(blockSizes, blockSize)
+	}
+	h.addReply(replyInfo, blockSizes)
+	h.addReply(replyAck, nil)
+}
+
+func (h *handshake) handleMetaContext(d decoder) {
+	isList := h.option == optionListMetaContext
+	d.takeString() // The export name: every export has the same context.
+	queryCount := d.takeInteger(4)
+	isMatched := isList && queryCount == 0
+	for ; queryCount > 0 && !d.isTruncated; queryCount-- {
+		query := d.takeString()
+		isMatched = isMatched || query == allocationContextName || isList && query == "base:"
+	}
+	if !d.isConsumed() {
+		h.addError(replyErrorInvalid, "lengths of the name and the queries do not match the option length")
+		return
+	}
+	var contextID uint32
+	if !isList {
+		if !h.hasStructuredReplies {
+			h.addError(replyErrorInvalid, "metadata contexts require structured replies")
+			return
+		}
+		h.hasAllocationContext, contextID = isMatched, allocationContextID
+	}
+	if isMatched {
+		h.addReply(replyMetaContext, append(bigEndian.AppendUint32(nil, contextID), allocationContextName...))
+	}
+	h.addReply(replyAck, nil)
+}
+
+// decoder reads the fields of an option. Past the end it returns zero values.
+type decoder struct {
+	data        []byte
+	isTruncated bool
+}
+
+func (d *decoder) isConsumed() bool { return !d.isTruncated && len(d.data) == 0 }
+
+func (d *decoder) takeBytes(length int) []byte {
+	if length > len(d.data) {
+		d.isTruncated = true
+		return nil
+	}
+	field := d.data[:length]
+	d.data = d.data[length:]
+	return field
+}
+
+func (d *decoder) takeInteger(size int) (value int) {
+	for _, digit := range d.takeBytes(size) {
+		value = value<<8 | int(digit)
+	}
+	return value
+}
+
+func (d *decoder) takeString() string { return string(d.takeBytes(d.takeInteger(4))) }

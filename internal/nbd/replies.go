@@ -1,0 +1,130 @@
+package nbd
+
+import (
+	"sync"
+
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+// replyQueue owns the requests of one connection: it bounds and recycles them,
+// and writes their replies in batches.
+type replyQueue struct {
+	isStructured bool
+	sender       rawsocket.Sender
+
+	mutex         sync.Mutex
+	released      sync.Cond // Signalled when requests are recycled, and on cancel.
+	pendingCount  int       // Requests whose reply is not yet written.
+	pendingLength int       // The sum of their len(Data).
+	free          []*Request
+	completed     []*Request
+	sending       []*Request
+	buffers       [][]byte
+	isCorked      bool // The reader is submitting, and will send afterwards.
+	isSending     bool
+	isCancelled   bool
+}
+
+func newReplyQueue(socket *rawsocket.Conn, isStructured bool) *replyQueue {
+	q := &replyQueue{isStructured: isStructured}
+	q.released.L = &q.mutex
+	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleError: func(error) { socket.Conn.Close() }}
+	return q
+}
+
+// newRequest accounts for a request that will carry dataLength bytes. It also
+// reports whether the connection has now reached a limit.
+func (q *replyQueue) newRequest(dataLength int) (request *Request, isFull bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pendingCount++
+	q.pendingLength += dataLength
+	if last := len(q.free) - 1; last >= 0 {
+		request, q.free = q.free[last], q.free[:last]
+	} else {
+		request = &Request{replies: q}
+	}
+	return request, !q.hasCapacity()
+}
+
+func (q *replyQueue) hasCapacity() bool {
+	return q.pendingCount < maxPendingCount && q.pendingLength < maxPendingLength
+}
+
+func (q *replyQueue) isEmpty() bool { return q.pendingCount == 0 }
+
+// waitUntil blocks until condition, which runs under the mutex, holds or the queue is cancelled.
+func (q *replyQueue) waitUntil(condition func(*replyQueue) bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for !q.isCancelled && !condition(q) {
+		q.released.Wait()
+	}
+}
+
+func (q *replyQueue) cancel() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isCancelled = true
+	q.released.Signal()
+}
+
+// cork holds replies back until uncork.
+func (q *replyQueue) cork() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isCorked = true
+}
+
+func (q *replyQueue) uncork() {
+	q.mutex.Lock()
+	q.isCorked = false
+	q.sendAndUnlock(false)
+}
+
+func (q *replyQueue) add(request *Request) {
+	q.mutex.Lock()
+	q.completed = append(q.completed, request)
+	q.sendAndUnlock(len(q.completed) < q.pendingCount)
+}
+
+// sendAndUnlock starts writing the completed requests. With isMoreExpected it
+// leaves that to a new goroutine, so that a burst of completions shares a write.
+func (q *replyQueue) sendAndUnlock(isMoreExpected bool) {
+	if q.isCorked || q.isSending {
+		q.mutex.Unlock()
+		return
+	}
+	q.isSending = true
+	q.mutex.Unlock()
+	if isMoreExpected {
+		go q.sender.SendBlocking(nil)
+	} else {
+		q.sender.Send(q.buildBatch())
+	}
+}
+
+// buildBatch recycles the requests of the previous batch and returns the next.
+func (q *replyQueue) buildBatch() [][]byte {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, request := range q.sending {
+		q.pendingCount--
+		q.pendingLength -= len(request.Data)
+		request.releaseData()
+	}
+	q.free = append(q.free, q.sending...)
+	q.released.Signal()
+
+	q.sending, q.completed = q.completed, q.sending[:0]
+	clear(q.buffers)
+	q.buffers = q.buffers[:0]
+	for _, request := range q.sending {
+		q.buffers = append(q.buffers, request.header)
+		if request.Command == CommandRead && request.errno == Success {
+			q.buffers = append(q.buffers, request.Data)
+		}
+	}
+	q.isSending = len(q.buffers) > 0
+	return q.buffers
+}

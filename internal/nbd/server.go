@@ -1,0 +1,77 @@
+// Package nbd is a server for the fixed newstyle Network Block Device protocol,
+// with structured replies and base:allocation block status.
+//
+// It hands a Device every request that one socket read delivered, and answers
+// the requests that completed meanwhile in one socket write.
+package nbd
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+// Limits of one connection.
+const (
+	// MaxPayloadLength bounds a read or a write.
+	MaxPayloadLength = 32 << 20
+	// The server stops reading while this many requests or payload bytes are unanswered.
+	maxPendingCount  = 1024
+	maxPendingLength = 2 * MaxPayloadLength
+
+	maxOptionLength   = 16 << 10
+	optionTimeout     = 30 * time.Second
+	receiveBufferSize = 128 << 10
+)
+
+// Exports is the set of devices that one client may use.
+type Exports interface {
+	// ListNames returns the name of every export.
+	ListNames(ctx context.Context) ([]string, error)
+	// GetSize returns the size of an export without opening it.
+	GetSize(ctx context.Context, name string) (int64, error)
+	// OpenDevice opens the export that the client selected. It succeeds at most
+	// once per connection. The client is shown the text of an error.
+	OpenDevice(ctx context.Context, name string) (Device, error)
+}
+
+// Device is an open export. Its requests are non-empty and inside its size.
+type Device interface {
+	Size() int64
+	// Submit starts requests in order, without blocking, and must not keep the slice.
+	Submit(requests []*Request)
+	// ListRegions describes a non-empty prefix of the given range.
+	ListRegions(ctx context.Context, offset, length int64) ([]Region, Errno)
+}
+
+// Region is a run of data, or a hole that reads as zeros.
+type Region struct {
+	Length int64
+	IsHole bool
+}
+
+// errDisconnect is the client's orderly end of a connection.
+var errDisconnect = errors.New("client disconnected")
+
+// Serve speaks NBD on conn until the client leaves or ctx ends, and closes conn.
+// It returns nil only after NBD_CMD_DISC or NBD_OPT_ABORT. Unless ctx has ended,
+// every request has completed by then.
+func Serve(ctx context.Context, conn net.Conn, exports Exports) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	socket := rawsocket.New(conn)
+	h := handshake{socket: socket, reader: bufio.NewReaderSize(socket, receiveBufferSize), exports: exports}
+	err := h.negotiate(ctx)
+	if err == nil {
+		err = newTransmission(&h).serveRequests(ctx)
+	}
+	if errors.Is(err, errDisconnect) {
+		return nil
+	}
+	return err
+}
