@@ -1,0 +1,150 @@
+// Package retention keeps the unsynced writes of one file, in order, until
+// they are durable on a unit.
+//
+// A Log is one memory mapping: a header, a ring of descriptors, and data
+// segments. It is anonymous, or backed by a file that outlives the process.
+// Append copies the data, fills in a descriptor and only then advances the
+// header's end; Release advances the header's start and only then reuses the
+// data. Each of the two is a single atomic store, so a process killed at any
+// instruction leaves exactly the records between them. Nothing is flushed: the
+// log protects against the loss of a process, not of the machine.
+//
+// Free segments are reused last in, first out, so a file that syncs often
+// keeps touching the same few cache lines however large its log may grow.
+package retention
+
+import (
+	"errors"
+	"os"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// MaxRecordSize is the largest Data of a Record, in bytes.
+const MaxRecordSize = segmentSize
+
+// ErrFull is returned by Append until Release makes room.
+var ErrFull = errors.New("retention log is full")
+
+// Sequence numbers the records of a Log in the order of Append.
+type Sequence uint64
+
+// Record is one write or zeroing of whole sectors.
+type Record struct {
+	Range base.FileRange
+	// Data has the length of Range, or is nil for a zeroing.
+	Data []byte
+	// PaddingSize counts the bytes at the end of Data that only fill the last
+	// sector. They must not extend the file.
+	PaddingSize uint32
+}
+
+// Log is a bounded queue of records. It is not safe for concurrent use.
+type Log struct {
+	file        *os.File // Nil for an anonymous mapping.
+	mapping     []byte
+	header      *header
+	descriptors *[descriptorCount]descriptor
+	data        []byte
+
+	start, end Sequence // Equal to the header's.
+	// The next record goes to data[position:limit], the unused part of a segment.
+	position, limit uint32
+	// recordCounts has an element for each segment that is backed by memory.
+	recordCounts []uint32
+	freeSegments []uint32
+}
+
+// Start returns the sequence of the oldest record.
+func (l *Log) Start() Sequence { return l.start }
+
+// End returns the sequence that the next record will get.
+func (l *Log) End() Sequence { return l.end }
+
+// IsEmpty reports whether the log has no record.
+func (l *Log) IsEmpty() bool { return l.start == l.end }
+
+// Append copies record to the end of the log.
+func (l *Log) Append(record Record) error {
+	if l.end-l.start == descriptorCount {
+		return ErrFull
+	}
+	position := uint32(noData)
+	if record.Data != nil {
+		size := uint32(len(record.Data))
+		if l.limit-l.position < size {
+			if err := l.openSegment(); err != nil {
+				return err
+			}
+		}
+		position = l.position
+		copy(l.data[position:], record.Data)
+		l.position += size
+		l.recordCounts[position/segmentSize]++
+	}
+	l.descriptors[l.end%descriptorCount] = descriptor{record.Range, position, record.PaddingSize}
+	l.end++
+	l.header.end.Store(uint64(l.end))
+	return nil
+}
+
+// openSegment points position and limit at an empty segment.
+func (l *Log) openSegment() error {
+	segment := uint32(len(l.recordCounts))
+	if last := len(l.freeSegments) - 1; last >= 0 {
+		segment, l.freeSegments = l.freeSegments[last], l.freeSegments[:last]
+	} else {
+		if int(segment)*segmentSize == len(l.data) {
+			return ErrFull
+		}
+		if err := l.reserveMemory(dataOffset+int64(segment)*segmentSize, segmentSize); err != nil {
+			return err
+		}
+		l.recordCounts = append(l.recordCounts, 0)
+	}
+	l.position, l.limit = segment*segmentSize, (segment+1)*segmentSize
+	return nil
+}
+
+// Get returns the record with the given sequence. Its Data is valid until it is released.
+func (l *Log) Get(sequence Sequence) Record {
+	entry := &l.descriptors[sequence%descriptorCount]
+	record := Record{Range: entry.fileRange, PaddingSize: entry.paddingSize}
+	if entry.position != noData {
+		record.Data = l.data[entry.position:][:entry.fileRange.Length()]
+	}
+	return record
+}
+
+// FindOverlap returns the newest record that overlaps fileRange.
+func (l *Log) FindOverlap(fileRange base.FileRange) (Sequence, bool) {
+	for sequence := l.end; sequence > l.start; sequence-- {
+		other := &l.descriptors[(sequence-1)%descriptorCount].fileRange
+		if other.Start < fileRange.End && fileRange.Start < other.End {
+			return sequence - 1, true
+		}
+	}
+	return 0, false
+}
+
+// Release drops the records before end.
+func (l *Log) Release(end Sequence) {
+	if end <= l.start {
+		return
+	}
+	l.header.start.Store(uint64(end))
+	for ; l.start < end; l.start++ {
+		position := l.descriptors[l.start%descriptorCount].position
+		if position == noData {
+			continue
+		}
+		segment := position / segmentSize
+		if l.recordCounts[segment]--; l.recordCounts[segment] > 0 {
+			continue
+		}
+		l.freeSegments = append(l.freeSegments, segment)
+		if l.limit == (segment+1)*segmentSize {
+			l.position, l.limit = 0, 0
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package retention
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// The format is in the byte order of the machine, which a log never leaves.
+const (
+	formatMagic     = 0x4e544552 // "RETN"
+	formatVersion   = 1
+	headerSize      = 8 << 10
+	descriptorCount = 4096
+	segmentSize     = 256 << 10
+	dataOffset      = 128 << 10 // After the header and the descriptors.
+	maxSegmentCount = 4096
+	noData          = 1<<32 - 1
+	filePattern     = "*.retained"
+
+	// MaxLabelSize is the largest label of a Log, in bytes.
+	MaxLabelSize = headerSize - 64
+	// MaxRecordCount is the largest number of records in a Log.
+	MaxRecordCount = descriptorCount
+)
+
+type header struct {
+	magic      atomic.Uint32 // Stored last, so 0 marks an unfinished file.
+	version    uint32
+	start, end atomic.Uint64
+	labelSize  uint32
+	label      [MaxLabelSize]byte
+}
+
+type descriptor struct {
+	fileRange   base.FileRange
+	position    uint32 // Offset in the data segments, or noData.
+	paddingSize uint32
+}
+
+// Create returns an empty log for capacity bytes of data. With a directory it
+// is a new file there, which Recover returns with its label; without, it is anonymous.
+func Create(directory string, capacity int, label []byte) (Log, error) {
+	if len(label) > MaxLabelSize {
+		return Log{}, fmt.Errorf("retention log label has %d bytes, limit is %d", len(label), MaxLabelSize)
+	}
+	var log Log
+	if err := log.createMapping(directory, dataOffset+capacity/segmentSize*segmentSize); err != nil {
+		return Log{}, errors.Join(fmt.Errorf("create retention log: %w", err), log.Close())
+	}
+	log.header.version = formatVersion
+	log.header.labelSize = uint32(copy(log.header.label[:], label))
+	log.header.magic.Store(formatMagic)
+	return log, nil
+}
+
+func (l *Log) createMapping(directory string, size int) (err error) {
+	if directory == "" {
+		return l.mapMemory(-1, size, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	}
+	if l.file, err = os.CreateTemp(directory, filePattern); err != nil {
+		return err
+	}
+	if err := errors.Join(l.file.Truncate(int64(size)), l.reserveMemory(0, dataOffset)); err != nil {
+		return err
+	}
+	return l.mapMemory(int(l.file.Fd()), size, unix.MAP_SHARED)
+}
+
+func (l *Log) mapMemory(fileDescriptor, size, flags int) (err error) {
+	if l.mapping, err = unix.Mmap(fileDescriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, flags); err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	l.header = (*header)(unsafe.Pointer(&l.mapping[0]))
+	l.descriptors = (*[descriptorCount]descriptor)(unsafe.Pointer(&l.mapping[headerSize]))
+	l.data = l.mapping[dataOffset:]
+	return nil
+}
+
+// reserveMemory allocates part of the file, so that a full file system gives
+// an error here and not SIGBUS at the first store.
+func (l *Log) reserveMemory(offset, size int64) error {
+	if l.file == nil {
+		return nil
+	}
+	for {
+		if err := unix.Fallocate(int(l.file.Fd()), 0, offset, size); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fallocate "+l.file.Name(), err)
+		}
+	}
+}
+
+// Recover opens the logs in directory that have records, and removes the others.
+func Recover(directory string) ([]Log, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var logs []Log
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != filepath.Ext(filePattern) {
+			continue
+		}
+		var log Log
+		path := filepath.Join(directory, entry.Name())
+		if err := log.openFile(path); err != nil {
+			err = fmt.Errorf("recover retention log %s: %w", path, err)
+			for _, opened := range append(logs, log) {
+				err = errors.Join(err, opened.unmap())
+			}
+			return nil, err
+		}
+		if !log.IsEmpty() {
+			logs = append(logs, log)
+		} else if err := log.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return logs, nil
+}
+
+func (l *Log) openFile(path string) (err error) {
+	if l.file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+		return err
+	}
+	info, err := l.file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	if dataSize := info.Size() - dataOffset; dataSize <= 0 || dataSize%segmentSize != 0 || dataSize > maxSegmentCount*segmentSize {
+		return fmt.Errorf("invalid file size %d", info.Size())
+	}
+	if err := l.mapMemory(int(l.file.Fd()), int(info.Size()), unix.MAP_SHARED); err != nil {
+		return err
+	}
+	magic, start, end := l.header.magic.Load(), l.header.start.Load(), l.header.end.Load()
+	switch {
+	case magic == 0:
+		return nil
+	case magic != formatMagic || l.header.version != formatVersion:
+		return fmt.Errorf("magic %#x, version %d: expected %#x, %d", magic, l.header.version, formatMagic, formatVersion)
+	case start > end || end-start > descriptorCount || l.header.labelSize > MaxLabelSize:
+		return fmt.Errorf("invalid header: start %d, end %d, label size %d", start, end, l.header.labelSize)
+	}
+	l.start, l.end = Sequence(start), Sequence(end)
+	return l.rebuildSegments()
+}
+
+// rebuildSegments derives the record counts and the free list from the descriptors.
+func (l *Log) rebuildSegments() error {
+	for sequence := l.start; sequence < l.end; sequence++ {
+		entry := l.descriptors[sequence%descriptorCount]
+		if entry.position == noData {
+			continue
+		}
+		if int(entry.position) >= len(l.data) || entry.fileRange.Length() > uint64(segmentSize-entry.position%segmentSize) {
+			return fmt.Errorf("record %d has invalid position %d for range %v", sequence, entry.position, entry.fileRange)
+		}
+		segment := int(entry.position / segmentSize)
+		for len(l.recordCounts) <= segment {
+			l.recordCounts = append(l.recordCounts, 0)
+		}
+		l.recordCounts[segment]++
+	}
+	for segment, recordCount := range l.recordCounts {
+		if recordCount == 0 {
+			l.freeSegments = append(l.freeSegments, uint32(segment))
+		}
+	}
+	return nil
+}
+
+// IsOpen reports whether l came from Create or Recover and has not been closed.
+// Any other Log is empty, and supports everything but Append and Label.
+func (l *Log) IsOpen() bool { return l.mapping != nil }
+
+// Label returns the label given to Create. It is valid until Close.
+func (l *Log) Label() []byte { return l.header.label[:l.header.labelSize] }
+
+// Shrink returns all segments but one to the system, if the log is empty.
+func (l *Log) Shrink() error {
+	if !l.IsEmpty() || len(l.recordCounts) <= 1 {
+		return nil
+	}
+	advice := unix.MADV_DONTNEED
+	if l.file != nil {
+		advice = unix.MADV_REMOVE
+	}
+	l.recordCounts, l.freeSegments = l.recordCounts[:1], append(l.freeSegments[:0], 0)
+	return os.NewSyscallError("madvise", unix.Madvise(l.data[segmentSize:], advice))
+}
+
+// Close unmaps the log. Its file is removed if it is empty, and otherwise left for Recover.
+func (l *Log) Close() (err error) {
+	if l.file != nil && l.IsEmpty() {
+		err = os.Remove(l.file.Name())
+	}
+	return errors.Join(err, l.unmap())
+}
+
+func (l *Log) unmap() (err error) {
+	if l.mapping != nil {
+		err = os.NewSyscallError("munmap", unix.Munmap(l.mapping))
+	}
+	if l.file != nil {
+		err = errors.Join(err, l.file.Close())
+	}
+	*l = Log{}
+	return err
+}
