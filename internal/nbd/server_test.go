@@ -1,0 +1,275 @@
+package nbd
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+const memoryDeviceSize = 1 << 20
+
+// memoryDevice is the single export "disk". Its first block is data and the rest a hole.
+type memoryDevice struct {
+	data       []byte
+	batchSizes []int
+	fuaCount   int
+	held       chan *Request // If set, requests go here instead of completing.
+}
+
+func newMemoryDevice() *memoryDevice { return &memoryDevice{data: make([]byte, memoryDeviceSize)} }
+
+func (d *memoryDevice) ListNames(context.Context) ([]string, error) { return []string{"disk"}, nil }
+func (d *memoryDevice) Size() int64                                 { return memoryDeviceSize }
+
+func (d *memoryDevice) GetSize(_ context.Context, name string) (int64, error) {
+	if name != "disk" {
+		return 0, errors.New("no such export")
+	}
+	return memoryDeviceSize, nil
+}
+
+func (d *memoryDevice) OpenDevice(ctx context.Context, name string) (Device, error) {
+	_, err := d.GetSize(ctx, name)
+	return d, err
+}
+
+func (d *memoryDevice) ListRegions(_ context.Context, _, length int64) ([]Region, Errno) {
+	return []Region{{Length: 4096}, {Length: length - 4096, IsHole: true}}, Success
+}
+
+func (d *memoryDevice) Submit(requests []*Request) {
+	d.batchSizes = append(d.batchSizes, len(requests))
+	for _, request := range requests {
+		if d.held != nil {
+			d.held <- request
+			continue
+		}
+		switch target := d.data[request.Offset:][:request.Length]; request.Command {
+		case CommandRead:
+			copy(request.Data, target)
+		case CommandWrite:
+			copy(target, request.Data)
+		default:
+			clear(target)
+		}
+		if request.IsFUA() {
+			d.fuaCount++
+		}
+		request.Complete(Success)
+	}
+}
+
+func encodeFields(fields ...any) (data []byte) {
+	for _, field := range fields {
+		if text, ok := field.(string); ok {
+			field = []byte(text)
+		}
+		var err error
+		if data, err = binary.Append(data, bigEndian, field); err != nil {
+			panic(err)
+		}
+	}
+	return data
+}
+
+func encodeTestOption(o option, fields ...any) []byte {
+	data := encodeFields(fields...)
+	return encodeFields(uint64(magicOption), o, uint32(len(data)), data)
+}
+
+func encodeTestRequest(command Command, flags uint16, offset uint64, length uint32) []byte {
+	return encodeFields(uint32(magicRequest), flags, command, uint64(7), offset, length)
+}
+
+func encodeSimpleReply(errno Errno) []byte {
+	return encodeFields(uint32(magicSimpleReply), errno, uint64(7))
+}
+
+func encodeChunk(chunkType uint16, fields ...any) []byte {
+	data := encodeFields(fields...)
+	return encodeFields(uint32(magicStructuredReply), uint16(flagDone), chunkType, uint64(7), uint32(len(data)), data)
+}
+
+var (
+	testClientFlags  = encodeFields(uint32(flagFixedNewstyle | flagNoZeroes))
+	goOption         = encodeTestOption(optionGo, uint32(4), "disk", uint16(0))
+	structuredOption = encodeTestOption(optionStructuredReply)
+	contextOption    = encodeTestOption(optionSetMetaContext, uint32(4), "disk", uint32(1), uint32(len(allocationContextName)), allocationContextName)
+)
+
+// rawPeer is the client end of a served pipe.
+type rawPeer struct {
+	t      *testing.T
+	conn   net.Conn
+	result chan error
+}
+
+func startServer(t *testing.T, device *memoryDevice) *rawPeer {
+	local, remote := net.Pipe()
+	t.Cleanup(func() { local.Close() })
+	p := &rawPeer{t: t, conn: local, result: make(chan error, 1)}
+	go func() { p.result <- Serve(t.Context(), remote, device) }()
+	p.expectBytes(encodeFields("NBDMAGIC", "IHAVEOPT", uint16(3)))
+	p.sendBytes(testClientFlags)
+	return p
+}
+
+func (p *rawPeer) sendBytes(messages ...[]byte) {
+	p.t.Helper()
+	if _, err := p.conn.Write(slices.Concat(messages...)); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func (p *rawPeer) receiveBytes(length int) []byte {
+	p.t.Helper()
+	data := make([]byte, length)
+	if _, err := io.ReadFull(p.conn, data); err != nil {
+		p.t.Fatal(err)
+	}
+	return data
+}
+
+func (p *rawPeer) expectBytes(messages ...[]byte) {
+	p.t.Helper()
+	expected := slices.Concat(messages...)
+	if actual := p.receiveBytes(len(expected)); !bytes.Equal(actual, expected) {
+		p.t.Fatalf("received %x, expected %x", actual, expected)
+	}
+}
+
+// exchangeOption sends an option and checks the type of its final reply.
+func (p *rawPeer) exchangeOption(message []byte, expected optionReply) {
+	p.t.Helper()
+	p.sendBytes(message)
+	for {
+		header := p.receiveBytes(20)
+		p.receiveBytes(int(bigEndian.Uint32(header[16:])))
+		if reply := optionReply(bigEndian.Uint32(header[12:])); reply == expected {
+			return
+		} else if reply == replyAck || reply >= 1<<31 {
+			p.t.Fatalf("final option reply %#x, expected %#x", reply, expected)
+		}
+	}
+}
+
+func TestRequestsOfOneReadAreOneBatch(t *testing.T) {
+	device := newMemoryDevice()
+	p := startServer(t, device)
+	p.exchangeOption(goOption, replyAck)
+	p.sendBytes(encodeTestRequest(CommandWrite, flagFUA, 3, 5), []byte("hello"),
+		encodeTestRequest(CommandWriteZeroes, flagNoHole, 4, 1),
+		encodeTestRequest(CommandFlush, flagFUA, 0, 0),
+		encodeTestRequest(CommandRead, 0, 2, 7))
+	p.expectBytes(bytes.Repeat(encodeSimpleReply(Success), 4), []byte("\x00h\x00llo\x00"))
+	p.sendBytes(encodeTestRequest(commandDisconnect, 0, 0, 0))
+	if err := <-p.result; err != nil || !slices.Equal(device.batchSizes, []int{4}) || device.fuaCount != 1 {
+		t.Fatalf("Serve = %v, batch sizes %v, FUA count %d; expected nil, [4], 1", err, device.batchSizes, device.fuaCount)
+	}
+}
+
+func TestStructuredReplies(t *testing.T) {
+	p := startServer(t, newMemoryDevice())
+	for _, message := range [][]byte{structuredOption, contextOption, goOption} {
+		p.exchangeOption(message, replyAck)
+	}
+	p.sendBytes(encodeTestRequest(CommandRead, 0, 9, 2))
+	p.expectBytes(encodeChunk(chunkOffsetData, uint64(9), "\x00\x00"))
+	p.sendBytes(encodeTestRequest(CommandRead, 0, memoryDeviceSize, 1))
+	p.expectBytes(encodeChunk(chunkError, EINVAL, uint16(0)))
+	p.sendBytes(encodeTestRequest(commandBlockStatus, 0, 0, 12288))
+	p.expectBytes(encodeChunk(chunkBlockStatus, []uint32{allocationContextID, 4096, 0, 8192, stateHole | stateZero}))
+	p.sendBytes(encodeTestRequest(commandBlockStatus, flagRequestOne, 0, 12288))
+	p.expectBytes(encodeChunk(chunkBlockStatus, []uint32{allocationContextID, 4096, 0}))
+}
+
+func TestInvalidInputGetsAnErrorAndKeepsTheConnection(t *testing.T) {
+	p := startServer(t, newMemoryDevice())
+	p.exchangeOption(encodeTestOption(99), replyErrorUnsupported)
+	p.exchangeOption(encodeTestOption(optionList, "x"), replyErrorInvalid)
+	p.exchangeOption(encodeTestOption(optionGo, uint32(math.MaxUint32), "disk"), replyErrorInvalid)
+	p.exchangeOption(encodeTestOption(optionGo, uint32(1), "x", uint16(0)), replyErrorUnknown)
+	p.exchangeOption(contextOption, replyErrorInvalid)
+	p.exchangeOption(goOption, replyAck)
+	for _, testCase := range []struct {
+		message  []byte
+		expected Errno
+	}{
+		{encodeTestRequest(99, 0, 0, 0), EINVAL},
+		{encodeTestRequest(CommandRead, 1<<15, 0, 1), EINVAL},
+		{encodeTestRequest(CommandRead, 0, 0, math.MaxUint32), EINVAL},
+		{encodeTestRequest(CommandTrim, 0, math.MaxUint64, 2), EINVAL},
+		{encodeTestRequest(commandBlockStatus, 0, 0, 1), EINVAL},
+		{append(encodeTestRequest(CommandWrite, 0, memoryDeviceSize-1, 2), "ab"...), ENOSPC},
+		{encodeTestRequest(CommandFlush, 0, 0, 0), Success},
+	} {
+		p.sendBytes(testCase.message)
+		p.expectBytes(encodeSimpleReply(testCase.expected))
+	}
+}
+
+func TestUnrecoverableInputClosesTheConnection(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isAfterGo bool
+		message   []byte
+		expected  string
+	}{
+		"option magic":     {false, make([]byte, 16), "magic"},
+		"oversized option": {false, encodeFields(uint64(magicOption), optionGo, uint32(math.MaxUint32)), "limit"},
+		"request magic":    {true, make([]byte, requestHeaderSize), "magic"},
+		"oversized write":  {true, encodeTestRequest(CommandWrite, 0, 0, MaxPayloadLength+1), "limit"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startServer(t, newMemoryDevice())
+			if testCase.isAfterGo {
+				p.exchangeOption(goOption, replyAck)
+			}
+			p.sendBytes(testCase.message)
+			if err := <-p.result; err == nil || !strings.Contains(err.Error(), testCase.expected) {
+				t.Fatalf("Serve = %v, expected an error containing %q", err, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestPendingRequestsAreBounded(t *testing.T) {
+	for length, expected := range map[uint32]int{1: maxPendingCount, memoryDeviceSize: maxPendingLength / memoryDeviceSize} {
+		synctest.Test(t, func(t *testing.T) {
+			device := newMemoryDevice()
+			device.held = make(chan *Request, 2*expected)
+			p := startServer(t, device)
+			p.exchangeOption(goOption, replyAck)
+			p.sendBytes(bytes.Repeat(encodeTestRequest(CommandRead, 0, 0, length), 2*expected))
+			for range 2 {
+				if synctest.Wait(); len(device.held) != expected {
+					t.Fatalf("%d pending reads of %d bytes, expected %d", len(device.held), length, expected)
+				}
+				(<-device.held).Complete(EIO)
+				p.expectBytes(encodeSimpleReply(EIO))
+			}
+		})
+	}
+}
+
+func FuzzServe(f *testing.F) {
+	f.Add(slices.Concat(encodeTestOption(optionList), encodeTestOption(optionExportName, "disk"), encodeTestRequest(CommandTrim, 0, 0, 512)))
+	f.Add(slices.Concat(structuredOption, contextOption, goOption, encodeTestRequest(CommandWrite, 0, 0, 1), []byte("x"),
+		encodeTestRequest(CommandRead, 0, 0, 1), encodeTestRequest(commandBlockStatus, 0, 0, 8192)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		p := startServer(t, newMemoryDevice())
+		go func() {
+			_, _ = p.conn.Write(input) // The server may close the pipe first.
+			p.conn.Close()
+		}()
+		_, _ = io.Copy(io.Discard, p.conn)
+		<-p.result // The device panics on a request outside its size.
+	})
+}
