@@ -1,0 +1,137 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// CheckJournals adds to r the outcome of the journals of all hosts of a run.
+func (r *Report) CheckJournals(journals ...[]byte) error {
+	attachmentsByImage := map[ImageID][]*attachmentRecord{}
+	for _, journal := range journals {
+		attachments, failures, err := parseJournal(journal)
+		if err != nil {
+			return err
+		}
+		for _, attachment := range attachments {
+			attachmentsByImage[attachment.image] = append(attachmentsByImage[attachment.image], attachment)
+			r.VerifiedSectorCount += attachment.verifiedSectorCount
+			r.ViolationCount += attachment.violationCount
+			r.UnexpectedErrorCount += attachment.errorCount
+		}
+		for _, failure := range failures {
+			if failure.Promise == "" {
+				r.UnexpectedErrors = appendExample(r.UnexpectedErrors, failure.Detail)
+			} else {
+				r.Violations = appendExample(r.Violations, failure)
+			}
+		}
+	}
+	checker := imageChecker{report: r}
+	for _, image := range slices.Sorted(maps.Keys(attachmentsByImage)) {
+		checker.checkImage(attachmentsByImage[image])
+	}
+	return nil
+}
+
+// imageChecker replays the attachments of one image in epoch order.
+type imageChecker struct {
+	report      *Report
+	attachments []*attachmentRecord
+	// granules merges the saved and zeroed fields of the attachments replayed so far.
+	granules []granuleState
+	sectors  []sectorState
+}
+
+// sectorState is the first observation of a sector by its latest reader. The
+// attachments before reader had lost the image by then, so none of their writes
+// after newest may appear later. An older one may: an unsaved write can be lost.
+type sectorState struct {
+	reader Epoch
+	newest WriteID
+}
+
+func (c *imageChecker) checkImage(attachments []*attachmentRecord) {
+	slices.SortFunc(attachments, func(a, b *attachmentRecord) int { return cmp.Compare(a.epoch, b.epoch) })
+	c.attachments, c.granules, c.sectors = attachments, c.granules[:0], c.sectors[:0]
+	for _, attachment := range attachments {
+		for _, observed := range attachment.observations {
+			c.checkObservation(attachment, observed)
+		}
+		c.granules = growZeroed(c.granules, len(attachment.granules))
+		for index, granule := range attachment.granules {
+			merged := &c.granules[index]
+			merged.saved, merged.zeroed = max(merged.saved, granule.saved), max(merged.zeroed, granule.zeroed)
+		}
+	}
+}
+
+// checkObservation reports at most one violation.
+func (c *imageChecker) checkObservation(reader *attachmentRecord, observed *observation) {
+	end := observed.firstSector + observed.sectorCount
+	c.sectors = growZeroed(c.sectors, int(end))
+	c.granules = growZeroed(c.granules, int(end/reader.sectorsPerGranule)+1)
+	for index := observed.firstSector; index < end; index++ {
+		promise, err := c.checkSector(reader.epoch, observed.write, index/reader.sectorsPerGranule, &c.sectors[index])
+		if err != nil {
+			offset := observed.offset + base.FileOffset(index-observed.firstSector)*base.SectorSize
+			c.report.addViolation(promise, "image %v, attachment %d: offset %d: %v", reader.image, reader.epoch, offset, err)
+			return
+		}
+	}
+}
+
+func (c *imageChecker) checkSector(reader Epoch, write WriteID, granuleIndex uint32, state *sectorState) (Promise, error) {
+	granule := &c.granules[granuleIndex]
+	switch write {
+	case successorZeros:
+		return LatestRead, c.requireLaterZeroing(reader, granuleIndex)
+	case 0:
+		if write = granule.zeroed; write < granule.saved {
+			return Durability, fmt.Errorf("read zeros, but write %v was saved", granule.saved)
+		}
+	default:
+		switch writer := c.findAttachment(write.Epoch()); {
+		case writer == nil || writer.getGranule(granuleIndex).issued < write:
+			return LatestRead, fmt.Errorf("read write %v, which was never issued", write)
+		case writer.isLate(write):
+			return Fencing, fmt.Errorf("read write %v, which was issued after a later attachment had taken the image", write)
+		case write.Epoch() > reader:
+			return "", nil // The reader had lost the image, and saw its successor's data.
+		case write < granule.saved:
+			return Durability, fmt.Errorf("read write %v, but write %v was saved", write, granule.saved)
+		case write > state.newest && write.Epoch() < state.reader:
+			return Fencing, fmt.Errorf("write %v landed after attachment %d had taken the image and read the sector", write, state.reader)
+		}
+	}
+	if state.reader != reader {
+		*state = sectorState{reader, write}
+	}
+	return "", nil
+}
+
+func (c *imageChecker) requireLaterZeroing(reader Epoch, granuleIndex uint32) error {
+	for _, attachment := range c.attachments {
+		if attachment.epoch > reader && attachment.getGranule(granuleIndex).zeroed != 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("read zeros after a write to granule %d had completed", granuleIndex)
+}
+
+func (c *imageChecker) findAttachment(epoch Epoch) *attachmentRecord {
+	index, ok := slices.BinarySearchFunc(c.attachments, epoch, func(a *attachmentRecord, epoch Epoch) int { return cmp.Compare(a.epoch, epoch) })
+	if !ok {
+		return nil
+	}
+	return c.attachments[index]
+}
+
+// growZeroed appends zero values to values until it has at least length elements.
+func growZeroed[T any](values []T, length int) []T {
+	return append(values, make([]T, max(0, length-len(values)))...)
+}

@@ -1,0 +1,227 @@
+package history
+
+import (
+	"bytes"
+	"compress/flate"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const (
+	testImage       ImageID = 7
+	testGranuleSize         = 4096
+)
+
+var (
+	firstSpan  = Span{Offset: 1 << 20, FirstGranule: 0, GranuleCount: 1}
+	secondSpan = Span{Offset: 1<<20 + testGranuleSize, FirstGranule: 1, GranuleCount: 1}
+	zeros      = make([]byte, testGranuleSize)
+)
+
+func newTestJournal() *Journal { return OpenJournal(make([]byte, 1<<16)) }
+
+func attach(journal *Journal, image ImageID, epoch Epoch) *Recorder {
+	return journal.NewRecorder(Attachment{Image: image, Epoch: epoch, GranuleSize: testGranuleSize, WritableGranuleCount: 2})
+}
+
+func writeUnsaved(recorder *Recorder, span Span) ([]byte, Write) {
+	data := make([]byte, testGranuleSize)
+	write := recorder.BeginWrite(span, data)
+	recorder.AcknowledgeWrite(write)
+	return data, write
+}
+
+func writeSaved(recorder *Recorder, span Span) []byte {
+	data, write := writeUnsaved(recorder, span)
+	recorder.SaveWrite(write)
+	return data
+}
+
+func readData(recorder *Recorder, span Span, data []byte) {
+	var read Read
+	recorder.BeginRead(&read, span)
+	recorder.EndRead(&read, data)
+}
+
+func requirePromise(t *testing.T, report Report, expected Promise) {
+	t.Helper()
+	if (report.Err() == nil) != (expected == "") || expected != "" && report.Violations[0].Promise != expected {
+		t.Fatalf("expected a violation of %q, got %+v", expected, report)
+	}
+}
+
+func TestCheckJournals(t *testing.T) {
+	type script = func(journal *Journal, old, next *Recorder)
+	for name, test := range map[string]struct {
+		expected Promise
+		run      script
+	}{
+		"saved write is read by the successor": {"", func(_ *Journal, old, next *Recorder) {
+			readData(next, firstSpan, writeSaved(old, firstSpan))
+			readData(next, secondSpan, zeros)
+		}},
+		"unsaved write is torn, then lost": {"", func(_ *Journal, old, next *Recorder) {
+			saved := writeSaved(old, firstSpan)
+			unsaved, _ := writeUnsaved(old, firstSpan)
+			readData(next, firstSpan, slices.Concat(unsaved[:1024], saved[1024:]))
+			readData(next, firstSpan, saved)
+		}},
+		"read overlaps a write in flight": {"", func(_ *Journal, old, _ *Recorder) {
+			before := writeSaved(old, firstSpan)
+			var read Read
+			old.BeginRead(&read, firstSpan)
+			after := writeSaved(old, firstSpan)
+			old.EndRead(&read, slices.Concat(before[:512], after[512:]))
+		}},
+		"old holder reads its successor's data and zeros": {"", func(_ *Journal, old, next *Recorder) {
+			writeSaved(old, secondSpan)
+			next.BeginZeroing(secondSpan)
+			readData(old, firstSpan, writeSaved(next, firstSpan))
+			readData(old, secondSpan, zeros)
+		}},
+		"deposed holder fails": {"", func(journal *Journal, old, _ *Recorder) {
+			journal.Depose(old.Handle())
+			old.RecordError(errors.New("ownership lost"))
+		}},
+		"saved write reverts": {Durability, func(_ *Journal, old, next *Recorder) {
+			stale := writeSaved(old, firstSpan)
+			writeSaved(old, firstSpan)
+			readData(next, firstSpan, stale)
+		}},
+		"one saved sector becomes zeros at a second read": {Durability, func(_ *Journal, old, next *Recorder) {
+			data := writeSaved(old, firstSpan)
+			readData(next, firstSpan, data)
+			readData(next, firstSpan, slices.Concat(data[:3584], zeros[3584:]))
+		}},
+		"saved zeroing reverts": {Durability, func(_ *Journal, old, next *Recorder) {
+			stale := writeSaved(old, firstSpan)
+			old.SaveWrite(old.BeginZeroing(firstSpan))
+			readData(next, firstSpan, stale)
+		}},
+		"own acknowledged write is missed": {LatestRead, func(_ *Journal, old, _ *Recorder) {
+			stale := writeSaved(old, firstSpan)
+			writeUnsaved(old, firstSpan)
+			readData(old, firstSpan, stale)
+		}},
+		"own write reads as zeros": {LatestRead, func(_ *Journal, old, _ *Recorder) {
+			writeUnsaved(old, firstSpan)
+			readData(old, firstSpan, zeros)
+		}},
+		"uninitialized data": {LatestRead, func(_ *Journal, old, _ *Recorder) {
+			readData(old, firstSpan, bytes.Repeat([]byte{1}, testGranuleSize))
+		}},
+		"data of another image": {LatestRead, func(journal *Journal, old, _ *Recorder) {
+			readData(old, firstSpan, writeSaved(attach(journal, testImage+1, 1), firstSpan))
+		}},
+		"data of another offset": {LatestRead, func(_ *Journal, old, _ *Recorder) {
+			readData(old, firstSpan, writeSaved(old, secondSpan))
+		}},
+		"flipped bit": {LatestRead, func(_ *Journal, old, _ *Recorder) {
+			data := writeSaved(old, firstSpan)
+			data[len(data)-1] ^= 1
+			readData(old, firstSpan, data)
+		}},
+		"superseded holder reads a cached hole": {LatestRead, func(journal *Journal, old, next *Recorder) {
+			readData(old, firstSpan, zeros)
+			writeSaved(next, firstSpan)
+			journal.Supersede(old.Handle(), firstSpan)
+			readData(old, firstSpan, zeros)
+		}},
+		"queued write lands after the takeover": {Fencing, func(_ *Journal, old, next *Recorder) {
+			queued, _ := writeUnsaved(old, firstSpan)
+			readData(next, firstSpan, zeros)
+			readData(next, firstSpan, queued)
+		}},
+		"superseded holder's write lands": {Fencing, func(journal *Journal, old, next *Recorder) {
+			journal.Supersede(old.Handle(), secondSpan)
+			late, _ := writeUnsaved(old, firstSpan)
+			readData(next, firstSpan, late)
+		}},
+		"superseded holder saves a write": {SingleWriter, func(journal *Journal, old, _ *Recorder) {
+			journal.Supersede(old.Handle(), secondSpan)
+			writeSaved(old, firstSpan)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			journal, otherJournal := newTestJournal(), newTestJournal()
+			test.run(journal, attach(journal, testImage, 1), attach(otherJournal, testImage, 2))
+			var report Report
+			if err := report.CheckJournals(otherJournal.Bytes(), journal.Bytes()); err != nil {
+				t.Fatal(err)
+			}
+			requirePromise(t, report, test.expected)
+		})
+	}
+}
+
+func TestOwnerErrorIsUnexpected(t *testing.T) {
+	journal := newTestJournal()
+	attach(journal, testImage, 1).RecordError(errors.New("input/output error"))
+	var report Report
+	if err := report.CheckJournals(journal.Bytes()); err != nil || report.UnexpectedErrorCount != 1 || len(report.UnexpectedErrors) != 1 {
+		t.Fatalf("CheckJournals returned %v with %+v; expected one unexpected error", err, report)
+	}
+}
+
+func TestRepeatedReadsDoNotGrowJournal(t *testing.T) {
+	journal := newTestJournal()
+	data := writeSaved(attach(journal, testImage, 1), firstSpan)
+	reader := attach(journal, testImage, 2)
+	readData(reader, firstSpan, data)
+	expected := len(journal.Bytes())
+	if readData(reader, firstSpan, data); len(journal.Bytes()) != expected {
+		t.Fatalf("the journal grew from %d to %d bytes", expected, len(journal.Bytes()))
+	}
+}
+
+func TestCheckLandings(t *testing.T) {
+	journal := newTestJournal()
+	oldData, newData := writeSaved(attach(journal, testImage, 1), firstSpan), writeSaved(attach(journal, testImage, 2), secondSpan)
+	write := func(second int64, key base.Key, data []byte) Landing {
+		return Landing{Time: time.Unix(second, 0), Key: key, DataPrefix: data[:identitySize]}
+	}
+	preempt := func(second int64) Landing { return Landing{Time: time.Unix(second, 0), Key: 1, IsPreempt: true} }
+	ordered := []Landing{write(1, 1, oldData), preempt(2), write(4, 2, newData)}
+	for name, test := range map[string]struct {
+		expected    Promise
+		home, other []Landing
+	}{
+		"preempts precede the reissue":   {"", ordered, []Landing{preempt(3)}},
+		"another unit preempts late":     {Fencing, ordered, []Landing{preempt(5)}},
+		"another unit never preempts":    {Fencing, ordered, nil},
+		"write under the preempted key":  {Fencing, ordered, []Landing{preempt(2), write(3, 1, oldData)}},
+		"old holder writes by a new key": {SingleWriter, append(ordered, write(5, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var report Report
+			report.CheckLandings([]UnitRecord{{"home", test.home, true}, {"other", test.other, true}}, []Takeover{{testImage, 1, 2}})
+			requirePromise(t, report, test.expected)
+			if test.expected == "" && report.OrderedTakeoverCount != 1 {
+				t.Fatalf("OrderedTakeoverCount is %d, expected 1", report.OrderedTakeoverCount)
+			}
+		})
+	}
+}
+
+func TestPayloadIsIncompressible(t *testing.T) {
+	recorder := attach(newTestJournal(), testImage, 1)
+	payload := slices.Concat(writeSaved(recorder, firstSpan), writeSaved(recorder, firstSpan), writeSaved(recorder, secondSpan))
+	var compressed bytes.Buffer
+	writer, _ := flate.NewWriter(&compressed, flate.BestCompression)
+	if _, err := writer.Write(payload); errors.Join(err, writer.Close()) != nil || compressed.Len() < len(payload) {
+		t.Fatalf("%d bytes were compressed to %d (error: %v)", len(payload), compressed.Len(), err)
+	}
+}
+
+func BenchmarkRecordWrite(b *testing.B) {
+	recorder, data := attach(newTestJournal(), testImage, 1), make([]byte, testGranuleSize)
+	for b.Loop() {
+		write := recorder.BeginWrite(firstSpan, data)
+		recorder.AcknowledgeWrite(write)
+		recorder.SaveWrite(write)
+	}
+}
