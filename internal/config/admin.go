@@ -8,6 +8,8 @@ type Admin struct {
 	AdminAddresses []string `toml:"admin_addresses"`
 	// NFSAddresses lists their NFS addresses, for image import and export.
 	NFSAddresses []string `toml:"nfs_addresses"`
+	// MetricsTargets lists the metrics address of every node, for 'fencefs top'.
+	MetricsTargets []string `toml:"metrics_targets,multiline"`
 }
 
 // Validate implements File.

@@ -1,7 +1,5 @@
 package config
 
-import "github.com/fencefs/fencefs/internal/base"
-
 // Unit is the configuration of one process of a storage unit.
 type Unit struct {
 	Node
@@ -34,5 +32,5 @@ func (u *Unit) Validate(v *Validator) {
 	}
 	v.CheckAddress("iscsi_address", u.ISCSIAddress)
 	v.Require(u.TargetName != "", "target_name is missing; set it to an iSCSI qualified name")
-	v.Require(u.Size >= MiB && u.Size%base.BlockSize == 0, "size = %q is invalid; use a multiple of 4KiB, at least 1MiB", u.Size)
+	v.CheckUnitSize("size", u.Size)
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // maxSocketPathBytes is the size of sun_path on Linux, less its terminator.
@@ -57,6 +59,11 @@ func (v *Validator) CheckAddresses(key string, addresses []string) {
 	for _, address := range addresses {
 		v.CheckAddress(key, address)
 	}
+}
+
+// CheckUnitSize requires a valid capacity of a unit.
+func (v *Validator) CheckUnitSize(key string, size Size) {
+	v.Require(size >= MiB && size%base.BlockSize == 0, "%s is %v; use a multiple of 4KiB, at least 1MiB", key, size)
 }
 
 // ResolvePath requires a path and makes it absolute.

@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+const (
+	// leaderTimeout bounds the search for a leader. It covers several elections.
+	leaderTimeout = 8 * time.Second
+	// connectTimeout includes the TLS handshake, which a paused server never completes.
+	connectTimeout = 2 * time.Second
+	retryInterval  = 50 * time.Millisecond
+)
+
+// Client calls the leader of one cluster. It is safe for concurrent use.
+type Client struct {
+	addresses  []string
+	httpClient *http.Client
+	// preferredIndex selects the address that answered last.
+	preferredIndex atomic.Int64
+}
+
+// notExecutedError marks a failed attempt that had no effect.
+type notExecutedError struct{ error }
+
+// NewClient returns a client of the cluster that settings describes.
+func NewClient(settings config.Admin) (*Client, error) {
+	credentials, err := pki.LoadCredentials(settings.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: credentials.NewClientConfig(pki.RoleServer, "")}
+	transport := &http.Transport{
+		// With a connection per call, a dead server fails the dial, before
+		// anything is sent, and the call can safely go to another server.
+		DisableKeepAlives: true,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := dialer.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, notExecutedError{err}
+			}
+			return connection, nil
+		},
+	}
+	return &Client{addresses: settings.AdminAddresses, httpClient: &http.Client{Transport: transport}}, nil
+}
+
+// Call executes the operation on the leader. A refusal is an *Error.
+func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return response, err
+	}
+	body, err := client.callLeader(ctx, e.Path, encoded, e.IsIdempotent)
+	if err != nil {
+		return response, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&response)
+	return response, err
+}
+
+// DownloadBackup copies a snapshot of the metadata to output.
+func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
+	body, err := c.callLeader(ctx, BackupPath, nil, true)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(output, body)
+	return err
+}
+
+func (c *Client) callLeader(ctx context.Context, path string, request []byte, isIdempotent bool) (io.ReadCloser, error) {
+	deadline := time.Now().Add(leaderTimeout)
+	firstIndex := int(c.preferredIndex.Load())
+	failures := make([]string, len(c.addresses))
+	for time.Now().Before(deadline) {
+		for offset := range c.addresses {
+			index := (firstIndex + offset) % len(c.addresses)
+			body, err := c.postRequest(ctx, "https://"+c.addresses[index]+path, request)
+			if err == nil {
+				c.preferredIndex.Store(int64(index))
+				return body, nil
+			}
+			if ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
+			if cause, ok := errors.AsType[notExecutedError](err); ok {
+				err = cause
+			} else if refusal, ok := errors.AsType[*Error](err); ok && refusal.StatusCode != http.StatusGatewayTimeout {
+				return nil, refusal
+			} else if !isIdempotent {
+				return nil, fmt.Errorf("the outcome is unknown: %w; check the cluster's state before repeating the command", err)
+			}
+			failures[index] = fmt.Sprintf("%s: %v", c.addresses[index], err)
+		}
+		time.Sleep(retryInterval)
+	}
+	return nil, fmt.Errorf("no leader answered within %v (%s); check that a majority of the servers is running",
+		leaderTimeout, strings.Join(failures, ", "))
+}
+
+func (c *Client) postRequest(ctx context.Context, url string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	refusal := &Error{StatusCode: response.StatusCode}
+	if json.NewDecoder(response.Body).Decode(refusal) != nil {
+		refusal.Message = url + ": " + response.Status
+	}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return nil, notExecutedError{refusal}
+	}
+	return nil, refusal
+}

@@ -1,0 +1,93 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+const (
+	adminName = "admin"
+
+	configFileName           = "config.toml"
+	credentialsFileName      = "credentials.pem"
+	secretFileName           = "cluster.secret"
+	authorityFileName        = "authority.pem"
+	descriptionFileName      = "deployed.toml"
+	adminConfigFileName      = "admin.toml"
+	adminCredentialsFileName = "admin.pem"
+)
+
+// Directory is the output of Generate:
+//
+//	authority.pem, cluster.secret   needed only to add nodes and rotate certificates
+//	admin.toml, admin.pem           for administration commands
+//	deployed.toml                   the description, from which nodes are added by name
+//	NAME/                           everything that node NAME needs
+type Directory string
+
+func (d Directory) joinPath(names ...string) string {
+	return filepath.Join(string(d), filepath.Join(names...))
+}
+
+// AdminConfigPath returns the configuration file for administration commands.
+func (d Directory) AdminConfigPath() string { return d.joinPath(adminConfigFileName) }
+
+// DescriptionPath returns the copy of the description that Generate was last given.
+func (d Directory) DescriptionPath() string { return d.joinPath(descriptionFileName) }
+
+// ConfigPath returns the configuration file of a node.
+func (d Directory) ConfigPath(name string) string { return d.joinPath(name, configFileName) }
+
+// CredentialsPath returns the credentials file of a node, or of "admin".
+func (d Directory) CredentialsPath(name string) string {
+	if name == adminName {
+		return d.joinPath(adminCredentialsFileName)
+	}
+	return d.joinPath(name, credentialsFileName)
+}
+
+// IssueCredentials writes or replaces the file at CredentialsPath(identity.Name).
+func (d Directory) IssueCredentials(identity pki.Identity, lifetime time.Duration) error {
+	authority, err := pki.LoadAuthority(d.joinPath(authorityFileName))
+	if err != nil {
+		return fmt.Errorf("load certificate authority: %w", err)
+	}
+	path := d.CredentialsPath(identity.Name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return authority.IssueCredentials(path, identity, lifetime)
+}
+
+func (d Directory) ensureCredentials(identity pki.Identity) error {
+	if isPresent(d.CredentialsPath(identity.Name)) {
+		return nil
+	}
+	return d.IssueCredentials(identity, pki.DefaultLifetime)
+}
+
+// createSecrets generates the authority and the servers' secret of a new cluster.
+func (d Directory) createSecrets() error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	if err := pki.CreateSecret(d.joinPath(secretFileName)); err != nil {
+		return err
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	return authority.Save(d.joinPath(authorityFileName))
+}
+
+// isPresent is false only for a path known not to exist, so that an unreadable file is never replaced.
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}

@@ -1,0 +1,62 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/admin"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	// checkTimeout bounds one check, so that a node's exit is noticed while a check cannot finish.
+	checkTimeout = 10 * time.Second
+)
+
+// WaitUntilHealthy waits until the leader reports every server and unit replica up and caught up.
+func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
+	return waitUntil(ctx, c.Nodes(), func(ctx context.Context) error {
+		status, err := admin.GetStatus.Call(ctx, c.Admin, admin.Empty{})
+		if err == nil && !status.IsHealthy {
+			return fmt.Errorf("the cluster is not healthy: %s", strings.Join(status.Warnings, "; "))
+		}
+		return err
+	})
+}
+
+// FindLeader waits until a server is the leader and returns it.
+func (c *Cluster) FindLeader(ctx context.Context) (leader *Node, err error) {
+	err = waitUntil(ctx, c.Servers, func(ctx context.Context) error {
+		status, err := admin.GetStatus.Call(ctx, c.Admin, admin.Empty{})
+		leader = c.FindNode(status.Leader)
+		return err
+	})
+	return leader, err
+}
+
+// waitUntil repeats check until it returns nil, ctx ends, or one of nodes exits unexpectedly.
+func waitUntil(ctx context.Context, nodes []*Node, check func(context.Context) error) error {
+	var lastError error
+	for ; ; time.Sleep(pollInterval) {
+		checkContext, cancel := context.WithTimeout(ctx, checkTimeout)
+		err := check(checkContext)
+		cancel()
+		for _, node := range nodes {
+			if exitError := node.getUnexpectedExit(); exitError != nil {
+				return exitError
+			}
+		}
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() == nil:
+			lastError = err
+		case lastError == nil:
+			return err
+		default:
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastError)
+		}
+	}
+}

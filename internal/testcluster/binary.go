@@ -1,0 +1,78 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+const mainPackage = "github.com/fencefs/fencefs/cmd/fencefs"
+
+var (
+	buildMutex     sync.Mutex
+	binariesByTags = map[string]string{}
+)
+
+// BuildBinary returns the fencefs executable built with buildTags, and with
+// the race detector if this test has it. The file is the Go build cache's own
+// copy, so the test packages of a run share one link step and leave nothing behind.
+func BuildBinary(t testing.TB, buildTags ...string) string {
+	t.Helper()
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
+	tags := strings.Join(buildTags, ",")
+	if binariesByTags[tags] == "" {
+		// With -exec, 'go run' passes the cached executable's path to echo instead of running it.
+		path, err := runGoCommand("run", "-tags="+tags, fmt.Sprint("-race=", hasRaceDetector()), "-exec=echo", mainPackage)
+		if err = errors.Join(err, recordSourceFiles()); err != nil {
+			t.Fatal(err)
+		}
+		binariesByTags[tags] = path
+	}
+	return binariesByTags[tags]
+}
+
+func hasRaceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// recordSourceFiles lists the executable's source directories. 'go test'
+// records the accesses, and discards its cached result when a source changes.
+func recordSourceFiles() error {
+	directories, err := runGoCommand("list", "-deps", "-f={{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage)
+	if err != nil {
+		return err
+	}
+	for directory := range strings.SplitSeq(directories, "\n") {
+		if _, err := os.ReadDir(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func runGoCommand(arguments ...string) (string, error) {
+	output, err := captureOutput(exec.Command("go", arguments...))
+	return strings.TrimSpace(output), err
+}
+
+// RequireTool returns the path of an external program. If it is missing, the
+// test fails when CI=true and is skipped otherwise.
+func RequireTool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	switch {
+	case err != nil && os.Getenv("CI") == "true":
+		t.Fatalf("CI must install %s: %v", name, err)
+	case err != nil:
+		t.Skipf("%s is not installed", name)
+	}
+	return path
+}
