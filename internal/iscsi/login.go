@@ -59,6 +59,8 @@ const (
 	LoginAuthenticationFailed LoginStatus = 0x0201
 	LoginNotAuthorized        LoginStatus = 0x0202
 	LoginTargetNotFound       LoginStatus = 0x0203
+	LoginUnsupportedVersion   LoginStatus = 0x0205
+	LoginSessionNotFound      LoginStatus = 0x020a
 	LoginServiceUnavailable   LoginStatus = 0x0301
 	LoginOutOfResources       LoginStatus = 0x0302
 )
@@ -70,6 +72,8 @@ var loginStatusNames = map[LoginStatus]string{
 	LoginAuthenticationFailed: " (authentication failed)",
 	LoginNotAuthorized:        " (initiator not authorized)",
 	LoginTargetNotFound:       " (target not found)",
+	LoginUnsupportedVersion:   " (unsupported version)",
+	LoginSessionNotFound:      " (session does not exist)",
 	LoginServiceUnavailable:   " (service unavailable)",
 	LoginOutOfResources:       " (out of resources)",
 }
@@ -80,6 +84,17 @@ func (s LoginStatus) Error() string {
 
 // LoginStatus returns the status of a Login Response.
 func (h *Header) LoginStatus() LoginStatus { return LoginStatus(binary.BigEndian.Uint16(h[36:])) }
+
+// SetLoginStatus stores the value that LoginStatus returns.
+func (h *Header) SetLoginStatus(status LoginStatus) {
+	binary.BigEndian.PutUint16(h[36:], uint16(status))
+}
+
+// TSIH returns the target's part of the session id in a login PDU; 0 asks for a new session.
+func (h *Header) TSIH() uint16 { return binary.BigEndian.Uint16(h[14:]) }
+
+// SetTSIH stores the value that TSIH returns.
+func (h *Header) SetTSIH(tsih uint16) { binary.BigEndian.PutUint16(h[14:], tsih) }
 
 // CHAPAlgorithmMD5 is the CHAP_A value that §12.1.3 makes mandatory.
 const CHAPAlgorithmMD5 = "5"

@@ -1,0 +1,188 @@
+package target
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
+)
+
+const (
+	maxLoginTextLength = 64 << 10 // §6.1
+	maxNameLength      = 223      // §4.2.7.1
+)
+
+var errInvalidLogin = fmt.Errorf("%w: %w", errProtocol, iscsi.LoginInitiatorError)
+
+// login is the state of the login phase (§6.3).
+type login struct {
+	*Session
+	stage         iscsi.Stage
+	continuedText []byte
+	isDiscovery   bool
+	authenticator authenticator
+	// These take effect after the last Login Response.
+	negotiated     parameters
+	declaredLength int
+}
+
+func (s *Session) logIn() error {
+	l := login{Session: s, negotiated: defaultParameters, declaredLength: iscsi.MaxLoginDataLength}
+	for l.stage != iscsi.StageFullFeature {
+		request, err := s.receivePDU()
+		if err != nil {
+			return err
+		}
+		if opcode := request.header.Opcode(); opcode != iscsi.OpLoginRequest {
+			return fmt.Errorf("%w: opcode %02Xh before the end of login", errProtocol, byte(opcode))
+		}
+		answer, err := l.handleLoginRequest(request)
+		l.sendResponse(request.header, answer, err)
+		if err != nil {
+			return err
+		}
+	}
+	s.parameters = l.negotiated
+	s.receiver.digestSizes, s.receiver.maxDataLength = l.negotiated.digestSizes, l.declaredLength
+	return nil
+}
+
+func (l *login) handleLoginRequest(request pdu) (answer iscsi.Text, err error) {
+	stage, nextStage := request.header.Stages()
+	isTransit := request.header.Flags()&iscsi.FlagTransit != 0
+	l.continuedText = append(l.continuedText, request.data...)
+	switch {
+	case request.header[3] != 0:
+		return nil, iscsi.LoginUnsupportedVersion
+	case request.header.TSIH() != 0:
+		return nil, iscsi.LoginSessionNotFound // A session never outlives its one connection.
+	case stage < l.stage || stage > iscsi.StageOperational || isTransit && (nextStage <= stage || nextStage == 2):
+		return nil, fmt.Errorf("%w: transition from stage %d to stage %d", errInvalidLogin, stage, nextStage)
+	case len(l.continuedText) > maxLoginTextLength:
+		return nil, fmt.Errorf("%w: text exceeds %d bytes", errInvalidLogin, maxLoginTextLength)
+	}
+	l.stage = stage
+	if request.header.Flags()&iscsi.FlagContinue != 0 {
+		return nil, nil
+	}
+
+	text, err := iscsi.ParseText(l.continuedText)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidLogin, err)
+	}
+	l.continuedText = nil
+	if l.InitiatorName == "" {
+		if err := l.identifySession(request.header, text); err != nil {
+			return nil, err
+		}
+		answer.Add("TargetPortalGroupTag", portalGroupTag)
+	}
+	if err := l.negotiateKeys(text, &answer); err != nil || !isTransit || !l.authenticator.isComplete() {
+		return answer, err
+	}
+	if nextStage == iscsi.StageFullFeature && !l.isDiscovery {
+		if err := l.openNexus(&answer); err != nil {
+			return nil, err
+		}
+	}
+	l.stage = nextStage
+	return answer, nil
+}
+
+// identifySession applies the declarations of the first request.
+func (l *login) identifySession(header *iscsi.Header, text iscsi.Text) (err error) {
+	name := text.Get("InitiatorName")
+	if name == "" || len(name) > maxNameLength {
+		return fmt.Errorf("%w: InitiatorName has %d bytes, expected 1 to %d", errInvalidLogin, len(name), maxNameLength)
+	}
+	l.InitiatorPort = InitiatorPort{name, *header.ISID()}
+	if l.isDiscovery = text.Get("SessionType") == "Discovery"; l.isDiscovery {
+		return nil
+	}
+	if !strings.EqualFold(text.Get("TargetName"), l.server.TargetName) {
+		return iscsi.LoginTargetNotFound
+	}
+	l.authenticator.secret, err = l.server.Device.GetCHAPSecret(name)
+	return err
+}
+
+func (l *login) negotiateKeys(text iscsi.Text, answer *iscsi.Text) error {
+	if l.stage == iscsi.StageOperational {
+		if !l.authenticator.isComplete() {
+			return fmt.Errorf("%w: the security stage was skipped", iscsi.LoginAuthenticationFailed)
+		}
+		if l.declaredLength != maxReceiveLength {
+			l.declaredLength = maxReceiveLength
+			answer.Add("MaxRecvDataSegmentLength", strconv.Itoa(maxReceiveLength))
+		}
+	}
+	for _, pair := range text {
+		switch {
+		case pair.Key == "AuthMethod" || strings.HasPrefix(pair.Key, "CHAP_"):
+			if err := l.authenticator.handleKey(pair.Key, pair.Value, answer); err != nil {
+				return err
+			}
+		case pair.Key == iscsi.KeyFlushCounter:
+			counter, err := iscsi.ParseNumber(pair.Value)
+			if err != nil {
+				return fmt.Errorf("%w: %s is not a number", errInvalidLogin, pair.Key)
+			}
+			l.WitnessedFlushCounter, l.negotiated.hasFlushCounter = base.FlushCounter(counter), true
+		default:
+			if value := l.negotiated.negotiate(pair.Key, pair.Value); value != "" {
+				answer.Add(pair.Key, value)
+			}
+		}
+	}
+	return nil
+}
+
+func (l *login) openNexus(answer *iscsi.Text) (err error) {
+	if err := l.server.claimPort(l.Session); err != nil {
+		return err
+	}
+	if l.nexus, err = l.server.Device.OpenNexus(l.Session); err != nil {
+		return err
+	}
+	// The secret may have been revoked since the challenge. From here on, the Device closes the session itself.
+	if secret, err := l.server.Device.GetCHAPSecret(l.InitiatorName); err != nil || secret != l.authenticator.secret {
+		return iscsi.LoginNotAuthorized
+	}
+	if l.negotiated.hasFlushCounter {
+		answer.Add(iscsi.KeyFlushCounter, strconv.FormatUint(uint64(l.nexus.GetFlushCounter()), 10))
+	}
+	return nil
+}
+
+func (l *login) sendResponse(request *iscsi.Header, answer iscsi.Text, failure error) {
+	status := iscsi.LoginSuccess
+	if failure != nil {
+		answer, status = nil, iscsi.LoginServiceUnavailable
+		errors.As(failure, &status)
+		if redirect, ok := errors.AsType[Redirect](failure); ok {
+			answer.Add("TargetAddress", formatTargetAddress(redirect.Portal))
+		}
+	}
+	stage, _ := request.Stages()
+	flags := iscsi.EncodeStages(stage, 0)
+	if failure == nil && l.stage != stage {
+		flags = iscsi.FlagTransit | iscsi.EncodeStages(stage, l.stage)
+	}
+
+	data := answer.Encode()
+	header := iscsi.NewHeader(iscsi.OpLoginResponse, flags, len(data))
+	*header.ISID() = *request.ISID()
+	header.Set(iscsi.FieldTaskTag, request.Get(iscsi.FieldTaskTag))
+	header.SetLoginStatus(status)
+	if l.stage == iscsi.StageFullFeature {
+		header.SetTSIH(uint16(l.server.lastTSIH.Add(1)%math.MaxUint16) + 1)
+	}
+	l.sender.expCmdSN = request.Get(iscsi.FieldCmdSN)
+	l.sender.maxCmdSN = l.sender.expCmdSN
+	l.queuePDU(&header, data)
+	l.Send()
+}

@@ -1,0 +1,197 @@
+package target
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"sync"
+
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/scsi"
+)
+
+const (
+	// commandWindowSize bounds the outstanding commands of a session.
+	commandWindowSize = 1024
+	// maxImmediateCommandCount bounds the immediate commands that may exceed the window.
+	maxImmediateCommandCount = 16
+)
+
+var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Result is the outcome of a task.
+type Result struct {
+	// Err is nil or a *scsi.StatusError. Any other error means that the outcome
+	// is unknown, and closes the session.
+	Err error
+	// Data is the data that the command returns.
+	Data []byte
+	// ConsumedLength is the amount of output data that the CDB calls for.
+	ConsumedLength int
+}
+
+// sender numbers a session's PDUs and buffers them until Send.
+type sender struct {
+	socketMutex sync.Mutex // Held across socket writes; taken before mutex.
+
+	mutex            sync.Mutex // Never held across I/O.
+	unsent           *[]byte    // Nil if there is nothing to send.
+	statSN           uint32
+	expCmdSN         uint32
+	maxCmdSN         uint32
+	outstandingCount uint32
+}
+
+// Complete queues the response to task. It never waits for the socket. Outside
+// Nexus.Execute, the caller must call Send afterwards.
+func (s *Session) Complete(task *Task, result Result) {
+	var outcome scsi.StatusError
+	if result.Err != nil {
+		statusError, ok := errors.AsType[*scsi.StatusError](result.Err)
+		if !ok {
+			s.Close()
+			return
+		}
+		outcome, result = *statusError, Result{}
+	}
+
+	s.sender.mutex.Lock()
+	defer s.sender.mutex.Unlock()
+	s.sender.outstandingCount--
+	length := len(result.Data) + result.ConsumedLength
+	if data := result.Data[:min(len(result.Data), task.GetInputLength())]; len(data) > 0 {
+		s.appendDataInLocked(task, data, length)
+		return
+	}
+	var sense []byte
+	if outcome.Status == scsi.StatusCheckCondition {
+		sense = outcome.Sense.AppendFixed([]byte{0, scsi.FixedSenseSize})
+	}
+	header := iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal, len(sense))
+	header[3] = byte(outcome.Status)
+	header.Set(iscsi.FieldTaskTag, task.tag)
+	if s.parameters.hasFlushCounter {
+		header.SetFlushCounter(s.nexus.GetFlushCounter())
+	}
+	setResidual(&header, length, task.expectedLength)
+	s.appendPDULocked(&header, sense)
+}
+
+// Discard ends a task that a task management function aborted. It gets no response.
+func (s *Session) Discard(*Task) {
+	s.sender.mutex.Lock()
+	defer s.sender.mutex.Unlock()
+	s.sender.outstandingCount--
+}
+
+// Send writes the queued responses. It blocks while the initiator does not read,
+// so the caller must hold no lock that another session needs.
+func (s *Session) Send() {
+	s.sender.socketMutex.Lock()
+	defer s.sender.socketMutex.Unlock()
+	s.sender.mutex.Lock()
+	buffer := s.sender.unsent
+	s.sender.unsent = nil
+	s.sender.mutex.Unlock()
+	if buffer == nil || s.waitForNetwork() != nil {
+		return
+	}
+	if _, err := s.conn.Write(*buffer); err != nil {
+		s.Close()
+	}
+	*buffer = (*buffer)[:0]
+	sendBuffers.Put(buffer)
+}
+
+// appendDataInLocked queues data as Data-In PDUs, the last of which carries GOOD (§11.7).
+func (s *Session) appendDataInLocked(task *Task, data []byte, commandLength int) {
+	burstLength := s.parameters.maxBurstLength
+	for offset, dataSN := 0, uint32(0); offset < len(data); dataSN++ {
+		end := min(len(data), offset+s.parameters.maxSendLength, offset+burstLength-offset%burstLength)
+		header := iscsi.NewHeader(iscsi.OpDataIn, 0, end-offset)
+		if end == len(data) {
+			header[1] = iscsi.FlagFinal | iscsi.FlagStatus
+			setResidual(&header, commandLength, task.expectedLength)
+		} else if end%burstLength == 0 {
+			header[1] = iscsi.FlagFinal
+		}
+		header.Set(iscsi.FieldTaskTag, task.tag)
+		header.Set(iscsi.FieldTransferTag, iscsi.ReservedTag)
+		header.Set(iscsi.FieldDataSN, dataSN)
+		header.Set(iscsi.FieldBufferOffset, uint32(offset))
+		s.appendPDULocked(&header, data[offset:end])
+		offset = end
+	}
+}
+
+// setResidual reports the difference between the CDB's length and the PDU's (§11.4.5).
+func setResidual(header *iscsi.Header, commandLength, expectedLength int) {
+	if commandLength > expectedLength {
+		header[1] |= iscsi.FlagOverflow
+		header.Set(iscsi.FieldResidualCount, uint32(commandLength-expectedLength))
+	} else if commandLength < expectedLength {
+		header[1] |= iscsi.FlagUnderflow
+		header.Set(iscsi.FieldResidualCount, uint32(expectedLength-commandLength))
+	}
+}
+
+func (s *Session) queuePDU(header *iscsi.Header, data []byte) {
+	s.sender.mutex.Lock()
+	defer s.sender.mutex.Unlock()
+	s.appendPDULocked(header, data)
+}
+
+func (s *Session) appendPDULocked(header *iscsi.Header, data []byte) {
+	sender := &s.sender
+	if limit := sender.expCmdSN + commandWindowSize - sender.outstandingCount - 1; iscsi.IsSerialLess(sender.maxCmdSN, limit) {
+		sender.maxCmdSN = limit
+	}
+	header.Set(iscsi.FieldStatSN, sender.statSN)
+	header.Set(iscsi.FieldExpCmdSN, sender.expCmdSN)
+	header.Set(iscsi.FieldMaxCmdSN, sender.maxCmdSN)
+	if opcode := header.Opcode(); opcode != iscsi.OpR2T && (opcode != iscsi.OpDataIn || header.Flags()&iscsi.FlagStatus != 0) {
+		sender.statSN++
+	}
+
+	if sender.unsent == nil {
+		sender.unsent = sendBuffers.Get().(*[]byte)
+	}
+	*sender.unsent = appendSegment(*sender.unsent, header[:], s.parameters.digestSizes.header)
+	if len(data) > 0 {
+		*sender.unsent = appendSegment(*sender.unsent, data, s.parameters.digestSizes.data)
+	}
+}
+
+func appendSegment(buffer, segment []byte, digestSize int) []byte {
+	start := len(buffer)
+	buffer = append(append(buffer, segment...), "\x00\x00\x00"[:iscsi.PaddingLength(len(segment))]...)
+	if digestSize == 0 {
+		return buffer
+	}
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+}
+
+// acceptCommandNumber reports whether to deliver request (§4.2.2.1). One
+// connection delivers in order, so any CmdSN but the expected one is dropped.
+func (s *Session) acceptCommandNumber(request pdu) bool {
+	header, sender := request.header, &s.sender
+	isCommand := header.Opcode() == iscsi.OpCommand
+
+	sender.mutex.Lock()
+	isAccepted := !isCommand || sender.outstandingCount < commandWindowSize+maxImmediateCommandCount
+	if !header.IsImmediate() {
+		isAccepted = header.Get(iscsi.FieldCmdSN) == sender.expCmdSN && !iscsi.IsSerialLess(sender.maxCmdSN, sender.expCmdSN)
+		if isAccepted {
+			sender.expCmdSN++
+		}
+	}
+	if isAccepted && isCommand {
+		sender.outstandingCount++
+	}
+	sender.mutex.Unlock()
+
+	if !isAccepted && header.IsImmediate() {
+		s.rejectRequest(request, rejectImmediateCommand)
+	}
+	return isAccepted
+}

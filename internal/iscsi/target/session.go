@@ -1,0 +1,209 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+// errProtocol ends a session whose initiator broke the protocol. At
+// ErrorRecoveryLevel 0, closing the connection answers any error (§7.1.4.4).
+var errProtocol = errors.New("iSCSI protocol error")
+
+// Reject reasons (§11.17.1).
+const (
+	rejectNotSupported     = 0x05
+	rejectImmediateCommand = 0x06
+)
+
+// Session is one iSCSI session and its connection.
+type Session struct {
+	// Constant after login.
+	InitiatorPort
+	// WitnessedFlushCounter is the initiator's value of iscsi.KeyFlushCounter, or 0.
+	WitnessedFlushCounter base.FlushCounter
+	server                *Server
+	conn                  *rawsocket.Conn
+	parameters            parameters
+	nexus                 Nexus // Nil in a discovery session.
+	cancel                context.CancelFunc
+	closed                <-chan struct{}
+	ended                 chan struct{} // Closed after the Nexus.
+
+	// Owned by the session's goroutine.
+	receiver receiver
+	queue    taskQueue
+
+	sender sender
+}
+
+func newSession(ctx context.Context, server *Server, conn net.Conn) *Session {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	s := &Session{server: server, conn: rawsocket.New(conn), cancel: cancel, closed: ctx.Done(), ended: make(chan struct{})}
+	s.receiver.maxDataLength = iscsi.MaxLoginDataLength
+	s.receiver.read = s.conn.NewBorrowingReader(&s.receiver)
+	return s
+}
+
+// Close ends the session without waiting. No task completed later is answered.
+func (s *Session) Close() { s.cancel() }
+
+// waitForNetwork blocks during an injected partition, and fails once the session is closed.
+func (s *Session) waitForNetwork() error {
+	s.server.Gate.Wait(s.closed)
+	select {
+	case <-s.closed:
+		return net.ErrClosed
+	default:
+		return nil
+	}
+}
+
+// receivePDU returns the next PDU. Before it reads from the socket, it runs and
+// answers the commands received so far: that boundary defines a batch.
+func (s *Session) receivePDU() (pdu, error) {
+	for {
+		if request, err := s.receiver.parsePDU(); request.header != nil || err != nil {
+			return request, err
+		}
+		s.executeBatch()
+		if err := s.receiver.fillBuffer(); err != nil {
+			return pdu{}, err
+		}
+		if err := s.waitForNetwork(); err != nil {
+			return pdu{}, err
+		}
+	}
+}
+
+// serveRequests runs the full feature phase. It returns io.EOF after an orderly end.
+func (s *Session) serveRequests() error {
+	for {
+		request, err := s.receivePDU()
+		if err == nil {
+			err = s.handleRequest(request)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Session) handleRequest(request pdu) error {
+	opcode := request.header.Opcode()
+	switch {
+	case opcode == iscsi.OpDataOut:
+		return s.handleDataOut(request)
+	case opcode > iscsi.OpLogoutRequest || opcode == iscsi.OpLoginRequest:
+		s.rejectRequest(request, rejectNotSupported)
+	case !s.acceptCommandNumber(request):
+	case opcode == iscsi.OpNOPOut:
+		s.handleNOPOut(request)
+	case opcode == iscsi.OpTextRequest:
+		return s.handleText(request)
+	case opcode == iscsi.OpLogoutRequest:
+		return s.handleLogout(request)
+	case s.nexus == nil:
+		return fmt.Errorf("%w: opcode %02Xh in a discovery session", errProtocol, byte(opcode))
+	case opcode == iscsi.OpCommand:
+		return s.handleCommand(request)
+	default:
+		s.handleTaskRequest(request)
+	}
+	return nil
+}
+
+func (s *Session) rejectRequest(request pdu, reason byte) {
+	header := iscsi.NewHeader(iscsi.OpReject, iscsi.FlagFinal, iscsi.HeaderSize)
+	header[2] = reason
+	header.Set(iscsi.FieldTaskTag, iscsi.ReservedTag)
+	s.queuePDU(&header, request.header[:])
+}
+
+// answerRequest queues the response to a request that is not a SCSI command.
+func (s *Session) answerRequest(request pdu, opcode iscsi.Opcode, responseCode byte, data []byte) {
+	data = data[:min(len(data), s.parameters.maxSendLength)]
+	header := iscsi.NewHeader(opcode, iscsi.FlagFinal, len(data))
+	header[2] = responseCode
+	header.Set(iscsi.FieldTaskTag, request.header.Get(iscsi.FieldTaskTag))
+	if opcode == iscsi.OpNOPIn || opcode == iscsi.OpTextResponse {
+		header.Set(iscsi.FieldTransferTag, iscsi.ReservedTag)
+	}
+	s.queuePDU(&header, data)
+}
+
+func (s *Session) handleNOPOut(request pdu) {
+	if request.header.Get(iscsi.FieldTaskTag) != iscsi.ReservedTag {
+		s.answerRequest(request, iscsi.OpNOPIn, 0, request.data)
+	}
+}
+
+// handleText answers SendTargets (appendix C). No key can be renegotiated.
+func (s *Session) handleText(request pdu) error {
+	text, err := iscsi.ParseText(request.data)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	var answer iscsi.Text
+	for _, pair := range text {
+		switch {
+		case pair.Key != "SendTargets":
+			answer.Add(pair.Key, "Reject")
+		case pair.Value == "All" || pair.Value == "" || pair.Value == s.server.TargetName:
+			answer.Add("TargetName", s.server.TargetName)
+			answer.Add("TargetAddress", formatTargetAddress(s.conn.LocalAddr().String()))
+		}
+	}
+	s.answerRequest(request, iscsi.OpTextResponse, 0, answer.Encode())
+	return nil
+}
+
+func (s *Session) handleLogout(request pdu) error {
+	if s.nexus != nil {
+		s.abortTasks(matchAllTasks)
+	}
+	s.answerRequest(request, iscsi.OpLogoutResponse, 0, nil)
+	s.Send()
+	return io.EOF
+}
+
+// Task management functions and responses (§11.5.1, §11.6.1).
+const (
+	functionAbortTask        = 1
+	functionAbortTaskSet     = 2
+	functionClearTaskSet     = 4 // Each nexus has its own task set.
+	functionLogicalUnitReset = 5
+	functionTargetWarmReset  = 6
+
+	responseFunctionComplete     = 0
+	responseTaskDoesNotExist     = 1
+	responseFunctionNotSupported = 5
+)
+
+func (s *Session) handleTaskRequest(request pdu) {
+	var response byte = responseFunctionComplete
+	switch request.header.Flags() &^ iscsi.FlagFinal {
+	case functionAbortTask:
+		tag := request.header.Get(iscsi.FieldReferencedTaskTag)
+		if !s.abortTasks(func(task *Task) bool { return task.tag == tag }) {
+			response = responseTaskDoesNotExist
+		}
+	case functionAbortTaskSet, functionClearTaskSet:
+		s.abortTasks(matchAllTasks)
+	case functionLogicalUnitReset, functionTargetWarmReset:
+		s.abortTasks(matchAllTasks)
+		s.nexus.ResetLogicalUnit()
+	default:
+		response = responseFunctionNotSupported
+	}
+	s.answerRequest(request, iscsi.OpTaskResponse, response, nil)
+}
+
+func matchAllTasks(*Task) bool { return true }
