@@ -12,6 +12,7 @@ type Replica struct {
 	Name           string `json:"name"`   // Node name, as in its certificate.
 	Portal         string `json:"portal"` // iSCSI address.
 	ControlAddress string `json:"control_address"`
+	MirrorAddress  string `json:"mirror_address"`
 }
 
 // MirrorAssignment tells a replica its role in an epoch.
