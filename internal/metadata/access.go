@@ -1,0 +1,175 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Requester identifies on whose behalf file data is accessed.
+type Requester struct {
+	Client base.ClientID
+	// Attachment is required to write an image. ResolveStateID finds it.
+	Attachment base.AttachmentID
+	// Resume marks the replay of writes that were accepted under a key that has
+	// since been fenced. The command fails with ErrOwnershipLost unless no other
+	// writer has touched the range (safety rule 9). Images are always checked.
+	Resume bool
+}
+
+// Conflict is a part of a layout that prevents an access.
+type Conflict struct {
+	// Layout is the holder. If it is Revoked, its fence is in progress and there is nothing to recall.
+	Layout Layout
+	// Range and Mode are what to recall.
+	Range base.FileRange
+	Mode  base.IOMode
+}
+
+// ConflictError lists the layouts that must be returned or fenced before a command can succeed.
+type ConflictError struct {
+	Conflicts []Conflict
+}
+
+func (e *ConflictError) Error() string {
+	first := e.Conflicts[0].Layout
+	return fmt.Sprintf("file %d has %d conflicting layouts, the first held by host %q", first.File, len(e.Conflicts), first.Host)
+}
+
+// access is a request to use a range of a file. Every grant, mediated I/O and
+// free passes through checkAccess, so the single-writer promise rests on it alone.
+type access struct {
+	Requester
+	client Client
+	file   File
+	blocks base.FileRange
+	kind   accessKind
+}
+
+type accessKind uint8
+
+const (
+	accessReadLayout accessKind = iota
+	accessWriteLayout
+	accessMediatedWrite
+	accessFree
+)
+
+// checkAccess returns the access to the blocks that cover r, if it may proceed now.
+func (s *State) checkAccess(requester Requester, id base.FileID, r base.FileRange, kind accessKind) (a access, err error) {
+	a = access{Requester: requester, blocks: alignOutward(r, base.BlockSize), kind: kind}
+	if a.file, err = s.getRegularFile(id); err != nil {
+		return a, err
+	}
+	if a.client, err = s.GetClient(requester.Client); err != nil {
+		return a, err
+	}
+	if a.client.Key == 0 && !a.client.Stock {
+		return a, ErrFenced
+	}
+	if kind != accessReadLayout {
+		if err := s.checkOwnership(a); err != nil {
+			return a, err
+		}
+	}
+	if err := s.checkAvailable(a.file); err != nil {
+		return a, err
+	}
+	scope := a.blocks
+	if a.file.IsImage && kind != accessReadLayout {
+		scope = base.WholeFile()
+	}
+	return a, s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
+		if layout.Key == a.client.Key {
+			return a.getOwnConflict(layout)
+		}
+		if kind == accessReadLayout {
+			return scope, base.IOModeReadWrite
+		}
+		return scope, base.IOModeAny
+	})
+}
+
+// getOwnConflict returns the part of the requester's own layout that prevents the access.
+// A native client drops the cached extents that its request changes; a stock client does not.
+func (a access) getOwnConflict(layout Layout) (base.FileRange, base.IOMode) {
+	switch {
+	case a.kind != accessReadLayout && a.file.IsImage && !a.client.Stock && len(layout.Write) > 0 && layout.Attachment != a.Attachment:
+		return base.WholeFile(), base.IOModeAny
+	case a.client.Stock && a.kind == accessFree:
+		return a.blocks, base.IOModeAny
+	case a.client.Stock && a.kind == accessMediatedWrite:
+		return a.blocks, base.IOModeRead // It may have cached the range as a hole.
+	default:
+		return base.FileRange{}, base.IOModeAny
+	}
+}
+
+// checkConflicts returns a *ConflictError for the layouts of a file that hold
+// some of the range and mode that getScope returns for them.
+func (s *State) checkConflicts(id base.FileID, getScope func(Layout) (base.FileRange, base.IOMode)) error {
+	var conflicts []Conflict
+	for _, layout := range s.layouts.Scan(id) {
+		if scope, mode := getScope(layout); layout.Overlaps(scope, mode) {
+			conflicts = append(conflicts, Conflict{layout, scope, mode})
+		}
+	}
+	if conflicts != nil {
+		return &ConflictError{conflicts}
+	}
+	return nil
+}
+
+// checkNoLayouts returns a *ConflictError if any layout overlaps r.
+func (s *State) checkNoLayouts(id base.FileID, r base.FileRange) error {
+	return s.checkConflicts(id, func(Layout) (base.FileRange, base.IOMode) { return r, base.IOModeAny })
+}
+
+func (s *State) checkOwnership(a access) error {
+	if err := s.checkClaim(a); err != nil || !a.file.IsImage {
+		return err
+	}
+	return s.checkAttachment(a)
+}
+
+// checkAvailable fails while the storage of file may not be granted, written or freed.
+func (s *State) checkAvailable(file File) error {
+	if _, found := s.relocations.Get(file.ID); found {
+		return ErrRelocating
+	}
+	return s.checkUnitsReady(file)
+}
+
+func (s *State) checkUnitsReady(file File) error {
+	for _, id := range s.ListFileUnits(file) {
+		unit, _ := s.units.Get(id)
+		if err := s.checkUnitReady(unit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordWriter makes the requester of a checked access the last writer of blocks.
+func (s *State) recordWriter(a *access, blocks base.FileRange) {
+	s.breakClaims(a.file.ID, blocks, a.client.getOwnerID())
+	if a.isTakeover() {
+		s.takeImage(a)
+	}
+}
+
+func (a access) isTakeover() bool { return a.file.IsImage && a.file.Image.Writer != a.Attachment }
+
+func checkFileRange(r base.FileRange) error {
+	if r.IsEmpty() {
+		return fmt.Errorf("%w: empty range at offset %d", ErrInvalid, r.Start)
+	}
+	return checkFileSize(uint64(r.End))
+}
+
+func checkFileSize(size uint64) error {
+	if size > MaxFileSize {
+		return fmt.Errorf("%w: size %d exceeds %d", ErrFileTooLarge, size, uint64(MaxFileSize))
+	}
+	return nil
+}

@@ -1,0 +1,212 @@
+package metadata
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/mutation"
+)
+
+// Every block of a unit is in exactly one state, and moves in one direction:
+//
+//	dirty --MarkZeroed--> zeroed --grant--> provisional --commit--> committed
+//	  ^                                          |                      |
+//	  +----------- return, fence ----------------+---- free ------------+
+//
+// A new unit is entirely dirty. Only zeroed blocks are allocated, so a block
+// that a file owns holds either zeros or data written to that file, whatever
+// crashes between a write and its commit (safety rule 11). That is also what
+// allows an extent to be committed whole at its first write.
+
+const (
+	// DefaultExtentSize is the allocation granularity of images and large files.
+	DefaultExtentSize = 4 << 20
+	// MaxExtentSize bounds Placement.ExtentSize.
+	MaxExtentSize = 1 << 30
+	// minExtentSize is the allocation granularity of the smallest ordinary files.
+	minExtentSize = 16 << 10
+)
+
+// Placement overrides how the storage of a file is allocated.
+type Placement struct {
+	// ExtentSize is the allocation granularity: a power of two from
+	// base.BlockSize to MaxExtentSize, or 0 for the default.
+	ExtentSize uint64
+	// Striped spreads consecutive extents over all units. It lets one file
+	// exceed the throughput of a unit. It is off by default because a sync then
+	// flushes several units, and the file waits whenever any unit is down. Turn
+	// it on for a file that saturates its unit. See journal/extent-placement.md.
+	Striped bool
+}
+
+// getExtentSize returns the allocation granularity for a write that ends at
+// end. For an ordinary file it grows with the file, wasting at most a quarter.
+func (f File) getExtentSize(end base.FileOffset) uint64 {
+	switch {
+	case f.Placement.ExtentSize != 0:
+		return f.Placement.ExtentSize
+	case f.IsImage:
+		return DefaultExtentSize
+	default:
+		return min(max(uint64(1)<<bits.Len64(max(f.Size, uint64(end)))/8, minExtentSize), DefaultExtentSize)
+	}
+}
+
+// roundToExtents returns the range that is allocated for a write to blocks.
+func (f File) roundToExtents(blocks base.FileRange) base.FileRange {
+	rounded := alignOutward(blocks, f.getExtentSize(blocks.End))
+	if f.IsImage {
+		rounded.End = min(rounded.End, max(blocks.End, alignInward(rangeFrom(base.FileOffset(f.Size))).Start))
+	}
+	return rounded
+}
+
+// allocateHoles allocates the holes of required into destination. If space
+// permits, it extends each of them to the extent size, without leaving bounds.
+func (s *State) allocateHoles(destination *extentMap, file File, required, bounds base.FileRange) error {
+	var holes []base.FileRange
+	var holeBytes uint64
+	for extent := range s.scanFile(file, file.roundToExtents(required).Intersect(bounds), true) {
+		if extent.State == base.NoneData && extent.Range.Overlaps(required) {
+			holes = append(holes, extent.Range)
+			holeBytes += extent.Range.Length()
+		}
+	}
+	isSpaceLow := holeBytes > s.zeroed.getTotal(file.HomeUnit) && holeBytes > s.getAllocatableBytes()
+	for _, hole := range holes {
+		if isSpaceLow {
+			hole = hole.Intersect(required)
+		}
+		extents, err := s.allocateStorage(file, hole)
+		if err != nil {
+			return err
+		}
+		for _, extent := range extents {
+			if destination == &s.committed {
+				destination.insertMerged(file.ID, extent)
+			} else {
+				destination.insert(file.ID, extent) // Its bounds are the unit of commit.
+			}
+		}
+	}
+	return nil
+}
+
+// allocateStorage takes zeroed blocks for r and charges them to file.
+func (s *State) allocateStorage(file File, r base.FileRange) (extents []base.Extent, err error) {
+	if r.Length() > s.zeroed.getTotal(file.HomeUnit) && r.Length() > s.getAllocatableBytes() {
+		return nil, fmt.Errorf("%w: %d bytes requested", ErrNoSpace, r.Length())
+	}
+	for !r.IsEmpty() {
+		preferred, length := s.getPlacement(file, r)
+		unit, err := s.selectUnit(file.ID, preferred)
+		if err != nil {
+			return nil, err
+		}
+		storage := s.findStorage(file.ID, r.Start, unit, length)
+		s.zeroed.remove(unit, storage)
+		used, _ := s.usage.Get(file.ID, unit)
+		s.usage.Set(file.ID, unit, used+storage.Length())
+		extent := base.Extent{Range: base.NewRange(r.Start, storage.Length()), Storage: storage.Start, Unit: unit}
+		extents, r.Start = append(extents, extent), extent.Range.End
+	}
+	return extents, nil
+}
+
+// findStorage returns at most length zeroed bytes of unit for the given offset
+// of a file. It continues the preceding extent if it can, so that the two merge.
+func (s *State) findStorage(id base.FileID, offset base.FileOffset, unit base.UnitID, length uint64) base.DeviceRange {
+	if previous, found := s.committed.find(id, offset-1); found && previous.Unit == unit {
+		following := base.NewRange(previous.StorageRange().End, length)
+		if run, found := s.zeroed.findRun(unit, following.Start); found && run.Covers(following) {
+			return following
+		}
+	}
+	run, _ := s.zeroed.findFit(unit, length)
+	return base.NewRange(run.Start, min(length, run.Length()))
+}
+
+// releaseStorage moves unmapped extents of a file to the dirty pool.
+func (s *State) releaseStorage(id base.FileID, extents []base.Extent) {
+	for _, extent := range extents {
+		s.addDirtySpace(extent.Unit, extent.StorageRange())
+		if used, _ := s.usage.Get(id, extent.Unit); used > extent.Range.Length() {
+			s.usage.Set(id, extent.Unit, used-extent.Range.Length())
+		} else {
+			s.usage.Delete(id, extent.Unit)
+		}
+	}
+}
+
+func (s *State) addDirtySpace(unit base.UnitID, r base.DeviceRange) {
+	if mutation.IsDisabled(mutation.ZeroBeforeReuse) {
+		s.zeroed.add(unit, r)
+		return
+	}
+	s.dirty.add(unit, r)
+}
+
+// ListDirtyRanges returns the lowest ranges of unit that await zeroing: at most
+// maxRanges of them, and at most maxBytes (a multiple of base.BlockSize) in total.
+func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
+	for start, end := range s.dirty.runs.Scan(unit) {
+		if len(ranges) == maxRanges || maxBytes == 0 {
+			break
+		}
+		r := base.NewRange(start, min(uint64(end-start), maxBytes))
+		ranges, maxBytes = append(ranges, r), maxBytes-r.Length()
+	}
+	return ranges
+}
+
+// MarkZeroed makes dirty ranges allocatable, once they durably read as zeros.
+// A leader runs one zeroing at a time per unit, and learns the outcome of this
+// command before it lists the unit's dirty ranges again.
+type MarkZeroed struct {
+	Unit   base.UnitID
+	Ranges []base.DeviceRange
+}
+
+func (c MarkZeroed) apply(s *State) (None, error) {
+	for _, r := range c.Ranges {
+		if r.IsEmpty() || (r.Start|r.End)%base.BlockSize != 0 || !s.dirty.remove(c.Unit, r) {
+			return None{}, fmt.Errorf("%w: bytes %d to %d of unit %d are not dirty blocks", ErrInvalid, r.Start, r.End, c.Unit)
+		}
+		s.zeroed.add(c.Unit, r)
+	}
+	return None{}, nil
+}
+
+// Space divides the capacity of one or more units, in bytes.
+type Space struct {
+	Total, Allocated, Zeroed, Dirty uint64
+}
+
+// Free returns the bytes that no file owns.
+func (s Space) Free() uint64 { return s.Zeroed + s.Dirty }
+
+// GetUnitSpace returns the space of one unit.
+func (s *State) GetUnitSpace(id base.UnitID) Space {
+	unit, _ := s.units.Get(id)
+	space := Space{Total: unit.Size, Zeroed: s.zeroed.getTotal(id), Dirty: s.dirty.getTotal(id)}
+	space.Allocated = space.Total - space.Free()
+	return space
+}
+
+// GetPoolSpace returns the space of all units. It leaves out the free space of
+// draining and quarantined units, which cannot be allocated.
+func (s *State) GetPoolSpace() (pool Space) {
+	for id, unit := range s.units.All() {
+		space := s.GetUnitSpace(id)
+		pool.Allocated += space.Allocated
+		if unit.acceptsAllocations() {
+			pool.Zeroed += space.Zeroed
+			pool.Dirty += space.Dirty
+		}
+	}
+	pool.Total = pool.Allocated + pool.Free()
+	return pool
+}
+
+func (s *State) getAllocatableBytes() uint64 { return s.GetPoolSpace().Free() }

@@ -1,0 +1,86 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// A claim is what remains of a write layout after its key has been fenced. It
+// blocks nobody. It records which of the ranges no other writer has touched
+// since, which is where the owner may still replay unsynced writes (safety
+// rule 9). It belongs to the client owner, so it outlives a client restart.
+//
+// A stock client resends fenced writes without marking them as replays, so its
+// claim covers the whole file, and is kept empty once broken in order to refuse
+// all of that incarnation's later writes (safety rule 14).
+type claim struct {
+	Ranges RangeSet
+	Stock  bool
+}
+
+func (s *State) addClaim(client Client, layout Layout) {
+	file, found := s.files.Get(layout.File)
+	if !found || len(layout.Write) == 0 || file.IsImage && !client.Stock {
+		return
+	}
+	owner := client.getOwnerID()
+	updated, _ := s.claims.Get(file.ID, owner)
+	for _, r := range layout.Write {
+		updated.Ranges = updated.Ranges.Add(r)
+	}
+	if client.Stock {
+		updated = claim{Ranges: RangeSet{allBlocks}, Stock: true}
+	}
+	s.claims.Set(file.ID, owner, updated)
+	s.claimsByOwner.Set(owner, file.ID, None{})
+}
+
+func (s *State) checkClaim(a access) error {
+	own, found := s.claims.Get(a.file.ID, a.client.getOwnerID())
+	isReplay := found && own.Stock || a.Resume && !a.file.IsImage
+	if isReplay && !own.Ranges.Covers(a.blocks) {
+		return fmt.Errorf("%w: file %d, bytes %d to %d", ErrOwnershipLost, a.file.ID, a.blocks.Start, a.blocks.End)
+	}
+	return nil
+}
+
+// findClaimOwners returns the owners other than writer that claim some of r.
+func (s *State) findClaimOwners(id base.FileID, r base.FileRange, writer ownerID) (owners []ownerID) {
+	for owner, other := range s.claims.Scan(id) {
+		if owner != writer && other.Ranges.Overlaps(r) {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+// breakClaims removes r from the claims of every owner except writer.
+func (s *State) breakClaims(id base.FileID, r base.FileRange, writer ownerID) {
+	for _, owner := range s.findClaimOwners(id, r, writer) {
+		broken, _ := s.claims.Get(id, owner)
+		switch remaining := broken.Ranges.Subtract(r); {
+		case broken.Stock:
+			s.claims.Set(id, owner, claim{Stock: true})
+		case len(remaining) > 0:
+			s.claims.Set(id, owner, claim{Ranges: remaining})
+		default:
+			s.deleteClaim(id, owner)
+		}
+	}
+}
+
+func (s *State) deleteClaim(id base.FileID, owner ownerID) {
+	s.claims.Delete(id, owner)
+	s.claimsByOwner.Delete(owner, id)
+}
+
+// clipToClaims shrinks window so that a grant breaks no claim that a.blocks alone would leave intact.
+func (s *State) clipToClaims(a access, window base.FileRange) base.FileRange {
+	for _, owner := range s.findClaimOwners(a.file.ID, window, a.client.getOwnerID()) {
+		if other, _ := s.claims.Get(a.file.ID, owner); !other.Ranges.Overlaps(a.blocks) {
+			window = window.Intersect(other.Ranges.findGap(a.blocks))
+		}
+	}
+	return window
+}

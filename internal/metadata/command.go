@@ -1,0 +1,164 @@
+package metadata
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/codec"
+)
+
+// Command is a state change that yields an R.
+type Command[R any] interface {
+	apply(s *State) (R, error)
+}
+
+// None is the result of a command that returns only an error.
+type None struct{}
+
+// Header carries the inputs of a command that only its proposer knows.
+type Header struct {
+	Term    base.Term // The proposer's leadership term.
+	Time    Timestamp
+	Request RequestID // Zero unless the command serves a request on an NFS session.
+	// Waited is how long the operation has been blocked, by a recall or an election.
+	// It becomes the duration of the takeover or failover event that the command logs.
+	Waited time.Duration
+}
+
+// An entry is entryVersion, an opcode, a Header and a command.
+const entryVersion = 1
+
+type opcode uint8
+
+// commandTypes is indexed by opcode. Opcodes are stored in the Raft log: never renumber them.
+var commandTypes = [...]commandType{
+	1: describe[BeginTerm](), 2: describe[RecordEvent](),
+
+	10: describe[Create](), 11: describe[Link](), 12: describe[Remove](), 13: describe[Rename](),
+	14: describe[SetAttributes](), 15: describe[ReclaimFile](),
+
+	20: describe[ExchangeID](), 21: describe[CreateSession](), 22: describe[DestroySession](),
+	23: describe[DestroyClient](), 24: describe[ExpireClient](), 25: describe[CompleteReclaim](),
+	26: describe[UpdateSession](),
+
+	30: describe[OpenFile](), 31: describe[DowngradeOpen](), 32: describe[CloseFile](),
+	33: describe[LockRange](), 34: describe[UnlockRange](), 35: describe[FreeStateID](),
+
+	40: describe[GetLayout]().withoutReplay(), 41: describe[CommitLayout](), 42: describe[ReturnLayout](),
+	43: describe[ReturnAllLayouts](), 44: describe[RecallLayout]().withoutReplay(),
+	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite]().withoutReplay(),
+	47: describe[Deallocate](),
+
+	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
+	53: describe[DetachImage](), 54: describe[PinImage](), 55: describe[MoveImage](),
+
+	60: describe[BeginFence](), 61: describe[ConfirmFence](), 62: describe[RenewKey](),
+	63: describe[PutHost](), 64: describe[FenceHost](), 65: describe[RemoveHost](),
+
+	70: describe[AddUnit](), 71: describe[ActivateUnit](), 72: describe[SuspendUnit](),
+	73: describe[QuarantineUnit](), 74: describe[LiftQuarantine](), 75: describe[RemoveUnit](),
+	76: describe[RecordFlushCounters](), 77: describe[MarkZeroed](),
+
+	80: describe[AddReplica](), 81: describe[RemoveReplica](), 82: describe[SetMirrorState](),
+	83: describe[SetReplicaIdentity](),
+
+	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
+}
+
+var opcodesByType = func() map[reflect.Type]opcode {
+	opcodes := make(map[reflect.Type]opcode)
+	for index, description := range commandTypes {
+		opcodes[description.goType] = opcode(index)
+	}
+	return opcodes
+}()
+
+// commandType erases the result type of a command.
+type commandType struct {
+	goType  reflect.Type
+	execute func(s *State, body []byte) (any, error)
+	// decodeResult is nil if a retry executes the command again.
+	decodeResult func(encoded []byte) (any, error)
+}
+
+func describe[C Command[R], R any]() commandType {
+	return commandType{
+		goType: reflect.TypeFor[C](),
+		execute: func(s *State, body []byte) (any, error) {
+			var command C
+			if _, err := codec.Decode(body, &command); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrUnknownFormat, err)
+			}
+			return command.apply(s)
+		},
+		decodeResult: func(encoded []byte) (any, error) {
+			var result R
+			_, err := codec.Decode(encoded, &result)
+			return result, err
+		},
+	}
+}
+
+// withoutReplay marks a command that is safe to repeat, and whose old result
+// is not safe to use: the extents in it may belong to another file by now.
+func (t commandType) withoutReplay() commandType {
+	t.decodeResult = nil
+	return t
+}
+
+func getOpcode(command any) opcode {
+	code, found := opcodesByType[reflect.TypeOf(command)]
+	if !found {
+		panic(fmt.Sprintf("metadata: command type %T has no opcode", command))
+	}
+	return code
+}
+
+// Encode returns the log entry for command, which must be passed by value.
+func Encode[R any](header Header, command Command[R]) []byte {
+	entry := append(make([]byte, 0, 128), entryVersion, byte(getOpcode(command)))
+	return codec.Append(codec.Append(entry, &header), &command)
+}
+
+// Apply executes an entry that was logged in entryTerm. On success the result
+// has the command's result type. On failure the state is unchanged.
+func (s *State) Apply(entryTerm base.Term, entry []byte) (any, error) {
+	code, header, body, err := decodeEntry(entry)
+	if err != nil {
+		return nil, err
+	}
+	// A server that is deposed and elected again can log a command that it
+	// decided on under the range holds and unit sessions of its earlier term.
+	if header.Term != entryTerm {
+		return nil, fmt.Errorf("%w: proposed in %d, logged in %d", ErrStaleTerm, header.Term, entryTerm)
+	}
+	s.now, s.waited = header.Time, header.Waited
+	savedCounters := s.last
+	result, err := s.executeOnce(header.Request, code, body)
+	if err != nil {
+		s.undo.Rollback()
+		s.last = savedCounters
+		return nil, err
+	}
+	s.undo.Commit()
+	return result, nil
+}
+
+func decodeEntry(entry []byte) (code opcode, header Header, body []byte, err error) {
+	if len(entry) < 2 || entry[0] != entryVersion || int(entry[1]) >= len(commandTypes) || commandTypes[entry[1]].execute == nil {
+		return 0, header, nil, fmt.Errorf("%w: entry starts with %x", ErrUnknownFormat, entry[:min(len(entry), 2)])
+	}
+	if body, err = codec.Decode(entry[2:], &header); err != nil {
+		return 0, header, nil, fmt.Errorf("%w: %w", ErrUnknownFormat, err)
+	}
+	return opcode(entry[1]), header, body, nil
+}
+
+// Execute encodes command and applies it to a state that is not replicated.
+func Execute[R any](s *State, header Header, command Command[R]) (R, error) {
+	untyped, err := s.Apply(header.Term, Encode(header, command))
+	result, _ := untyped.(R)
+	return result, err
+}

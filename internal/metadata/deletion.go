@@ -1,0 +1,63 @@
+package metadata
+
+import "github.com/fencefs/fencefs/internal/base"
+
+// maxExtentsPerReclaim bounds how long one ReclaimFile delays other commands.
+const maxExtentsPerReclaim = 512
+
+// deleteIfUnreferenced deletes a file that has neither a name nor an open. If
+// it may own storage or have layouts, it waits in deletedFiles for ReclaimFile.
+func (s *State) deleteIfUnreferenced(id base.FileID) {
+	file, found := s.files.Get(id)
+	if !found || file.LinkCount > 0 || s.opens.HasGroup(id) {
+		return
+	}
+	s.files.Delete(id)
+	for _, attachment := range s.attachments.Values(id) {
+		s.detach(attachment, true)
+	}
+	for _, owner := range s.claims.Keys(id) {
+		s.deleteClaim(id, owner)
+	}
+	if file.HomeUnit != 0 {
+		s.deletedFiles.Set(id, file)
+	}
+}
+
+func (s *State) findFileOrDeleted(id base.FileID) (File, bool) {
+	if file, found := s.files.Get(id); found {
+		return file, true
+	}
+	return s.deletedFiles.Get(id)
+}
+
+// ListDeletedFiles returns the files that await ReclaimFile.
+func (s *State) ListDeletedFiles() []base.FileID { return s.deletedFiles.Keys() }
+
+// ReclaimFile frees a bounded number of the extents of a deleted file, and
+// reports whether none remain. Every layout of the file conflicts.
+type ReclaimFile struct {
+	File base.FileID
+}
+
+func (c ReclaimFile) apply(s *State) (isDone bool, err error) {
+	file, found := s.deletedFiles.Get(c.File)
+	if !found {
+		return true, nil
+	}
+	if _, found := s.relocations.Get(c.File); found {
+		return false, ErrRelocating
+	}
+	if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
+		return false, err
+	}
+	if batch := collectExtents(s.committed.scan(c.File, allBlocks), allBlocks, maxExtentsPerReclaim); len(batch) > 0 {
+		s.freeExtents(c.File, base.FileRange{End: batch[len(batch)-1].Range.End})
+	}
+	if s.committed.rows.HasGroup(c.File) {
+		return false, nil
+	}
+	s.setHomeUnit(&file, 0)
+	s.deletedFiles.Delete(c.File)
+	return true, nil
+}

@@ -1,0 +1,59 @@
+package metadata
+
+import "time"
+
+// EventKind classifies an Event.
+type EventKind string
+
+// The comments name each kind's Subject.
+const (
+	EventFence    EventKind = "fence"    // A host.
+	EventTakeover EventKind = "takeover" // An image.
+	EventFailover EventKind = "failover" // The new leader.
+	EventUnit     EventKind = "unit"     // A unit.
+	EventMirror   EventKind = "mirror"   // A unit.
+	EventHost     EventKind = "host"     // A host.
+)
+
+// Event is an entry of the event log, which keeps the last MaxEvents.
+type Event struct {
+	Sequence uint64
+	Time     Timestamp
+	Kind     EventKind
+	Subject  string
+	Cause    string
+	Detail   string
+	Duration time.Duration
+}
+
+// ListEvents returns the retained events whose sequence number exceeds after, oldest first.
+func (s *State) ListEvents(after uint64) (events []Event) {
+	for sequence, event := range s.events.All() {
+		if sequence > after {
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+// RecordEvent logs an event that only the leader observes. Sequence and Time are assigned.
+type RecordEvent struct {
+	Event Event
+}
+
+func (c RecordEvent) apply(s *State) (None, error) {
+	s.logEvent(c.Event)
+	return None{}, nil
+}
+
+func (s *State) logEvent(event Event) {
+	s.last.Event++
+	event.Sequence, event.Time = s.last.Event, s.now
+	if event.Duration == 0 {
+		event.Duration = s.waited
+	}
+	s.events.Set(event.Sequence, event)
+	if event.Sequence > MaxEvents {
+		s.events.Delete(event.Sequence - MaxEvents)
+	}
+}

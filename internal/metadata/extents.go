@@ -1,0 +1,123 @@
+package metadata
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// scanFile iterates over the extents and holes that overlap r; extents are not
+// clipped. This is the rule that hides uncommitted blocks: a provisional extent
+// is InvalidData to its writer, and a hole to everyone else (safety rule 11).
+func (s *State) scanFile(file File, r base.FileRange, isWriter bool) iter.Seq[base.Extent] {
+	return func(yield func(base.Extent) bool) {
+		yieldOnHome := func(extent base.Extent) bool {
+			if extent.State == base.NoneData {
+				extent.Unit = file.HomeUnit
+			}
+			return yield(extent)
+		}
+		for extent := range s.committed.tile(file.ID, r) {
+			if extent.State != base.NoneData || !isWriter {
+				if !yieldOnHome(extent) {
+					return
+				}
+				continue
+			}
+			for uncommitted := range s.provisional.tile(file.ID, extent.Range) {
+				if uncommitted.State != base.NoneData {
+					uncommitted.State = base.InvalidData
+				}
+				if !yieldOnHome(uncommitted) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func collectExtents(scan iter.Seq[base.Extent], bounds base.FileRange, maxExtents int) (extents []base.Extent) {
+	for extent := range scan {
+		if extents = append(extents, extent.Clip(bounds)); len(extents) == maxExtents {
+			break
+		}
+	}
+	return extents
+}
+
+// MapExtents returns the committed extents (ReadWriteData) and holes (NoneData)
+// that tile r, or the first maxExtents of them if that is positive.
+func (s *State) MapExtents(file File, r base.FileRange, maxExtents int) []base.Extent {
+	return collectExtents(s.scanFile(file, r, false), r, maxExtents)
+}
+
+// MapHeldExtents is MapExtents for the holder of a write layout, who also sees
+// its provisional extents as InvalidData. It lets an image's writer fetch a
+// window without a log entry. It returns false unless client holds all of r.
+func (s *State) MapHeldExtents(client base.ClientID, file File, r base.FileRange, maxExtents int) ([]base.Extent, bool) {
+	if layout, _ := s.FindLayout(client, file.ID); !layout.Write.Covers(r) {
+		return nil, false
+	}
+	return collectExtents(s.scanFile(file, r, true), r, maxExtents), true
+}
+
+// Seek returns the first offset from start that holds data, or else that lies
+// in a hole; it returns the file's size if there is none (RFC 7862 §15.11).
+// Provisional extents count as data.
+func (s *State) Seek(file File, start base.FileOffset, findData bool) base.FileOffset {
+	size := base.FileOffset(file.Size)
+	for extent := range s.scanFile(file, base.FileRange{Start: start, End: size}, true) {
+		if (extent.State != base.NoneData) == findData {
+			return max(start, extent.Range.Start)
+		}
+	}
+	return size
+}
+
+// GetAllocatedBytes returns the storage that a file owns.
+func (s *State) GetAllocatedBytes(id base.FileID) (total uint64) {
+	for _, byteCount := range s.usage.Scan(id) {
+		total += byteCount
+	}
+	return total
+}
+
+// ListFileUnits returns the home unit of file and every unit on which it owns storage.
+func (s *State) ListFileUnits(file File) []base.UnitID {
+	units := s.usage.Keys(file.ID)
+	if file.HomeUnit != 0 && !slices.Contains(units, file.HomeUnit) {
+		units = append(units, file.HomeUnit)
+	}
+	return units
+}
+
+func (s *State) isCommitted(id base.FileID, r base.FileRange) bool {
+	for extent := range s.committed.tile(id, r) {
+		if extent.State == base.NoneData {
+			return false
+		}
+	}
+	return true
+}
+
+// commitExtents commits, whole, the provisional extents that overlap r.
+func (s *State) commitExtents(id base.FileID, r base.FileRange) {
+	for _, extent := range slices.Collect(s.provisional.scan(id, r)) {
+		s.provisional.rows.Delete(id, extent.Range.Start)
+		s.committed.insertMerged(id, extent)
+	}
+}
+
+// abandonExtents frees the provisional extents inside ranges.
+func (s *State) abandonExtents(id base.FileID, ranges RangeSet) {
+	for _, r := range ranges {
+		s.releaseStorage(id, s.provisional.remove(id, r))
+	}
+}
+
+// freeExtents turns blocks into a hole.
+func (s *State) freeExtents(id base.FileID, blocks base.FileRange) {
+	s.releaseStorage(id, s.provisional.remove(id, blocks))
+	s.releaseStorage(id, s.committed.remove(id, blocks))
+}

@@ -1,0 +1,160 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// RootID is the root directory.
+const RootID base.FileID = 1
+
+// FileType has the values of nfs_ftype4 (RFC 8881 §3.2).
+type FileType uint8
+
+// The file types.
+const (
+	TypeRegular FileType = iota + 1
+	TypeDirectory
+	TypeBlockDevice
+	TypeCharacterDevice
+	TypeSymlink
+	TypeSocket
+	TypeFIFO
+)
+
+// Verifier is verifier4 (RFC 8881 §3.2).
+type Verifier [8]byte
+
+// DeviceNumber is the rawdev attribute of a special file.
+type DeviceNumber struct {
+	Major, Minor uint32
+}
+
+// File is an inode.
+type File struct {
+	ID        base.FileID
+	Type      FileType
+	Mode      uint32 // Permission bits.
+	UID, GID  uint32
+	LinkCount uint32
+	Size      uint64
+	// Change advances with every change of data or attributes.
+	Change                                         uint64
+	AccessTime, ModifyTime, ChangeTime, CreateTime Timestamp
+
+	Parent         base.FileID // Of a directory. The root is its own parent.
+	SymlinkTarget  string
+	Device         DeviceNumber
+	CreateVerifier *Verifier // Set by an exclusive create.
+
+	HomeUnit  base.UnitID // 0 until the file needs storage.
+	Placement Placement
+	IsImage   bool
+	Image     Image
+}
+
+// getWholeBlocks returns the blocks that lie entirely below the file's size.
+func (f File) getWholeBlocks() base.FileRange {
+	return alignInward(base.FileRange{End: base.FileOffset(f.Size)})
+}
+
+// GetFile returns the file with the given id.
+func (s *State) GetFile(id base.FileID) (File, error) {
+	file, found := s.files.Get(id)
+	if !found {
+		return file, fmt.Errorf("%w: id %d", ErrStaleFile, id)
+	}
+	return file, nil
+}
+
+func (s *State) getRegularFile(id base.FileID) (File, error) {
+	file, err := s.GetFile(id)
+	if err != nil {
+		return file, err
+	}
+	return file, file.CheckRegular()
+}
+
+// CheckRegular returns the error for opening, reading or writing f if it is not a regular file.
+func (f File) CheckRegular() error {
+	switch f.Type {
+	case TypeRegular:
+		return nil
+	case TypeDirectory:
+		return ErrIsDirectory
+	case TypeSymlink:
+		return ErrIsSymlink
+	default:
+		return ErrWrongType
+	}
+}
+
+// storeChanged stores file after a change of its attributes.
+func (s *State) storeChanged(file *File) {
+	file.Change++
+	file.ChangeTime = s.now
+	s.files.Set(file.ID, *file)
+}
+
+// storeModified stores file after a change of its contents.
+func (s *State) storeModified(file *File) {
+	file.ModifyTime = s.now
+	s.storeChanged(file)
+}
+
+// Attributes are the settable attributes. A nil field is left unchanged.
+type Attributes struct {
+	Mode, UID, GID         *uint32
+	Size                   *uint64
+	AccessTime, ModifyTime *Timestamp
+}
+
+func (a Attributes) applyTo(file *File) error {
+	if a.Size != nil {
+		if err := file.CheckRegular(); err != nil {
+			return err
+		}
+	}
+	assignIfSet(&file.Mode, a.Mode)
+	assignIfSet(&file.UID, a.UID)
+	assignIfSet(&file.GID, a.GID)
+	assignIfSet(&file.Size, a.Size)
+	assignIfSet(&file.AccessTime, a.AccessTime)
+	assignIfSet(&file.ModifyTime, a.ModifyTime)
+	file.Mode &= 0o7777
+	return checkFileSize(file.Size)
+}
+
+func assignIfSet[T any](destination, source *T) {
+	if source != nil {
+		*destination = *source
+	}
+}
+
+// SetAttributes is SETATTR. Reducing the size deallocates everything beyond it
+// on behalf of Requester; the caller zeroes the rest of the new last block.
+type SetAttributes struct {
+	Requester
+	File       base.FileID
+	Attributes Attributes
+}
+
+func (c SetAttributes) apply(s *State) (File, error) {
+	file, err := s.GetFile(c.File)
+	if err != nil {
+		return file, err
+	}
+	if size := c.Attributes.Size; size != nil && *size != file.Size {
+		if *size < file.Size {
+			if _, err := (Deallocate{c.Requester, c.File, rangeFrom(base.FileOffset(*size))}).apply(s); err != nil {
+				return file, err
+			}
+			file, _ = s.files.Get(c.File)
+		}
+		file.ModifyTime = s.now
+	}
+	err = c.Attributes.applyTo(&file)
+	s.storeChanged(&file)
+	return file, err
+}

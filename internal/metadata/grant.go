@@ -1,0 +1,195 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// GetLayout is LAYOUTGET (RFC 8154 §2.4). It fails with a *ConflictError if
+// another layout conflicts with Required, and otherwise grants as much of
+// Range as conflicts with nobody.
+//
+// A write layout on an image takes the image for the requester's attachment
+// (safety rule 8), and a native client then holds the whole file, whichever
+// extents the Grant lists.
+type GetLayout struct {
+	Requester
+	File base.FileID
+	Mode base.IOMode
+	// Required must be granted, and is not empty. In a write layout its holes
+	// are allocated, rounded out to the file's extent size.
+	Required base.FileRange
+	// Range is the window that the client would like. It is extended to cover Required.
+	Range base.FileRange
+	// MaxExtents limits the Grant; 0 means MaxExtentsPerGrant.
+	MaxExtents int
+	// IncludeHoles lists the holes of a write layout as NoneData, where a
+	// standard layout would end. Native clients only.
+	IncludeHoles bool
+	// SkipAllocation grants write access without allocating. It implies IncludeHoles.
+	SkipAllocation bool
+}
+
+// Grant is a granted layout.
+type Grant struct {
+	StateID StateID
+	Key     base.Key // The key for the device ids.
+	// Extents tile Range. The first one contains the start of the required range.
+	Range   base.FileRange
+	Extents []base.Extent
+	// Held is what this grant added to the layout: Range, or every block of an image.
+	Held base.FileRange
+	Size uint64 // The file's size.
+}
+
+func (c GetLayout) apply(s *State) (Grant, error) {
+	a, err := s.checkGetLayout(c)
+	if err != nil {
+		return Grant{}, err
+	}
+	if err := s.assignHomeUnit(&a.file); err != nil {
+		return Grant{}, err
+	}
+	isWrite := c.Mode == base.IOModeReadWrite
+	holdsWholeFile := isWrite && a.file.IsImage && !a.client.Stock
+	window := s.findGrantWindow(a, c.Range)
+	if holdsWholeFile {
+		window = join(window, a.file.roundToExtents(a.blocks))
+	}
+	if isWrite && !c.SkipAllocation {
+		destination := &s.provisional
+		if a.client.Stock {
+			destination = &s.committed // It can drop a LAYOUTCOMMIT silently.
+		}
+		if err := s.allocateHoles(destination, a.file, a.blocks, window); err != nil {
+			return Grant{}, err
+		}
+	}
+	if a.client.Stock && slices.ContainsFunc(s.ListFileUnits(a.file), s.isThirdParty) {
+		return Grant{}, fmt.Errorf("%w: file %d is on a third-party unit", ErrLayoutUnavailable, c.File)
+	}
+
+	grant := Grant{Key: a.client.Key, Size: a.file.Size, Extents: s.listGrantExtents(c, a, window)}
+	grant.Range = join(grant.Extents[0].Range, grant.Extents[len(grant.Extents)-1].Range)
+	if !grant.Range.Covers(a.blocks) {
+		return Grant{}, fmt.Errorf("%w of %d", ErrTooManyExtents, len(grant.Extents))
+	}
+	if grant.Held = grant.Range; holdsWholeFile {
+		grant.Held = allBlocks
+	}
+	grant.StateID, err = s.extendLayout(a, grant.Held)
+	return grant, err
+}
+
+// CheckGetLayout returns the error that command would fail with before it
+// allocates, so that a recall can start without a log entry.
+func (s *State) CheckGetLayout(command GetLayout) error {
+	_, err := s.checkGetLayout(command)
+	return err
+}
+
+func (s *State) checkGetLayout(c GetLayout) (access, error) {
+	if err := checkFileRange(c.Required); err != nil {
+		return access{}, err
+	}
+	if err := s.checkStockGrant(c); err != nil {
+		return access{}, err
+	}
+	switch c.Mode {
+	case base.IOModeRead:
+		return s.checkAccess(c.Requester, c.File, c.Required, accessReadLayout)
+	case base.IOModeReadWrite:
+		return s.checkAccess(c.Requester, c.File, c.Required, accessWriteLayout)
+	default:
+		return access{}, fmt.Errorf("%w: layout I/O mode %d", ErrInvalid, c.Mode)
+	}
+}
+
+// checkStockGrant applies the restrictions of safety rule 14.
+func (s *State) checkStockGrant(c GetLayout) error {
+	client, _ := s.clients.Get(c.Client)
+	if !client.Stock {
+		return nil
+	}
+	file, err := s.getRegularFile(c.File)
+	switch {
+	case err != nil:
+		return err
+	case client.Key == 0:
+		return fmt.Errorf("%w: this incarnation has been fenced", ErrLayoutUnavailable)
+	case c.Mode == base.IOModeReadWrite && !file.getWholeBlocks().Covers(c.Required):
+		return fmt.Errorf("%w: offset %d is beyond the last whole block", ErrBadLayout, c.Required.End-1)
+	default:
+		return nil
+	}
+}
+
+// findGrantWindow returns the part of desired around a.blocks that can be granted without a recall.
+func (s *State) findGrantWindow(a access, desired base.FileRange) base.FileRange {
+	window := a.blocks
+	if !desired.IsEmpty() {
+		window = join(window, alignOutward(desired, base.BlockSize))
+	}
+	isWrite := a.kind == accessWriteLayout
+	for key, other := range s.layouts.Scan(a.file.ID) {
+		if key == a.client.Key {
+			continue
+		}
+		window = window.Intersect(other.Write.findGap(a.blocks))
+		if isWrite {
+			window = window.Intersect(other.Read.findGap(a.blocks))
+		}
+	}
+	if !isWrite {
+		return window
+	}
+	if a.client.Stock {
+		window = window.Intersect(a.file.getWholeBlocks())
+	}
+	return s.clipToClaims(a, window)
+}
+
+// listGrantExtents returns the extents from the one that contains a.blocks.Start, in their layout states.
+func (s *State) listGrantExtents(c GetLayout, a access, window base.FileRange) (extents []base.Extent) {
+	limit := MaxExtentsPerGrant
+	if c.MaxExtents > 0 {
+		limit = min(limit, c.MaxExtents)
+	}
+	isWrite := c.Mode == base.IOModeReadWrite
+	for extent := range s.scanFile(a.file, base.FileRange{Start: a.blocks.Start, End: window.End}, isWrite) {
+		if len(extents) == limit || isWrite && extent.State == base.NoneData && !c.IncludeHoles && !c.SkipAllocation {
+			break
+		}
+		if !isWrite && extent.State == base.ReadWriteData {
+			extent.State = base.ReadData
+		}
+		extents = append(extents, extent.Clip(window))
+	}
+	return extents
+}
+
+// extendLayout adds held to the requester's layout and returns the new stateid.
+func (s *State) extendLayout(a access, held base.FileRange) (_ StateID, err error) {
+	layout, found := s.layouts.Get(a.file.ID, a.client.Key)
+	if !found {
+		layout = Layout{File: a.file.ID, Key: a.client.Key, Client: a.Client, Host: a.client.Host, Stock: a.client.Stock}
+		if layout.StateID, err = s.issueStateID(a.Client, a.file.ID, KindLayout); err != nil {
+			return StateID{}, err
+		}
+		s.layoutsByKey.Set(layout.Key, layout.File, None{})
+	}
+	if a.kind == accessWriteLayout {
+		s.recordWriter(&a, held)
+		layout.Write, layout.Attachment = layout.Write.Add(held), a.Attachment
+	} else {
+		layout.Read = layout.Read.Add(held)
+	}
+	return s.advanceLayout(layout), checkRangeCount(layout.Read, layout.Write)
+}
+
+// join returns the smallest range that covers a and b.
+func join(a, b base.FileRange) base.FileRange {
+	return base.FileRange{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
+}

@@ -1,0 +1,99 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Host is a machine that runs clients. A native host is recorded at its first
+// contact, under the name in its certificate.
+type Host struct {
+	Name string
+	// Stock is a host that runs a standard NFS client, from one of Addresses.
+	Stock         bool
+	Addresses     []string
+	InitiatorName string // The iSCSI name of a stock host.
+	// SecretGeneration is an input to the host's CHAP secret. Removal advances it.
+	SecretGeneration uint64
+	// Removed is a tombstone: the host's credentials are refused.
+	Removed bool
+}
+
+// GetHost returns the host with the given name, even a removed one.
+func (s *State) GetHost(name string) (Host, error) {
+	host, found := s.hosts.Get(name)
+	if !found {
+		return host, fmt.Errorf("host %q: %w", name, ErrNotFound)
+	}
+	return host, nil
+}
+
+// ListHosts returns every host, removed ones included, ordered by name.
+func (s *State) ListHosts() []Host { return s.hosts.Values() }
+
+// PutHost adds a host, changes it, or readmits a removed one.
+type PutHost struct {
+	Name          string
+	Stock         bool
+	Addresses     []string
+	InitiatorName string
+	RotateSecret  bool
+}
+
+func (c PutHost) apply(s *State) (Host, error) {
+	previous, _ := s.hosts.Get(c.Name)
+	host := Host{Name: c.Name, Stock: c.Stock, Addresses: c.Addresses, InitiatorName: c.InitiatorName, SecretGeneration: previous.SecretGeneration}
+	if c.RotateSecret {
+		host.SecretGeneration++
+	}
+	s.hosts.Set(c.Name, host)
+	return host, CheckName(c.Name)
+}
+
+// FenceHost begins a fence for every client of a host, and returns their keys.
+type FenceHost struct {
+	Name  string
+	Cause string
+}
+
+func (c FenceHost) apply(s *State) (keys []base.Key, err error) {
+	for _, client := range s.ListKeyHolders() {
+		if client.Host == c.Name {
+			keys = append(keys, client.Key)
+			s.fenceClient(client.ID, c.Cause)
+		}
+	}
+	_, err = s.GetHost(c.Name)
+	return keys, err
+}
+
+// RemoveHost fences and deletes the clients of a host, and refuses new ones.
+type RemoveHost struct {
+	Name string
+}
+
+func (c RemoveHost) apply(s *State) (None, error) {
+	host, err := s.GetHost(c.Name)
+	if err != nil {
+		return None{}, err
+	}
+	for _, client := range s.ListClients() {
+		if client.Host == c.Name {
+			s.deleteClient(client.ID, "host removed")
+		}
+	}
+	host.Removed = true
+	host.SecretGeneration++
+	s.hosts.Set(c.Name, host)
+	s.logEvent(Event{Kind: EventHost, Subject: c.Name, Cause: "removed"})
+	return None{}, nil
+}
+
+func (s *State) checkHostActive(name string) error {
+	host, err := s.GetHost(name)
+	if host.Removed {
+		return fmt.Errorf("%w: %s", ErrHostRemoved, name)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package metadata
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Image is the ownership record of a file with one writing attachment at a time (safety rule 8).
+type Image struct {
+	Name string // The name that it was last given, for messages.
+	// Writer is the last attachment that took the image, or 0. It may have detached since.
+	Writer base.AttachmentID
+	// Host is the host of Writer, or the destination of the last move.
+	Host string
+	// Pinned restricts writing to Host, or to the first host that writes if Host is empty.
+	Pinned bool
+}
+
+// CreateImage creates a thin image, or an ordinary sparse file if Shared.
+type CreateImage struct {
+	Directory base.FileID
+	Name      string
+	Size      uint64
+	Shared    bool
+	Pinned    bool
+	Placement Placement
+}
+
+func (c CreateImage) apply(s *State) (File, error) {
+	if size := c.Placement.ExtentSize; size != 0 && (bits.OnesCount64(size) != 1 || size < base.BlockSize || size > MaxExtentSize) {
+		return File{}, fmt.Errorf("%w: extent size %d is not a power of two from %d to %d", ErrInvalid, size, base.BlockSize, MaxExtentSize)
+	}
+	if c.Shared && c.Pinned {
+		return File{}, fmt.Errorf("%w: a shared image cannot be pinned", ErrInvalid)
+	}
+	attributes := Attributes{Size: &c.Size, Mode: new(uint32(0o660))}
+	created, err := Create{Directory: c.Directory, Name: c.Name, Type: TypeRegular, Attributes: attributes}.apply(s)
+	if err != nil {
+		return File{}, err
+	}
+	file := created.File
+	file.Placement = c.Placement
+	if !c.Shared {
+		file.IsImage, file.Image = true, Image{Name: c.Name, Pinned: c.Pinned}
+	}
+	// Without a usable unit, the first layout or write assigns the home unit.
+	if unit, err := s.selectHomeUnit(); err == nil {
+		s.setHomeUnit(&file, unit.ID)
+	}
+	s.files.Set(file.ID, file)
+	return file, nil
+}
+
+// ResizeImage changes the size of an image or ordinary file for the operator.
+// Shrinking is refused while the file is in use, needs a block-aligned Size,
+// and bars the detached attachments, whose retained writes are then obsolete.
+type ResizeImage struct {
+	File base.FileID
+	Size uint64
+}
+
+func (c ResizeImage) apply(s *State) (File, error) {
+	file, err := s.getRegularFile(c.File)
+	if err != nil {
+		return file, err
+	}
+	if c.Size < file.Size {
+		if c.Size%base.BlockSize != 0 {
+			return file, fmt.Errorf("%w: reduced size %d is not a multiple of %d", ErrInvalid, c.Size, base.BlockSize)
+		}
+		tail := rangeFrom(base.FileOffset(c.Size))
+		if err := s.CheckNotInUse(file); err != nil {
+			return file, err
+		}
+		if err := s.checkAvailable(file); err != nil {
+			return file, err
+		}
+		if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
+			return file, err
+		}
+		s.barAttachments(c.File, func(Attachment) bool { return true })
+		s.breakClaims(c.File, tail, "")
+		s.freeExtents(c.File, alignInward(tail))
+	}
+	file.Size = c.Size
+	s.storeModified(&file)
+	return file, checkFileSize(c.Size)
+}
+
+// CheckNotInUse fails with ErrInUse, naming the host, if file is attached or open.
+func (s *State) CheckNotInUse(file File) error {
+	if err := s.checkDetached(file); err != nil {
+		return err
+	}
+	if row, found := s.opens.Ceiling(file.ID, 0); found {
+		client, _ := s.clients.Get(row.Value.Client)
+		return fmt.Errorf("file is %w: open on host %q", ErrInUse, client.Host)
+	}
+	return nil
+}
+
+// PinImage pins an image to its current host, or unpins it.
+type PinImage struct {
+	File   base.FileID
+	Pinned bool
+}
+
+func (c PinImage) apply(s *State) (File, error) {
+	file, err := s.getImage(c.File)
+	if err != nil {
+		return file, err
+	}
+	file.Image.Pinned = c.Pinned
+	s.files.Set(file.ID, file)
+	return file, nil
+}
+
+// MoveImage assigns an image, and its pin, to Host. The write layouts of other
+// hosts conflict; once they are gone, those hosts' attachments are barred.
+type MoveImage struct {
+	File base.FileID
+	Host string
+}
+
+func (c MoveImage) apply(s *State) (File, error) {
+	file, err := s.getImage(c.File)
+	if err != nil {
+		return file, err
+	}
+	if err := s.checkHostActive(c.Host); err != nil {
+		return file, err
+	}
+	err = s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {
+		if layout.Host == c.Host {
+			return base.FileRange{}, base.IOModeAny
+		}
+		return base.WholeFile(), base.IOModeReadWrite
+	})
+	if err != nil {
+		return file, err
+	}
+	s.barAttachments(c.File, func(attachment Attachment) bool { return attachment.Host != c.Host })
+	if file.Image.Host != c.Host {
+		s.transferImage(&file, 0, c.Host, "moved by the operator")
+	}
+	return file, nil
+}
+
+// takeImage makes the requester's attachment the writer, and bars all older ones for good.
+func (s *State) takeImage(a *access) {
+	s.barAttachments(a.file.ID, func(attachment Attachment) bool { return attachment.ID < a.Attachment })
+	s.transferImage(&a.file, a.Attachment, a.client.Host, "first write of a newer attachment")
+}
+
+func (s *State) transferImage(file *File, writer base.AttachmentID, host, cause string) {
+	if previous := file.Image.Host; previous != "" && previous != host {
+		s.logEvent(Event{Kind: EventTakeover, Subject: file.Image.Name, Cause: cause, Detail: fmt.Sprintf("from %s to %s", previous, host)})
+	}
+	file.Image.Writer, file.Image.Host = writer, host
+	s.files.Set(file.ID, *file)
+}
+
+func (s *State) getImage(id base.FileID) (File, error) {
+	file, err := s.getRegularFile(id)
+	if err == nil && !file.IsImage {
+		return file, fmt.Errorf("%w: file %d is shared, not an image with a single writer", ErrWrongType, id)
+	}
+	return file, err
+}

@@ -1,0 +1,127 @@
+package metadata
+
+import (
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// The commands and queries of this file serve I/O that the server performs.
+// The caller holds the range, from before it obtains the extents until its I/O
+// is settled, against every grant and free (safety rule 5).
+
+// PrepareWrite makes Range writable by the server and returns the extents that
+// tile it. It takes an image like GetLayout. New extents are committed at once,
+// which exposes only zeros; so are the requester's own provisional extents.
+// ALLOCATE is a PrepareWrite followed by a FinishWrite.
+type PrepareWrite struct {
+	Requester
+	File  base.FileID
+	Range base.FileRange
+	// SkipAllocation returns holes as NoneData. It suits a write of zeros.
+	SkipAllocation bool
+}
+
+func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
+	a, err := s.checkPrepareWrite(c)
+	if err != nil {
+		return nil, err
+	}
+	s.recordWriter(&a, a.blocks)
+	s.commitExtents(c.File, a.blocks)
+	if !c.SkipAllocation {
+		if err := s.assignHomeUnit(&a.file); err != nil {
+			return nil, err
+		}
+		// A hole under another client's write layout is that client's to allocate.
+		if err := s.allocateHoles(&s.committed, a.file, a.blocks, s.findGrantWindow(a, allBlocks)); err != nil {
+			return nil, err
+		}
+	}
+	return s.MapExtents(a.file, c.Range, 0), nil
+}
+
+func (s *State) checkPrepareWrite(c PrepareWrite) (access, error) {
+	if err := checkFileRange(c.Range); err != nil {
+		return access{}, err
+	}
+	return s.checkAccess(c.Requester, c.File, c.Range, accessMediatedWrite)
+}
+
+// MapWrite returns the outcome of command without a log entry. It returns no
+// extents and no error if command would change the state and must be applied.
+func (s *State) MapWrite(command PrepareWrite) ([]base.Extent, error) {
+	a, err := s.checkPrepareWrite(command)
+	if err != nil {
+		return nil, err
+	}
+	if a.isTakeover() || !s.isCommitted(a.file.ID, a.blocks) || s.findClaimOwners(a.file.ID, a.blocks, a.client.getOwnerID()) != nil {
+		return nil, nil
+	}
+	return s.MapExtents(a.file, command.Range, 0), nil
+}
+
+// FinishWrite records a write: it advances the change attribute and the
+// modification time, and grows the file to MinSize.
+type FinishWrite struct {
+	File    base.FileID
+	MinSize uint64
+}
+
+func (c FinishWrite) apply(s *State) (WriteResult, error) {
+	file, err := s.getRegularFile(c.File)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	result := WriteResult{Size: max(file.Size, c.MinSize), SizeChanged: c.MinSize > file.Size}
+	file.Size = result.Size
+	s.storeModified(&file)
+	return result, checkFileSize(c.MinSize)
+}
+
+// MapRead returns a file and the extents and holes that tile the part of r
+// below its size. A live writer does not prevent the read (safety rule 7); one
+// whose fence is unconfirmed gives a *ConflictError (safety rule 4).
+func (s *State) MapRead(id base.FileID, r base.FileRange) (File, []base.Extent, error) {
+	file, err := s.getRegularFile(id)
+	if err != nil {
+		return file, nil, err
+	}
+	if err := s.checkUnitsReady(file); err != nil {
+		return file, nil, err
+	}
+	err = s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
+		if layout.Revoked {
+			return r, base.IOModeReadWrite
+		}
+		return base.FileRange{}, base.IOModeAny
+	})
+	if err != nil {
+		return file, nil, err
+	}
+	return file, s.MapExtents(file, r.Intersect(base.FileRange{End: base.FileOffset(file.Size)}), 0), nil
+}
+
+// Deallocate frees the whole blocks of Range (RFC 7862 §15.4). The caller
+// zeroes the partial blocks at its ends.
+type Deallocate struct {
+	Requester
+	File  base.FileID
+	Range base.FileRange
+}
+
+func (c Deallocate) apply(s *State) (None, error) {
+	a, err := s.checkAccess(c.Requester, c.File, c.Range, accessFree)
+	if err != nil {
+		return None{}, err
+	}
+	s.recordWriter(&a, a.blocks)
+	s.freeExtents(c.File, alignInward(c.Range))
+	s.storeModified(&a.file)
+	return None{}, nil
+}
+
+// CheckDeallocate returns the error that command would fail with. A truncation
+// is checked as the deallocation of everything from the new size.
+func (s *State) CheckDeallocate(command Deallocate) error {
+	_, err := s.checkAccess(command.Requester, command.File, command.Range, accessFree)
+	return err
+}

@@ -1,0 +1,246 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// ShareMode is a set of OPEN4_SHARE_ACCESS or OPEN4_SHARE_DENY bits (RFC 8881 §9.7).
+type ShareMode uint8
+
+// The share modes.
+const (
+	ShareRead ShareMode = 1 << iota
+	ShareWrite
+	ShareBoth = ShareRead | ShareWrite
+)
+
+// Open is the state of one open-owner on one file.
+type Open struct {
+	StateID      StateID
+	File         base.FileID
+	Client       base.ClientID
+	Owner        string
+	Access, Deny ShareMode
+	Attachment   base.AttachmentID
+}
+
+// ListOpens returns the opens of a file, oldest first.
+func (s *State) ListOpens(file base.FileID) []Open { return s.opens.Values(file) }
+
+// CreateMode says what OpenFile does if the name is absent or present (RFC 8881 §18.16.3).
+type CreateMode uint8
+
+const (
+	// NoCreate opens an existing file.
+	NoCreate CreateMode = iota
+	// CreateUnchecked creates the file unless it exists. It never truncates: the
+	// caller follows with SetAttributes, which may have to recall layouts.
+	CreateUnchecked
+	// CreateGuarded fails if the file exists.
+	CreateGuarded
+	// CreateExclusive fails if the file exists and was created with another verifier.
+	CreateExclusive
+)
+
+// OpenFile is OPEN. A second open by the same owner adds to the first. A stock
+// client is attached to an image for as long as it has it open for writing.
+type OpenFile struct {
+	Client       base.ClientID
+	Owner        string
+	Access, Deny ShareMode
+
+	// File is the file for CLAIM_FH. If it is 0, Name is looked up in Directory.
+	File      base.FileID
+	Directory base.FileID
+	Name      string
+
+	CreateMode CreateMode
+	Verifier   Verifier
+	Attributes Attributes // Of a new file.
+}
+
+// OpenResult is the outcome of OpenFile.
+type OpenResult struct {
+	StateID   StateID
+	File      File
+	Created   bool
+	Directory ChangeInfo
+}
+
+func (c OpenFile) apply(s *State) (OpenResult, error) {
+	if c.Access == 0 || (c.Access|c.Deny)&^ShareBoth != 0 {
+		return OpenResult{}, fmt.Errorf("%w: share access %d, deny %d", ErrInvalid, c.Access, c.Deny)
+	}
+	result, err := c.findOrCreateFile(s)
+	if err != nil {
+		return result, err
+	}
+	if err := result.File.CheckRegular(); err != nil {
+		return result, err
+	}
+	open, err := c.reserveShare(s, result.File.ID)
+	if err != nil {
+		return result, err
+	}
+	if client, _ := s.clients.Get(c.Client); client.Stock && result.File.IsImage && c.Access&ShareWrite != 0 {
+		if open.Attachment, err = s.attachStockClient(c.Client, open.File); err != nil {
+			return result, err
+		}
+	}
+	result.StateID = s.advanceOpen(open)
+	return result, checkOwnerLength(c.Owner)
+}
+
+func (c OpenFile) findOrCreateFile(s *State) (result OpenResult, err error) {
+	if c.File != 0 {
+		result.File, err = s.GetFile(c.File)
+		return result, err
+	}
+	file, found, err := s.findEntry(c.Directory, c.Name)
+	isRetry := c.CreateMode == CreateExclusive && file.CreateVerifier != nil && *file.CreateVerifier == c.Verifier
+	switch {
+	case err != nil:
+		return result, err
+	case !found && c.CreateMode == NoCreate:
+		return result, fmt.Errorf("%q: %w", c.Name, ErrNotFound)
+	case found && (c.CreateMode == NoCreate || c.CreateMode == CreateUnchecked || isRetry):
+		change := s.getChange(c.Directory)
+		return OpenResult{File: file, Created: isRetry, Directory: ChangeInfo{change, change}}, nil
+	}
+	created, err := Create{Directory: c.Directory, Name: c.Name, Type: TypeRegular, Attributes: c.Attributes}.apply(s)
+	if err == nil && c.CreateMode == CreateExclusive {
+		created.File.CreateVerifier = new(c.Verifier)
+		s.files.Set(created.File.ID, created.File)
+	}
+	return OpenResult{File: created.File, Created: true, Directory: created.Directory}, err
+}
+
+// reserveShare returns the owner's open with the requested modes added.
+func (c OpenFile) reserveShare(s *State, file base.FileID) (open Open, err error) {
+	open = Open{File: file, Client: c.Client, Owner: c.Owner}
+	for _, other := range s.opens.Scan(file) {
+		if other.Client == c.Client && other.Owner == c.Owner {
+			open = other
+		} else if c.Access&other.Deny != 0 || c.Deny&other.Access != 0 {
+			return open, ErrShareDenied
+		}
+	}
+	// A layout can outlive its open, and must not contradict a deny mode (RFC 8154 §2.4.6).
+	err = s.checkConflicts(file, func(layout Layout) (base.FileRange, base.IOMode) {
+		switch {
+		case layout.Client == c.Client || c.Deny == 0:
+			return base.FileRange{}, base.IOModeAny
+		case c.Deny == ShareWrite:
+			return base.WholeFile(), base.IOModeReadWrite
+		default:
+			return base.WholeFile(), base.IOModeAny
+		}
+	})
+	if err == nil && open.StateID.Number == 0 {
+		open.StateID, err = s.issueStateID(c.Client, file, KindOpen)
+	}
+	open.Access |= c.Access
+	open.Deny |= c.Deny
+	return open, err
+}
+
+func (s *State) attachStockClient(client base.ClientID, file base.FileID) (base.AttachmentID, error) {
+	if id := s.FindClientAttachment(client, file); id != 0 {
+		return id, nil
+	}
+	attachment, err := AttachImage{Client: client, File: file}.apply(s)
+	return attachment.ID, err
+}
+
+// DowngradeOpen is OPEN_DOWNGRADE (RFC 8881 §18.18). It returns the new stateid.
+type DowngradeOpen struct {
+	Client       base.ClientID
+	File         base.FileID
+	StateID      StateID
+	Access, Deny ShareMode
+}
+
+func (c DowngradeOpen) apply(s *State) (StateID, error) {
+	open, err := s.getOpen(c.Client, c.File, c.StateID)
+	if err != nil {
+		return StateID{}, err
+	}
+	if c.Access == 0 || c.Access&^open.Access != 0 || c.Deny&^open.Deny != 0 {
+		return StateID{}, fmt.Errorf("%w: share access %d, deny %d is not a subset of the open", ErrInvalid, c.Access, c.Deny)
+	}
+	open.Access, open.Deny = c.Access, c.Deny
+	return s.advanceOpen(open), nil
+}
+
+// CloseFile is CLOSE (RFC 8881 §18.2). It releases the open's byte-range locks.
+// Layouts, and the attachment of a native client, remain.
+type CloseFile struct {
+	Client  base.ClientID
+	File    base.FileID
+	StateID StateID
+}
+
+func (c CloseFile) apply(s *State) (None, error) {
+	open, err := s.getOpen(c.Client, c.File, c.StateID)
+	if err == nil {
+		s.deleteOpen(open)
+	}
+	return None{}, err
+}
+
+// CheckShareAccess fails with ErrLocked if an open denies access to I/O that
+// has no open of its own (RFC 8881 §9.1.2).
+func (s *State) CheckShareAccess(file base.FileID, access ShareMode) error {
+	for _, open := range s.opens.Scan(file) {
+		if open.Deny&access != 0 {
+			return ErrLocked
+		}
+	}
+	return nil
+}
+
+// GetOpenAccess returns the union of the access modes with which client has a file open.
+func (s *State) GetOpenAccess(client base.ClientID, file base.FileID) (access ShareMode) {
+	for _, open := range s.opens.Scan(file) {
+		if open.Client == client {
+			access |= open.Access
+		}
+	}
+	return access
+}
+
+func (s *State) getOpen(client base.ClientID, file base.FileID, id StateID) (Open, error) {
+	open, found := s.opens.Get(file, id.Number)
+	if !found || open.Client != client {
+		return Open{}, ErrBadStateID
+	}
+	return open, open.StateID.checkSequence(id)
+}
+
+// advanceOpen stores open under its next stateid.
+func (s *State) advanceOpen(open Open) StateID {
+	open.StateID = open.StateID.next()
+	s.opens.Set(open.File, open.StateID.Number, open)
+	return open.StateID
+}
+
+func (s *State) deleteOpen(open Open) {
+	for _, lock := range s.locks.Values(open.File) {
+		if lock.Open == open.StateID.Number {
+			s.deleteLockState(lock)
+		}
+	}
+	s.opens.Delete(open.File, open.StateID.Number)
+	s.deleteStateID(open.Client, open.StateID)
+
+	client, _ := s.clients.Get(open.Client)
+	attachment, isAttached := s.attachments.Get(open.File, open.Attachment)
+	sharesAttachment := func(other Open) bool { return other.Attachment == open.Attachment }
+	if client.Stock && isAttached && !slices.ContainsFunc(s.opens.Values(open.File), sharesAttachment) {
+		s.detach(attachment, true)
+	}
+	s.deleteIfUnreferenced(open.File)
+}

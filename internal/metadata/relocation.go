@@ -1,0 +1,144 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// DrainUnit starts or cancels the draining of a unit. A draining unit gets no new files or extents.
+type DrainUnit struct {
+	Unit     base.UnitID
+	Draining bool
+}
+
+func (c DrainUnit) apply(s *State) (Unit, error) {
+	unit, err := s.updateUnit(c.Unit, func(unit *Unit) error {
+		unit.Draining = c.Draining
+		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: fmt.Sprintf("draining set to %t", c.Draining)})
+		return nil
+	})
+	if allocated, free := s.GetUnitSpace(c.Unit).Allocated, s.getAllocatableBytes(); c.Draining && allocated > free {
+		return unit, fmt.Errorf("%w: unit %q holds %d bytes and the other units have %d free", ErrNoSpace, unit.Name, allocated, free)
+	}
+	return unit, err
+}
+
+// ListUnitFiles returns the files that have their home or any storage on unit.
+// It scans all files. A deleted file is listed only while it has a relocation.
+func (s *State) ListUnitFiles(unit base.UnitID) (ids []base.FileID) {
+	for id, file := range s.files.All() {
+		if _, hasStorage := s.usage.Get(id, unit); hasStorage || file.HomeUnit == unit {
+			ids = append(ids, id)
+		}
+	}
+	for id := range s.relocations.All() {
+		if _, hasStorage := s.usage.Get(id, unit); hasStorage && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Move is one copy that a relocation needs. Both extents map the same file range.
+type Move struct {
+	Source, Target base.Extent
+}
+
+// Relocation is a batch of extents that the leader is copying. Until it ends,
+// the file has no layouts, and is neither written nor freed.
+type Relocation struct {
+	File  base.FileID
+	Moves []Move
+}
+
+// maxMovesPerRelocation bounds the size of a Relocation.
+const maxMovesPerRelocation = 1024
+
+// BeginRelocation moves the home of a file off a draining unit, and allocates
+// zeroed targets for up to MaxBytes of its extents there. Every layout of the
+// file conflicts. The caller copies and flushes the moves, then applies
+// EndRelocation. A result without moves means that the file has left the unit.
+type BeginRelocation struct {
+	File     base.FileID
+	Unit     base.UnitID
+	MaxBytes uint64
+}
+
+func (c BeginRelocation) apply(s *State) (Relocation, error) {
+	file, err := s.getRegularFile(c.File)
+	if err != nil {
+		return Relocation{}, err
+	}
+	if unit, _ := s.units.Get(c.Unit); !unit.Draining {
+		return Relocation{}, fmt.Errorf("%w: unit %d is not draining", ErrInvalid, c.Unit)
+	}
+	if err := s.checkAvailable(file); err != nil {
+		return Relocation{}, err
+	}
+	if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
+		return Relocation{}, err
+	}
+	if file.HomeUnit == c.Unit {
+		s.setHomeUnit(&file, 0)
+		if err := s.assignHomeUnit(&file); err != nil {
+			return Relocation{}, err
+		}
+	}
+	relocation := Relocation{File: c.File}
+	for _, source := range c.selectSources(s) {
+		targets, err := s.allocateStorage(file, source.Range)
+		if err != nil {
+			return Relocation{}, err
+		}
+		for _, target := range targets {
+			relocation.Moves = append(relocation.Moves, Move{source.Clip(target.Range), target})
+		}
+	}
+	if len(relocation.Moves) > 0 {
+		s.relocations.Set(c.File, relocation)
+	}
+	return relocation, nil
+}
+
+func (c BeginRelocation) selectSources(s *State) (sources []base.Extent) {
+	remainingBytes := max(c.MaxBytes-c.MaxBytes%base.BlockSize, base.BlockSize)
+	for extent := range s.committed.scan(c.File, allBlocks) {
+		if extent.Unit != c.Unit {
+			continue
+		}
+		extent = extent.Clip(base.NewRange(extent.Range.Start, remainingBytes))
+		sources, remainingBytes = append(sources, extent), remainingBytes-extent.Range.Length()
+		if remainingBytes == 0 || len(sources) == maxMovesPerRelocation {
+			break
+		}
+	}
+	return sources
+}
+
+// EndRelocation ends the relocation of a file, if it has one. With Commit the
+// targets replace the sources; without, they are freed. The copy must be settled.
+type EndRelocation struct {
+	File   base.FileID
+	Commit bool
+}
+
+func (c EndRelocation) apply(s *State) (None, error) {
+	if relocation, found := s.relocations.Get(c.File); found {
+		s.endRelocation(relocation, c.Commit)
+	}
+	return None{}, nil
+}
+
+func (s *State) endRelocation(relocation Relocation, commit bool) {
+	for _, move := range relocation.Moves {
+		if commit {
+			s.freeExtents(relocation.File, move.Source.Range)
+			s.committed.insertMerged(relocation.File, move.Target)
+		} else {
+			s.releaseStorage(relocation.File, []base.Extent{move.Target})
+		}
+	}
+	s.relocations.Delete(relocation.File)
+}

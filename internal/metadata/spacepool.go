@@ -1,0 +1,100 @@
+package metadata
+
+import (
+	"math/bits"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/table"
+)
+
+// spacePool is a set of unallocated blocks, as maximal runs. A second index
+// segregates the runs by size, so that finding one takes logarithmic time
+// however fragmented the pool is, and small requests consume small runs.
+type spacePool struct {
+	runs       table.Grouped[base.UnitID, base.DeviceOffset, base.DeviceOffset] // Start to end.
+	runsBySize table.Grouped[sizeClass, base.DeviceOffset, base.DeviceOffset]
+	totals     table.Map[base.UnitID, uint64]
+}
+
+// sizeClass groups the runs of one unit whose lengths have the same highest bit.
+type sizeClass uint64
+
+const classesPerUnit = 64
+
+func getSizeClass(unit base.UnitID, length uint64) sizeClass {
+	return sizeClass(unit)*classesPerUnit + sizeClass(bits.Len64(length)-1)
+}
+
+func (p *spacePool) getTotal(unit base.UnitID) uint64 {
+	total, _ := p.totals.Get(unit)
+	return total
+}
+
+// findRun returns the run that contains offset.
+func (p *spacePool) findRun(unit base.UnitID, offset base.DeviceOffset) (base.DeviceRange, bool) {
+	row, found := p.runs.Floor(unit, offset)
+	return base.DeviceRange{Start: row.Key, End: row.Value}, found && offset < row.Value
+}
+
+// findFit returns a short run of at least length bytes, or else one of the longest.
+func (p *spacePool) findFit(unit base.UnitID, length uint64) (run base.DeviceRange, found bool) {
+	first := getSizeClass(unit, length)
+	for class := first; class <= getSizeClass(unit, MaxUnitSize) && run.Length() < length; class++ {
+		if row, exists := p.runsBySize.Ceiling(class, 0); exists {
+			run, found = base.DeviceRange{Start: row.Key, End: row.Value}, true
+		}
+	}
+	for class := first - 1; class >= getSizeClass(unit, base.BlockSize) && !found; class-- {
+		if row, exists := p.runsBySize.Ceiling(class, 0); exists {
+			run, found = base.DeviceRange{Start: row.Key, End: row.Value}, true
+		}
+	}
+	return run, found
+}
+
+// add inserts r, which must not overlap the pool.
+func (p *spacePool) add(unit base.UnitID, r base.DeviceRange) {
+	p.totals.Set(unit, p.getTotal(unit)+r.Length())
+	if previous, found := p.findRun(unit, r.Start-1); found {
+		p.deleteRun(unit, previous)
+		r.Start = previous.Start
+	}
+	if next, found := p.findRun(unit, r.End); found {
+		p.deleteRun(unit, next)
+		r.End = next.End
+	}
+	p.insertRun(unit, r)
+}
+
+// remove takes the non-empty r out of the pool. It returns false unless the pool contains all of it.
+func (p *spacePool) remove(unit base.UnitID, r base.DeviceRange) bool {
+	run, found := p.findRun(unit, r.Start)
+	if !found || !run.Covers(r) {
+		return false
+	}
+	p.totals.Set(unit, p.getTotal(unit)-r.Length())
+	p.deleteRun(unit, run)
+	p.insertRun(unit, base.DeviceRange{Start: run.Start, End: r.Start})
+	p.insertRun(unit, base.DeviceRange{Start: r.End, End: run.End})
+	return true
+}
+
+func (p *spacePool) removeUnit(unit base.UnitID) {
+	for _, start := range p.runs.Keys(unit) {
+		run, _ := p.findRun(unit, start)
+		p.deleteRun(unit, run)
+	}
+	p.totals.Delete(unit)
+}
+
+func (p *spacePool) insertRun(unit base.UnitID, run base.DeviceRange) {
+	if !run.IsEmpty() {
+		p.runs.Set(unit, run.Start, run.End)
+		p.runsBySize.Set(getSizeClass(unit, run.Length()), run.Start, run.End)
+	}
+}
+
+func (p *spacePool) deleteRun(unit base.UnitID, run base.DeviceRange) {
+	p.runs.Delete(unit, run.Start)
+	p.runsBySize.Delete(getSizeClass(unit, run.Length()), run.Start)
+}

@@ -1,0 +1,144 @@
+// Package metadata is the replicated state machine of the servers: namespace,
+// extents, allocator, NFS client state, layouts, images, keys, fences and units.
+//
+// It has no I/O, clock or goroutine. The state changes only through Apply,
+// which takes a command encoded by Encode; every replica that applies the same
+// entries holds the same state. A command that fails changes nothing.
+//
+// A State is not synchronized. Queries may run concurrently with each other;
+// Apply and Clone need exclusive access. Slices inside returned values are
+// immutable and may be retained.
+package metadata
+
+import (
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/table"
+)
+
+// Timestamp is a wall-clock time in nanoseconds since the Unix epoch. It is
+// informational: no decision of the state machine depends on it.
+type Timestamp int64
+
+// NewTimestamp converts t.
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixNano()) }
+
+// Time converts t.
+func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)) }
+
+// counters holds the last value issued of each identifier.
+type counters struct {
+	Term       base.Term
+	File       base.FileID
+	Cookie     Cookie
+	Client     base.ClientID
+	Session    uint64
+	State      StateNumber
+	Attachment base.AttachmentID
+	Key        base.Key
+	Unit       base.UnitID
+	Event      uint64
+}
+
+// State is the whole metadata of a cluster.
+type State struct {
+	last counters
+
+	files           table.Map[base.FileID, File]
+	entriesByName   table.Grouped[base.FileID, string, DirectoryEntry]
+	namesByCookie   table.Grouped[base.FileID, Cookie, string]
+	deletedFiles    table.Map[base.FileID, File] // Unreachable, but not yet reclaimed.
+	attachments     table.Grouped[base.FileID, base.AttachmentID, Attachment]
+	attachedClients table.Grouped[base.ClientID, base.AttachmentID, base.FileID]
+
+	committed   extentMap
+	provisional extentMap                                       // Each lies inside the Write ranges of one layout.
+	usage       table.Grouped[base.FileID, base.UnitID, uint64] // Bytes that a file owns on a unit.
+	relocations table.Map[base.FileID, Relocation]
+	zeroed      spacePool
+	dirty       spacePool
+	units       table.Map[base.UnitID, Unit]
+
+	hosts         table.Map[string, Host]
+	clients       table.Map[base.ClientID, Client]
+	clientOwners  table.Map[ownerID, clientOwner]
+	sessions      table.Grouped[base.ClientID, uint64, Session]
+	slots         table.Grouped[uint64, uint32, slot] // By session number and slot index.
+	stateIDs      table.Grouped[base.ClientID, StateNumber, stateReference]
+	opens         table.Grouped[base.FileID, StateNumber, Open]
+	locks         table.Grouped[base.FileID, StateNumber, lockState]
+	layouts       table.Grouped[base.FileID, base.Key, Layout]
+	layoutsByKey  table.Grouped[base.Key, base.FileID, None]
+	claims        table.Grouped[base.FileID, ownerID, claim]
+	claimsByOwner table.Grouped[ownerID, base.FileID, None]
+	clientsByKey  table.Map[base.Key, base.ClientID] // The live keys.
+	fences        table.Map[base.Key, Fence]
+	events        table.Map[uint64, Event]
+
+	// Valid during Apply only.
+	undo   table.UndoLog
+	now    Timestamp
+	waited time.Duration
+}
+
+// listTables returns every table, in snapshot order.
+func (s *State) listTables() []table.Table {
+	return []table.Table{
+		&s.files, &s.entriesByName, &s.namesByCookie, &s.deletedFiles, &s.attachments, &s.attachedClients,
+		&s.committed.rows, &s.provisional.rows, &s.usage, &s.relocations,
+		&s.zeroed.runs, &s.zeroed.runsBySize, &s.zeroed.totals, &s.dirty.runs, &s.dirty.runsBySize, &s.dirty.totals,
+		&s.units, &s.hosts, &s.clients, &s.clientOwners, &s.sessions, &s.slots, &s.stateIDs, &s.opens, &s.locks,
+		&s.layouts, &s.layoutsByKey, &s.claims, &s.claimsByOwner, &s.clientsByKey, &s.fences, &s.events,
+	}
+}
+
+func newEmptyState() *State {
+	s := &State{}
+	for _, t := range s.listTables() {
+		t.Init(&s.undo)
+	}
+	return s
+}
+
+// NewState returns the state of a new cluster: an empty, world-writable root directory.
+func NewState() *State {
+	s := newEmptyState()
+	s.last = counters{File: RootID, Cookie: lastReservedCookie}
+	s.files.Set(RootID, File{ID: RootID, Type: TypeDirectory, Mode: 0o1777, LinkCount: 2, Parent: RootID, Change: 1})
+	s.undo.Commit()
+	return s
+}
+
+// Clone returns an independent copy in constant time. Use it to run a long
+// query, Check or WriteSnapshot while s continues to apply commands.
+func (s *State) Clone() *State {
+	clone := newEmptyState()
+	clone.last = s.last
+	sources := s.listTables()
+	for index, t := range clone.listTables() {
+		t.CopyFrom(sources[index])
+	}
+	return clone
+}
+
+// Term returns the term of the last BeginTerm.
+func (s *State) Term() base.Term { return s.last.Term }
+
+// Statistics counts the objects in the state.
+type Statistics struct {
+	FileCount, DeletedFileCount          int
+	ExtentCount, ProvisionalExtentCount  int
+	ClientCount, SessionCount, OpenCount int
+	LayoutCount, PendingFenceCount       int
+}
+
+// GetStatistics returns the object counts, in constant time.
+func (s *State) GetStatistics() Statistics {
+	return Statistics{
+		FileCount: s.files.Len(), DeletedFileCount: s.deletedFiles.Len(),
+		ExtentCount: s.committed.rows.Len(), ProvisionalExtentCount: s.provisional.rows.Len(),
+		ClientCount: s.clients.Len(), SessionCount: s.sessions.Len(), OpenCount: s.opens.Len(),
+		LayoutCount: s.layouts.Len(), PendingFenceCount: s.fences.Len(),
+	}
+}

@@ -1,0 +1,137 @@
+package table
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fencefs/fencefs/internal/metadata/codec"
+)
+
+// Key is a key type whose zero value is its minimum.
+type Key interface{ ~uint32 | ~uint64 | ~string }
+
+// Grouped is a table ordered by group, and by key inside a group: for example
+// extents by file and offset. All groups share one B-tree, so an empty group
+// costs nothing and pointer-free rows are not scanned by the garbage collector.
+type Grouped[G cmp.Ordered, K Key, V any] struct {
+	tree *btree.BTreeG[Row[G, K, V]]
+	log  *UndoLog
+}
+
+// Row is one row of a Grouped table.
+type Row[G cmp.Ordered, K Key, V any] struct {
+	Value V // First, because a trailing empty struct would be padded.
+	Group G
+	Key   K
+}
+
+// Init implements Table.
+func (t *Grouped[G, K, V]) Init(log *UndoLog) {
+	isLess := func(a, b Row[G, K, V]) bool { return a.Group < b.Group || a.Group == b.Group && a.Key < b.Key }
+	t.tree, t.log = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), log
+}
+
+// CopyFrom implements Table.
+func (t *Grouped[G, K, V]) CopyFrom(source Table) { t.tree = source.(*Grouped[G, K, V]).tree.Copy() }
+
+// Save implements Table.
+func (t *Grouped[G, K, V]) Save(writer *codec.Writer) error {
+	return saveRows(writer, t.Len(), t.tree.Scan)
+}
+
+// Load implements Table.
+func (t *Grouped[G, K, V]) Load(reader *codec.Reader) error {
+	return loadRows(reader, func(row Row[G, K, V]) { t.tree.Load(row) })
+}
+
+// Len returns the number of rows in all groups.
+func (t *Grouped[G, K, V]) Len() int { return t.tree.Len() }
+
+// Get returns the value of key in group.
+func (t *Grouped[G, K, V]) Get(group G, key K) (V, bool) {
+	row, found := t.tree.Get(Row[G, K, V]{Group: group, Key: key})
+	return row.Value, found
+}
+
+// Set inserts or replaces the value of key in group.
+func (t *Grouped[G, K, V]) Set(group G, key K, value V) {
+	if previous, replaced := t.tree.Set(Row[G, K, V]{value, group, key}); replaced {
+		t.log.record(func() { t.tree.Set(previous) })
+	} else {
+		t.log.record(func() { t.tree.Delete(Row[G, K, V]{Group: group, Key: key}) })
+	}
+}
+
+// Delete removes key from group if it is present.
+func (t *Grouped[G, K, V]) Delete(group G, key K) {
+	if previous, deleted := t.tree.Delete(Row[G, K, V]{Group: group, Key: key}); deleted {
+		t.log.record(func() { t.tree.Set(previous) })
+	}
+}
+
+// Floor returns the row of group with the greatest key that is at most key.
+func (t *Grouped[G, K, V]) Floor(group G, key K) (floor Row[G, K, V], found bool) {
+	t.tree.Descend(Row[G, K, V]{Group: group, Key: key}, func(row Row[G, K, V]) bool {
+		floor, found = row, row.Group == group
+		return false
+	})
+	return floor, found
+}
+
+// Ceiling returns the row of group with the least key that is at least key.
+func (t *Grouped[G, K, V]) Ceiling(group G, key K) (Row[G, K, V], bool) {
+	for ceiling, value := range t.ScanFrom(group, key) {
+		return Row[G, K, V]{value, group, ceiling}, true
+	}
+	return Row[G, K, V]{}, false
+}
+
+// HasGroup reports whether group has a row.
+func (t *Grouped[G, K, V]) HasGroup(group G) bool {
+	var minimum K
+	_, found := t.Ceiling(group, minimum)
+	return found
+}
+
+// ScanFrom iterates over the rows of group whose key is at least first.
+func (t *Grouped[G, K, V]) ScanFrom(group G, first K) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		t.tree.Ascend(Row[G, K, V]{Group: group, Key: first}, func(row Row[G, K, V]) bool {
+			return row.Group == group && yield(row.Key, row.Value)
+		})
+	}
+}
+
+// Scan iterates over the rows of group.
+func (t *Grouped[G, K, V]) Scan(group G) iter.Seq2[K, V] {
+	var minimum K
+	return t.ScanFrom(group, minimum)
+}
+
+// Keys returns a copy of the keys of group, in order.
+func (t *Grouped[G, K, V]) Keys(group G) (keys []K) {
+	for key := range t.Scan(group) {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// Values returns a copy of the values of group, in key order.
+func (t *Grouped[G, K, V]) Values(group G) (values []V) {
+	for _, value := range t.Scan(group) {
+		values = append(values, value)
+	}
+	return values
+}
+
+// DeleteGroup removes every row of group.
+func (t *Grouped[G, K, V]) DeleteGroup(group G) {
+	for _, key := range t.Keys(group) {
+		t.Delete(group, key)
+	}
+}
+
+// All iterates over the rows of all groups.
+func (t *Grouped[G, K, V]) All() iter.Seq[Row[G, K, V]] { return t.tree.Scan }

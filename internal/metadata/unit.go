@@ -1,0 +1,295 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// UnitStatus says whether a unit's storage may be used.
+type UnitStatus uint8
+
+const (
+	// UnitOutOfService is a new or silent unit. Its files wait for it.
+	UnitOutOfService UnitStatus = iota
+	// UnitInService is a unit that a leader has taken over.
+	UnitInService
+	// UnitQuarantined is a unit that came back old or empty. Its files fail.
+	UnitQuarantined
+)
+
+func (status UnitStatus) String() string {
+	return [...]string{"out-of-service", "in-service", "quarantined"}[status]
+}
+
+// UnitSpec is the description of a logical unit that is fixed when it is added.
+type UnitSpec struct {
+	Name       string
+	Size       uint64 // Usable bytes from offset 0; rounded down to whole blocks.
+	TargetName string
+	LUN        uint64
+	Designator []byte // The NAA designator from VPD page 83h (RFC 8154 §2.3.1).
+	// ThirdParty is a plain SPC-4 target: it has no control API and no key admission.
+	ThirdParty bool
+	// CHAPUser and CHAPSecret are the credentials of a third-party target, if it has any.
+	CHAPUser, CHAPSecret string
+}
+
+// Unit is a logical unit.
+type Unit struct {
+	UnitSpec
+	ID     base.UnitID
+	Status UnitStatus
+	Reason string // Why the unit is not in service.
+	// Term is the last term whose leader preempted all older leaders on the unit.
+	Term          base.Term
+	Draining      bool
+	FlushCounter  base.FlushCounter // The highest value recorded (safety rule 13).
+	HomeFileCount uint64
+
+	// Replicas starts with the primary, which is always in sync.
+	Replicas []Replica
+	// Epoch starts at 1 and advances when the replicas, the primary or the in-sync set change.
+	Epoch uint64
+}
+
+func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
+
+// GetUnit returns the unit with the given id.
+func (s *State) GetUnit(id base.UnitID) (Unit, error) {
+	unit, found := s.units.Get(id)
+	if !found {
+		return unit, fmt.Errorf("unit %d: %w", id, ErrNotFound)
+	}
+	return unit, nil
+}
+
+// LookupUnit returns the unit with the given name.
+func (s *State) LookupUnit(name string) (Unit, error) {
+	for _, unit := range s.units.All() {
+		if unit.Name == name {
+			return unit, nil
+		}
+	}
+	return Unit{}, fmt.Errorf("unit %q: %w", name, ErrNotFound)
+}
+
+// ListUnits returns every unit, ordered by id.
+func (s *State) ListUnits() []Unit { return s.units.Values() }
+
+// IsUnitReady reports whether the current leader may grant, mediate and zero on unit (safety rule 5).
+func (s *State) IsUnitReady(unit Unit) bool {
+	return unit.Status == UnitInService && unit.Term == s.last.Term
+}
+
+func (s *State) checkUnitReady(unit Unit) error {
+	switch {
+	case unit.Status == UnitQuarantined:
+		return fmt.Errorf("%w: %s: %s", ErrQuarantined, unit.Name, unit.Reason)
+	case !s.IsUnitReady(unit):
+		return fmt.Errorf("%w: %s", ErrUnitUnavailable, unit.Name)
+	default:
+		return nil
+	}
+}
+
+func (s *State) isThirdParty(id base.UnitID) bool {
+	unit, _ := s.units.Get(id)
+	return unit.ThirdParty
+}
+
+// updateUnit stores the changes that update makes to a unit.
+func (s *State) updateUnit(id base.UnitID, update func(*Unit) error) (Unit, error) {
+	unit, err := s.GetUnit(id)
+	if err != nil {
+		return unit, err
+	}
+	err = update(&unit)
+	s.units.Set(id, unit)
+	return unit, err
+}
+
+// BeginTerm is the first command of every leader. No unit is ready until the
+// leader has activated it, and its predecessor's relocations are abandoned.
+type BeginTerm struct {
+	Term   base.Term
+	Leader string
+}
+
+func (c BeginTerm) apply(s *State) (None, error) {
+	if c.Term <= s.last.Term {
+		return None{}, nil
+	}
+	s.last.Term = c.Term
+	for _, relocation := range s.relocations.Values() {
+		s.endRelocation(relocation, false)
+	}
+	s.logEvent(Event{Kind: EventFailover, Subject: c.Leader, Cause: fmt.Sprintf("elected in term %d", c.Term)})
+	return None{}, nil
+}
+
+// AddUnit adds a unit, out of service and entirely dirty. Replicas starts with
+// the primary; another replica is in sync if it says so.
+type AddUnit struct {
+	UnitSpec
+	Replicas []Replica
+}
+
+func (c AddUnit) apply(s *State) (Unit, error) {
+	c.Size -= c.Size % base.BlockSize
+	if err := CheckName(c.Name); err != nil {
+		return Unit{}, err
+	}
+	if c.Size == 0 || c.Size > MaxUnitSize || len(c.Replicas) == 0 {
+		return Unit{}, fmt.Errorf("%w: unit %q has size %d and %d replicas", ErrInvalid, c.Name, c.Size, len(c.Replicas))
+	}
+	for _, other := range s.units.All() {
+		if other.Name == c.Name || len(c.Designator) > 0 && slices.Equal(other.Designator, c.Designator) {
+			return Unit{}, fmt.Errorf("unit %q: %w as %q", c.Name, ErrExists, other.Name)
+		}
+	}
+	s.last.Unit++
+	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Epoch: 1}
+	for _, replica := range c.Replicas {
+		if err := unit.addReplica(replica); err != nil {
+			return Unit{}, err
+		}
+	}
+	unit.Replicas[0].InSync = true
+	s.units.Set(unit.ID, unit)
+	s.addDirtySpace(unit.ID, base.NewRange(base.DeviceOffset(0), unit.Size))
+	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "added"})
+	return unit, nil
+}
+
+// ActivateUnit puts a unit in service for the current term. The leader has
+// reserved it, preempted all older leaders, and seen that FencedKeys are gone.
+// Fences that began after that observation stay pending, and block their files.
+type ActivateUnit struct {
+	Unit       base.UnitID
+	FencedKeys []base.Key
+}
+
+func (c ActivateUnit) apply(s *State) (None, error) {
+	_, err := s.updateUnit(c.Unit, func(unit *Unit) error {
+		if unit.Status == UnitQuarantined {
+			return s.checkUnitReady(*unit)
+		}
+		unit.Term = s.last.Term
+		s.setUnitStatus(unit, UnitInService, "")
+		return nil
+	})
+	if err != nil {
+		return None{}, err
+	}
+	return ConfirmFence{Unit: c.Unit, Keys: c.FencedKeys}.apply(s)
+}
+
+// SuspendUnit logs a silent unit out of service (safety rule 4).
+type SuspendUnit struct {
+	Unit   base.UnitID
+	Reason string
+}
+
+func (c SuspendUnit) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		if unit.Status == UnitInService {
+			s.setUnitStatus(unit, UnitOutOfService, c.Reason)
+		}
+		return nil
+	})
+}
+
+// QuarantineUnit records that a unit has lost data (safety rule 13).
+type QuarantineUnit struct {
+	Unit   base.UnitID
+	Reason string
+}
+
+func (c QuarantineUnit) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		s.setUnitStatus(unit, UnitQuarantined, c.Reason)
+		return nil
+	})
+}
+
+// LiftQuarantine lets the leader examine a quarantined unit again, after the
+// operator has restored its current disk.
+type LiftQuarantine struct {
+	Unit base.UnitID
+}
+
+func (c LiftQuarantine) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		if unit.Status != UnitQuarantined {
+			return fmt.Errorf("%w: unit %q is not quarantined", ErrInvalid, unit.Name)
+		}
+		s.setUnitStatus(unit, UnitOutOfService, "quarantine lifted")
+		return nil
+	})
+}
+
+func (s *State) setUnitStatus(unit *Unit, status UnitStatus, reason string) {
+	if unit.Status != status {
+		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: status.String(), Detail: reason})
+	}
+	unit.Status, unit.Reason = status, reason
+}
+
+// UnitFlushCounter is a flush counter that the leader has seen on a unit.
+type UnitFlushCounter struct {
+	Unit    base.UnitID
+	Counter base.FlushCounter
+}
+
+// RecordFlushCounters raises the recorded flush counters. It ignores removed units.
+type RecordFlushCounters struct {
+	Counters []UnitFlushCounter
+}
+
+func (c RecordFlushCounters) apply(s *State) (None, error) {
+	for _, seen := range c.Counters {
+		if unit, found := s.units.Get(seen.Unit); found && seen.Counter > unit.FlushCounter {
+			unit.FlushCounter = seen.Counter
+			s.units.Set(unit.ID, unit)
+		}
+	}
+	return None{}, nil
+}
+
+// RemoveUnit removes a unit that no file uses: one that has been drained, or a
+// lost one whose files have all been deleted.
+type RemoveUnit struct {
+	Unit base.UnitID
+}
+
+func (c RemoveUnit) apply(s *State) (None, error) {
+	unit, err := s.GetUnit(c.Unit)
+	if err != nil {
+		return None{}, err
+	}
+	if files := s.ListUnitFiles(c.Unit); len(files) > 0 {
+		return None{}, fmt.Errorf("unit %q is %w by %d files: drain it first", unit.Name, ErrInUse, len(files))
+	}
+	for _, id := range s.deletedFiles.Keys() {
+		s.forgetUnitExtents(id, c.Unit)
+	}
+	s.zeroed.removeUnit(c.Unit)
+	s.dirty.removeUnit(c.Unit)
+	s.units.Delete(c.Unit)
+	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "removed"})
+	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)
+}
+
+// forgetUnitExtents drops the extents that a deleted file has on a unit that is being removed.
+func (s *State) forgetUnitExtents(id base.FileID, unit base.UnitID) {
+	for _, extents := range [...]*extentMap{&s.committed, &s.provisional} {
+		for _, extent := range slices.Collect(extents.scan(id, allBlocks)) {
+			if extent.Unit == unit {
+				extents.rows.Delete(id, extent.Range.Start)
+			}
+		}
+	}
+	s.usage.Delete(id, unit)
+}
