@@ -1,0 +1,125 @@
+package workload
+
+import "slices"
+
+// Action is what an event does. docs/benchmarking.md describes each.
+type Action string
+
+// Actions on hosts.
+const (
+	KillHost                 Action = "kill_host"
+	PauseHost                Action = "pause_host"
+	PartitionHostFromServers Action = "partition_host_from_servers"
+	PartitionHostFromUnits   Action = "partition_host_from_units"
+)
+
+// Actions on the nodes of the cluster.
+const (
+	KillLeader               Action = "kill_leader"
+	PauseLeader              Action = "pause_leader"
+	PartitionLeader          Action = "partition_leader"
+	WipeFollower             Action = "wipe_follower"
+	KillAllServers           Action = "kill_all_servers"
+	KillUnit                 Action = "kill_unit"
+	PowerCycleUnit           Action = "power_cycle_unit"
+	PauseUnit                Action = "pause_unit"
+	StallUnitQueue           Action = "stall_unit_queue"
+	PartitionUnitFromHosts   Action = "partition_unit_from_hosts"
+	PartitionUnitFromServers Action = "partition_unit_from_servers"
+	PartitionUnitFromMirror  Action = "partition_unit_from_mirror"
+	KillUnitSecondary        Action = "kill_unit_secondary"
+	WipeUnitReplica          Action = "wipe_unit_replica"
+	RollBackUnitReplica      Action = "roll_back_unit_replica"
+	KillAgent                Action = "kill_agent"
+)
+
+// Actions on images.
+const (
+	MigrationStorm        Action = "migration_storm"
+	DeleteAndCreateImages Action = "delete_and_create_images"
+)
+
+var (
+	hostActions   = []Action{KillHost, PauseHost, PartitionHostFromServers, PartitionHostFromUnits}
+	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers}
+	unitActions   = []Action{KillUnit, PowerCycleUnit, PauseUnit, StallUnitQueue, PartitionUnitFromHosts, PartitionUnitFromServers}
+	mirrorActions = []Action{PartitionUnitFromMirror, KillUnitSecondary, WipeUnitReplica, RollBackUnitReplica}
+	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages}
+	allActions    = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
+)
+
+// IsHostFault reports whether a disables hosts, whose images other hosts may then take.
+func (a Action) IsHostFault() bool { return slices.Contains(hostActions, a) }
+
+// IsNodeFault reports whether a needs control over the processes of the cluster.
+func (a Action) IsNodeFault() bool { return !a.IsHostFault() && !slices.Contains(imageActions, a) }
+
+// NeedsMirrors reports whether a applies only to units with two replicas.
+func (a Action) NeedsMirrors() bool { return slices.Contains(mirrorActions, a) }
+
+// Event is a fault or a burst of work at a given time after the warm-up.
+type Event struct {
+	At          Seconds `json:"at_s"`
+	Action      Action  `json:"action"`
+	VictimCount int     `json:"count"`
+	// Duration is the time until the fault is healed; nil means at the end of the run.
+	Duration *Seconds `json:"duration_s,omitempty"`
+	// ImageCount is how many images each victim host holds, or are moved or
+	// recreated. Nil means those that the victim has anyway, or one host's share.
+	ImageCount *int `json:"images,omitempty"`
+	// HostCount is how many other hosts take those images.
+	HostCount int `json:"hosts,omitempty"`
+}
+
+// UnmarshalJSON applies the defaults of omitted fields.
+func (e *Event) UnmarshalJSON(data []byte) error {
+	type fields Event
+	*e = Event{VictimCount: 1}
+	return decodeStrictly(data, (*fields)(e))
+}
+
+func (e Event) validate(v *validator, prefix string, w *Workload) {
+	v.require(slices.Contains(allActions, e.Action), "%saction is %q, expected one of %v", prefix, e.Action, allActions)
+	v.require(0 <= e.At && e.At <= w.Duration, "%sat_s is %v, expected 0 to duration_s (%v)", prefix, e.At, w.Duration)
+	v.require(e.Duration == nil || *e.Duration >= 0, "%sduration_s is negative", prefix)
+	if e.ImageCount != nil {
+		checkRange(v, prefix+"images", *e.ImageCount, 0, int64(w.ImageCount))
+	}
+	maxVictimCount, otherHostCount := w.UnitCount, w.HostCount
+	switch {
+	case e.Action.IsHostFault() || e.Action == KillAgent:
+		maxVictimCount, otherHostCount = w.HostCount, max(0, w.HostCount-e.VictimCount)
+	case e.Action == KillAllServers:
+		maxVictimCount = ServerCount
+	case slices.Contains(serverActions, e.Action):
+		maxVictimCount = 1
+	}
+	checkRange(v, prefix+"count", e.VictimCount, 0, int64(maxVictimCount))
+	checkRange(v, prefix+"hosts", e.HostCount, 0, int64(otherHostCount))
+}
+
+// ServerCount is the number of servers of the cluster that a run starts.
+const ServerCount = 3
+
+// AddRandomFaults appends seeded events of every kind that the cluster
+// supports, meanInterval apart on average. Their durations lie on both sides of
+// the recall timeout and the lease, so they overlap and end at every stage of a recovery.
+func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents bool) {
+	random := w.NewRandom("faults")
+	actions := slices.DeleteFunc(slices.Concat(hostActions, allActions), func(action Action) bool {
+		return action.NeedsMirrors() && !hasMirrors || action == KillAgent && !hasAgents
+	})
+	drawInterval := func() Seconds { return Seconds(random.ExpFloat64()) * meanInterval }
+	maxDurations := []Seconds{0.5, 3, 3, 6, 15}
+	for at := drawInterval(); at < w.Duration; at += drawInterval() {
+		event := Event{At: at, Action: actions[random.IntN(len(actions))], VictimCount: 1}
+		if !slices.Contains(imageActions, event.Action) {
+			event.Duration = new(maxDurations[random.IntN(len(maxDurations))] * Seconds(random.Float64()))
+		}
+		if !event.Action.IsNodeFault() {
+			event.ImageCount = new(1 + random.IntN(max(1, w.ImageCount/w.HostCount)))
+			event.HostCount = random.IntN(min(w.HostCount, 4))
+		}
+		w.Events = append(w.Events, event)
+	}
+}

@@ -1,0 +1,76 @@
+package workload
+
+import (
+	"bytes"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+)
+
+//go:embed presets/*.json
+var presets embed.FS
+
+// ListPresets returns the names of the built-in workloads.
+func ListPresets() (names []string) {
+	entries, _ := presets.ReadDir("presets") // The directory is embedded.
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), ".json"))
+	}
+	return names
+}
+
+// Load reads the workload file at source or, if there is none, the preset of
+// that name. It then applies overrides of the form FIELD=JSON, and validates the result.
+func Load(source string, overrides ...string) (*Workload, error) {
+	data, err := os.ReadFile(source)
+	if errors.Is(err, fs.ErrNotExist) {
+		if data, err = presets.ReadFile("presets/" + strings.TrimSuffix(source, ".json") + ".json"); err != nil {
+			return nil, fmt.Errorf("workload %q is neither a file nor one of the presets %s", source, strings.Join(ListPresets(), ", "))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	workload := New()
+	if err := decodeStrictly(data, workload); err != nil {
+		return nil, fmt.Errorf("workload %s: %w", source, err)
+	}
+	for _, override := range overrides {
+		if err := workload.applyOverride(override); err != nil {
+			return nil, fmt.Errorf("override %q: %w", override, err)
+		}
+	}
+	if err := workload.Validate(); err != nil {
+		return nil, fmt.Errorf("workload %s: %w", source, err)
+	}
+	return workload, nil
+}
+
+func (w *Workload) applyOverride(override string) error {
+	field, value, ok := strings.Cut(override, "=")
+	if !ok {
+		return errors.New("expected FIELD=VALUE")
+	}
+	if !json.Valid([]byte(value)) {
+		value = strconv.Quote(value)
+	}
+	return decodeStrictly(fmt.Appendf(nil, "{%q: %s}", field, value), w)
+}
+
+func decodeStrictly(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("unexpected data at offset %d", decoder.InputOffset())
+	}
+	return nil
+}
