@@ -1,0 +1,240 @@
+package nbd
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+const (
+	simpleReplySize   = 16
+	reconnectInterval = 50 * time.Millisecond
+)
+
+// ClientConfig names an export.
+type ClientConfig struct {
+	Network, Address string // As for net.Dial.
+	ExportName       string
+	// ReconnectTimeout is how long requests wait for a lost connection to be
+	// re-established, like reconnect-delay in QEMU. They are then sent again.
+	ReconnectTimeout time.Duration
+}
+
+// Call is one request of a Client.
+type Call struct {
+	Command        Command
+	Offset, Length int64
+	// Data has Length bytes for a read or a write. It belongs to the Client until OnComplete.
+	Data []byte
+	// OnComplete must not block. An error reply gives a syscall.Errno.
+	OnComplete func(error)
+}
+
+// Client is a pipelined client for any fixed newstyle server. Calls that are
+// submitted before its sending goroutine runs share one socket write.
+type Client struct {
+	config  ClientConfig
+	size    int64
+	pending chan struct{} // Signals that unsent or isClosing has changed.
+	stopped chan struct{}
+
+	mutex       sync.Mutex
+	calls       []Call // Indexed by cookie; a free entry has no OnComplete.
+	freeCookies []uint64
+	unsent      []uint64
+	isClosing   bool
+	err         error // Set once the client has stopped.
+}
+
+// Dial opens an export.
+func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
+	conn, size, err := connectToExport(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("NBD export %q at %s: %w", config.ExportName, config.Address, err)
+	}
+	c := &Client{config: config, size: size, pending: make(chan struct{}, 1), stopped: make(chan struct{})}
+	go c.run(conn)
+	return c, nil
+}
+
+// Size returns the size of the export in bytes.
+func (c *Client) Size() int64 { return c.size }
+
+// Submit starts call without blocking.
+func (c *Client) Submit(call Call) {
+	c.mutex.Lock()
+	if err := c.err; err != nil {
+		c.mutex.Unlock()
+		call.OnComplete(err)
+		return
+	}
+	cookie := uint64(len(c.calls))
+	if last := len(c.freeCookies) - 1; last >= 0 {
+		cookie, c.freeCookies = c.freeCookies[last], c.freeCookies[:last]
+		c.calls[cookie] = call
+	} else {
+		c.calls = append(c.calls, call)
+	}
+	c.unsent = append(c.unsent, cookie)
+	c.mutex.Unlock()
+	c.wakeSender()
+}
+
+// Close sends NBD_CMD_DISC and waits until the server has closed the connection.
+func (c *Client) Close(ctx context.Context) error {
+	c.mutex.Lock()
+	c.isClosing = true
+	c.mutex.Unlock()
+	c.wakeSender()
+	select {
+	case <-c.stopped:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) wakeSender() {
+	select {
+	case c.pending <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) run(conn net.Conn) {
+	defer close(c.stopped)
+	for {
+		err := c.useConnection(rawsocket.New(conn))
+		if conn, err = c.reconnect(err); err != nil {
+			c.failCalls(fmt.Errorf("NBD connection to %s ended: %w", c.config.Address, err))
+			return
+		}
+	}
+}
+
+func (c *Client) useConnection(conn *rawsocket.Conn) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer conn.Conn.Close()
+	disconnected := make(chan struct{})
+	defer close(disconnected)
+	sender.Go(func() { c.sendRequests(conn, disconnected) })
+	return c.receiveReplies(bufio.NewReaderSize(conn, 16<<10))
+}
+
+// reconnect returns a new connection and queues every unanswered call for it.
+func (c *Client) reconnect(cause error) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.config.ReconnectTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil && c.requeueCalls(); time.Sleep(reconnectInterval) {
+		conn, _, err := connectToExport(ctx, c.config)
+		if err == nil || errors.Is(err, errExportRefused) {
+			return conn, err
+		}
+		cause = err
+	}
+	return nil, cause
+}
+
+// requeueCalls marks every unanswered call as unsent, and reports whether c still needs a connection.
+func (c *Client) requeueCalls() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unsent = c.unsent[:0]
+	for cookie, call := range c.calls {
+		if call.OnComplete != nil {
+			c.unsent = append(c.unsent, uint64(cookie))
+		}
+	}
+	c.wakeSender()
+	return c.err == nil
+}
+
+func (c *Client) failCalls(err error) {
+	c.mutex.Lock()
+	calls := c.calls
+	c.calls, c.err = nil, err
+	c.mutex.Unlock()
+	for _, call := range calls {
+		if call.OnComplete != nil {
+			call.OnComplete(err)
+		}
+	}
+}
+
+// sendRequests leaves a failed connection for receiveReplies to report.
+func (c *Client) sendRequests(conn *rawsocket.Conn, disconnected <-chan struct{}) {
+	var headers []byte
+	var buffers [][]byte
+	addRequest := func(call *Call, cookie uint64) {
+		headers = bigEndian.AppendUint64(headers, magicRequest<<32|uint64(call.Command))
+		headers = bigEndian.AppendUint64(bigEndian.AppendUint64(headers, cookie), uint64(call.Offset))
+		headers = bigEndian.AppendUint32(headers, uint32(call.Length))
+		if buffers = append(buffers, headers[len(headers)-requestHeaderSize:]); call.Command == CommandWrite {
+			buffers = append(buffers, call.Data)
+		}
+	}
+	for isClosing := false; !isClosing; headers, buffers = headers[:0], buffers[:0] {
+		select {
+		case <-c.pending:
+		case <-disconnected:
+			return
+		}
+		c.mutex.Lock()
+		for _, cookie := range c.unsent {
+			addRequest(&c.calls[cookie], cookie)
+		}
+		c.unsent = c.unsent[:0]
+		if isClosing = c.isClosing; isClosing {
+			addRequest(&Call{Command: commandDisconnect}, 0)
+			c.err = net.ErrClosed
+		}
+		c.mutex.Unlock()
+		if conn.WriteBuffers(buffers) != nil {
+			return
+		}
+	}
+}
+
+func (c *Client) receiveReplies(reader *bufio.Reader) error {
+	header := make([]byte, simpleReplySize)
+	for {
+		if _, err := io.ReadFull(reader, header); err != nil {
+			return err
+		}
+		errno, cookie := syscall.Errno(bigEndian.Uint32(header[4:])), bigEndian.Uint64(header[8:])
+		call := c.getCall(cookie)
+		var outcome error
+		switch {
+		case bigEndian.Uint32(header) != magicSimpleReply || call.OnComplete == nil:
+			return fmt.Errorf("reply %x answers no request", header)
+		case errno != 0:
+			outcome = errno
+		case call.Command == CommandRead:
+			if _, err := io.ReadFull(reader, call.Data); err != nil {
+				return err
+			}
+		}
+		c.mutex.Lock()
+		c.calls[cookie], c.freeCookies = Call{}, append(c.freeCookies, cookie)
+		c.mutex.Unlock()
+		call.OnComplete(outcome)
+	}
+}
+
+func (c *Client) getCall(cookie uint64) Call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cookie >= uint64(len(c.calls)) {
+		return Call{}
+	}
+	return c.calls[cookie]
+}

@@ -1,0 +1,74 @@
+package nbd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// listenForClient returns the configuration of a client, and a function that serves its next connection.
+func listenForClient(t *testing.T, exportName string) (ClientConfig, func(context.Context, *memoryDevice)) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	config, err := ParseURL("nbd://" + listener.Addr().String() + "/" + exportName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.ReconnectTimeout = time.Minute
+	return config, func(ctx context.Context, device *memoryDevice) {
+		if conn, err := listener.Accept(); err == nil {
+			_ = Serve(ctx, conn, device)
+		}
+	}
+}
+
+func submitCall(client *Client, command Command, offset int64, data []byte) <-chan error {
+	outcome := make(chan error, 1)
+	client.Submit(Call{command, offset, int64(len(data)), data, func(err error) { outcome <- err }})
+	return outcome
+}
+
+func TestClientResendsUnansweredCallsAfterReconnecting(t *testing.T) {
+	config, serveNext := listenForClient(t, "disk")
+	stalledDevice := &memoryDevice{held: make(chan *Request, 1)}
+	ctx, dropConnection := context.WithCancel(t.Context())
+	defer dropConnection()
+	go func() {
+		serveNext(ctx, stalledDevice)
+		serveNext(t.Context(), newMemoryDevice())
+	}()
+	client, err := Dial(t.Context(), config)
+	if err != nil || client.Size() != memoryDeviceSize {
+		t.Fatalf("Dial returned %v, %v", client, err)
+	}
+	expected, actual := []byte("written twice"), make([]byte, 13)
+	written := submitCall(client, CommandWrite, 512, expected)
+	<-stalledDevice.held
+	dropConnection()
+	if err := errors.Join(<-written, <-submitCall(client, CommandRead, 512, actual)); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("read %q, %v; expected %q", actual, err, expected)
+	}
+	if err := <-submitCall(client, CommandRead, memoryDeviceSize, actual); !errors.Is(err, syscall.EINVAL) {
+		t.Fatalf("a read past the end returned %v, expected EINVAL", err)
+	}
+	if err := errors.Join(client.Close(t.Context()), <-submitCall(client, CommandFlush, 0, nil)); err == nil {
+		t.Fatal("a flush succeeded after Close")
+	}
+}
+
+func TestClientReportsRefusal(t *testing.T) {
+	config, serveNext := listenForClient(t, "missing")
+	go serveNext(t.Context(), newMemoryDevice())
+	if _, err := Dial(t.Context(), config); err == nil || !strings.Contains(err.Error(), "no such export") {
+		t.Fatalf("Dial returned %v, expected the server's message", err)
+	}
+}
