@@ -3,6 +3,7 @@ package companion
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 
@@ -24,6 +25,7 @@ const (
 	procedureTakeImage
 	procedureDetachImage
 	procedureRegrant
+	procedureCreateImage
 )
 
 // Error makes every Status but OK usable as an error and with errors.Is.
@@ -117,4 +119,11 @@ func (c Client) DetachImage(ctx context.Context, client base.ClientID, file base
 func (c Client) RegrantRange(ctx context.Context, client base.ClientID, key base.Key, file base.FileID, fileRange base.FileRange) error {
 	arguments := RegrantArguments{uint64(client), uint64(key), uint64(file), uint64(fileRange.Start), fileRange.Length()}
 	return c.callForStatus(ctx, procedureRegrant, &arguments)
+}
+
+// CreateImage creates a thin image, or an ordinary sparse file if isShared, in the root directory.
+func (c Client) CreateImage(ctx context.Context, client base.ClientID, name string, size uint64, isShared bool) error {
+	arguments := CreateArguments{Client: uint64(client), Name: name, Size: size, IsShared: isShared}
+	rand.Read(arguments.Verifier[:])
+	return c.callForStatus(ctx, procedureCreateImage, &arguments)
 }

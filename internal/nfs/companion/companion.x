@@ -28,7 +28,13 @@ enum status {
     /* The file is an ordinary file, which needs no attachment. */
     ERR_NOT_IMAGE = 10,
     /* An argument is out of range, or the client has reached a state limit. */
-    ERR_INVALID = 11
+    ERR_INVALID = 11,
+    /* A unit that the call depends on has lost data. */
+    ERR_QUARANTINED = 12,
+    /* The name is taken. */
+    ERR_EXISTS = 13,
+    /* No unit has free space. */
+    ERR_NO_SPACE = 14
 };
 
 struct status_result {
@@ -131,6 +137,17 @@ struct regrant_arguments {
     unsigned hyper length;
 };
 
+struct create_arguments {
+    unsigned hyper client;
+    /* An entry of the root directory. */
+    string name<MAX_NAME_LENGTH>;
+    unsigned hyper size;
+    /* Creates an ordinary sparse file instead of an image. */
+    bool is_shared;
+    /* Random. It tells a repeated call from another call with the same name. */
+    opaque verifier[8];
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -144,5 +161,6 @@ program COMPANION_PROGRAM {
         status_result TAKE_IMAGE(take_arguments) = 8;
         status_result DETACH_IMAGE(detach_arguments) = 9;
         status_result REGRANT(regrant_arguments) = 10;
+        status_result CREATE_IMAGE(create_arguments) = 11;
     } = 1;
 } = 543581542;

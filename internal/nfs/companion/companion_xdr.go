@@ -53,6 +53,8 @@ const ERR_BARRED Status = 6
 
 const ERR_DELAY Status = 2
 
+const ERR_EXISTS Status = 13
+
 const ERR_INVALID Status = 11
 
 const ERR_KEY_REVOKED Status = 4
@@ -63,7 +65,11 @@ const ERR_NOT_IMAGE Status = 10
 
 const ERR_NOT_LEADER Status = 1
 
+const ERR_NO_SPACE Status = 14
+
 const ERR_PINNED Status = 7
+
+const ERR_QUARANTINED Status = 12
 
 const ERR_RANGE_LOST Status = 8
 
@@ -75,12 +81,15 @@ var Status_name = map[Status]string{
 	9:  "ERR_ACCESS",
 	6:  "ERR_BARRED",
 	2:  "ERR_DELAY",
+	13: "ERR_EXISTS",
 	11: "ERR_INVALID",
 	4:  "ERR_KEY_REVOKED",
 	5:  "ERR_NOT_FOUND",
 	10: "ERR_NOT_IMAGE",
 	1:  "ERR_NOT_LEADER",
+	14: "ERR_NO_SPACE",
 	7:  "ERR_PINNED",
+	12: "ERR_QUARANTINED",
 	8:  "ERR_RANGE_LOST",
 	3:  "ERR_STALE_CLIENT",
 	0:  "OK",
@@ -1378,6 +1387,128 @@ done:
 
 const RegrantArgumentsEncodedSizeBytes = 40
 
+// Type definition "create_arguments".
+
+type CreateArguments struct {
+	Client   uint64
+	Name     string
+	Size     uint64
+	IsShared bool
+	Verifier [8]byte
+}
+
+func (m *CreateArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Name
+		var m string
+		m, nField, err = runtime.ReadASCIIString(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Size
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsShared
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		m := &m.Verifier
+		nField, err = runtime.ReadFixedLengthOpaque(r, m[:])
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *CreateArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Name
+		nField, err = runtime.WriteASCIIString(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Size
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsShared
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := &m.Verifier
+		nField, err = runtime.WriteFixedLengthOpaque(w, m[:])
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *CreateArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	{
+		m := m.Name
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 8
+	nTotal += 4
+	nTotal += 8
+	return
+}
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -1392,6 +1523,7 @@ type CompanionProgram interface {
 	CompanionV1TakeImage(context.Context, *TakeArguments) (*StatusResult, error)
 	CompanionV1DetachImage(context.Context, *DetachArguments) (*StatusResult, error)
 	CompanionV1Regrant(context.Context, *RegrantArguments) (*StatusResult, error)
+	CompanionV1CreateImage(context.Context, *CreateArguments) (*StatusResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -1649,6 +1781,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1Regrant(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 11:
+				var a0 CreateArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1CreateImage(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

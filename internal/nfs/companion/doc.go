@@ -15,8 +15,8 @@
 //  2. EXCHANGE_ID, CREATE_SESSION with a back channel, RECLAIM_COMPLETE. The
 //     verifier is new in every process. The client owner is constant for a client
 //     that resumes after a restart, and random for any other.
-//  3. ISSUE_KEY, before any LAYOUTGET: a client that asks for a layout without a
-//     key is taken for a stock client. ISSUE_KEY returns the live key if there is one.
+//  3. ISSUE_KEY, which returns the live key if there is one. Layouts and mediated
+//     writes both need a live key.
 //  4. HEARTBEAT every HeartbeatInterval from then on. It renews the NFS lease.
 //  5. Per unit, eagerly or on first use: GET_UNITS, log in with the key's ISID,
 //     REGISTER once, CONFIRM_KEY, and only then send I/O (safety rule 3). One
@@ -35,9 +35,9 @@
 //
 // On an image, TAKE_IMAGE recalls or fences every other client's layout, bars all
 // older attachments, and grants a read-write layout of the whole file, whose
-// stateid arrives with the next LAYOUTGET reply or recall. The server does not
-// recall the caller's own layout: a client with two attachments of one image
-// syncs and bars the older one itself, before TAKE_IMAGE. After a recall or a
+// stateid arrives with the next LAYOUTGET reply or recall. A layout belongs to one
+// attachment: a client that holds one for an older attachment of the same image
+// returns it first, or the server recalls it. After a recall or a
 // fence the next write starts with TAKE_IMAGE again, and ERR_BARRED tells that
 // the image has moved. NFS operations report that as NFS4ERR_ACCESS.
 //
