@@ -1,0 +1,301 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// CoreConfig configures NewCore.
+type CoreConfig struct {
+	Name string
+	// Peers are the servers to ask when the disk is empty, and the members of a new cluster.
+	Peers        []Member
+	StateMachine StateMachine
+	// InitialTerm, if not 0, is the first term of a new cluster.
+	InitialTerm base.Term
+	// SnapshotLogBytes is the amount of applied log that triggers a snapshot.
+	SnapshotLogBytes uint64
+	// RetainedEntryCount entries before a snapshot stay in memory for slow followers.
+	RetainedEntryCount uint64
+	// OpenSnapshot returns the state of a snapshot that was saved or received.
+	OpenSnapshot func(index uint64) (io.ReadCloser, error)
+	// Random must not repeat its sequence after a restart.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Message travels between two servers. It has exactly one body.
+//
+// The network may drop, duplicate and reorder messages, but must not deliver
+// one from a server's earlier process after one from its later process. The
+// receiver of a raft snapshot message must already have the snapshot's state.
+type Message struct {
+	From, To        MemberID
+	Raft            *pb.Message
+	RecoveryRequest *RecoveryRequest
+	RecoveryReply   *RecoveryReply
+}
+
+// Output is the work that a Core hands to its driver.
+type Output struct {
+	// Messages may be sent at once.
+	Messages []Message
+	// Writes are stored in order. CompleteWrite is called for each.
+	Writes []*Write
+	// Snapshot, if not nil, is saved in the background, and passed to CompleteSnapshot.
+	Snapshot *SnapshotTask
+}
+
+// Core is the replication protocol of one server. It is not safe for
+// concurrent use. After any other calls, the driver calls Advance.
+type Core struct {
+	config CoreConfig
+	id     MemberID
+
+	// These accumulate until Advance.
+	output           Output
+	recoveryRequests []Message
+	failure          error
+
+	// Exactly one of raft and recovery is set.
+	raft     *raft.RawNode
+	recovery *recovery
+	// leadership is set while this server leads and has applied an entry of its term.
+	leadership *leadership
+	election   electionTimer
+
+	// log holds the completed writes; submitted includes the pending ones.
+	log       *raft.MemoryStorage
+	submitted logSummary
+
+	applied EntryID
+	members membership // As of applied.
+	snapshotSchedule
+}
+
+// NewCore restores the state machine from disk. proof is the Proof of the last
+// completed Write, or nil if it was lost.
+func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage()}
+	if err := c.loadDisk(disk); err != nil {
+		return nil, err
+	}
+	if proof == nil || !c.submitted.buildProof().covers(*proof) {
+		c.startRecovery(proof)
+		return c, nil
+	}
+	return c, c.startRaft()
+}
+
+func (c *Core) loadDisk(disk DiskState) error {
+	write := &Write{
+		HardState: disk.HardState, VoteFloor: &disk.VoteFloor,
+		Snapshot: disk.Snapshot, ReplacesLog: disk.Snapshot != nil, Entries: disk.Entries,
+	}
+	if err := c.submitted.recordWrite(write); err != nil {
+		return err
+	}
+	if err := c.updateLog(write); err != nil {
+		return err
+	}
+	committedCount := disk.HardState.GetCommit() - c.applied.Index
+	if committedCount > uint64(len(disk.Entries)) {
+		return fmt.Errorf("commit index %d is outside the log, which ends at %d", disk.HardState.GetCommit(), c.submitted.lastEntry.Index)
+	}
+	return c.applyEntries(disk.Entries[:committedCount])
+}
+
+// raftStorage starts raft at the applied membership instead of the snapshot's.
+type raftStorage struct {
+	*raft.MemoryStorage
+	confState *pb.ConfState
+}
+
+func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hardState, _, err := s.MemoryStorage.InitialState()
+	return hardState, s.confState, err
+}
+
+func (c *Core) startRaft() (err error) {
+	c.recovery = nil
+	c.election = electionTimer{term: c.submitted.hardState.GetTerm()}
+	c.election.scheduleCampaign(c.config.Random)
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(c.id),
+		ElectionTick:              quorumTimeoutTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   raftStorage{c.log, c.members.buildConfState()},
+		Applied:                   c.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             1 << 20,
+		MaxInflightMsgs:           512,
+		MaxInflightBytes:          32 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    libraryLogger{c.config.Logger},
+	})
+	return err
+}
+
+// Tick advances the logical clock by TickInterval.
+func (c *Core) Tick() {
+	switch {
+	case c.recovery != nil:
+		c.tickRecovery()
+	case c.raft.BasicStatus().RaftState == raft.StateLeader:
+		c.raft.Tick()
+		c.tickLeadership()
+	default:
+		c.tickElection()
+	}
+}
+
+// Step processes a message from another server.
+func (c *Core) Step(message Message) {
+	switch {
+	case message.RecoveryRequest != nil:
+		c.recoveryRequests = append(c.recoveryRequests, message)
+	case message.RecoveryReply != nil:
+		c.acceptRecoveryReply(message.From, *message.RecoveryReply)
+	case c.raft != nil:
+		c.stepRaft(message.Raft)
+	}
+}
+
+func (c *Core) stepRaft(message *pb.Message) {
+	if c.isBelowVoteFloor(message) {
+		return
+	}
+	if c.revealsLostEntries(message) {
+		c.startRecovery(nil)
+		return
+	}
+	if message.GetType() == pb.MsgHeartbeat && message.GetTerm() != c.submitted.lastEntry.Term {
+		// Raft takes a heartbeat's commit index on trust. Only an entry of the
+		// leader's term shows that this log is the one the leader has matched.
+		message = &pb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Context: message.Context}
+	}
+	// Raft rejects only messages that have no effect, such as a reply from a removed member.
+	_ = c.raft.Step(message)
+	c.observeMessage(message)
+}
+
+// Advance applies committed entries, runs the callbacks of finished requests,
+// and returns the accumulated work. An error is fatal.
+func (c *Core) Advance() (Output, error) {
+	c.drainRaft()
+	for _, message := range c.recoveryRequests {
+		c.answerRecoveryRequest(message.From, *message.RecoveryRequest)
+		c.drainRaft()
+	}
+	c.startSnapshotIfDue()
+	output := c.output
+	c.output, c.recoveryRequests = Output{}, nil
+	return output, c.failure
+}
+
+func (c *Core) drainRaft() {
+	for c.raft != nil && c.failure == nil {
+		if c.submitRequests(); !c.raft.HasReady() {
+			return
+		}
+		c.handleReady(c.raft.Ready())
+	}
+}
+
+func (c *Core) handleReady(ready raft.Ready) {
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case pb.MsgStorageAppend:
+			c.submitWrite(newWrite(ready, message.GetResponses()))
+		case pb.MsgStorageApply:
+			c.failure = cmp.Or(c.failure, c.applyEntries(message.GetEntries()))
+			c.routeMessages(message.GetResponses()...)
+		default:
+			c.routeMessages(message)
+		}
+	}
+	if c.leadership != nil {
+		c.leadership.completeReads(ready.ReadStates, c.applied.Index)
+	}
+}
+
+func (c *Core) routeMessages(messages ...*pb.Message) {
+	for _, message := range messages {
+		switch recipient := MemberID(message.GetTo()); {
+		case recipient == c.id:
+			_ = c.raft.Step(message) // Fails only once this server is removed.
+			c.observeMessage(message)
+		case message.GetType() == pb.MsgSnap && !isSnapshotMember(message.GetSnapshot(), recipient):
+			c.isSnapshotRequired = true
+			c.ReportSnapshotSent(recipient, false)
+		default:
+			c.sendMessage(Message{To: recipient, Raft: message})
+		}
+	}
+}
+
+func (c *Core) sendMessage(message Message) {
+	message.From = c.id
+	c.output.Messages = append(c.output.Messages, message)
+}
+
+func (c *Core) applyEntries(entries []*pb.Entry) error {
+	for _, entry := range entries {
+		if err := c.applyEntry(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Core) applyEntry(entry *pb.Entry) error {
+	c.applied = identifyEntry(entry)
+	c.logBytes += uint64(len(entry.GetData())) + entryOverheadBytes
+	switch {
+	case entry.GetType() == pb.EntryConfChange:
+		if err := c.applyMembershipChange(entry); err != nil {
+			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	case len(entry.GetData()) > 0:
+		result := c.config.StateMachine.Apply(entry.GetData())
+		if c.leadership != nil {
+			c.leadership.completeProposal(len(entry.GetData()), result)
+		}
+	}
+	return nil
+}
+
+// Status returns this server's view of the cluster.
+func (c *Core) Status() Status {
+	status := Status{
+		Role: RoleRecovering, Term: base.Term(c.submitted.hardState.GetTerm()),
+		AppliedIndex: c.applied.Index, SnapshotIndex: c.submitted.snapshotIndex,
+		Members: c.describeMembers(),
+	}
+	if c.raft == nil {
+		return status
+	}
+	leader, _ := c.members.find(MemberID(c.raft.BasicStatus().Lead))
+	status.Leader = leader.Member
+	switch self, _ := c.members.find(c.id); {
+	case c.leadership != nil:
+		status.Role = RoleLeader
+	case self.IsVoter:
+		status.Role = RoleFollower
+	default:
+		status.Role = RoleLearner
+	}
+	return status
+}

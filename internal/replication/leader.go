@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Leader is this server's leadership during one term. Once the term ends, its
+// methods fail, even if the server leads a later one.
+type Leader struct {
+	node   *Node
+	term   base.Term
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// leaderState is the current Leader, or nil, and a channel that is closed when that changes.
+type leaderState struct {
+	leader  *Leader
+	changed chan struct{}
+}
+
+// WaitForLeadership returns once this server leads and has applied every entry of earlier terms.
+func (n *Node) WaitForLeadership(ctx context.Context) (*Leader, error) {
+	for {
+		state := n.leaderState.Load()
+		if state.leader != nil && !isCanceled(state.leader.ctx) {
+			return state.leader, nil
+		}
+		select {
+		case <-state.changed:
+		case <-n.stopped:
+			return nil, ErrStopped
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (n *Node) publishLeader(ctx context.Context) {
+	previous := n.leaderState.Load()
+	term, isLeader := n.core.LeaderTerm()
+	if previous.leader == nil && !isLeader || previous.leader != nil && previous.leader.term == term {
+		return
+	}
+	n.publishStatus()
+	if previous.leader != nil {
+		previous.leader.cancel(ErrLeadershipLost)
+	}
+	next := &leaderState{changed: make(chan struct{})}
+	if isLeader {
+		next.leader = &Leader{node: n, term: term}
+		next.leader.ctx, next.leader.cancel = context.WithCancelCause(ctx)
+	}
+	n.leaderState.Store(next)
+	close(previous.changed)
+}
+
+// Term returns the term of this leadership.
+func (l *Leader) Term() base.Term { return l.term }
+
+// Context returns a context that ends with the term.
+func (l *Leader) Context() context.Context { return l.ctx }
+
+// Propose replicates command and returns the result of StateMachine.Apply.
+// The caller must not modify command afterwards. After any error but
+// ErrNotLeader and ErrOverloaded, the command may still be applied.
+func (l *Leader) Propose(ctx context.Context, command []byte) (any, error) {
+	return l.callInTerm(ctx, func(complete func(any, error)) { l.node.core.Propose(command, complete) })
+}
+
+// ReadIndex returns once the state machine reflects every command that any
+// leader committed before the call.
+func (l *Leader) ReadIndex(ctx context.Context) error {
+	return l.runInTerm(ctx, l.node.core.ReadIndex)
+}
+
+// AddMember adds a server as a learner, which becomes a voter once it has
+// caught up. For an existing member it updates the addresses.
+func (l *Leader) AddMember(ctx context.Context, member Member) error {
+	return l.runInTerm(ctx, func(complete func(error)) { l.node.core.AddMember(member, l.withPublishedStatus(complete)) })
+}
+
+// RemoveMember removes a server, unless the others would have no quorum.
+func (l *Leader) RemoveMember(ctx context.Context, name string) error {
+	return l.runInTerm(ctx, func(complete func(error)) { l.node.core.RemoveMember(name, l.withPublishedStatus(complete)) })
+}
+
+// TransferLeadership hands the leadership to another voter and waits until the term ends.
+func (l *Leader) TransferLeadership(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*quorumTimeoutTicks*TickInterval)
+	defer cancel()
+	if err := l.runInTerm(ctx, func(complete func(error)) { complete(l.node.core.TransferLeadership()) }); err != nil {
+		return err
+	}
+	select {
+	case <-l.ctx.Done():
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// withPublishedStatus makes a membership change visible in Status before it completes.
+func (l *Leader) withPublishedStatus(complete func(error)) func(error) {
+	return func(err error) {
+		l.node.publishStatus()
+		complete(err)
+	}
+}
+
+func (l *Leader) callInTerm(ctx context.Context, start func(complete func(any, error))) (any, error) {
+	return callCore(ctx, l.node, func(complete func(any, error)) {
+		if term, _ := l.node.core.LeaderTerm(); term != l.term {
+			complete(nil, ErrNotLeader)
+			return
+		}
+		start(complete)
+	})
+}
+
+func (l *Leader) runInTerm(ctx context.Context, start func(complete func(error))) error {
+	_, err := l.callInTerm(ctx, func(complete func(any, error)) {
+		start(func(err error) { complete(nil, err) })
+	})
+	return err
+}

@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+const logFormatVersion = 1
+
+// Every value is a protocol buffer.
+var (
+	versionKey   = []byte("version")    // UInt32Value.
+	hardStateKey = []byte("hard-state") // HardState.
+	voteFloorKey = []byte("vote-floor") // Entry without data.
+	snapshotKey  = []byte("snapshot")   // Snapshot.
+)
+
+func newEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry/"), index) }
+
+// logStore keeps a DiskState in Pebble, and its Proof in the runtime directory.
+type logStore struct {
+	database  *pebble.DB
+	proofs    *proofFile
+	lastIndex uint64 // No stored entry has a higher index.
+}
+
+func openLogStore(config Config) (*logStore, error) {
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatWALSyncChunks, // Tells a corrupt log from a torn tail.
+		MemTableSize:       16 << 20,
+		Logger:             libraryLogger{config.Logger},
+		FS:                 vfs.Default,
+	}
+	if config.DropUnsynced {
+		options.FS = volatileFS{options.FS}
+	}
+	directory := filepath.Join(config.DataDirectory, "log")
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", directory, err)
+	}
+	proofs, err := openProofFile(config.RuntimeDirectory)
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return &logStore{database: database, proofs: proofs}, nil
+}
+
+// loadValue leaves message unchanged if key is absent.
+func (s *logStore) loadValue(key []byte, message proto.Message) error {
+	value, closer, err := s.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(proto.Unmarshal(value, message), closer.Close())
+}
+
+func (s *logStore) loadState() (DiskState, error) {
+	version, voteFloor := wrapperspb.UInt32(logFormatVersion), new(pb.Entry)
+	state := DiskState{HardState: new(pb.HardState), Snapshot: new(pb.Snapshot)}
+	if err := s.loadValue(versionKey, version); err != nil {
+		return state, err
+	}
+	if version.GetValue() != logFormatVersion {
+		return state, fmt.Errorf("log format version is %d, but this release reads version %d", version.GetValue(), logFormatVersion)
+	}
+	err := errors.Join(s.loadValue(hardStateKey, state.HardState), s.loadValue(voteFloorKey, voteFloor), s.loadValue(snapshotKey, state.Snapshot))
+	if err != nil {
+		return state, err
+	}
+	state.VoteFloor, s.lastIndex = identifyEntry(voteFloor), state.Snapshot.GetMetadata().GetIndex()
+	if s.lastIndex == 0 {
+		state.Snapshot = nil
+	}
+	state.Entries, err = s.loadEntries()
+	return state, err
+}
+
+func (s *logStore) loadEntries() (entries []*pb.Entry, err error) {
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: newEntryKey(0), UpperBound: newEntryKey(math.MaxUint64)})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		entry := new(pb.Entry)
+		if err := proto.Unmarshal(iterator.Value(), entry); err != nil {
+			return nil, err
+		}
+		if s.lastIndex++; entry.GetIndex() != s.lastIndex {
+			return nil, fmt.Errorf("log entry %d is missing", s.lastIndex)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// storeWrites stores writes atomically.
+func (s *logStore) storeWrites(writes []*Write, mustSync bool) error {
+	batch := logBatch{Batch: s.database.NewBatch()}
+	for _, write := range writes {
+		s.addWrite(&batch, write)
+	}
+	if batch.failure == nil && !batch.Empty() {
+		batch.failure = batch.Commit(&pebble.WriteOptions{Sync: mustSync})
+	}
+	if batch.failure == nil && mustSync {
+		batch.failure = s.proofs.store(writes[len(writes)-1].Proof)
+	}
+	return errors.Join(batch.failure, batch.Close())
+}
+
+func (s *logStore) addWrite(batch *logBatch, write *Write) {
+	if write.Snapshot != nil {
+		endIndex := write.Snapshot.GetMetadata().GetIndex() + 1
+		if write.ReplacesLog {
+			endIndex = math.MaxUint64
+		}
+		batch.deleteEntries(0, endIndex)
+		batch.setValue(snapshotKey, write.Snapshot)
+	}
+	for _, entry := range write.Entries {
+		if entry.GetIndex() <= s.lastIndex {
+			batch.deleteEntries(entry.GetIndex(), math.MaxUint64)
+		}
+		s.lastIndex = entry.GetIndex()
+		batch.setValue(newEntryKey(s.lastIndex), entry)
+	}
+	if write.HardState != nil {
+		batch.setValue(hardStateKey, write.HardState)
+	}
+	if floor := write.VoteFloor; floor != nil { // The first Write to a disk has one.
+		batch.setValue(voteFloorKey, &pb.Entry{Term: new(floor.Term), Index: new(floor.Index)})
+		batch.setValue(versionKey, wrapperspb.UInt32(logFormatVersion))
+	}
+}
+
+// logBatch is a Pebble batch that accumulates its errors.
+type logBatch struct {
+	*pebble.Batch
+	failure error
+}
+
+func (b *logBatch) setValue(key []byte, message proto.Message) {
+	value, err := proto.Marshal(message)
+	b.failure = errors.Join(b.failure, err, b.Set(key, value, nil))
+}
+
+func (b *logBatch) deleteEntries(startIndex, endIndex uint64) {
+	b.failure = errors.Join(b.failure, b.DeleteRange(newEntryKey(startIndex), newEntryKey(endIndex), nil))
+}
+
+func (s *logStore) close() error { return errors.Join(s.database.Close(), s.proofs.file.Close()) }

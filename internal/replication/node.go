@@ -1,0 +1,324 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const (
+	defaultSnapshotLogBytes   = 64 << 20
+	defaultRetainedEntryCount = 20_000
+	eventQueueLength          = 1024
+	writeQueueLength          = 1 << 16
+)
+
+// Config configures Open.
+type Config struct {
+	// Name is this server's Member.Name.
+	Name string
+	// Peers lists all servers, including this one. A new cluster starts once
+	// all of them run with the same list. Afterwards the membership is
+	// replicated, and Peers only tells this server where to find the others.
+	Peers        []Member
+	StateMachine StateMachine
+	// DataDirectory receives the subdirectories "log" and "snapshots".
+	DataDirectory string
+	// RuntimeDirectory receives the Proof. It must survive a process restart,
+	// and must not be backed up or restored with DataDirectory.
+	RuntimeDirectory string
+
+	// Listener accepts TCP connections from other servers. Run closes it.
+	Listener net.Listener
+	// Dial defaults to a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// ServerTLS must accept only servers' certificates, and ClientTLS only that of peerName.
+	ServerTLS *tls.Config
+	ClientTLS func(peerName string) *tls.Config
+
+	// Logger and Metrics may be nil.
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+
+	// InitialTerm restores a backup: servers with empty disks and the same
+	// preloaded StateMachine form a cluster whose leaders have higher terms.
+	// It has no effect on a cluster that exists.
+	InitialTerm base.Term
+	// SnapshotLogBytes and RetainedEntryCount override defaults; see CoreConfig.
+	SnapshotLogBytes   uint64
+	RetainedEntryCount uint64
+	// DropUnsynced keeps unsynced log writes in the process, so that killing it
+	// loses them as a power loss would. It is for fault tests and gains nothing else.
+	DropUnsynced bool
+}
+
+// Node is one running server.
+//
+// One goroutine owns the Core and runs queued events on it. All events that
+// arrive while it is busy are handled before the next Advance, which is what
+// batches proposals and reads. A second goroutine stores Writes, all pending
+// ones under one sync, so a slow disk delays neither heartbeats nor reads.
+type Node struct {
+	core      *Core
+	log       *logStore
+	snapshots snapshotStore
+	transport *transport
+	metrics   *metrics
+
+	events  chan func() error
+	writes  chan *Write
+	stopped chan struct{}
+	tasks   *errgroup.Group
+
+	// Only the Core's goroutine stores these.
+	status      atomic.Pointer[Status]
+	leaderState atomic.Pointer[leaderState]
+}
+
+// Open restores config.StateMachine from disk. The caller must then call Run.
+func Open(config Config) (*Node, error) {
+	selfIndex := slices.IndexFunc(config.Peers, func(peer Member) bool { return peer.Name == config.Name })
+	if selfIndex < 0 {
+		return nil, fmt.Errorf("server %q is not in its own list of peers", config.Name)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{
+		events: make(chan func() error, eventQueueLength), writes: make(chan *Write, writeQueueLength),
+		stopped: make(chan struct{}),
+	}
+	var err error
+	if n.snapshots, err = openSnapshotStore(filepath.Join(config.DataDirectory, "snapshots")); err != nil {
+		return nil, err
+	}
+	if n.log, err = openLogStore(config); err != nil {
+		return nil, err
+	}
+	if err := n.loadCore(config); err != nil {
+		return nil, errors.Join(fmt.Errorf("load %s: %w", config.DataDirectory, err), n.log.close())
+	}
+	n.transport = newTransport(config, config.Peers[selfIndex], n.snapshots, n)
+	n.leaderState.Store(&leaderState{changed: make(chan struct{})})
+	n.publishStatus()
+	n.metrics = newMetrics(config.Metrics, n.Status)
+	return n, nil
+}
+
+func (n *Node) loadCore(config Config) error {
+	disk, err := n.log.loadState()
+	if err != nil {
+		return err
+	}
+	n.core, err = NewCore(CoreConfig{
+		Name: config.Name, Peers: config.Peers, StateMachine: config.StateMachine, InitialTerm: config.InitialTerm,
+		SnapshotLogBytes:   cmp.Or(config.SnapshotLogBytes, defaultSnapshotLogBytes),
+		RetainedEntryCount: cmp.Or(config.RetainedEntryCount, defaultRetainedEntryCount),
+		OpenSnapshot:       n.snapshots.openState,
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:             config.Logger,
+	}, disk, n.log.proofs.load())
+	return err
+}
+
+// Run serves until ctx ends, and then returns nil, or until the disk fails.
+func (n *Node) Run(ctx context.Context) error {
+	n.tasks, ctx = errgroup.WithContext(ctx)
+	n.tasks.Go(func() error { return n.runWriter(ctx) })
+	n.tasks.Go(func() error { return n.transport.acceptConnections(ctx) })
+	n.tasks.Go(func() error {
+		defer close(n.stopped)
+		return n.runCore(ctx)
+	})
+	err := n.tasks.Wait()
+	n.transport.goroutines.Wait()
+	return errors.Join(err, n.log.close())
+}
+
+func (n *Node) runCore(ctx context.Context) (err error) {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			n.core.Tick()
+			n.publishStatus()
+		case event := <-n.events:
+			err = event()
+		}
+		for count := len(n.events); count > 0 && err == nil; count-- {
+			err = (<-n.events)()
+		}
+		if err == nil {
+			err = n.advanceCore(ctx)
+		}
+	}
+	return err
+}
+
+func (n *Node) advanceCore(ctx context.Context) error {
+	output, err := n.core.Advance()
+	if err != nil {
+		return err
+	}
+	n.publishLeader(ctx)
+	for _, message := range output.Messages {
+		if message.Raft.GetType() == pb.MsgSnap {
+			n.startSnapshotTransfer(ctx, message)
+		} else {
+			n.transport.sendMessage(ctx, message)
+		}
+	}
+	for _, write := range output.Writes {
+		select {
+		case n.writes <- write:
+		case <-ctx.Done():
+			return nil // No later Write may be stored without this one.
+		}
+	}
+	if output.Snapshot != nil {
+		n.tasks.Go(func() error { return n.saveSnapshot(output.Snapshot) })
+	}
+	return nil
+}
+
+func (n *Node) runWriter(ctx context.Context) error {
+	for {
+		var writes []*Write
+		select {
+		case <-ctx.Done():
+		case write := <-n.writes:
+			writes = append(writes, write)
+		}
+		for range len(n.writes) {
+			writes = append(writes, <-n.writes)
+		}
+		if isCanceled(ctx) {
+			return nil
+		}
+		if err := n.storeWrites(writes); err != nil {
+			return fmt.Errorf("write the replication log: %w", err)
+		}
+		n.postEvent(func() error { return n.completeWrites(writes) })
+	}
+}
+
+func isCanceled(ctx context.Context) bool { return ctx.Err() != nil }
+
+func (n *Node) storeWrites(writes []*Write) error {
+	mustSync := slices.ContainsFunc(writes, func(write *Write) bool { return write.MustSync })
+	if mustSync {
+		defer prometheus.NewTimer(n.metrics.syncSeconds).ObserveDuration()
+	}
+	return n.log.storeWrites(writes, mustSync)
+}
+
+func (n *Node) completeWrites(writes []*Write) error {
+	for _, write := range writes {
+		if err := n.core.CompleteWrite(write); err != nil {
+			return err
+		}
+		if write.Snapshot != nil {
+			n.tasks.Go(func() error { return n.snapshots.removeBefore(write.Snapshot.GetMetadata().GetIndex()) })
+		}
+	}
+	return nil
+}
+
+func (n *Node) saveSnapshot(task *SnapshotTask) error {
+	timer := prometheus.NewTimer(prometheus.ObserverFunc(n.metrics.snapshotSeconds.Set))
+	size, err := n.snapshots.saveState(task.Index, task.State)
+	if err != nil {
+		return fmt.Errorf("save snapshot %d: %w", task.Index, err)
+	}
+	timer.ObserveDuration()
+	n.metrics.snapshotBytes.Set(float64(size))
+	n.postAction(func() { n.core.CompleteSnapshot(task, size) })
+	return nil
+}
+
+func (n *Node) startSnapshotTransfer(ctx context.Context, message Message) {
+	n.tasks.Go(func() error {
+		isDelivered := n.transport.sendSnapshot(ctx, message)
+		n.postAction(func() { n.core.ReportSnapshotSent(message.To, isDelivered) })
+		return nil
+	})
+}
+
+func (n *Node) receiveMessage(message Message) { n.postAction(func() { n.core.Step(message) }) }
+
+func (n *Node) reportDisconnected(peer MemberID) {
+	n.postAction(func() { n.core.ReportDisconnected(peer) })
+}
+
+// postEvent queues event for the Core's goroutine. An error from event stops the Node.
+func (n *Node) postEvent(event func() error) {
+	select {
+	case n.events <- event:
+	case <-n.stopped:
+	}
+}
+
+func (n *Node) postAction(action func()) { n.postEvent(func() error { action(); return nil }) }
+
+// callCore runs start on the Core's goroutine and waits until complete is called.
+func callCore[Result any](ctx context.Context, n *Node, start func(complete func(Result, error))) (zero Result, _ error) {
+	var result Result
+	completed := make(chan error, 1)
+	n.postAction(func() {
+		start(func(value Result, err error) {
+			result = value
+			completed <- err
+		})
+	})
+	select {
+	case err := <-completed:
+		return result, err
+	case <-n.stopped:
+		return zero, ErrStopped
+	case <-ctx.Done():
+		if len(completed) > 0 { // A request can complete and end the term in one step.
+			err := <-completed
+			return result, err
+		}
+		return zero, context.Cause(ctx)
+	}
+}
+
+func (n *Node) publishStatus() {
+	n.status.Store(new(n.core.Status()))
+	n.transport.updatePeers(n.core.ListPeers()...)
+}
+
+// Status returns a view that is at most TickInterval old. The caller must not modify it.
+func (n *Node) Status() Status { return *n.status.Load() }
+
+// Snapshot captures this server's state machine between two commands.
+func (n *Node) Snapshot(ctx context.Context) (io.WriterTo, error) {
+	return callCore(ctx, n, func(complete func(io.WriterTo, error)) { complete(n.core.config.StateMachine.Snapshot(), nil) })
+}
+
+// TrustDisk is the operator's override for a server in RoleRecovering; see Core.TrustDisk.
+func (n *Node) TrustDisk(ctx context.Context) error {
+	wasRecovering, err := callCore(ctx, n, func(complete func(bool, error)) { complete(n.core.TrustDisk(), nil) })
+	if err == nil && !wasRecovering {
+		return errors.New("this server is not waiting for the other servers")
+	}
+	return err
+}

@@ -1,0 +1,230 @@
+package replication_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/replication"
+)
+
+func TestConcurrentProposalsReceiveTheirOwnResults(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	indexes, failures := make([]any, 500), make([]error, 500)
+	leaderServer, _ := c.retryOnLeader(func(leader *replication.Leader) error {
+		var group sync.WaitGroup
+		for number := range indexes {
+			group.Go(func() { indexes[number], failures[number] = leader.Propose(t.Context(), fmt.Append(nil, number)) })
+		}
+		group.Wait()
+		return errors.Join(failures...)
+	})
+	commands := leaderServer.state.getCommands()
+	for number, index := range indexes {
+		if actual := commands[index.(int)]; actual != fmt.Sprint(number) {
+			t.Errorf("proposal %d received the result of command %q", number, actual)
+		}
+	}
+	c.waitForConvergence(commands)
+}
+
+func TestPartitionedLeaderAnswersNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForConvergence(c.commitCommands(3))
+	oldServer, oldLeader := c.waitForLeader()
+	oldServer.gate.Hold()
+	if err := oldLeader.ReadIndex(t.Context()); !errors.Is(err, replication.ErrNotLeader) {
+		t.Errorf("ReadIndex without a quorum returned %v, expected ErrNotLeader", err)
+	}
+	<-oldLeader.Context().Done()
+	commands := c.commitCommands(3)
+	oldServer.gate.Release()
+	c.waitForConvergence(commands)
+	if _, err := oldLeader.Propose(t.Context(), []byte("stale")); !errors.Is(err, replication.ErrNotLeader) {
+		t.Errorf("Propose in an old term returned %v, expected ErrNotLeader", err)
+	}
+}
+
+func TestProcessRestartNeedsOnlyAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	commands := c.commitCommands(60)
+	c.waitForConvergence(commands)
+	for _, s := range c.servers {
+		s.stop()
+	}
+	c.startServers(c.servers[:2]...)
+	c.waitForConvergence(commands)
+}
+
+func TestPowerLossOfAllServers(t *testing.T) {
+	t.Parallel()
+	cutPower := func(c *cluster) (commands []string) {
+		commands = c.commitCommands(60)
+		c.waitForConvergence(commands)
+		for _, s := range c.servers {
+			s.stop()
+			c.removeDirectories(s.config.RuntimeDirectory)
+		}
+		return commands
+	}
+	t.Run("AllReturn", func(t *testing.T) {
+		c := startCluster(t, 3)
+		commands := cutPower(c)
+		c.startServers(c.servers...)
+		c.waitForConvergence(commands)
+	})
+	t.Run("OperatorTrustsTwoDisks", func(t *testing.T) {
+		c := startCluster(t, 3)
+		commands := cutPower(c)
+		c.startServers(c.servers[:2]...)
+		for _, s := range c.servers[:2] {
+			c.checkError(s.node.TrustDisk(t.Context()))
+		}
+		c.waitForConvergence(commands)
+	})
+}
+
+func TestFollowerReturnsWithOldOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	for _, isEmpty := range []bool{false, true} {
+		for _, hasProof := range []bool{false, true} {
+			t.Run(fmt.Sprintf("isEmpty=%t,hasProof=%t", isEmpty, hasProof), func(t *testing.T) {
+				c, backup := startCluster(t, 3), t.TempDir()
+				c.waitForConvergence(c.commitCommands(3))
+				follower := c.selectFollower()
+				if !isEmpty {
+					follower.stop()
+					c.checkError(os.CopyFS(backup, os.DirFS(follower.config.DataDirectory)))
+					c.startServers(follower)
+				}
+				commands := c.commitCommands(60)
+				c.waitForConvergence(commands)
+				follower.stop()
+				c.removeDirectories(follower.config.DataDirectory)
+				if !hasProof {
+					c.removeDirectories(follower.config.RuntimeDirectory)
+				}
+				c.checkError(os.CopyFS(follower.config.DataDirectory, os.DirFS(backup)))
+				c.startServers(follower)
+				c.waitForConvergence(commands)
+			})
+		}
+	}
+}
+
+func TestReplaceLeaderWithNewServer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	commands := c.commitCommands(60)
+	c.startServers(c.addServer(4))
+	oldServer, _ := c.retryOnLeader(func(leader *replication.Leader) error { return leader.AddMember(t.Context(), newMember(3)) })
+	c.waitForConvergence(commands)
+	c.waitUntil("the old leader is removed", func() bool {
+		leaderServer, leader := c.waitForLeader()
+		_ = leader.RemoveMember(t.Context(), oldServer.config.Name)
+		return len(leaderServer.node.Status().Members) == 3
+	})
+	commands = c.commitCommands(3)
+	oldServer.stop()
+	c.waitForConvergence(commands)
+}
+
+func TestTransferLeadership(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	_, oldLeader := c.retryOnLeader(func(leader *replication.Leader) error { return leader.TransferLeadership(t.Context()) })
+	if _, leader := c.waitForLeader(); leader.Term() <= oldLeader.Term() {
+		t.Errorf("term is %d after a transfer in term %d", leader.Term(), oldLeader.Term())
+	}
+}
+
+func TestRestoreFromBackup(t *testing.T) {
+	t.Parallel()
+	c, backup := newCluster(t, 3), []string{"saved"}
+	for _, s := range c.servers {
+		s.config.InitialTerm = 100
+		c.checkError(c.startServer(s, &commandList{commands: slices.Clone(backup)}))
+	}
+	c.waitForConvergence(backup)
+	if _, leader := c.waitForLeader(); leader.Term() <= 100 {
+		t.Errorf("term is %d, expected more than InitialTerm", leader.Term())
+	}
+}
+
+func TestSingleServerRefusesInvalidRequests(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	s, leader := c.waitForLeader()
+	_, emptyCommandError := leader.Propose(t.Context(), nil)
+	for name, err := range map[string]error{
+		"Propose of an empty command":   emptyCommandError,
+		"RemoveMember of the last":      leader.RemoveMember(t.Context(), s.config.Name),
+		"RemoveMember of an unknown":    leader.RemoveMember(t.Context(), "unknown"),
+		"AddMember without an address":  leader.AddMember(t.Context(), replication.Member{Name: "server1"}),
+		"TransferLeadership":            leader.TransferLeadership(t.Context()),
+		"TrustDisk outside of recovery": s.node.TrustDisk(t.Context()),
+	} {
+		if err == nil {
+			t.Errorf("%s succeeded", name)
+		}
+	}
+	s.stop()
+	if err := leader.ReadIndex(context.Background()); !errors.Is(err, replication.ErrStopped) {
+		t.Errorf("ReadIndex after Run returned %v, expected ErrStopped", err)
+	}
+}
+
+func TestCorruptSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	s, _ := c.waitForLeader()
+	s.stop()
+	paths, _ := filepath.Glob(filepath.Join(s.config.DataDirectory, "snapshots", "*"))
+	content, err := os.ReadFile(paths[0])
+	c.checkError(err)
+	content[len(content)-5] ^= 1
+	c.checkError(os.WriteFile(paths[0], content, 0o600))
+	if err := c.startServer(s, new(commandList)); err == nil || !strings.Contains(err.Error(), "checksum") {
+		t.Errorf("Open returned %v, expected a checksum error", err)
+	}
+}
+
+func TestInvalidConnectionIsClosed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	const hello = "\x01\x00\x00\x00\x0d" + `{"version":1}`
+	for name, testCase := range map[string]struct {
+		role  pki.Role
+		input string
+	}{
+		"HostCertificate":  {pki.RoleHost, hello},
+		"UnknownVersion":   {pki.RoleServer, strings.Replace(hello, "1}", "9}", 1)},
+		"OversizedFrame":   {pki.RoleServer, hello + "\x02\xff\xff\xff\xff"},
+		"UnknownFrameType": {pki.RoleServer, hello + "\x63\x00\x00\x00\x00"},
+		"WrongSender":      {pki.RoleServer, hello + "\x02\x00\x00\x00\x00"},
+	} {
+		config := c.authority.IssueCredentials(testCase.role, "other").NewClientConfig(pki.RoleServer, "")
+		connection, err := tls.Dial("tcp", c.servers[0].config.Listener.Addr().String(), config)
+		c.checkError(err)
+		c.checkError(connection.SetDeadline(time.Now().Add(testTimeout)))
+		_, _ = io.WriteString(connection, testCase.input)
+		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: the connection stayed open", name)
+		}
+		_ = connection.Close()
+	}
+	c.commitCommands(1)
+}

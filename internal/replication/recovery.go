@@ -1,0 +1,288 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const (
+	recoveryRetryTicks = 4
+	recoveryLogTicks   = 400
+	// initialIndex is the index of the snapshot with which every server starts a new cluster.
+	initialIndex = 1
+)
+
+// RecoveryRequest asks what the sender may have promised before its restart.
+type RecoveryRequest struct {
+	// Nonce identifies one recovery, so that no earlier reply is counted.
+	Nonce uint64 `json:"nonce"`
+}
+
+// RecoveryReply describes its sender at some time after a recovery began.
+type RecoveryReply struct {
+	Nonce     uint64  `json:"nonce"`
+	Term      uint64  `json:"term"`
+	LastEntry EntryID `json:"last_entry"`
+	// Voters includes those of an uncommitted membership change.
+	Voters []Member `json:"voters"`
+	// InitialTerm is the sender's setting, which all founders of a cluster must share.
+	InitialTerm base.Term `json:"initial_term"`
+	// HasLostData reports that the sender knows its own disk to be empty or old.
+	HasLostData bool `json:"has_lost_data"`
+	IsLeader    bool `json:"is_leader"`
+	// IsAdmitted reports that the sender, as leader, has made the requester a learner for Nonce.
+	IsAdmitted bool `json:"is_admitted"`
+}
+
+// recovery is the state of a server that cannot prove its disk current
+// (safety rule 13).
+//
+// Raft is safe only if servers remember their votes and acknowledgements. A
+// server that may have forgotten some sends no raft message until it knows an
+// upper bound on them: a term in which it will not vote, and a vote floor, the
+// least log that it will vote for, its own included. It then runs normally and
+// catches up like any follower. It obtains the bound in one of two ways.
+//
+// With a leader: the leader commits an entry that makes the server a learner.
+// A quorum without this server holds that entry, so no forgotten vote can
+// still elect anyone, and any log that has it has every earlier commitment.
+// The leader's term and log are the bound.
+//
+// Without a leader, as after a power loss of the whole cluster: the bound is
+// the highest term and the most up-to-date log of all other voters. A majority
+// of them would not do for five servers: the one left out could be a paused
+// candidate that holds this server's forgotten vote. If they are all empty,
+// the cluster is new.
+//
+// A server that knows it has lost data also refuses to make up a quorum in
+// which nobody may have that data. TrustDisk overrides all waiting.
+type recovery struct {
+	nonce uint64
+	// proof is set if it shows the disk to be old.
+	proof      *Proof
+	replies    map[MemberID]RecoveryReply
+	tickCount  int
+	isFinished bool // Only the Write that ends the recovery remains.
+}
+
+func (c *Core) startRecovery(proof *Proof) {
+	c.endLeadership()
+	c.raft = nil
+	c.recovery = &recovery{nonce: c.config.Random.Uint64() | 1, proof: proof, replies: map[MemberID]RecoveryReply{}}
+	c.config.Logger.Info("comparing the disk with the other servers before voting",
+		"last_index", c.submitted.lastEntry.Index, "is_known_old", proof != nil)
+	c.tickRecovery()
+}
+
+func (c *Core) tickRecovery() {
+	r := c.recovery
+	if c.evaluateReplies(); r.isFinished {
+		return
+	}
+	if r.tickCount%recoveryRetryTicks == 0 {
+		for _, peer := range c.ListPeers() {
+			c.sendMessage(Message{To: peer.id(), RecoveryRequest: &RecoveryRequest{Nonce: r.nonce}})
+		}
+	}
+	if r.tickCount++; r.tickCount%recoveryLogTicks == 0 {
+		survey := c.surveyReplies()
+		c.config.Logger.Warn("not voting: waiting for a leader or for every other server, with the same peer list; "+
+			"if they are lost for good, an operator can trust this disk",
+			"silent_servers", survey.silentNames, "intact_server_count", survey.intactCount, "has_lost_data", c.hasLostData())
+	}
+}
+
+// ListPeers returns every other server that a Message may be addressed to,
+// unless it answers one. Configured addresses override replicated ones.
+func (c *Core) ListPeers() (peers []Member) {
+	for _, record := range c.members {
+		peers = append(peers, record.Member)
+	}
+	if c.recovery != nil {
+		peers = append(peers, c.surveyReplies().latest.Voters...)
+	}
+	return newInitialMembership(append(peers, c.config.Peers...)).withoutMember(c.id).listVoters()
+}
+
+func (m membership) listVoters() (voters []Member) {
+	for _, record := range m {
+		if record.IsVoter {
+			voters = append(voters, record.Member)
+		}
+	}
+	return voters
+}
+
+func (c *Core) isDiskEmpty() bool { return c.submitted.lastEntry.Index == 0 }
+
+func (c *Core) hasLostData() bool {
+	return c.isDiskEmpty() || c.recovery != nil && c.recovery.proof != nil
+}
+
+func (c *Core) describeDisk() RecoveryReply {
+	voters := append(c.members.listVoters(), c.submitted.members.listVoters()...)
+	if c.isDiskEmpty() {
+		voters = c.config.Peers
+	}
+	reply := RecoveryReply{
+		Term: c.submitted.hardState.GetTerm(), LastEntry: c.submitted.lastEntry,
+		Voters: newInitialMembership(voters).listVoters(), InitialTerm: c.config.InitialTerm, HasLostData: c.hasLostData(),
+	}
+	if c.raft != nil {
+		status := c.raft.BasicStatus()
+		reply.Term, reply.IsLeader = status.GetTerm(), MemberID(status.Lead) == c.id
+	}
+	return reply
+}
+
+// answerRecoveryRequest must run when raft has no unsubmitted entry, so that the reply covers the whole log.
+func (c *Core) answerRecoveryRequest(requester MemberID, request RecoveryRequest) {
+	reply := c.describeDisk()
+	reply.Nonce = request.Nonce
+	if record, isMember := c.members.find(requester); isMember && c.leadership != nil {
+		if reply.IsAdmitted = record.RecoveryNonce == request.Nonce; !reply.IsAdmitted {
+			record.IsVoter, record.RecoveryNonce = false, request.Nonce
+			c.proposeMembership(pb.ConfChangeAddLearnerNode, requester, c.members.withRecord(record), ignoreResult)
+		}
+	}
+	c.sendMessage(Message{To: requester, RecoveryReply: &reply})
+}
+
+func (c *Core) acceptRecoveryReply(sender MemberID, reply RecoveryReply) {
+	r := c.recovery
+	if r == nil || r.isFinished || reply.Nonce != r.nonce {
+		return
+	}
+	r.replies[sender] = reply
+	if reply.IsAdmitted {
+		c.finishRecovery(reply)
+	} else {
+		c.evaluateReplies()
+	}
+}
+
+// recoverySurvey summarizes the replies of a recovery.
+type recoverySurvey struct {
+	// latest describes the most up-to-date log, with the highest term of any server.
+	latest RecoveryReply
+	// The remaining fields are about the other voters of latest.
+	silentNames        []string
+	intactCount        int
+	lostDataCount      int
+	hasLeader          bool
+	hasDifferentConfig bool
+}
+
+func (c *Core) surveyReplies() recoverySurvey {
+	replies, survey := c.recovery.replies, recoverySurvey{latest: c.describeDisk()}
+	for _, sender := range slices.Sorted(maps.Keys(replies)) {
+		reply := replies[sender]
+		survey.latest.Term = max(survey.latest.Term, reply.Term)
+		if survey.latest.LastEntry.isBefore(reply.LastEntry) {
+			survey.latest.LastEntry, survey.latest.Voters = reply.LastEntry, reply.Voters
+		}
+	}
+	for _, voter := range survey.latest.Voters {
+		reply, hasReplied := replies[voter.id()]
+		switch {
+		case voter.id() == c.id:
+			continue
+		case !hasReplied:
+			survey.silentNames = append(survey.silentNames, voter.Name)
+		case reply.HasLostData:
+			survey.lostDataCount++
+		default:
+			survey.intactCount++
+		}
+		survey.hasLeader = survey.hasLeader || reply.IsLeader
+		survey.hasDifferentConfig = survey.hasDifferentConfig || reply.InitialTerm != c.config.InitialTerm ||
+			!slices.EqualFunc(reply.Voters, survey.latest.Voters, func(first, second Member) bool { return first.Name == second.Name })
+	}
+	return survey
+}
+
+// evaluateReplies finishes a recovery that needs no leader.
+func (c *Core) evaluateReplies() {
+	r, survey := c.recovery, c.surveyReplies()
+	var isSafe bool
+	switch {
+	case r.isFinished, survey.hasLeader, len(survey.silentNames) > 0:
+	case c.isNewCluster(survey.latest):
+		isSafe = !survey.hasDifferentConfig && (r.proof == nil || r.proof.LastEntry.Index <= initialIndex || c.config.InitialTerm != 0)
+	case r.proof != nil && !survey.latest.LastEntry.isBefore(r.proof.LastEntry):
+		isSafe = true
+	default:
+		isSafe = !c.hasLostData() || survey.intactCount > survey.lostDataCount
+	}
+	if isSafe {
+		c.finishRecovery(survey.latest)
+	}
+}
+
+func (c *Core) getInitialEntry() EntryID {
+	return EntryID{Term: max(1, uint64(c.config.InitialTerm)), Index: initialIndex}
+}
+
+// isNewCluster reports whether no server has more than the initial snapshot that this one would create.
+func (c *Core) isNewCluster(latest RecoveryReply) bool {
+	return c.isDiskEmpty() && (latest.LastEntry.Index == 0 || latest.LastEntry == c.getInitialEntry())
+}
+
+// TrustDisk ends a recovery with the replies received so far, and reports
+// whether one was in progress. Commands that only the silent servers and this
+// server's lost data held are lost.
+func (c *Core) TrustDisk() bool {
+	if c.recovery == nil || c.recovery.isFinished {
+		return false
+	}
+	c.finishRecovery(c.surveyReplies().latest)
+	return true
+}
+
+func (c *Core) finishRecovery(bound RecoveryReply) {
+	c.recovery.isFinished = true
+	term := max(bound.Term, c.submitted.hardState.GetTerm())
+	if proof := c.recovery.proof; proof != nil {
+		term = max(term, proof.Term)
+	}
+	// A vote for itself keeps this server from voting in term.
+	hardState := &pb.HardState{Term: new(term), Vote: new(uint64(c.id)), Commit: new(c.submitted.hardState.GetCommit())}
+	write := &Write{HardState: hardState, VoteFloor: &bound.LastEntry, MustSync: true}
+	if !c.isNewCluster(bound) {
+		c.config.Logger.Info("rejoining the cluster", "term", term, "vote_floor", bound.LastEntry)
+		c.submitWrite(write)
+		return
+	}
+	initial := c.getInitialEntry()
+	c.config.Logger.Info("creating a new cluster", "term", initial.Term)
+	hardState.Term, hardState.Commit = new(max(term, initial.Term)), new(initial.Index)
+	write.Snapshot, write.ReplacesLog = newSnapshot(initial, newInitialMembership(c.config.Peers)), true
+	c.startSnapshot(write)
+}
+
+func (c *Core) hasReachedVoteFloor() bool {
+	return !c.submitted.lastEntry.isBefore(c.submitted.voteFloor)
+}
+
+// isBelowVoteFloor reports whether message could elect a log that may lack an entry that this server acknowledged.
+func (c *Core) isBelowVoteFloor(message *pb.Message) bool {
+	switch message.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		return EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(c.submitted.voteFloor)
+	case pb.MsgTimeoutNow:
+		return !c.hasReachedVoteFloor()
+	default:
+		return false
+	}
+}
+
+// revealsLostEntries reports whether the leader counts on entries that this
+// server lacks, as when the disk and the Proof were rolled back together.
+func (c *Core) revealsLostEntries(message *pb.Message) bool {
+	return message.GetType() == pb.MsgHeartbeat && message.GetCommit() > c.submitted.lastEntry.Index &&
+		message.GetTerm() >= c.raft.BasicStatus().GetTerm()
+}

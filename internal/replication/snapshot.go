@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverheadBytes approximates the memory of a log entry without its command.
+const entryOverheadBytes = 128
+
+// SnapshotTask asks the driver to save State durably under Index.
+type SnapshotTask struct {
+	Index uint64
+	State io.WriterTo
+
+	write *Write // Follows the saved state to the disk.
+}
+
+// snapshotSchedule decides when to compact the log. The log may grow to a
+// quarter of the last snapshot, which bounds write amplification for a large
+// state and replay time for a small one.
+type snapshotSchedule struct {
+	logBytes           uint64 // Applied since the last snapshot.
+	snapshotBytes      uint64
+	isSnapshotRequired bool // The last snapshot predates a member that needs it.
+	isSnapshotRunning  bool
+}
+
+func (c *Core) startSnapshotIfDue() {
+	isDue := c.isSnapshotRequired || c.logBytes >= max(c.config.SnapshotLogBytes, c.snapshotBytes/4)
+	if isDue && c.raft != nil && !c.isSnapshotRunning && c.applied.Index > c.submitted.snapshotIndex {
+		c.startSnapshot(&Write{Snapshot: newSnapshot(c.applied, c.members), MustSync: true})
+	}
+}
+
+func (c *Core) startSnapshot(write *Write) {
+	c.logBytes, c.isSnapshotRunning = 0, true
+	c.output.Snapshot = &SnapshotTask{
+		Index: write.Snapshot.GetMetadata().GetIndex(), State: c.config.StateMachine.Snapshot(), write: write,
+	}
+}
+
+// CompleteSnapshot reports that task's state is durable and took size bytes.
+func (c *Core) CompleteSnapshot(task *SnapshotTask, size int64) {
+	c.snapshotBytes, c.isSnapshotRunning = uint64(size), false
+	if task.Index > c.submitted.snapshotIndex {
+		c.submitWrite(task.write)
+	}
+}
+
+// ReportSnapshotSent must follow every raft snapshot message in an Output.
+func (c *Core) ReportSnapshotSent(recipient MemberID, isDelivered bool) {
+	status := raft.SnapshotFailure
+	if isDelivered {
+		status = raft.SnapshotFinish
+	}
+	if c.raft != nil {
+		c.raft.ReportSnapshot(uint64(recipient), status)
+	}
+}
+
+func newSnapshot(id EntryID, members membership) *pb.Snapshot {
+	return &pb.Snapshot{
+		Data:     members.encode(),
+		Metadata: &pb.SnapshotMetadata{Term: new(id.Term), Index: new(id.Index), ConfState: members.buildConfState()},
+	}
+}
+
+// isSnapshotMember reports whether id is in the membership of snapshot; otherwise its raft would refuse it.
+func isSnapshotMember(snapshot *pb.Snapshot, id MemberID) bool {
+	confState := snapshot.GetMetadata().GetConfState()
+	return slices.Contains(confState.GetVoters(), uint64(id)) || slices.Contains(confState.GetLearners(), uint64(id))
+}
+
+func (c *Core) compactLog(snapshot *pb.Snapshot) error {
+	c.isSnapshotRequired = false
+	index := snapshot.GetMetadata().GetIndex()
+	if _, err := c.log.CreateSnapshot(index, snapshot.GetMetadata().GetConfState(), snapshot.GetData()); err != nil {
+		return err
+	}
+	if err := c.log.Compact(index - min(index, c.config.RetainedEntryCount)); !errors.Is(err, raft.ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+func (c *Core) restoreSnapshot(snapshot *pb.Snapshot) error {
+	c.applied, c.logBytes = identifyEntry(snapshot.GetMetadata()), 0
+	state, err := c.config.OpenSnapshot(c.applied.Index)
+	if err == nil {
+		err = errors.Join(c.config.StateMachine.Restore(state), state.Close())
+	}
+	if err == nil {
+		c.members, err = decodeMembership(snapshot.GetData())
+	}
+	if err != nil {
+		return fmt.Errorf("restore snapshot %d: %w", c.applied.Index, err)
+	}
+	return c.log.ApplySnapshot(snapshot)
+}

@@ -1,0 +1,233 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	sendQueueLength      = 4096
+	connectionBufferSize = 64 << 10
+	redialInterval       = 50 * time.Millisecond
+	// A dialer drops a connection that brings no keepalive for connectionTimeout.
+	// Otherwise TCP's retransmission backoff would outlast a partition.
+	keepaliveInterval = 500 * time.Millisecond
+	connectionTimeout = 5 * time.Second
+
+	keepaliveByte      = 0
+	snapshotStoredByte = 1
+)
+
+// messageReceiver is told what arrives from other servers.
+type messageReceiver interface {
+	receiveMessage(message Message)
+	reportDisconnected(peer MemberID)
+}
+
+// transport exchanges messages with other servers over mutual TLS. Each
+// direction has its own connection, and so has each snapshot.
+type transport struct {
+	config     Config
+	self       Member
+	snapshots  snapshotStore
+	receiver   messageReceiver
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	peers map[MemberID]*peer
+}
+
+type peer struct {
+	// Guarded by transport.mutex.
+	member Member
+	queue  chan Message // Nil until the first message.
+
+	// inboundMutex is held while a message of the peer is delivered.
+	inboundMutex sync.Mutex
+	// inboundNumber is that of the newest accepted connection. Older ones deliver nothing more.
+	inboundNumber uint64
+}
+
+func newTransport(config Config, self Member, snapshots snapshotStore, receiver messageReceiver) *transport {
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	return &transport{config: config, self: self, snapshots: snapshots, receiver: receiver, peers: map[MemberID]*peer{}}
+}
+
+func (t *transport) updatePeers(members ...Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, member := range members {
+		t.addPeer(member).member = member
+	}
+}
+
+// addPeer returns the peer with member's name, which it creates if it is unknown. The caller holds t.mutex.
+func (t *transport) addPeer(member Member) *peer {
+	if t.peers[member.id()] == nil {
+		t.peers[member.id()] = &peer{member: member}
+	}
+	return t.peers[member.id()]
+}
+
+// sendMessage never blocks. It drops message if the recipient is unknown or its queue is full.
+func (t *transport) sendMessage(ctx context.Context, message Message) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	recipient := t.peers[message.To]
+	if recipient == nil {
+		return
+	}
+	if recipient.queue == nil {
+		recipient.queue = make(chan Message, sendQueueLength)
+		t.goroutines.Go(func() { t.runSender(ctx, message.To, recipient.queue) })
+	}
+	select {
+	case recipient.queue <- message:
+	default:
+	}
+}
+
+func (t *transport) runSender(ctx context.Context, recipient MemberID, queue chan Message) {
+	var loggedError string
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case message := <-queue:
+			err := t.streamMessages(ctx, message, queue)
+			if !isCanceled(ctx) && findRootCause(err).Error() != loggedError {
+				loggedError = findRootCause(err).Error()
+				t.config.Logger.Info("cannot reach a server", "server", t.findMember(recipient).Name, "error", err)
+			}
+		}
+		for range len(queue) {
+			<-queue // Raft sends again what is still needed.
+		}
+		sleep(ctx, redialInterval)
+	}
+}
+
+// findRootCause strips the wrappers of err, which name ephemeral ports.
+func findRootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// streamMessages sends message, and then those in queue, on a new connection until it fails.
+func (t *transport) streamMessages(ctx context.Context, message Message, queue chan Message) error {
+	return t.withConnection(ctx, message.To, 0, func(ctx context.Context, writer *bufio.Writer) error {
+		for {
+			err := writeMessage(writer, message)
+			if err == nil && len(queue) == 0 {
+				err = writer.Flush()
+			}
+			if err != nil {
+				return err
+			}
+			select {
+			case message = <-queue:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	})
+}
+
+var errSnapshotStored = errors.New("the recipient has stored the snapshot")
+
+// sendSnapshot sends a raft snapshot message with its file, and reports whether the recipient stored it.
+func (t *transport) sendSnapshot(ctx context.Context, message Message) bool {
+	index := message.Raft.GetSnapshot().GetMetadata().GetIndex()
+	file, size, err := t.snapshots.openFile(index)
+	if err == nil {
+		defer func() { _ = file.Close() }()
+		err = t.withConnection(ctx, message.To, size, func(ctx context.Context, writer *bufio.Writer) error {
+			if err := writeMessage(writer, message); err != nil {
+				return err
+			}
+			_, err := io.Copy(writer, file)
+			if err := errors.Join(err, writer.Flush()); err != nil {
+				return err
+			}
+			<-ctx.Done()
+			return context.Cause(ctx)
+		})
+	}
+	logger := t.config.Logger.With("server", t.findMember(message.To).Name, "index", index, "bytes", size)
+	if !errors.Is(err, errSnapshotStored) {
+		logger.Warn("cannot send a snapshot", "error", err)
+		return false
+	}
+	logger.Info("sent a snapshot")
+	return true
+}
+
+func (t *transport) findMember(id MemberID) Member {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.peers[id]; known != nil {
+		return known.member
+	}
+	return Member{}
+}
+
+// withConnection connects to recipient and calls send with a context that ends when the connection does.
+func (t *transport) withConnection(ctx context.Context, recipient MemberID, snapshotSize int64,
+	send func(context.Context, *bufio.Writer) error,
+) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	connection, err := t.dial(ctx, t.findMember(recipient))
+	if err != nil {
+		return err
+	}
+	t.goroutines.Go(func() { cancel(readKeepalives(connection)) })
+	writer := bufio.NewWriterSize(connection, connectionBufferSize)
+	greeting := hello{Version: wireVersion, RaftAddress: t.self.RaftAddress, SnapshotSize: snapshotSize}
+	if err := writeFrame(writer, frameHello, greeting); err != nil {
+		return err
+	}
+	return send(ctx, writer)
+}
+
+// dial returns a connection that is closed when ctx ends.
+func (t *transport) dial(ctx context.Context, member Member) (net.Conn, error) {
+	dialContext, cancel := context.WithTimeout(ctx, connectionTimeout)
+	defer cancel()
+	socket, err := t.config.Dial(dialContext, "tcp", member.RaftAddress)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	connection := tls.Client(socket, t.config.ClientTLS(member.Name))
+	return connection, connection.HandshakeContext(dialContext)
+}
+
+func readKeepalives(connection net.Conn) error {
+	for received := []byte{keepaliveByte}; received[0] != snapshotStoredByte; {
+		if err := connection.SetReadDeadline(time.Now().Add(connectionTimeout)); err != nil {
+			return err
+		}
+		if _, err := io.ReadFull(connection, received); err != nil {
+			return err
+		}
+	}
+	return errSnapshotStored
+}

@@ -1,0 +1,112 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+// maxInboundConnections bounds the memory that unauthenticated dialers can occupy.
+const maxInboundConnections = 256
+
+func (t *transport) acceptConnections(ctx context.Context) error {
+	listener := t.config.Listener
+	t.goroutines.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
+	slots := make(chan struct{}, maxInboundConnections)
+	for number := uint64(1); !isCanceled(ctx); number++ {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) && !isCanceled(ctx) {
+			return err
+		} else if err != nil {
+			sleep(ctx, redialInterval) // Usually the process has no free descriptor.
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+			t.goroutines.Go(func() {
+				err := t.serveConnection(ctx, socket, number)
+				t.config.Logger.Debug("replication connection ended", "address", socket.RemoteAddr(), "error", err)
+				<-slots
+			})
+		default:
+			socket.Close()
+		}
+	}
+	return nil
+}
+
+func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { socket.Close() })
+	connection := tls.Server(socket, t.config.ServerTLS)
+	handshakeTimer := time.AfterFunc(connectionTimeout, cancel)
+	greeting, err := readHello(connection)
+	if handshakeTimer.Stop(); err != nil {
+		return err
+	}
+	t.goroutines.Go(func() { writeKeepalives(ctx, connection) })
+
+	sender := Member{Name: pki.GetPeerIdentity(new(connection.ConnectionState())).Name, RaftAddress: greeting.RaftAddress}
+	reader := bufio.NewReaderSize(connection, connectionBufferSize)
+	if greeting.SnapshotSize == 0 {
+		return t.receiveMessages(reader, sender, number)
+	}
+	if err := t.receiveSnapshot(reader, sender, greeting.SnapshotSize); err != nil {
+		t.config.Logger.Warn("cannot receive a snapshot", "server", sender.Name, "error", err)
+		return err
+	}
+	_, err = connection.Write([]byte{snapshotStoredByte})
+	return err
+}
+
+func writeKeepalives(ctx context.Context, connection net.Conn) {
+	for err := error(nil); err == nil && !isCanceled(ctx); sleep(ctx, keepaliveInterval) {
+		_, err = connection.Write([]byte{keepaliveByte})
+	}
+}
+
+func (t *transport) receiveMessages(reader io.Reader, sender Member, number uint64) error {
+	t.mutex.Lock()
+	source := t.addPeer(sender)
+	t.mutex.Unlock()
+	senderID, recipientID := sender.id(), t.self.id()
+	for {
+		message, err := readMessage(reader, senderID, recipientID)
+		source.inboundMutex.Lock()
+		source.inboundNumber = max(source.inboundNumber, number)
+		switch {
+		case number < source.inboundNumber:
+			err = errors.New("a newer connection has replaced this one")
+		case err != nil:
+			t.receiver.reportDisconnected(senderID)
+		default:
+			t.receiver.receiveMessage(message)
+		}
+		source.inboundMutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (t *transport) receiveSnapshot(reader io.Reader, sender Member, size int64) error {
+	message, err := readMessage(reader, sender.id(), t.self.id())
+	if err != nil {
+		return err
+	}
+	if err := t.snapshots.receiveFile(message.Raft.GetSnapshot().GetMetadata().GetIndex(), reader, size); err != nil {
+		return err
+	}
+	t.receiver.receiveMessage(message)
+	return nil
+}

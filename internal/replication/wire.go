@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A connection carries frames from the server that dialed it: a type byte, a
+// big-endian 32-bit length, and the payload. The first is a hello. Raft
+// messages are protocol buffers, and the other payloads are JSON. The
+// accepting server sends only keepalive bytes.
+const (
+	wireVersion     = 1
+	frameHeaderSize = 5
+	maxFrameSize    = 2 * MaxCommandSize
+)
+
+type frameType byte
+
+const (
+	frameHello frameType = iota + 1
+	frameRaft
+	frameRecoveryRequest
+	frameRecoveryReply
+)
+
+type hello struct {
+	Version int `json:"version"`
+	// RaftAddress lets a server answer a member that its own log does not list yet.
+	RaftAddress string `json:"raft_address"`
+	// SnapshotSize, if not 0, announces one snapshot message followed by its file.
+	SnapshotSize int64 `json:"snapshot_size,omitempty"`
+}
+
+func writeFrame(writer io.Writer, kind frameType, value any) (err error) {
+	var payload []byte
+	if message, isProto := value.(proto.Message); isProto {
+		payload, err = proto.Marshal(message)
+	} else {
+		payload, err = json.Marshal(value)
+	}
+	if err == nil {
+		_, err = writer.Write(binary.BigEndian.AppendUint32([]byte{byte(kind)}, uint32(len(payload))))
+	}
+	if err == nil {
+		_, err = writer.Write(payload)
+	}
+	return err
+}
+
+func readFrame(reader io.Reader) (frameType, []byte, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := binary.BigEndian.Uint32(header[1:])
+	if size > maxFrameSize {
+		return 0, nil, fmt.Errorf("frame size %d exceeds %d bytes", size, maxFrameSize)
+	}
+	payload := make([]byte, size)
+	_, err := io.ReadFull(reader, payload)
+	return frameType(header[0]), payload, err
+}
+
+func readHello(reader io.Reader) (greeting hello, err error) {
+	kind, payload, err := readFrame(reader)
+	if err == nil && kind == frameHello {
+		err = json.Unmarshal(payload, &greeting)
+	}
+	if err == nil && greeting.Version != wireVersion {
+		err = fmt.Errorf("protocol version is %d, but this release speaks version %d", greeting.Version, wireVersion)
+	}
+	return greeting, err
+}
+
+func writeMessage(writer io.Writer, message Message) error {
+	switch {
+	case message.RecoveryRequest != nil:
+		return writeFrame(writer, frameRecoveryRequest, message.RecoveryRequest)
+	case message.RecoveryReply != nil:
+		return writeFrame(writer, frameRecoveryReply, message.RecoveryReply)
+	default:
+		return writeFrame(writer, frameRaft, message.Raft)
+	}
+}
+
+// readMessage reads a message from sender, whom TLS has authenticated.
+func readMessage(reader io.Reader, sender, recipient MemberID) (Message, error) {
+	message := Message{From: sender, To: recipient}
+	kind, payload, err := readFrame(reader)
+	switch {
+	case err != nil:
+	case kind == frameRecoveryRequest:
+		message.RecoveryRequest = new(RecoveryRequest)
+		err = json.Unmarshal(payload, message.RecoveryRequest)
+	case kind == frameRecoveryReply:
+		message.RecoveryReply = new(RecoveryReply)
+		err = json.Unmarshal(payload, message.RecoveryReply)
+	case kind == frameRaft:
+		message.Raft, err = decodeRaftMessage(payload, sender)
+	default:
+		err = fmt.Errorf("unexpected frame type %d", kind)
+	}
+	return message, err
+}
+
+func decodeRaftMessage(payload []byte, sender MemberID) (*pb.Message, error) {
+	message := new(pb.Message)
+	if err := proto.Unmarshal(payload, message); err != nil {
+		return nil, err
+	}
+	// A message without a term is a local request, such as a proposal.
+	if MemberID(message.GetFrom()) != sender || message.GetTerm() == 0 || raft.IsLocalMsg(message.GetType()) {
+		return nil, fmt.Errorf("member %d may not send %s from member %d in term %d", sender, message.GetType(), message.GetFrom(), message.GetTerm())
+	}
+	return message, nil
+}
