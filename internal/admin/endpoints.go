@@ -4,7 +4,12 @@
 // no leader replies 503 without executing the request.
 package admin
 
-import "github.com/fencefs/fencefs/internal/config"
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/fencefs/fencefs/internal/config"
+)
 
 // Endpoint is one operation: a POST of Request to Path, answered by Response.
 // The client and the server share these values, so their types cannot diverge.
@@ -31,7 +36,7 @@ var (
 	UnpinImage  = Endpoint[NameRequest, Empty]{"/v1/image/unpin", true}
 
 	ListHosts    = Endpoint[Empty, []Host]{"/v1/host/list", true}
-	AddStockHost = Endpoint[config.StockHost, Empty]{"/v1/host/add", true}
+	AddStockHost = Endpoint[config.StockHost, CHAPCredentials]{"/v1/host/add", true}
 	FenceHost    = Endpoint[NameRequest, Empty]{"/v1/host/fence", true}
 	RemoveHost   = Endpoint[NameRequest, Empty]{"/v1/host/remove", true}
 
@@ -72,10 +77,12 @@ type ResizeImageRequest struct {
 	AllowShrink bool   `json:"allow_shrink"`
 }
 
-// RenameImageRequest renames an image. NewName must not exist.
+// RenameImageRequest renames an image.
 type RenameImageRequest struct {
 	Name    string `json:"name"`
 	NewName string `json:"new_name"`
+	// Overwrite replaces an image called NewName, unless it is attached.
+	Overwrite bool `json:"overwrite"`
 }
 
 // MoveImageRequest takes an image from its holder and reserves it for Host.
@@ -118,3 +125,8 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// NewNotFoundError reports that no image, host, unit or server, according to kind, is called name.
+func NewNotFoundError(kind, name string) error {
+	return &Error{http.StatusNotFound, fmt.Sprintf("%[1]s %[2]q does not exist; see 'fencefs %[1]s list'", kind, name)}
+}

@@ -39,7 +39,6 @@ type Server struct {
 	config.Peer
 	// Role is leader, follower or learner.
 	Role       string `json:"role"`
-	IsUp       bool   `json:"up"`
 	IsCaughtUp bool   `json:"caught_up"`
 	MatchIndex uint64 `json:"match_index"`
 }
@@ -50,7 +49,9 @@ type Unit struct {
 	ID    base.UnitID `json:"id"`
 	State string      `json:"state"`
 	Space
-	IsDraining bool          `json:"draining"`
+	IsDraining bool `json:"draining"`
+	// IsEmpty means that no file has an extent or its home on the unit.
+	IsEmpty    bool          `json:"empty"`
 	IsExternal bool          `json:"external"`
 	Replicas   []UnitReplica `json:"replicas"`
 }
@@ -113,6 +114,12 @@ type Host struct {
 	Keys        []string `json:"keys"`
 	ImageCount  int      `json:"image_count"`
 	LayoutCount int      `json:"layout_count"`
+}
+
+// CHAPCredentials authenticate a stock host's iSCSI initiator to the units.
+type CHAPCredentials struct {
+	Name   string `json:"chap_name,omitempty"`
+	Secret string `json:"chap_secret,omitempty"`
 }
 
 // Event records a fence, a takeover or a failover.

@@ -1,6 +1,9 @@
 package deployment
 
-import "github.com/fencefs/fencefs/internal/config"
+import (
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
+)
 
 // ListPeers returns the servers as other nodes address them.
 func (d *Description) ListPeers() (peers []config.Peer) {
@@ -43,15 +46,35 @@ func (d *Description) listServerAddresses(s service) (addresses []string) {
 	return addresses
 }
 
-func (d *Description) listMetricsTargets() []string {
-	addresses := d.listServerAddresses(serverMetrics)
+// NodeSummary identifies a node and its machine.
+type NodeSummary struct {
+	pki.Identity
+	Address        string `json:"address"`
+	MetricsAddress string `json:"metrics_address"`
+}
+
+// ListNodes returns the servers, the unit replicas and the hosts.
+func (d *Description) ListNodes() (nodes []NodeSummary) {
+	appendNode := func(node Node, role pki.Role, metrics service) {
+		nodes = append(nodes, NodeSummary{pki.Identity{Name: node.Name, Role: role}, node.Address, node.getDialAddress(metrics)})
+	}
+	for _, server := range d.Servers {
+		appendNode(server, pki.RoleServer, serverMetrics)
+	}
 	for _, unit := range d.Units {
 		for _, replica := range unit.Replicas {
-			addresses = append(addresses, replica.getDialAddress(unitMetrics))
+			appendNode(replica, pki.RoleUnit, unitMetrics)
 		}
 	}
 	for _, host := range d.Hosts {
-		addresses = append(addresses, host.getDialAddress(hostMetrics))
+		appendNode(host.Node, pki.RoleHost, hostMetrics)
+	}
+	return nodes
+}
+
+func (d *Description) listMetricsTargets() (addresses []string) {
+	for _, node := range d.ListNodes() {
+		addresses = append(addresses, node.MetricsAddress)
 	}
 	return addresses
 }

@@ -22,6 +22,9 @@ const (
 	adminCredentialsFileName = "admin.pem"
 )
 
+// AdminIdentity is the subject of the administrator's certificate.
+var AdminIdentity = pki.Identity{Name: adminName, Role: pki.RoleAdmin}
+
 // Directory is the output of Generate:
 //
 //	authority.pem, cluster.secret   needed only to add nodes and rotate certificates

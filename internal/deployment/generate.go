@@ -32,16 +32,14 @@ type generator struct {
 	Description
 	Hooks
 	directory Directory
-	// isExistingCluster means that an earlier Generate completed in directory.
-	isExistingCluster bool
 }
 
 // Generate writes the files of every node of a validated description. Run
 // again, it adds new nodes and updates the keys that the description
 // determines, and keeps existing credentials and every other key.
 func (d Directory) Generate(description Description, hooks Hooks) error {
-	g := generator{description, hooks, d, isPresent(d.AdminConfigPath())}
-	if !g.isExistingCluster && !isPresent(d.joinPath(authorityFileName)) {
+	g := generator{description, hooks, d}
+	if !isPresent(d.AdminConfigPath()) && !isPresent(d.joinPath(authorityFileName)) {
 		if err := d.createSecrets(); err != nil {
 			return err
 		}
@@ -98,8 +96,7 @@ func saveConfig[File config.File](path string, file File, hook func(File)) error
 }
 
 func (g *generator) writeServer(node Node) error {
-	server, path := config.NewServer(), g.directory.ConfigPath(node.Name)
-	server.Join = g.isExistingCluster && !isPresent(path)
+	server := config.NewServer()
 	if err := g.loadNode(node, pki.RoleServer, serverMetrics, &server, &server.Node); err != nil {
 		return err
 	}
@@ -111,7 +108,7 @@ func (g *generator) writeServer(node Node) error {
 	server.RaftAddress = node.getListenAddress(serverRaft)
 	server.AdminAddress = node.getListenAddress(serverAdmin)
 	server.Peers, server.Units = g.ListPeers(), g.ListLogicalUnits()
-	return saveConfig(path, &server, g.ConfigureServer)
+	return saveConfig(g.directory.ConfigPath(node.Name), &server, g.ConfigureServer)
 }
 
 func (g *generator) copySecret(serverName string) error {
@@ -145,7 +142,7 @@ func (g *generator) writeHost(host Host) error {
 }
 
 func (g *generator) writeAdmin() error {
-	if err := g.directory.ensureCredentials(pki.Identity{Name: adminName, Role: pki.RoleAdmin}); err != nil {
+	if err := g.directory.ensureCredentials(AdminIdentity); err != nil {
 		return err
 	}
 	return config.Save(g.directory.AdminConfigPath(), &config.Admin{

@@ -29,6 +29,16 @@ func (c *Cluster) AddAgent(name string) (*Node, error) {
 	return c.generateNode(name)
 }
 
+// GetOptions returns the options of Open, with the counts and the unit size that the cluster really has.
+func (c *Cluster) GetOptions() Options {
+	options := c.options
+	options.ServerCount, options.UnitCount, options.AgentCount = len(c.Servers), len(c.description.Units), len(c.Agents)
+	if units := c.description.Units; len(units) > 0 {
+		options.UnitSize, options.UnitReplicaCount = units[0].Size, len(units[0].Replicas)
+	}
+	return options
+}
+
 func (c *Cluster) describeNewCluster() {
 	c.description.Name = "local"
 	for index := range c.options.ServerCount {

@@ -47,6 +47,15 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return &Credentials{path: path, identity: getIdentity(loaded.certificate.Leaf), current: loaded}, nil
 }
 
+// ReadExpiryTime returns the end of the validity of the certificate in path, which may have passed.
+func ReadExpiryTime(path string) (time.Time, error) {
+	pair, err := loadKeyPair(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return pair.Leaf.NotAfter, nil
+}
+
 func loadBundle(path string) (*bundle, error) {
 	pair, err := loadKeyPair(path)
 	if err != nil {

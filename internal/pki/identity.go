@@ -24,8 +24,8 @@ const (
 
 // Identity is the subject of a certificate.
 type Identity struct {
-	Name string
-	Role Role
+	Name string `json:"name"`
+	Role Role   `json:"role"`
 }
 
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }

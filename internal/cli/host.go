@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+const maxConcurrentMoves = 32
+
+func newHostCommand() *cobra.Command {
+	return newParentCommand("host", "List, fence, evacuate and remove hosts",
+		newHostListCommand(), newHostAddCommand(), newHostFenceCommand(), newHostEvacuateCommand(), newHostRemoveCommand())
+}
+
+func newHostListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the hosts"}
+	return newQueryCommand(command, newFetcher(admin.ListHosts), func(t *table, hosts []admin.Host) {
+		t.addRow("HOST", "CLIENT", "STATE", "IMAGES", "LAYOUTS", "KEYS")
+		for _, host := range hosts {
+			kind := "fencefs"
+			if host.IsStock {
+				kind = "stock"
+			}
+			t.addRow(host.Name, kind, host.State, host.ImageCount, host.LayoutCount, strings.Join(host.Keys, ","))
+		}
+	})
+}
+
+func newHostAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME",
+		Short: "Allow a stock NFS client to mount",
+		Long: `Admits cleartext NFS from the given addresses, as the host NAME. With
+--initiator-name the host also gets layouts, and the command prints its CHAP
+credentials as lines for /etc/iscsi/iscsid.conf.
+
+A host that runs the agent is not added this way: its certificate admits it.`,
+		Example: "  fencefs host add backup0 --address 192.0.2.7 --initiator-name iqn.1993-08.org.debian:01:backup0",
+	}
+	var host config.StockHost
+	addresses := command.Flags().StringSlice("address", nil, "source `ADDRESS` or CIDR network of the host; repeatable")
+	command.Flags().StringVar(&host.InitiatorName, "initiator-name", "", "the host's iSCSI `IQN`")
+	requireFlag(command, "address")
+	return newQueryCommand(command, func(ctx context.Context, s *session) (credentials admin.CHAPCredentials, err error) {
+		host.Name = s.arguments[0]
+		if host.Networks, err = parseNetworks(*addresses); err != nil {
+			return credentials, err
+		}
+		return admin.AddStockHost.Call(ctx, s.client, host)
+	}, printCHAPCredentials)
+}
+
+func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
+	for _, text := range texts {
+		if address, err := netip.ParseAddr(text); err == nil {
+			text = fmt.Sprintf("%v/%d", address, address.BitLen())
+		}
+		network, err := netip.ParsePrefix(text)
+		if err != nil {
+			return nil, fmt.Errorf("--address %q is invalid; write an IP address or a network such as 192.0.2.0/28", text)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
+}
+
+func printCHAPCredentials(t *table, credentials admin.CHAPCredentials) {
+	if credentials.Secret != "" {
+		t.addRow("node.session.auth.authmethod = CHAP")
+		t.addRow("node.session.auth.username = " + credentials.Name)
+		t.addRow("node.session.auth.password = " + credentials.Secret)
+	}
+}
+
+func newHostFenceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fence NAME",
+		Short: "Preempt a host's keys on every unit",
+		Long: `Returns once every unit in service has aborted the host's queued I/O and refuses
+its keys. A host that is still alive rejoins with a new key, and resumes the
+images that no other host has written since. 'fencefs host remove' excludes it
+permanently.`,
+		ValidArgsFunction: completeHostName,
+	}
+	return newChangeCommand(command, admin.FenceHost, buildNameRequest)
+}
+
+func newHostRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "remove NAME",
+		Aliases:           []string{"rm"},
+		Short:             "Fence a host and revoke its credentials",
+		Long:              "Every certificate and CHAP secret of NAME is refused from then on. The name cannot be used again.",
+		ValidArgsFunction: completeHostName,
+	}
+	return newChangeCommand(command, admin.RemoveHost, buildNameRequest)
+}
+
+func newHostEvacuateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "evacuate NAME",
+		Short: "Move all images of a host to other hosts",
+		Long: `Runs 'fencefs image move' for every image that NAME holds or is pinned to,
+spreading them over the destinations. Guests that still run on NAME lose write
+access, so live-migrate them first if the host is alive.`,
+		Example:           "  fencefs host evacuate host0 --to host1,host2",
+		ValidArgsFunction: completeHostName,
+	}
+	destinations := command.Flags().StringSlice("to", nil, "destination `HOST`; repeatable")
+	requireFlag(command, "to")
+	return newQueryCommand(command, func(ctx context.Context, s *session) ([]admin.MoveImageRequest, error) {
+		return evacuateHost(ctx, s.client, s.arguments[0], *destinations)
+	}, func(t *table, moves []admin.MoveImageRequest) {
+		t.addRow("IMAGE", "MOVED TO")
+		for _, move := range moves {
+			t.addRow(move.Name, move.Host)
+		}
+	})
+}
+
+func evacuateHost(ctx context.Context, client *admin.Client, source string, destinations []string) ([]admin.MoveImageRequest, error) {
+	if len(destinations) == 0 || slices.Contains(destinations, source) {
+		return nil, fmt.Errorf("--to must name hosts other than %q", source)
+	}
+	if err := requireHosts(ctx, client, append(destinations, source)); err != nil {
+		return nil, err
+	}
+	images, err := admin.ListImages.Call(ctx, client, admin.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentMoves)
+	moves := []admin.MoveImageRequest{}
+	for _, image := range images {
+		if image.Holder == source || image.PinnedHost == source {
+			move := admin.MoveImageRequest{Name: image.Name, Host: destinations[len(moves)%len(destinations)]}
+			moves = append(moves, move)
+			group.Go(func() error {
+				_, err := admin.MoveImage.Call(ctx, client, move)
+				return err
+			})
+		}
+	}
+	return moves, group.Wait()
+}
+
+func requireHosts(ctx context.Context, client *admin.Client, names []string) error {
+	hosts, err := admin.ListHosts.Call(ctx, client, admin.Empty{})
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(hosts, func(host admin.Host) bool { return host.Name == name }) {
+			return admin.NewNotFoundError("host", name)
+		}
+	}
+	return nil
+}

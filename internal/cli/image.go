@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+func newImageCommand() *cobra.Command {
+	parent := newParentCommand("image", "Create, inspect, copy and move images",
+		newImageCreateCommand(), newImageListCommand())
+	for _, command := range []*cobra.Command{
+		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
+		newImageMoveCommand(), newImagePinCommand(), newImageUnpinCommand(),
+	} {
+		command.ValidArgsFunction = completeImageName
+		parent.AddCommand(command)
+	}
+	return parent
+}
+
+func addSizeFlag(command *cobra.Command) *config.Size {
+	size := new(config.Size)
+	command.Flags().VarP(size, "size", "s", "image size, such as 40GiB (required)")
+	requireFlag(command, "size")
+	return size
+}
+
+func newImageCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Create a thin image",
+		Long:    "The image reads as zeros, and takes space only where it is written.",
+		Example: "  fencefs image create vm1 --size 40GiB",
+	}
+	size := addSizeFlag(command)
+	isShared := command.Flags().Bool("shared", false, "create an ordinary file, which several hosts may write at once")
+	return newChangeCommand(command, admin.CreateImage, func(arguments []string) admin.CreateImageRequest {
+		return admin.CreateImageRequest{Name: arguments[0], SizeBytes: uint64(*size), IsShared: *isShared}
+	})
+}
+
+func newImageListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the images"}
+	return newQueryCommand(command, newFetcher(admin.ListImages), func(t *table, images []admin.Image) {
+		t.addRow("IMAGE", "SIZE", "ALLOCATED", "HOME UNIT", "HOLDER", "PINNED TO")
+		for _, image := range images {
+			t.addRow(image.Name, formatBytes(image.SizeBytes), formatBytes(image.AllocatedBytes), image.HomeUnit, describeHolder(image), image.PinnedHost)
+		}
+	})
+}
+
+func describeHolder(image admin.Image) string {
+	if image.IsShared {
+		return "(shared)"
+	}
+	return image.Holder
+}
+
+func newImageInfoCommand() *cobra.Command {
+	command := &cobra.Command{Use: "info NAME", Short: "Show who holds an image and what it is waiting for"}
+	return newQueryCommand(command, func(ctx context.Context, s *session) (admin.ImageDetails, error) {
+		return admin.GetImage.Call(ctx, s.client, buildNameRequest(s.arguments))
+	}, printImageDetails)
+}
+
+func printImageDetails(t *table, image admin.ImageDetails) {
+	t.addRow("Name:", image.Name)
+	t.addRow("Size:", fmt.Sprintf("%s (%d bytes)", formatBytes(image.SizeBytes), image.SizeBytes))
+	t.addRow("Allocated:", formatBytes(image.AllocatedBytes))
+	t.addRow("Extents:", image.ExtentCount)
+	t.addRow("Home unit:", image.HomeUnit)
+	t.addRow("Units:", strings.Join(image.Units, ", "))
+	t.addRow("Holder:", describeHolder(image.Image))
+	t.addRow("Pinned to:", image.PinnedHost)
+	for _, attachment := range image.Attachments {
+		t.addRow("Attachment:", fmt.Sprintf("%d on %s (%s)", attachment.ID, attachment.Host, attachment.State))
+	}
+	for _, layout := range image.Layouts {
+		t.addRow("Layout:", describeLayout(layout))
+	}
+	t.addRow("Waiting for:", strings.Join(image.WaitingFor, "; "))
+}
+
+func describeLayout(layout admin.Layout) string {
+	mode, bounds := "reads", "the whole file"
+	if layout.IsWritable {
+		mode = "writes"
+	}
+	if layout.Range != base.WholeFile() {
+		bounds = fmt.Sprintf("bytes [%d, %d)", layout.Range.Start, layout.Range.End)
+	}
+	return layout.Host + " " + mode + " " + bounds
+}
+
+func newImageResizeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resize NAME",
+		Short: "Change the size of an image",
+		Long:  "An image can grow while it is attached. It can shrink only while it is not.",
+	}
+	size := addSizeFlag(command)
+	allowShrink := command.Flags().Bool("allow-shrink", false, "discard data beyond a smaller size")
+	return newChangeCommand(command, admin.ResizeImage, func(arguments []string) admin.ResizeImageRequest {
+		return admin.ResizeImageRequest{Name: arguments[0], SizeBytes: uint64(*size), AllowShrink: *allowShrink}
+	})
+}
+
+func newImageRenameCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rename NAME NEW_NAME",
+		Short: "Rename an image",
+		Long:  "The image must not be attached, because a guest reconnects to its image by name.",
+	}
+	return newChangeCommand(command, admin.RenameImage, func(arguments []string) admin.RenameImageRequest {
+		return admin.RenameImageRequest{Name: arguments[0], NewName: arguments[1]}
+	})
+}
+
+func newImageDeleteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "delete NAME", Aliases: []string{"rm"}, Short: "Delete an image that is not attached"}
+	return newChangeCommand(command, admin.DeleteImage, buildNameRequest)
+}
+
+func newImageMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "move NAME",
+		Short: "Transfer an image to another host",
+		Long: `The holder saves its writes and yields, or is fenced, and can never write the
+image again. The image is then pinned to the destination.
+
+Live migration of an image that is not pinned needs no command: the
+destination's first write takes the image.`,
+		Example: "  fencefs image move vm1 --to host1",
+	}
+	host := command.Flags().String("to", "", "destination `HOST` (required)")
+	requireFlag(command, "to")
+	return newChangeCommand(command, admin.MoveImage, func(arguments []string) admin.MoveImageRequest {
+		return admin.MoveImageRequest{Name: arguments[0], Host: *host}
+	})
+}
+
+func newImagePinCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "pin NAME",
+		Short: "Let only one host write an image",
+		Long: `Protects against starting a guest twice: another host's first write is refused
+instead of taking the image. Only 'fencefs image move' transfers a pinned image.`,
+	}
+	host := command.Flags().String("to", "", "the `HOST` that may write (default: the current holder)")
+	return newChangeCommand(command, admin.PinImage, func(arguments []string) admin.PinImageRequest {
+		return admin.PinImageRequest{Name: arguments[0], Host: *host}
+	})
+}
+
+func newImageUnpinCommand() *cobra.Command {
+	command := &cobra.Command{Use: "unpin NAME", Short: "Let any host take an image by writing it"}
+	return newChangeCommand(command, admin.UnpinImage, buildNameRequest)
+}

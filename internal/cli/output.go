@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/atomicfile"
+)
+
+// table aligns the columns of consecutive rows.
+type table struct{ *tabwriter.Writer }
+
+func (t *table) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = cmp.Or(fmt.Sprint(cell), "-")
+		// Hosts choose file names, which must not reach a terminal as escape sequences.
+		if strings.ContainsFunc(texts[index], unicode.IsControl) {
+			texts[index] = strconv.Quote(texts[index])
+		}
+	}
+	fmt.Fprintln(t, strings.Join(texts, "\t"))
+}
+
+// startSection separates the following rows from earlier ones and adds their header.
+func (t *table) startSection(header ...any) {
+	fmt.Fprintln(t)
+	t.addRow(header...)
+}
+
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print JSON")
+}
+
+func writeResult[Result any](output io.Writer, result Result, useJSON bool, printResult func(*table, Result)) error {
+	if useJSON {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	}
+	buffer := bufio.NewWriter(output)
+	t := table{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
+	printResult(&t, result)
+	return errors.Join(t.Flush(), buffer.Flush())
+}
+
+// formatBytes rounds to one decimal of the largest binary unit that fits.
+func formatBytes[Count uint64 | float64](count Count) string {
+	value, unit := float64(count), "B"
+	for _, larger := range []string{"KiB", "MiB", "GiB", "TiB", "PiB"} {
+		if value >= 1024 {
+			value, unit = value/1024, larger
+		}
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%.1f", value), ".0") + unit
+}
+
+func formatSpace(space admin.Space) string {
+	return fmt.Sprintf("%s of %s (%.0f%%)", formatBytes(space.AllocatedBytes), formatBytes(space.CapacityBytes), space.UsedPercent())
+}
+
+func formatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(10 * time.Microsecond).String()
+}
+
+// createOutputFile starts a file that appears at path only when it is complete.
+func createOutputFile(path string, overwrite bool) (*atomicfile.File, error) {
+	if info, err := os.Lstat(path); err == nil {
+		switch {
+		case !info.Mode().IsRegular():
+			return nil, fmt.Errorf("%s is not a regular file; choose another path", path)
+		case info.Size() > 0 && !overwrite:
+			return nil, fmt.Errorf("%s exists; pass --overwrite to replace it", path)
+		}
+	}
+	return atomicfile.Create(path, 0o600)
+}

@@ -1,0 +1,92 @@
+// Package cli defines the commands of the fencefs executable.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/daemon"
+)
+
+// Main runs the command in os.Args and returns the process's exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "fencefs:", strings.ReplaceAll(err.Error(), "\n", "; "))
+		return 1
+	}
+	return 0
+}
+
+// NewRootCommand returns the command tree.
+func NewRootCommand() *cobra.Command {
+	root := newParentCommand("fencefs", "A file server whose clients write straight to fenced block devices")
+	root.Long = `fencefs stores virtual machine images on shared storage units. Hosts read and
+write the units directly; the servers own the metadata and fence any host that
+they stop trusting.
+
+Administration commands find their cluster by --config, then by the
+FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs up'.`
+	root.Version = daemon.GetVersion()
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetFlagErrorFunc(newUsageError)
+
+	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
+	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand())
+	addGroup(root, "Inspection:", newStatusCommand(), newEventsCommand(), newCheckCommand())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only groups subcommands.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  checkArguments,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// checkArguments requires exactly the arguments that the command's Use line names.
+func checkArguments(command *cobra.Command, arguments []string) error {
+	expected := strings.Fields(command.Use)[1:]
+	switch {
+	case len(arguments) < len(expected):
+		return newUsageError(command, fmt.Errorf("missing argument %s", expected[len(arguments)]))
+	case len(arguments) == len(expected):
+		return nil
+	case !command.HasSubCommands():
+		return newUsageError(command, fmt.Errorf("unexpected argument %q", arguments[len(expected)]))
+	}
+	command.SuggestionsMinimumDistance = 2
+	if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+		return fmt.Errorf("unknown command %q; did you mean '%s %s'?", arguments[0], command.CommandPath(), suggestions[0])
+	}
+	return newUsageError(command, fmt.Errorf("unknown command %q", arguments[0]))
+}
+
+func newUsageError(command *cobra.Command, cause error) error {
+	return fmt.Errorf("%w; see '%s --help'", cause, command.CommandPath())
+}
+
+func requireFlag(command *cobra.Command, name string) {
+	cobra.CheckErr(command.MarkFlagRequired(name))
+}

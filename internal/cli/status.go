@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/admin"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the cluster",
+		Long: `The cluster is healthy when every server and unit replica is up and caught up.
+The command fails only if no leader answers.`,
+	}
+	return newQueryCommand(command, fetchStatus, printStatus)
+}
+
+func printStatus(t *table, status admin.Status) {
+	health := "degraded"
+	if status.IsHealthy {
+		health = "healthy"
+	}
+	t.addRow("Health:", health)
+	for _, warning := range status.Warnings {
+		t.addRow("Warning:", warning)
+	}
+	t.addRow("Leader:", fmt.Sprintf("%s (term %d)", status.Leader, status.Term))
+	t.addRow("Allocated:", formatSpace(status.Space))
+	t.addRow("Images:", status.ImageCount)
+	t.addRow("Hosts:", status.HostCount)
+	t.addRow("Pending fences:", status.PendingFenceCount)
+	t.addRow()
+	printServers(t, status.Servers)
+	t.addRow()
+	printUnits(t, status.Units)
+}
+
+func newEventsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "events", Short: "Show recent fences, takeovers and failovers, oldest first"}
+	return newQueryCommand(command, newFetcher(admin.ListEvents), func(t *table, events []admin.Event) {
+		t.addRow("TIME", "KIND", "SUBJECT", "DURATION", "CAUSE")
+		for _, event := range events {
+			t.addRow(event.Time.Local().Format(time.DateTime), event.Kind, event.Subject, formatSeconds(event.DurationSeconds), event.Cause)
+		}
+	})
+}
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Check the metadata against itself and the units",
+		Long: `Finds leaked or doubly owned extents, and keys that a unit has registered but the
+cluster does not consider live. It changes nothing, can run under load, and exits
+with 0 if the cluster is consistent.`,
+	}
+	useJSON := addJSONFlag(command)
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		report, err := admin.CheckCluster.Call(ctx, s.client, admin.Empty{})
+		if err != nil {
+			return err
+		}
+		if err := writeResult(s.stdout, report, *useJSON, printCheckReport); err != nil || report.IsConsistent {
+			return err
+		}
+		return fmt.Errorf("the check failed (problem count: %d)", len(report.Problems))
+	})
+}
+
+func printCheckReport(t *table, report admin.CheckReport) {
+	for _, problem := range report.Problems {
+		t.addRow(problem)
+	}
+	if report.IsConsistent {
+		t.addRow("The metadata and the units are consistent.")
+	}
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/admin"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+func newUnitListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the units and their replicas"}
+	return newQueryCommand(command, fetchUnits, printUnits)
+}
+
+func fetchUnits(ctx context.Context, s *session) ([]admin.Unit, error) {
+	status, err := fetchStatus(ctx, s)
+	return status.Units, err
+}
+
+func printUnits(t *table, units []admin.Unit) {
+	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS")
+	for _, unit := range units {
+		if unit.IsDraining {
+			unit.State += ", draining"
+		}
+		cells := []any{unit.Name, unit.State, formatSpace(unit.Space)}
+		for _, replica := range unit.Replicas {
+			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress)...)
+			cells = []any{" ", " ", " "}
+		}
+	}
+}
+
+func describeReplica(replica admin.UnitReplica) string {
+	switch {
+	case !replica.IsUp:
+		return "down"
+	case replica.IsPrimary:
+		return "primary"
+	case replica.IsInSync:
+		return "in sync"
+	default:
+		return "resynchronizing, " + formatBytes(replica.ResyncRemainingBytes) + " left"
+	}
+}
+
+func newUnitAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME",
+		Short: "Add a unit to the pool",
+		Long: `First add the unit to the cluster description, run 'fencefs init' again and
+start its replicas.
+
+With --url, adds a logical unit of a third-party iSCSI target instead. The target
+must support PREEMPT AND ABORT and reservations that persist through power loss.`,
+		Example: "  fencefs unit add unit4\n  fencefs unit add san0 --url iscsi://192.0.2.9/iqn.2003-01.org.linux-iscsi.san:disk/0",
+	}
+	var external admin.AddExternalUnitRequest
+	command.Flags().StringVar(&external.URL, "url", "", "iscsi://HOST[:PORT]/TARGET/LUN of a third-party logical unit")
+	command.Flags().BoolVar(&external.Overwrite, "overwrite", false, "add a third-party logical unit that holds data, destroying the data")
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		switch {
+		case external.URL != "":
+			external.Name = s.arguments[0]
+			_, err := admin.AddExternalUnit.Call(ctx, s.client, external)
+			return err
+		case external.Overwrite:
+			return newUsageError(command, errors.New("--overwrite requires --url"))
+		default:
+			return addDescribedUnit(ctx, s)
+		}
+	})
+}
+
+func addDescribedUnit(ctx context.Context, s *session) error {
+	description, err := s.loadDescription()
+	if err != nil {
+		return err
+	}
+	for _, unit := range description.ListLogicalUnits() {
+		if unit.Name == s.arguments[0] {
+			_, err := admin.AddUnit.Call(ctx, s.client, unit)
+			return err
+		}
+	}
+	return newUndescribedError("unit", s.arguments[0])
+}
+
+func newUnitDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a unit's data to the other units",
+		Long: `Stops allocating on the unit and moves its extents while guests keep writing.
+The command waits until the unit is empty; interrupting it does not stop the drain.`,
+	}
+	var request admin.DrainUnitRequest
+	command.Flags().BoolVar(&request.Cancel, "cancel", false, "stop draining and allocate on the unit again")
+	skipWait := command.Flags().Bool("no-wait", false, "return once the drain has started")
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		request.Name = s.arguments[0]
+		if _, err := admin.DrainUnit.Call(ctx, s.client, request); err != nil || request.Cancel || *skipWait {
+			return err
+		}
+		return waitUntilDrained(ctx, s, request.Name)
+	})
+}
+
+func waitUntilDrained(ctx context.Context, s *session, name string) error {
+	progress := newProgressBar(s.stderr, "draining "+name)
+	defer progress.finish()
+	for initialBytes := uint64(0); ; time.Sleep(drainPollInterval) {
+		units, err := fetchUnits(ctx, s)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(units, func(unit admin.Unit) bool { return unit.Name == name })
+		switch {
+		case index < 0 || units[index].IsEmpty:
+			return nil
+		case !units[index].IsDraining:
+			return fmt.Errorf("the drain of unit %q was cancelled", name)
+		}
+		initialBytes = max(initialBytes, units[index].AllocatedBytes)
+		progress.update(int64(initialBytes-units[index].AllocatedBytes), int64(initialBytes))
+	}
+}
+
+func newUnitRemoveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove NAME", Aliases: []string{"rm"}, Short: "Remove a drained unit from the pool"}
+	return newChangeCommand(command, admin.RemoveUnit, buildNameRequest)
+}
+
+func newUnitAddReplicaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add-replica REPLICA",
+		Short: "Add a mirror to a running unit",
+		Long: `First add the replica to its unit in the cluster description, run 'fencefs init'
+again and start it. 'fencefs unit list' shows the progress of its synchronization.`,
+	}
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		description, err := s.loadDescription()
+		if err != nil {
+			return err
+		}
+		for _, unit := range description.ListLogicalUnits() {
+			for _, replica := range unit.Replicas {
+				if replica.Name == s.arguments[0] {
+					_, err := admin.AddUnitReplica.Call(ctx, s.client, admin.AddUnitReplicaRequest{Unit: unit.Name, Replica: replica})
+					return err
+				}
+			}
+		}
+		return newUndescribedError("replica", s.arguments[0])
+	})
+}
+
+func newUnitRemoveReplicaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove-replica REPLICA",
+		Short: "Remove one replica of a mirrored unit",
+		Long:  "The other replica must be in sync.",
+	}
+	return newChangeCommand(command, admin.RemoveUnitReplica, buildNameRequest)
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
+)
+
+// startTimeout covers the recovery of large units and a resynchronization.
+const startTimeout = 10 * time.Minute
+
+// getDefaultDirectory follows the XDG Base Directory Specification.
+func getDefaultDirectory() string {
+	return filepath.Join(cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(os.Getenv("HOME"), ".local", "state")), "fencefs")
+}
+
+func newUpCommand() *cobra.Command {
+	options := localcluster.Options{UnitSize: 64 * config.GiB}
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Starts every node as its own process on loopback and stays in the foreground.
+SIGINT or SIGTERM stops them all. A node that dies is reported, not restarted.
+Once the cluster accepts I/O, DIR/cluster.json describes its nodes.
+
+Run again on the same directory, it brings the same cluster back with its data.`,
+		Example: "  fencefs up\n  fencefs up --dir /srv/demo --units 8 --unit-replicas 2",
+		Args:    checkArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.UnitCount < 1 || options.UnitReplicaCount < 1 {
+				return newUsageError(command, errors.New("--units and --unit-replicas must be at least 1"))
+			}
+			options.Directory = cmp.Or(options.Directory, getDefaultDirectory())
+			return runLocalCluster(command, options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "`DIR` for configuration, logs and data (default ~/.local/state/fencefs)")
+	flags.IntVar(&options.ServerCount, "servers", 3, "number of metadata servers")
+	flags.IntVar(&options.UnitCount, "units", 4, "number of storage units")
+	flags.IntVar(&options.AgentCount, "hosts", 2, "number of host agents")
+	flags.Var(&options.UnitSize, "unit-size", "capacity of each unit; its file is sparse")
+	flags.IntVar(&options.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.BoolVar(&options.FaultInjection, "fault-injection", false, "expose unauthenticated fault controls and profiles, for testing")
+	return command
+}
+
+func runLocalCluster(command *cobra.Command, options localcluster.Options) (err error) {
+	var isStarted atomic.Bool // Until then, Start returns a node's exit as its error.
+	options.OnUnexpectedExit = func(_ *localcluster.Node, err error) {
+		if isStarted.Load() {
+			command.PrintErrln("fencefs:", err)
+		}
+	}
+	cluster, err := localcluster.Open(options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	reportIgnoredFlags(command, cluster.GetOptions())
+
+	ctx := command.Context()
+	startContext, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := cluster.Start(startContext); err != nil {
+		return err
+	}
+	isStarted.Store(true)
+	printNextSteps(command.OutOrStdout(), cluster)
+	if err := cluster.WriteManifest(); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// reportIgnoredFlags warns of flags that differ from the existing cluster.
+func reportIgnoredFlags(command *cobra.Command, actual localcluster.Options) {
+	for name, value := range map[string]any{
+		"servers": actual.ServerCount, "units": actual.UnitCount, "hosts": actual.AgentCount,
+		"unit-size": actual.UnitSize, "unit-replicas": actual.UnitReplicaCount,
+	} {
+		if flag := command.Flag(name); flag.Changed && flag.Value.String() != fmt.Sprint(value) {
+			command.PrintErrf("warning: ignoring --%s %v, because the cluster in %s has %v; use another --dir for a new cluster\n",
+				name, flag.Value, actual.Directory, value)
+		}
+	}
+}
+
+func printNextSteps(output io.Writer, cluster *localcluster.Cluster) {
+	options := cluster.GetOptions()
+	fmt.Fprintf(output, "The cluster in %s is ready (servers: %d, units: %d, hosts: %d).\nPress Ctrl-C to stop it. In another terminal, try:\n\n",
+		options.Directory, options.ServerCount, options.UnitCount, options.AgentCount)
+	if options.Directory != getDefaultDirectory() {
+		fmt.Fprintf(output, "  export %s=%q\n", configEnvironmentVariable, cluster.Directory.AdminConfigPath())
+	}
+	fmt.Fprintf(output, "  %[1]s status\n  %[1]s image create vm1 --size 40GiB\n", options.Binary)
+	if len(cluster.Agents) > 0 {
+		fmt.Fprintf(output, `  qemu-img info 'nbd+unix:///vm1?socket=%[1]s'
+  qemu-img convert -n -O raw DISK.qcow2 'nbd+unix:///vm1?socket=%[1]s'
+  qemu-system-x86_64 -m 2G -device virtio-blk,drive=disk0 \
+    -blockdev driver=nbd,node-name=disk0,export=vm1,server.type=unix,server.path=%[1]s,reconnect-delay=600,discard=unmap
+`, cluster.Agents[0].NBDSocket)
+	}
+}
