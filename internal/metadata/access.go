@@ -75,33 +75,25 @@ func (s *State) checkAccess(requester Requester, id base.FileID, r base.FileRang
 	if err := s.checkAvailable(a.file); err != nil {
 		return a, err
 	}
-	scope := a.blocks
-	if a.file.IsImage && kind != accessReadLayout {
-		scope = base.WholeFile()
-	}
-	return a, s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
-		if layout.Key == a.client.Key {
-			return a.getOwnConflict(layout)
-		}
-		if kind == accessReadLayout {
-			return scope, base.IOModeReadWrite
-		}
-		return scope, base.IOModeAny
-	})
+	return a, s.checkConflicts(id, a.getConflictScope)
 }
 
-// getOwnConflict returns the part of the requester's own layout that prevents the access.
-// A native client drops the cached extents that its request changes; a stock client does not.
-func (a access) getOwnConflict(layout Layout) (base.FileRange, base.IOMode) {
+// getConflictScope returns the range and mode in which layout would prevent the access.
+func (a access) getConflictScope(layout Layout) (base.FileRange, base.IOMode) {
+	isOwn := layout.Key == a.client.Key
 	switch {
-	case a.kind != accessReadLayout && a.file.IsImage && !a.client.Stock && len(layout.Write) > 0 && layout.Attachment != a.Attachment:
+	case isOwn && a.client.Stock && a.kind == accessFree:
+		// A native client drops the extents that it frees from its cache. Linux
+		// forgets extents only with its last layout of the file.
 		return base.WholeFile(), base.IOModeAny
-	case a.client.Stock && a.kind == accessFree:
-		return a.blocks, base.IOModeAny
-	case a.client.Stock && a.kind == accessMediatedWrite:
-		return a.blocks, base.IOModeRead // It may have cached the range as a hole.
-	default:
+	case isOwn:
 		return base.FileRange{}, base.IOModeAny
+	case a.kind == accessReadLayout:
+		return a.blocks, base.IOModeReadWrite
+	case a.file.IsImage:
+		return base.WholeFile(), base.IOModeAny
+	default:
+		return a.blocks, base.IOModeAny
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata/codec"
 )
 
@@ -19,7 +18,6 @@ type None struct{}
 
 // Header carries the inputs of a command that only its proposer knows.
 type Header struct {
-	Term    base.Term // The proposer's leadership term.
 	Time    Timestamp
 	Request RequestID // Zero unless the command serves a request on an NFS session.
 	// Waited is how long the operation has been blocked, by a recall or an election.
@@ -34,7 +32,7 @@ type opcode uint8
 
 // commandTypes is indexed by opcode. Opcodes are stored in the Raft log: never renumber them.
 var commandTypes = [...]commandType{
-	1: describe[BeginTerm](), 2: describe[RecordEvent](),
+	1: describe[BeginTerm](), 2: describe[RecordEvent](), 3: describe[CompleteBootstrap](),
 
 	10: describe[Create](), 11: describe[Link](), 12: describe[Remove](), 13: describe[Rename](),
 	14: describe[SetAttributes](), 15: describe[ReclaimFile](),
@@ -62,7 +60,6 @@ var commandTypes = [...]commandType{
 	76: describe[RecordFlushCounters](), 77: describe[MarkZeroed](),
 
 	80: describe[AddReplica](), 81: describe[RemoveReplica](), 82: describe[SetMirrorState](),
-	83: describe[SetReplicaIdentity](),
 
 	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
 }
@@ -122,17 +119,12 @@ func Encode[R any](header Header, command Command[R]) []byte {
 	return codec.Append(codec.Append(entry, &header), &command)
 }
 
-// Apply executes an entry that was logged in entryTerm. On success the result
+// Apply executes a committed log entry. On success the result
 // has the command's result type. On failure the state is unchanged.
-func (s *State) Apply(entryTerm base.Term, entry []byte) (any, error) {
+func (s *State) Apply(entry []byte) (any, error) {
 	code, header, body, err := decodeEntry(entry)
 	if err != nil {
 		return nil, err
-	}
-	// A server that is deposed and elected again can log a command that it
-	// decided on under the range holds and unit sessions of its earlier term.
-	if header.Term != entryTerm {
-		return nil, fmt.Errorf("%w: proposed in %d, logged in %d", ErrStaleTerm, header.Term, entryTerm)
 	}
 	s.now, s.waited = header.Time, header.Waited
 	savedCounters := s.last
@@ -158,7 +150,7 @@ func decodeEntry(entry []byte) (code opcode, header Header, body []byte, err err
 
 // Execute encodes command and applies it to a state that is not replicated.
 func Execute[R any](s *State, header Header, command Command[R]) (R, error) {
-	untyped, err := s.Apply(header.Term, Encode(header, command))
+	untyped, err := s.Apply(Encode(header, command))
 	result, _ := untyped.(R)
 	return result, err
 }

@@ -52,10 +52,8 @@ var (
 	ErrZeroingPending  = errors.New("free space has not been zeroed yet")
 	ErrRelocating      = errors.New("file's extents are being relocated")
 
-	// ErrStaleTerm rejects a command that was logged in another term than its proposer's.
-	ErrStaleTerm = errors.New("command was proposed in another term")
 	// ErrStaleEpoch rejects a mirror change that was decided on an outdated configuration.
-	ErrStaleEpoch = errors.New("mirror epoch has changed")
+	ErrStaleEpoch = errors.New("mirror state has changed")
 	// ErrUnknownFormat reports an entry or snapshot that this release cannot
 	// decode. A replica that gets it from Apply must stop, or it would diverge.
 	ErrUnknownFormat = errors.New("unknown metadata format")

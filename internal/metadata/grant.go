@@ -28,7 +28,8 @@ type GetLayout struct {
 	// IncludeHoles lists the holes of a write layout as NoneData, where a
 	// standard layout would end. Native clients only.
 	IncludeHoles bool
-	// SkipAllocation grants write access without allocating. It implies IncludeHoles.
+	// SkipAllocation grants write access without allocating. It implies
+	// IncludeHoles, and lets the extents end before Required does.
 	SkipAllocation bool
 }
 
@@ -39,7 +40,7 @@ type Grant struct {
 	// Extents tile Range. The first one contains the start of the required range.
 	Range   base.FileRange
 	Extents []base.Extent
-	// Held is what this grant added to the layout: Range, or every block of an image.
+	// Held is what this grant added to the layout: Range and the required range, or every block of an image.
 	Held base.FileRange
 	Size uint64 // The file's size.
 }
@@ -72,15 +73,28 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	}
 
 	grant := Grant{Key: a.client.Key, Size: a.file.Size, Extents: s.listGrantExtents(c, a, window)}
-	grant.Range = join(grant.Extents[0].Range, grant.Extents[len(grant.Extents)-1].Range)
-	if !grant.Range.Covers(a.blocks) {
-		return Grant{}, fmt.Errorf("%w of %d", ErrTooManyExtents, len(grant.Extents))
+	if len(grant.Extents) > 0 {
+		grant.Range = join(grant.Extents[0].Range, grant.Extents[len(grant.Extents)-1].Range)
 	}
-	if grant.Held = grant.Range; holdsWholeFile {
+	switch {
+	case grant.Range.Covers(a.blocks) || c.SkipAllocation:
+	case len(grant.Extents) == c.getExtentLimit():
+		return Grant{}, fmt.Errorf("%w of %d", ErrTooManyExtents, len(grant.Extents))
+	default:
+		return Grant{}, fmt.Errorf("%w: a stock client gets no layout of a hole", ErrBadLayout)
+	}
+	if grant.Held = join(grant.Range, a.blocks); holdsWholeFile {
 		grant.Held = allBlocks
 	}
 	grant.StateID, err = s.extendLayout(a, grant.Held)
 	return grant, err
+}
+
+func (c GetLayout) getExtentLimit() int {
+	if c.MaxExtents > 0 {
+		return min(c.MaxExtents, MaxExtentsPerGrant)
+	}
+	return MaxExtentsPerGrant
 }
 
 // CheckGetLayout returns the error that command would fail with before it
@@ -153,13 +167,11 @@ func (s *State) findGrantWindow(a access, desired base.FileRange) base.FileRange
 
 // listGrantExtents returns the extents from the one that contains a.blocks.Start, in their layout states.
 func (s *State) listGrantExtents(c GetLayout, a access, window base.FileRange) (extents []base.Extent) {
-	limit := MaxExtentsPerGrant
-	if c.MaxExtents > 0 {
-		limit = min(limit, c.MaxExtents)
-	}
 	isWrite := c.Mode == base.IOModeReadWrite
+	// Linux keeps a cached hole even after its own mediated write has filled it.
+	includeHoles := c.IncludeHoles || c.SkipAllocation || !isWrite && !a.client.Stock
 	for extent := range s.scanFile(a.file, base.FileRange{Start: a.blocks.Start, End: window.End}, isWrite) {
-		if len(extents) == limit || isWrite && extent.State == base.NoneData && !c.IncludeHoles && !c.SkipAllocation {
+		if len(extents) == c.getExtentLimit() || extent.State == base.NoneData && !includeHoles {
 			break
 		}
 		if !isWrite && extent.State == base.ReadWriteData {

@@ -13,10 +13,25 @@ type Replica struct {
 	Portal         string
 	ControlAddress string
 	MirrorAddress  string
-	// Identity names the replica's disk. A replica that reports another has lost its data.
-	Identity string
-	// InSync means that the replica has every acknowledged flush and preempt.
-	InSync bool
+}
+
+// MirrorState is the in-sync set of a unit. The primary is always a member. An
+// epoch has one primary and never loses a member.
+type MirrorState struct {
+	Epoch             uint64
+	PrimaryIndex      int // In Unit.Replicas.
+	IsSecondaryInSync bool
+}
+
+// GetPrimary returns the replica that serves I/O.
+func (u Unit) GetPrimary() Replica { return u.Replicas[u.Mirror.PrimaryIndex] }
+
+// ListPortals returns the portals of the replicas, the primary's first.
+func (u Unit) ListPortals() (portals []string) {
+	for offset := range u.Replicas {
+		portals = append(portals, u.Replicas[(u.Mirror.PrimaryIndex+offset)%len(u.Replicas)].Portal)
+	}
+	return portals
 }
 
 func (u *Unit) findReplica(name string) (int, error) {
@@ -38,30 +53,35 @@ func (u *Unit) addReplica(replica Replica) error {
 	return nil
 }
 
-// reconfigureUnit lets update modify a private copy of the replicas, in a new epoch.
+// reconfigureUnit lets update modify a private copy of the replicas, and logs the outcome.
 func (s *State) reconfigureUnit(id base.UnitID, cause string, update func(*Unit) error) (Unit, error) {
-	return s.updateUnit(id, func(unit *Unit) error {
+	unit, err := s.updateUnit(id, func(unit *Unit) error {
 		unit.Replicas = slices.Clone(unit.Replicas)
-		err := update(unit)
-		unit.Epoch++
-		s.logEvent(Event{Kind: EventMirror, Subject: unit.Name, Cause: cause, Detail: fmt.Sprintf("epoch %d", unit.Epoch)})
-		return err
+		return update(unit)
 	})
+	if err != nil {
+		return unit, err
+	}
+	detail := fmt.Sprintf("epoch %d, primary %s, secondary in sync: %t", unit.Mirror.Epoch, unit.GetPrimary().Name, unit.Mirror.IsSecondaryInSync)
+	s.logEvent(Event{Kind: EventMirror, Subject: unit.Name, Cause: cause, Detail: detail})
+	return unit, nil
 }
 
-// AddReplica adds an out-of-sync mirror to a unit.
+// AddReplica adds an out-of-sync mirror to a unit, in a new epoch.
 type AddReplica struct {
 	Unit    base.UnitID
 	Replica Replica
 }
 
 func (c AddReplica) apply(s *State) (Unit, error) {
-	c.Replica.InSync = false
-	return s.reconfigureUnit(c.Unit, "added replica "+c.Replica.Name, func(unit *Unit) error { return unit.addReplica(c.Replica) })
+	return s.reconfigureUnit(c.Unit, "added replica "+c.Replica.Name, func(unit *Unit) error {
+		unit.Mirror = MirrorState{Epoch: unit.Mirror.Epoch + 1}
+		return unit.addReplica(c.Replica)
+	})
 }
 
-// RemoveReplica removes a replica. Removing the primary promotes the other
-// replica, which must be in sync.
+// RemoveReplica removes a replica, in a new epoch. Removing the primary
+// promotes the secondary, which must be in sync.
 type RemoveReplica struct {
 	Unit base.UnitID
 	Name string
@@ -73,63 +93,39 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 		if err != nil {
 			return err
 		}
-		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
-		if len(unit.Replicas) == 0 || !unit.Replicas[0].InSync {
+		if index == unit.Mirror.PrimaryIndex && !unit.Mirror.IsSecondaryInSync {
 			return fmt.Errorf("replica %q is %w: it is the only in-sync copy of unit %q", c.Name, ErrInUse, unit.Name)
 		}
+		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
+		unit.Mirror = MirrorState{Epoch: unit.Mirror.Epoch + 1}
 		return nil
 	})
 }
 
-// SetMirrorState chooses the primary and the in-sync set of a unit whose epoch
-// is still Epoch. Only a member of the current in-sync set can be the primary.
+// SetMirrorState replaces the mirror state of a unit if it still equals Expected.
 type SetMirrorState struct {
-	Unit    base.UnitID
-	Epoch   uint64
-	Primary string
-	InSync  []string // The primary is a member whether or not it is listed.
-	Reason  string
+	Unit           base.UnitID
+	Expected, Next MirrorState
+	Reason         string
 }
 
 func (c SetMirrorState) apply(s *State) (Unit, error) {
 	return s.reconfigureUnit(c.Unit, c.Reason, func(unit *Unit) error {
-		if unit.Epoch != c.Epoch {
-			return fmt.Errorf("%w from %d to %d", ErrStaleEpoch, c.Epoch, unit.Epoch)
+		if unit.Mirror != c.Expected {
+			return fmt.Errorf("%w from %+v to %+v", ErrStaleEpoch, c.Expected, unit.Mirror)
 		}
-		primary, err := unit.findReplica(c.Primary)
-		if err != nil {
-			return err
+		if !c.Expected.canBecome(c.Next, len(unit.Replicas)) {
+			return fmt.Errorf("%w: mirror state %+v cannot follow %+v", ErrInvalid, c.Next, c.Expected)
 		}
-		if !unit.Replicas[primary].InSync {
-			return fmt.Errorf("%w: replica %q is not in sync and cannot be promoted", ErrInvalid, c.Primary)
-		}
-		unit.Replicas[0], unit.Replicas[primary] = unit.Replicas[primary], unit.Replicas[0]
-		for index := 1; index < len(unit.Replicas); index++ {
-			unit.Replicas[index].InSync = slices.Contains(c.InSync, unit.Replicas[index].Name)
-		}
+		unit.Mirror = c.Next
 		return nil
 	})
 }
 
-// SetReplicaIdentity records the disk of a replica: its first one, or a
-// replacement, for which the replica must already have left the in-sync set.
-type SetReplicaIdentity struct {
-	Unit     base.UnitID
-	Name     string
-	Identity string
-}
-
-func (c SetReplicaIdentity) apply(s *State) (Unit, error) {
-	return s.reconfigureUnit(c.Unit, "new disk in replica "+c.Name, func(unit *Unit) error {
-		index, err := unit.findReplica(c.Name)
-		if err != nil {
-			return err
-		}
-		replica := &unit.Replicas[index]
-		if replica.InSync && replica.Identity != "" && replica.Identity != c.Identity {
-			return fmt.Errorf("%w: replica %q is in sync with disk %s", ErrInvalid, c.Name, replica.Identity)
-		}
-		replica.Identity = c.Identity
-		return nil
-	})
+func (m MirrorState) canBecome(next MirrorState, replicaCount int) bool {
+	if next.Epoch == m.Epoch {
+		return next.PrimaryIndex == m.PrimaryIndex && next.IsSecondaryInSync && replicaCount > 1
+	}
+	isPrimaryInSync := next.PrimaryIndex == m.PrimaryIndex || m.IsSecondaryInSync && next.PrimaryIndex == 1-m.PrimaryIndex
+	return next.Epoch > m.Epoch && isPrimaryInSync && !next.IsSecondaryInSync
 }

@@ -27,7 +27,7 @@ func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixNano()) }
 // Time converts t.
 func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)) }
 
-// counters holds the last value issued of each identifier.
+// counters is the state outside the tables: mainly the last value issued of each identifier.
 type counters struct {
 	Term       base.Term
 	File       base.FileID
@@ -39,6 +39,8 @@ type counters struct {
 	Key        base.Key
 	Unit       base.UnitID
 	Event      uint64
+
+	IsBootstrapped bool
 }
 
 // State is the whole metadata of a cluster.
@@ -124,6 +126,18 @@ func (s *State) Clone() *State {
 
 // Term returns the term of the last BeginTerm.
 func (s *State) Term() base.Term { return s.last.Term }
+
+// IsBootstrapped reports whether CompleteBootstrap has been applied.
+func (s *State) IsBootstrapped() bool { return s.last.IsBootstrapped }
+
+// CompleteBootstrap records that the units and hosts of the initial
+// configuration have been added, so that a removed one is not added again.
+type CompleteBootstrap struct{}
+
+func (CompleteBootstrap) apply(s *State) (None, error) {
+	s.last.IsBootstrapped = true
+	return None{}, nil
+}
 
 // Statistics counts the objects in the state.
 type Statistics struct {

@@ -48,10 +48,8 @@ type Unit struct {
 	FlushCounter  base.FlushCounter // The highest value recorded (safety rule 13).
 	HomeFileCount uint64
 
-	// Replicas starts with the primary, which is always in sync.
 	Replicas []Replica
-	// Epoch starts at 1 and advances when the replicas, the primary or the in-sync set change.
-	Epoch uint64
+	Mirror   MirrorState
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -129,8 +127,7 @@ func (c BeginTerm) apply(s *State) (None, error) {
 	return None{}, nil
 }
 
-// AddUnit adds a unit, out of service and entirely dirty. Replicas starts with
-// the primary; another replica is in sync if it says so.
+// AddUnit adds a unit, out of service and entirely dirty. Its first replica is the primary.
 type AddUnit struct {
 	UnitSpec
 	Replicas []Replica
@@ -150,13 +147,12 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 		}
 	}
 	s.last.Unit++
-	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Epoch: 1}
+	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Mirror: MirrorState{Epoch: 1}}
 	for _, replica := range c.Replicas {
 		if err := unit.addReplica(replica); err != nil {
 			return Unit{}, err
 		}
 	}
-	unit.Replicas[0].InSync = true
 	s.units.Set(unit.ID, unit)
 	s.addDirtySpace(unit.ID, base.NewRange(base.DeviceOffset(0), unit.Size))
 	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "added"})
