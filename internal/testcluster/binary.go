@@ -28,14 +28,23 @@ func BuildBinary(t testing.TB, buildTags ...string) string {
 	defer buildMutex.Unlock()
 	tags := strings.Join(buildTags, ",")
 	if binariesByTags[tags] == "" {
-		// With -exec, 'go run' passes the cached executable's path to echo instead of running it.
-		path, err := runGoCommand("run", "-tags="+tags, fmt.Sprint("-race=", hasRaceDetector()), "-exec=echo", mainPackage)
+		path, err := buildCachedExecutable(tags)
 		if err = errors.Join(err, recordSourceFiles()); err != nil {
 			t.Fatal(err)
 		}
 		binariesByTags[tags] = path
 	}
 	return binariesByTags[tags]
+}
+
+// buildCachedExecutable has 'go run' pass the executable's path to echo. A run
+// that links prints a temporary path, and the next one prints the cached copy's.
+func buildCachedExecutable(tags string) (string, error) {
+	arguments := []string{"run", "-tags=" + tags, fmt.Sprint("-race=", hasRaceDetector()), "-exec=echo", mainPackage}
+	if _, err := runGoCommand(arguments...); err != nil {
+		return "", err
+	}
+	return runGoCommand(arguments...)
 }
 
 func hasRaceDetector() bool {
