@@ -50,8 +50,12 @@ func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error
 	request := &Request{Conn: c, Procedure: header.procedure.Number, Arguments: decoder.Remaining(), RecordSize: recordSize}
 	c.goroutines.Go(func() {
 		defer c.requestBudget.Release(cost)
+		reply := c.runCall(xid, header, request)
+		if c.Err() != nil {
+			return // The reply may describe only the cancellation.
+		}
 		select {
-		case c.sendQueue <- c.runCall(xid, header, request):
+		case c.sendQueue <- reply:
 		case <-c.Done():
 		}
 	})
