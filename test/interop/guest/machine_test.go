@@ -1,0 +1,25 @@
+package guest
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestMachineRunsScriptsAndMonitorCommands(t *testing.T) {
+	image := BuildImage(t, Linux612, Contents{Modules: []string{"nfsv4"}, Programs: []string{"iscsiadm"}})
+	machine := Start(t, image, Options{})
+
+	output := machine.Runf("uname -r; grep nfs4 /proc/filesystems; iscsiadm --version")
+	if !strings.HasPrefix(output, "6.12.") || !strings.Contains(output, "iscsiadm version") {
+		t.Errorf("output = %q, expected the kernel release and the version of iscsiadm", output)
+	}
+	if output, err := machine.Try("echo before; false; echo after"); err == nil || output != "before" {
+		t.Errorf("failing script: output = %q, error = %v", output, err)
+	}
+	var state struct{ Status string }
+	requireSuccess(t, machine.Execute("stop", nil, nil))
+	requireSuccess(t, machine.Execute("query-status", nil, &state))
+	if state.Status != "paused" {
+		t.Errorf("status = %q, expected paused", state.Status)
+	}
+}

@@ -1,0 +1,84 @@
+package guest
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// Kernel is the name of a Debian kernel meta-package.
+type Kernel string
+
+// The kernels of Debian 12.
+const (
+	Linux61  Kernel = "linux-image-amd64"
+	Linux612 Kernel = "linux-image-6.12-amd64"
+)
+
+// initiatorPackages are unpacked, not installed: installing them would start an
+// iSCSI daemon on the test machine.
+var initiatorPackages = []string{"open-iscsi", "libopeniscsiusr", "libisns0"}
+
+var kernelDependency = regexp.MustCompile(`Depends: linux-image-(\S+)`)
+
+// unpackPackages returns the kernel's release, and a directory in the user's
+// cache that holds the contents of its package and of initiatorPackages.
+func unpackPackages(t testing.TB, kernel Kernel) (release, directory string) {
+	t.Helper()
+	match := kernelDependency.FindStringSubmatch(runTool(t, "", "apt-cache", "depends", string(kernel)))
+	if match == nil {
+		t.Fatalf("package %s depends on no kernel image", kernel)
+	}
+	release = match[1]
+	cacheDirectory, err := os.UserCacheDir()
+	requireSuccess(t, err)
+	directory = filepath.Join(cacheDirectory, "fencefs-test", release)
+	if _, err := os.Stat(directory); err == nil {
+		return release, directory
+	}
+
+	requireSuccess(t, os.MkdirAll(filepath.Dir(directory), 0o755))
+	stagingDirectory, err := os.MkdirTemp(filepath.Dir(directory), "staging")
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, os.RemoveAll(stagingDirectory)) }()
+	downloadDirectory := t.TempDir()
+	runTool(t, downloadDirectory, "apt-get", append([]string{"download", "linux-image-" + release}, initiatorPackages...)...)
+	archives, err := os.ReadDir(downloadDirectory)
+	requireSuccess(t, err)
+	for _, archive := range archives {
+		runTool(t, downloadDirectory, "dpkg", "--extract", archive.Name(), stagingDirectory)
+	}
+	runTool(t, "", "depmod", "--basedir", stagingDirectory, release)
+	// A concurrent test may have finished the same directory first.
+	if err := os.Rename(stagingDirectory, directory); !errors.Is(err, fs.ErrExist) {
+		requireSuccess(t, err)
+	}
+	return release, directory
+}
+
+// runTool runs a program of the test machine in directory and returns its standard output.
+func runTool(t testing.TB, directory, name string, arguments ...string) string {
+	t.Helper()
+	testcluster.RequireTool(t, name)
+	command := exec.CommandContext(t.Context(), name, arguments...)
+	command.Dir = directory
+	output, err := command.Output()
+	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		t.Fatalf("%s: %v\n%s", command, err, exitError.Stderr)
+	}
+	requireSuccess(t, err)
+	return string(output)
+}
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
