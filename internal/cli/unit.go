@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/unit"
 )
 
 func newUnitCommand() *cobra.Command {
@@ -30,7 +31,7 @@ plain SPC-4 disk at LUN 0 with persistent reservations and no authentication.`,
 }
 
 func runUnit(command *cobra.Command, settings config.Unit) error {
-	return runDaemon(command, pki.RoleUnit, settings.Node, settings, nil)
+	return runDaemon(command, pki.RoleUnit, settings.Node, settings, unit.Run)
 }
 
 // addStandaloneMode lets flags take the place of the configuration file.

@@ -1,5 +1,7 @@
 package config
 
+import "time"
+
 // Unit is the configuration of one process of a storage unit.
 type Unit struct {
 	Node
@@ -14,13 +16,27 @@ type Unit struct {
 	ControlAddress string `toml:"control_address"`
 	MirrorAddress  string `toml:"mirror_address"`
 
+	// StoreEngine is "log" or "in-place". Empty selects by the file system of the data directory.
+	StoreEngine string `toml:"store_engine,omitempty"`
+	// ResyncRate is the data per second that a resynchronization of the mirror compares.
+	ResyncRate Size `toml:"resync_rate"`
+	// ScrubInterval is the time between two verifications of all stored data.
+	ScrubInterval Duration `toml:"scrub_interval"`
+	// ScrubRate is the data per second that a scrub reads.
+	ScrubRate Size `toml:"scrub_rate"`
+	// FaultResidueSize simulates a used disk if FaultInjection is set: a new
+	// unit starts with recognizable data in every MiB below this offset.
+	FaultResidueSize Size `toml:"fault_residue_size,omitempty"`
+
 	// Standalone makes the unit a plain SPC-4 disk outside any cluster, with no
 	// credentials, runtime directory, control address or mirror address.
 	Standalone bool `toml:"-"`
 }
 
 // NewUnit returns the default unit configuration.
-func NewUnit() Unit { return Unit{} }
+func NewUnit() Unit {
+	return Unit{ResyncRate: 256 * MiB, ScrubInterval: Duration{24 * time.Hour}, ScrubRate: 32 * MiB}
+}
 
 // Validate implements File.
 func (u *Unit) Validate(v *Validator) {
@@ -31,6 +47,9 @@ func (u *Unit) Validate(v *Validator) {
 		v.CheckAddress("mirror_address", u.MirrorAddress)
 	}
 	v.CheckAddress("iscsi_address", u.ISCSIAddress)
+	v.Require(u.ResyncRate >= MiB, "resync_rate = %q is too low; use at least 1MiB", u.ResyncRate)
+	v.Require(u.ScrubRate >= MiB, "scrub_rate = %q is too low; use at least 1MiB", u.ScrubRate)
+	v.Require(u.ScrubInterval.Duration > 0, "scrub_interval must be positive")
 	v.Require(u.TargetName != "", "target_name is missing; set it to an iSCSI qualified name")
 	v.CheckUnitSize("size", u.Size)
 }

@@ -30,7 +30,6 @@ type Sense struct {
 var (
 	SenseWriteError                        = Sense{MediumError, 0x0c00}
 	SenseUnrecoveredReadError              = Sense{MediumError, 0x1100}
-	SenseInvalidFieldInInformationUnit     = Sense{IllegalRequest, 0x0e03}
 	SenseParameterListLengthError          = Sense{IllegalRequest, 0x1a00}
 	SenseInvalidOpcode                     = Sense{IllegalRequest, 0x2000}
 	SenseLBAOutOfRange                     = Sense{IllegalRequest, 0x2100}
@@ -40,7 +39,6 @@ var (
 	SenseInvalidRelease                    = Sense{IllegalRequest, 0x2604}
 	SenseSavingParametersNotSupported      = Sense{IllegalRequest, 0x3900}
 	SenseInsufficientRegistrationResources = Sense{IllegalRequest, 0x5504}
-	SenseWriteProtected                    = Sense{DataProtect, 0x2700}
 	SenseSpaceAllocationFailed             = Sense{DataProtect, 0x2707}
 	SenseLogicalUnitReset                  = Sense{UnitAttention, 0x2903}
 	SenseReservationsPreempted             = Sense{UnitAttention, 0x2a03}

@@ -184,5 +184,5 @@ func (l *login) sendResponse(request *iscsi.Header, answer iscsi.Text, failure e
 	l.sender.expCmdSN = request.Get(iscsi.FieldCmdSN)
 	l.sender.maxCmdSN = l.sender.expCmdSN
 	l.queuePDU(&header, data)
-	l.Send()
+	l.sendResponses()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -33,6 +34,7 @@ type Result struct {
 // sender numbers a session's PDUs and buffers them until Send.
 type sender struct {
 	socketMutex sync.Mutex // Held across socket writes; taken before mutex.
+	isScheduled atomic.Bool
 
 	mutex            sync.Mutex // Never held across I/O.
 	unsent           *[]byte    // Nil if there is nothing to send.
@@ -43,7 +45,7 @@ type sender struct {
 }
 
 // Complete queues the response to task. It never waits for the socket. Outside
-// Nexus.Execute, the caller must call Send afterwards.
+// Nexus.Execute, the caller must call ScheduleSend afterwards.
 func (s *Session) Complete(task *Task, result Result) {
 	var outcome scsi.StatusError
 	if result.Err != nil {
@@ -84,11 +86,18 @@ func (s *Session) Discard(*Task) {
 	s.sender.outstandingCount--
 }
 
-// Send writes the queued responses. It blocks while the initiator does not read,
-// so the caller must hold no lock that another session needs.
-func (s *Session) Send() {
+// ScheduleSend has the queued responses written by another goroutine.
+func (s *Session) ScheduleSend() {
+	if !s.sender.isScheduled.Swap(true) {
+		go s.sendResponses()
+	}
+}
+
+// sendResponses writes the queued responses. It blocks while the initiator does not read.
+func (s *Session) sendResponses() {
 	s.sender.socketMutex.Lock()
 	defer s.sender.socketMutex.Unlock()
+	s.sender.isScheduled.Store(false)
 	s.sender.mutex.Lock()
 	buffer := s.sender.unsent
 	s.sender.unsent = nil

@@ -170,7 +170,7 @@ func (s *Session) handleLogout(request pdu) error {
 		s.abortTasks(matchAllTasks)
 	}
 	s.answerRequest(request, iscsi.OpLogoutResponse, 0, nil)
-	s.Send()
+	s.sendResponses()
 	return io.EOF
 }
 

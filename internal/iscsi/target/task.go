@@ -105,7 +105,7 @@ func (s *Session) executeBatch() {
 	hasResponses := s.sender.unsent != nil
 	s.sender.mutex.Unlock()
 	if hasResponses { // Otherwise, do not queue behind another goroutine's socket write.
-		s.Send()
+		s.sendResponses()
 	}
 }
 

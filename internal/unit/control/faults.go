@@ -17,6 +17,11 @@ const (
 	CorruptPath   = "/faults/corrupt"
 	LandingsPath  = "/faults/landings"
 	CountersPath  = "/faults/counters"
+
+	// These are netfault gates on the iSCSI, control and mirror connections.
+	HostGatePath   = "/faults/hosts"
+	ServerGatePath = "/faults/servers"
+	MirrorGatePath = "/faults/mirror"
 )
 
 // Faults is the set of active faults. The zero value is a healthy unit.
@@ -24,8 +29,13 @@ type Faults struct {
 	// IsQueueHeld makes the unit accept medium access commands without running
 	// them. Reservation commands still run, and abort held commands.
 	IsQueueHeld bool `json:"is_queue_held"`
+	// IsCacheVolatile lets CutPower lose every unflushed write from now on, instead
+	// of only those of its last moments. It slows writes.
+	IsCacheVolatile bool `json:"is_cache_volatile"`
 	// HasIOErrors makes reads and writes fail with MEDIUM ERROR.
 	HasIOErrors bool `json:"has_io_errors"`
+	// HasFlushErrors makes flushes fail, which stops the unit.
+	HasFlushErrors bool `json:"has_flush_errors"`
 	// IsDiskFull makes writes fail with SPACE ALLOCATION FAILED.
 	IsDiskFull bool `json:"is_disk_full"`
 }
@@ -81,8 +91,8 @@ func (c FaultClient) SetFaults(ctx context.Context, faults Faults) error {
 	return c.call(ctx, http.MethodPut, FaultsPath, faults, nil)
 }
 
-// CutPower closes all sessions, and drops or tears the unflushed writes as seed
-// decides. The process serves nothing afterwards: kill and restart it.
+// CutPower delays flushes briefly, drops or tears the unflushed writes as seed
+// decides, and closes all sessions. The process serves nothing afterwards: kill and restart it.
 func (c FaultClient) CutPower(ctx context.Context, seed uint64) error {
 	return c.call(ctx, http.MethodPost, PowerLossPath, seed, nil)
 }

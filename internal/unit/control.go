@@ -1,0 +1,171 @@
+package unit
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+func (u *unit) newControlHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+control.StatusPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.getStatus()) })
+	mux.Handle("POST "+control.ReconcilePath, newChangeHandler(u, u.reconcile))
+	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
+	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
+	return mux
+}
+
+// newChangeHandler returns a handler that passes a JSON body to apply, and answers with the unit's status.
+func newChangeHandler[Request any](u *unit, apply func(*Request) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, control.MaxMessageSize)).Decode(&request); err != nil {
+			http.Error(writer, "malformed request: "+err.Error(), http.StatusBadRequest)
+		} else if err := apply(&request); err != nil {
+			http.Error(writer, err.Error(), control.GetHTTPStatus(err))
+		} else {
+			writeJSON(writer, u.getStatus())
+		}
+	}
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(encodeJSON(value)) // The client sees a broken connection by itself.
+}
+
+func (u *unit) getStatus() control.Status {
+	status := control.Status{
+		TargetName:     u.settings.TargetName,
+		SizeBytes:      u.store.Size(),
+		AllocatedBytes: u.store.Statistics().UsedBytes,
+		Mirror:         u.volume.GetStatus(),
+		Counters:       u.statistics.getCounters(),
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	status.Designator = u.state.Shared.Designator
+	status.ReconciledTerm = u.reconciledTerm
+	status.QuarantineReason = u.getQuarantineReasonLocked()
+	if status.IsServing = u.isServing; u.isServing {
+		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())
+	}
+	return status
+}
+
+// applyInOrder runs change under the mutex, unless a request with a later stamp has arrived.
+func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if err := u.state.Shared.Keys.ObserveTerm(stamp.Term); err != nil {
+		return err
+	}
+	if stamp.Term == u.lastStamp.Term && stamp.Sequence < u.lastStamp.Sequence {
+		return fmt.Errorf("%w: sequence %d is below sequence %d", control.ErrOutOfOrder, stamp.Sequence, u.lastStamp.Sequence)
+	}
+	u.lastStamp = stamp
+	return change()
+}
+
+func (u *unit) reconcile(request *control.ReconcileRequest) error {
+	if err := u.applyConfiguration(request); err != nil {
+		return err
+	}
+	if err := u.commitState(); err != nil {
+		return err
+	}
+	return u.applyInOrder(request.Stamp, func() error {
+		if !u.isServing && !request.Mirror.IsSecondary {
+			return control.ErrNotReconciled // A witness or a disk failure intervened.
+		}
+		u.reconciledTerm = request.Stamp.Term
+		return nil
+	})
+}
+
+func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
+	u.roleMutex.Lock()
+	defer u.roleMutex.Unlock()
+	if err := u.applyInOrder(request.Stamp, func() error { return nil }); err != nil {
+		return err
+	}
+	if err := u.assumeRole(request); err != nil {
+		return err
+	}
+	if request.Mirror.IsSecondary {
+		return u.saveState() // Its keys come from the primary.
+	}
+	err := u.applyInOrder(request.Stamp, func() error {
+		u.replaceAdmissionsLocked(request.Admissions, request.HighestKey)
+		u.isServing = true
+		return nil
+	})
+	if err != nil {
+		u.resign()
+	}
+	return err
+}
+
+func (u *unit) replaceAdmissionsLocked(admissions control.Admissions, highestKey base.Key) {
+	previousInitiators := u.initiators
+	u.initiators, u.writableRanges = make(map[string]control.Initiator), make(map[base.Key]rangeSet)
+	u.addAdmissionsLocked(admissions)
+	u.refreshPermissionsLocked(func(n *nexus) bool { return n.permission.Load().isStock })
+	effects := u.publishChangeLocked(nil, func() reservation.Effects {
+		return u.state.Shared.Keys.Reconcile(admissions.Grants, highestKey)
+	})
+	u.uncommitted.preempted = append(u.uncommitted.preempted, effects.Removed...)
+	for id, n := range u.nexuses {
+		if u.initiators[id.InitiatorName] != previousInitiators[id.InitiatorName] {
+			n.session.Close()
+		}
+	}
+}
+
+func (u *unit) addAdmissionsLocked(admissions control.Admissions) {
+	for _, initiator := range admissions.Initiators {
+		u.initiators[initiator.Name] = initiator
+	}
+	u.state.Shared.Keys.Admit(admissions.Grants)
+	u.updateWritableRangesLocked(admissions.WritableRanges, rangeSet.union)
+}
+
+func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine func(rangeSet, []base.DeviceRange) rangeSet) {
+	for _, update := range updates {
+		u.writableRanges[update.Key] = combine(u.writableRanges[update.Key], update.Ranges)
+	}
+	u.refreshPermissionsLocked(func(n *nexus) bool {
+		return slices.ContainsFunc(updates, func(update control.KeyRanges) bool { return update.Key == n.permission.Load().key })
+	})
+}
+
+// admit needs no commit: a unit that restarts or is promoted is reconciled before it serves.
+func (u *unit) admit(request *control.AdmitRequest) error {
+	return u.applyWhileServing(request.Stamp, func() { u.addAdmissionsLocked(request.Admissions) })
+}
+
+func (u *unit) withdraw(request *control.WithdrawRequest) error {
+	err := u.applyWhileServing(request.Stamp, func() {
+		u.updateWritableRangesLocked(request.Ranges, rangeSet.subtract)
+		u.version++
+	})
+	if err != nil {
+		return err
+	}
+	return u.commitState()
+}
+
+func (u *unit) applyWhileServing(stamp control.Stamp, change func()) error {
+	return u.applyInOrder(stamp, func() error {
+		if !u.isServing {
+			return control.ErrNotReconciled
+		}
+		change()
+		return nil
+	})
+}

@@ -1,0 +1,105 @@
+package unit
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// powerLossWindow is how long flushes stall before a simulated power loss, so that there are writes to lose.
+const powerLossWindow = 100 * time.Millisecond
+
+// faultState is the state of fault injection. Without it, every field stays zero.
+type faultState struct {
+	injector                         *store.FaultInjector
+	landings                         *landingRecord
+	hostGate, serverGate, mirrorGate *netfault.Gate
+
+	isQueueHeld atomic.Bool
+	isPowerCut  atomic.Bool
+	heldBytes   atomic.Int64
+}
+
+func (u *unit) enableFaults(isNew bool) error {
+	u.faults = &faultState{
+		injector:   store.NewFaultInjector(u.store),
+		landings:   &landingRecord{writersByRegion: make(map[base.DeviceOffset]base.Key)},
+		hostGate:   new(netfault.Gate),
+		serverGate: new(netfault.Gate),
+		mirrorGate: new(netfault.Gate),
+	}
+	u.store = u.faults.injector
+	if !isNew {
+		return nil
+	}
+	residue := bytes.Repeat([]byte("RESIDUE!"), base.BlockSize/8)
+	for offset := 32 * config.KiB; offset < min(u.settings.FaultResidueSize, u.settings.Size); offset += config.MiB {
+		if err := u.store.Write(residue, base.DeviceOffset(offset)); err != nil {
+			return err
+		}
+	}
+	_, err := store.Sync(u.store)
+	return err
+}
+
+func (u *unit) mountFaultControls() {
+	mux := u.node.Mux
+	mux.Handle(control.HostGatePath, u.faults.hostGate)
+	mux.Handle(control.ServerGatePath, u.faults.serverGate)
+	mux.Handle(control.MirrorGatePath, u.faults.mirrorGate)
+	mux.Handle("PUT "+control.FaultsPath, newChangeHandler(u, u.setFaults))
+	mux.Handle("POST "+control.PowerLossPath, newChangeHandler(u, u.cutPower))
+	mux.Handle("POST "+control.CorruptPath, newChangeHandler(u, u.corruptRange))
+	mux.HandleFunc("GET "+control.CountersPath, func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, u.statistics.getCounters())
+	})
+	mux.HandleFunc("GET "+control.LandingsPath, func(writer http.ResponseWriter, request *http.Request) {
+		firstIndex, err := strconv.Atoi(request.FormValue("first_index"))
+		if err != nil {
+			http.Error(writer, "first_index is not a number", http.StatusBadRequest)
+			return
+		}
+		writeJSON(writer, u.faults.landings.getPage(firstIndex))
+	})
+}
+
+func (u *unit) setFaults(faults *control.Faults) error {
+	u.faults.injector.SetFaults(store.Faults{
+		TrackUnflushed: faults.IsCacheVolatile,
+		FailReads:      faults.HasIOErrors,
+		FailWrites:     faults.HasIOErrors,
+		FailFlushes:    faults.HasFlushErrors,
+		NoSpace:        faults.IsDiskFull,
+	})
+	if u.faults.isQueueHeld.Store(faults.IsQueueHeld); !faults.IsQueueHeld {
+		u.releaseQueues()
+	}
+	return nil
+}
+
+// cutPower leaves the process running, so that its landing record can still be fetched.
+func (u *unit) cutPower(seed *uint64) error {
+	u.faults.isPowerCut.Store(true)
+	u.faults.injector.SetFaults(store.Faults{TrackUnflushed: true, HoldFlushes: true})
+	time.Sleep(powerLossWindow)
+	defer u.shutDown()
+	u.faults.serverGate.Hold()
+	return u.faults.injector.CutPower(*seed)
+}
+
+func (u *unit) corruptRange(extent *base.DeviceRange) error {
+	for offset := extent.Start; offset < extent.End; offset += base.BlockSize {
+		if err := u.faults.injector.CorruptBlock(offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}

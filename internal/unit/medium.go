@@ -1,0 +1,133 @@
+package unit
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/scsi/disk"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// accessMedium runs n.request, the decoded form of task.
+func (n *nexus) accessMedium(task *target.Task, permission *permission) error {
+	request := &n.request
+	switch request.Operation {
+	case disk.OperationRead:
+		n.startRead(task)
+		return nil
+	case disk.OperationGetLBAStatus:
+		return n.startGetLBAStatus(task)
+	case disk.OperationFlush:
+		n.statistics[flushCount]++
+	default:
+		if task.IsOrdered() {
+			n.reads.Wait()
+		}
+		if err := n.applyChange(permission.key); err != nil {
+			return n.unit.convertStoreError(err, scsi.SenseWriteError)
+		}
+		if !request.IsFUA {
+			n.session.Complete(task, target.Result{ConsumedLength: request.ConsumedLength})
+			return nil
+		}
+	}
+	reply := n.newReply(task, 0)
+	reply.result.ConsumedLength, reply.needsFlush = request.ConsumedLength, true
+	n.finishReply(reply)
+	return nil
+}
+
+func (n *nexus) applyChange(key base.Key) (err error) {
+	request, volume := &n.request, n.unit.volume
+	for _, extent := range request.Ranges {
+		switch {
+		case request.Operation == disk.OperationWrite && len(request.Data) > 0:
+			err = volume.Write(request.Data, extent.Start)
+			n.statistics[writeCount]++
+			n.statistics[writtenBytes] += uint64(len(request.Data))
+		case request.Operation == disk.OperationWriteSame:
+			err = n.writeRepeatedly(request.Data, extent)
+		case request.Operation == disk.OperationDeallocate && !extent.IsEmpty():
+			err = volume.Deallocate(extent)
+		default:
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		n.unit.faults.landings.recordChange(reservation.Registration{Nexus: n.id, Key: key}, extent, request.Data)
+	}
+	return nil
+}
+
+func (n *nexus) writeRepeatedly(sector []byte, extent base.DeviceRange) error {
+	const maxSectorCount = 512
+	pattern := bytes.Repeat(sector, int(min(maxSectorCount, extent.Length()/base.SectorSize)))
+	for ; !extent.IsEmpty(); extent.Start += base.DeviceOffset(len(pattern)) {
+		if err := n.unit.volume.Write(pattern[:min(uint64(len(pattern)), extent.Length())], extent.Start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *nexus) startRead(task *target.Task) {
+	extent := n.request.Ranges[0]
+	n.statistics[readCount]++
+	n.statistics[readBytes] += extent.Length()
+	reply := n.newReply(task, int(extent.Length()))
+	reply.needsFlush = n.request.IsFUA
+	if !n.unit.hasBlockingReads || task.IsOrdered() || extent.IsEmpty() {
+		reply.readData(extent)
+		n.finishReply(reply)
+		return
+	}
+	n.reads.Go(func() {
+		reply.readData(extent)
+		if reply.startBarrier() {
+			reply.sendLater()
+		}
+	})
+}
+
+func (r *reply) readData(extent base.DeviceRange) {
+	r.buffer = readBuffers.Get().(*[]byte)
+	*r.buffer = slices.Grow((*r.buffer)[:0], int(extent.Length()))
+	if r.result.Data = (*r.buffer)[:extent.Length()]; extent.IsEmpty() {
+		return
+	}
+	if err := r.nexus.unit.volume.Read(r.result.Data, extent.Start); err != nil {
+		r.result.Err = r.nexus.unit.convertStoreError(err, scsi.SenseUnrecoveredReadError)
+	}
+}
+
+func (n *nexus) startGetLBAStatus(task *target.Task) error {
+	extent := n.request.Ranges[0]
+	run, err := n.unit.store.AllocationStatus(extent)
+	if err != nil {
+		return n.unit.convertStoreError(err, scsi.SenseUnrecoveredReadError)
+	}
+	reply := n.newReply(task, 0)
+	reply.result.Data = disk.TruncateReply(&task.CDB, disk.EncodeLBAStatus(base.NewRange(extent.Start, run.Length), run.IsAllocated))
+	n.finishReply(reply)
+	return nil
+}
+
+// convertStoreError returns the outcome of a command whose access to the store failed.
+func (u *unit) convertStoreError(err error, mediumError scsi.Sense) error {
+	if errors.Is(err, store.ErrFailed) {
+		u.failStorage(err)
+		return err
+	}
+	u.statistics[mediumErrorCount].Add(1)
+	u.errorLog.Do(func() { u.node.Logger.Error("medium access failed", "error", err) })
+	if errors.Is(err, store.ErrNoSpace) {
+		return scsi.SenseSpaceAllocationFailed.Err()
+	}
+	return mediumError.Err()
+}

@@ -1,0 +1,189 @@
+// Package mirror keeps a unit's store identical on two processes.
+//
+// The primary applies each change to its own store and appends it to one
+// ordered stream. Writes do not wait for the secondary; barriers do. A flush
+// barrier passes once both stores are durable. A confirm barrier passes once the
+// secondary has applied the stream so far, which also proves that the secondary
+// had not been promoted when the barrier began. Reads and reservation commands
+// wait for one, so a deposed primary answers neither, whatever its clock says.
+//
+// In every epoch the primary starts alone, resynchronizes the secondary, starts
+// to wait for it, and only then reports the pair synchronized. From that moment
+// the servers may promote the secondary, so if the stream breaks, barriers wait
+// until the servers assign a new epoch. docs/mirroring.md has the whole protocol.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// ErrNotPrimary fails the barriers of a replica that has stopped being the primary.
+var ErrNotPrimary = errors.New("replica is no longer the primary")
+
+// StateOwner holds the unit state that travels in the stream with the data.
+type StateOwner interface {
+	// ResendState passes the current state to Volume.SendState and waits for a confirm barrier.
+	ResendState() error
+	// AdoptState durably stores a state from the primary. The secondary has all flushed data by then.
+	AdoptState(state []byte) error
+}
+
+// Options configure a Volume.
+type Options struct {
+	Store       store.Store
+	StateOwner  StateOwner
+	TargetName  string // Both replicas must have the same one.
+	Credentials *pki.Credentials
+	Gate        *netfault.Gate // Optional.
+	Logger      *slog.Logger
+	// ResyncBytesPerSecond limits the data that a resynchronization compares.
+	ResyncBytesPerSecond uint64
+	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
+	AcknowledgedCounter *atomic.Uint64
+}
+
+// Statistics counts the work of checksum verification since the process started.
+type Statistics struct {
+	ScrubbedBytes      atomic.Uint64
+	CorruptBlockCount  atomic.Uint64
+	RepairedBlockCount atomic.Uint64
+}
+
+// Volume is a store with an optional mirror. Its methods are safe for concurrent
+// use, except that the caller serializes BecomePrimary, BecomeSecondary and Resign.
+type Volume struct {
+	Statistics Statistics
+
+	options Options
+	store   store.Store
+	locks   rangeLocks
+
+	issuedCounter atomic.Uint64 // Of the latest flush started.
+	// link carries changes to the secondary. It is set under all range locks.
+	link atomic.Pointer[link]
+	// requiredLink is the link that barriers wait for, once the secondary has caught up.
+	requiredLink atomic.Pointer[link]
+	// changes is nil until this primary has had a secondary. It is set under all range locks.
+	changes      atomic.Pointer[changeMap]
+	resyncOffset atomic.Uint64
+	copiedBytes  atomic.Uint64
+
+	workers sync.WaitGroup // The goroutines of the current role.
+
+	mutex      sync.Mutex
+	state      control.MirrorState
+	assignment control.MirrorAssignment
+	cancel     context.CancelCauseFunc // Ends a primary's epoch.
+	stream     net.Conn                // A secondary's connection.
+}
+
+// NewVolume returns a volume with no role, whose previous process ended in lastEpoch.
+func NewVolume(options Options, lastEpoch control.Epoch) *Volume {
+	return &Volume{
+		options:    options,
+		store:      options.Store,
+		state:      control.MirrorUnassigned,
+		assignment: control.MirrorAssignment{Epoch: lastEpoch},
+		cancel:     func(error) {},
+	}
+}
+
+// GetStatus returns the replica's status.
+func (v *Volume) GetStatus() control.MirrorStatus {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return control.MirrorStatus{
+		State:             v.state,
+		Epoch:             v.assignment.Epoch,
+		LocalFlushCounter: v.store.FlushCounter(),
+		ResyncOffset:      base.DeviceOffset(v.resyncOffset.Load()),
+		CopiedBytes:       v.copiedBytes.Load(),
+	}
+}
+
+// Resign ends the current role. Outstanding barriers that need the secondary
+// fail, and a secondary applies nothing more once it returns.
+func (v *Volume) Resign() { v.endRole(ErrNotPrimary, control.MirrorUnassigned) }
+
+func (v *Volume) endRole(cause error, nextState control.MirrorState) {
+	v.mutex.Lock()
+	v.state = nextState
+	v.cancel(cause)
+	if v.stream != nil {
+		v.stream.Close()
+	}
+	v.mutex.Unlock()
+	v.workers.Wait()
+}
+
+// Write stores data and queues it for the secondary.
+func (v *Volume) Write(data []byte, offset base.DeviceOffset) error {
+	return v.applyChange(newWriteRecord(data, offset))
+}
+
+// Deallocate zeroes extent and queues that for the secondary.
+func (v *Volume) Deallocate(extent base.DeviceRange) error {
+	return v.applyChange(newRangeRecord(recordDeallocate, extent))
+}
+
+func (v *Volume) applyChange(change record) error {
+	extent := change.getRange()
+	v.locks.forEach(extent, (*sync.RWMutex).RLock)
+	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
+	err := change.applyTo(v.store)
+	if link := v.link.Load(); link != nil && err == nil {
+		link.enqueue(change)
+	}
+	if changes := v.changes.Load(); changes != nil {
+		changes.markRange(extent, v.issuedCounter.Load())
+	}
+	return err
+}
+
+// Read fills buffer from the local store, and repairs corrupt blocks from a
+// synchronized secondary. The data may be used once a later Confirm has passed.
+func (v *Volume) Read(buffer []byte, offset base.DeviceOffset) error {
+	err := v.store.Read(buffer, offset)
+	for range len(buffer)/base.BlockSize + 2 {
+		corruption, ok := errors.AsType[*store.ChecksumError](err)
+		if !ok {
+			break
+		}
+		v.Statistics.CorruptBlockCount.Add(1)
+		if repairErr := v.repairBlock(corruption.Offset); repairErr != nil {
+			return errors.Join(err, repairErr)
+		}
+		v.Statistics.RepairedBlockCount.Add(1)
+		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", corruption.Offset)
+		err = v.store.Read(buffer, offset)
+	}
+	return err
+}
+
+func (v *Volume) repairBlock(offset base.DeviceOffset) error {
+	link := v.requiredLink.Load()
+	if link == nil {
+		return errors.New("no synchronized mirror to repair it from")
+	}
+	block := base.NewRange(offset, base.BlockSize)
+	defer v.locks.excludeChanges(block)()
+	reply, err := link.call(newRangeRecord(recordFetch, block))
+	if err != nil {
+		return err
+	}
+	if len(reply.payload) != base.BlockSize {
+		return errors.New("the mirror cannot read it either")
+	}
+	return v.store.Write(reply.payload, offset)
+}

@@ -1,0 +1,169 @@
+package unit
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/scsi/disk"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// nexus runs the commands of one session. It implements target.Nexus.
+type nexus struct {
+	// Constant.
+	unit    *unit
+	session *target.Session
+	id      reservation.Nexus
+	disk    disk.Disk
+	closed  chan struct{}
+
+	permission   atomic.Pointer[permission] // Stored under unit.mutex.
+	hasAttention atomic.Bool
+	attentions   []scsi.Sense // Guarded by unit.mutex.
+	reads        sync.WaitGroup
+	backlog      backlog
+
+	// mutex is held from the permission check of a command to the end of its change to the medium.
+	mutex      sync.Mutex
+	request    disk.Request // The command being run.
+	spareReply *reply
+	statistics statistics // Of the current batch.
+	heldTasks  []heldTask
+}
+
+func newNexus(u *unit, session *target.Session, designator control.Designator) *nexus {
+	n := &nexus{
+		unit:    u,
+		session: session,
+		id:      reservation.Nexus(session.InitiatorPort),
+		disk:    disk.Disk{Designator: designator, Size: u.store.Size(), MaxTransferLength: target.MaxTransferLength},
+		closed:  make(chan struct{}),
+	}
+	n.backlog.decreased.L = &n.backlog.mutex
+	return n
+}
+
+func (n *nexus) Execute(tasks []target.Task) {
+	n.runBatch(func() {
+		for index := range tasks {
+			if err := n.startTask(&tasks[index]); err != nil {
+				n.session.Complete(&tasks[index], target.Result{Err: err})
+			}
+		}
+	})
+	n.backlog.waitUntilAtMost(maxBacklogSize)
+}
+
+// runBatch calls run under the mutex, and adds its statistics to the unit's.
+func (n *nexus) runBatch(run func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	startTime := time.Now()
+	run()
+	n.statistics.shareDuration(time.Since(startTime))
+	n.unit.statistics.moveFrom(&n.statistics)
+}
+
+// startTask completes task now or later, unless it returns the error that ends it.
+func (n *nexus) startTask(task *target.Task) error {
+	if task.LUN != 0 {
+		return n.completeWith(task, n.disk.DescribeMissingLUN)
+	}
+	permission := n.permission.Load()
+	if err := n.checkTask(task, permission); err != nil {
+		if scsi.HasStatus(err, scsi.StatusReservationConflict) {
+			n.statistics[conflictCount]++
+		}
+		return err
+	}
+	opcode := task.CDB.Opcode()
+	switch {
+	case n.hasAttention.Load() && opcode != scsi.OpInquiry && opcode != scsi.OpReportLUNs && opcode != scsi.OpRequestSense:
+		return n.takeAttention().Err()
+	case opcode == scsi.OpPersistentReserveIn || opcode == scsi.OpPersistentReserveOut:
+		return n.startReservationCommand(task)
+	case n.request.Operation == disk.OperationNone:
+		return n.completeWith(task, n.disk.Describe)
+	case n.unit.faults.isQueueHeld.Load() || len(n.heldTasks) > 0:
+		return n.holdTask(task, permission)
+	}
+	return n.accessMedium(task, permission)
+}
+
+// checkTask decodes task into n.request, and fails unless permission allows it.
+func (n *nexus) checkTask(task *target.Task, permission *permission) error {
+	requiredAccess, err := disk.GetRequiredAccess(&task.CDB)
+	if err != nil {
+		return err
+	}
+	if permission.access < requiredAccess {
+		return scsi.ErrReservationConflict
+	}
+	if err := n.disk.DecodeRequest(&n.request, &task.CDB, task.Data); err != nil {
+		return err
+	}
+	if permission.isStock && n.request.IsChange() { // Safety rule 14.
+		n.request.IsFUA = true
+		for _, extent := range n.request.Ranges {
+			if !permission.writableRanges.covers(extent) {
+				return scsi.ErrReservationConflict
+			}
+		}
+	}
+	return nil
+}
+
+func (n *nexus) completeWith(task *target.Task, answer func(*scsi.CDB) ([]byte, error)) error {
+	data, err := answer(&task.CDB)
+	if err == nil {
+		n.session.Complete(task, target.Result{Data: data})
+	}
+	return err
+}
+
+func (n *nexus) addAttentionLocked(sense scsi.Sense) {
+	if !slices.Contains(n.attentions, sense) {
+		n.attentions = append(n.attentions, sense)
+		n.hasAttention.Store(true)
+	}
+}
+
+func (n *nexus) takeAttention() scsi.Sense {
+	n.unit.mutex.Lock()
+	defer n.unit.mutex.Unlock()
+	sense := n.attentions[0]
+	n.attentions = n.attentions[1:]
+	n.hasAttention.Store(len(n.attentions) > 0)
+	return sense
+}
+
+// ResetLogicalUnit has no effect in a cluster, where no host may disturb another.
+func (n *nexus) ResetLogicalUnit() {
+	if !n.unit.settings.Standalone {
+		return
+	}
+	n.unit.mutex.Lock()
+	defer n.unit.mutex.Unlock()
+	for _, other := range n.unit.nexuses {
+		other.addAttentionLocked(scsi.SenseLogicalUnitReset)
+	}
+}
+
+func (n *nexus) GetFlushCounter() base.FlushCounter {
+	return base.FlushCounter(n.unit.acknowledgedCounter.Load())
+}
+
+func (n *nexus) Close() {
+	n.discardHeldTasks(func(*target.Task) bool { return true })
+	n.reads.Wait()
+	n.unit.mutex.Lock()
+	defer n.unit.mutex.Unlock()
+	delete(n.unit.nexuses, n.id)
+	close(n.closed)
+}

@@ -1,0 +1,65 @@
+package unit
+
+import (
+	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/scsi/disk"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+)
+
+// startReservationCommand runs PERSISTENT RESERVE IN or OUT at once, and answers after the commit.
+func (n *nexus) startReservationCommand(task *target.Task) error {
+	var result target.Result
+	if task.CDB.Opcode() == scsi.OpPersistentReserveIn {
+		result.Data = disk.TruncateReply(&task.CDB, n.unit.reportReservations(scsi.ReserveInAction(task.CDB.ServiceAction())))
+	} else {
+		command, err := reservation.DecodeCommand(n.id, &task.CDB, task.Data)
+		if err != nil {
+			return err
+		}
+		result = target.Result{Err: n.unit.changeReservations(n, command), ConsumedLength: scsi.ReserveOutParametersSize}
+	}
+
+	reply := n.newReply(task, len(result.Data))
+	go func() {
+		if err := n.unit.commitState(); err != nil {
+			result.Err = err
+		}
+		reply.result = result
+		reply.sendLater()
+	}()
+	return nil
+}
+
+func (u *unit) reportReservations(action scsi.ReserveInAction) []byte {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.state.Shared.Keys.Reservations.EncodeReport(action)
+}
+
+// changeReservations applies command. PREEMPT aborts commands just as PREEMPT AND ABORT does.
+func (u *unit) changeReservations(sender *nexus, command reservation.Command) (err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	keys := &u.state.Shared.Keys
+	_, wasLive := keys.Live[command.ActionKey]
+	effects := u.publishChangeLocked(sender, func() (effects reservation.Effects) {
+		if u.settings.Standalone {
+			effects, err = keys.Reservations.Apply(command)
+		} else {
+			effects, err = keys.Apply(command, u.initiators[sender.id.InitiatorName].IsServer)
+		}
+		return effects
+	})
+
+	if command.Action == scsi.Preempt || command.Action == scsi.PreemptAndAbort {
+		u.uncommitted.preempted = append(u.uncommitted.preempted, effects.Removed...)
+	}
+	if _, isLive := keys.Live[command.ActionKey]; wasLive && !isLive {
+		delete(u.writableRanges, command.ActionKey)
+		if len(effects.Removed) == 0 { // The key was retired before it was registered.
+			u.uncommitted.preempted = append(u.uncommitted.preempted, reservation.Registration{Key: command.ActionKey})
+		}
+	}
+	return err
+}

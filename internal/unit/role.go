@@ -1,0 +1,78 @@
+package unit
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// The functions in this file run under roleMutex. None waits for the mirror, so
+// the leader can always give a blocked primary its next epoch.
+
+// assumeRole makes the volume the primary or the secondary of request's epoch.
+func (u *unit) assumeRole(request *control.ReconcileRequest) error {
+	next := request.Mirror
+	u.mutex.Lock()
+	current, epoch := u.assignment, u.state.Epoch
+	u.mutex.Unlock()
+	switch {
+	case u.isShutDown:
+		return errors.New("unit is shutting down")
+	case next.Epoch < epoch:
+		return fmt.Errorf("%w: mirror epoch %d is below epoch %d", control.ErrOutOfOrder, next.Epoch, epoch)
+	case !next.IsSecondary:
+		return u.becomePrimary(request)
+	case next != current:
+		u.resign()
+		u.setAssignment(next)
+		u.volume.BecomeSecondary(next)
+	}
+	return nil
+}
+
+func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
+	if request.AcceptDataLoss {
+		if err := u.acceptDataLoss(request.Identity); err != nil {
+			return err
+		}
+	}
+	if err := u.checkIdentity(request.Identity); err != nil {
+		return err
+	}
+	next := request.Mirror
+	u.mutex.Lock()
+	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
+	u.mutex.Unlock()
+	switch {
+	case isServing && isSameEpoch:
+		return nil
+	case isSameEpoch && next.Peer != control.Replica{}:
+		// An earlier process may have reported the secondary synchronized, so this one must not continue alone.
+		return fmt.Errorf("%w: the primary of epoch %d has restarted", control.ErrEpochEnded, next.Epoch)
+	case !isServing:
+		u.resign()
+		if err := u.skipCounters(); err != nil {
+			return err
+		}
+	}
+	u.setAssignment(next)
+	u.volume.BecomePrimary(next)
+	return nil
+}
+
+// resign closes all sessions and streams, and returns when none of them can change the medium.
+func (u *unit) resign() {
+	closed := u.closeSessions()
+	u.volume.Resign()
+	for _, n := range closed {
+		<-n.closed
+	}
+}
+
+func (u *unit) setAssignment(assignment control.MirrorAssignment) {
+	u.node.Logger.Info("assuming a role", "epoch", assignment.Epoch, "is_secondary", assignment.IsSecondary, "peer", assignment.Peer.Name)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.assignment, u.state.Epoch, u.reconciledTerm = assignment, assignment.Epoch, 0
+}

@@ -1,0 +1,180 @@
+package unit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// A disk can come back old (safety rule 13). Every acknowledged flush has a
+// counter, which the runtime directory, the leader and the hosts remember. A
+// witness of a counter that this copy of the data never issued proves a rollback.
+//
+// A rolled-back unit would soon count past such a value, before a slow host logs
+// in. So each time a unit starts to serve it skips a large, random range of
+// counters, and remembers the gap.
+
+const (
+	witnessFileName = "flush-counter"
+	minGapLength    = 1 << 40
+	maxGapCount     = 64
+)
+
+// counterGap is the flush counters above After, up to and including Last.
+type counterGap struct {
+	After base.FlushCounter `json:"after"`
+	Last  base.FlushCounter `json:"last"`
+}
+
+// findRollbackLocked returns the evidence of a rollback that counter gives, or "".
+func (u *unit) findRollbackLocked(witness string, counter base.FlushCounter) string {
+	isSkipped := func(gap counterGap) bool { return gap.After < counter && counter <= gap.Last }
+	if counter <= u.store.FlushCounter() && !slices.ContainsFunc(u.state.Shared.SkippedCounters, isSkipped) {
+		return ""
+	}
+	return fmt.Sprintf("the data is old: %s saw flush counter %d, which it does not contain", witness, counter)
+}
+
+func (u *unit) getQuarantineReasonLocked() string {
+	return cmp.Or(u.identityError, u.state.RollbackEvidence)
+}
+
+func (u *unit) checkQuarantineLocked() error {
+	if reason := u.getQuarantineReasonLocked(); reason != "" {
+		return fmt.Errorf("%w: %s", control.ErrQuarantined, reason)
+	}
+	return nil
+}
+
+// checkRuntimeWitness compares the disk with the counter that the previous process left in memory.
+func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
+	if u.settings.Standalone {
+		u.acknowledgedCounter = new(atomic.Uint64)
+		return nil
+	}
+	if u.acknowledgedCounter, err = mapCounter(filepath.Join(u.settings.RuntimeDirectory, witnessFileName)); err != nil {
+		return err
+	}
+	if isNew {
+		u.acknowledgedCounter.Store(0) // The designator exposes an empty disk.
+	}
+	evidence := u.findRollbackLocked("the previous process", base.FlushCounter(u.acknowledgedCounter.Load()))
+	if u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence); u.state.RollbackEvidence == "" {
+		return nil
+	}
+	u.node.Logger.Error("unit is quarantined", "reason", u.state.RollbackEvidence)
+	if err := u.saveState(); err != nil {
+		return err
+	}
+	u.acknowledgedCounter.Store(0)
+	return nil
+}
+
+// mapCounter returns a counter that lives in the file at path, mapped until the process exits.
+func mapCounter(path string) (counter *atomic.Uint64, err error) {
+	const size = int(unsafe.Sizeof(*counter))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
+		return nil, fmt.Errorf("allocate %s: %w", path, err)
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	return (*atomic.Uint64)(unsafe.Pointer(&memory[0])), nil
+}
+
+// checkInitiatorWitness quarantines the unit if the counter in a login proves a rollback.
+func (u *unit) checkInitiatorWitness(session *target.Session) error {
+	u.mutex.Lock()
+	var evidence string
+	if u.isServing && !u.settings.Standalone {
+		evidence = u.findRollbackLocked(session.InitiatorName, session.WitnessedFlushCounter)
+		u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence)
+	}
+	u.mutex.Unlock()
+	if evidence == "" {
+		return nil
+	}
+	u.roleMutex.Lock()
+	defer u.roleMutex.Unlock()
+	return u.enforceQuarantine()
+}
+
+// checkIdentity quarantines the unit unless it has the data that the leader expects.
+func (u *unit) checkIdentity(expected control.Identity) error {
+	u.mutex.Lock()
+	u.identityError = ""
+	if actual := u.state.Shared.Designator; actual != expected.Designator {
+		u.identityError = fmt.Sprintf("the disk is empty or another unit's: its designator is %v, expected %v", actual, expected.Designator)
+	} else if u.state.RollbackEvidence == "" {
+		u.state.RollbackEvidence = u.findRollbackLocked("the leader", expected.MinimumFlushCounter)
+	}
+	u.mutex.Unlock()
+	return u.enforceQuarantine()
+}
+
+// enforceQuarantine stops a quarantined unit from serving. The caller holds roleMutex.
+func (u *unit) enforceQuarantine() error {
+	u.mutex.Lock()
+	err := u.checkQuarantineLocked()
+	u.mutex.Unlock()
+	if err == nil {
+		return nil
+	}
+	u.errorLog.Do(func() { u.node.Logger.Error("refusing to serve", "error", err) })
+	u.resign()
+	return errors.Join(err, u.saveState())
+}
+
+// acceptDataLoss ends a quarantine on an operator's order. It raises the flush
+// counter above anything that a witness of the lost data can have seen.
+func (u *unit) acceptDataLoss(identity control.Identity) error {
+	if u.enforceQuarantine() == nil {
+		return nil
+	}
+	u.store.RaiseFlushCounter(max(u.store.FlushCounter(), identity.MinimumFlushCounter) + 1024*minGapLength)
+	if _, err := store.Sync(u.store); err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	u.state.Shared.Designator, u.state.Shared.SkippedCounters = identity.Designator, nil
+	u.state.RollbackEvidence, u.identityError = "", ""
+	u.mutex.Unlock()
+	u.node.Logger.Warn("an operator accepted the loss of data")
+	return u.saveState()
+}
+
+// skipCounters opens a gap in the flush counters before the unit starts to serve.
+func (u *unit) skipCounters() error {
+	gap := counterGap{After: u.store.FlushCounter()}
+	gap.Last = gap.After + minGapLength + rand.N[base.FlushCounter](minGapLength)
+	u.store.RaiseFlushCounter(gap.Last + 1)
+	if _, err := store.Sync(u.store); err != nil {
+		u.failStorage(err)
+		return err
+	}
+	u.mutex.Lock()
+	gaps := append(u.state.Shared.SkippedCounters, gap)
+	u.state.Shared.SkippedCounters = gaps[max(0, len(gaps)-maxGapCount):]
+	u.mutex.Unlock()
+	u.acknowledgedCounter.Store(uint64(gap.Last + 1))
+	return nil
+}

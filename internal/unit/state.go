@@ -1,0 +1,113 @@
+package unit
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/admission"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+const (
+	stateFileName      = "state.json"
+	stateFormatVersion = 1
+)
+
+// sharedState is what both replicas of a pair hold besides the data.
+type sharedState struct {
+	Designator control.Designator `json:"designator"`
+	Keys       admission.State    `json:"keys"`
+	// SkippedCounters lists flush counters that this copy of the data never issued.
+	SkippedCounters []counterGap `json:"skipped_counters"`
+}
+
+// durableState is the content of the state file.
+type durableState struct {
+	Shared sharedState   `json:"shared"`
+	Epoch  control.Epoch `json:"epoch"`
+	// RollbackEvidence is set once the data is known to be old.
+	RollbackEvidence string `json:"rollback_evidence,omitempty"`
+}
+
+type stateFile struct {
+	FormatVersion int             `json:"format_version"`
+	Checksum      uint32          `json:"checksum"` // CRC-32 of State.
+	State         json.RawMessage `json:"state"`
+}
+
+func loadState(directory string, isStandalone bool) (state durableState, isNew bool, err error) {
+	path := filepath.Join(directory, stateFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		state.Shared.Designator = newDesignator()
+		return state, true, nil
+	}
+	if err == nil {
+		err = decodeState(data, &state)
+	}
+	keys := &state.Shared.Keys
+	switch {
+	case err != nil:
+		return state, false, fmt.Errorf("read %s: %w", path, err)
+	case isStandalone && keys.Term != 0:
+		return state, false, fmt.Errorf("%s belongs to a cluster; start the unit with --config", directory)
+	case !keys.Reservations.IsPersistent || !isStandalone && keys.Term == 0:
+		keys.Reservations = reservation.State{}
+	}
+	return state, false, nil
+}
+
+func decodeState(data []byte, state *durableState) error {
+	var file stateFile
+	switch err := json.Unmarshal(data, &file); {
+	case err != nil:
+		return err
+	case file.FormatVersion != stateFormatVersion:
+		return fmt.Errorf("format version %d is not supported, expected %d", file.FormatVersion, stateFormatVersion)
+	case file.Checksum != crc32.ChecksumIEEE(file.State):
+		return errors.New("checksum mismatch")
+	}
+	return json.Unmarshal(file.State, state)
+}
+
+func newDesignator() (designator control.Designator) {
+	const naaRegisteredExtended = 0x60
+	rand.Read(designator[:])
+	designator[0] = naaRegisteredExtended | designator[0]&0x0f
+	return designator
+}
+
+// saveState makes the current state durable on this replica.
+func (u *unit) saveState() error {
+	u.fileMutex.Lock()
+	defer u.fileMutex.Unlock()
+	if u.isFileClosed {
+		return os.ErrClosed
+	}
+	u.mutex.Lock()
+	state := encodeJSON(u.state)
+	u.mutex.Unlock()
+	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
+	err := atomicfile.Write(filepath.Join(u.settings.DataDirectory, stateFileName), file, 0o600)
+	if err != nil {
+		u.failStorage(err)
+	}
+	return err
+}
+
+// encodeJSON encodes a value whose type cannot fail to encode.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

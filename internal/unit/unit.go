@@ -1,0 +1,190 @@
+package unit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// unit is one process of a logical unit. Locks are taken in the order
+// roleMutex, commitMutex, nexus.mutex, fileMutex, mutex.
+type unit struct {
+	// Constant.
+	settings config.Unit
+	node     *daemon.Node
+	store    store.Store
+	volume   *mirror.Volume
+	faults   *faultState
+	stop     context.CancelCauseFunc
+	// hasBlockingReads says that reads wait for a disk, and so should run concurrently.
+	hasBlockingReads bool
+
+	// acknowledgedCounter is the highest flush counter reported to anyone.
+	acknowledgedCounter *atomic.Uint64
+	statistics          sharedStatistics
+	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
+
+	fileMutex    sync.Mutex // Serializes writes of the state file.
+	isFileClosed bool
+
+	roleMutex  sync.Mutex
+	isShutDown bool
+
+	commitMutex      sync.Mutex
+	committedVersion uint64
+
+	mutex sync.Mutex // Never held across I/O.
+	state durableState
+	// version counts the changes that commitState has to carry out.
+	version        uint64
+	uncommitted    uncommittedWork
+	nexuses        map[reservation.Nexus]*nexus
+	isServing      bool
+	assignment     control.MirrorAssignment
+	identityError  string // Why the latest Reconcile found another unit's data.
+	lastStamp      control.Stamp
+	reconciledTerm base.Term
+	initiators     map[string]control.Initiator
+	writableRanges map[base.Key]rangeSet
+}
+
+func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseFunc) (*unit, error) {
+	state, isNew, err := loadState(settings.DataDirectory, settings.Standalone)
+	if err != nil {
+		return nil, err
+	}
+	u := &unit{
+		settings:         settings,
+		node:             node,
+		stop:             stop,
+		faults:           new(faultState),
+		errorLog:         rate.Sometimes{Interval: time.Minute},
+		hasBlockingReads: !store.IsMemoryBacked(settings.DataDirectory),
+		state:            state,
+		nexuses:          make(map[reservation.Nexus]*nexus),
+	}
+	u.store, err = store.Open(store.Options{
+		Directory: filepath.Join(settings.DataDirectory, "store"),
+		Size:      uint64(settings.Size),
+		Engine:    store.Engine(settings.StoreEngine),
+		Logger:    node.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := u.initialize(isNew); err != nil {
+		return nil, errors.Join(err, u.store.Close())
+	}
+	return u, nil
+}
+
+func (u *unit) initialize(isNew bool) error {
+	if u.settings.FaultInjection {
+		if err := u.enableFaults(isNew); err != nil {
+			return err
+		}
+		defer u.mountFaultControls()
+	}
+	if err := u.checkRuntimeWitness(isNew); err != nil {
+		return err
+	}
+	u.volume = mirror.NewVolume(mirror.Options{
+		Store:                u.store,
+		StateOwner:           u,
+		TargetName:           u.settings.TargetName,
+		Credentials:          u.node.Credentials,
+		Gate:                 u.faults.mirrorGate,
+		Logger:               u.node.Logger,
+		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
+		AcknowledgedCounter:  u.acknowledgedCounter,
+	}, u.state.Epoch)
+	if u.isServing = u.settings.Standalone; u.isServing {
+		u.volume.BecomePrimary(control.MirrorAssignment{})
+	}
+	return u.saveState()
+}
+
+// shutDown ends all service for good.
+func (u *unit) shutDown() {
+	u.roleMutex.Lock()
+	defer u.roleMutex.Unlock()
+	u.isShutDown = true
+	u.resign()
+}
+
+// closeStorage releases the data directory, once every session and stream has ended.
+func (u *unit) closeStorage() error {
+	u.fileMutex.Lock()
+	defer u.fileMutex.Unlock()
+	u.isFileClosed = true
+	return u.store.Close()
+}
+
+// failStorage drops all sessions and stops the process, because acknowledged
+// writes may be lost: hosts must replay them on a new session (safety rule 10).
+func (u *unit) failStorage(err error) {
+	u.closeSessions()
+	if !u.faults.isPowerCut.Load() {
+		u.stop(fmt.Errorf("data_directory %s has failed: %w", u.settings.DataDirectory, err))
+	}
+}
+
+// closeSessions refuses new logins and closes the present ones, which it returns.
+func (u *unit) closeSessions() (closed []*nexus) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.isServing, u.reconciledTerm, u.assignment = false, 0, control.MirrorAssignment{}
+	for _, n := range u.nexuses {
+		n.session.Close()
+		closed = append(closed, n)
+	}
+	return closed
+}
+
+// GetCHAPSecret implements target.Device.
+func (u *unit) GetCHAPSecret(initiatorName string) (string, error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	secret := u.initiators[initiatorName].CHAPSecret
+	switch {
+	case u.assignment.IsSecondary:
+		return "", target.Redirect{Portal: u.assignment.Peer.Portal}
+	case !u.isServing:
+		return "", iscsi.LoginServiceUnavailable
+	case secret == "" && !u.settings.Standalone:
+		return "", iscsi.LoginNotAuthorized
+	}
+	return secret, nil
+}
+
+// OpenNexus implements target.Device.
+func (u *unit) OpenNexus(session *target.Session) (target.Nexus, error) {
+	if err := u.checkInitiatorWitness(session); err != nil {
+		return nil, err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if !u.isServing {
+		return nil, iscsi.LoginServiceUnavailable
+	}
+	n := newNexus(u, session, u.state.Shared.Designator)
+	n.permission.Store(u.computePermissionLocked(n.id))
+	u.nexuses[n.id] = n
+	return n, nil
+}
