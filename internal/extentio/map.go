@@ -55,7 +55,7 @@ func (m Map) FindGap(bounds base.FileRange) (base.FileRange, bool) {
 }
 
 // Remove unmaps bounds.
-func (m *Map) Remove(bounds base.FileRange) { m.replace(bounds) }
+func (m *Map) Remove(bounds base.FileRange) { m.Replace(bounds) }
 
 // Insert maps the range of extent to it, merging it with neighbours that it continues.
 func (m *Map) Insert(extent base.Extent) {
@@ -65,10 +65,11 @@ func (m *Map) Insert(extent base.Extent) {
 	if next, ok := m.Find(extent.Range.End); ok && isSameMapping(extent, next) {
 		extent.Range.End = next.Range.End
 	}
-	m.replace(extent.Range, extent)
+	m.Replace(extent.Range, extent)
 }
 
-func (m *Map) replace(bounds base.FileRange, replacement ...base.Extent) {
+// Replace unmaps bounds and inserts replacement, which is sorted and lies inside bounds.
+func (m *Map) Replace(bounds base.FileRange, replacement ...base.Extent) {
 	if bounds.IsEmpty() {
 		return
 	}

@@ -15,6 +15,7 @@ package retention
 
 import (
 	"errors"
+	"iter"
 	"os"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -116,9 +117,18 @@ func (l *Log) Get(sequence Sequence) Record {
 	return record
 }
 
-// FindOverlap returns the newest record that overlaps fileRange.
-func (l *Log) FindOverlap(fileRange base.FileRange) (Sequence, bool) {
-	for sequence := l.end; sequence > l.start; sequence-- {
+// All yields the records, oldest first.
+func (l *Log) All() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for sequence := l.start; sequence < l.end && yield(l.Get(sequence)); {
+			sequence++
+		}
+	}
+}
+
+// FindOverlap returns the newest record before end that overlaps fileRange.
+func (l *Log) FindOverlap(fileRange base.FileRange, end Sequence) (Sequence, bool) {
+	for sequence := end; sequence > l.start; sequence-- {
 		other := &l.descriptors[(sequence-1)%descriptorCount].fileRange
 		if other.Start < fileRange.End && fileRange.Start < other.End {
 			return sequence - 1, true

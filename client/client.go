@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// Client is one host's membership in a cluster. A process needs only one.
+type Client struct {
+	// Constant after Dial.
+	config        Config
+	connection    *nfsclient.Connection
+	root          base.FileID
+	retentionLock *os.File // Nil without a retention directory.
+	lifetime      context.Context
+	cancel        context.CancelCauseFunc
+	background    sync.WaitGroup
+
+	counters counters
+
+	// mutex is never held together with an inode's.
+	mutex         sync.Mutex
+	epoch         *epoch        // The newest epoch. It may be revoked.
+	epochReplaced chan struct{} // Closed when epoch changes.
+	inodes        map[base.FileID]*inode
+	units         map[base.UnitID]*unit
+	isClosing     bool
+}
+
+// Statistics are cumulative counters of one Client.
+type Statistics struct {
+	// Bytes of file data sent to and requested from the units, replays included.
+	DirectReadBytes, DirectWriteBytes uint64
+	// Bytes of file data that went through the server.
+	MediatedReadBytes, MediatedWriteBytes uint64
+	// RecallCount is the number of layout recalls received.
+	RecallCount uint64
+	// ReplayCount is the number of times that a file's unsynced writes were sent again.
+	ReplayCount uint64
+	// RejoinCount is the number of times that the client replaced a fenced or retired key.
+	RejoinCount uint64
+}
+
+type counters struct {
+	directReadBytes, directWriteBytes     atomic.Uint64
+	mediatedReadBytes, mediatedWriteBytes atomic.Uint64
+	recallCount, replayCount, rejoinCount atomic.Uint64
+}
+
+// Dial joins a cluster. It waits for a leader until ctx ends; ctx has no effect afterwards.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	c := &Client{
+		config:        config,
+		epochReplaced: make(chan struct{}),
+		inodes:        map[base.FileID]*inode{},
+		units:         map[base.UnitID]*unit{},
+	}
+	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(translateError(err), c.stop())
+	}
+	return c, nil
+}
+
+func (c *Client) start(ctx context.Context) (err error) {
+	if err := c.lockRetentionDirectory(); err != nil {
+		return err
+	}
+	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
+		Servers: c.config.Servers,
+		TLS:     c.config.TLS,
+		Dial:    c.config.DialServer,
+		Owner:   c.config.Instance,
+		Handler: serverEvents{c},
+		Logger:  c.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	if err := retry(ctx, func() error { return c.startEpoch(ctx) }); err != nil {
+		return err
+	}
+	c.background.Go(c.replaceRevokedEpochs)
+	c.background.Go(c.tickInodes)
+	if err := c.callServer(ctx, func(session *nfsclient.Session) error {
+		root, err := session.GetRoot(ctx)
+		c.root = root.File
+		return err
+	}); err != nil {
+		return err
+	}
+	return c.resumeRetainedWrites()
+}
+
+// Close syncs and closes every File, and leaves the cluster. If ctx ends first,
+// pending requests fail with fs.ErrClosed, and unsynced writes remain only in
+// the retention directory, if there is one.
+func (c *Client) Close(ctx context.Context) error {
+	c.mutex.Lock()
+	wasClosing := c.isClosing
+	c.isClosing = true
+	c.mutex.Unlock()
+	if wasClosing {
+		return fs.ErrClosed
+	}
+	defer context.AfterFunc(ctx, func() { c.cancel(fs.ErrClosed) })()
+
+	var files []*File
+	for _, n := range c.listInodes() {
+		files = append(files, n.startClosingFiles()...)
+	}
+	var err error
+	for _, file := range files {
+		<-file.closed
+		err = errors.Join(err, file.closeError)
+	}
+	if c.lifetime.Err() == nil {
+		err = errors.Join(err, c.getEpoch().session.Destroy(c.lifetime))
+	}
+	return errors.Join(err, c.stop())
+}
+
+func (c *Client) stop() error {
+	c.cancel(fs.ErrClosed)
+	if c.connection != nil {
+		c.connection.Close()
+	}
+	c.background.Wait()
+	if c.retentionLock != nil {
+		return c.retentionLock.Close()
+	}
+	return nil
+}
+
+// Statistics returns the current counters.
+func (c *Client) Statistics() Statistics {
+	return Statistics{
+		DirectReadBytes:    c.counters.directReadBytes.Load(),
+		DirectWriteBytes:   c.counters.directWriteBytes.Load(),
+		MediatedReadBytes:  c.counters.mediatedReadBytes.Load(),
+		MediatedWriteBytes: c.counters.mediatedWriteBytes.Load(),
+		RecallCount:        c.counters.recallCount.Load(),
+		ReplayCount:        c.counters.replayCount.Load(),
+		RejoinCount:        c.counters.rejoinCount.Load(),
+	}
+}
+
+// acquireInode returns a reference to the inode of id. A new inode starts with the given size.
+func (c *Client) acquireInode(id base.FileID, size base.FileOffset) *inode {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.inodes[id] == nil {
+		c.inodes[id] = newInode(c.epoch, id, size)
+	}
+	c.inodes[id].referenceCount++
+	return c.inodes[id]
+}
+
+func (c *Client) releaseInode(n *inode) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if n.referenceCount--; n.referenceCount == 0 {
+		delete(c.inodes, n.id)
+	}
+}
+
+func (c *Client) listInodes() []*inode {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.AppendSeq(make([]*inode, 0, len(c.inodes)), maps.Values(c.inodes))
+}
+
+// tickInodes is the one timer behind all held writes.
+func (c *Client) tickInodes() {
+	ticker := time.NewTicker(max(c.config.HoldTimeout/2, minTickInterval))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case now := <-ticker.C:
+			for _, n := range c.listInodes() {
+				n.handleTick(now)
+			}
+		}
+	}
+}

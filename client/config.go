@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const (
+	defaultMaxRetainedBytes = 16 << 20
+	minRetainedBytes        = 1 << 20
+	maxRetainedBytes        = 1 << 30
+	defaultHoldTimeout      = 200 * time.Millisecond
+)
+
+// DialFunc opens a connection, as net.Dialer.DialContext does.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Config describes how a Client reaches its cluster. Only Servers and TLS are required.
+type Config struct {
+	// Servers lists the NFS addresses (host:port) of the servers.
+	Servers []string
+	// TLS holds the host's certificate and the cluster's CA. If it is nil the
+	// client speaks cleartext, which servers accept only from listed addresses.
+	TLS *tls.Config
+	// Instance distinguishes the clients of one host. Dialing with the Instance
+	// of an earlier client fences that client at once, which is what a restarted
+	// process needs. The default is a random name.
+	Instance string
+	// RetentionDirectory, if set, keeps unsynced writes in memory-mapped files
+	// there, so that they survive a crash of this process: the next Dial with
+	// the same Instance and directory replays them. It should be on tmpfs.
+	RetentionDirectory string
+	// MaxRetainedBytes bounds the unsynced writes of one file. The default is 16 MiB.
+	MaxRetainedBytes int
+	// HoldTimeout is how long a completed write may wait for a sync, so that
+	// both travel in one batch. The default is 200 ms. A negative value sends
+	// the writes of each Submit at once: see journal/hold-writes.md.
+	HoldTimeout time.Duration
+	// DisableDirectIO sends all data through the server. It is slower, and is
+	// meant for a host that has no route to the units.
+	DisableDirectIO bool
+	// DialServer and DialUnit open connections. The default is a net.Dialer.
+	DialServer, DialUnit DialFunc
+	// Logger receives failovers, fences and fallbacks. The default discards them.
+	Logger *slog.Logger
+}
+
+// applyDefaults validates c and fills in its zero fields.
+func (c *Config) applyDefaults() error {
+	c.MaxRetainedBytes = cmp.Or(c.MaxRetainedBytes, defaultMaxRetainedBytes)
+	switch {
+	case len(c.Servers) == 0:
+		return errors.New("Config.Servers is empty")
+	case c.RetentionDirectory != "" && c.Instance == "":
+		return errors.New("Config.RetentionDirectory requires Config.Instance")
+	case c.MaxRetainedBytes < minRetainedBytes || c.MaxRetainedBytes > maxRetainedBytes:
+		return fmt.Errorf("Config.MaxRetainedBytes is %d, expected %d to %d",
+			c.MaxRetainedBytes, minRetainedBytes, maxRetainedBytes)
+	}
+	c.Instance = cmp.Or(c.Instance, rand.Text())
+	c.HoldTimeout = cmp.Or(c.HoldTimeout, defaultHoldTimeout)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.DialServer == nil {
+		c.DialServer = new(net.Dialer).DialContext
+	}
+	if c.DialUnit == nil {
+		c.DialUnit = new(net.Dialer).DialContext
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// Errors are matched with errors.Is. A missing file gives fs.ErrNotExist, an
+// existing one fs.ErrExist, a write to a read-only File fs.ErrPermission, and
+// a closed File or Client fs.ErrClosed.
+var (
+	// ErrOwnershipLost means that a newer attachment has taken the image. Every
+	// later write fails too. If the File had unsynced writes, so does every other request.
+	ErrOwnershipLost = errors.New("image is owned by another attachment")
+	// ErrDataLost means that a unit is quarantined, or that completed writes
+	// cannot be saved, for example because another host wrote their range while
+	// this one was fenced. Once writes are lost, every request on the File fails.
+	ErrDataLost = errors.New("data was lost")
+	// ErrPinned means that a write cannot take an image that is pinned to another host.
+	ErrPinned = errors.New("image is pinned to another host")
+	// ErrNoSpace means that the pool has no space for a write. The File stays usable.
+	ErrNoSpace = errors.New("no space left in the storage pool")
+	// ErrOutOfRange means a negative offset or length, or a write past the end of an image.
+	ErrOutOfRange = errors.New("range is outside the file")
+)
+
+// errTransient marks a failure that a later attempt may not have.
+var errTransient = errors.New("temporary failure")
+
+var publicErrors = []struct{ cause, public error }{
+	{nfs.Error(nfsv4.NFS4ERR_NOENT), fs.ErrNotExist},
+	{nfs.Error(nfsv4.NFS4ERR_STALE), fs.ErrNotExist},
+	{nfs.Error(nfsv4.NFS4ERR_EXIST), fs.ErrExist},
+	{nfs.Error(nfsv4.NFS4ERR_ACCESS), fs.ErrPermission},
+	{nfs.Error(nfsv4.NFS4ERR_PERM), fs.ErrPermission},
+	{nfs.Error(nfsv4.NFS4ERR_NOSPC), ErrNoSpace},
+	{nfs.Error(nfsv4.NFS4ERR_FBIG), ErrOutOfRange},
+	{companion.ERR_NOT_FOUND, fs.ErrNotExist},
+	{companion.ERR_EXISTS, fs.ErrExist},
+	{companion.ERR_INVALID, fs.ErrInvalid},
+	{companion.ERR_ACCESS, fs.ErrPermission},
+	{companion.ERR_BARRED, ErrOwnershipLost},
+	{companion.ERR_PINNED, ErrPinned},
+	{companion.ERR_QUARANTINED, ErrDataLost},
+}
+
+// translateError adds to a server's status the error that callers match.
+func translateError(err error) error {
+	for _, entry := range publicErrors {
+		if errors.Is(err, entry.cause) && !errors.Is(err, entry.public) {
+			return fmt.Errorf("%w (%w)", entry.public, err)
+		}
+	}
+	return err
+}
+
+// isRevocation reports whether err shows that the key, or state held under it, is gone.
+func isRevocation(err error) bool {
+	return errors.Is(err, companion.ERR_KEY_REVOKED) || nfsclient.HasStatus(err,
+		nfsv4.NFS4ERR_BAD_STATEID, nfsv4.NFS4ERR_EXPIRED, nfsv4.NFS4ERR_ADMIN_REVOKED, nfsv4.NFS4ERR_DELEG_REVOKED)
+}
+
+var transientErrors = []error{
+	errTransient, nfsclient.ErrSessionExpired, nfsclient.ErrVerifierChanged, companion.ERR_DELAY, companion.ERR_STALE_CLIENT,
+}
+
+// isTransient reports whether the call that failed with err should be repeated.
+func isTransient(err error) bool {
+	return slices.ContainsFunc(transientErrors, func(target error) bool { return errors.Is(err, target) }) ||
+		isRevocation(err) ||
+		nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY, nfsv4.NFS4ERR_GRACE, nfsv4.NFS4ERR_OLD_STATEID,
+			nfsv4.NFS4ERR_LAYOUTTRYLATER, nfsv4.NFS4ERR_RECALLCONFLICT, nfsv4.NFS4ERR_RETURNCONFLICT)
+}
+
+const (
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 200 * time.Millisecond
+	// serverRetryDelay precedes the repetition of a call that runs outside a step.
+	serverRetryDelay = 20 * time.Millisecond
+)
+
+// backoff is the delay before the next attempt. It starts at zero and then doubles.
+type backoff time.Duration
+
+func (b *backoff) wait(ctx context.Context) {
+	sleep(ctx, time.Duration(*b))
+	*b = min(max(2**b, backoff(minRetryDelay)), backoff(maxRetryDelay))
+}
+
+// retry repeats attempt until its error is not transient or ctx ends.
+func retry(ctx context.Context, attempt func() error) error {
+	for delay := backoff(0); ctx.Err() == nil; delay.wait(ctx) {
+		if err := attempt(); !isTransient(err) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,281 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// OpenOptions modify Open.
+type OpenOptions struct {
+	// Owner names an attachment of an image on this host. Opening again with the
+	// same Owner resumes it, even after a restart, until Client.Detach ends it.
+	// The default is a new attachment that ends at Close.
+	Owner string
+	// ReadOnly opens without an attachment. Writes fail with fs.ErrPermission.
+	ReadOnly bool
+}
+
+// File is an open file or image.
+//
+// Many hosts may write disjoint ranges of an ordinary file at once. An image
+// has one writing attachment: opening it takes nothing, the first write takes
+// it from its holder, and every older attachment then gets ErrOwnershipLost.
+type File struct {
+	// Constant.
+	inode       *inode
+	name        string
+	owner       string
+	isAnonymous bool
+	isReadOnly  bool
+
+	closed     chan struct{}
+	closeError error // Set before closed is closed.
+
+	// Guarded by inode.mutex.
+	session    *nfsclient.Session // In which the file is open, or nil.
+	stateID    nfsclient.StateID
+	attachment base.AttachmentID // 0 unless the file is an image that may be written.
+	isWriter   bool              // Listed in inode.writers.
+	isBarred   bool
+	isClosed   bool
+	lossError  error // Why completed writes were dropped.
+	openCount  int   // 0 once the close request is queued.
+}
+
+// Open opens an existing file or image. While an Owner has it open, opening it
+// again returns the same File, and each Open needs its own Close.
+func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*File, error) {
+	attributes, err := c.resolvePath(ctx, name)
+	if err == nil && len(options.Owner) > companion.MAX_OWNER_LENGTH {
+		err = fmt.Errorf("%w: owner has %d bytes, limit is %d", fs.ErrInvalid, len(options.Owner), companion.MAX_OWNER_LENGTH)
+	}
+	if err != nil {
+		return nil, newPathError("open", name, err)
+	}
+	file := c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options)
+	request := file.newInternalRequest(operationOpen, int64(attributes.Size), 0)
+	if err := file.waitFor(ctx, request); err != nil {
+		file.release()
+		return nil, err
+	}
+	return file, nil
+}
+
+// acquireFile returns the open File of the owner, or a new one. It consumes a reference to n.
+func (n *inode) acquireFile(name string, options OpenOptions) *File {
+	if options.ReadOnly {
+		options.Owner = ""
+	}
+	n.mutex.Lock()
+	for _, file := range n.files {
+		if file.owner == options.Owner && file.openCount > 0 {
+			file.openCount++
+			n.mutex.Unlock()
+			n.client.releaseInode(n)
+			return file
+		}
+	}
+	defer n.mutex.Unlock()
+	file := &File{
+		inode:       n,
+		name:        name,
+		owner:       cmp.Or(options.Owner, rand.Text()),
+		isAnonymous: options.Owner == "",
+		isReadOnly:  options.ReadOnly,
+		closed:      make(chan struct{}),
+		openCount:   1,
+	}
+	n.files = append(n.files, file)
+	return file
+}
+
+func (f *File) isImage() bool { return f.attachment != 0 }
+
+// checkAccess finishes a request that the state of f decides.
+func (f *File) checkAccess(request *Request) {
+	isModifying := request.isMutation() || request.Operation == operationTruncate
+	switch {
+	case f.isClosed:
+		request.finish(fs.ErrClosed)
+	case request.cancellation != nil && isClosed(request.cancellation):
+		request.finish(context.Canceled)
+	case f.lossError != nil:
+		request.finish(f.lossError)
+	case f.isReadOnly && isModifying:
+		request.finish(fs.ErrPermission)
+	case f.isBarred && (isModifying || request.Operation == operationOpen):
+		request.finish(ErrOwnershipLost)
+	case f.isBarred && request.Operation == OperationSync:
+		request.finish(nil)
+	}
+}
+
+// detectBarring translates the status with which NFS operations refuse a barred attachment.
+func (f *File) detectBarring(err error) error {
+	if f.isImage() && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
+		return companion.ERR_BARRED
+	}
+	return err
+}
+
+// recordError makes the loss of an image permanent.
+func (f *File) recordError(err error) {
+	f.isBarred = f.isBarred || errors.Is(err, companion.ERR_BARRED)
+}
+
+// openFile is the step for a File that is not open in the current NFS session.
+func (n *inode) openFile(request *Request) error {
+	file := request.file
+	if _, err := file.open(); err != nil || file.isBarred {
+		return err
+	}
+	file.lossError = file.checkLossMarker()
+	return nil
+}
+
+// open opens and attaches f. It is idempotent, and is called by a step.
+func (f *File) open() (isImageWriter bool, err error) {
+	n := f.inode
+	ctx, session := n.client.lifetime, n.epoch.session
+	stateID, err := session.Open(ctx, n.id, f.owner, f.isReadOnly)
+	if err != nil {
+		return false, err
+	}
+	if !f.isReadOnly && !f.isBarred {
+		var attachment base.AttachmentID
+		attachment, isImageWriter, err = session.Companion.AttachImage(ctx, session.ClientID, n.id, []byte(f.owner))
+		switch {
+		case errors.Is(err, companion.ERR_BARRED), err == nil && f.isImage() && attachment != f.attachment:
+			f.isBarred = true
+		case err == nil:
+			f.attachment = attachment
+		case !errors.Is(err, companion.ERR_NOT_IMAGE):
+			return false, fmt.Errorf("attach image: %w", err)
+		}
+	}
+	stateID.Sequence = 0 // Always the current version (RFC 8881 §8.2.2).
+	f.session, f.stateID = session, stateID
+	return isImageWriter, nil
+}
+
+// Close syncs the File and, for the last Open of it, closes it. If ctx ends
+// first, both go on in the background.
+func (f *File) Close(ctx context.Context) error {
+	switch openCount := f.release(); {
+	case openCount < 0:
+		return newPathError("close", f.name, fs.ErrClosed)
+	case openCount > 0:
+		if err := f.Sync(ctx); !errors.Is(err, fs.ErrClosed) {
+			return err
+		}
+	}
+	select {
+	case <-f.closed:
+		return f.closeError
+	case <-ctx.Done():
+		return newPathError("close", f.name, context.Cause(ctx))
+	}
+}
+
+// release undoes one Open, and returns how many remain, or -1 if there was none.
+func (f *File) release() int {
+	f.inode.mutex.Lock()
+	defer f.inode.advanceAndUnlock()
+	if f.openCount == 0 {
+		return -1
+	}
+	if f.openCount--; f.openCount == 0 {
+		f.queueClose()
+	}
+	return f.openCount
+}
+
+// startClosingFiles queues the close of every File, and returns those that are not closed yet.
+func (n *inode) startClosingFiles() []*File {
+	n.mutex.Lock()
+	defer n.advanceAndUnlock()
+	for _, file := range n.files {
+		if file.openCount > 0 {
+			file.openCount = 0
+			file.queueClose()
+		}
+	}
+	return slices.Clone(n.files)
+}
+
+func (f *File) queueClose() {
+	n := f.inode
+	request := f.newInternalRequest(operationClose, 0, 0)
+	request.OnComplete = func(_ *Request, err error) {
+		n.mutex.Lock()
+		n.files = slices.DeleteFunc(n.files, func(other *File) bool { return other == f })
+		n.mutex.Unlock()
+		n.client.releaseInode(n)
+		f.closeError = err
+		close(f.closed)
+	}
+	n.waiting.push(request)
+}
+
+// closeFile is the step of Close, once the inode is drained.
+func (n *inode) closeFile(request *Request) error {
+	ctx, session, file := n.client.lifetime, n.epoch.session, request.file
+	file.isClosed = true
+	// The layouts stay only for another File's writes.
+	if len(n.writers) == 0 || slices.Contains(n.writers, file) {
+		if err := n.returnLayout(base.WholeFile(), n.layoutStateID); err != nil {
+			return err
+		}
+		n.mutex.Lock()
+		err := n.setWriters(nil)
+		n.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	// Any other error of these calls means that the server no longer has the state.
+	if file.session == session {
+		if err := session.Close(ctx, n.id, file.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
+			return err
+		}
+		file.session = nil
+	}
+	if file.isAnonymous && file.isImage() {
+		if err := session.Companion.DetachImage(ctx, session.ClientID, n.id, file.attachment); isTransient(err) {
+			return err
+		}
+	}
+	request.finish(file.lossError)
+	return nil
+}
+
+// Detach ends the attachment of a named Owner, which must be closed. It forgets
+// that the Owner was barred, so call it only once the Owner cannot return.
+func (c *Client) Detach(ctx context.Context, name, owner string) error {
+	attributes, err := c.resolvePath(ctx, name)
+	if err == nil {
+		err = c.callServer(ctx, func(session *nfsclient.Session) error {
+			attachment, _, err := session.Companion.AttachImage(ctx, session.ClientID, attributes.File, []byte(owner))
+			if attachment == 0 {
+				return err
+			}
+			return session.Companion.DetachImage(ctx, session.ClientID, attributes.File, attachment)
+		})
+	}
+	if err == nil || errors.Is(err, companion.ERR_NOT_IMAGE) {
+		err = ignoreNotExist(os.Remove(c.getLossMarkerPath(attributes.File, owner)))
+	}
+	return newPathError("detach", name, err)
+}

@@ -1,0 +1,237 @@
+package client
+
+import (
+	"io"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/retention"
+)
+
+// inode is the I/O state of one file. Layouts are granted to a client and not
+// to an open, so all Files of one file share it.
+//
+// It is a state machine without a goroutine of its own. Each event (a Submit,
+// a SCSI completion, a recall) takes the mutex, changes the state, and calls
+// advanceAndUnlock, which starts whatever can start without blocking. In the
+// common case that is everything: a write is copied into the log, a sync sends
+// the held writes and a flush in one socket write, and the flush's completion
+// releases them.
+//
+// Whatever has to block (a call to the server, a login) is a step. A step runs
+// on a new goroutine, and until it ends nothing else starts on the inode. That
+// one rule orders every grant, return and replay of a file. Requests start in
+// the order of submission, and the one at the head of the queue names the step
+// that it needs. A step makes one attempt; afterwards the request is examined
+// afresh, so a recall or a fence in between needs no special case.
+type inode struct {
+	client         *Client
+	id             base.FileID
+	referenceCount int // Files and pending recalls. Guarded by Client.mutex.
+
+	// mutex guards the other fields, and those of the inode's Files. A step may
+	// read without it the fields that only steps change.
+	mutex sync.Mutex
+
+	waiting       requestQueue // Not started yet.
+	completed     requestQueue // OnComplete not called yet.
+	isDelivering  bool
+	isStepRunning bool
+	// mustRecover is set when a command fails. No request starts until recovery clears it.
+	mustRecover bool
+	// inFlightCount counts SCSI commands and layout commits.
+	inFlightCount int
+	recalls       []nfsclient.Recall
+
+	// Layouts and sessions, all of which belong to epoch.
+	epoch         *epoch
+	extents       extentio.Map
+	links         []link
+	hasTakenImage bool // writers[0] owns the image, and for direct I/O holds a layout of all of it.
+	layoutStateID nfsclient.StateID
+
+	size          base.FileOffset // Includes unsynced writes.
+	committedSize base.FileOffset // Last known at the server.
+
+	// log.Start() <= flushedEnd <= sentEnd <= log.End(). A flush has been sent for the
+	// records before flushedEnd, and the records from sentEnd on are held.
+	log                     retention.Log
+	flushedEnd, sentEnd     retention.Sequence
+	unflushedSize, heldSize int
+	openBatch               *batch   // Gets the records from flushedEnd on.
+	flushingBatches         []*batch // Oldest first.
+	freeBatches             []*batch
+	freeReads               []*directRead
+	// writers are the Files that may have records in the log. An image has at most one.
+	writers []*File
+	// mustRegrant is set while the log has records from an earlier epoch.
+	mustRegrant bool
+
+	files             []*File
+	mediatedReadCount int
+	// Until these times, a request that lacks a layout or a session goes through the server.
+	mediateReadsUntil, mediateWritesUntil time.Time
+	grant                                 grantPolicy
+	stepDelay, recoveryDelay              backoff
+	logEndAtLastTick                      retention.Sequence
+	lastActiveTick, lastRecoveryTime      time.Time
+}
+
+// step is blocking work for a request, which is nil for a recall or a recovery.
+// It is called without the mutex. A transient error leads to another attempt,
+// and any other error fails the request.
+type step func(n *inode, request *Request) error
+
+func newInode(e *epoch, id base.FileID, size base.FileOffset) *inode {
+	n := &inode{client: e.client, id: id, epoch: e, size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
+	n.openBatch = n.newBatch()
+	return n
+}
+
+// advanceAndUnlock ends the handling of an event.
+func (n *inode) advanceAndUnlock() {
+	n.advance()
+	if n.client.config.HoldTimeout < 0 && !n.mustRecover {
+		n.sendHeldRecords()
+	}
+	n.sendEnqueuedCommands()
+	if !n.isDelivering {
+		n.deliverCompletions()
+	}
+	n.mutex.Unlock()
+}
+
+// deliverCompletions calls OnComplete without the mutex. Completions that a
+// callback causes join the same loop, so a closed loop of requests does not recurse.
+func (n *inode) deliverCompletions() {
+	n.isDelivering = true
+	for !n.completed.isEmpty() {
+		var requests requestQueue
+		requests.pushAll(&n.completed)
+		n.mutex.Unlock()
+		for request := requests.pop(); request != nil; request = requests.pop() {
+			request.OnComplete(request, request.err)
+		}
+		n.mutex.Lock()
+	}
+	n.isDelivering = false
+}
+
+// advance starts what can start: a recovery before a recall, and a recall before a request.
+func (n *inode) advance() {
+	switch {
+	case n.isStepRunning:
+	case !n.isUsable():
+		if n.inFlightCount == 0 && (!n.log.IsEmpty() || !n.waiting.isEmpty() || len(n.recalls) > 0) {
+			n.mustRecover = true
+			n.startStep((*inode).recoverSessions, nil)
+		}
+	case len(n.recalls) > 0:
+		n.startStep(n.afterDrain((*inode).returnRecalledLayout), nil)
+	default:
+		n.startStep(n.startWaitingRequests())
+	}
+}
+
+func (n *inode) isUsable() bool { return !n.mustRecover && !n.epoch.isRevoked.Load() }
+
+// startWaitingRequests returns the first request that cannot start, and its
+// step. The step is nil if the request waits for a completion instead.
+func (n *inode) startWaitingRequests() (step, *Request) {
+	for request := n.waiting.pop(); request != nil; request = n.waiting.pop() {
+		if prerequisite, isStarted := n.startRequest(request); !isStarted {
+			n.waiting.pushFront(request)
+			return prerequisite, request
+		}
+	}
+	return nil, nil
+}
+
+func (n *inode) startRequest(request *Request) (prerequisite step, isStarted bool) {
+	file := request.file
+	if !request.isFinished && request.Operation != operationClose {
+		file.checkAccess(request)
+	}
+	switch {
+	case request.isFinished:
+		n.complete(request, request.err)
+		return nil, true
+	case request.Operation == operationClose:
+		if n.mediatedReadCount > 0 {
+			return nil, false
+		}
+		return n.afterDrain((*inode).closeFile), false
+	case file.session != n.epoch.session:
+		return (*inode).openFile, false
+	case request.Operation == operationTruncate:
+		return n.afterDrain((*inode).truncate), false
+	case request.Operation == OperationSync:
+		n.startSync(request)
+		return nil, true
+	case request.remaining.End > n.size && (request.Operation != OperationWrite || file.isImage()):
+		return n.startRequestPastEnd(request)
+	case request.remaining.IsEmpty():
+		n.complete(request, nil)
+		return nil, true
+	case request.isMutation():
+		return n.startMutation(request)
+	default:
+		return n.startRead(request)
+	}
+}
+
+// complete queues the callback of a request that is in no queue.
+func (n *inode) complete(request *Request, err error) {
+	if err != nil {
+		err = newPathError(request.Operation.String(), request.file.name, err)
+	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {
+		err = io.EOF
+	}
+	request.err = err
+	n.completed.push(request)
+}
+
+// afterDrain returns next if every record is durable and no command is in
+// flight. Otherwise it sends what is needed to get there, and returns nil.
+func (n *inode) afterDrain(next step) step {
+	if n.flush(); !n.log.IsEmpty() || n.inFlightCount > 0 {
+		return nil
+	}
+	return next
+}
+
+func (n *inode) startStep(next step, request *Request) {
+	if next != nil {
+		n.isStepRunning = true
+		go n.runStep(next, request)
+	}
+}
+
+func (n *inode) runStep(current step, request *Request) {
+	err := current(n, request)
+	n.epoch.checkRevocation(err)
+	if isTransient(err) {
+		n.client.config.Logger.Debug("retrying", "file", n.id, "error", err)
+		n.stepDelay.wait(n.client.lifetime)
+		err = nil
+	} else {
+		n.stepDelay = 0
+	}
+
+	n.mutex.Lock()
+	n.isStepRunning = false
+	if request != nil {
+		if err != nil {
+			request.file.recordError(err)
+			request.finish(err)
+		}
+		if len(n.recalls) > 0 && n.isUsable() {
+			// Use the grant before returning it, or two hosts could recall each other forever.
+			n.startWaitingRequests()
+		}
+	}
+	n.advanceAndUnlock()
+}

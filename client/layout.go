@@ -1,0 +1,247 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+const (
+	initialGrantSize = 1 << 20
+	maxGrantSize     = 64 << 20
+	// unlimitedGrantSize is the range asked for where that conflicts with no other
+	// host. The size limit of the reply usually ends it sooner.
+	unlimitedGrantSize = 1 << 40
+	// maxConcurrentAllocations bounds the waiting writes that one step allocates for.
+	maxConcurrentAllocations = 32
+)
+
+// grantPolicy sizes the layouts of a file that other hosts may write. Large
+// grants save calls and small ones avoid conflicts, so the size doubles while
+// access is sequential and drops to one block at a recall. Grants are aligned
+// to their size, which keeps them inside a power-of-two partition of the file.
+type grantPolicy struct {
+	size    base.FileOffset
+	lastEnd base.FileOffset
+}
+
+func (p *grantPolicy) chooseEnd(blocks base.FileRange) base.FileOffset {
+	if blocks.Start == p.lastEnd && blocks.Start > 0 {
+		p.size = min(2*p.size, maxGrantSize)
+	}
+	p.lastEnd = extentio.AlignOutward(blocks, p.size).End
+	return p.lastEnd
+}
+
+// mustMediate reports whether a request that lacks a layout or a session should go through the server.
+func (n *inode) mustMediate(until time.Time) bool {
+	return n.client.config.DisableDirectIO || time.Now().Before(until)
+}
+
+// prepareDirectIO gets the layout and the sessions that request lacks. If
+// either is refused, such requests go through the server for a while.
+func (n *inode) prepareDirectIO(request *Request) error {
+	var err error
+	if missing, isMissing := n.findMissingBlocks(request); isMissing {
+		var others sync.WaitGroup
+		for _, allocation := range n.planOtherAllocations(request, missing) {
+			// A failure shows again when that write reaches the head of the queue.
+			others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, allocation)) })
+		}
+		err = n.fetchLayout(request.file, missing)
+		others.Wait()
+	}
+	if err == nil {
+		err = n.linkUnits(n.appendUnlinkedUnits(nil, getRequiredRange(request)))
+	}
+
+	isRefused := errors.Is(err, errUnreachable) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, nfsv4.NFS4ERR_BADLAYOUT)
+	switch retryTime := time.Now().Add(reachabilityProbeInterval); {
+	case request.isMutation() && isRefused:
+		n.mediateWritesUntil = retryTime
+	case !request.isMutation() && (isRefused || nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS)):
+		n.mediateReadsUntil = retryTime
+	default:
+		return request.file.detectBarring(err)
+	}
+	return nil
+}
+
+// findMissingBlocks plans the LAYOUTGET for the first part of request that the cached extents do not permit.
+func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutRequest, isMissing bool) {
+	blocks := extentio.AlignOutward(getRequiredRange(request), base.BlockSize)
+	for extent := range n.extents.Clip(blocks) {
+		if extent.Range.Start != blocks.Start || request.isMutation() && !n.canMutate(request, extent) {
+			break
+		}
+		blocks.Start = extent.Range.End
+	}
+	if blocks.IsEmpty() {
+		return plan, false
+	}
+
+	plan = nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: blocks}
+	if request.Operation == OperationWrite {
+		plan.MinLength = blocks.Length()
+	} else if !n.hasTakenImage {
+		plan.Mode = base.IOModeRead
+	}
+	switch _, isCached := n.extents.Find(blocks.Start); {
+	case n.hasTakenImage && isCached:
+		plan.Range.End += maxGrantSize // Enough for the new extent; the rest is known.
+	case n.hasTakenImage || plan.Mode == base.IOModeRead && (request.file.isImage() || n.grant.size >= initialGrantSize):
+		plan.Range.End += unlimitedGrantSize
+	default:
+		plan.Range.End = n.grant.chooseEnd(blocks)
+	}
+	return plan, true
+}
+
+// planOtherAllocations looks behind head for writes to an image that need space
+// too, so that their allocations share a Raft commit.
+func (n *inode) planOtherAllocations(head *Request, headPlan nfsclient.LayoutRequest) []nfsclient.LayoutRequest {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	plans := []nfsclient.LayoutRequest{headPlan}
+	request := head.next
+	for count := 0; n.hasTakenImage && request != nil && count < maxConcurrentAllocations; request, count = request.next, count+1 {
+		if request.Operation != OperationWrite || request.file != head.file || request.isFinished || request.remaining.End > n.size {
+			continue
+		}
+		plan, isMissing := n.findMissingBlocks(request)
+		if isMissing && !slices.ContainsFunc(plans, func(other nfsclient.LayoutRequest) bool {
+			return other.Range.Start/initialGrantSize == plan.Range.Start/initialGrantSize
+		}) {
+			plans = append(plans, plan)
+		}
+	}
+	return plans[1:]
+}
+
+// fetchLayout performs one LAYOUTGET and caches its extents.
+func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
+	minSize := n.getUncommittedSize()
+	n.mutex.Lock()
+	stateID := n.layoutStateID
+	n.mutex.Unlock()
+	if stateID.IsZero() {
+		stateID = file.stateID
+	}
+	layout, err := n.epoch.session.GetLayout(n.client.lifetime, n.id, stateID, plan)
+	if err != nil {
+		return err
+	}
+	granted := extentio.Map(layout.Extents)
+	if _, isGranted := granted.Find(plan.Range.Start); !isGranted {
+		return fmt.Errorf("LAYOUTGET returned no extent at offset %d", plan.Range.Start)
+	} else if layout.Key != n.epoch.key {
+		return fmt.Errorf("layout is for key %v: %w", layout.Key, companion.ERR_KEY_REVOKED)
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.layoutStateID.Update(layout.StateID)
+	n.updateSize(layout.FileSize, minSize)
+	span := base.FileRange{Start: granted[0].Range.Start, End: granted[len(granted)-1].Range.End}
+	for cached := range n.extents.Clip(span) {
+		if extentio.IsWritable(cached) { // It may have writes that the server does not know of.
+			granted.Insert(cached)
+		}
+	}
+	n.extents.Replace(span, granted...)
+	return nil
+}
+
+// addWriter prepares the log for the writes of a File, and takes the image if it is one.
+func (n *inode) addWriter(request *Request) error {
+	file := request.file
+	writers := append(slices.Clip(n.writers), file)
+	if file.isImage() {
+		if err := n.takeImage(file); err != nil {
+			return err
+		}
+		writers = []*File{file}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if file.isWriter {
+		return nil
+	}
+	return n.setWriters(writers)
+}
+
+// takeImage makes file the writing attachment, which bars all older ones (safety rule 8).
+func (n *inode) takeImage(file *File) error {
+	if n.hasTakenImage && !file.isWriter { // A write layout belongs to one attachment.
+		if err := n.returnLayout(base.WholeFile(), n.layoutStateID); err != nil {
+			return err
+		}
+	}
+	n.forgetLayout(base.WholeFile())
+	session, layoutKey := n.epoch.session, n.epoch.key
+	if n.client.config.DisableDirectIO {
+		layoutKey = 0
+	}
+	if err := session.Companion.TakeImage(n.client.lifetime, session.ClientID, layoutKey, n.id, file.attachment); err != nil {
+		return fmt.Errorf("take image: %w", err)
+	}
+	n.hasTakenImage = true
+	return nil
+}
+
+// forgetLayout stops the use of fileRange. It is called by a step.
+func (n *inode) forgetLayout(fileRange base.FileRange) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.extents.Remove(fileRange)
+	n.hasTakenImage = false
+}
+
+func (n *inode) returnRecalledLayout(*Request) error {
+	n.mutex.Lock()
+	recall := n.recalls[0]
+	n.mutex.Unlock()
+	if recall.StateID.Other == n.layoutStateID.Other {
+		recall.StateID.Update(n.layoutStateID)
+	}
+	n.grant.size = base.BlockSize
+	if err := n.returnLayout(recall.Range, recall.StateID); err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	n.recalls = n.recalls[1:]
+	n.mutex.Unlock()
+	n.client.releaseInode(n)
+	return nil
+}
+
+// returnLayout gives up fileRange, which must be drained (safety rule 6). Its
+// error is transient: any other means that the server holds nothing under stateID.
+func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID) error {
+	n.forgetLayout(fileRange)
+	if stateID.IsZero() {
+		return nil
+	}
+	remaining, err := n.epoch.session.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
+	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
+		return err
+	}
+	if err == nil || stateID.Other == n.layoutStateID.Other {
+		n.mutex.Lock()
+		n.layoutStateID = remaining
+		n.mutex.Unlock()
+		if remaining.IsZero() {
+			n.forgetLayout(base.WholeFile())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// maxMediatedRequestCount bounds the waiting requests that one step sends through the server.
+const maxMediatedRequestCount = 64
+
+// mutateThroughServer sends a mutation, and the writes that wait behind it,
+// through the server. They are durable when they complete, so nothing is
+// retained: without a layout, no recall would come to save it before a takeover.
+func (n *inode) mutateThroughServer(head *Request) error {
+	requests := n.collectMediatedRequests(head)
+	var err error
+	if head.isZeroing() {
+		err = n.epoch.session.Deallocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
+	} else {
+		var writes []nfsclient.Write
+		for _, request := range requests {
+			offset := request.remaining.Start
+			for data := range slices.Chunk(request.getData(request.remaining), nfs.MaxIOSize) {
+				writes = append(writes, nfsclient.Write{Offset: offset, Data: data})
+				offset += base.FileOffset(len(data))
+			}
+		}
+		err = n.writeThroughServer(head.file, writes)
+	}
+	if err != nil {
+		// The error may belong to any of the requests, so each is repeated by itself.
+		if len(requests) > 1 && !isTransient(err) {
+			head.isIsolated, err = true, errTransient
+		}
+		return head.file.detectBarring(err)
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, request := range requests {
+		if request.finish(nil); request.remaining.End > n.size {
+			n.updateSize(request.remaining.End, 0)
+		}
+	}
+	return nil
+}
+
+// collectMediatedRequests returns head and the writes that can go with it, and
+// forgets their extents, which the server is about to change (safety rule 6).
+func (n *inode) collectMediatedRequests(head *Request) []*Request {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	requests := []*Request{head}
+	canBatch := head.Operation == OperationWrite && !head.isIsolated
+	for next := head.next; canBatch && next != nil && len(requests) < maxMediatedRequestCount; next = next.next {
+		if next.Operation == OperationSync {
+			continue
+		}
+		canBatch = next.Operation == OperationWrite && next.file == head.file && !next.isFinished &&
+			!next.remaining.IsEmpty() && (next.remaining.End <= n.size || !head.file.isImage())
+		if canBatch {
+			requests = append(requests, next)
+		}
+	}
+	for _, request := range requests {
+		n.extents.Remove(extentio.AlignOutward(request.remaining, base.BlockSize))
+	}
+	return requests
+}
+
+func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
+	for _, write := range writes {
+		n.client.counters.mediatedWriteBytes.Add(uint64(len(write.Data)))
+	}
+	return n.epoch.session.WriteDurably(n.client.lifetime, n.id, file.stateID, writes)
+}
+
+// startMediatedRead reads through the server, once the server can see the
+// retained writes that matter. Such reads run concurrently, and are not steps.
+func (n *inode) startMediatedRead(request *Request) (isStarted bool) {
+	if _, hasOverlap := n.log.FindOverlap(request.remaining, n.log.End()); hasOverlap || n.size > n.committedSize && !n.log.IsEmpty() {
+		n.flush()
+		return false
+	}
+	n.mediatedReadCount++
+	go n.runMediatedRead(n.epoch.session, request.file.stateID, request)
+	return true
+}
+
+func (n *inode) runMediatedRead(session *nfsclient.Session, stateID nfsclient.StateID, request *Request) {
+	var err error
+	if request.Operation == OperationRead {
+		err = n.readThroughServer(session, stateID, request)
+	} else {
+		err = n.seekThroughServer(session, stateID, request)
+	}
+	mustRetry := isTransient(err)
+	if mustRetry {
+		sleep(n.client.lifetime, serverRetryDelay)
+	}
+
+	n.mutex.Lock()
+	if n.mediatedReadCount--; mustRetry {
+		n.waiting.pushFront(request)
+	} else {
+		n.complete(request, err)
+	}
+	n.advanceAndUnlock()
+}
+
+func (n *inode) readThroughServer(session *nfsclient.Session, stateID nfsclient.StateID, request *Request) error {
+	byteCount, err := session.Read(n.client.lifetime, n.id, stateID, request.remaining.Start, request.getData(request.remaining))
+	if err != nil {
+		return err
+	}
+	n.client.counters.mediatedReadBytes.Add(uint64(byteCount))
+	request.remaining = base.NewRange(request.remaining.Start, uint64(byteCount))
+	return nil
+}
+
+// seekThroughServer finds the first region of a listing.
+func (n *inode) seekThroughServer(session *nfsclient.Session, stateID nfsclient.StateID, request *Request) error {
+	start := request.remaining.Start
+	end, err := session.Seek(n.client.lifetime, n.id, stateID, start, nfsv4.NFS4_CONTENT_DATA)
+	isHole := end > start
+	if err == nil && !isHole {
+		end, err = session.Seek(n.client.lifetime, n.id, stateID, start, nfsv4.NFS4_CONTENT_HOLE)
+	}
+	if err == nil && end <= start { // The file changed between the two calls.
+		err = errTransient
+	}
+	request.regions = []Region{{int64(start), int64(min(end, request.remaining.End) - start), isHole}}
+	return err
+}

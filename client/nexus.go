@@ -1,0 +1,260 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/scsi"
+)
+
+const (
+	// unitSilenceTimeout ends a session whose unit answers neither commands nor pings.
+	unitSilenceTimeout = 1500 * time.Millisecond
+	// portalLookupTimeout bounds the wait for the server before a login at the last known portals.
+	portalLookupTimeout = 2 * time.Second
+	// fallbackTimeout is how long logins must fail, at a unit that the server
+	// reaches, before its data goes through the server.
+	fallbackTimeout = 3 * time.Second
+	// reachabilityProbeInterval is the time between logins at an unreachable unit.
+	reachabilityProbeInterval = time.Second
+
+	deviceIdentificationPage = 0x83
+	maxIdentificationSize    = 4096
+)
+
+// errUnreachable means that the server reaches a unit and this host does not,
+// and that no command of the current epoch can be outstanding there.
+var errUnreachable = fmt.Errorf("%w: unit is unreachable from this host", errTransient)
+
+// unit is what the client remembers about a unit across epochs.
+type unit struct {
+	lastSession   atomic.Pointer[initiator.Session]
+	isUnreachable atomic.Bool
+}
+
+// getFlushCounter returns the highest flush counter seen, which proves a later rollback (safety rule 13).
+func (u *unit) getFlushCounter() base.FlushCounter {
+	if session := u.lastSession.Load(); session != nil {
+		return session.FlushCounter()
+	}
+	return 0
+}
+
+func (c *Client) getUnit(id base.UnitID) *unit {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.units[id] == nil {
+		c.units[id] = &unit{}
+	}
+	return c.units[id]
+}
+
+// nexus is the registration of one epoch's key on one unit. Its successive
+// sessions share an ISID, so each login settles the commands of the one before
+// (safety rule 6).
+type nexus struct {
+	epoch *epoch
+	id    base.UnitID
+	unit  *unit
+
+	mutex   sync.Mutex
+	attempt *loginAttempt // The newest, running or not.
+
+	// Owned by the running attempt.
+	parameters       *companion.UnitLogin
+	isKeyConfirmed   bool
+	unreachableSince time.Time
+}
+
+type loginAttempt struct {
+	done    chan struct{}
+	session *initiator.Session
+	err     error
+}
+
+// hasFailed reports whether the attempt is over and has left no live session.
+func (a *loginAttempt) hasFailed() bool {
+	return isClosed(a.done) && (a.err != nil || a.session.Err() != nil)
+}
+
+func (e *epoch) getNexus(id base.UnitID) *nexus {
+	unit := e.client.getUnit(id)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.nexuses[id] == nil {
+		e.nexuses[id] = &nexus{epoch: e, id: id, unit: unit}
+	}
+	return e.nexuses[id]
+}
+
+// connectAllUnits logs in ahead of need, which keeps registration out of the first write to an image.
+func (e *epoch) connectAllUnits() {
+	units, err := e.session.Companion.GetUnits(e.lifetime, e.session.ClientID, e.key, 0)
+	e.checkRevocation(err)
+	for _, parameters := range units {
+		e.getNexus(base.UnitID(parameters.Unit)).startLogin(&parameters)
+	}
+}
+
+// getUnitSession returns a live session to a unit, making at most one attempt to log in.
+func (e *epoch) getUnitSession(id base.UnitID) (*initiator.Session, error) {
+	x := e.getNexus(id)
+	attempt := x.startLogin(nil)
+	if x.unit.isUnreachable.Load() {
+		return nil, errUnreachable // The attempt goes on as a probe.
+	}
+	<-attempt.done
+	return attempt.session, attempt.err
+}
+
+// startLogin returns the current attempt, or starts one if that has failed.
+// parameters are fetched unless they are given.
+func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.attempt == nil || x.attempt.hasFailed() {
+		attempt := &loginAttempt{done: make(chan struct{})}
+		x.attempt = attempt
+		go func() {
+			defer close(attempt.done)
+			attempt.session, attempt.err = x.connect(parameters)
+			x.epoch.checkRevocation(attempt.err)
+		}()
+	}
+	return x.attempt
+}
+
+func (x *nexus) connect(parameters *companion.UnitLogin) (*initiator.Session, error) {
+	var lookupError error
+	if parameters != nil {
+		x.parameters = parameters
+	} else if lookupError = x.fetchParameters(); lookupError != nil && (x.parameters == nil || !errors.Is(lookupError, errTransient)) {
+		return nil, lookupError
+	}
+	startTime := time.Now()
+	session, err := x.logIn()
+	if err != nil {
+		x.recordLoginFailure(startTime, lookupError == nil, err)
+		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
+	}
+	x.unreachableSince = time.Time{}
+	if err := x.establishKey(session); err != nil {
+		session.Close()
+		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
+	}
+	if x.unit.isUnreachable.Swap(false) {
+		x.epoch.client.config.Logger.Info("returning to direct I/O", "unit", x.id)
+	}
+	return session, nil
+}
+
+// fetchParameters asks for the current portals. It succeeds only if the server reaches the unit.
+func (x *nexus) fetchParameters() error {
+	ctx, cancel := context.WithTimeoutCause(x.epoch.lifetime, portalLookupTimeout, errTransient)
+	defer cancel()
+	units, err := x.epoch.session.Companion.GetUnits(ctx, x.epoch.session.ClientID, x.epoch.key, x.id)
+	if err == nil && len(units) != 1 {
+		err = fmt.Errorf("server listed %d units, expected 1", len(units))
+	}
+	if err != nil {
+		return fmt.Errorf("look up unit %d: %w", x.id, err)
+	}
+	x.parameters = &units[0]
+	return nil
+}
+
+// logIn opens a session that ends with the epoch.
+func (x *nexus) logIn() (*initiator.Session, error) {
+	session, err := initiator.Login(x.epoch.lifetime, initiator.Config{
+		InitiatorName:  x.parameters.InitiatorName,
+		TargetName:     x.parameters.TargetName,
+		Portals:        x.parameters.Portals,
+		LUN:            uint16(x.parameters.Lun),
+		ISID:           iscsi.NewISID(x.epoch.key),
+		CHAP:           initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
+		FlushCounter:   max(x.unit.getFlushCounter(), base.FlushCounter(x.parameters.FlushCounter)),
+		SilenceTimeout: unitSilenceTimeout,
+		Dial:           x.epoch.client.config.DialUnit,
+	})
+	if err != nil {
+		return nil, err
+	}
+	x.unit.lastSession.Store(session)
+	go func() {
+		select {
+		case <-x.epoch.lifetime.Done():
+			session.Close()
+		case <-session.Done():
+		}
+	}()
+	return session, nil
+}
+
+// establishKey makes session usable for I/O. A fence may come between the issue
+// of a key and its registration, so the server confirms the key after it is
+// registered, and it is never registered again once used (safety rule 3).
+func (x *nexus) establishKey(session *initiator.Session) error {
+	ctx, key, server := x.epoch.lifetime, x.epoch.key, x.epoch.session
+	if mutation.IsDisabled(mutation.RetirePreemptedKey) {
+		return session.Register(ctx, key)
+	}
+	if x.isKeyConfirmed {
+		// This also clears the unit attentions of a new session.
+		return session.ExecuteRetrying(ctx, &new(extentio.CommandList).AddKeyCheck(x.id)[0].Command)
+	}
+	if err := x.verifyIdentity(session); err != nil {
+		return err
+	}
+	if err := session.Register(ctx, key); err != nil {
+		return fmt.Errorf("register key %v: %w", key, err)
+	}
+	if err := server.Companion.ConfirmKey(ctx, server.ClientID, key); err != nil {
+		return fmt.Errorf("confirm key %v: %w", key, err)
+	}
+	x.isKeyConfirmed = true
+	return nil
+}
+
+// verifyIdentity checks that session leads to the logical unit that layouts
+// name (RFC 8154 §2.3.1), since a target may map LUNs differently for each initiator.
+func (x *nexus) verifyIdentity(session *initiator.Session) error {
+	volume, err := x.epoch.session.GetDeviceInfo(x.epoch.lifetime, base.NewDeviceID(x.id, x.epoch.key))
+	if err != nil {
+		return err
+	}
+	inquiry := scsi.NewInquiryVPD(deviceIdentificationPage, maxIdentificationSize)
+	page, err := session.Query(x.epoch.lifetime, inquiry, 0, maxIdentificationSize)
+	if err == nil && !bytes.Contains(page, volume.Designator) {
+		err = fmt.Errorf("LUN %d at %s does not have designator %x", x.parameters.Lun, session.Portal(), volume.Designator)
+	}
+	return err
+}
+
+// recordLoginFailure falls back to the server once only this host has failed to reach the unit for fallbackTimeout.
+func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, cause error) {
+	switch {
+	case !isReachedByServer || x.epoch.lifetime.Err() != nil:
+		x.unreachableSince = time.Time{}
+	case x.unreachableSince.IsZero():
+		x.unreachableSince = startTime
+	case startTime.Sub(x.unreachableSince) >= fallbackTimeout:
+		if x.isKeyConfirmed {
+			// Without a new login, only a preempt settles the last session's commands.
+			x.epoch.revoke(errUnreachable)
+		}
+		if !x.unit.isUnreachable.Swap(true) {
+			x.epoch.client.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/scsi"
+)
+
+// maxListedExtentCount bounds the work of one ListRegions.
+const maxListedExtentCount = 1024
+
+// Region is a run of a file that either has storage or reads as zeros.
+type Region struct {
+	Offset, Length int64
+	IsHole         bool
+}
+
+// directRead is a read whose commands are in flight.
+//
+// No read is answered from memory alone, because this host may have been paused
+// and fenced (safety rule 12). A read of retained data goes to the unit, ordered
+// behind those writes, and a read of a hole sends a command that checks the key.
+type directRead struct {
+	inode        *inode
+	request      *Request
+	commands     extentio.CommandList
+	sectorBuffer []byte // The whole sectors of an unaligned read.
+	pendingCount int
+	err          error
+}
+
+// startRead starts a read or a listing of regions.
+func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) {
+	required := getRequiredRange(request)
+	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.appendUnlinkedUnits(nil, required)) > 0 {
+		if n.mustMediate(n.mediateReadsUntil) || request.file.isBarred {
+			return nil, n.startMediatedRead(request)
+		}
+		return (*inode).prepareDirectIO, false
+	}
+	read := popLast(&n.freeReads)
+	if read == nil {
+		read = &directRead{inode: n}
+	}
+	read.request = request
+
+	hasOverlap := false
+	if request.Operation == OperationRead {
+		hasOverlap = read.addCommands()
+	} else {
+		request.regions = listRegions(n.extents, request.remaining)
+	}
+	if len(read.commands.Commands()) == 0 {
+		if mutation.IsDisabled(mutation.ConfirmLocalReads) {
+			read.finish()
+			return nil, true
+		}
+		extent, _ := n.extents.Find(required.Start)
+		read.commands.AddKeyCheck(extent.Unit)
+	}
+	read.pendingCount = n.enqueueCommands(read.commands.Commands(), read, hasOverlap)
+	return nil, true
+}
+
+// getRequiredRange returns the part of a request whose extents must be cached before it can start.
+func getRequiredRange(request *Request) base.FileRange {
+	if request.Operation == OperationRead || request.Operation == OperationWrite {
+		return request.remaining
+	}
+	return base.NewRange(request.remaining.Start, 1)
+}
+
+// addCommands builds the commands of the read, and reports whether they must be ordered behind retained writes.
+func (r *directRead) addCommands() (hasOverlap bool) {
+	n, request := r.inode, r.request
+	sectors, data := extentio.AlignOutward(request.remaining, base.SectorSize), request.getData(request.remaining)
+	if sectors != request.remaining {
+		r.sectorBuffer = make([]byte, sectors.Length())
+		data = r.sectorBuffer
+	}
+	r.commands.AddRead(n.extents, sectors.Start, data)
+	n.client.counters.directReadBytes.Add(request.remaining.Length())
+	sequence, hasOverlap := n.log.FindOverlap(sectors, n.log.End())
+	if hasOverlap && sequence >= n.sentEnd {
+		n.sendHeldRecords()
+	}
+	return hasOverlap
+}
+
+// listRegions describes the prefix of bounds that extents maps without a gap.
+func listRegions(extents extentio.Map, bounds base.FileRange) (regions []Region) {
+	extentCount := 0
+	for extent := range extents.Clip(bounds) {
+		if extentCount++; extent.Range.Start != bounds.Start || extentCount > maxListedExtentCount {
+			break
+		}
+		bounds.Start = extent.Range.End
+		region := Region{int64(extent.Range.Start), int64(extent.Range.Length()), !extentio.HasData(extent)}
+		if last := len(regions) - 1; last >= 0 && regions[last].IsHole == region.IsHole {
+			regions[last].Length += region.Length
+		} else {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
+
+// Complete implements initiator.Completer.
+func (r *directRead) Complete(command *initiator.Command, err error) {
+	n := r.inode
+	n.mutex.Lock()
+	n.inFlightCount--
+	if r.err == nil {
+		r.err = extentio.CheckResult(command, err)
+	}
+	if r.pendingCount--; r.pendingCount == 0 {
+		r.finish()
+	}
+	n.advanceAndUnlock()
+}
+
+func (r *directRead) finish() {
+	n, request := r.inode, r.request
+	if r.sectorBuffer != nil {
+		copy(request.getData(request.remaining), r.sectorBuffer[request.remaining.Start%base.SectorSize:])
+	}
+	if n.checkReadResult(r.err) {
+		n.complete(request, r.err)
+	} else {
+		n.waiting.pushFront(request)
+	}
+	r.commands.Reset()
+	r.request, r.sectorBuffer, r.err = nil, nil, nil
+	n.freeReads = append(n.freeReads, r)
+}
+
+// checkReadResult reports whether a read's result stands. If not, it is repeated after
+// a recovery. That includes a successful read, if a write before it may have failed.
+func (n *inode) checkReadResult(err error) (isFinal bool) {
+	if err != nil {
+		if key := scsi.GetSense(err).Key; key != scsi.MediumError && key != scsi.HardwareError && key != scsi.IllegalRequest {
+			n.epoch.checkRevocation(err)
+			n.mustRecover = true
+		}
+	}
+	return !n.mustRecover
+}

@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// recoverSessions is the step that follows a failed command or a revoked key,
+// once nothing is in flight. It sends all retained records again, in order,
+// after the old copies have been settled (safety rules 6 and 10):
+//
+//   - While the key is live, a new login settles them. The layouts still hold,
+//     so the records go straight to the units.
+//   - Once the key is revoked, its preempt settles them, and the layouts and
+//     uncommitted extents are gone. The server regrants the ranges only after
+//     that preempt, and only if no other writer has touched them (safety rule 9).
+//     The records then go through the server, which allocates for them, and
+//     which also works if an unreachable unit was the reason for the revocation.
+func (n *inode) recoverSessions(*Request) error {
+	// A unit that accepts logins but fails every write must not cause a busy loop.
+	if time.Since(n.lastRecoveryTime) > time.Second {
+		n.recoveryDelay = 0
+	}
+	n.recoveryDelay.wait(n.client.lifetime)
+	n.lastRecoveryTime = time.Now()
+
+	err := n.adoptCurrentEpoch()
+	if err == nil && n.mustRegrant {
+		err = n.replayThroughServer()
+	} else if err == nil {
+		err = n.replayDirectly()
+	}
+	switch {
+	case err == nil:
+	case n.client.lifetime.Err() != nil:
+		n.abandonRequests(context.Cause(n.client.lifetime))
+	case isTransient(err) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC):
+		n.recoveryDelay = 0 // The step's own delay applies.
+		return fmt.Errorf("%w: replay: %w", errTransient, err)
+	default:
+		return n.dropRetainedWrites(err)
+	}
+	return nil
+}
+
+func (n *inode) adoptCurrentEpoch() error {
+	current, err := n.client.waitForEpoch(n.client.lifetime)
+	if err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.links = nil
+	if n.epoch != current {
+		n.epoch, n.mustRegrant = current, !n.log.IsEmpty()
+		n.extents, n.hasTakenImage, n.layoutStateID = nil, false, nfsclient.StateID{}
+	}
+	return nil
+}
+
+// mergeBatches replaces all batches by an empty one, and returns their syncs and layout updates.
+func (n *inode) mergeBatches() (syncs requestQueue, update layoutUpdate) {
+	for _, b := range append(n.flushingBatches, n.openBatch) {
+		syncs.pushAll(&b.syncs)
+		update.absorb(&b.update)
+	}
+	n.flushingBatches, n.openBatch = nil, n.newBatch()
+	n.flushedEnd, n.sentEnd = n.log.Start(), n.log.Start()
+	return syncs, update
+}
+
+func (n *inode) replayDirectly() error {
+	var units []base.UnitID
+	for record := range n.log.All() {
+		units = n.appendUnlinkedUnits(units, record.Range)
+	}
+	if err := n.linkUnits(units); err != nil {
+		return err
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.mustRecover = false
+	if n.log.IsEmpty() {
+		return nil
+	}
+	n.client.counters.replayCount.Add(1)
+	sentEnd := n.sentEnd
+	syncs, update := n.mergeBatches()
+	n.openBatch.syncs, n.openBatch.update = syncs, update
+	if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
+		n.sentEnd, n.links[0].needsFlush = sentEnd, true
+	}
+	n.flush()
+	return nil
+}
+
+func (n *inode) replayThroughServer() error {
+	file := n.writers[0]
+	if err := n.regrantRetainedRanges(file); err != nil {
+		return err
+	}
+	n.client.counters.replayCount.Add(1)
+	var writes []nfsclient.Write
+	for record := range n.log.All() {
+		if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
+			break
+		}
+		if record.Data != nil {
+			data := record.Data[:len(record.Data)-int(record.PaddingSize)]
+			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
+			continue
+		}
+		err := n.writeThroughServer(file, writes)
+		if writes = nil; err == nil {
+			err = n.epoch.session.Deallocate(n.client.lifetime, n.id, file.stateID, record.Range)
+		}
+		if err != nil {
+			return file.detectBarring(err)
+		}
+	}
+	if err := n.writeThroughServer(file, writes); err != nil {
+		return file.detectBarring(err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.releaseAllRecords(nil)
+	return nil
+}
+
+// regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
+func (n *inode) regrantRetainedRanges(file *File) error {
+	isImageWriter, err := file.open()
+	switch {
+	case err != nil:
+		return err
+	case file.isBarred || file.isImage() && !isImageWriter:
+		return companion.ERR_BARRED
+	case file.isImage():
+		return n.takeImage(file)
+	}
+	var ranges extentio.Map
+	for record := range n.log.All() {
+		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
+	}
+	session := n.epoch.session
+	for _, extent := range ranges {
+		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, extent.Range); err != nil {
+			return fmt.Errorf("regrant bytes %d to %d: %w", extent.Range.Start, extent.Range.End, err)
+		}
+	}
+	return nil
+}
+
+// releaseAllRecords ends a recovery with an empty log, and completes the pending syncs with result.
+func (n *inode) releaseAllRecords(result error) {
+	n.log.Release(n.log.End())
+	syncs, _ := n.mergeBatches()
+	n.completeAll(&syncs, result)
+	n.mustRecover, n.mustRegrant = false, false
+}
+
+func (n *inode) completeAll(requests *requestQueue, result error) {
+	for request := requests.pop(); request != nil; request = requests.pop() {
+		n.complete(request, result)
+	}
+}
+
+// dropRetainedWrites fails, for good, the Files whose completed writes can no longer be saved.
+func (n *inode) dropRetainedWrites(cause error) error {
+	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
+		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)
+	}
+	for _, file := range n.writers {
+		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)
+		if err := file.createLossMarker(); err != nil {
+			return fmt.Errorf("%w: %w", errTransient, err)
+		}
+	}
+	n.forgetLayout(base.WholeFile())
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, file := range n.writers {
+		file.lossError = cause
+	}
+	n.size = n.committedSize
+	n.releaseAllRecords(cause)
+	return nil
+}
+
+// abandonRequests fails everything because the client is closed. The records stay in the retention directory.
+func (n *inode) abandonRequests(cause error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	cause = errors.Join(cause, n.log.Close())
+	syncs, _ := n.mergeBatches()
+	n.completeAll(&syncs, cause)
+	n.completeAll(&n.waiting, cause)
+	n.recalls = nil
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// maxFileSize keeps every offset representable as an int64.
+const maxFileSize = math.MaxInt64
+
+// Operation is the kind of a Request.
+type Operation uint8
+
+const (
+	// OperationRead fills Data from Offset. It observes every write that
+	// completed before it was submitted. A read that reaches past the end of
+	// the file completes with io.EOF, and ByteCount tells how much it read.
+	OperationRead Operation = iota + 1
+	// OperationWrite writes Data at Offset. It completes once space is allocated
+	// and the client has retained a copy; only a later sync makes it durable.
+	OperationWrite
+	// OperationSync completes once every write, discard and zeroing that was
+	// submitted before it, and that did not fail, is durable.
+	OperationSync
+	// OperationDiscard makes Length bytes from Offset read as zeros, and
+	// releases their storage.
+	OperationDiscard
+	// OperationWriteZeroes makes Length bytes from Offset read as zeros. It
+	// neither allocates nor frees extents.
+	OperationWriteZeroes
+
+	// The remaining operations exist so that they are ordered with the others.
+	operationOpen
+	operationListRegions
+	operationTruncate
+	operationClose
+)
+
+var operationNames = map[Operation]string{
+	OperationRead: "read", OperationWrite: "write", OperationSync: "sync",
+	OperationDiscard: "discard", OperationWriteZeroes: "write zeroes",
+	operationOpen: "open", operationListRegions: "list regions", operationTruncate: "truncate", operationClose: "close",
+}
+
+func (o Operation) String() string { return cmp.Or(operationNames[o], "invalid operation") }
+
+// Request is one asynchronous operation. From Submit until OnComplete is
+// called, the request and its Data belong to the client; then both may be reused.
+type Request struct {
+	Operation Operation
+	// Offset is the first byte of the operation. It needs no alignment.
+	Offset int64
+	// Data is the source of a write or the destination of a read.
+	Data []byte
+	// Length is the byte count of a discard or a zeroing.
+	Length int64
+	// OnComplete is called exactly once, possibly before Submit returns. Calls
+	// for one File never overlap. It may call Submit, and must not block.
+	OnComplete func(request *Request, err error)
+
+	requestState
+}
+
+// requestState is the client's progress on a Request. inode.mutex guards it.
+type requestState struct {
+	next *Request // Link of the one requestQueue that holds the request.
+	file *File
+	// remaining is the part of a mutation that is not yet retained, or the
+	// part of a read that lies inside the file.
+	remaining     base.FileRange
+	isSizeCurrent bool // The file size was fetched after Submit.
+	isIsolated    bool // It must not share a compound with other writes.
+	isFinished    bool // Finished while waiting; err is its result.
+	err           error
+
+	cancellation <-chan struct{} // Closed when a blocking caller has left.
+	regions      []Region        // Result of operationListRegions.
+}
+
+// ByteCount returns the number of bytes that a completed read or write transferred.
+func (r *Request) ByteCount() int {
+	switch {
+	case r.err == nil:
+		return len(r.Data)
+	case r.err == io.EOF: //nolint:errorlint // io.EOF is never wrapped.
+		return int(r.remaining.Length())
+	}
+	return 0
+}
+
+// initialize resets the client's state. An invalid request is left finished, with its error.
+func (r *Request) initialize(file *File) {
+	r.requestState = requestState{file: file}
+	switch r.Operation {
+	case OperationSync:
+	case OperationRead, OperationWrite:
+		r.setLength(int64(len(r.Data)))
+	case OperationDiscard, OperationWriteZeroes:
+		r.setLength(r.Length)
+	default:
+		r.finish(fmt.Errorf("operation %d: %w", r.Operation, errors.ErrUnsupported))
+	}
+}
+
+func (r *Request) setLength(length int64) {
+	if r.Offset < 0 || length < 0 || length > maxFileSize-r.Offset {
+		r.finish(fmt.Errorf("offset %d, length %d: %w", r.Offset, length, ErrOutOfRange))
+		return
+	}
+	r.remaining = base.NewRange(base.FileOffset(r.Offset), uint64(length))
+}
+
+// finish sets the result of a request that is still waiting.
+func (r *Request) finish(err error) { r.isFinished, r.err = true, err }
+
+// getData returns the part of Data for fileRange, or nil if r is a discard or a zeroing.
+func (r *Request) getData(fileRange base.FileRange) []byte {
+	if r.isZeroing() {
+		return nil
+	}
+	return r.Data[int64(fileRange.Start)-r.Offset:][:fileRange.Length()]
+}
+
+func (r *Request) isZeroing() bool {
+	return r.Operation == OperationDiscard || r.Operation == OperationWriteZeroes
+}
+
+func (r *Request) isMutation() bool { return r.Operation == OperationWrite || r.isZeroing() }
+
+// requestQueue is a FIFO linked through the requests, so that queueing does not allocate.
+type requestQueue struct{ head, tail *Request }
+
+func (q *requestQueue) isEmpty() bool { return q.head == nil }
+
+func (q *requestQueue) push(request *Request) {
+	request.next = nil
+	q.pushAll(&requestQueue{request, request})
+}
+
+func (q *requestQueue) pushFront(request *Request) {
+	if q.isEmpty() {
+		q.tail = request
+	}
+	request.next, q.head = q.head, request
+}
+
+// pushAll moves the requests of other to the end of q.
+func (q *requestQueue) pushAll(other *requestQueue) {
+	switch {
+	case other.isEmpty():
+		return
+	case q.isEmpty():
+		q.head = other.head
+	default:
+		q.tail.next = other.head
+	}
+	q.tail, *other = other.tail, requestQueue{}
+}
+
+// pop removes and returns the first request, or nil.
+func (q *requestQueue) pop() *Request {
+	request := q.head
+	if request != nil {
+		q.head = request.next
+	}
+	return request
+}

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// startRequestPastEnd refuses or shortens a request that cannot extend the
+// file. Another host may have extended it without a recall, so it asks first.
+func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStarted bool) {
+	switch {
+	case !request.isSizeCurrent:
+		return (*inode).fetchSize, false
+	case request.isMutation() && request.file.isImage():
+		request.finish(fmt.Errorf("range ends at %d, image size is %d: %w", request.remaining.End, n.size, ErrOutOfRange))
+	default:
+		request.remaining = base.FileRange{Start: min(request.remaining.Start, n.size), End: n.size}
+	}
+	return n.startRequest(request)
+}
+
+func (n *inode) fetchSize(request *Request) error {
+	minSize := n.getUncommittedSize()
+	attributes, err := n.epoch.session.GetAttributes(n.client.lifetime, n.id)
+	if err != nil {
+		return fmt.Errorf("GETATTR: %w", err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.updateSize(attributes.Size, minSize)
+	request.isSizeCurrent = true
+	return nil
+}
+
+// getUncommittedSize returns the size to which unsynced writes extend the file,
+// or 0. A step reads it before it asks the server, since a commit may overtake the answer.
+func (n *inode) getUncommittedSize() base.FileOffset {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.size > n.committedSize && !n.log.IsEmpty() {
+		return n.size
+	}
+	return 0
+}
+
+func (n *inode) updateSize(committedSize, uncommittedSize base.FileOffset) {
+	n.committedSize, n.size = committedSize, max(committedSize, uncommittedSize)
+}
+
+// truncate is the step of Truncate, whose size is the request's offset.
+func (n *inode) truncate(request *Request) error {
+	if err := n.returnLayout(base.WholeFile(), n.layoutStateID); err != nil {
+		return err
+	}
+	size := request.remaining.Start
+	if err := n.epoch.session.Truncate(n.client.lifetime, n.id, request.file.stateID, size); err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.updateSize(size, 0)
+	request.finish(nil)
+	return nil
+}

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/retention"
+)
+
+const (
+	// maxHeldSize is the amount of data at which waiting for a sync no longer saves a socket write.
+	maxHeldSize = 256 << 10
+	// flushesPerLog is the number of flushes that are under way when a log fills without a sync.
+	flushesPerLog = 4
+	// maxZeroingRecordSize bounds the commands that one record turns into.
+	maxZeroingRecordSize = 64 << 20
+	// minDeallocationSize is the smallest discard that goes to the server to free
+	// extents. A smaller one is a zeroing, which releases space only inside the unit.
+	minDeallocationSize = 1 << 20
+
+	minTickInterval = 10 * time.Millisecond
+	// logShrinkTimeout is how long a log stays unused before it gives up its memory.
+	logShrinkTimeout = 10 * time.Second
+)
+
+// startMutation appends as much of a write, discard or zeroing to the log as it can.
+func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
+	if file := request.file; !file.isWriter || file.isImage() && !n.hasTakenImage {
+		return n.afterDrain((*inode).addWriter), false
+	}
+	if request.Operation == OperationDiscard && request.remaining.Length() >= minDeallocationSize && !n.isHole(request.remaining) {
+		return n.afterDrain((*inode).mutateThroughServer), false
+	}
+	for !request.remaining.IsEmpty() {
+		extent, isCached := n.extents.Find(request.remaining.Start)
+		if !isCached || !n.canMutate(request, extent) || n.findLink(extent.Unit) == nil {
+			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.hasTakenImage {
+				return n.afterDrain((*inode).mutateThroughServer), false
+			}
+			return (*inode).prepareDirectIO, false
+		}
+		sectors := getNextRecordRange(request, extent)
+		if sectors.IsEmpty() {
+			return (*inode).patchSector, false
+		}
+		if err := n.retain(retention.Record{Range: sectors, Data: request.getData(sectors)}, extent); errors.Is(err, retention.ErrFull) {
+			return nil, false
+		} else if err != nil {
+			n.complete(request, err)
+			return nil, true
+		}
+		request.remaining.Start = sectors.End
+	}
+	n.complete(request, nil)
+	return nil, true
+}
+
+func (n *inode) isHole(fileRange base.FileRange) bool {
+	extent, isCached := n.extents.Find(fileRange.Start)
+	return isCached && extent.State == base.NoneData && extent.Range.Covers(fileRange)
+}
+
+// canMutate reports whether the layout of extent permits request. A cached hole
+// is known to be under a read-write layout only in an image that has been taken.
+func (n *inode) canMutate(request *Request, extent base.Extent) bool {
+	return extentio.IsWritable(extent) || request.isZeroing() && n.hasTakenImage
+}
+
+// getNextRecordRange returns the whole sectors at the start of the request that
+// fit extent and one record. It is empty if the request starts with a partial sector.
+func getNextRecordRange(request *Request, extent base.Extent) base.FileRange {
+	sectors := request.remaining.Intersect(extent.Range)
+	length := sectors.Length() / base.SectorSize * base.SectorSize
+	switch {
+	case sectors.Start%base.SectorSize != 0:
+		length = 0
+	case request.Operation == OperationWrite:
+		length = min(length, retention.MaxRecordSize)
+	case extent.State != base.NoneData:
+		length = min(length, maxZeroingRecordSize)
+	}
+	return base.NewRange(sectors.Start, length)
+}
+
+// retain appends a record that lies inside extent, and holds it for the next sync.
+func (n *inode) retain(record retention.Record, extent base.Extent) error {
+	if err := n.log.Append(record); err != nil {
+		n.flush()
+		return err
+	}
+	if record.Data != nil {
+		if extent.State == base.InvalidData {
+			// The extent was zeroed before its grant, so all of it is valid from its first write.
+			extent.State = base.ReadWriteData
+			n.extents.Insert(extent)
+			n.openBatch.update.extents.Insert(extent)
+		}
+		if end := record.Range.End - base.FileOffset(record.PaddingSize); end > n.committedSize {
+			n.size = max(n.size, end)
+			n.openBatch.update.size = max(n.openBatch.update.size, end)
+		}
+	}
+	n.heldSize += len(record.Data)
+	n.unflushedSize += len(record.Data)
+	if n.unflushedSize >= n.client.config.MaxRetainedBytes/flushesPerLog ||
+		n.log.End()-n.flushedEnd >= retention.MaxRecordCount/flushesPerLog {
+		n.flush()
+	} else if n.heldSize >= maxHeldSize {
+		n.sendHeldRecords()
+	}
+	return nil
+}
+
+// patchSector retains the first sector of a request that covers it only in
+// part. The layout keeps other hosts out between the read and the write.
+func (n *inode) patchSector(request *Request) error {
+	sector := base.NewRange(request.remaining.Start/base.SectorSize*base.SectorSize, base.SectorSize)
+	data := make([]byte, base.SectorSize)
+	err := n.readSector(sector.Start, data)
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if isFinal := n.checkReadResult(err); !isFinal {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	patch := request.remaining.Intersect(sector)
+	target := data[patch.Start-sector.Start : patch.End-sector.Start]
+	clear(target[copy(target, request.getData(patch)):])
+	record := retention.Record{Range: sector, Data: data, PaddingSize: uint32(sector.End - patch.End)}
+	extent, _ := n.extents.Find(sector.Start)
+	if !extentio.IsWritable(extent) { // A zeroing inside a hole.
+		record = retention.Record{Range: sector}
+	}
+	if err := n.retain(record, extent); errors.Is(err, retention.ErrFull) {
+		return errTransient
+	} else if err != nil {
+		return err
+	}
+	request.remaining.Start = patch.End
+	return nil
+}
+
+// readSector reads, for a step, one sector as all retained writes leave it.
+func (n *inode) readSector(offset base.FileOffset, data []byte) error {
+	n.mutex.Lock()
+	if !n.mustRecover {
+		n.sendHeldRecords()
+		n.sendEnqueuedCommands()
+	}
+	commands := new(extentio.CommandList).AddRead(n.extents, offset, data)
+	n.mutex.Unlock()
+	for _, command := range commands {
+		command.Ordered = true
+	}
+	return extentio.Sessions(func(_ context.Context, unit base.UnitID) (*initiator.Session, error) {
+		return n.findLink(unit).session, nil
+	}).Execute(n.client.lifetime, commands)
+}
+
+// handleTick sends the records that were already held at the previous tick, and shrinks an idle log.
+func (n *inode) handleTick(now time.Time) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
+		n.sendHeldRecords()
+		n.sendEnqueuedCommands()
+	}
+	if n.logEndAtLastTick != n.log.End() {
+		n.logEndAtLastTick, n.lastActiveTick = n.log.End(), now
+	} else if now.Sub(n.lastActiveTick) > logShrinkTimeout {
+		if err := n.log.Shrink(); err != nil {
+			n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
+		}
+	}
+}

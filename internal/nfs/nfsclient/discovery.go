@@ -1,0 +1,112 @@
+package nfsclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+)
+
+const (
+	// probeTimeout bounds one attempt to connect to a server and ask whether it leads.
+	probeTimeout = 5 * time.Second
+	// probeInterval is the time between attempts on one server.
+	probeInterval = 50 * time.Millisecond
+)
+
+// findLeader polls all servers at once and returns a transport to the first
+// that leads. It fails when ctx ends, or when every server refuses the TLS handshake.
+func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err error) {
+	type result struct {
+		address   string
+		transport *oncrpc.Conn
+		err       error
+	}
+	searching, stopSearching := context.WithCancel(ctx)
+	defer stopSearching()
+	results := make(chan result)
+	for _, address := range c.config.Servers {
+		go func() {
+			transport, err := c.waitForLeadership(searching, address)
+			results <- result{address, transport, err}
+		}()
+	}
+	for range c.config.Servers {
+		switch result := <-results; {
+		case result.err != nil:
+			err = errors.Join(err, fmt.Errorf("server %s: %w", result.address, result.err))
+		case leader == nil:
+			c.config.Logger.Info("connected to the leader", "address", result.address)
+			leader = result.transport
+			stopSearching()
+		default:
+			result.transport.Close()
+		}
+	}
+	if leader == nil {
+		return nil, fmt.Errorf("find the leader: %w", errors.Join(context.Cause(ctx), err))
+	}
+	return leader, nil
+}
+
+// waitForLeadership returns a transport to address once that server leads.
+func (c *Connection) waitForLeadership(ctx context.Context, address string) (transport *oncrpc.Conn, err error) {
+	for {
+		if transport, err = c.probeServer(ctx, address, transport); err == nil {
+			return transport, nil
+		}
+		sleep(ctx, probeInterval)
+		isFinal := ctx.Err() != nil || isCertificateError(err)
+		if transport != nil && (isFinal || !errors.Is(err, companion.ERR_NOT_LEADER)) {
+			transport.Close()
+			transport = nil
+		}
+		if isFinal {
+			return nil, err
+		}
+	}
+}
+
+// probeServer connects unless transport is set, and binds the session if the server leads.
+func (c *Connection) probeServer(ctx context.Context, address string, transport *oncrpc.Conn) (*oncrpc.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if transport == nil {
+		socket, err := c.config.Dial(ctx, "tcp", address)
+		if err == nil && c.config.TLS != nil {
+			socket, err = oncrpc.StartTLS(ctx, socket, nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
+		}
+		if err != nil {
+			return nil, err
+		}
+		transport = oncrpc.NewConn(socket, oncrpc.Program{
+			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
+		})
+	}
+	err := checkLeadership(ctx, newCompanionClient(transport.Call))
+	if session := c.session.Load(); err == nil && session != nil {
+		err = session.bindTransport(ctx, transport)
+	}
+	return transport, err
+}
+
+func checkLeadership(ctx context.Context, server companion.Client) error {
+	result, err := server.GetLeader(ctx)
+	if err == nil && !result.IsLeader {
+		return companion.ERR_NOT_LEADER
+	}
+	return err
+}
+
+// isCertificateError reports whether either side refused the other's certificate.
+func isCertificateError(err error) bool {
+	_, isRefusedHere := errors.AsType[*tls.CertificateVerificationError](err)
+	operationError, ok := errors.AsType[*net.OpError](err)
+	return isRefusedHere || ok && operationError.Op == "remote error"
+}

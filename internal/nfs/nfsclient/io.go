@@ -1,0 +1,146 @@
+package nfsclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs"
+)
+
+// writeOverhead bounds the encoded size of a WRITE or COMMIT without its data.
+const writeOverhead = 40
+
+// ErrVerifierChanged means that the server may have lost writes before their COMMIT. They must be sent again.
+var ErrVerifierChanged = errors.New("write verifier changed")
+
+// Write is data to store at an offset. Data is at most nfs.MaxIOSize bytes.
+type Write struct {
+	Offset base.FileOffset
+	Data   []byte
+}
+
+// Read fills data from offset, and returns fewer bytes only at the end of the file.
+func (s *Session) Read(ctx context.Context, file base.FileID, stateID StateID, offset base.FileOffset, data []byte) (byteCount int, err error) {
+	for isAtEnd := false; byteCount < len(data) && !isAtEnd; {
+		request := newFileCompound(file)
+		request.addOperation(nfsv4.OP_READ)
+		request.putStateID(stateID)
+		request.PutUint64(uint64(offset) + uint64(byteCount))
+		request.PutUint32(uint32(min(len(data)-byteCount, nfs.MaxIOSize)))
+		reply, err := s.execute(ctx, request)
+		if err != nil {
+			return 0, fmt.Errorf("READ: %w", err)
+		}
+		reply.startResult(nfsv4.OP_READ)
+		isAtEnd = reply.Bool()
+		byteCount += copy(data[byteCount:], reply.Opaque(len(data)-byteCount))
+		if err := reply.Err(); err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, nil
+}
+
+// WriteDurably applies writes in order. Each compound carries as many as fit, and a COMMIT.
+func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID StateID, writes []Write) error {
+	const otherOperationCount = 3 // SEQUENCE, PUTFH and COMMIT.
+	for len(writes) > 0 {
+		count, size := 1, len(writes[0].Data)
+		for count < min(len(writes), s.maxOperationCount-otherOperationCount) && size+len(writes[count].Data) <= nfs.MaxIOSize {
+			size += len(writes[count].Data)
+			count++
+		}
+		request := newFileCompound(file)
+		request.Encoder = slices.Grow(request.Encoder, size+(count+1)*writeOverhead)
+		request.addWrites(stateID, writes[:count])
+		reply, err := s.execute(ctx, request)
+		if err == nil {
+			err = reply.checkWrites(writes[:count])
+		}
+		if err != nil {
+			return fmt.Errorf("WRITE: %w", err)
+		}
+		writes = writes[count:]
+	}
+	return nil
+}
+
+func (c *compound) addWrites(stateID StateID, writes []Write) {
+	for _, write := range writes {
+		c.addOperation(nfsv4.OP_WRITE)
+		c.putStateID(stateID)
+		c.PutUint64(uint64(write.Offset))
+		c.PutUint32(uint32(nfsv4.UNSTABLE4))
+		c.PutOpaque(write.Data)
+	}
+	c.addOperation(nfsv4.OP_COMMIT)
+	c.PutUint64(0) // Offset 0 and count 0 mean the whole file.
+	c.PutUint32(0)
+}
+
+func (r results) checkWrites(writes []Write) error {
+	verifiers := make([]uint64, 0, maxOperationCount)
+	for _, write := range writes {
+		r.startResult(nfsv4.OP_WRITE)
+		if count := r.Uint32(); int(count) != len(write.Data) {
+			r.Failf("server wrote %d of %d bytes", count, len(write.Data))
+		}
+		r.Uint32() // Stability.
+		verifiers = append(verifiers, r.Uint64())
+	}
+	r.startResult(nfsv4.OP_COMMIT)
+	if verifiers = append(verifiers, r.Uint64()); r.Err() == nil && len(slices.Compact(verifiers)) > 1 {
+		return ErrVerifierChanged
+	}
+	return r.Err()
+}
+
+// Deallocate durably zeroes fileRange and frees the extents inside it.
+func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
+	request := newFileCompound(file)
+	request.addOperation(nfsv4.OP_DEALLOCATE)
+	request.putStateID(stateID)
+	request.putRange(fileRange)
+	return s.executeForStatus(ctx, "DEALLOCATE", request)
+}
+
+// Seek returns the first offset from start that has content. The end of the file counts as either.
+func (s *Session) Seek(ctx context.Context, file base.FileID, stateID StateID, start base.FileOffset, content nfsv4.DataContent4) (base.FileOffset, error) {
+	request := newFileCompound(file)
+	request.addOperation(nfsv4.OP_SEEK)
+	request.putStateID(stateID)
+	request.PutUint64(uint64(start))
+	request.PutUint32(uint32(content))
+	reply, err := s.execute(ctx, request)
+	if HasStatus(err, nfsv4.NFS4ERR_NXIO) {
+		return base.WholeFile().End, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("SEEK: %w", err)
+	}
+	if reply.startResult(nfsv4.OP_SEEK); reply.Bool() && content == nfsv4.NFS4_CONTENT_HOLE {
+		return base.WholeFile().End, reply.Err()
+	}
+	return base.FileOffset(reply.Uint64()), reply.Err()
+}
+
+// Truncate sets the size of file.
+func (s *Session) Truncate(ctx context.Context, file base.FileID, stateID StateID, size base.FileOffset) error {
+	request := newFileCompound(file)
+	request.isCached = true
+	request.addOperation(nfsv4.OP_SETATTR)
+	request.putStateID(stateID)
+	request.putSizeAttribute(size)
+	return s.executeForStatus(ctx, "SETATTR", request)
+}
+
+// putSizeAttribute appends a fattr4 that holds only the size.
+func (c *compound) putSizeAttribute(size base.FileOffset) {
+	c.PutUint32s(nfs.NewBitmap(nfsv4.FATTR4_SIZE))
+	c.PutUint32(8)
+	c.PutUint64(uint64(size))
+}

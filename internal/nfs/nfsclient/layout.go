@@ -1,0 +1,130 @@
+package nfsclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs"
+)
+
+const (
+	// maxLayoutSize limits one LAYOUTGET to 256 extents, so that its cost does not grow with the file.
+	maxLayoutSize        = nfs.LayoutOverhead + 256*nfs.EncodedExtentSize
+	maxDeviceAddressSize = 1 << 10
+)
+
+// LayoutRequest is the arguments of LAYOUTGET.
+type LayoutRequest struct {
+	Mode  base.IOMode
+	Range base.FileRange
+	// MinLength is the length of the prefix of Range that a read-write layout allocates.
+	MinLength uint64
+}
+
+// Layout is the result of LAYOUTGET.
+type Layout struct {
+	StateID StateID
+	Key     base.Key
+	// Extents are contiguous, and may end before the requested range does.
+	Extents []base.Extent
+	// FileSize is the size of the file after the grant.
+	FileSize base.FileOffset
+}
+
+// GetLayout performs LAYOUTGET with a layout stateid, or with an open stateid if there is none yet.
+func (s *Session) GetLayout(ctx context.Context, file base.FileID, stateID StateID, arguments LayoutRequest) (Layout, error) {
+	request := newFileCompound(file)
+	request.addOperation(nfsv4.OP_LAYOUTGET)
+	request.PutBool(false) // loga_signal_layout_avail
+	request.PutUint32(uint32(nfs.LayoutTypeSCSI))
+	request.PutUint32(uint32(arguments.Mode))
+	request.putRange(arguments.Range)
+	request.PutUint64(arguments.MinLength)
+	request.putStateID(stateID)
+	request.PutUint32(uint32(maxLayoutSize))
+	request.addGetAttributes()
+	reply, err := s.execute(ctx, request)
+	if err != nil {
+		return Layout{}, fmt.Errorf("LAYOUTGET: %w", err)
+	}
+
+	reply.startResult(nfsv4.OP_LAYOUTGET)
+	reply.Bool() // logr_return_on_close
+	layout := Layout{StateID: reply.decodeStateID()}
+	if count := reply.Uint32(); count != 1 {
+		reply.Failf("LAYOUTGET returned %d layouts, expected 1", count)
+	}
+	reply.Fixed(24) // Offset, length, I/O mode and layout type.
+	layout.Key, layout.Extents, err = nfs.DecodeLayout(reply.Opaque(maxLayoutSize))
+	reply.startResult(nfsv4.OP_GETATTR)
+	layout.FileSize = reply.decodeAttributes().Size
+	return layout, errors.Join(reply.Err(), err)
+}
+
+// CommitLayout performs LAYOUTCOMMIT of ranges, which are sorted and disjoint,
+// and grows the file to writeEnd unless that is 0.
+func (s *Session) CommitLayout(ctx context.Context, file base.FileID, stateID StateID, ranges []base.FileRange, writeEnd base.FileOffset) error {
+	request := newFileCompound(file)
+	request.addOperation(nfsv4.OP_LAYOUTCOMMIT)
+	request.putRange(base.WholeFile())
+	request.PutBool(false) // loca_reclaim
+	request.putStateID(stateID)
+	if request.PutBool(writeEnd > 0); writeEnd > 0 {
+		request.PutUint64(uint64(writeEnd - 1))
+	}
+	request.PutBool(false) // No modification time.
+	request.PutUint32(uint32(nfs.LayoutTypeSCSI))
+	request.PutOpaque(nfs.EncodeLayoutUpdate(ranges))
+	return s.executeForStatus(ctx, "LAYOUTCOMMIT", request)
+}
+
+// ReturnLayout returns fileRange in both I/O modes. The resulting stateid is zero if no layout of file remains.
+func (s *Session) ReturnLayout(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) (StateID, error) {
+	request := newFileCompound(file)
+	request.isCached = true
+	request.addOperation(nfsv4.OP_LAYOUTRETURN)
+	request.PutBool(false) // lora_reclaim
+	request.PutUint32(uint32(nfs.LayoutTypeSCSI))
+	request.PutUint32(uint32(base.IOModeAny))
+	request.PutUint32(uint32(nfsv4.LAYOUTRETURN4_FILE))
+	request.putRange(fileRange)
+	request.putStateID(stateID)
+	request.PutOpaque(nil)
+	reply, err := s.execute(ctx, request)
+	if err != nil {
+		return StateID{}, fmt.Errorf("LAYOUTRETURN: %w", err)
+	}
+	if reply.startResult(nfsv4.OP_LAYOUTRETURN); !reply.Bool() {
+		return StateID{}, reply.Err()
+	}
+	return reply.decodeStateID(), reply.Err()
+}
+
+// GetDeviceInfo returns the volume that device names.
+func (s *Session) GetDeviceInfo(ctx context.Context, device base.DeviceID) (nfs.BaseVolume, error) {
+	request := newSessionCompound(nfsv4.OP_PUTROOTFH)
+	request.addOperation(nfsv4.OP_GETDEVICEINFO)
+	request.PutFixed(device[:])
+	request.PutUint32(uint32(nfs.LayoutTypeSCSI))
+	request.PutUint32(maxDeviceAddressSize)
+	request.PutUint32s(nil) // No notifications.
+	reply, err := s.execute(ctx, request)
+	if err != nil {
+		return nfs.BaseVolume{}, fmt.Errorf("GETDEVICEINFO: %w", err)
+	}
+	reply.startResult(nfsv4.OP_GETDEVICEINFO)
+	reply.Uint32() // Layout type.
+	return nfs.DecodeDeviceAddress(reply.Opaque(maxDeviceAddressSize))
+}
+
+// executeForStatus runs a compound whose results are not needed.
+func (s *Session) executeForStatus(ctx context.Context, operationName string, request *compound) error {
+	if _, err := s.execute(ctx, request); err != nil {
+		return fmt.Errorf("%s: %w", operationName, err)
+	}
+	return nil
+}
