@@ -1,0 +1,141 @@
+package retention
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const testCapacity = 4 * segmentSize
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireRecords(t *testing.T, log *Log, expected []Record) {
+	t.Helper()
+	if actual := slices.Collect(log.All()); !slices.EqualFunc(actual, expected, func(a, b Record) bool { return reflect.DeepEqual(a, b) }) {
+		t.Fatalf("log has %d records that differ from the %d expected", len(actual), len(expected))
+	}
+}
+
+// recoverLog returns the one log in directory.
+func recoverLog(t *testing.T, directory string) Log {
+	t.Helper()
+	logs, err := Recover(directory)
+	requireNoError(t, err)
+	if len(logs) != 1 || string(logs[0].Label()) != "label" {
+		t.Fatalf("recovered %d logs, expected 1 with its label", len(logs))
+	}
+	return logs[0]
+}
+
+func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
+	for _, directory := range []string{"", t.TempDir()} {
+		random := rand.New(rand.NewPCG(3, 4))
+		log, err := Create(directory, testCapacity, []byte("label"))
+		requireNoError(t, err)
+		var model []Record
+		for index := range 3000 {
+			switch choice := random.IntN(20); {
+			case choice < 15:
+				record := Record{Range: base.NewRange(base.FileOffset(random.IntN(1<<20)), 512<<random.IntN(10))}
+				if choice > 0 {
+					record.Data = bytes.Repeat([]byte{byte(index)}, int(record.Range.Length()))
+				}
+				if err := log.Append(record); err == nil {
+					model = append(model, record)
+				} else if !errors.Is(err, ErrFull) || len(model) < 4 {
+					t.Fatalf("Append with %d records: %v", len(model), err)
+				}
+			case choice < 19:
+				count := random.IntN(len(model) + 1)
+				log.Release(log.Start() + Sequence(count))
+				requireNoError(t, log.Shrink())
+				model = model[count:]
+			case directory != "" && len(model) > 0:
+				requireNoError(t, log.unmap()) // As the death of the process would.
+				log = recoverLog(t, directory)
+			}
+			requireRecords(t, &log, model)
+		}
+		log.Release(log.End())
+		requireNoError(t, log.Close())
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			t.Errorf("an empty log left %v", entries)
+		}
+	}
+}
+
+func TestFindOverlapAndRecordLimit(t *testing.T) {
+	log, err := Create("", testCapacity, nil)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, log.Close()) }()
+	for index := range MaxRecordCount {
+		requireNoError(t, log.Append(Record{Range: base.NewRange(base.FileOffset(index%100*512), 512)}))
+	}
+	if err := log.Append(Record{}); !errors.Is(err, ErrFull) {
+		t.Errorf("Append past MaxRecordCount = %v, expected ErrFull", err)
+	}
+	if sequence, ok := log.FindOverlap(base.FileRange{Start: 512, End: 1024}, 201); !ok || sequence != 101 {
+		t.Errorf("FindOverlap = %d, %v, expected 101", sequence, ok)
+	}
+	if _, ok := log.FindOverlap(base.FileRange{Start: 100 * 512, End: 1 << 20}, log.End()); ok {
+		t.Error("FindOverlap matched an adjacent range")
+	}
+}
+
+func readVersion1File(t *testing.T) []byte {
+	compressed, err := os.ReadFile("testdata/version1.retained.gz")
+	requireNoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	requireNoError(t, err)
+	contents, err := io.ReadAll(reader)
+	requireNoError(t, err)
+	return contents
+}
+
+func writeLogDirectory(t *testing.T, contents []byte) string {
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "1.retained"), contents, 0o600))
+	return directory
+}
+
+func TestRecoverReadsVersion1(t *testing.T) {
+	log := recoverLog(t, writeLogDirectory(t, readVersion1File(t)))
+	requireRecords(t, &log, []Record{
+		{Range: base.FileRange{Start: 8192, End: 8704}, Data: bytes.Repeat([]byte{'b'}, 512), PaddingSize: 12},
+		{Range: base.FileRange{Start: 1 << 30, End: 2 << 30}},
+	})
+	requireNoError(t, log.Close())
+}
+
+func TestRecoverRefusesDamagedFiles(t *testing.T) {
+	for name, offset := range map[string]int{"version": 4, "end": 20, "label size": 27, "position": headerSize + 24 + 19} {
+		contents := readVersion1File(t)
+		contents[offset] = 0x7f
+		if _, err := Recover(writeLogDirectory(t, contents)); err == nil {
+			t.Errorf("Recover accepted a damaged %s", name)
+		}
+	}
+	if _, err := Recover(writeLogDirectory(t, readVersion1File(t)[:5000])); err == nil {
+		t.Error("Recover accepted a truncated file")
+	}
+	for _, unfinished := range [][]byte{nil, make([]byte, dataOffset+segmentSize)} {
+		if logs, err := Recover(writeLogDirectory(t, unfinished)); err != nil || len(logs) > 0 {
+			t.Errorf("Recover of an unfinished file of %d bytes = %d logs, %v", len(unfinished), len(logs), err)
+		}
+	}
+}
