@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/fencefs/fencefs/internal/agent"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 )
@@ -17,6 +18,6 @@ nbd+unix:///NAME?socket=PATH, and does its I/O directly to the units.`,
 	}
 	settings := config.NewAgent()
 	return newDaemonCommand(command, &settings, func() error {
-		return runDaemon(command, pki.RoleHost, settings.Node, settings, nil)
+		return runDaemon(command, pki.RoleHost, settings.Node, settings, agent.Run)
 	})
 }

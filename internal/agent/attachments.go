@@ -1,0 +1,192 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/client"
+)
+
+// attachmentTable decides how long each attachment lasts.
+//
+// Detaching makes the servers forget that an attachment is barred, so a process
+// that connected again afterwards could take its image back from the newer
+// owner. An attachment therefore outlives its connections and the agent itself.
+// It ends when its process exits, or when the process closes the image with
+// NBD_CMD_DISC and has never been refused it.
+type attachmentTable struct {
+	ctx     context.Context // Ends with the agent.
+	cluster *client.Client
+	records recordDirectory
+	logger  *slog.Logger
+
+	mutex sync.Mutex // Taken after attachment.mutex.
+	byKey map[attachmentKey]*attachment
+}
+
+type attachment struct {
+	table    *attachmentTable
+	key      attachmentKey
+	file     atomic.Pointer[client.File] // Set once, under mutex.
+	isBarred atomic.Bool
+	counters [len(operationLabels)]requestCounters
+
+	mutex           sync.Mutex // Held across opening and closing the file.
+	connectionCount int
+	hasPeerExited   bool
+	hasEnded        bool
+	stopWatching    context.CancelFunc
+}
+
+// openAttachmentTable resumes the attachments recorded in directory.
+func openAttachmentTable(ctx context.Context, cluster *client.Client, directory string, logger *slog.Logger) (*attachmentTable, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	t := &attachmentTable{ctx: ctx, cluster: cluster, records: recordDirectory(directory), logger: logger, byKey: map[attachmentKey]*attachment{}}
+	keys, err := t.records.list()
+	for _, key := range keys {
+		go func() {
+			if a, err := t.addConnection(key); err == nil {
+				a.removeConnection(false)
+			} else if ctx.Err() == nil {
+				logger.Warn("cannot resume an attachment", "image", key.Image, "pid", key.Peer.PID, "error", err)
+			}
+		}()
+	}
+	return t, err
+}
+
+// addConnection opens or resumes the attachment for key.
+func (t *attachmentTable) addConnection(key attachmentKey) (*attachment, error) {
+	a := t.lockAttachment(key)
+	defer a.mutex.Unlock()
+	if a.file.Load() == nil {
+		if err := a.openLocked(); err != nil {
+			a.endLocked()
+			return nil, err
+		}
+	}
+	a.connectionCount++
+	return a, nil
+}
+
+func (t *attachmentTable) lockAttachment(key attachmentKey) *attachment {
+	for {
+		t.mutex.Lock()
+		a := t.byKey[key]
+		if a == nil {
+			a = &attachment{table: t, key: key}
+			t.byKey[key] = a
+		}
+		t.mutex.Unlock()
+
+		a.mutex.Lock()
+		if !a.hasEnded {
+			return a
+		}
+		a.mutex.Unlock()
+	}
+}
+
+func (t *attachmentTable) listAttachments() []*attachment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.byKey))
+}
+
+// suspend prepares for the agent's exit: it syncs every attachment and detaches none.
+func (t *attachmentTable) suspend() {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	attachments := t.listAttachments()
+	if len(attachments) == 0 {
+		if err := t.cluster.Close(ctx); err != nil {
+			t.logger.Warn("cannot close the NFS session", "error", err)
+		}
+	}
+	var syncs sync.WaitGroup
+	for _, a := range attachments {
+		if file := a.file.Load(); file != nil {
+			syncs.Go(func() { a.logFailure("cannot sync an image before exit", file.Sync(ctx)) })
+		}
+	}
+	syncs.Wait()
+}
+
+func (a *attachment) openLocked() error {
+	t := a.table
+	if err := t.records.add(a.key); err != nil {
+		return err
+	}
+	file, err := t.cluster.Open(t.ctx, a.key.Image, client.OpenOptions{Owner: a.key.formatOwner()})
+	if err != nil {
+		return err
+	}
+	a.file.Store(file)
+	ctx, cancel := context.WithCancel(t.ctx)
+	a.stopWatching = cancel
+	go a.watchPeer(ctx)
+	t.logger.Info("attached", "image", a.key.Image, "pid", a.key.Peer.PID)
+	return nil
+}
+
+func (a *attachment) watchPeer(ctx context.Context) {
+	if err := a.key.Peer.waitForExit(ctx); err != nil {
+		a.logFailure("cannot watch a client process", ignoreIfDone(ctx, err))
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.hasPeerExited = true
+	if a.connectionCount == 0 && !a.hasEnded {
+		a.endLocked()
+	}
+}
+
+// removeConnection undoes addConnection. isOrderly means that the client sent NBD_CMD_DISC.
+func (a *attachment) removeConnection(isOrderly bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.connectionCount--
+	if a.connectionCount == 0 && (a.hasPeerExited || isOrderly && !a.isBarred.Load()) {
+		a.endLocked()
+	}
+}
+
+func (a *attachment) endLocked() {
+	t := a.table
+	if file := a.file.Load(); file != nil {
+		a.stopWatching()
+		// A cancelled Close would drop the retained writes, which the next agent can still save.
+		closed := make(chan error, 1)
+		go func() { closed <- file.Close(context.WithoutCancel(t.ctx)) }()
+		select {
+		case err := <-closed:
+			a.logFailure("cannot close an image", err)
+			t.logger.Info("detached", "image", a.key.Image, "pid", a.key.Peer.PID)
+		case <-t.ctx.Done():
+		}
+	}
+	if t.ctx.Err() != nil {
+		return // The record stays, so the next agent finishes this.
+	}
+	a.logFailure("cannot remove an attachment record", t.records.remove(a.key))
+	a.hasEnded = true
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byKey, a.key)
+}
+
+func (a *attachment) logFailure(message string, err error) {
+	if err != nil && !errors.Is(err, fs.ErrClosed) {
+		a.table.logger.Warn(message, "image", a.key.Image, "pid", a.key.Peer.PID, "error", err)
+	}
+}

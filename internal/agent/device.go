@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/nbd"
+)
+
+const errorLogInterval = 10 * time.Second
+
+var operationsByCommand = [...]client.Operation{
+	nbd.CommandRead:        client.OperationRead,
+	nbd.CommandWrite:       client.OperationWrite,
+	nbd.CommandFlush:       client.OperationSync,
+	nbd.CommandTrim:        client.OperationDiscard,
+	nbd.CommandWriteZeroes: client.OperationWriteZeroes,
+}
+
+// device implements nbd.Device for one connection to an attachment.
+type device struct {
+	attachment *attachment
+	file       *client.File
+	batch      []*client.Request
+	errorLog   rate.Sometimes
+}
+
+func newDevice(a *attachment) *device {
+	return &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+}
+
+// task carries one NBD request as client requests: the operation and, for FUA,
+// a sync. Completions of one file never overlap, so it needs no lock.
+type task struct {
+	device          *device
+	source          *nbd.Request
+	operation, sync client.Request
+	startTime       time.Time
+	pendingCount    int
+	err             error
+}
+
+func (d *device) getTask(source *nbd.Request) *task {
+	t, ok := source.DeviceState.(*task)
+	if !ok {
+		t = &task{device: d, source: source}
+		t.operation.OnComplete = t.completeRequest
+		t.sync = client.Request{Operation: client.OperationSync, OnComplete: t.completeRequest}
+		source.DeviceState = t
+	}
+	return t
+}
+
+func (d *device) Size() int64 { return d.file.Size() }
+
+func (d *device) Submit(requests []*nbd.Request) {
+	d.batch = d.batch[:0]
+	now := time.Now()
+	for _, source := range requests {
+		t := d.getTask(source)
+		t.operation.Operation = operationsByCommand[source.Command]
+		t.operation.Offset, t.operation.Length, t.operation.Data = source.Offset, source.Length, source.Data
+		t.startTime, t.pendingCount, t.err = now, 1, nil
+		d.batch = append(d.batch, &t.operation)
+		if source.IsFUA() {
+			t.pendingCount++
+			d.batch = append(d.batch, &t.sync)
+		}
+	}
+	d.file.Submit(d.batch...)
+}
+
+func (t *task) completeRequest(request *client.Request, err error) {
+	request.Data = nil // An idle task must not pin a payload buffer.
+	if t.err == nil {
+		t.err = err
+	}
+	if t.pendingCount--; t.pendingCount == 0 {
+		t.device.attachment.counters[t.source.Command].addRequest(t.source.Length, time.Since(t.startTime))
+		t.source.Complete(t.device.convertError(t.err))
+	}
+}
+
+func (d *device) ListRegions(ctx context.Context, offset, length int64) ([]nbd.Region, nbd.Errno) {
+	regions, err := d.file.ListRegions(ctx, offset, length)
+	converted := make([]nbd.Region, len(regions))
+	for index, region := range regions {
+		converted[index] = nbd.Region{Length: region.Length, IsHole: region.IsHole}
+	}
+	return converted, d.convertError(err)
+}
+
+func (d *device) convertError(err error) nbd.Errno {
+	if err == nil {
+		return nbd.Success
+	}
+	d.errorLog.Do(func() { d.attachment.logFailure("NBD request failed", err) })
+	switch {
+	case errors.Is(err, client.ErrNoSpace):
+		return nbd.ENOSPC
+	case errors.Is(err, client.ErrOwnershipLost):
+		d.attachment.isBarred.Store(true)
+		return nbd.EPERM
+	case errors.Is(err, client.ErrDataLost):
+		d.attachment.isBarred.Store(true)
+	}
+	return nbd.EIO
+}

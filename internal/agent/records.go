@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
+)
+
+const recordFormatVersion = 1
+
+// attachmentKey identifies an attachment on this host.
+type attachmentKey struct {
+	Image string  `json:"image"`
+	Peer  process `json:"peer"`
+	// Tag separates the attachments of one process that serves several guests.
+	Tag string `json:"tag"`
+}
+
+// formatOwner returns the identity under which the servers know the attachment.
+func (k attachmentKey) formatOwner() string {
+	return fmt.Sprintf("pid %d/%s/%s/%s", k.Peer.PID, k.Peer.StartTime, k.Peer.BootID, k.Tag)
+}
+
+type record struct {
+	FormatVersion int `json:"format_version"`
+	attachmentKey
+}
+
+// recordDirectory holds one file for each attachment that the servers may know,
+// so that the agent can detach those whose process exited while it was down.
+type recordDirectory string
+
+func (d recordDirectory) getPath(key attachmentKey) string {
+	return filepath.Join(string(d), fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Image+"\x00"+key.formatOwner()))))
+}
+
+func (d recordDirectory) add(key attachmentKey) error {
+	data, err := json.Marshal(record{recordFormatVersion, key})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(d.getPath(key), data, 0o600)
+}
+
+func (d recordDirectory) remove(key attachmentKey) error { return os.RemoveAll(d.getPath(key)) }
+
+func (d recordDirectory) list() ([]attachmentKey, error) {
+	names, err := fs.Glob(os.DirFS(string(d)), "*.json")
+	if err != nil {
+		return nil, err
+	}
+	var keys []attachmentKey
+	for _, name := range names {
+		path := filepath.Join(string(d), name)
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		var r record
+		if err := json.Unmarshal(data, &r); err != nil {
+			return nil, fmt.Errorf("attachment record %q: %w; delete the file", path, err)
+		}
+		if r.FormatVersion != recordFormatVersion {
+			return nil, fmt.Errorf("attachment record %q has format version %d, expected %d; upgrade fencefs", path, r.FormatVersion, recordFormatVersion)
+		}
+		keys = append(keys, r.attachmentKey)
+	}
+	return keys, nil
+}
