@@ -32,17 +32,17 @@ type attachmentTable struct {
 }
 
 type attachment struct {
-	table    *attachmentTable
-	key      attachmentKey
-	file     atomic.Pointer[client.File] // Set once, under mutex.
-	isBarred atomic.Bool
-	counters [len(operationLabels)]requestCounters
+	table        *attachmentTable
+	key          attachmentKey
+	stopWatching context.CancelFunc
+	file         atomic.Pointer[client.File] // Set once, under mutex.
+	isBarred     atomic.Bool
+	counters     [len(operationLabels)]requestCounters
 
 	mutex           sync.Mutex // Held across opening and closing the file.
 	connectionCount int
 	hasPeerExited   bool
 	hasEnded        bool
-	stopWatching    context.CancelFunc
 }
 
 // openAttachmentTable resumes the attachments recorded in directory.
@@ -70,7 +70,9 @@ func (t *attachmentTable) addConnection(key attachmentKey) (*attachment, error) 
 	defer a.mutex.Unlock()
 	if a.file.Load() == nil {
 		if err := a.openLocked(); err != nil {
-			a.endLocked()
+			if !errors.Is(err, client.ErrOwnershipLost) {
+				a.endLocked()
+			}
 			return nil, err
 		}
 	}
@@ -83,8 +85,13 @@ func (t *attachmentTable) lockAttachment(key attachmentKey) *attachment {
 		t.mutex.Lock()
 		a := t.byKey[key]
 		if a == nil {
-			a = &attachment{table: t, key: key}
+			ctx, cancel := context.WithCancel(t.ctx)
+			a = &attachment{table: t, key: key, stopWatching: cancel}
+			a.mutex.Lock() // Uncontended: a is not published yet.
 			t.byKey[key] = a
+			t.mutex.Unlock()
+			go a.watchPeer(ctx)
+			return a
 		}
 		t.mutex.Unlock()
 
@@ -131,9 +138,6 @@ func (a *attachment) openLocked() error {
 		return err
 	}
 	a.file.Store(file)
-	ctx, cancel := context.WithCancel(t.ctx)
-	a.stopWatching = cancel
-	go a.watchPeer(ctx)
 	t.logger.Info("attached", "image", a.key.Image, "pid", a.key.Peer.PID)
 	return nil
 }
@@ -163,17 +167,14 @@ func (a *attachment) removeConnection(isOrderly bool) {
 
 func (a *attachment) endLocked() {
 	t := a.table
+	a.stopWatching()
 	if file := a.file.Load(); file != nil {
-		a.stopWatching()
-		// A cancelled Close would drop the retained writes, which the next agent can still save.
-		closed := make(chan error, 1)
-		go func() { closed <- file.Close(context.WithoutCancel(t.ctx)) }()
-		select {
-		case err := <-closed:
-			a.logFailure("cannot close an image", err)
-			t.logger.Info("detached", "image", a.key.Image, "pid", a.key.Peer.PID)
-		case <-t.ctx.Done():
-		}
+		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
+	}
+	if err := t.cluster.Detach(t.ctx, a.key.Image, a.key.formatOwner()); err == nil {
+		t.logger.Info("detached", "image", a.key.Image, "pid", a.key.Peer.PID)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		a.logFailure("cannot detach an image", ignoreIfDone(t.ctx, err))
 	}
 	if t.ctx.Err() != nil {
 		return // The record stays, so the next agent finishes this.
