@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"net"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/pki"
 )
 
 const (
@@ -74,4 +76,14 @@ func (c *Config) applyDefaults() error {
 		c.DialUnit = new(net.Dialer).DialContext
 	}
 	return nil
+}
+
+// LoadTLSConfig returns Config.TLS for a host's credentials file, as `fencefs
+// init` or `fencefs up` writes it. New connections pick up a renewed file.
+func LoadTLSConfig(credentialsPath string) (*tls.Config, error) {
+	credentials, err := pki.LoadCredentials(credentialsPath)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.NewClientConfig(pki.RoleServer, ""), nil
 }
