@@ -103,6 +103,7 @@ type DetachImage struct {
 	Client     base.ClientID
 	File       base.FileID
 	Attachment base.AttachmentID
+	Owner      string // Selects the attachment if Attachment is 0.
 	// Forget deletes the record, because its owner can never reconnect.
 	Forget bool
 }
@@ -110,6 +111,9 @@ type DetachImage struct {
 func (c DetachImage) apply(s *State) (None, error) {
 	client, err := s.GetClient(c.Client)
 	attachment, found := s.attachments.Get(c.File, c.Attachment)
+	if c.Attachment == 0 {
+		attachment, found = s.findOwnedAttachment(c.File, client.Host, c.Owner)
+	}
 	if found && attachment.Host == client.Host && (attachment.Client == c.Client || attachment.Client == 0) {
 		s.detach(attachment, c.Forget)
 	}

@@ -106,8 +106,8 @@ func (c ExchangeID) apply(s *State) (Client, error) {
 }
 
 func (s *State) createClient(identity ClientIdentity) (Client, error) {
-	if s.clients.Len() >= MaxClients {
-		return Client{}, fmt.Errorf("%w: %d clients", ErrLimit, MaxClients)
+	if s.adjustClientCount(identity.Host, +1) > MaxClientsPerHost || s.clients.Len() >= MaxClients {
+		return Client{}, fmt.Errorf("%w: %d clients per host, %d in total", ErrLimit, MaxClientsPerHost, MaxClients)
 	}
 	s.last.Client++
 	client := Client{ClientIdentity: identity, ID: s.last.Client, CreateTime: s.now}
@@ -208,6 +208,7 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 		s.detach(attachment, false)
 	}
 	s.clients.Delete(id)
+	s.adjustClientCount(client.Host, -1)
 	s.updateClientOwner(client.getOwnerID(), func(owner *clientOwner) {
 		if owner.Unconfirmed == id {
 			owner.Unconfirmed = 0

@@ -109,13 +109,6 @@ func (s *State) commitExtents(id base.FileID, r base.FileRange) {
 	}
 }
 
-// abandonExtents frees the provisional extents inside ranges.
-func (s *State) abandonExtents(id base.FileID, ranges RangeSet) {
-	for _, r := range ranges {
-		s.releaseStorage(id, s.provisional.remove(id, r))
-	}
-}
-
 // freeExtents turns blocks into a hole.
 func (s *State) freeExtents(id base.FileID, blocks base.FileRange) {
 	s.releaseStorage(id, s.provisional.remove(id, blocks))

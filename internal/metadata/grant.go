@@ -73,15 +73,9 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	}
 
 	grant := Grant{Key: a.client.Key, Size: a.file.Size, Extents: s.listGrantExtents(c, a, window)}
-	if len(grant.Extents) > 0 {
-		grant.Range = join(grant.Extents[0].Range, grant.Extents[len(grant.Extents)-1].Range)
-	}
-	switch {
-	case grant.Range.Covers(a.blocks) || c.SkipAllocation:
-	case len(grant.Extents) == c.getExtentLimit():
+	grant.Range = join(grant.Extents[0].Range, grant.Extents[len(grant.Extents)-1].Range)
+	if !grant.Range.Covers(a.blocks) && !c.SkipAllocation {
 		return Grant{}, fmt.Errorf("%w of %d", ErrTooManyExtents, len(grant.Extents))
-	default:
-		return Grant{}, fmt.Errorf("%w: a stock client gets no layout of a hole", ErrBadLayout)
 	}
 	if grant.Held = join(grant.Range, a.blocks); holdsWholeFile {
 		grant.Held = allBlocks
@@ -128,11 +122,15 @@ func (s *State) checkStockGrant(c GetLayout) error {
 		return nil
 	}
 	file, err := s.getRegularFile(c.File)
-	switch {
+	switch host, _ := s.hosts.Get(client.Host); {
 	case err != nil:
 		return err
 	case client.Key == 0:
 		return fmt.Errorf("%w: this incarnation has been fenced", ErrLayoutUnavailable)
+	case host.InitiatorName == "":
+		return fmt.Errorf("%w: host %q has no initiator name", ErrLayoutUnavailable, host.Name)
+	case c.Mode == base.IOModeRead && !s.isCommitted(c.File, c.Required):
+		return fmt.Errorf("%w: a stock client gets no layout of a hole", ErrBadLayout)
 	case c.Mode == base.IOModeReadWrite && !file.getWholeBlocks().Covers(c.Required):
 		return fmt.Errorf("%w: offset %d is beyond the last whole block", ErrBadLayout, c.Required.End-1)
 	default:

@@ -17,7 +17,8 @@ type Host struct {
 	// SecretGeneration is an input to the host's CHAP secret. Removal advances it.
 	SecretGeneration uint64
 	// Removed is a tombstone: the host's credentials are refused.
-	Removed bool
+	Removed     bool
+	ClientCount int
 }
 
 // GetHost returns the host with the given name, even a removed one.
@@ -42,8 +43,8 @@ type PutHost struct {
 }
 
 func (c PutHost) apply(s *State) (Host, error) {
-	previous, _ := s.hosts.Get(c.Name)
-	host := Host{Name: c.Name, Stock: c.Stock, Addresses: c.Addresses, InitiatorName: c.InitiatorName, SecretGeneration: previous.SecretGeneration}
+	host, _ := s.hosts.Get(c.Name)
+	host.Name, host.Stock, host.Addresses, host.InitiatorName, host.Removed = c.Name, c.Stock, c.Addresses, c.InitiatorName, false
 	if c.RotateSecret {
 		host.SecretGeneration++
 	}
@@ -96,4 +97,11 @@ func (s *State) checkHostActive(name string) error {
 		return fmt.Errorf("%w: %s", ErrHostRemoved, name)
 	}
 	return err
+}
+
+func (s *State) adjustClientCount(name string, delta int) int {
+	host, _ := s.hosts.Get(name)
+	host.ClientCount += delta
+	s.hosts.Set(name, host)
+	return host.ClientCount
 }

@@ -141,7 +141,7 @@ func (c ReturnLayout) apply(s *State) (ReturnResult, error) {
 		layout.Read = layout.Read.Subtract(blocks)
 	}
 	if c.Mode != base.IOModeRead {
-		s.abandonExtents(c.File, layout.Write.Intersect(blocks))
+		s.endWriteAccess(layout, layout.Write.Intersect(blocks))
 		layout.Write = layout.Write.Subtract(blocks)
 	}
 	if len(layout.Read)+len(layout.Write) == 0 {
@@ -194,8 +194,19 @@ func (s *State) advanceLayout(layout Layout) StateID {
 
 // deleteLayout removes a layout whose holder can no longer reach the units with it.
 func (s *State) deleteLayout(layout Layout) {
-	s.abandonExtents(layout.File, layout.Write)
+	s.endWriteAccess(layout, layout.Write)
 	s.layouts.Delete(layout.File, layout.Key)
 	s.layoutsByKey.Delete(layout.Key, layout.File)
 	s.deleteStateID(layout.Client, layout.StateID)
+}
+
+// endWriteAccess frees the provisional extents in ranges that layout no longer holds.
+func (s *State) endWriteAccess(layout Layout, ranges RangeSet) {
+	for _, r := range ranges {
+		s.releaseStorage(layout.File, s.provisional.remove(layout.File, r))
+	}
+	// A stock client may have written without a LAYOUTCOMMIT, and other caches must notice.
+	if file, found := s.files.Get(layout.File); found && layout.Stock && len(ranges) > 0 {
+		s.storeModified(&file)
+	}
 }

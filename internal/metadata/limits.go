@@ -11,6 +11,7 @@ const (
 	MaxUnitSize      = 1 << 56
 
 	MaxClients             = 65536
+	MaxClientsPerHost      = 2048
 	MaxSessionsPerClient   = 16
 	MaxSlotsPerSession     = 1024
 	MaxStateIDsPerClient   = 1 << 18

@@ -175,8 +175,8 @@ func (c DowngradeOpen) apply(s *State) (StateID, error) {
 	return s.advanceOpen(open), nil
 }
 
-// CloseFile is CLOSE (RFC 8881 §18.2). It releases the open's byte-range locks.
-// Layouts, and the attachment of a native client, remain.
+// CloseFile is CLOSE (RFC 8881 §18.2). It releases the open's byte-range locks
+// and detaches its attachment, which its owner can resume. Layouts remain.
 type CloseFile struct {
 	Client  base.ClientID
 	File    base.FileID
@@ -236,11 +236,10 @@ func (s *State) deleteOpen(open Open) {
 	s.opens.Delete(open.File, open.StateID.Number)
 	s.deleteStateID(open.Client, open.StateID)
 
-	client, _ := s.clients.Get(open.Client)
 	attachment, isAttached := s.attachments.Get(open.File, open.Attachment)
-	sharesAttachment := func(other Open) bool { return other.Attachment == open.Attachment }
-	if client.Stock && isAttached && !slices.ContainsFunc(s.opens.Values(open.File), sharesAttachment) {
-		s.detach(attachment, true)
+	sharesAttachment := func(other Open) bool { return other.Attachment == open.Attachment && other.Client == open.Client }
+	if isAttached && attachment.Client == open.Client && !slices.ContainsFunc(s.opens.Values(open.File), sharesAttachment) {
+		s.detach(attachment, false)
 	}
 	s.deleteIfUnreferenced(open.File)
 }
