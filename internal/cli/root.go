@@ -41,7 +41,8 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 
 	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
 	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand())
-	addGroup(root, "Inspection:", newStatusCommand(), newEventsCommand(), newCheckCommand())
+	addGroup(root, "Inspection:", newStatusCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
+	root.AddCommand(newBenchHostCommand())
 	return root
 }
 

@@ -1,6 +1,9 @@
 package workload
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Action is what an event does. docs/benchmarking.md describes each.
 type Action string
@@ -20,6 +23,7 @@ const (
 	PartitionLeader          Action = "partition_leader"
 	WipeFollower             Action = "wipe_follower"
 	KillAllServers           Action = "kill_all_servers"
+	PowerCycleAllServers     Action = "power_cycle_all_servers"
 	KillUnit                 Action = "kill_unit"
 	PowerCycleUnit           Action = "power_cycle_unit"
 	PauseUnit                Action = "pause_unit"
@@ -27,7 +31,6 @@ const (
 	PartitionUnitFromHosts   Action = "partition_unit_from_hosts"
 	PartitionUnitFromServers Action = "partition_unit_from_servers"
 	PartitionUnitFromMirror  Action = "partition_unit_from_mirror"
-	KillUnitSecondary        Action = "kill_unit_secondary"
 	WipeUnitReplica          Action = "wipe_unit_replica"
 	RollBackUnitReplica      Action = "roll_back_unit_replica"
 	KillAgent                Action = "kill_agent"
@@ -41,9 +44,9 @@ const (
 
 var (
 	hostActions   = []Action{KillHost, PauseHost, PartitionHostFromServers, PartitionHostFromUnits}
-	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers}
+	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers, PowerCycleAllServers}
 	unitActions   = []Action{KillUnit, PowerCycleUnit, PauseUnit, StallUnitQueue, PartitionUnitFromHosts, PartitionUnitFromServers}
-	mirrorActions = []Action{PartitionUnitFromMirror, KillUnitSecondary, WipeUnitReplica, RollBackUnitReplica}
+	mirrorActions = []Action{PartitionUnitFromMirror, WipeUnitReplica, RollBackUnitReplica}
 	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages}
 	allActions    = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
 )
@@ -69,6 +72,8 @@ type Event struct {
 	ImageCount *int `json:"images,omitempty"`
 	// HostCount is how many other hosts take those images.
 	HostCount int `json:"hosts,omitempty"`
+	// IsOnSecondary applies a fault of a mirrored unit to its secondary instead of its primary.
+	IsOnSecondary bool `json:"secondary,omitempty"`
 }
 
 // UnmarshalJSON applies the defaults of omitted fields.
@@ -112,7 +117,7 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 	drawInterval := func() Seconds { return Seconds(random.ExpFloat64()) * meanInterval }
 	maxDurations := []Seconds{0.5, 3, 3, 6, 15}
 	for at := drawInterval(); at < w.Duration; at += drawInterval() {
-		event := Event{At: at, Action: actions[random.IntN(len(actions))], VictimCount: 1}
+		event := Event{At: at, Action: actions[random.IntN(len(actions))], VictimCount: 1, IsOnSecondary: hasMirrors && random.IntN(2) == 0}
 		if !slices.Contains(imageActions, event.Action) {
 			event.Duration = new(maxDurations[random.IntN(len(maxDurations))] * Seconds(random.Float64()))
 		}
@@ -122,4 +127,12 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 		}
 		w.Events = append(w.Events, event)
 	}
+}
+
+// GetHealTime returns when a fault that is injected now ends, in a run that ends at endTime.
+func (e Event) GetHealTime(endTime time.Time) time.Time {
+	if e.Duration == nil || float64(*e.Duration) > time.Until(endTime).Seconds() {
+		return endTime
+	}
+	return time.Now().Add(e.Duration.Duration())
 }

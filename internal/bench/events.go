@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/wait"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+)
+
+// preparationPeriod is how long before an event its images are gathered on their
+// source and opened on their destinations, so that the first writes are due at once.
+const preparationPeriod = 2 * time.Second
+
+func (r *runner) runEvent(ctx context.Context, index int) (err error) {
+	switch event := r.Workload.Events[index]; {
+	case event.VictimCount == 0:
+	case event.Action.IsHostFault():
+		err = r.runHostFault(ctx, event, r.hostVictims[index])
+	case event.Action.IsNodeFault():
+		if err = r.waitForEvent(ctx, event, 0); err == nil {
+			err = r.injector.RunEvent(ctx, event, r.endTime)
+		}
+	case event.Action == workload.MigrationStorm:
+		err = r.runStorm(ctx, event)
+	default:
+		err = r.recreateImages(ctx, event)
+	}
+	if err != nil {
+		return fmt.Errorf("events[%d]: %w", index, err)
+	}
+	return nil
+}
+
+func (r *runner) waitForEvent(ctx context.Context, event workload.Event, leadTime time.Duration) error {
+	return wait.UntilTime(ctx, r.origin.Add(event.At.Duration()-leadTime))
+}
+
+func (r *runner) countEventImages(event workload.Event) int {
+	return *cmp.Or(event.ImageCount, new(max(1, r.Workload.ImageCount/r.Workload.HostCount)))
+}
+
+func (r *runner) recreateImages(ctx context.Context, event workload.Event) error {
+	if err := r.waitForEvent(ctx, event, 0); err != nil {
+		return err
+	}
+	images := r.placement.claimImages(r.countEventImages(event), func(candidate *image) bool {
+		return r.placement.hasHealthyOwner(candidate) && candidate.retiringCount == 0
+	})
+	r.logger.Printf("%s: %d images", event.Action, len(images))
+	return forEachConcurrently(images, func(_ int, claimed *image) error {
+		defer r.placement.releaseImage(claimed)
+		return r.recreateImage(ctx, claimed)
+	})
+}
+
+func (r *runner) runStorm(ctx context.Context, event workload.Event) error {
+	if err := r.waitForEvent(ctx, event, preparationPeriod); err != nil {
+		return err
+	}
+	p := r.placement
+	destinations, err := p.chooseHosts(ctx, cmp.Or(event.HostCount, r.Workload.HostCount))
+	if err != nil {
+		return err
+	}
+	images := p.claimImages(r.countEventImages(event), func(candidate *image) bool {
+		return p.hasHealthyOwner(candidate) && !slices.Equal(destinations, []int{candidate.owner.HostIndex})
+	})
+	startMoves, err := r.prepareMoves(ctx, images, destinations, handoff)
+	if err != nil {
+		return err
+	}
+	if err := r.waitForEvent(ctx, event, 0); err != nil {
+		return err
+	}
+	r.logger.Printf("%s: %d images to %d hosts", event.Action, len(images), len(destinations))
+	startMoves()
+	return nil
+}
+
+// prepareMoves opens claimed images on destinations, round-robin. The function
+// that it returns starts all moves, each of which releases its image.
+func (r *runner) prepareMoves(ctx context.Context, images []*image, destinations []int, kind moveKind) (startMoves func(), err error) {
+	r.placement.markInvolved(destinations)
+	attachments := make([]host.Attachment, len(images))
+	err = forEachConcurrently(images, func(index int, claimed *image) (err error) {
+		destination := destinations[index%len(destinations)]
+		if destination == claimed.owner.HostIndex {
+			destination = destinations[(index+1)%len(destinations)]
+		}
+		attachments[index], err = r.openImage(ctx, claimed, destination, host.Open)
+		return err
+	})
+	return func() {
+		for index, claimed := range images {
+			r.startTask(func() error {
+				defer r.placement.releaseImage(claimed)
+				return r.switchOwner(ctx, claimed, attachments[index], kind)
+			})
+		}
+	}, err
+}

@@ -1,0 +1,165 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/bench/load"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+// ImagePlaceholder stands for the index of an image in MachineOptions.NBDURLs.
+const ImagePlaceholder = "{image}"
+
+// loadHost is one host inside its process.
+type loadHost struct {
+	config               *ProcessConfig
+	logger               *slog.Logger
+	journal              *history.Journal
+	engine               *load.Engine
+	imageRates           []float64
+	client               *client.Client // Nil if the host uses NBD.
+	serverGate, unitGate *netfault.Gate
+	// imagesByHandle holds an *openImage for each history.Handle. The runner
+	// sends one command at a time for each.
+	imagesByHandle sync.Map
+}
+
+type openImage struct {
+	*load.Attachment
+	geometry *workload.Geometry
+}
+
+func newLoadHost(ctx context.Context, config *ProcessConfig, identity Identity, memory *sharedMemory, imageRates []float64) (*loadHost, error) {
+	h := &loadHost{
+		config: config, journal: memory.journal, imageRates: imageRates,
+		logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("host", identity.Name),
+		engine: load.NewEngine(config.Settings.Workload, identity.Index, memory.statistics),
+	}
+	if config.Machine.UsesNBD() {
+		return h, nil
+	}
+	if identity.CanBePartitioned {
+		h.serverGate, h.unitGate = new(netfault.Gate), new(netfault.Gate)
+	}
+	credentials, err := pki.LoadCredentials(config.Machine.getCredentialsPath(identity))
+	if err != nil {
+		return nil, err
+	}
+	h.client, err = client.Dial(ctx, client.Config{
+		Servers: config.Settings.Servers, TLS: credentials.NewClientConfig(pki.RoleServer, ""), Instance: identity.Name,
+		HoldTimeout: config.Settings.HoldTimeout, DisableDirectIO: config.Settings.DisableDirectIO,
+		DialServer: h.serverGate.DialContext, DialUnit: h.unitGate.DialContext, Logger: h.logger,
+	})
+	return h, err
+}
+
+func (h *loadHost) executeCommand(ctx context.Context, command Command, reply *Reply) (err error) {
+	switch command.Verb {
+	case PartitionFromServers:
+		h.serverGate.Hold()
+	case PartitionFromUnits:
+		h.unitGate.Hold()
+	case HealPartition:
+		h.serverGate.Release()
+		h.unitGate.Release()
+	case Open, OpenReadOnly:
+		reply.Handle, err = h.openImage(ctx, command)
+	default:
+		image, ok := h.imagesByHandle.Load(command.Handle)
+		if !ok {
+			return errors.New("the attachment is not open")
+		}
+		if err := h.executeOnImage(ctx, image.(*openImage), command); err != nil {
+			reply.HasFailed = true
+			h.logger.Info("request failed", "command", command.Verb, "image", command.Image.Name, "epoch", command.Epoch, "error", err)
+		}
+		reply.Latency = time.Since(command.DueTime)
+	}
+	return err
+}
+
+func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command Command) error {
+	switch command.Verb {
+	case Prefill:
+		return image.Save(ctx, image.geometry.ListPrefillSpans()...)
+	case Take:
+		if err := image.Save(ctx, image.geometry.GetFirstWrite(command.Epoch)); err != nil {
+			return err
+		}
+		fallthrough
+	case Start:
+		h.engine.StartImage(image.Attachment, image.geometry, h.imageRates[command.Image.Index])
+	case Stop:
+		<-h.engine.StopImage(image.Attachment)
+	case Probe:
+		return errors.Join(image.Read(ctx, command.Span), image.Save(ctx, command.Span))
+	case ReadBack:
+		for _, span := range image.geometry.ListReadBackSpans() {
+			if err := image.Read(ctx, span); err != nil {
+				return err
+			}
+		}
+	case Close:
+		h.imagesByHandle.Delete(command.Handle)
+		image.Close(ctx)
+	}
+	return nil
+}
+
+func (h *loadHost) openImage(ctx context.Context, command Command) (history.Handle, error) {
+	device, err := h.openDevice(ctx, command)
+	if err != nil {
+		return 0, err
+	}
+	geometry := h.config.Settings.Workload.NewGeometry(command.Image.Index)
+	description := history.Attachment{Image: command.Image.ID, Epoch: command.Epoch, GranuleSize: int(geometry.GranuleSize)}
+	if command.Verb != OpenReadOnly {
+		description.WritableGranuleCount = geometry.WritableGranuleCount()
+	}
+	image := &openImage{load.NewAttachment(device, h.journal, description), geometry}
+	h.imagesByHandle.Store(image.Handle(), image)
+	return image.Handle(), nil
+}
+
+func (h *loadHost) openDevice(ctx context.Context, command Command) (load.Device, error) {
+	if h.client != nil {
+		file, err := h.client.Open(ctx, command.Image.Name, client.OpenOptions{ReadOnly: command.Verb == OpenReadOnly})
+		return load.FileDevice{File: file}, err
+	}
+	export, err := h.locateExport(command.Attachment)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := nbd.Dial(ctx, export)
+	if size := h.config.Settings.Workload.ImageSize(); err == nil && connection.Size() < size {
+		return nil, fmt.Errorf("NBD export %q has %d bytes, but image_size_mib needs %d", export.ExportName, connection.Size(), size)
+	}
+	return load.NBDDevice{Client: connection}, err
+}
+
+func (h *loadHost) locateExport(attachment Attachment) (nbd.ClientConfig, error) {
+	if urls := h.config.Machine.NBDURLs; len(urls) > 0 {
+		index := attachment.Image.Index
+		return nbd.ParseURL(strings.ReplaceAll(urls[index%len(urls)], ImagePlaceholder, strconv.Itoa(index)))
+	}
+	sockets := h.config.Machine.AgentSockets
+	return nbd.ClientConfig{
+		Network: "unix", Address: sockets[attachment.HostIndex%len(sockets)],
+		// The tag makes each opening a new attachment, as a new QEMU process would be.
+		ExportName:       fmt.Sprintf("%s//%d", attachment.Image.Name, attachment.Epoch),
+		ReconnectTimeout: h.config.Settings.Workload.Duration.Duration() + time.Minute,
+	}, nil
+}

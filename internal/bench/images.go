@@ -1,0 +1,148 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/wait"
+)
+
+func (r *runner) setUpImages(ctx context.Context) error {
+	r.logger.Printf("creating and prefilling %d images", r.Workload.ImageCount)
+	return r.forEachImage(func(created *image) error {
+		return r.createImage(ctx, created, created.Index%r.Workload.HostCount, host.Prefill, host.Start)
+	})
+}
+
+// createImage creates an image, opens it on a host and applies verbs.
+func (r *runner) createImage(ctx context.Context, created *image, hostIndex int, verbs ...host.Verb) error {
+	if r.admin != nil {
+		request := admin.CreateImageRequest{Name: created.Name, SizeBytes: uint64(r.Workload.ImageSize())}
+		if err := callUntilApplied(ctx, r.admin, admin.CreateImage, request, http.StatusConflict); err != nil {
+			return fmt.Errorf("create image %s: %w", created.Name, err)
+		}
+	}
+	owner, err := r.openImage(ctx, created, hostIndex, host.Open)
+	if err != nil {
+		return err
+	}
+	r.placement.update(func() { created.owner = owner })
+	if reply, err := r.executeVerbs(ctx, owner, verbs...); err != nil || !reply.WasKilled {
+		return err
+	}
+	return r.moveImage(ctx, created, hostIndex, takeover)
+}
+
+func (r *runner) deleteImage(ctx context.Context, deleted *image) error {
+	if err := callUntilApplied(ctx, r.admin, admin.DeleteImage, admin.NameRequest{Name: deleted.Name}, http.StatusNotFound); err != nil {
+		return fmt.Errorf("delete image %s: %w", deleted.Name, err)
+	}
+	r.reportProgress()
+	return nil
+}
+
+// callUntilApplied repeats a call across failovers. A refusal with
+// appliedStatusCode means that an earlier attempt took effect.
+func callUntilApplied[Request any](ctx context.Context, client *admin.Client, endpoint admin.Endpoint[Request, admin.Empty], request Request, appliedStatusCode int) error {
+	return wait.UntilSuccess(ctx, func() error {
+		_, err := endpoint.Call(ctx, client, request)
+		if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.StatusCode == appliedStatusCode {
+			return nil
+		}
+		return err
+	})
+}
+
+// recreateImage replaces a claimed image by an empty one on the same host.
+func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
+	if err := r.closeImage(ctx, claimed); err != nil {
+		return err
+	}
+	if err := r.deleteImage(ctx, claimed); err != nil {
+		return err
+	}
+	claimed.Image, claimed.lastEpoch = newImageIdentity(claimed.Index), 0
+	return r.createImage(ctx, claimed, claimed.owner.HostIndex, host.Start)
+}
+
+func (r *runner) closeImage(ctx context.Context, claimed *image) error {
+	for _, attachment := range append(claimed.predecessors, claimed.owner) {
+		if _, err := r.executeVerbs(ctx, attachment, host.Stop, host.Close); err != nil {
+			return err
+		}
+	}
+	claimed.predecessors = nil
+	return nil
+}
+
+// closeImages stops all images at once, because the latency of their last syncs is measured.
+func (r *runner) closeImages(ctx context.Context) error {
+	r.logger.Print("syncing and closing")
+	if err := forEachConcurrently(r.placement.images, func(_ int, running *image) error {
+		_, err := r.executeVerbs(ctx, running.owner, host.Stop)
+		return err
+	}); err != nil {
+		return err
+	}
+	return r.forEachImage(func(stopped *image) error { return r.closeImage(ctx, stopped) })
+}
+
+// readBackImages reads each image on the host after its last owner.
+func (r *runner) readBackImages(ctx context.Context) error {
+	r.logger.Print("reading back")
+	return r.forEachImage(func(written *image) error {
+		reader, err := r.openImage(ctx, written, (written.owner.HostIndex+1)%r.Workload.HostCount, host.OpenReadOnly)
+		if err == nil {
+			_, err = r.executeVerbs(ctx, reader, host.ReadBack, host.Close)
+		}
+		return err
+	})
+}
+
+// removeImages deletes the images, unless they vanish with a cluster that had no
+// event. After events it checks that the metadata is consistent and no space has leaked.
+func (r *runner) removeImages(ctx context.Context) error {
+	deleteAll := func(ctx context.Context) error {
+		r.logger.Print("deleting the images")
+		return r.forEachImage(func(deleted *image) error { return r.deleteImage(ctx, deleted) })
+	}
+	switch {
+	case r.cluster == nil && r.admin != nil:
+		return deleteAll(ctx)
+	case len(r.Workload.Events) == 0:
+		return nil
+	}
+	for _, step := range []func(context.Context) error{r.cluster.WaitUntilHealthy, r.checkConsistency, deleteAll, r.waitUntilPoolIsEmpty} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) checkConsistency(ctx context.Context) error {
+	var report admin.CheckReport
+	err := wait.UntilSuccess(ctx, func() (err error) {
+		report, err = admin.CheckCluster.Call(ctx, r.admin, admin.Empty{})
+		return err
+	})
+	if err == nil && !report.IsConsistent {
+		return fmt.Errorf("the cluster is inconsistent: %s", strings.Join(report.Problems, "; "))
+	}
+	return err
+}
+
+func (r *runner) waitUntilPoolIsEmpty(ctx context.Context) error {
+	return wait.UntilSuccess(ctx, func() error {
+		status, err := admin.GetStatus.Call(ctx, r.admin, admin.Empty{})
+		if err == nil && status.AllocatedBytes > 0 {
+			return fmt.Errorf("space has leaked: %d bytes are allocated after every image was deleted", status.AllocatedBytes)
+		}
+		return err
+	})
+}

@@ -1,0 +1,279 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/history"
+)
+
+// Engine generates the workload of one host.
+//
+// It is a single event loop, because a goroutine or a timer per request would
+// cost more than the request. Devices append completions to a list; the loop
+// alternates between draining that list and issuing one request, and sleeps only
+// when it can do neither. A write that completes inline thus returns its buffer
+// before the next one is filled, which keeps the payload in the processor's cache.
+//
+// Times are durations since the end of the warm-up. In an open loop a request's
+// latency counts from its arrival time, so it includes any wait for a queue
+// slot and for the loop's own timer, whose resolution is about a millisecond.
+type Engine struct {
+	workload         *workload.Workload
+	duration         time.Duration
+	syncInterval     time.Duration
+	timelineInterval time.Duration
+	wakeup           chan struct{}
+
+	mutex      sync.Mutex
+	completed  []*request
+	commands   []func()
+	isSleeping bool
+
+	// The remaining fields belong to the loop.
+	statistics       *Statistics
+	random           *rand.Rand
+	now              time.Duration
+	streams          []*stream
+	schedule         streamHeap
+	virtualTime      float64       // In a closed loop, the arrival time of the last request.
+	syncQueue        []*stream     // Streams whose interval sync waits for a queue slot.
+	nextScanTime     time.Duration // When an interval sync is due or a rate cap expires.
+	outstandingCount int
+	idleStreamCount  int // Streams with nothing outstanding.
+	freeRequests     [2][]*request
+	spareCompleted   []*request
+}
+
+// NewEngine returns the engine of the host with hostIndex. It adds its measurements to statistics.
+func NewEngine(w *workload.Workload, hostIndex int, statistics *Statistics) *Engine {
+	return &Engine{
+		workload: w, duration: w.Duration.Duration(), syncInterval: w.SyncInterval(),
+		timelineInterval: GetTimelineInterval(w.Duration.Duration()), wakeup: make(chan struct{}, 1),
+		statistics: statistics, random: w.NewRandom("host", hostIndex), nextScanTime: workload.Never,
+	}
+}
+
+// StartImage hands attachment to the loop, which issues requests to it at
+// rate, as workload.ComputeImageRates defines it, until the end of the run.
+func (e *Engine) StartImage(attachment *Attachment, geometry *workload.Geometry, rate float64) {
+	e.postCommand(func() {
+		s := &stream{Attachment: attachment, geometry: geometry, generator: geometry.NewGenerator(e.random), meanInterval: float64(time.Second) / rate}
+		s.selectAllocation(geometry.CountAllocationsBefore(e.now))
+		s.nextAllowedTime, s.arrivalTime = e.now, e.virtualTime
+		if e.workload.IsOpenLoop() {
+			s.arrivalTime = float64(e.now)
+		}
+		s.drawArrival(e.random)
+		e.streams = append(e.streams, s)
+		e.idleStreamCount++
+		e.scheduleStream(s)
+	})
+}
+
+// StopImage takes attachment back from the loop, if it is there. The channel is
+// closed once its requests have completed and, unless one failed, are synced.
+func (e *Engine) StopImage(attachment *Attachment) <-chan struct{} {
+	stopped := make(chan struct{})
+	e.postCommand(func() {
+		index := slices.IndexFunc(e.streams, func(s *stream) bool { return s.Attachment == attachment })
+		if index < 0 {
+			close(stopped)
+			return
+		}
+		e.streams[index].stopped = stopped
+		e.continueStopping(e.streams[index])
+	})
+	return stopped
+}
+
+// Run is the loop. The warm-up ends at origin.
+func (e *Engine) Run(ctx context.Context, origin time.Time) {
+	isCancelled := false
+	defer context.AfterFunc(ctx, func() { e.postCommand(func() { isCancelled = true }) })()
+	timer, timerDeadline := time.NewTimer(workload.Never), workload.Never
+	for !isCancelled {
+		e.processEvents(origin)
+		if e.now >= e.nextScanTime {
+			e.scanStreams()
+		}
+		if e.issueNextRequest() || isCancelled || !e.prepareToSleep() {
+			continue
+		}
+		if deadline := e.getWakeupTime(); deadline != timerDeadline {
+			timerDeadline = deadline
+			timer.Reset(time.Until(origin.Add(deadline)))
+		}
+		select {
+		case <-e.wakeup:
+		case <-timer.C:
+			timerDeadline = workload.Never
+		}
+	}
+}
+
+func (e *Engine) postCommand(command func()) {
+	e.mutex.Lock()
+	e.commands = append(e.commands, command)
+	e.wakeAndUnlock()
+}
+
+func (e *Engine) postCompletion(r *request) {
+	e.mutex.Lock()
+	e.completed = append(e.completed, r)
+	e.wakeAndUnlock()
+}
+
+func (e *Engine) wakeAndUnlock() {
+	wasSleeping := e.isSleeping
+	e.isSleeping = false
+	e.mutex.Unlock()
+	if wasSleeping {
+		select {
+		case e.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// prepareToSleep returns false if there is an event to process.
+func (e *Engine) prepareToSleep() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSleeping = len(e.completed) == 0 && len(e.commands) == 0
+	return e.isSleeping
+}
+
+func (e *Engine) processEvents(origin time.Time) {
+	e.mutex.Lock()
+	completed, commands := e.completed, e.commands
+	e.completed, e.commands, e.isSleeping = e.spareCompleted[:0], nil, false
+	e.mutex.Unlock()
+	e.now = time.Since(origin)
+	for _, r := range completed {
+		e.completeRequest(r)
+	}
+	e.spareCompleted = completed
+	for _, command := range commands {
+		command()
+	}
+}
+
+// getFreeList keeps syncs apart from other requests, so that they hold no payload buffers.
+func (e *Engine) getFreeList(operation client.Operation) *[]*request {
+	if operation == client.OperationSync {
+		return &e.freeRequests[0]
+	}
+	return &e.freeRequests[1]
+}
+
+func (e *Engine) submitRequest(s *stream, operation client.Operation, span history.Span, dueTime time.Duration, isAllocation bool) {
+	var r *request
+	if free := e.getFreeList(operation); len(*free) > 0 {
+		r, *free = (*free)[len(*free)-1], (*free)[:len(*free)-1]
+	} else {
+		r = newRequest(e.postCompletion)
+	}
+	r.stream, r.dueTime, r.isAllocation = s, dueTime, isAllocation
+	e.countOutstanding(s, operation, 1)
+	s.beginRequest(r, operation, span)
+}
+
+func (e *Engine) submitSync(s *stream, dueTime time.Duration) {
+	e.submitRequest(s, client.OperationSync, history.Span{}, dueTime, false)
+}
+
+func (e *Engine) countOutstanding(s *stream, operation client.Operation, change int) {
+	if s.outstandingCount == 0 || s.outstandingCount+change == 0 {
+		e.idleStreamCount -= change
+	}
+	e.outstandingCount += change
+	s.outstandingCount += change
+	if operation == client.OperationSync {
+		s.outstandingSyncCount += change
+	} else if operation != client.OperationRead {
+		s.outstandingWriteCount += change
+	}
+}
+
+func (e *Engine) completeRequest(r *request) {
+	s := r.stream
+	e.countOutstanding(s, r.Operation, -1)
+	if err := s.endRequest(r); err != nil {
+		s.hasFailed = true
+	} else if e.measureRequest(r); r.Operation != client.OperationRead && r.Operation != client.OperationSync {
+		e.planSync(s, r.dueTime)
+	}
+	free := e.getFreeList(r.Operation)
+	*free = append(*free, r)
+	if s.stopped != nil {
+		e.continueStopping(s)
+	} else {
+		e.scheduleStream(s)
+	}
+}
+
+// planSync follows the acknowledgement of a write. A sync that the write makes
+// due takes over its queue slot and, in an open loop, its due time.
+func (e *Engine) planSync(s *stream, writeDueTime time.Duration) {
+	switch {
+	case len(s.unsynced) == e.workload.SyncEveryWrites && e.workload.IsOpenLoop():
+		e.submitSync(s, writeDueTime)
+	case len(s.unsynced) == e.workload.SyncEveryWrites:
+		e.submitSync(s, e.now)
+	case len(s.unsynced) == 1 && e.syncInterval > 0:
+		s.syncDueTime = e.now + e.syncInterval
+		e.nextScanTime = min(e.nextScanTime, s.syncDueTime)
+	}
+}
+
+func (e *Engine) continueStopping(s *stream) {
+	switch {
+	case s.outstandingCount > 0:
+	case len(s.unsynced) > 0 && !s.hasFailed:
+		e.submitSync(s, e.now)
+	default:
+		e.streams = slices.DeleteFunc(e.streams, func(other *stream) bool { return other == s })
+		e.idleStreamCount--
+		close(s.stopped)
+	}
+}
+
+func (e *Engine) measureRequest(r *request) {
+	if e.now < 0 {
+		return
+	}
+	histogram := &e.statistics.Write
+	switch r.Operation {
+	case client.OperationRead:
+		histogram = &e.statistics.Read
+	case client.OperationSync:
+		histogram = &e.statistics.Sync
+		e.measureSavedWrites(r.covered)
+	}
+	if r.dueTime < e.duration {
+		histogram.Record(e.now - r.dueTime)
+	}
+	if e.now < e.duration && r.Operation != client.OperationSync {
+		e.statistics.OperationCount++
+		e.statistics.PayloadBytes += uint64(len(r.Data))
+	}
+}
+
+func (e *Engine) measureSavedWrites(writes []acknowledgedWrite) {
+	for _, write := range writes {
+		e.statistics.Save.Record(e.now - write.dueTime)
+		if write.isAllocation && e.now < e.duration {
+			e.statistics.AllocationCount++
+		}
+	}
+	if e.now < e.duration {
+		e.statistics.SavedWriteCount += uint64(len(writes))
+		e.statistics.Timeline[e.now/e.timelineInterval] += uint64(len(writes))
+	}
+}

@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/wait"
+	"github.com/fencefs/fencefs/internal/history"
+)
+
+// staleWriterPeriod is how long a healed host keeps using the images that it has lost.
+const staleWriterPeriod = 500 * time.Millisecond
+
+// runMigrations moves random images to random hosts, evenly spaced in time so that a run has a predictable number.
+func (r *runner) runMigrations(ctx context.Context) error {
+	if r.Workload.MigrationsPerHour == 0 {
+		return nil
+	}
+	p, interval := r.placement, 3600/r.Workload.MigrationsPerHour
+	for at := interval/2 - float64(r.Workload.Warmup); at < float64(r.Workload.Duration); at += interval {
+		if err := wait.UntilTime(ctx, r.origin.Add(time.Duration(at*float64(time.Second)))); err != nil {
+			return err
+		}
+		destinations, err := p.chooseHosts(ctx, 1)
+		if err != nil {
+			return err
+		}
+		for _, claimed := range p.claimImages(1, func(candidate *image) bool {
+			return p.hasHealthyOwner(candidate) && candidate.owner.HostIndex != destinations[0]
+		}) {
+			r.startTask(func() error {
+				defer p.releaseImage(claimed)
+				return r.moveImage(ctx, claimed, destinations[0], handoff)
+			})
+		}
+	}
+	return nil
+}
+
+// moveKind says how the old owner of an image behaves, and how the move is measured.
+type moveKind int
+
+const (
+	// In a handoff the old owner stops and syncs first, but stays open.
+	handoff moveKind = iota
+	// A preparation is a handoff that sets up an event, and is not measured.
+	preparation
+	// In a takeover the old owner is not told.
+	takeover
+)
+
+// moveImage makes destination the owner of an image that the caller has claimed.
+func (r *runner) moveImage(ctx context.Context, claimed *image, destination int, kind moveKind) error {
+	next, err := r.openImage(ctx, claimed, destination, host.Open)
+	if err != nil {
+		return err
+	}
+	return r.switchOwner(ctx, claimed, next, kind)
+}
+
+// openImage opens the next attachment. If its host is killed, later commands report that.
+func (r *runner) openImage(ctx context.Context, claimed *image, hostIndex int, verb host.Verb) (host.Attachment, error) {
+	claimed.lastEpoch++
+	attachment := host.Attachment{
+		HostIndex: hostIndex, RestartCount: r.placement.getHost(hostIndex).restartCount, Image: claimed.Image, Epoch: claimed.lastEpoch,
+	}
+	reply, err := r.executeVerbs(ctx, attachment, verb)
+	attachment.Handle = reply.Handle
+	return attachment, err
+}
+
+// switchOwner makes next take the image. If its host is killed meanwhile, another host does.
+func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Attachment, kind moveKind) error {
+	previous := claimed.owner
+	if kind != takeover {
+		reply, err := r.executeVerbs(ctx, previous, host.Stop)
+		if err != nil {
+			return err
+		}
+		if reply.WasKilled {
+			kind = takeover
+		}
+	}
+	claimed.predecessors = append(claimed.predecessors, previous)
+	r.placement.update(func() { claimed.owner = next })
+	reply, err := r.executeVerbs(ctx, next, host.Take)
+	switch {
+	case err != nil || reply.HasFailed: // The journal holds the unexpected error of a failed request.
+		return err
+	case reply.WasKilled:
+		destinations, err := r.placement.chooseHosts(ctx, 1)
+		if err != nil {
+			return err
+		}
+		return r.moveImage(ctx, claimed, destinations[0], takeover)
+	}
+	r.recordMove(previous, next, kind, reply.Latency)
+	return r.supersedePredecessors(ctx, claimed)
+}
+
+func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, latency time.Duration) {
+	p := r.placement
+	p.update(func() {
+		switch {
+		case kind == takeover:
+			p.takeoverLatency.Record(latency)
+			if source := p.hosts[previous.HostIndex]; source.isDisabled && time.Since(source.disableTime) > latency {
+				p.forcedTakeovers = append(p.forcedTakeovers, history.Takeover{Image: next.Image.ID, OldEpoch: previous.Epoch, NewEpoch: next.Epoch})
+			}
+		case kind == handoff && time.Now().After(r.origin):
+			p.handoffLatency.Record(latency)
+		}
+	})
+}
+
+// supersedePredecessors tells the checker that the owner has saved its first
+// write. Each earlier owner then tries to use the image, as soon as it can run.
+func (r *runner) supersedePredecessors(ctx context.Context, claimed *image) error {
+	span := r.Workload.NewGeometry(claimed.Index).GetFirstWrite(claimed.owner.Epoch)
+	for _, predecessor := range claimed.predecessors {
+		if _, err := r.executeCommand(ctx, host.Command{Verb: host.Supersede, Attachment: predecessor, Span: span}); err != nil {
+			return err
+		}
+		r.placement.update(func() { claimed.retiringCount++ })
+		r.startTask(func() error {
+			defer r.placement.update(func() { claimed.retiringCount-- })
+			return r.retireAttachment(ctx, predecessor, span)
+		})
+	}
+	claimed.predecessors = nil
+	return nil
+}
+
+func (r *runner) retireAttachment(ctx context.Context, attachment host.Attachment, span history.Span) error {
+	if healed := r.placement.getHost(attachment.HostIndex).healed; healed != nil {
+		select {
+		case <-healed:
+		case <-ctx.Done():
+		}
+		if err := wait.UntilTime(ctx, time.Now().Add(staleWriterPeriod)); err != nil {
+			return err
+		}
+	}
+	for _, verb := range []host.Verb{host.Stop, host.Probe, host.Close} {
+		if _, err := r.executeCommand(ctx, host.Command{Verb: verb, Attachment: attachment, Span: span}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package nodefault
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// landingRecord accumulates the records of the successive processes of one unit
+// replica. It belongs to whoever has claimed the replica.
+type landingRecord struct {
+	landings     []history.Landing
+	wasDisturbed bool
+}
+
+// fetchLandings appends the record of the running process.
+func (r *landingRecord) fetchLandings(ctx context.Context, unit *node) error {
+	for nextIndex := 0; ; {
+		page, err := control.FaultClient{MetricsURL: unit.MetricsURL}.GetLandings(ctx, nextIndex)
+		if err != nil {
+			return fmt.Errorf("fetch the landing record of %s: %w", unit.Name, err)
+		}
+		if len(page.Landings) == 0 {
+			return nil
+		}
+		r.wasDisturbed = r.wasDisturbed || page.FirstIndex != nextIndex
+		nextIndex = page.FirstIndex + len(page.Landings)
+		for _, landing := range page.Landings {
+			r.landings = append(r.landings, history.Landing{
+				Time: time.Unix(0, landing.UnixNanos), Key: landing.Key, IsPreempt: landing.Kind == control.LandingPreempt, DataPrefix: landing.DataPrefix,
+			})
+		}
+	}
+}
+
+// CollectLandings returns the record of every unit replica. Call it once, after every fault is healed.
+func (i *Injector) CollectLandings(ctx context.Context) ([]history.UnitRecord, error) {
+	var group errgroup.Group
+	for unit, record := range i.landings {
+		group.Go(func() error { return record.fetchLandings(ctx, unit) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	wasDisturbed := map[string]bool{}
+	for unit, record := range i.landings {
+		wasDisturbed[unit.Unit] = wasDisturbed[unit.Unit] || record.wasDisturbed
+	}
+	var records []history.UnitRecord
+	for _, unit := range i.cluster.Units {
+		records = append(records, history.UnitRecord{Name: unit.Name, Landings: i.landings[unit].landings, WasAlwaysInService: !wasDisturbed[unit.Unit]})
+	}
+	return records, nil
+}

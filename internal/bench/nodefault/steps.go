@@ -1,0 +1,128 @@
+package nodefault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/wait"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+type step func(context.Context, *node) error
+
+type faultSteps struct{ inject, heal []step }
+
+// getFaultSteps returns what action does to a node. The node of a host fault is the host's agent.
+func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
+	start, reboot := newStep((*node).Start), newStep((*node).ClearRuntimeDirectory)
+	waitUntilReady := func(ctx context.Context, victim *node) error { return victim.WaitUntilReady(ctx) }
+	switch action {
+	case workload.KillHost:
+		return faultSteps{[]step{i.killNode, reboot}, []step{start, waitUntilReady}}
+	case workload.KillAgent:
+		return faultSteps{[]step{i.killNode}, []step{start, waitUntilReady}}
+	case workload.PauseHost, workload.PauseLeader, workload.PauseUnit:
+		return faultSteps{[]step{newStep((*node).Pause)}, []step{newStep((*node).Resume)}}
+	case workload.PartitionLeader:
+		return newPartition("network")
+	case workload.PartitionHostFromServers, workload.PartitionUnitFromServers:
+		return newPartition("servers")
+	case workload.PartitionHostFromUnits:
+		return newPartition("units")
+	case workload.PartitionUnitFromHosts:
+		return newPartition("hosts")
+	case workload.PartitionUnitFromMirror:
+		return newPartition("mirror")
+	case workload.StallUnitQueue:
+		return faultSteps{[]step{setUnitFaults(control.Faults{IsQueueHeld: true})}, []step{setUnitFaults(control.Faults{})}}
+	}
+	restart := []step{start, waitUntilListening}
+	switch action {
+	case workload.PowerCycleAllServers: // With fault injection, a killed server loses what it has not synced.
+		return faultSteps{[]step{i.killNode, reboot}, restart}
+	case workload.PowerCycleUnit:
+		return faultSteps{[]step{i.cutPower, i.killNode, reboot}, restart}
+	case workload.WipeFollower, workload.WipeUnitReplica:
+		return faultSteps{[]step{i.killNode, newStep((*node).Wipe)}, restart}
+	case workload.RollBackUnitReplica:
+		return faultSteps{[]step{i.rollBackDisk, reboot}, restart}
+	default:
+		return faultSteps{[]step{i.killNode}, restart}
+	}
+}
+
+func runSteps(ctx context.Context, victim *node, steps []step) error {
+	for _, run := range steps {
+		if err := run(ctx, victim); err != nil {
+			return fmt.Errorf("%s: %w", victim.Name, err)
+		}
+	}
+	return nil
+}
+
+func newStep(method func(*node) error) step {
+	return func(_ context.Context, victim *node) error { return method(victim) }
+}
+
+func newPartition(gateName string) faultSteps {
+	setHeld := func(isHeld bool) []step {
+		return []step{func(ctx context.Context, victim *node) error {
+			return netfault.SetHeld(ctx, victim.BaseURL+"/faults/"+gateName, isHeld)
+		}}
+	}
+	return faultSteps{setHeld(true), setHeld(false)}
+}
+
+// waitUntilListening waits until a restarted server or unit has its fault
+// controls. Its readiness would depend on the faults of other nodes.
+func waitUntilListening(ctx context.Context, victim *node) error {
+	gateName := "network"
+	if victim.Role == localcluster.RoleUnit {
+		gateName = "hosts"
+	}
+	return wait.UntilSuccess(ctx, func() error { return runSteps(ctx, victim, newPartition(gateName).heal) })
+}
+
+func setUnitFaults(faults control.Faults) step {
+	return func(ctx context.Context, unit *node) error {
+		return control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(ctx, faults)
+	}
+}
+
+func (i *Injector) cutPower(ctx context.Context, victim *node) error {
+	i.mutex.Lock()
+	seed := i.random.Uint64()
+	i.mutex.Unlock()
+	return control.FaultClient{MetricsURL: victim.MetricsURL}.CutPower(ctx, seed)
+}
+
+// killNode first saves the landing record of a unit, which is in its memory.
+func (i *Injector) killNode(ctx context.Context, victim *node) (err error) {
+	if record := i.landings[victim]; record != nil {
+		err = record.fetchLandings(ctx, victim)
+	}
+	victim.Kill()
+	return err
+}
+
+// rollBackDisk copies the disk of a paused node, lets the node run on, then kills it and restores the copy.
+func (i *Injector) rollBackDisk(ctx context.Context, victim *node) error {
+	const runningPeriod = time.Second
+	copyPath := victim.DataDirectory + ".old"
+	if err := errors.Join(
+		victim.Pause(),
+		exec.CommandContext(ctx, "cp", "--archive", "--sparse=always", victim.DataDirectory, copyPath).Run(),
+		victim.Resume(),
+		wait.UntilTime(ctx, time.Now().Add(runningPeriod)),
+	); err != nil {
+		return err
+	}
+	return errors.Join(i.killNode(ctx, victim), os.RemoveAll(victim.DataDirectory), os.Rename(copyPath, victim.DataDirectory))
+}

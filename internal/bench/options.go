@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+// Options describe a run. By default it starts a cluster of its own. With
+// AdminConfigPath it drives a running cluster, and with Machine.NBDURLs any NBD server.
+type Options struct {
+	Workload *workload.Workload
+	// Directory and UnitDirectory are where the run creates its temporary directories.
+	Directory, UnitDirectory string
+	// KeepLogs keeps the logs of a run that passed. Those of a failed run are always kept.
+	KeepLogs bool
+	// Machine configures the host processes of this machine. Run sets its Directory.
+	Machine host.MachineOptions
+	// HostsPerProcess does not apply to the victim of an event, which has a process of its own.
+	HostsPerProcess int
+	// HoldTimeout and DisableDirectIO are fields of client.Config.
+	HoldTimeout     time.Duration
+	DisableDirectIO bool
+	// Progress receives a line for each phase and event.
+	Progress io.Writer
+
+	// UnitReplicaCount, UseAgents and the hooks apply to a cluster that the run starts.
+	UnitReplicaCount int
+	UseAgents        bool
+	ConfigureServer  func(*config.Server)
+	ConfigureUnit    func(*config.Unit)
+
+	// AdminConfigPath lies in the deployment directory, whose authority issues the hosts' credentials.
+	AdminConfigPath string
+	// MachineCount includes this machine. The others call Join with ListenAddress.
+	MachineCount  int
+	ListenAddress string
+
+	// ServerPIDs are the processes behind Machine.NBDURLs, whose processor time is reported as the units'.
+	ServerPIDs []int
+}
+
+func (o *Options) startsCluster() bool { return o.AdminConfigPath == "" && len(o.Machine.NBDURLs) == 0 }
+
+func (o *Options) validate() error {
+	w, isForeign := o.Workload, len(o.Machine.NBDURLs) > 0
+	switch {
+	case isForeign && (w.MigrationsPerHour > 0 || len(w.Events) > 0):
+		return errors.New("--nbd-url needs migrations_per_hour=0 and no events, because NBD has no notion of ownership")
+	case o.HostsPerProcess < 1:
+		return fmt.Errorf("--hosts-per-process is %d, expected at least 1", o.HostsPerProcess)
+	case o.MachineCount < 1 || o.MachineCount > w.HostCount:
+		return fmt.Errorf("--machines is %d, expected 1 to hosts (%d)", o.MachineCount, w.HostCount)
+	case o.MachineCount > 1 && (o.AdminConfigPath == "" || o.ListenAddress == ""):
+		return errors.New("--machines needs --config and --listen")
+	case o.AdminConfigPath == "" && len(o.Machine.AgentSockets) > 0:
+		return errors.New("--agent-socket needs --config")
+	case o.UseAgents && !o.startsCluster() && !o.Machine.UsesNBD():
+		return errors.New("--interface nbd on a running cluster needs --agent-socket")
+	}
+	for _, event := range w.Events {
+		switch action := event.Action; {
+		case !o.startsCluster() && (action.IsNodeFault() || action.IsHostFault() && o.Machine.UsesNBD()):
+			return fmt.Errorf("event %s needs a cluster that the run starts itself; omit --config", action)
+		case (action.NeedsMirrors() || event.IsOnSecondary) && o.UnitReplicaCount < 2:
+			return fmt.Errorf("event %s needs --unit-replicas 2", action)
+		case action == workload.KillAgent && !o.UseAgents:
+			return fmt.Errorf("event %s needs --interface nbd", action)
+		}
+	}
+	return w.Validate()
+}
+
+// drawHostVictims returns the hosts that each event disables. No host is drawn again before all others.
+func drawHostVictims(w *workload.Workload) [][]int {
+	order, drawnCount := w.NewRandom("victims").Perm(w.HostCount), 0
+	victims := make([][]int, len(w.Events))
+	for index, event := range w.Events {
+		for ; event.Action.IsHostFault() && len(victims[index]) < event.VictimCount; drawnCount++ {
+			victims[index] = append(victims[index], order[drawnCount%len(order)])
+		}
+	}
+	return victims
+}
+
+// listActionsOnHost returns the actions of the events that disable the host with hostIndex.
+func (r *runner) listActionsOnHost(hostIndex int) (actions []workload.Action) {
+	for index, victims := range r.hostVictims {
+		if slices.Contains(victims, hostIndex) {
+			actions = append(actions, r.Workload.Events[index].Action)
+		}
+	}
+	return actions
+}

@@ -1,0 +1,32 @@
+// Package wait has the cancellable waits of the benchmark runner.
+package wait
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+const retryInterval = 50 * time.Millisecond
+
+// UntilTime sleeps until deadline. It fails if ctx ends first.
+func UntilTime(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// UntilSuccess repeats attempt until it returns nil. If ctx ends first, the error includes the last failure.
+func UntilSuccess(ctx context.Context, attempt func() error) error {
+	for {
+		failure := attempt()
+		if failure == nil {
+			return nil
+		}
+		if err := UntilTime(ctx, time.Now().Add(retryInterval)); err != nil {
+			return fmt.Errorf("%w: %w", err, failure)
+		}
+	}
+}

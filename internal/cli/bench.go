@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/bench"
+	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+)
+
+// A percentile is printed only if this many samples lie above it.
+const minTailSampleCount = 4
+
+type benchFlags struct {
+	bench.Options
+	source, interfaceName, resultPath, runnerAddress string
+	overrides                                        []string
+	faultIntervalSeconds                             float64
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a workload with faults, measure it and check every promise",
+		Long: `Starts a cluster, runs each host of a workload as its own process, injects the
+workload's events, checks every read, reads all data back from other hosts, and
+removes what it created. The exit code is 0 only if no promise was broken.
+
+With --config it drives a running cluster instead, and with --nbd-url any NBD server.
+
+Presets: ` + strings.Join(workload.ListPresets(), ", "),
+		Example: `  fencefs bench --workload smoke
+  fencefs bench --workload curlew-peak --unit-dir /dev/shm --set duration_s=10 --json result.json
+  fencefs bench --workload curlew-peak --config admin.toml --machines 4 --listen :7000
+  fencefs bench --config admin.toml --join load1:7000`,
+		Args: checkArguments,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runBench(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.source, "workload", "", "workload `FILE`, or the name of a preset")
+	flags.StringArrayVar(&f.overrides, "set", nil, "override a workload field: `FIELD=JSON` (repeatable)")
+	flags.Float64Var(&f.faultIntervalSeconds, "random-faults", 0, "add seeded overlapping faults, `SECONDS` apart on average")
+	flags.StringVar(&f.Directory, "dir", "", "`DIR` for server state and logs (default: the temporary directory)")
+	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
+	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd for an agent per host")
+	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
+	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")
+	flags.DurationVar(&f.HoldTimeout, "hold-timeout", 0, "how long a client holds a write for its sync; negative sends at once (default: the client's)")
+	flags.BoolVar(&f.DisableDirectIO, "mediated", false, "send all of the clients' data through the server")
+	flags.StringVar(&f.Machine.ProfileDirectory, "profile", "", "write a CPU profile of every process to `DIR`")
+	flags.BoolVar(&f.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")
+	flags.StringVar(&f.AdminConfigPath, "config", "", "administration `FILE` of a running cluster")
+	flags.StringArrayVar(&f.Machine.AgentSockets, "agent-socket", nil, "`PATH` of a running agent on this machine (repeatable)")
+	flags.IntVar(&f.MachineCount, "machines", 1, "machines that share the hosts, this one included")
+	flags.StringVar(&f.ListenAddress, "listen", "", "`ADDRESS` at which the other machines join")
+	flags.StringVar(&f.runnerAddress, "join", "", "run a share of the hosts of the machine that listens at `ADDRESS`")
+	flags.StringArrayVar(&f.Machine.NBDURLs, "nbd-url", nil, "export `URL` of any NBD server; "+host.ImagePlaceholder+" becomes the image index (repeatable)")
+	flags.IntSliceVar(&f.ServerPIDs, "nbd-pid", nil, "processes of that server, whose CPU time is reported as the units'")
+	command.MarkFlagsOneRequired("workload", "join")
+	command.MarkFlagsMutuallyExclusive("workload", "join")
+	return command
+}
+
+func newBenchHostCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: host.Subcommand, Hidden: true, Args: checkArguments,
+		RunE: func(command *cobra.Command, _ []string) error { return host.ServeProcess(command.Context()) },
+	}
+}
+
+func (f *benchFlags) runBench(command *cobra.Command) (err error) {
+	switch {
+	case f.interfaceName != "client" && f.interfaceName != "nbd":
+		return newUsageError(command, fmt.Errorf("--interface is %q, expected client or nbd", f.interfaceName))
+	case f.runnerAddress != "" && f.AdminConfigPath == "":
+		return newUsageError(command, errors.New("--join needs --config"))
+	case f.faultIntervalSeconds != 0 && !(f.faultIntervalSeconds >= 0.1):
+		return newUsageError(command, fmt.Errorf("--random-faults is %v, expected at least 0.1", f.faultIntervalSeconds))
+	case f.interfaceName == "nbd" && (f.DisableDirectIO || f.HoldTimeout != 0):
+		return newUsageError(command, errors.New("--mediated and --hold-timeout need --interface client"))
+	}
+	f.UseAgents, f.Progress = f.interfaceName == "nbd", command.ErrOrStderr()
+	if f.Machine.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if f.runnerAddress != "" {
+		return bench.Join(command.Context(), f.runnerAddress, f.Options)
+	}
+	if f.Workload, err = workload.Load(f.source, f.overrides...); err != nil {
+		return err
+	}
+	if f.faultIntervalSeconds > 0 {
+		f.Workload.AddRandomFaults(workload.Seconds(f.faultIntervalSeconds), f.UnitReplicaCount > 1, f.UseAgents)
+	}
+	result, err := bench.Run(command.Context(), f.Options)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, f.reportResult(command.OutOrStdout(), result))
+}
+
+func (f *benchFlags) reportResult(output io.Writer, result *bench.Result) error {
+	if err := writeResult(output, result, f.resultPath == "-", printBenchResult); err != nil || f.resultPath == "-" || f.resultPath == "" {
+		return err
+	}
+	text, err := json.MarshalIndent(result, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(f.resultPath, append(text, '\n'), 0o644)
+}
+
+func printBenchResult(t *table, result *bench.Result) {
+	cost, latency := result.CPUMicrosecondsPerOp, result.Latency
+	t.addRow("Saved writes:", fmt.Sprintf("%.0f/s of %.0f requests/s", result.SavedWritesPerSecond, result.OpsPerSecond))
+	t.addRow("Units:", fmt.Sprintf("%s/s written %s", formatBytes(result.DeviceWriteBytesPerSecond), result.UnitFilesystem))
+	t.addRow("Through servers:", fmt.Sprintf("%.2f%% of bytes", 100*result.MediatedBytesFraction))
+	t.addRow("Allocations:", fmt.Sprintf("%.0f/min", result.AllocationsPerMinute))
+	t.addRow("Fences:", fmt.Sprintf("%d, with %d aborted commands and %d takeovers confirmed by the units", result.FenceCount, result.AbortedCommandCount, result.OrderedTakeoverCount))
+	t.addRow("CPU per request:", fmt.Sprintf("hosts %.2f µs, units %.2f µs, servers %.2f µs", cost.Hosts, cost.Units, cost.Servers))
+	t.addRow("Checked:", fmt.Sprintf("%d sectors, %d violations, %d unexpected errors", result.VerifiedSectorCount, result.ViolationCount, result.UnexpectedErrorCount))
+	for _, violation := range result.Violations {
+		t.addRow("Violation:", fmt.Sprintf("%s: %s", violation.Promise, violation.Detail))
+	}
+	for _, message := range result.UnexpectedErrors {
+		t.addRow("Error:", message)
+	}
+	t.startSection("LATENCY (ms)", "COUNT", "P50", "P99", "P99.9", "MAX")
+	addLatencyRow(t, "write", latency.Write)
+	addLatencyRow(t, "read", latency.Read)
+	addLatencyRow(t, "sync", latency.Sync)
+	if latency.UninvolvedSync != latency.Sync {
+		addLatencyRow(t, "uninvolved sync", latency.UninvolvedSync)
+	}
+	addLatencyRow(t, "save", latency.Save)
+	addLatencyRow(t, "handoff", latency.Handoff)
+	addLatencyRow(t, "takeover", latency.Takeover)
+}
+
+func addLatencyRow(t *table, name string, latency bench.Latency) {
+	format := func(milliseconds float64, minCount uint64) string {
+		if latency.Count < minCount {
+			return "-"
+		}
+		return fmt.Sprintf("%.2f", milliseconds)
+	}
+	if latency.Count > 0 {
+		t.addRow(name, latency.Count, format(latency.P50, 0), format(latency.P99, 100*minTailSampleCount),
+			format(latency.P999, 1000*minTailSampleCount), format(latency.Max, 0))
+	}
+}
