@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/pki/pkitest"
+)
+
+func startServer(t *testing.T, authority *pkitest.Authority, handler http.HandlerFunc) (address string) {
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener = tls.NewListener(server.Listener, authority.IssueCredentials(pki.RoleServer, "server").NewServerConfig(pki.RoleAdmin))
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func newRefusingHandler(status int) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		http.Error(response, `{"error": "refused"}`, status)
+	}
+}
+
+func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
+	disconnect := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	for name, test := range map[string]struct {
+		firstServer   http.HandlerFunc
+		isIdempotent  bool
+		expectedError string
+	}{
+		"NoLeader":                 {newRefusingHandler(http.StatusServiceUnavailable), false, ""},
+		"Refusal":                  {newRefusingHandler(http.StatusConflict), true, "refused"},
+		"Disconnect":               {disconnect, false, "outcome is unknown"},
+		"DisconnectIdempotent":     {disconnect, true, ""},
+		"LeadershipLost":           {newRefusingHandler(http.StatusGatewayTimeout), false, "outcome is unknown"},
+		"LeadershipLostIdempotent": {newRefusingHandler(http.StatusGatewayTimeout), true, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority := pkitest.NewAuthority(t)
+			var isRepeated atomic.Bool
+			secondAddress := startServer(t, authority, func(response http.ResponseWriter, _ *http.Request) {
+				isRepeated.Store(true)
+				fmt.Fprint(response, "{}")
+			})
+			client, err := NewClient(config.Admin{
+				CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"),
+				AdminAddresses:  []string{startServer(t, authority, test.firstServer), secondAddress},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, err = Endpoint[Empty, Empty]{"/v1/test", test.isIdempotent}.Call(t.Context(), client, Empty{})
+			expectSuccess := test.expectedError == ""
+			if (err == nil) != expectSuccess || isRepeated.Load() != expectSuccess || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+				t.Errorf("Call returned %v, repeated: %v; expected error %q", err, isRepeated.Load(), test.expectedError)
+			}
+		})
+	}
+}

@@ -1,0 +1,105 @@
+package deployment
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func loadExample(t *testing.T) (description Description) {
+	t.Helper()
+	requireNoError(t, config.Load("../../packaging/cluster.example.toml", &description))
+	return description
+}
+
+func TestEachNodeGetsOnlyItsOwnSecrets(t *testing.T) {
+	directory := Directory(t.TempDir())
+	requireNoError(t, directory.Generate(loadExample(t), Hooks{}))
+	for name, expected := range map[string][]string{
+		"server0": {"cluster.secret", "config.toml", "credentials.pem"},
+		"unit0a":  {"config.toml", "credentials.pem"},
+		"host0":   {"config.toml", "credentials.pem"},
+	} {
+		entries, err := os.ReadDir(directory.joinPath(name))
+		requireNoError(t, err)
+		var names []string
+		for _, entry := range entries {
+			names = append(names, entry.Name())
+			if info, _ := entry.Info(); filepath.Ext(entry.Name()) != ".toml" && info.Mode() != 0o600 {
+				t.Errorf("%s/%s has mode %v", name, entry.Name(), info.Mode())
+			}
+		}
+		if !slices.Equal(names, expected) {
+			t.Errorf("%s has the files %v, expected %v", name, names, expected)
+		}
+	}
+}
+
+func TestRegenerationKeepsCredentialsAndEditedKeys(t *testing.T) {
+	directory, description := Directory(t.TempDir()), loadExample(t)
+	editedLease := config.Duration{Duration: 17 * time.Second}
+	requireNoError(t, directory.Generate(description, Hooks{ConfigureServer: func(server *config.Server) { server.LeaseTime = editedLease }}))
+	original, err := os.ReadFile(directory.CredentialsPath("server0"))
+	requireNoError(t, err)
+
+	description.Servers[2] = Node{Name: "server3", Address: "server3.example"}
+	requireNoError(t, directory.Generate(description, Hooks{}))
+
+	if current, _ := os.ReadFile(directory.CredentialsPath("server0")); !bytes.Equal(current, original) {
+		t.Error("the credentials of server0 were replaced")
+	}
+	var existing, added config.Server
+	requireNoError(t, config.Load(directory.ConfigPath("server0"), &existing))
+	requireNoError(t, config.Load(directory.ConfigPath("server3"), &added))
+	if existing.LeaseTime != editedLease || len(existing.Peers) != 3 || existing.Peers[2].RaftAddress != "server3.example:7401" {
+		t.Errorf("server0 has lease_time %v and peers %v", existing.LeaseTime, existing.Peers)
+	}
+	if existing.NFSAddress != "192.0.2.10:2049" || added.NFSAddress != ":2049" {
+		t.Errorf("the listen addresses are %q and %q", existing.NFSAddress, added.NFSAddress)
+	}
+}
+
+func TestLostAuthorityIsNeverReplaced(t *testing.T) {
+	directory, description := Directory(t.TempDir()), loadExample(t)
+	requireNoError(t, directory.Generate(description, Hooks{}))
+	requireNoError(t, os.Remove(directory.joinPath(authorityFileName)))
+	description.Hosts[1].Name = "host2"
+	if err := directory.Generate(description, Hooks{}); err == nil || !strings.Contains(err.Error(), authorityFileName) {
+		t.Errorf("Generate returned %v, expected an error about %s", err, authorityFileName)
+	}
+}
+
+func TestInvalidDescriptions(t *testing.T) {
+	for expected, corrupt := range map[string]func(*Description){
+		"no [[server]]":                 func(d *Description) { d.Servers = nil },
+		`two nodes are named "server0"`: func(d *Description) { d.Hosts[0].Name = "server0" },
+		`two units are named "unit0"`:   func(d *Description) { d.Units[1].Name = "unit0" },
+		"both use 192.0.2.21:7410":      func(d *Description) { d.Units[1].Replicas[0].FirstPort = 0 },
+		"unmirrored = true":             func(d *Description) { d.Units[0].Replicas = d.Units[0].Replicas[:1] },
+		"multiple of 4KiB":              func(d *Description) { d.Units[0].Size++ },
+		"without a port":                func(d *Description) { d.Servers[0].Address = "192.0.2.10:2049" },
+		"first_port = 65534":            func(d *Description) { d.Servers[0].FirstPort = 65534 },
+		"absolute path":                 func(d *Description) { d.Servers[0].DataDirectory = "data" },
+		"is reserved":                   func(d *Description) { d.Hosts[0].Name = "admin" },
+		`host.name = "../host0"`:        func(d *Description) { d.Hosts[0].Name = "../host0" },
+	} {
+		description := loadExample(t)
+		corrupt(&description)
+		if err := config.Validate(&description, "."); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Validate returned %v, expected %q", err, expected)
+		}
+	}
+}
