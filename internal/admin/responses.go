@@ -27,6 +27,8 @@ type Status struct {
 type Space struct {
 	CapacityBytes  uint64 `json:"capacity_bytes"`
 	AllocatedBytes uint64 `json:"allocated_bytes"`
+	// UnzeroedBytes is free space that must be zeroed before it is allocated.
+	UnzeroedBytes uint64 `json:"unzeroed_bytes"`
 }
 
 // UsedPercent returns the allocated share of the capacity.
@@ -43,17 +45,32 @@ type Server struct {
 	MatchIndex uint64 `json:"match_index"`
 }
 
+// UnitState says whether a unit serves I/O.
+type UnitState string
+
+const (
+	// UnitInService serves I/O.
+	UnitInService UnitState = "in service"
+	// UnitUnavailable has just stopped answering, or awaits a new leader's takeover.
+	UnitUnavailable UnitState = "unavailable"
+	// UnitOutOfService is new, or has been silent for a lease. Its files wait for it.
+	UnitOutOfService UnitState = "out of service"
+	// UnitQuarantined came back with an old or empty disk. Its files fail.
+	UnitQuarantined UnitState = "quarantined"
+)
+
 // Unit is a logical unit.
 type Unit struct {
-	Name  string      `json:"name"`
-	ID    base.UnitID `json:"id"`
-	State string      `json:"state"`
+	Name       string      `json:"name"`
+	ID         base.UnitID `json:"id"`
+	TargetName string      `json:"target_name"`
+	State      UnitState   `json:"state"`
+	Reason     string      `json:"reason,omitempty"` // Why the unit is not in service.
 	Space
-	IsDraining bool `json:"draining"`
-	// IsEmpty means that no file has an extent or its home on the unit.
-	IsEmpty    bool          `json:"empty"`
-	IsExternal bool          `json:"external"`
-	Replicas   []UnitReplica `json:"replicas"`
+	HomeFileCount uint64        `json:"home_file_count"`
+	IsDraining    bool          `json:"draining"`
+	IsExternal    bool          `json:"external"`
+	Replicas      []UnitReplica `json:"replicas"`
 }
 
 // UnitReplica is one process of a unit.
@@ -62,7 +79,7 @@ type UnitReplica struct {
 	IsPrimary bool `json:"primary"`
 	IsUp      bool `json:"up"`
 	IsInSync  bool `json:"in_sync"`
-	// ResyncRemainingBytes is what a resynchronization has yet to copy.
+	// ResyncRemainingBytes is what a resynchronization has yet to compare or copy.
 	ResyncRemainingBytes uint64 `json:"resync_remaining_bytes"`
 }
 
@@ -75,15 +92,18 @@ type Image struct {
 	HomeUnit       string `json:"home_unit"`
 	// Holder is the host of the writing attachment, if there is one.
 	Holder string `json:"holder"`
-	// PinnedHost is the only host that may write, if the image is pinned.
-	PinnedHost string `json:"pinned_host"`
+	// AttachedHosts have the image open for writing: the holder, and the destination of a migration.
+	AttachedHosts []string `json:"attached_hosts"`
+	// Host wrote the image last, or is the destination of its last move.
+	Host string `json:"host"`
+	// IsPinned means that only Host may write.
+	IsPinned bool `json:"pinned"`
 }
 
 // ImageDetails says who holds an image and what it is waiting for.
 type ImageDetails struct {
 	Image
 	ID          base.FileID  `json:"id"`
-	ExtentCount int          `json:"extent_count"`
 	Units       []string     `json:"units"`
 	Attachments []Attachment `json:"attachments"`
 	Layouts     []Layout     `json:"layouts"`
@@ -94,26 +114,41 @@ type ImageDetails struct {
 type Attachment struct {
 	ID   base.AttachmentID `json:"id"`
 	Host string            `json:"host"`
-	// State is writer, open or barred.
+	// State is writer, open, detached or barred.
 	State string `json:"state"`
 }
 
-// Layout is a byte range that a host holds.
+// Layout lists the byte ranges that a host may access directly.
 type Layout struct {
-	Host       string         `json:"host"`
-	Range      base.FileRange `json:"range"`
-	IsWritable bool           `json:"writable"`
+	Host        string           `json:"host"`
+	ReadRanges  []base.FileRange `json:"read_ranges,omitempty"`
+	WriteRanges []base.FileRange `json:"write_ranges,omitempty"`
 }
+
+// HostState describes a host's lease.
+type HostState string
+
+const (
+	// HostActive renews its lease.
+	HostActive HostState = "active"
+	// HostExpired has been silent for a lease. It is fenced once another host waits for it.
+	HostExpired HostState = "expired"
+	// HostOffline has no client.
+	HostOffline HostState = "offline"
+	// HostRemoved has had its credentials revoked.
+	HostRemoved HostState = "removed"
+)
 
 // Host is a client machine.
 type Host struct {
-	Name string `json:"name"`
-	// State is active, expired, fencing, offline or removed.
-	State       string   `json:"state"`
-	IsStock     bool     `json:"stock"`
-	Keys        []string `json:"keys"`
-	ImageCount  int      `json:"image_count"`
-	LayoutCount int      `json:"layout_count"`
+	Name              string    `json:"name"`
+	State             HostState `json:"state"`
+	IsStock           bool      `json:"stock"`
+	Addresses         []string  `json:"addresses,omitempty"` // Of a stock host.
+	Keys              []string  `json:"keys"`
+	ImageCount        int       `json:"image_count"`
+	LayoutCount       int       `json:"layout_count"`
+	PendingFenceCount int       `json:"pending_fence_count"`
 }
 
 // CHAPCredentials authenticate a stock host's iSCSI initiator to the units.
@@ -124,6 +159,7 @@ type CHAPCredentials struct {
 
 // Event records a fence, a takeover or a failover.
 type Event struct {
+	Sequence        uint64    `json:"sequence"`
 	Time            time.Time `json:"time"`
 	Kind            string    `json:"kind"`
 	Subject         string    `json:"subject"`

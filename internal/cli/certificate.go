@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fencefs/fencefs/internal/deployment"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -77,7 +76,7 @@ func (s *session) selectIdentities() (selected []pki.Identity, err error) {
 	if err != nil {
 		return nil, err
 	}
-	identities := []pki.Identity{deployment.AdminIdentity}
+	identities := []pki.Identity{pki.AdminIdentity}
 	for _, node := range description.ListNodes() {
 		identities = append(identities, node.Identity)
 	}

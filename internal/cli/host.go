@@ -24,13 +24,13 @@ func newHostCommand() *cobra.Command {
 func newHostListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the hosts"}
 	return newQueryCommand(command, newFetcher(admin.ListHosts), func(t *table, hosts []admin.Host) {
-		t.addRow("HOST", "CLIENT", "STATE", "IMAGES", "LAYOUTS", "KEYS")
+		t.addRow("HOST", "CLIENT", "STATE", "IMAGES", "LAYOUTS", "PENDING FENCES", "KEYS")
 		for _, host := range hosts {
 			kind := "fencefs"
 			if host.IsStock {
-				kind = "stock"
+				kind = "stock " + strings.Join(host.Addresses, ",")
 			}
-			t.addRow(host.Name, kind, host.State, host.ImageCount, host.LayoutCount, strings.Join(host.Keys, ","))
+			t.addRow(host.Name, kind, host.State, host.ImageCount, host.LayoutCount, host.PendingFenceCount, strings.Join(host.Keys, ","))
 		}
 	})
 }
@@ -55,7 +55,10 @@ A host that runs the agent is not added this way: its certificate admits it.`,
 		if host.Networks, err = parseNetworks(*addresses); err != nil {
 			return credentials, err
 		}
-		return admin.AddStockHost.Call(ctx, s.client, host)
+		if _, err := admin.AddStockHost.Call(ctx, s.client, host); err != nil {
+			return credentials, err
+		}
+		return admin.GetStockHostLogin.Call(ctx, s.client, buildNameRequest(s.arguments))
 	}, printCHAPCredentials)
 }
 
@@ -102,7 +105,10 @@ func newHostRemoveCommand() *cobra.Command {
 		Long:              "Every certificate and CHAP secret of NAME is refused from then on. The name cannot be used again.",
 		ValidArgsFunction: completeHostName,
 	}
-	return newChangeCommand(command, admin.RemoveHost, buildNameRequest)
+	allowUnknown := command.Flags().Bool("allow-unknown", false, "also accept the name of a host that has never connected")
+	return newChangeCommand(command, admin.RemoveHost, func(arguments []string) admin.RemoveHostRequest {
+		return admin.RemoveHostRequest{Name: arguments[0], AllowUnknown: *allowUnknown}
+	})
 }
 
 func newHostEvacuateCommand() *cobra.Command {
@@ -142,7 +148,7 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 	group.SetLimit(maxConcurrentMoves)
 	moves := []admin.MoveImageRequest{}
 	for _, image := range images {
-		if image.Holder == source || image.PinnedHost == source {
+		if image.Holder == source || image.IsPinned && image.Host == source {
 			move := admin.MoveImageRequest{Name: image.Name, Host: destinations[len(moves)%len(destinations)]}
 			moves = append(moves, move)
 			group.Go(func() error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -14,10 +15,10 @@ import (
 
 func newImageCommand() *cobra.Command {
 	parent := newParentCommand("image", "Create, inspect, copy and move images",
-		newImageCreateCommand(), newImageListCommand())
+		newImageCreateCommand(), newImageListCommand(), newImageImportCommand())
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
-		newImageMoveCommand(), newImagePinCommand(), newImageUnpinCommand(),
+		newImageExportCommand(), newImageMoveCommand(), newImagePinCommand(), newImageUnpinCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)
@@ -40,9 +41,15 @@ func newImageCreateCommand() *cobra.Command {
 		Example: "  fencefs image create vm1 --size 40GiB",
 	}
 	size := addSizeFlag(command)
-	isShared := command.Flags().Bool("shared", false, "create an ordinary file, which several hosts may write at once")
+	var request admin.CreateImageRequest
+	flags := command.Flags()
+	flags.BoolVar(&request.IsShared, "shared", false, "create an ordinary file, which several hosts may write at once")
+	flags.BoolVar(&request.IsPinned, "pinned", false, "pin the image to the first host that writes it")
+	flags.BoolVar(&request.IsStriped, "striped", false, "spread the image over all units, for a load that saturates one")
+	flags.Var((*config.Size)(&request.ExtentSizeBytes), "extent-size", "allocation granularity, a power of two (default 4MiB)")
 	return newChangeCommand(command, admin.CreateImage, func(arguments []string) admin.CreateImageRequest {
-		return admin.CreateImageRequest{Name: arguments[0], SizeBytes: uint64(*size), IsShared: *isShared}
+		request.Name, request.SizeBytes = arguments[0], uint64(*size)
+		return request
 	})
 }
 
@@ -51,7 +58,7 @@ func newImageListCommand() *cobra.Command {
 	return newQueryCommand(command, newFetcher(admin.ListImages), func(t *table, images []admin.Image) {
 		t.addRow("IMAGE", "SIZE", "ALLOCATED", "HOME UNIT", "HOLDER", "PINNED TO")
 		for _, image := range images {
-			t.addRow(image.Name, formatBytes(image.SizeBytes), formatBytes(image.AllocatedBytes), image.HomeUnit, describeHolder(image), image.PinnedHost)
+			t.addRow(image.Name, formatBytes(image.SizeBytes), formatBytes(image.AllocatedBytes), image.HomeUnit, describeHolder(image), describePin(image))
 		}
 	})
 }
@@ -61,6 +68,13 @@ func describeHolder(image admin.Image) string {
 		return "(shared)"
 	}
 	return image.Holder
+}
+
+func describePin(image admin.Image) string {
+	if image.IsPinned {
+		return cmp.Or(image.Host, "(first writer)")
+	}
+	return ""
 }
 
 func newImageInfoCommand() *cobra.Command {
@@ -74,29 +88,29 @@ func printImageDetails(t *table, image admin.ImageDetails) {
 	t.addRow("Name:", image.Name)
 	t.addRow("Size:", fmt.Sprintf("%s (%d bytes)", formatBytes(image.SizeBytes), image.SizeBytes))
 	t.addRow("Allocated:", formatBytes(image.AllocatedBytes))
-	t.addRow("Extents:", image.ExtentCount)
 	t.addRow("Home unit:", image.HomeUnit)
 	t.addRow("Units:", strings.Join(image.Units, ", "))
 	t.addRow("Holder:", describeHolder(image.Image))
-	t.addRow("Pinned to:", image.PinnedHost)
+	t.addRow("Pinned to:", describePin(image.Image))
 	for _, attachment := range image.Attachments {
 		t.addRow("Attachment:", fmt.Sprintf("%d on %s (%s)", attachment.ID, attachment.Host, attachment.State))
 	}
 	for _, layout := range image.Layouts {
-		t.addRow("Layout:", describeLayout(layout))
+		for _, r := range layout.WriteRanges {
+			t.addRow("Layout:", layout.Host+" writes "+describeRange(r, image.SizeBytes))
+		}
+		for _, r := range layout.ReadRanges {
+			t.addRow("Layout:", layout.Host+" reads "+describeRange(r, image.SizeBytes))
+		}
 	}
 	t.addRow("Waiting for:", strings.Join(image.WaitingFor, "; "))
 }
 
-func describeLayout(layout admin.Layout) string {
-	mode, bounds := "reads", "the whole file"
-	if layout.IsWritable {
-		mode = "writes"
+func describeRange(r base.FileRange, fileSize uint64) string {
+	if r.Start == 0 && r.Length() >= fileSize {
+		return "the whole file"
 	}
-	if layout.Range != base.WholeFile() {
-		bounds = fmt.Sprintf("bytes [%d, %d)", layout.Range.Start, layout.Range.End)
-	}
-	return layout.Host + " " + mode + " " + bounds
+	return fmt.Sprintf("bytes [%d, %d)", r.Start, r.End)
 }
 
 func newImageResizeCommand() *cobra.Command {
@@ -132,8 +146,8 @@ func newImageMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "move NAME",
 		Short: "Transfer an image to another host",
-		Long: `The holder saves its writes and yields, or is fenced, and can never write the
-image again. The image is then pinned to the destination.
+		Long: `The holder saves its writes and yields, or is fenced. No guest that has the image
+open on another host can write it again. A pinned image stays pinned, to HOST.
 
 Live migration of an image that is not pinned needs no command: the
 destination's first write takes the image.`,
@@ -151,15 +165,19 @@ func newImagePinCommand() *cobra.Command {
 		Use:   "pin NAME",
 		Short: "Let only one host write an image",
 		Long: `Protects against starting a guest twice: another host's first write is refused
-instead of taking the image. Only 'fencefs image move' transfers a pinned image.`,
+instead of taking the image. Only 'fencefs image move' transfers a pinned image.
+
+The image is pinned to the host that wrote it or received it last, or else to the
+first host that writes it.`,
 	}
-	host := command.Flags().String("to", "", "the `HOST` that may write (default: the current holder)")
 	return newChangeCommand(command, admin.PinImage, func(arguments []string) admin.PinImageRequest {
-		return admin.PinImageRequest{Name: arguments[0], Host: *host}
+		return admin.PinImageRequest{Name: arguments[0], IsPinned: true}
 	})
 }
 
 func newImageUnpinCommand() *cobra.Command {
 	command := &cobra.Command{Use: "unpin NAME", Short: "Let any host take an image by writing it"}
-	return newChangeCommand(command, admin.UnpinImage, buildNameRequest)
+	return newChangeCommand(command, admin.PinImage, func(arguments []string) admin.PinImageRequest {
+		return admin.PinImageRequest{Name: arguments[0]}
+	})
 }

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -73,7 +72,14 @@ func formatSpace(space admin.Space) string {
 }
 
 func formatSeconds(seconds float64) string {
-	return time.Duration(seconds * float64(time.Second)).Round(10 * time.Microsecond).String()
+	switch {
+	case seconds == 0:
+		return ""
+	case seconds < 1:
+		return fmt.Sprintf("%.3fms", seconds*1000)
+	default:
+		return fmt.Sprintf("%.2fs", seconds)
+	}
 }
 
 // createOutputFile starts a file that appears at path only when it is complete.

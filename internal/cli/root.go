@@ -41,8 +41,7 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 
 	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
 	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand())
-	addGroup(root, "Inspection:", newStatusCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
-	root.AddCommand(newBenchHostCommand())
+	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
 	return root
 }
 

@@ -16,7 +16,7 @@ func newServerCommand() *cobra.Command {
 		Short:   "Run a metadata server, or manage the servers",
 		Example: "  fencefs server --config /etc/fencefs/server0/config.toml",
 	}
-	command.AddCommand(newServerListCommand(), newServerAddCommand(), newServerRemoveCommand())
+	command.AddCommand(newServerListCommand(), newServerAddCommand(), newServerRemoveCommand(), newServerTrustDiskCommand())
 	settings := config.NewServer()
 	return newDaemonCommand(command, &settings, func() error {
 		return runDaemon(command, pki.RoleServer, settings.Node, settings, nil)
@@ -67,4 +67,16 @@ start the server. It joins as a learner and votes once it has caught up.`,
 func newServerRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove NAME", Aliases: []string{"rm"}, Short: "Remove a server, running or not, from the cluster"}
 	return newChangeCommand(command, admin.RemoveServer, buildNameRequest)
+}
+
+func newServerTrustDiskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "trust-disk NAME",
+		Short: "Let a rebooted server vote without confirmation by its peers",
+		Long: `After a reboot, a server votes only once a majority of the other servers has
+confirmed that its disk is current. If they cannot return, this command asserts
+it. Never use it on a disk that was restored from a copy or a snapshot: changes
+that only the missing servers hold would be lost.`,
+	}
+	return newChangeCommand(command, admin.TrustDisk, buildNameRequest)
 }

@@ -63,7 +63,7 @@ must support PREEMPT AND ABORT and reservations that persist through power loss.
 		Example: "  fencefs unit add unit4\n  fencefs unit add san0 --url iscsi://192.0.2.9/iqn.2003-01.org.linux-iscsi.san:disk/0",
 	}
 	var external admin.AddExternalUnitRequest
-	command.Flags().StringVar(&external.URL, "url", "", "iscsi://HOST[:PORT]/TARGET/LUN of a third-party logical unit")
+	command.Flags().StringVar(&external.URL, "url", "", "iscsi://[USER:SECRET@]HOST[:PORT]/TARGET/LUN of a third-party logical unit")
 	command.Flags().BoolVar(&external.Overwrite, "overwrite", false, "add a third-party logical unit that holds data, destroying the data")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		switch {
@@ -122,7 +122,7 @@ func waitUntilDrained(ctx context.Context, s *session, name string) error {
 		}
 		index := slices.IndexFunc(units, func(unit admin.Unit) bool { return unit.Name == name })
 		switch {
-		case index < 0 || units[index].IsEmpty:
+		case index < 0 || units[index].AllocatedBytes == 0 && units[index].HomeFileCount == 0:
 			return nil
 		case !units[index].IsDraining:
 			return fmt.Errorf("the drain of unit %q was cancelled", name)
@@ -135,6 +135,16 @@ func waitUntilDrained(ctx context.Context, s *session, name string) error {
 func newUnitRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove NAME", Aliases: []string{"rm"}, Short: "Remove a drained unit from the pool"}
 	return newChangeCommand(command, admin.RemoveUnit, buildNameRequest)
+}
+
+func newUnitRecheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recheck NAME",
+		Short: "Examine a quarantined unit again",
+		Long: `Run it after restarting the unit on its current disk. A disk that is still old or
+empty is quarantined again.`,
+	}
+	return newChangeCommand(command, admin.RecheckUnit, buildNameRequest)
 }
 
 func newUnitAddReplicaCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
 )
 
 // Description is the input of 'fencefs init'.
@@ -129,7 +130,7 @@ type nodeValidator struct {
 func (v nodeValidator) checkNode(table string, node Node, services []service) {
 	v.CheckName(table+".name", node.Name)
 	v.Require(!v.isNodeName[node.Name], "two nodes are named %q; rename one", node.Name)
-	v.Require(node.Name != adminName, "the node name %q is reserved; choose another", node.Name)
+	v.Require(node.Name != pki.AdminIdentity.Name, "the node name %q is reserved; choose another", node.Name)
 	v.isNodeName[node.Name] = true
 
 	_, _, err := net.SplitHostPort(node.Address)

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	adminName = "admin"
-
 	configFileName           = "config.toml"
 	credentialsFileName      = "credentials.pem"
 	secretFileName           = "cluster.secret"
@@ -21,9 +19,6 @@ const (
 	adminConfigFileName      = "admin.toml"
 	adminCredentialsFileName = "admin.pem"
 )
-
-// AdminIdentity is the subject of the administrator's certificate.
-var AdminIdentity = pki.Identity{Name: adminName, Role: pki.RoleAdmin}
 
 // Directory is the output of Generate:
 //
@@ -48,7 +43,7 @@ func (d Directory) ConfigPath(name string) string { return d.joinPath(name, conf
 
 // CredentialsPath returns the credentials file of a node, or of "admin".
 func (d Directory) CredentialsPath(name string) string {
-	if name == adminName {
+	if name == pki.AdminIdentity.Name {
 		return d.joinPath(adminCredentialsFileName)
 	}
 	return d.joinPath(name, credentialsFileName)

@@ -142,7 +142,7 @@ func (g *generator) writeHost(host Host) error {
 }
 
 func (g *generator) writeAdmin() error {
-	if err := g.directory.ensureCredentials(AdminIdentity); err != nil {
+	if err := g.directory.ensureCredentials(pki.AdminIdentity); err != nil {
 		return err
 	}
 	return config.Save(g.directory.AdminConfigPath(), &config.Admin{

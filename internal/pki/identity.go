@@ -28,6 +28,9 @@ type Identity struct {
 	Role Role   `json:"role"`
 }
 
+// AdminIdentity is the subject of the administrator's certificate.
+var AdminIdentity = Identity{"admin", RoleAdmin}
+
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 
 // GetPeerIdentity returns the peer of a connection established with a

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"log/slog"
+	"strings"
+	"unicode"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+const maxImageNameBytes = 255
+
+// NameRequest selects an image, host, unit, replica or server.
+type NameRequest struct {
+	Name string `json:"name"`
+}
+
+// CreateImageRequest creates a thin image.
+type CreateImageRequest struct {
+	Name      string `json:"name"`
+	SizeBytes uint64 `json:"size_bytes"`
+	// IsShared makes an ordinary file, whose disjoint ranges several hosts may write at once.
+	IsShared bool `json:"shared"`
+	IsPinned bool `json:"pinned"`
+	// IsStriped spreads the image over all units.
+	IsStriped bool `json:"striped"`
+	// ExtentSizeBytes is the allocation granularity; 0 is the default.
+	ExtentSizeBytes uint64 `json:"extent_size_bytes"`
+}
+
+// Validate implements config.File.
+func (r CreateImageRequest) Validate(v *config.Validator) {
+	checkImageName(v, r.Name)
+	if !r.IsShared {
+		checkImageSize(v, r.SizeBytes)
+	}
+}
+
+func checkImageName(v *config.Validator, name string) {
+	v.Require(name != "" && len(name) <= maxImageNameBytes && !strings.Contains(name, "/") && !strings.ContainsFunc(name, unicode.IsControl),
+		"image name %q is invalid; use 1 to %d bytes, without slashes or control characters", name, maxImageNameBytes)
+}
+
+func checkImageSize(v *config.Validator, size uint64) {
+	v.Require(size > 0 && size%base.SectorSize == 0,
+		"image size %d bytes is not a positive multiple of %d; give a size with a suffix, such as 40GiB", size, base.SectorSize)
+}
+
+// ResizeImageRequest changes an image's size.
+type ResizeImageRequest struct {
+	Name        string `json:"name"`
+	SizeBytes   uint64 `json:"size_bytes"`
+	AllowShrink bool   `json:"allow_shrink"`
+}
+
+// Validate implements config.File.
+func (r ResizeImageRequest) Validate(v *config.Validator) { checkImageSize(v, r.SizeBytes) }
+
+// RenameImageRequest renames an image.
+type RenameImageRequest struct {
+	Name    string `json:"name"`
+	NewName string `json:"new_name"`
+	// Overwrite replaces an image called NewName, unless it is attached.
+	Overwrite bool `json:"overwrite"`
+}
+
+// Validate implements config.File.
+func (r RenameImageRequest) Validate(v *config.Validator) { checkImageName(v, r.NewName) }
+
+// MoveImageRequest takes an image from its holder and assigns it to Host.
+type MoveImageRequest struct {
+	Name string `json:"name"`
+	Host string `json:"host"`
+}
+
+// PinImageRequest pins or unpins an image.
+type PinImageRequest struct {
+	Name     string `json:"name"`
+	IsPinned bool   `json:"pinned"`
+}
+
+// RemoveHostRequest fences a host and revokes its credentials.
+type RemoveHostRequest struct {
+	Name string `json:"name"`
+	// AllowUnknown revokes the credentials of a host that has never connected.
+	AllowUnknown bool `json:"allow_unknown"`
+}
+
+// Validate implements config.File.
+func (r RemoveHostRequest) Validate(v *config.Validator) {
+	v.Require(r.Name != pki.AdminIdentity.Name, "%q is the administrator, not a host", r.Name)
+}
+
+// AddExternalUnitRequest adds a logical unit of a third-party iSCSI target.
+type AddExternalUnitRequest struct {
+	Name string `json:"name"`
+	// URL has the form iscsi://[USER:SECRET@]HOST[:PORT]/TARGET/LUN.
+	URL string `json:"url"`
+	// Overwrite accepts a device that holds data.
+	Overwrite bool `json:"overwrite"`
+}
+
+// LogValue implements slog.LogValuer. It omits URL, which can contain a secret.
+func (r AddExternalUnitRequest) LogValue() slog.Value { return slog.StringValue(r.Name) }
+
+// DrainUnitRequest starts or cancels moving a unit's extents to the other units.
+type DrainUnitRequest struct {
+	Name   string `json:"name"`
+	Cancel bool   `json:"cancel"`
+}
+
+// AddUnitReplicaRequest adds a mirror to a unit.
+type AddUnitReplicaRequest struct {
+	Unit    string             `json:"unit"`
+	Replica config.UnitReplica `json:"replica"`
+}
+
+// Validate implements config.File.
+func (r AddUnitReplicaRequest) Validate(v *config.Validator) { r.Replica.Validate(v) }

@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/transfer"
+)
+
+// cleanupTimeout bounds the work that follows an interrupt.
+const cleanupTimeout = 10 * time.Second
+
+type importOptions struct{ isRaw, overwrite bool }
+
+func newImageImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE NAME",
+		Short: "Create an image from a raw file or block device",
+		Long: `Holes and zeros take no space. The image gets its name only when all of it is
+saved, so an interrupted import leaves any existing image as it was.
+
+A qcow2, VMDK or compressed file is refused, with the command that converts it.`,
+		Example: "  fencefs image import debian.raw vm1",
+	}
+	var options importOptions
+	command.Flags().BoolVar(&options.isRaw, "raw", false, "copy FILE byte for byte, whatever its format")
+	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "replace the image NAME, unless it is attached")
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		source, err := os.Open(s.arguments[0])
+		if err != nil {
+			return err
+		}
+		return errors.Join(s.importImage(ctx, source, s.arguments[1], options), source.Close())
+	})
+}
+
+// importImage fills a temporary image and renames it.
+func (s *session) importImage(ctx context.Context, source *os.File, name string, options importOptions) (err error) {
+	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite}
+	size, err := inspectSource(source, name, options.isRaw)
+	if err = cmp.Or(err, config.Validate(rename, "")); err != nil {
+		return err
+	}
+	// The instance is the same for every import to name. Dialing with it ends
+	// the session of a killed import, whose temporary image can then be deleted.
+	instance := fmt.Sprintf(".import-%.8x-", sha256.Sum256([]byte(name)))
+	rename.Name = instance + rand.Text()[:8]
+	defer func() {
+		if err != nil {
+			s.discardImage(ctx, rename.Name)
+		}
+	}()
+	err = s.runWithClient(ctx, instance, func(connection *client.Client) error {
+		if err := s.prepareImport(ctx, name, instance, options.overwrite); err != nil {
+			return err
+		}
+		if err := connection.Create(ctx, rename.Name, client.CreateOptions{Size: size}); err != nil {
+			return err
+		}
+		image, err := connection.Open(ctx, rename.Name, client.OpenOptions{})
+		if err != nil {
+			return err
+		}
+		progress := newProgressBar(s.stderr, "importing "+name)
+		defer progress.finish()
+		return transfer.Import(ctx, image, source, progress.update)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = admin.RenameImage.Call(ctx, s.client, rename)
+	return err
+}
+
+func inspectSource(source *os.File, name string, isRaw bool) (size int64, err error) {
+	if _, err := source.ReadAt(make([]byte, 1), 0); errors.Is(err, io.EOF) {
+		return 0, fmt.Errorf("%s is empty; use 'fencefs image create' for an empty image", source.Name())
+	} else if err != nil {
+		return 0, fmt.Errorf("%w; give a regular file or a block device", err)
+	}
+	if size, err = source.Seek(0, io.SeekEnd); err != nil {
+		return 0, err
+	}
+	switch format, isWrapped := transfer.DetectFormat(source, size); {
+	case isRaw || !isWrapped:
+		return size, nil
+	case format.IsCompression:
+		return 0, fmt.Errorf("%s is compressed with %s; decompress it first, or pass --raw to copy its bytes", source.Name(), format.Name)
+	default:
+		return 0, fmt.Errorf("%[1]s is a %[2]s file, not a raw disk; import the result of 'qemu-img convert -f %[2]s -O raw %[1]s %[3]s.raw', or pass --raw to copy its bytes",
+			source.Name(), format.Name, name)
+	}
+}
+
+// prepareImport deletes what killed imports left, and fails before any data is
+// copied if the final rename would be refused.
+func (s *session) prepareImport(ctx context.Context, name, temporaryPrefix string, overwrite bool) error {
+	images, err := admin.ListImages.Call(ctx, s.client, admin.Empty{})
+	for _, image := range images {
+		switch {
+		case image.Name == name && len(image.AttachedHosts) > 0:
+			return fmt.Errorf("image %q is attached on host %q; stop its guest and pass --overwrite, or choose another name", name, image.AttachedHosts[0])
+		case image.Name == name && !overwrite:
+			return fmt.Errorf("image %q already exists; pass --overwrite to replace it", name)
+		case strings.HasPrefix(image.Name, temporaryPrefix):
+			s.discardImage(ctx, image.Name)
+		}
+	}
+	return err
+}
+
+// discardImage deletes a temporary image if it can. Otherwise the next import to the same name does.
+func (s *session) discardImage(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_, _ = admin.DeleteImage.Call(ctx, s.client, admin.NameRequest{Name: name})
+}
+
+func newImageExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export NAME FILE",
+		Short: "Copy an image to a sparse raw file",
+		Long: `FILE appears only when it is complete. The export does not take the image from
+its holder, and is not a snapshot: stop or freeze the guest for a consistent copy.`,
+		Example: "  fencefs image export vm1 vm1.raw",
+	}
+	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		output, err := createOutputFile(s.arguments[1], *overwrite)
+		if err != nil {
+			return err
+		}
+		defer output.Discard()
+		if err := s.exportImage(ctx, s.arguments[0], output.File); err != nil {
+			return err
+		}
+		return output.Commit()
+	})
+}
+
+func (s *session) exportImage(ctx context.Context, name string, destination *os.File) error {
+	details, err := admin.GetImage.Call(ctx, s.client, admin.NameRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	if details.Holder != "" {
+		fmt.Fprintf(s.stderr, "warning: host %q can write image %q during the export\n", details.Holder, name)
+	}
+	return s.runWithClient(ctx, "", func(connection *client.Client) error {
+		image, err := connection.Open(ctx, name, client.OpenOptions{ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		progress := newProgressBar(s.stderr, "exporting "+name)
+		defer progress.finish()
+		return transfer.Export(ctx, destination, image, progress.update)
+	})
+}
+
+// runWithClient calls run with a data client that has the administrator's
+// identity. An interrupt closes the client, which fails I/O that an outage blocks.
+func (s *session) runWithClient(ctx context.Context, instance string, run func(*client.Client) error) error {
+	credentials, err := pki.LoadCredentials(s.config.CredentialsFile)
+	if err != nil {
+		return err
+	}
+	// Dial waits out an outage, whereas the admin API reports one.
+	if _, err := fetchStatus(ctx, s); err != nil {
+		return err
+	}
+	connection, err := client.Dial(ctx, client.Config{
+		Servers:  s.config.NFSAddresses,
+		TLS:      credentials.NewClientConfig(pki.RoleServer, ""),
+		Instance: instance,
+	})
+	if err != nil {
+		return err
+	}
+	closeClient := sync.OnceValue(func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		return connection.Close(ctx)
+	})
+	defer context.AfterFunc(ctx, func() { _ = closeClient() })()
+	return cmp.Or(run(connection), closeClient())
+}

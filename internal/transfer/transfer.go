@@ -1,0 +1,149 @@
+// Package transfer copies between local files and images, in time proportional
+// to the data: holes are not read, and zeros are not written.
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const (
+	chunkBytes          = 4 << 20
+	maxConcurrentChunks = 8
+)
+
+var (
+	zeroBlock    [base.BlockSize]byte
+	chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+)
+
+// ProgressFunc receives the bytes copied so far and the bytes to copy. Calls do not overlap.
+type ProgressFunc func(completedBytes, totalBytes int64)
+
+// Import copies source to image, which must have the same size and read as zeros, and syncs image.
+func Import(ctx context.Context, image *client.File, source *os.File, reportProgress ProgressFunc) error {
+	ranges, err := listFileData(source, image.Size())
+	if err != nil {
+		return err
+	}
+	if err := copyRanges(ctx, image, source, ranges, reportProgress); err != nil {
+		return err
+	}
+	return image.Sync(ctx)
+}
+
+// Export copies image to destination, which must be empty.
+func Export(ctx context.Context, destination *os.File, image *client.File, reportProgress ProgressFunc) error {
+	size := image.Size()
+	if err := destination.Truncate(size); err != nil {
+		return err
+	}
+	ranges, err := listImageData(ctx, image, size)
+	if err != nil {
+		return err
+	}
+	return copyRanges(ctx, destination, image, ranges, reportProgress)
+}
+
+func listFileData(file *os.File, size int64) (ranges []base.FileRange, err error) {
+	for end := int64(0); end < size; {
+		start, err := file.Seek(end, unix.SEEK_DATA)
+		if err == nil {
+			end, err = file.Seek(start, unix.SEEK_HOLE)
+		}
+		switch {
+		case errors.Is(err, unix.ENXIO): // Only a hole remains.
+			return ranges, nil
+		case errors.Is(err, unix.EINVAL): // A block device reports no holes.
+			return []base.FileRange{{End: base.FileOffset(size)}}, nil
+		case err != nil:
+			return nil, err
+		}
+		ranges = append(ranges, base.FileRange{Start: base.FileOffset(start), End: base.FileOffset(end)})
+	}
+	return ranges, nil
+}
+
+func listImageData(ctx context.Context, image *client.File, size int64) (ranges []base.FileRange, err error) {
+	for offset := int64(0); offset < size; {
+		regions, err := image.ListRegions(ctx, offset, size-offset)
+		if err != nil {
+			return nil, err
+		}
+		if len(regions) == 0 {
+			return nil, io.ErrUnexpectedEOF
+		}
+		for _, region := range regions {
+			if !region.IsHole {
+				ranges = append(ranges, base.NewRange(base.FileOffset(region.Offset), uint64(region.Length)))
+			}
+			offset = region.Offset + region.Length
+		}
+	}
+	return ranges, nil
+}
+
+func copyRanges(ctx context.Context, destination io.WriterAt, source io.ReaderAt, ranges []base.FileRange, reportProgress ProgressFunc) error {
+	var progressMutex sync.Mutex
+	var completedBytes, totalBytes int64
+	for _, r := range ranges {
+		totalBytes += int64(r.Length())
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentChunks)
+	for _, r := range ranges {
+		for start := r.Start; start < r.End && groupContext.Err() == nil; start += chunkBytes {
+			chunk := base.NewRange(start, chunkBytes).Intersect(r)
+			group.Go(func() error {
+				err := copyChunk(destination, source, chunk)
+				progressMutex.Lock()
+				defer progressMutex.Unlock()
+				completedBytes += int64(chunk.Length())
+				reportProgress(completedBytes, totalBytes)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func copyChunk(destination io.WriterAt, source io.ReaderAt, chunk base.FileRange) error {
+	buffer := chunkBuffers.Get().(*[chunkBytes]byte)
+	defer chunkBuffers.Put(buffer)
+	data := buffer[:chunk.Length()]
+	if count, err := source.ReadAt(data, int64(chunk.Start)); count < len(data) {
+		return err
+	}
+	for start := skipBlocks(data, 0, true); start < len(data); {
+		end := skipBlocks(data, start, false)
+		if _, err := destination.WriteAt(data[start:end], int64(chunk.Start)+int64(start)); err != nil {
+			return err
+		}
+		start = skipBlocks(data, end, true)
+	}
+	return nil
+}
+
+// skipBlocks returns the end of the run of zero blocks, or of non-zero blocks, that starts at offset.
+func skipBlocks(data []byte, offset int, isZero bool) int {
+	for offset < len(data) {
+		block := data[offset:min(offset+base.BlockSize, len(data))]
+		if bytes.Equal(block, zeroBlock[:len(block)]) != isZero {
+			break
+		}
+		offset += len(block)
+	}
+	return offset
+}
