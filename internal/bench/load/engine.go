@@ -45,7 +45,6 @@ type Engine struct {
 	syncQueue        []*stream     // Streams whose interval sync waits for a queue slot.
 	nextScanTime     time.Duration // When an interval sync is due or a rate cap expires.
 	outstandingCount int
-	idleStreamCount  int // Streams with nothing outstanding.
 	freeRequests     [2][]*request
 	spareCompleted   []*request
 }
@@ -71,7 +70,6 @@ func (e *Engine) StartImage(attachment *Attachment, geometry *workload.Geometry,
 		}
 		s.drawArrival(e.random)
 		e.streams = append(e.streams, s)
-		e.idleStreamCount++
 		e.scheduleStream(s)
 	})
 }
@@ -189,9 +187,6 @@ func (e *Engine) submitSync(s *stream, dueTime time.Duration) {
 }
 
 func (e *Engine) countOutstanding(s *stream, operation client.Operation, change int) {
-	if s.outstandingCount == 0 || s.outstandingCount+change == 0 {
-		e.idleStreamCount -= change
-	}
 	e.outstandingCount += change
 	s.outstandingCount += change
 	if operation == client.OperationSync {
@@ -239,7 +234,6 @@ func (e *Engine) continueStopping(s *stream) {
 		e.submitSync(s, e.now)
 	default:
 		e.streams = slices.DeleteFunc(e.streams, func(other *stream) bool { return other == s })
-		e.idleStreamCount--
 		close(s.stopped)
 	}
 }

@@ -160,13 +160,13 @@ func (e *Engine) issueNextRequest() bool {
 
 // admitStream reports whether s may take a free queue slot.
 func (e *Engine) admitStream(s *stream) bool {
-	switch depth := e.workload.QueueDepthPerHost; {
+	switch {
 	case !s.isActive():
 		return false
 	case e.workload.IsOpenLoop():
 		// The backlog of a stalled image would take every slot and stall the host's
-		// other images too, so one slot is kept for each idle image, up to half of all.
-		return s.outstandingCount == 0 || depth-e.outstandingCount > min(e.idleStreamCount, depth/2)
+		// other images too, so an image gets no more slots than remain free.
+		return len(e.streams) == 1 || s.outstandingCount < e.workload.QueueDepthPerHost-e.outstandingCount
 	case s.nextAllowedTime > e.now:
 		e.nextScanTime = min(e.nextScanTime, s.nextAllowedTime)
 		return false
