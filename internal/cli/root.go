@@ -42,6 +42,7 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
 	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand())
 	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
+	root.AddCommand(newBenchHostCommand())
 	return root
 }
 
