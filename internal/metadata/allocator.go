@@ -175,7 +175,11 @@ func (c MarkZeroed) apply(s *State) (None, error) {
 		}
 		s.zeroed.add(c.Unit, r)
 	}
-	return None{}, nil
+	_, err := s.updateUnit(c.Unit, func(unit *Unit) error {
+		unit.ZeroingCount++
+		return nil
+	})
+	return None{}, err
 }
 
 // Space divides the capacity of one or more units, in bytes.

@@ -47,6 +47,7 @@ type Unit struct {
 	Draining      bool
 	FlushCounter  base.FlushCounter // The highest value recorded (safety rule 13).
 	HomeFileCount uint64
+	ZeroingCount  uint64 // The number of MarkZeroed commands applied.
 
 	Replicas []Replica
 	Mirror   MirrorState
