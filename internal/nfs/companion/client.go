@@ -109,9 +109,9 @@ func (c Client) TakeImage(ctx context.Context, client base.ClientID, key base.Ke
 	return c.callForStatus(ctx, procedureTakeImage, &TakeArguments{uint64(client), uint64(key), uint64(file), uint64(attachment)})
 }
 
-// DetachImage deletes attachment. It succeeds if there is no such attachment.
-func (c Client) DetachImage(ctx context.Context, client base.ClientID, file base.FileID, attachment base.AttachmentID) error {
-	return c.callForStatus(ctx, procedureDetachImage, &DetachArguments{uint64(client), uint64(file), uint64(attachment)})
+// DetachImage deletes the attachment of owner to file, barred or not. It succeeds if there is none.
+func (c Client) DetachImage(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) error {
+	return c.callForStatus(ctx, procedureDetachImage, &AttachArguments{uint64(client), uint64(file), owner})
 }
 
 // RegrantRange restores the revoked read-write layout of fileRange under key,

@@ -123,12 +123,6 @@ struct take_arguments {
     unsigned hyper attachment;
 };
 
-struct detach_arguments {
-    unsigned hyper client;
-    unsigned hyper file;
-    unsigned hyper attachment;
-};
-
 struct regrant_arguments {
     unsigned hyper client;
     unsigned hyper key;
@@ -159,7 +153,7 @@ program COMPANION_PROGRAM {
         units_result GET_UNITS(units_arguments) = 6;
         attach_result ATTACH_IMAGE(attach_arguments) = 7;
         status_result TAKE_IMAGE(take_arguments) = 8;
-        status_result DETACH_IMAGE(detach_arguments) = 9;
+        status_result DETACH_IMAGE(attach_arguments) = 9;
         status_result REGRANT(regrant_arguments) = 10;
         status_result CREATE_IMAGE(create_arguments) = 11;
     } = 1;

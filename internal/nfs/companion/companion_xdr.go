@@ -1197,82 +1197,6 @@ done:
 
 const TakeArgumentsEncodedSizeBytes = 32
 
-// Type definition "detach_arguments".
-
-type DetachArguments struct {
-	Client     uint64
-	File       uint64
-	Attachment uint64
-}
-
-func (m *DetachArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
-	var nField int64
-	{
-		mSave := &m.Client
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.File
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Attachment
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-done:
-	return
-}
-
-func (m *DetachArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
-	var nField int64
-	{
-		m := m.Client
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.File
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Attachment
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-done:
-	return
-}
-
-const DetachArgumentsEncodedSizeBytes = 24
-
 // Type definition "regrant_arguments".
 
 type RegrantArguments struct {
@@ -1521,7 +1445,7 @@ type CompanionProgram interface {
 	CompanionV1GetUnits(context.Context, *UnitsArguments) (*UnitsResult, error)
 	CompanionV1AttachImage(context.Context, *AttachArguments) (*AttachResult, error)
 	CompanionV1TakeImage(context.Context, *TakeArguments) (*StatusResult, error)
-	CompanionV1DetachImage(context.Context, *DetachArguments) (*StatusResult, error)
+	CompanionV1DetachImage(context.Context, *AttachArguments) (*StatusResult, error)
 	CompanionV1Regrant(context.Context, *RegrantArguments) (*StatusResult, error)
 	CompanionV1CreateImage(context.Context, *CreateArguments) (*StatusResult, error)
 }
@@ -1742,7 +1666,7 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					}
 				}
 			case 9:
-				var a0 DetachArguments
+				var a0 AttachArguments
 				{
 					m := &a0
 					var nField, nTotal int64

@@ -1,0 +1,226 @@
+package companiond
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// allUnitsWait bounds how long a silent unit delays GET_UNITS of all units.
+const allUnitsWait = 500 * time.Millisecond
+
+// service implements companion.CompanionProgram for one host.
+type service struct {
+	leadership Leadership
+	host       string
+}
+
+// caller is a client that has been authenticated at the leader.
+type caller struct {
+	*coordinator.Coordinator
+	client metadata.Client
+}
+
+// serve runs handle if this server leads and id is a native client of the peer's host.
+func (s *service) serve(id uint64, handle func(caller) error) companion.Status {
+	c := s.leadership.GetCoordinator()
+	if c == nil {
+		return companion.ERR_NOT_LEADER
+	}
+	client, err := c.GetClient(base.ClientID(id))
+	if err == nil && (client.Host != s.host || client.Stock) {
+		return companion.ERR_ACCESS
+	}
+	if err == nil {
+		c.RenewLease(client.ID)
+		err = handle(caller{c, client})
+	}
+	// A client acts on a refusal, so it must not come from a deposed leader's old state.
+	if err != nil && c.ReadIndex(c.Context()) != nil {
+		return companion.ERR_NOT_LEADER
+	}
+	return getStatus(err)
+}
+
+func (s *service) serveStatus(id uint64, handle func(caller) error) (*companion.StatusResult, error) {
+	return &companion.StatusResult{Status: s.serve(id, handle)}, nil
+}
+
+func (c caller) checkKey(key uint64) error {
+	if key == 0 || base.Key(key) != c.client.Key {
+		return metadata.ErrFenced
+	}
+	return nil
+}
+
+func (s *service) CompanionV1Ping(context.Context) error { return nil }
+
+func (s *service) CompanionV1GetLeader(context.Context) (*companion.LeaderResult, error) {
+	return &companion.LeaderResult{IsLeader: s.leadership.GetCoordinator() != nil, LeaderAddress: s.leadership.GetLeaderAddress()}, nil
+}
+
+func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.HeartbeatArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		for _, witness := range arguments.Witnesses {
+			c.Units.RecordWitness(base.UnitID(witness.Unit), base.FlushCounter(witness.FlushCounter))
+		}
+		if arguments.Key == 0 {
+			return nil
+		}
+		return c.checkKey(arguments.Key)
+	})
+}
+
+func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
+	var key base.Key
+	status := s.serve(arguments.Client, func(c caller) (err error) {
+		key, err = metastore.Propose(c.Leader, metadata.RenewKey{Client: c.client.ID})
+		return err
+	})
+	return &companion.KeyResult{Status: status, Key: uint64(key)}, nil
+}
+
+func (s *service) CompanionV1ConfirmKey(ctx context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) (err error) {
+		if mutation.IsDisabled(mutation.RetirePreemptedKey) {
+			return nil
+		}
+		if err := c.ReadIndex(ctx); err != nil {
+			return err
+		}
+		if c.client, err = c.GetClient(c.client.ID); err != nil {
+			return err
+		}
+		return c.checkKey(arguments.Key)
+	})
+}
+
+func (s *service) CompanionV1RetireKey(ctx context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		if c.checkKey(arguments.Key) != nil {
+			return c.ReadIndex(ctx) // The key is already dead, if this server still leads.
+		}
+		return c.FenceKey(c.client.Key, "key retired by its client")
+	})
+}
+
+func (s *service) CompanionV1GetUnits(ctx context.Context, arguments *companion.UnitsArguments) (*companion.UnitsResult, error) {
+	var logins []companion.UnitLogin
+	status := s.serve(arguments.Client, func(c caller) error {
+		if err := c.checkKey(arguments.Key); err != nil {
+			return err
+		}
+		if arguments.Unit != 0 {
+			return c.appendLogin(ctx, &logins, base.UnitID(arguments.Unit))
+		}
+		ctx, cancel := context.WithTimeout(ctx, allUnitsWait)
+		defer cancel()
+		var units []metadata.Unit
+		c.View(func(state *metadata.State) { units = state.ListUnits() })
+		for _, unit := range units {
+			_ = c.appendLogin(ctx, &logins, unit.ID) // The client asks for a missing unit when it needs it.
+		}
+		return nil
+	})
+	return &companion.UnitsResult{Status: status, Units: logins}, nil
+}
+
+func (c caller) appendLogin(ctx context.Context, logins *[]companion.UnitLogin, id base.UnitID) error {
+	unit, err := c.GetDevice(ctx, c.client.ID, base.NewDeviceID(id, c.client.Key))
+	if err != nil {
+		if current, _ := c.GetClient(c.client.ID); current.Key != c.client.Key {
+			return metadata.ErrFenced
+		}
+		return err
+	}
+	host, err := coordinator.Query(c.Coordinator, func(state *metadata.State) (metadata.Host, error) { return state.GetHost(c.client.Host) })
+	if err != nil {
+		return err
+	}
+	login := c.Units.GetUnitLogin(unit, host)
+	*logins = append(*logins, companion.UnitLogin{
+		Unit: uint32(id), InitiatorName: login.InitiatorName, TargetName: login.TargetName, Portals: login.Portals, Lun: uint32(login.LUN),
+		ChapName: login.CHAP.Name, ChapSecret: []byte(login.CHAP.Secret), FlushCounter: uint64(login.FlushCounter),
+	})
+	return nil
+}
+
+func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion.CreateArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		_, err := metastore.Propose(c.Leader, metadata.CreateImage{
+			Directory: metadata.RootID, Name: arguments.Name, Size: arguments.Size, Shared: arguments.IsShared,
+		})
+		return err
+	})
+}
+
+func (s *service) CompanionV1AttachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.AttachResult, error) {
+	result := &companion.AttachResult{}
+	result.Status = s.serve(arguments.Client, func(c caller) error {
+		command := metadata.AttachImage{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner)}
+		c.View(func(state *metadata.State) {
+			for _, open := range state.ListOpens(command.File) {
+				if open.Client == command.Client && open.Owner == command.Owner && open.Access&metadata.ShareWrite != 0 {
+					command.Open = open.StateID
+				}
+			}
+		})
+		if command.Open.Number == 0 {
+			return metadata.ErrNotFound
+		}
+		attachment, err := metastore.Propose(c.Leader, command)
+		c.View(func(state *metadata.State) {
+			file, _ := state.GetFile(command.File)
+			result.Attachment, result.IsWriter = uint64(attachment.ID), err == nil && file.Image.Writer == attachment.ID
+		})
+		return err
+	})
+	return result, nil
+}
+
+func (s *service) CompanionV1DetachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		_, err := metastore.Propose(c.Leader, metadata.DetachImage{
+			Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner), Forget: true,
+		})
+		return err
+	})
+}
+
+func (s *service) CompanionV1TakeImage(ctx context.Context, arguments *companion.TakeArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		requester := metadata.Requester{Client: c.client.ID, Attachment: base.AttachmentID(arguments.Attachment)}
+		if arguments.Key == 0 {
+			return c.TakeImage(ctx, requester, base.FileID(arguments.File))
+		}
+		return c.grantRange(ctx, requester, arguments.Key, base.FileID(arguments.File), base.FileRange{End: 1})
+	})
+}
+
+func (s *service) CompanionV1Regrant(ctx context.Context, arguments *companion.RegrantArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		fileRange := base.NewRange(base.FileOffset(arguments.Offset), arguments.Length)
+		err := c.grantRange(ctx, metadata.Requester{Client: c.client.ID, Resume: true}, arguments.Key, base.FileID(arguments.File), fileRange)
+		if errors.Is(err, metadata.ErrOwnershipLost) {
+			return companion.ERR_RANGE_LOST
+		}
+		return err
+	})
+}
+
+// grantRange grants a write layout of fileRange, or of the whole of an image, without allocating.
+func (c caller) grantRange(ctx context.Context, requester metadata.Requester, key uint64, file base.FileID, fileRange base.FileRange) error {
+	if err := c.checkKey(key); err != nil {
+		return err
+	}
+	command := metadata.GetLayout{Requester: requester, File: file, Mode: base.IOModeReadWrite, Required: fileRange, SkipAllocation: true}
+	_, err := c.GetLayout(ctx, metadata.RequestID{}, command)
+	return err
+}

@@ -1,0 +1,130 @@
+// Package coordinator is the leader's core. It orders conflicting requests,
+// recalls layouts, decides when to fence, and performs mediated I/O. It knows no
+// wire format: the NFS, companion and admin servers are front ends over it.
+//
+// Package metadata decides whether a request is safe now, and refuses it
+// otherwise. The coordinator adds what takes time: it makes the request become
+// safe. All of its own state (leases, queues, recalls, range holds) lasts for one
+// term, and the next leader rebuilds it from the requests that clients repeat.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/rangelock"
+	"github.com/fencefs/fencefs/internal/server/units"
+)
+
+// Methods return these errors and those of package metadata. Any other is an I/O error.
+var (
+	// ErrTermEnded leaves the outcome unknown. The request must get no reply that
+	// suggests otherwise: its sender has to repeat it at the next leader.
+	ErrTermEnded = metastore.ErrTermEnded
+	// ErrOverloaded means that the Raft log is full. The request may be repeated.
+	ErrOverloaded = replication.ErrOverloaded
+	// ErrDelay means that the request is still blocked after Config.MaxWait. It may be repeated.
+	ErrDelay = errors.New("the request is still blocked")
+	// ErrRecallConflict means that the client must first answer a recall on the file.
+	ErrRecallConflict = errors.New("a recall of the client's own layout is outstanding")
+	// ErrHasWriter refuses a read layout of a range that has a writer. The client
+	// reads through the server instead (safety rule 7).
+	ErrHasWriter = errors.New("the range has a writer")
+)
+
+// Config is the part of a coordinator that outlasts a term.
+type Config struct {
+	// Name is this server's name.
+	Name string
+	// LeaseTime, RecallTimeout and IdleFenceTimeout are the timeouts of safety rule 9.
+	LeaseTime, RecallTimeout, IdleFenceTimeout time.Duration
+	// MaxWait bounds how long a request stays queued.
+	MaxWait  time.Duration
+	Recaller Recaller
+	Units    units.Config
+	Logger   *slog.Logger
+	Metrics  *Metrics
+}
+
+// Requester identifies the sender of a request and, on an NFS session, the request.
+type Requester struct {
+	metadata.Requester
+	Request metadata.RequestID
+}
+
+// Coordinator serves one term of leadership. Its methods are safe for concurrent use.
+type Coordinator struct {
+	// Leader provides View, Clone, ReadIndex, Term and Context.
+	*metastore.Leader
+	// Units manages the storage units.
+	Units *units.Manager
+
+	config    Config
+	startTime time.Time
+	// lastInheritedEvent is the sequence number of the last event of earlier terms.
+	lastInheritedEvent uint64
+
+	leases     sync.Map // From base.ClientID to *atomic.Int64: the last renewal, as a duration since startTime.
+	queue      rangelock.Table[string]
+	holds      rangelock.Table[string]
+	fenceCalls singleflight.Group
+
+	mutex     sync.Mutex
+	contended map[base.FileID]*contention // Only files with a waiter or a recall.
+}
+
+// Begin logs the start of the term of leader. leaderlessTime is how long this
+// server has known no leader, for the event log. The caller then calls Run.
+func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
+	c := &Coordinator{
+		Leader: leader, Units: units.NewManager(config.Units, leader),
+		config: config, startTime: time.Now(), contended: map[base.FileID]*contention{},
+	}
+	if events := c.Clone().ListEvents(0); len(events) > 0 {
+		c.lastInheritedEvent = events[len(events)-1].Sequence
+	}
+	_, err := metastore.ProposeWithHeader(leader, metadata.Header{Waited: leaderlessTime}, metadata.BeginTerm{Term: leader.Term(), Leader: config.Name})
+	return c, err
+}
+
+// Run does the leader's background work until the term ends.
+func (c *Coordinator) Run() {
+	var group sync.WaitGroup
+	for _, run := range []func(context.Context){c.Units.Run, c.expireClients, c.reclaimFiles, c.drainUnits, c.reportEvents} {
+		group.Go(func() { run(c.Context()) })
+	}
+	group.Wait()
+}
+
+// Propose replicates a command that touches no file data, such as a change of the
+// namespace or of a client's state. request may be zero.
+func Propose[R any](c *Coordinator, request metadata.RequestID, command metadata.Command[R]) (R, error) {
+	return metastore.ProposeWithHeader(c.Leader, metadata.Header{Request: request}, command)
+}
+
+// Query returns the results of query on the leader's state; see metastore.Store.View.
+func Query[R any](c *Coordinator, query func(*metadata.State) (R, error)) (result R, err error) {
+	c.View(func(state *metadata.State) { result, err = query(state) })
+	return result, err
+}
+
+// GetClient returns the client with the given id.
+func (c *Coordinator) GetClient(id base.ClientID) (metadata.Client, error) {
+	return Query(c, func(state *metadata.State) (metadata.Client, error) { return state.GetClient(id) })
+}
+
+// logFailure reports the failure of background work, which is retried later.
+func (c *Coordinator) logFailure(message string, err error, attributes ...any) {
+	if err != nil && c.Context().Err() == nil {
+		c.config.Logger.Warn(message, append(attributes, "error", err)...)
+	}
+}

@@ -1,0 +1,154 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// GetLayout grants a layout. A write layout waits, in order, until the
+// conflicting layouts have been returned or fenced. A read layout that conflicts
+// fails with ErrHasWriter.
+func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID, command metadata.GetLayout) (grant metadata.Grant, err error) {
+	kind := accessReadLayout
+	if command.Mode == base.IOModeReadWrite {
+		kind = accessWriteLayout
+	}
+	if command.Range.IsEmpty() || c.hasContention(command.File) && command.Attachment == 0 {
+		command.Range = command.Required // A generous grant would take what others are queued for.
+	}
+	a := c.newAccess(Requester{command.Requester, request}, kind, "layout request", command.File, command.Required)
+	a.held = joinRanges(a.held, alignToBlocks(command.Range))
+	if kind == accessWriteLayout && command.Attachment != 0 {
+		a.held = base.WholeFile() // The writer of an image is granted all of it.
+	}
+	a.attempt = func() (err error) {
+		grant, err = c.attemptGrant(ctx, a, command)
+		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict && kind == accessReadLayout {
+			return fmt.Errorf("%w: file %d, offset %d", ErrHasWriter, command.File, command.Required.Start)
+		}
+		return err
+	}
+	err = c.runAccess(ctx, a)
+	return grant, err
+}
+
+func (c *Coordinator) attemptGrant(ctx context.Context, a *access, command metadata.GetLayout) (metadata.Grant, error) {
+	if c.hasRecall(a.Client, a.file, a.required) {
+		return metadata.Grant{}, ErrRecallConflict // RFC 8881 §12.5.5.2.1.3.
+	}
+	isFetch := (command.IncludeHoles || command.SkipAllocation) && a.kind == accessWriteLayout && c.isInsideOwnLayout(a)
+	grant, err := Query(c, func(state *metadata.State) (metadata.Grant, error) {
+		if err := state.CheckGetLayout(command); err != nil || !isFetch {
+			return metadata.Grant{}, err
+		}
+		return fetchHeldExtents(state, command), nil
+	})
+	if err != nil {
+		return grant, err
+	}
+	if grant.Extents != nil {
+		return grant, c.ReadIndex(ctx) // The extents were current if this server still leads.
+	}
+	if grant, err = proposeFor(c, a, command); err != nil {
+		return grant, err
+	}
+	c.config.Metrics.grants.Inc()
+	if client, _ := c.GetClient(a.Client); client.Stock && a.kind == accessWriteLayout {
+		err = c.Units.AdmitRanges(grant.Key, grant.Extents)
+	}
+	return grant, err
+}
+
+// fetchHeldExtents answers command without a log entry if its sender already
+// holds the whole window for writing and nothing has to be allocated. Otherwise it
+// returns the zero Grant.
+func fetchHeldExtents(state *metadata.State, command metadata.GetLayout) metadata.Grant {
+	file, _ := state.GetFile(command.File)
+	layout, _ := state.FindLayout(command.Client, command.File)
+	required := alignToBlocks(command.Required)
+	window := base.FileRange{Start: required.Start, End: max(required.End, alignToBlocks(command.Range).End)}
+	maxExtents := metadata.MaxExtentsPerGrant
+	if command.MaxExtents > 0 {
+		maxExtents = min(maxExtents, command.MaxExtents)
+	}
+	extents, isHeld := state.MapHeldExtents(command.Client, file, window, maxExtents)
+	if !isHeld || file.IsImage && file.Image.Writer != command.Attachment {
+		return metadata.Grant{}
+	}
+	needsAllocation := func(extent base.Extent) bool {
+		return extent.State == base.NoneData && !command.SkipAllocation && extent.Range.Overlaps(required)
+	}
+	if window.End = extents[len(extents)-1].Range.End; !window.Covers(required) || slices.ContainsFunc(extents, needsAllocation) {
+		return metadata.Grant{}
+	}
+	return metadata.Grant{StateID: layout.StateID, Key: layout.Key, Range: window, Extents: extents, Held: window, Size: file.Size}
+}
+
+// CommitLayout commits extents and records a write. It flushes no unit: a native
+// client has done so, and the units treat every write of a stock client as FUA.
+func (c *Coordinator) CommitLayout(request metadata.RequestID, command metadata.CommitLayout) (metadata.WriteResult, error) {
+	return Propose(c, request, command)
+}
+
+// ReturnLayout releases a part of a layout and wakes the requests that wait for it.
+func (c *Coordinator) ReturnLayout(ctx context.Context, request metadata.RequestID, command metadata.ReturnLayout) (result metadata.ReturnResult, err error) {
+	defer c.finishRecalls(command.File)
+	if client, _ := c.GetClient(command.Client); !client.Stock || command.Mode == base.IOModeRead {
+		return Propose(c, request, command)
+	}
+	// A stock client may still have writes in flight, so the range stays held until
+	// the units refuse them (safety rule 14). The return is logged first: any later
+	// reconciliation, by this leader or the next, then withdraws the blocks too.
+	a := &access{kind: accessModify, operation: "layout return", file: command.File, held: alignToBlocks(command.Range)}
+	a.attempt = func() (err error) {
+		var layout metadata.Layout
+		var extents []base.Extent
+		c.View(func(state *metadata.State) {
+			layout, _ = state.FindLayout(command.Client, command.File)
+			extents = state.ListWritableExtents(layout, getWholeBlocks(command.Range))
+		})
+		if result, err = Propose(c, request, command); err != nil {
+			return err
+		}
+		remaining, _ := c.findLayout(command.Client, command.File)
+		isStillHeld := func(extent base.Extent) bool { return remaining.Write.Overlaps(extent.Range) }
+		return c.Units.WithdrawRanges(layout.Key, slices.DeleteFunc(extents, isStillHeld))
+	}
+	err = c.attemptAccess(ctx, a)
+	return result, err
+}
+
+// ReturnAllLayouts returns the layouts that client holds in mode, on every file.
+func (c *Coordinator) ReturnAllLayouts(ctx context.Context, id base.ClientID, mode base.IOMode) error {
+	layouts, err := Query(c, func(state *metadata.State) ([]metadata.Layout, error) {
+		client, err := state.GetClient(id)
+		return state.ListKeyLayouts(client.Key), err
+	})
+	for _, layout := range layouts {
+		command := metadata.ReturnLayout{Client: id, File: layout.File, StateID: layout.StateID, Range: base.WholeFile(), Mode: mode}
+		if _, err := c.ReturnLayout(ctx, metadata.RequestID{}, command); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// GetDevice returns the unit that a device id of client names, once that unit
+// accepts the key in the id. An id of any other key gives metadata.ErrNotFound.
+func (c *Coordinator) GetDevice(ctx context.Context, id base.ClientID, device base.DeviceID) (metadata.Unit, error) {
+	client, err := c.GetClient(id)
+	if err != nil {
+		return metadata.Unit{}, err
+	}
+	if client.Key == 0 || client.Key != device.Key() {
+		return metadata.Unit{}, fmt.Errorf("device of key %v: %w", device.Key(), metadata.ErrNotFound)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	return c.Units.WaitForAdmission(ctx, device.Unit(), client.Key)
+}

@@ -1,0 +1,166 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// ReadFile reads the committed data of a file at offset into buffer. It returns
+// the byte count and whether the read reached the end of the file.
+func (c *Coordinator) ReadFile(ctx context.Context, id base.FileID, offset base.FileOffset, buffer []byte) (byteCount int, isAtEnd bool, err error) {
+	// A hole is answered without touching a unit, so only Raft can tell that this
+	// server's extent map is current (safety rule 12).
+	if err := c.ReadIndex(ctx); err != nil {
+		return 0, false, err
+	}
+	requested := base.NewRange(offset, uint64(len(buffer)))
+	a := c.newAccess(Requester{}, accessRead, "mediated read", id, requested)
+	a.attempt = func() (err error) {
+		var file metadata.File
+		var extents extentio.Map
+		c.View(func(state *metadata.State) {
+			if file, _, err = state.MapRead(id, requested); err == nil {
+				extents = state.MapExtents(file, a.held, 0) // The last sector may extend beyond the size.
+			}
+		})
+		if err != nil {
+			return err
+		}
+		size := base.FileOffset(file.Size)
+		byteCount, isAtEnd = int(requested.Intersect(base.FileRange{End: size}).Length()), requested.End >= size
+		return c.Units.RunRead(func(ctx context.Context, sessions extentio.Sessions) error {
+			return sessions.Read(ctx, extents, offset, buffer[:byteCount])
+		})
+	}
+	if err := c.runAccess(ctx, a); err != nil {
+		return 0, false, err
+	}
+	c.config.Metrics.mediatedReadBytes.Add(float64(byteCount))
+	return byteCount, isAtEnd, nil
+}
+
+// Segment is the data of one write.
+type Segment struct {
+	Offset base.FileOffset
+	Data   []byte
+}
+
+func (s Segment) getRange() base.FileRange { return base.NewRange(s.Offset, uint64(len(s.Data))) }
+
+func (s Segment) getSectors() base.FileRange {
+	return extentio.AlignOutward(s.getRange(), base.SectorSize)
+}
+
+// WriteFile writes segments in order, and returns once all are durable. They
+// share one socket write and one flush per unit.
+//
+// The server keeps no unstable data. That costs a client that batches its writes
+// nothing, and it leaves nothing to lose when a unit or the leader restarts: the
+// write verifier is constant and COMMIT has no work (safety rule 10).
+func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id base.FileID, segments []Segment) error {
+	segments = slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return len(segment.Data) == 0 })
+	if len(segments) == 0 {
+		return nil
+	}
+	span, byteCount := segments[0].getRange(), 0
+	for _, segment := range segments {
+		span, byteCount = joinRanges(span, segment.getRange()), byteCount+len(segment.Data)
+	}
+	a := c.newAccess(requester, accessModify, "mediated write", id, span)
+	a.attempt = func() error {
+		extents := make([]extentio.Map, len(segments))
+		for index, segment := range segments {
+			var err error
+			if extents[index], err = c.prepareWrite(a, segment.getRange(), false); err != nil {
+				return err
+			}
+		}
+		if err := c.writeSegments(segments, extents); err != nil {
+			return err
+		}
+		return c.finishWrite(a, span.End)
+	}
+	if err := c.runAccess(ctx, a); err != nil {
+		return err
+	}
+	c.config.Metrics.mediatedWriteBytes.Add(float64(byteCount))
+	return nil
+}
+
+// TakeImage makes the requester's attachment the writer of an image, as its first mediated write would.
+func (c *Coordinator) TakeImage(ctx context.Context, requester metadata.Requester, id base.FileID) error {
+	firstBlock := base.FileRange{End: base.BlockSize}
+	a := c.newAccess(Requester{Requester: requester}, accessModify, "takeover", id, firstBlock)
+	a.attempt = func() error {
+		_, err := c.prepareWrite(a, firstBlock, true)
+		return err
+	}
+	return c.runAccess(ctx, a)
+}
+
+// prepareWrite returns the extents of the blocks that cover fileRange, which a
+// may then write. Overwriting committed extents needs no log entry.
+func (c *Coordinator) prepareWrite(a *access, fileRange base.FileRange, skipAllocation bool) (extentio.Map, error) {
+	blocks := joinRanges(fileRange, alignToBlocks(fileRange)) // An excessive end stays, to be refused.
+	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: blocks, SkipAllocation: skipAllocation}
+	extents, err := Query(c, func(state *metadata.State) ([]base.Extent, error) { return state.MapWrite(command) })
+	if err != nil || extents != nil {
+		return extents, err
+	}
+	return proposeFor(c, a, command)
+}
+
+// writeSegments durably writes each segment to the extents with the same index.
+func (c *Coordinator) writeSegments(segments []Segment, extents []extentio.Map) error {
+	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+		var list extentio.CommandList
+		batchStart := 0
+		for index, segment := range segments {
+			// A unit may reorder the commands of one batch.
+			sharesSector := func(earlier Segment) bool { return earlier.getSectors().Overlaps(segment.getSectors()) }
+			if slices.ContainsFunc(segments[batchStart:index], sharesSector) {
+				if err := executeDurably(ctx, sessions, &list); err != nil {
+					return err
+				}
+				batchStart = index
+			}
+			if err := sessions.PrepareWrite(ctx, &list, extents[index], segment.Offset, segment.Data); err != nil {
+				return err
+			}
+		}
+		return executeDurably(ctx, sessions, &list)
+	})
+}
+
+// executeDurably runs list followed by a flush of each of its units, and empties it.
+func executeDurably(ctx context.Context, sessions extentio.Sessions, list *extentio.CommandList) error {
+	defer list.Reset()
+	var flushed []base.UnitID
+	for _, command := range list.Commands() {
+		if !slices.Contains(flushed, command.Unit) {
+			flushed = append(flushed, command.Unit)
+			list.AddFlush(command.Unit)
+		}
+	}
+	return sessions.Execute(ctx, list.Commands())
+}
+
+// finishWrite records a write that ended at end. An overwrite by a native client
+// changes no attribute, as on the direct path. A stock client validates its
+// cache by the change attribute.
+func (c *Coordinator) finishWrite(a *access, end base.FileOffset) (err error) {
+	var changesAttributes bool
+	c.View(func(state *metadata.State) {
+		file, _ := state.GetFile(a.file)
+		client, _ := state.GetClient(a.Client)
+		changesAttributes = client.Stock || uint64(end) > file.Size
+	})
+	if changesAttributes {
+		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end)})
+	}
+	return err
+}

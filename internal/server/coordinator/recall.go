@@ -1,0 +1,175 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// Recall asks a client to return a part of a layout.
+type Recall struct {
+	Client  base.ClientID
+	File    base.FileID
+	StateID metadata.StateID
+	Range   base.FileRange
+	Mode    base.IOMode
+}
+
+// ErrNoMatchingLayout is a client's answer that it holds nothing of a Recall.
+var ErrNoMatchingLayout = errors.New("the client holds no matching layout")
+
+// Recaller delivers recalls.
+type Recaller interface {
+	// RecallLayout sends one CB_LAYOUTRECALL and waits for the answer. It returns
+	// nil if the client will return the layout, ErrNoMatchingLayout, or any other
+	// error to be called again.
+	RecallLayout(ctx context.Context, recall Recall) error
+}
+
+const (
+	// recallRetryInterval follows a recall that was not delivered, or was answered with a delay.
+	recallRetryInterval = 50 * time.Millisecond
+	// recallRepeatInterval follows a recall that was accepted, but has led to no return.
+	recallRepeatInterval = time.Second
+)
+
+// recall is an outstanding Recall. It ends once its key no longer holds the range.
+type recall struct {
+	Recall
+	key       base.Key
+	host      string
+	isStock   bool
+	startTime time.Time
+	finish    context.CancelFunc
+}
+
+// startRecall recalls the layout of conflict, unless that is under way. The caller holds the mutex.
+func (c *Coordinator) startRecall(file *contention, conflict metadata.Conflict) {
+	layout := conflict.Layout
+	r := &recall{
+		Recall: Recall{layout.Client, layout.File, layout.StateID, conflict.Range, conflict.Mode},
+		key:    layout.Key, host: layout.Host, isStock: layout.Stock, startTime: time.Now(),
+	}
+	if r.isStock {
+		// Linux keeps using its cached extents until it has returned the last range of a file.
+		r.Range, r.Mode = base.WholeFile(), base.IOModeAny
+	}
+	if slices.ContainsFunc(file.recalls, r.isCoveredBy) || !c.isHeld(r) {
+		return
+	}
+	ctx, finish := context.WithCancel(c.Context())
+	r.finish = finish
+	file.recalls = append(file.recalls, r)
+	go c.deliverRecall(ctx, r)
+	go c.enforceRecall(ctx, r)
+}
+
+func (r *recall) isCoveredBy(other *recall) bool {
+	return other.key == r.key && other.Range.Covers(r.Range) && (other.Mode == r.Mode || other.Mode == base.IOModeAny)
+}
+
+// isHeld reports whether the key of r is live and holds some of its range.
+func (c *Coordinator) isHeld(r *recall) bool {
+	layout, _ := c.findLayout(r.Client, r.File)
+	return layout.Key == r.key && layout.Overlaps(r.Range, r.Mode)
+}
+
+// finishRecalls ends the recalls of a file that are no longer held, and wakes its waiters.
+func (c *Coordinator) finishRecalls(id base.FileID) {
+	c.updateContention(id, func(file *contention) {
+		file.recalls = slices.DeleteFunc(file.recalls, func(r *recall) bool {
+			if c.isHeld(r) {
+				return false
+			}
+			r.finish()
+			c.config.Metrics.recallSeconds.Observe(time.Since(r.startTime).Seconds())
+			return true
+		})
+		for _, w := range file.waiters {
+			select {
+			case w.wake <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+// hasRecall reports whether a recall to client overlaps fileRange.
+func (c *Coordinator) hasRecall(client base.ClientID, id base.FileID, fileRange base.FileRange) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file := c.contended[id]
+	return file != nil && slices.ContainsFunc(file.recalls, func(r *recall) bool {
+		return r.Client == client && r.Range.Overlaps(fileRange)
+	})
+}
+
+// deliverRecall sends r until ctx ends.
+func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
+	message := r.Recall
+	// A stock client orders a recall against its own requests by the stateid (RFC
+	// 8881 §12.5.5.2). A native client waits for its replies, which saves this log entry.
+	needsStateID := r.isStock
+	for ctx.Err() == nil {
+		var err error
+		if needsStateID {
+			message.StateID, err = metastore.Propose(c.Leader, metadata.RecallLayout{Client: r.Client, File: r.File})
+			needsStateID = err != nil
+		}
+		if err == nil {
+			err = c.config.Recaller.RecallLayout(ctx, message)
+		}
+		// Only a stock client is believed, because the units enforce its return.
+		if errors.Is(err, ErrNoMatchingLayout) && r.isStock {
+			_, err = c.ReturnLayout(ctx, metadata.RequestID{}, metadata.ReturnLayout(message))
+		}
+		interval := recallRepeatInterval
+		if err != nil {
+			interval = recallRetryInterval
+		}
+		sleep(ctx, interval)
+	}
+}
+
+// enforceRecall fences the holder if r times out (safety rule 9).
+func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
+	silenceTimeout := c.config.RecallTimeout
+	if r.isStock {
+		silenceTimeout = c.config.LeaseTime
+	}
+	for ctx.Err() == nil {
+		changed := c.WatchChange()
+		if !c.isHeld(r) {
+			c.finishRecalls(r.File) // The key has been fenced.
+		}
+		untilSilent, untilOverdue := silenceTimeout-c.GetSilenceTime(r.Client), c.config.LeaseTime-time.Since(r.startTime)
+		timeout := min(untilSilent, untilOverdue)
+		if timeout <= 0 {
+			cause := fmt.Sprintf("silent for %v with a recall waiting", silenceTimeout)
+			if untilSilent > 0 {
+				cause = fmt.Sprintf("no layout return within %v of a recall", c.config.LeaseTime)
+			}
+			c.logFailure("cannot begin a fence", c.FenceKey(r.key, cause), "host", r.host)
+			timeout = retryInterval
+		}
+		select {
+		case <-changed:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sleep returns after duration or once ctx has ended.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

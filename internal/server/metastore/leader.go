@@ -1,0 +1,146 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+)
+
+// ErrTermEnded means that this server no longer leads. The outcome of the
+// request is unknown, so its sender must repeat it at the next leader.
+var ErrTermEnded = errors.New("the leader's term has ended")
+
+// Log is the Raft log as the leader of one term sees it. *replication.Leader implements it.
+type Log interface {
+	Term() base.Term
+	// Context ends with the term.
+	Context() context.Context
+	Propose(ctx context.Context, command []byte) (any, error)
+	ReadIndex(ctx context.Context) error
+}
+
+// Leader is a Store during one term of this server's leadership. Only its own
+// proposals change the state in that term, so View already reflects each
+// proposal that has returned. ReadIndex is needed to rule out a newer leader.
+type Leader struct {
+	*Store
+	log Log
+
+	mutex   sync.Mutex
+	changed chan struct{} // Closed and replaced by NotifyChange.
+}
+
+// NewLeader returns the leader that writes to store through log.
+func NewLeader(store *Store, log Log) *Leader {
+	return &Leader{Store: store, log: log, changed: make(chan struct{})}
+}
+
+// Term returns the term of this leadership.
+func (l *Leader) Term() base.Term { return l.log.Term() }
+
+// Context ends with the term.
+func (l *Leader) Context() context.Context { return l.log.Context() }
+
+// ReadIndex returns once View reflects every command that was committed before the call.
+func (l *Leader) ReadIndex(ctx context.Context) error {
+	err := l.log.ReadIndex(ctx)
+	if err == nil || ctx.Err() != nil && l.Context().Err() == nil {
+		return err
+	}
+	return convertLogError(err)
+}
+
+// Propose replicates command and returns its result. It cannot be cancelled: a
+// caller that holds a range must keep it until the outcome is known, or the term is over.
+func Propose[R any](l *Leader, command metadata.Command[R]) (R, error) {
+	return ProposeWithHeader(l, metadata.Header{}, command)
+}
+
+// ProposeWithHeader is Propose with the Request and Waited fields of header.
+func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadata.Command[R]) (result R, err error) {
+	header.Time = metadata.NewTimestamp(time.Now())
+	untyped, err := l.log.Propose(l.Context(), metadata.Encode(header, command))
+	if err != nil {
+		return result, convertLogError(err)
+	}
+	applied := untyped.(outcome)
+	if applied.err != nil {
+		return result, applied.err
+	}
+	if isClusterChange(command) {
+		l.NotifyChange()
+	}
+	return applied.result.(R), nil
+}
+
+func convertLogError(err error) error {
+	if errors.Is(err, replication.ErrOverloaded) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrTermEnded, err)
+}
+
+// isClusterChange reports whether command can change keys, fences, hosts, units
+// or free space. The frequent commands concern one file and wake nobody.
+func isClusterChange(command any) bool {
+	switch command.(type) {
+	case metadata.GetLayout, metadata.CommitLayout, metadata.ReturnLayout, metadata.RecallLayout,
+		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.SetAttributes,
+		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
+		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
+		metadata.CreateImage, metadata.AttachImage, metadata.DetachImage, metadata.RecordFlushCounters:
+		return false
+	default:
+		return true
+	}
+}
+
+// WatchChange returns a channel that is closed after the next change of keys,
+// fences, hosts, units or free space. Call it before reading the state.
+func (l *Leader) WatchChange() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.changed
+}
+
+// NotifyChange wakes the callers of WatchChange, also for a change that is not replicated.
+func (l *Leader) NotifyChange() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// WaitUntil calls isDone now, after every change and at least every interval,
+// until it returns true, ctx ends or the term ends.
+func (l *Leader) WaitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for l.Context().Err() == nil {
+		changed := l.WatchChange()
+		if isDone() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+		case <-l.Context().Done():
+		}
+		if ctx.Err() != nil && l.Context().Err() == nil {
+			return context.Cause(ctx)
+		}
+	}
+	return ErrTermEnded
+}
+
+// RunOnChange calls step now, after every change and at least every interval, until ctx or the term ends.
+func (l *Leader) RunOnChange(ctx context.Context, interval time.Duration, step func()) {
+	_ = l.WaitUntil(ctx, interval, func() bool { step(); return false }) // It fails only because one of them ended.
+}

@@ -1,0 +1,87 @@
+// Package metastore connects the metadata state machine to Raft. A Store is one
+// server's copy of the state; a Leader changes it during one term.
+package metastore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// Store is a metadata.State that is safe for concurrent use. It implements replication.StateMachine.
+type Store struct {
+	mutex sync.RWMutex
+	state *metadata.State
+}
+
+// NewStore returns a store that takes ownership of state.
+func NewStore(state *metadata.State) *Store { return &Store{state: state} }
+
+// View runs query on this server's copy, which may lag behind the cluster's. No
+// command is applied meanwhile, so query must be short and must not call View.
+func (s *Store) View(query func(*metadata.State)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	query(s.state)
+}
+
+// Clone returns a private copy of the state in constant time, for long queries.
+func (s *Store) Clone() *metadata.State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.Clone()
+}
+
+// outcome is what Apply hands to the proposer of a command.
+type outcome struct {
+	result any
+	err    error
+}
+
+// Apply executes a committed command.
+func (s *Store) Apply(command []byte) any {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result, err := s.state.Apply(command)
+	if errors.Is(err, metadata.ErrUnknownFormat) {
+		panic(fmt.Sprintf("this server would diverge from the others; upgrade it: %v", err))
+	}
+	return outcome{result, err}
+}
+
+// Snapshot captures the state.
+func (s *Store) Snapshot() io.WriterTo { return snapshot{s.Clone()} }
+
+type snapshot struct{ state *metadata.State }
+
+func (s snapshot) WriteTo(output io.Writer) (int64, error) {
+	counter := countingWriter{output: output}
+	err := s.state.WriteSnapshot(&counter)
+	return counter.byteCount, err
+}
+
+type countingWriter struct {
+	output    io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.output.Write(data)
+	w.byteCount += int64(byteCount)
+	return byteCount, err
+}
+
+// Restore replaces the state with a snapshot.
+func (s *Store) Restore(snapshot io.Reader) error {
+	state, err := metadata.ReadSnapshot(snapshot)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state = state
+	return nil
+}

@@ -1,0 +1,71 @@
+package units
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+const (
+	initiatorPrefix = "iqn.2027-01.io.fencefs:"
+	// The leader's two sessions to a unit share a key and an ISID, and differ by name.
+	fenceInitiatorName = initiatorPrefix + "server.fence"
+	dataInitiatorName  = initiatorPrefix + "server.data"
+)
+
+// deriveSecret returns a CHAP secret of 128 bits. Deriving it keeps secrets out of the Raft log and its backups.
+func (c Config) deriveSecret(role, name string, generation uint64) string {
+	mac := hmac.New(sha256.New, c.Secret)
+	fmt.Fprintf(mac, "chap %s %q %d", role, name, generation)
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+func (c Config) newServerInitiator(name string) control.Initiator {
+	return control.Initiator{Name: name, CHAPSecret: c.deriveSecret("server", name, 0), IsServer: true}
+}
+
+// GetHostLogin returns the iSCSI name and CHAP secret of host on the cluster's own
+// units. The name is empty for a stock host that has no access to them.
+func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
+	name := host.InitiatorName
+	if !host.Stock {
+		name = initiatorPrefix + "host." + host.Name
+	}
+	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret("host", host.Name, host.SecretGeneration)}
+}
+
+// GetUnitLogin returns the parameters, except the ISID, with which host logs in to unit.
+func (m *Manager) GetUnitLogin(unit metadata.Unit, host metadata.Host) initiator.Config {
+	return newLoginConfig(unit, m.GetHostLogin(host))
+}
+
+func newLoginConfig(unit metadata.Unit, identity control.Initiator) initiator.Config {
+	login := initiator.Config{
+		InitiatorName: identity.Name, TargetName: unit.TargetName, Portals: unit.ListPortals(), LUN: uint16(unit.LUN),
+		CHAP: initiator.CHAP{Name: identity.Name, Secret: identity.CHAPSecret}, FlushCounter: unit.FlushCounter,
+	}
+	if unit.ThirdParty {
+		login.CHAP = initiator.CHAP{Name: unit.CHAPUser, Secret: unit.CHAPSecret}
+	}
+	return login
+}
+
+// updateHostsVersion advances hostsVersion if a login has changed in a way that
+// admitting new keys does not convey. It returns the value for its next call.
+func (m *Manager) updateHostsVersion(previous []metadata.Host) (current []metadata.Host) {
+	m.leader.View(func(state *metadata.State) { current = state.ListHosts() })
+	current = slices.DeleteFunc(current, func(host metadata.Host) bool { return !host.Stock && host.SecretGeneration == 0 })
+	if !slices.EqualFunc(previous, current, func(a, b metadata.Host) bool {
+		return a.Name == b.Name && a.InitiatorName == b.InitiatorName && a.SecretGeneration == b.SecretGeneration && a.Removed == b.Removed
+	}) {
+		m.hostsVersion.Add(1)
+		m.leader.NotifyChange()
+	}
+	return current
+}

@@ -1,0 +1,147 @@
+package units
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// flushRecordInterval is the time between the log entries that record the units' flush counters.
+const flushRecordInterval = time.Second
+
+// superviseUnit logs what the leader observes of the unit: mirror changes, data loss and silence.
+func (l *link) superviseUnit(ctx context.Context) {
+	reachableTime := time.Now()
+	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
+		if l.fenceSession.Load() != nil {
+			reachableTime = time.Now()
+		}
+		if unit.Status == metadata.UnitInService && time.Since(reachableTime) > l.config.SuspendTimeout {
+			_, err := metastore.Propose(l.leader, metadata.SuspendUnit{Unit: l.id, Reason: fmt.Sprintf("silent for %v", l.config.SuspendTimeout)})
+			l.logFailure(ctx, "cannot suspend the unit", err)
+		}
+		if !unit.ThirdParty {
+			l.replicas.update(ctx, unit.Replicas, l.newReplica)
+			l.logFailure(ctx, "cannot record the unit's state", l.recordReplicaChanges(unit))
+		}
+	})
+}
+
+func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
+	if next, isKnown := l.planMirror(unit); !isKnown {
+		return nil
+	} else if next != unit.Mirror {
+		command := metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: describeMirrorChange(unit, next)}
+		_, err = metastore.Propose(l.leader, command)
+		l.setLoggingIn(false)
+		return err
+	}
+	statuses, _ := l.listStatuses(unit)
+	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[1-unit.Mirror.PrimaryIndex]
+	switch isQuarantined := unit.Status == metadata.UnitQuarantined; {
+	case primary == nil, unit.Mirror.IsSecondaryInSync && secondary == nil: // The silent replica may have the data.
+	case !isQuarantined && primary.QuarantineReason != "":
+		_, err = metastore.Propose(l.leader, metadata.QuarantineUnit{Unit: l.id, Reason: primary.QuarantineReason})
+	case isQuarantined && l.findServingPrimary(unit) != nil: // It is back on its current disk.
+		_, err = metastore.Propose(l.leader, metadata.LiftQuarantine{Unit: l.id})
+	}
+	return err
+}
+
+// planMirror returns the mirror state that unit should have, once the state of every replica is known.
+func (l *link) planMirror(unit metadata.Unit) (next metadata.MirrorState, isKnown bool) {
+	statuses, isKnown := l.listStatuses(unit)
+	if getMirrorRecord(unit).Epoch == 0 || !isKnown {
+		return unit.Mirror, isKnown
+	}
+	if unit.Mirror.IsSecondaryInSync && statuses[1-unit.Mirror.PrimaryIndex] != nil && l.isPortalSilent() {
+		statuses[unit.Mirror.PrimaryIndex] = nil
+	}
+	record := getMirrorRecord(unit).PlanNext(l.getIdentity(unit, false), statuses)
+	return metadata.MirrorState{Epoch: uint64(record.Epoch), PrimaryIndex: record.PrimaryIndex, IsSecondaryInSync: record.IsSecondaryInSync}, true
+}
+
+func getMirrorRecord(unit metadata.Unit) control.MirrorRecord {
+	mirror := unit.Mirror
+	if len(unit.Replicas) == 1 && mirror.Epoch == 1 {
+		return control.MirrorRecord{} // It has never been mirrored.
+	}
+	return control.MirrorRecord{Epoch: control.Epoch(mirror.Epoch), PrimaryIndex: mirror.PrimaryIndex, IsSecondaryInSync: mirror.IsSecondaryInSync}
+}
+
+func describeMirrorChange(unit metadata.Unit, next metadata.MirrorState) string {
+	switch {
+	case next.PrimaryIndex != unit.Mirror.PrimaryIndex:
+		return fmt.Sprintf("primary %s failed or restarted", unit.GetPrimary().Name)
+	case next.IsSecondaryInSync:
+		return "resynchronization finished"
+	default:
+		return "primary continues alone"
+	}
+}
+
+// getIdentity returns what the unit's data must match (safety rule 13).
+func (l *link) getIdentity(unit metadata.Unit, includeWitnesses bool) (identity control.Identity) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	copy(identity.Designator[:], unit.Designator)
+	identity.MinimumFlushCounter = max(unit.FlushCounter, l.flushCounter)
+	if includeWitnesses {
+		identity.MinimumFlushCounter = max(identity.MinimumFlushCounter, l.witnessedCounter)
+	}
+	return identity
+}
+
+func (l *link) raiseFlushCounter(counter base.FlushCounter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.flushCounter = max(l.flushCounter, counter)
+}
+
+// RecordWitness notes a flush counter that a host has seen on a unit. It counts
+// only against a restarted process, and only until a serving one shows its own
+// counter, so that a host's wrong report does not outlive the next status.
+func (m *Manager) RecordWitness(id base.UnitID, counter base.FlushCounter) {
+	if l, found := m.links.find(id); found {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.witnessedCounter = max(l.witnessedCounter, counter)
+	}
+}
+
+func (l *link) getWitnessedCounter() base.FlushCounter {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.witnessedCounter
+}
+
+// discardWitnessedCounter forgets counter, unless a higher one has been reported since.
+func (l *link) discardWitnessedCounter(counter base.FlushCounter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.witnessedCounter == counter {
+		l.witnessedCounter = 0
+	}
+}
+
+// recordFlushCounters replicates the flush counters, so that later leaders are witnesses too.
+func (m *Manager) recordFlushCounters(units []metadata.Unit) error {
+	var command metadata.RecordFlushCounters
+	for _, unit := range units {
+		if l, found := m.links.find(unit.ID); found {
+			if counter := l.getIdentity(unit, false).MinimumFlushCounter; counter > unit.FlushCounter {
+				command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: counter})
+			}
+		}
+	}
+	if len(command.Counters) == 0 {
+		return nil
+	}
+	_, err := metastore.Propose(m.leader, command)
+	return err
+}

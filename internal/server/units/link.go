@@ -1,0 +1,76 @@
+package units
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// link is the leader's connection to one logical unit.
+type link struct {
+	*Manager
+	id         base.UnitID
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+	replicas   workerSet[metadata.Replica, *replica] // Empty for a third-party unit.
+	// A fence has a session of its own, so that it never waits behind data
+	// commands (safety rule 2). Each is nil while there is none.
+	fenceSession, dataSession atomic.Pointer[initiator.Session]
+
+	mutex sync.Mutex
+	// flushCounter is the highest counter that the unit has shown this leader.
+	flushCounter base.FlushCounter
+	// witnessedCounter is the highest that hosts have reported since the unit last showed its own.
+	witnessedCounter base.FlushCounter
+	// loginStartTime is when the leader began to log in to a serving primary, or zero if it is not trying.
+	loginStartTime time.Time
+}
+
+func (m *Manager) newLink(id base.UnitID) *link {
+	unit, _, _ := m.getUnit(id)
+	return &link{Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second}}
+}
+
+func (l *link) run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.zeroFreeSpace} {
+		group.Go(func() { run(ctx) })
+	}
+	group.Wait()
+	l.replicas.wait()
+}
+
+// runSteps calls step with the unit's record after every change, and every pollInterval.
+func (l *link) runSteps(ctx context.Context, step func(unit metadata.Unit, isReady bool)) {
+	l.leader.RunOnChange(ctx, pollInterval, func() {
+		if unit, isReady, err := l.getUnit(l.id); err == nil {
+			step(unit, isReady)
+		}
+	})
+}
+
+// cancelUnless returns a context that ends once isCurrent rejects the unit's record.
+func (l *link) cancelUnless(ctx context.Context, isCurrent func(metadata.Unit) bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
+		if !isCurrent(unit) {
+			cancel()
+		}
+	})
+	return ctx, cancel
+}
+
+// logFailure reports a failed step, which its loop retries.
+func (l *link) logFailure(ctx context.Context, message string, err error) {
+	if err != nil && ctx.Err() == nil {
+		l.logLimiter.Do(func() { l.logger.Warn(message, "error", err) })
+	}
+}

@@ -1,0 +1,111 @@
+// Package units is the leader's side of the storage units. For each unit it
+// watches the replicas, tells them who may log in and write, runs the fence
+// driver, zeroes free space, and keeps the session for mediated I/O.
+//
+// Every loop compares a unit with the replicated state and corrects the
+// difference. Nothing is queued, so a new leader or a restarted unit needs no
+// recovery path of its own, and one silent unit delays no other.
+package units
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+const (
+	// pollInterval is the time between status requests to a replica, and between retries.
+	pollInterval = 200 * time.Millisecond
+	// failureTimeout is the silence after which a replica counts as down.
+	failureTimeout = 1200 * time.Millisecond
+	// requestTimeout bounds a request that may wait for a unit's disk.
+	requestTimeout = 5 * time.Second
+)
+
+// Config is the part of a Manager that outlasts a term.
+type Config struct {
+	Dial netfault.DialFunc
+	// NewTLSConfig returns the configuration for the control API of the named replica.
+	NewTLSConfig func(replicaName string) *tls.Config
+	// Secret is shared by the servers only. All CHAP secrets derive from it.
+	Secret []byte
+	// SuspendTimeout is the silence after which a unit is logged out of service (safety rule 4).
+	SuspendTimeout time.Duration
+	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
+	WitnessTime time.Duration
+	Logger      *slog.Logger
+}
+
+// Manager manages all units during one term.
+type Manager struct {
+	config Config
+	leader *metastore.Leader
+	// hostsVersion advances when a change of the hosts calls for a reconciliation.
+	hostsVersion atomic.Uint64
+	links        workerSet[base.UnitID, *link]
+}
+
+// NewManager returns the manager for the term of leader.
+func NewManager(config Config, leader *metastore.Leader) *Manager {
+	return &Manager{config: config, leader: leader}
+}
+
+// Run manages the units of the replicated state until the term ends.
+func (m *Manager) Run(ctx context.Context) {
+	defer m.links.wait()
+	var hosts []metadata.Host
+	flushRecorder := rate.Sometimes{Interval: flushRecordInterval}
+	m.leader.RunOnChange(ctx, pollInterval, func() {
+		units := m.listUnits()
+		ids := make([]base.UnitID, len(units))
+		for index, unit := range units {
+			ids[index] = unit.ID
+		}
+		hosts = m.updateHostsVersion(hosts)
+		m.links.update(ctx, ids, m.newLink)
+		flushRecorder.Do(func() {
+			if err := m.recordFlushCounters(units); err != nil && ctx.Err() == nil {
+				m.config.Logger.Warn("cannot record the flush counters", "error", err)
+			}
+		})
+	})
+}
+
+func (m *Manager) listUnits() (units []metadata.Unit) {
+	m.leader.View(func(state *metadata.State) { units = state.ListUnits() })
+	return units
+}
+
+// getUnit returns the record of a unit, and whether this leader has put it in service.
+func (m *Manager) getUnit(id base.UnitID) (unit metadata.Unit, isReady bool, err error) {
+	m.leader.View(func(state *metadata.State) {
+		unit, err = state.GetUnit(id)
+		isReady = state.IsUnitReady(unit)
+	})
+	return unit, isReady, err
+}
+
+// waitForLink waits until isDone accepts the link of a unit. It fails if the unit is removed or quarantined.
+func (m *Manager) waitForLink(ctx context.Context, id base.UnitID, isDone func(l *link, unit metadata.Unit) bool) (unit metadata.Unit, err error) {
+	if waitErr := m.leader.WaitUntil(ctx, pollInterval, func() bool {
+		var isReady bool
+		if unit, isReady, err = m.getUnit(id); unit.Status == metadata.UnitQuarantined {
+			err = fmt.Errorf("%w: %s: %s", metadata.ErrQuarantined, unit.Name, unit.Reason)
+		}
+		l, found := m.links.find(id)
+		return err != nil || isReady && found && isDone(l, unit)
+	}); waitErr != nil {
+		return unit, waitErr
+	}
+	return unit, err
+}

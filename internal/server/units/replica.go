@@ -1,0 +1,141 @@
+package units
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// replica is the leader's view of one unit process, through its control API.
+type replica struct {
+	link    *link
+	address metadata.Replica
+	client  control.Client
+
+	// requestMutex makes each request that changes the process atomic with the
+	// read of the state that it carries, so an older state never follows a newer one.
+	requestMutex sync.Mutex
+
+	mutex      sync.Mutex
+	status     *control.Status // The latest, or nil before the first.
+	answerTime time.Time       // When status arrived, or when polling began.
+	// witnessDeadline is when the hosts have reported what they last saw of the process.
+	witnessDeadline time.Time
+	admittedKey     base.Key // The process knows every key up to this one.
+}
+
+func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
+	transport := &http.Transport{DialContext: c.Dial, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
+	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term}
+}
+
+func (l *link) newReplica(address metadata.Replica) *replica {
+	now := time.Now()
+	return &replica{
+		link: l, address: address, client: l.config.newControlClient(l.leader.Term(), address),
+		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime),
+	}
+}
+
+func (r *replica) run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { r.keepConfigured(ctx) })
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		r.pollStatus(ctx)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	group.Wait()
+	r.client.HTTP.CloseIdleConnections()
+}
+
+func (r *replica) pollStatus(ctx context.Context) {
+	requestTime, witnessed := time.Now(), r.link.getWitnessedCounter()
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
+		return
+	}
+	if r.recordStatus(status, requestTime); status.IsServing {
+		r.link.discardWitnessedCounter(witnessed)
+	}
+}
+
+// recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.
+func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
+	r.link.raiseFlushCounter(status.FlushCounter)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if requestTime.Before(r.answerTime) {
+		return
+	}
+	if previous := r.status; previous == nil || previous.ReconciledTerm != status.ReconciledTerm ||
+		previous.IsServing != status.IsServing || previous.Mirror.State != status.Mirror.State {
+		defer r.link.leader.NotifyChange()
+	}
+	r.status, r.answerTime = &status, time.Now()
+	if status.IsServing {
+		r.witnessDeadline = r.answerTime.Add(r.link.config.WitnessTime)
+	}
+}
+
+// getStatus returns the latest status, or nil if the process is silent. isKnown
+// is false while it has neither answered nor had failureTimeout to do so.
+func (r *replica) getStatus() (status *control.Status, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.answerTime) > failureTimeout {
+		return nil, true
+	}
+	return r.status, r.status != nil
+}
+
+// findServingPrimary returns the primary of unit if it answers, serves, and is reconciled by this leader.
+func (l *link) findServingPrimary(unit metadata.Unit) *replica {
+	r, found := l.replicas.find(unit.GetPrimary())
+	if !found {
+		return nil
+	}
+	if status, _ := r.getStatus(); status == nil || !status.IsServing || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch) {
+		return nil
+	}
+	return r
+}
+
+// GetReplicaStatus returns the latest status of the named replica of a unit, or nil if it is down.
+func (m *Manager) GetReplicaStatus(id base.UnitID, name string) *control.Status {
+	l, found := m.links.find(id)
+	if !found {
+		return nil
+	}
+	unit, _, _ := m.getUnit(id)
+	statuses, _ := l.listStatuses(unit)
+	for index, address := range unit.Replicas {
+		if address.Name == name {
+			return statuses[index]
+		}
+	}
+	return nil
+}
+
+// listStatuses returns the result of getStatus for all replicas of unit, by index.
+func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasPerUnit]*control.Status, areKnown bool) {
+	areKnown = true
+	for index, address := range unit.Replicas {
+		r, isKnown := l.replicas.find(address)
+		if isKnown {
+			statuses[index], isKnown = r.getStatus()
+		}
+		areKnown = areKnown && isKnown
+	}
+	return statuses, areKnown
+}

@@ -1,0 +1,152 @@
+package units
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/fence"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// logIn opens a session to the primary of unit under one of the servers' initiator names.
+func (c Config) logIn(ctx context.Context, term base.Term, unit metadata.Unit, initiatorName string) (*initiator.Session, error) {
+	login := newLoginConfig(unit, c.newServerInitiator(initiatorName))
+	login.Portals, login.ISID, login.Dial = login.Portals[:1], iscsi.NewISID(base.LeaderKey(term)), c.Dial
+	login.SilenceTimeout = requestTimeout
+	if len(unit.Replicas) > 1 {
+		login.SilenceTimeout = failureTimeout
+	}
+	return initiator.Login(ctx, login)
+}
+
+// useSession logs in and calls use, whose context ends with the session or with the primary's role.
+func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName string, use func(context.Context, *initiator.Session)) {
+	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool {
+		return current.GetPrimary() == unit.GetPrimary() && len(current.Replicas) == len(unit.Replicas)
+	})
+	defer cancel()
+	session, err := l.config.logIn(ctx, l.leader.Term(), unit, initiatorName)
+	if err != nil {
+		l.logFailure(ctx, "cannot log in", err)
+		return
+	}
+	defer session.Close()
+	go func() {
+		<-session.Done()
+		cancel()
+	}()
+	use(ctx, session)
+	l.raiseFlushCounter(session.FlushCounter())
+}
+
+// keepFenceSession takes the unit over and performs its fences.
+func (l *link) keepFenceSession(ctx context.Context) {
+	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
+		isServing := unit.ThirdParty || l.findServingPrimary(unit) != nil
+		if l.setLoggingIn(isServing); isServing {
+			l.useSession(ctx, unit, fenceInitiatorName, l.runFenceDriver)
+		}
+	})
+}
+
+func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
+	l.setLoggingIn(false)
+	l.fenceSession.Store(session)
+	defer l.fenceSession.Store(nil)
+	term := l.leader.Term()
+	driver := fence.NewDriver(term, l.id, fenceDevice{session, base.LeaderKey(term)}, fenceLog{l.leader})
+	l.leader.RunOnChange(ctx, pollInterval, func() {
+		var task fence.Task
+		var found bool
+		if l.leader.View(func(state *metadata.State) { task, found = driver.Plan(state) }); !found {
+			return
+		}
+		err := driver.Execute(ctx, task)
+		if errors.Is(err, fence.ErrKeyLost) {
+			// A new login ends every old command, after which a takeover may register again.
+			session.Close()
+			if !task.IsTakeover {
+				_, suspendErr := metastore.Propose(l.leader, metadata.SuspendUnit{Unit: l.id, Reason: err.Error()})
+				err = errors.Join(err, suspendErr)
+			}
+		}
+		l.logFailure(l.leader.Context(), "reservation work failed", err)
+	})
+}
+
+// keepDataSession provides the session for mediated I/O and zeroing.
+func (l *link) keepDataSession(ctx context.Context) {
+	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
+		if isReady && (unit.ThirdParty || l.findServingPrimary(unit) != nil) {
+			l.useSession(ctx, unit, dataInitiatorName, l.publishDataSession)
+		}
+	})
+}
+
+// publishDataSession registers the leader's key, confirms the term, and only
+// then lets session be used (safety rule 3). The login has ended the commands of
+// earlier sessions, so the registration revives none.
+func (l *link) publishDataSession(ctx context.Context, session *initiator.Session) {
+	err := session.Register(ctx, base.LeaderKey(l.leader.Term()))
+	if err == nil {
+		err = l.leader.ReadIndex(ctx)
+	}
+	if err != nil {
+		l.logFailure(ctx, "cannot register the data session", err)
+		return
+	}
+	l.dataSession.Store(session)
+	l.leader.NotifyChange()
+	<-ctx.Done()
+	l.dataSession.Store(nil)
+}
+
+func (l *link) setLoggingIn(isLoggingIn bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !isLoggingIn {
+		l.loginStartTime = time.Time{}
+	} else if l.loginStartTime.IsZero() {
+		l.loginStartTime = time.Now()
+	}
+}
+
+// isPortalSilent reports whether a primary that claims to serve accepts no login.
+func (l *link) isPortalSilent() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.loginStartTime.IsZero() && time.Since(l.loginStartTime) > failureTimeout/2
+}
+
+// IsReachable reports whether the leader has an iSCSI session to a unit.
+func (m *Manager) IsReachable(id base.UnitID) bool {
+	l, found := m.links.find(id)
+	return found && l.fenceSession.Load() != nil
+}
+
+// fenceDevice implements fence.Device.
+type fenceDevice struct {
+	*initiator.Session
+	key base.Key
+}
+
+func (d fenceDevice) Register(ctx context.Context) error { return d.Session.Register(ctx, d.key) }
+
+func (d fenceDevice) Reserve(ctx context.Context) error { return d.Session.Reserve(ctx, d.key) }
+
+func (d fenceDevice) PreemptAndAbort(ctx context.Context, victim base.Key) error {
+	return d.Session.PreemptAndAbort(ctx, d.key, victim)
+}
+
+// fenceLog implements fence.Log.
+type fenceLog struct{ *metastore.Leader }
+
+func (l fenceLog) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
+	_, err := metastore.Propose(l.Leader, command)
+	return err
+}
