@@ -11,6 +11,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -120,6 +121,14 @@ func Query[R any](c *Coordinator, query func(*metadata.State) (R, error)) (resul
 // GetClient returns the client with the given id.
 func (c *Coordinator) GetClient(id base.ClientID) (metadata.Client, error) {
 	return Query(c, func(state *metadata.State) (metadata.Client, error) { return state.GetClient(id) })
+}
+
+// WriteBackup writes a snapshot of the metadata that includes every completed change.
+func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
+	if err := c.ReadIndex(ctx); err != nil {
+		return err
+	}
+	return c.Clone().WriteSnapshot(output)
 }
 
 // logFailure reports the failure of background work, which is retried later.

@@ -17,7 +17,8 @@ import (
 //
 // A record is one block: recordMagic, which ends with the format version, the
 // sequence number, the range count, the ranges as pairs of offsets, and in the last
-// four bytes a CRC-32 of the rest. Numbers are big-endian and 64 bits wide.
+// four bytes a CRC-32 of the rest. Numbers are big-endian and 64 bits wide. A
+// zeroed block follows the newest record.
 
 const (
 	recordMagic        = "fencefs-reuse-1\n"

@@ -63,6 +63,7 @@ func (l *link) zeroRanges(unit metadata.Unit, ranges []base.DeviceRange) error {
 		}
 		record := reuseRecord{Sequence: unit.ZeroingCount, Ranges: ranges}
 		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), record.encode())
+		list.AddZeroing(mapDevice(unit.ID), base.NewRange(getRecordOffset(unit, record.Sequence+1), recordSize))
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
 	}); err != nil {
