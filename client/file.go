@@ -253,7 +253,7 @@ func (n *inode) closeFile(request *Request) error {
 		file.session = nil
 	}
 	if file.isAnonymous && file.isImage() {
-		if err := session.Companion.DetachImage(ctx, session.ClientID, n.id, file.attachment); isTransient(err) {
+		if err := session.Companion.DetachImage(ctx, session.ClientID, n.id, []byte(file.owner)); isTransient(err) {
 			return err
 		}
 	}
@@ -267,11 +267,7 @@ func (c *Client) Detach(ctx context.Context, name, owner string) error {
 	attributes, err := c.resolvePath(ctx, name)
 	if err == nil {
 		err = c.callServer(ctx, func(session *nfsclient.Session) error {
-			attachment, _, err := session.Companion.AttachImage(ctx, session.ClientID, attributes.File, []byte(owner))
-			if attachment == 0 {
-				return err
-			}
-			return session.Companion.DetachImage(ctx, session.ClientID, attributes.File, attachment)
+			return session.Companion.DetachImage(ctx, session.ClientID, attributes.File, []byte(owner))
 		})
 	}
 	if err == nil || errors.Is(err, companion.ERR_NOT_IMAGE) {

@@ -75,7 +75,7 @@ const retryInterval = 250 * time.Millisecond
 func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation string, id base.FileID, fileRange base.FileRange) *access {
 	a := &access{Requester: requester, kind: kind, operation: operation, file: id, required: alignToBlocks(fileRange)}
 	if kind >= accessWriteLayout {
-		file, _ := Query(c, func(state *metadata.State) (metadata.File, error) { return state.GetFile(id) })
+		file, _ := c.getFile(id)
 		if file.IsImage && file.Image.Writer != requester.Attachment {
 			a.required = alignToBlocks(base.WholeFile())
 		}

@@ -11,7 +11,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -123,12 +122,8 @@ func (c *Coordinator) GetClient(id base.ClientID) (metadata.Client, error) {
 	return Query(c, func(state *metadata.State) (metadata.Client, error) { return state.GetClient(id) })
 }
 
-// WriteBackup writes a snapshot of the metadata that includes every completed change.
-func (c *Coordinator) WriteBackup(ctx context.Context, output io.Writer) error {
-	if err := c.ReadIndex(ctx); err != nil {
-		return err
-	}
-	return c.Clone().WriteSnapshot(output)
+func (c *Coordinator) getFile(id base.FileID) (metadata.File, error) {
+	return Query(c, func(state *metadata.State) (metadata.File, error) { return state.GetFile(id) })
 }
 
 // logFailure reports the failure of background work, which is retried later.

@@ -149,17 +149,11 @@ func executeDurably(ctx context.Context, sessions extentio.Sessions, list *exten
 	return sessions.Execute(ctx, list.Commands())
 }
 
-// finishWrite records a write that ended at end. An overwrite by a native client
-// changes no attribute, as on the direct path. A stock client validates its
-// cache by the change attribute.
-func (c *Coordinator) finishWrite(a *access, end base.FileOffset) (err error) {
-	var changesAttributes bool
-	c.View(func(state *metadata.State) {
-		file, _ := state.GetFile(a.file)
-		client, _ := state.GetClient(a.Client)
-		changesAttributes = client.Stock || uint64(end) > file.Size
-	})
-	if changesAttributes {
+// finishWrite records a write that ended at end. Only stock clients validate a
+// cache by the change attribute, so without them an overwrite needs no log entry.
+func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
+	file, err := c.getFile(a.file)
+	if err == nil && (uint64(end) > file.Size || c.Units.HasStockHosts()) {
 		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end)})
 	}
 	return err

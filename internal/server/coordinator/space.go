@@ -70,7 +70,7 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 	tail := base.FileRange{Start: base.FileOffset(*attributes.Size), End: metadata.MaxFileSize}
 	a := c.newAccess(requester, accessModify, "truncation", id, tail)
 	a.attempt = func() (err error) {
-		c.View(func(state *metadata.State) { file, _ = state.GetFile(id) })
+		file, _ = c.getFile(id)
 		if file.Type == metadata.TypeRegular && *attributes.Size < file.Size {
 			file, err = proposeFree(c, a, tail, command)
 		} else {

@@ -64,8 +64,12 @@ func (m *Manager) updateHostsVersion(previous []metadata.Host) (current []metada
 	if !slices.EqualFunc(previous, current, func(a, b metadata.Host) bool {
 		return a.Name == b.Name && a.InitiatorName == b.InitiatorName && a.SecretGeneration == b.SecretGeneration && a.Removed == b.Removed
 	}) {
+		m.hasStockHosts.Store(slices.ContainsFunc(current, func(host metadata.Host) bool { return host.Stock && !host.Removed }))
 		m.hostsVersion.Add(1)
 		m.leader.NotifyChange()
 	}
 	return current
 }
+
+// HasStockHosts reports whether any stock client may connect.
+func (m *Manager) HasStockHosts() bool { return m.hasStockHosts.Load() }

@@ -51,8 +51,9 @@ type Manager struct {
 	config Config
 	leader *metastore.Leader
 	// hostsVersion advances when a change of the hosts calls for a reconciliation.
-	hostsVersion atomic.Uint64
-	links        workerSet[base.UnitID, *link]
+	hostsVersion  atomic.Uint64
+	hasStockHosts atomic.Bool
+	links         workerSet[base.UnitID, *link]
 }
 
 // NewManager returns the manager for the term of leader.

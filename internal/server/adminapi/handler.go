@@ -1,0 +1,192 @@
+// Package adminapi serves the operations of package admin. Its listener admits
+// only certificates with the admin role.
+package adminapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+)
+
+const (
+	maxRequestBytes = 64 << 10
+	// operationTimeout bounds an operation that waits for a recall, a fence or a unit.
+	operationTimeout = time.Minute
+)
+
+// Config connects the API to its server.
+type Config struct {
+	// Name is this server's name.
+	Name string
+	Raft *replication.Node
+	// GetCoordinator returns nil unless this server is the leader.
+	GetCoordinator func() *coordinator.Coordinator
+	Logger         *slog.Logger
+}
+
+// leader is the context of one operation.
+type leader struct {
+	*coordinator.Coordinator
+	name string
+	raft *replication.Node
+	// state is a private copy that reflects every change completed before the request arrived.
+	state *metadata.State
+}
+
+// redirectError sends a request on to the leader's admin address.
+type redirectError struct{ address string }
+
+func (e redirectError) Error() string { return "the leader is at " + e.address }
+
+type router struct {
+	Config
+	*http.ServeMux
+}
+
+// NewHandler returns the handler of the admin listener.
+func NewHandler(config Config) http.Handler {
+	r := router{config, http.NewServeMux()}
+	addQuery(r, admin.GetStatus, leader.getStatus)
+	addQuery(r, admin.CheckCluster, leader.checkCluster)
+	addQuery(r, admin.ListEvents, leader.listEvents)
+
+	addQuery(r, admin.ListImages, leader.listImages)
+	addQuery(r, admin.GetImage, leader.getImage)
+	addChange(r, admin.CreateImage, leader.createImage)
+	addChange(r, admin.DeleteImage, leader.deleteImage)
+	addChange(r, admin.ResizeImage, leader.resizeImage)
+	addChange(r, admin.RenameImage, leader.renameImage)
+	addChange(r, admin.MoveImage, leader.moveImage)
+	addChange(r, admin.PinImage, leader.pinImage)
+
+	addQuery(r, admin.ListHosts, leader.listHosts)
+	addQuery(r, admin.GetStockHostLogin, leader.getStockHostLogin)
+	addChange(r, admin.AddStockHost, leader.addStockHost)
+	addChange(r, admin.FenceHost, leader.fenceHost)
+	addChange(r, admin.RemoveHost, leader.removeHost)
+
+	addChange(r, admin.AddUnit, leader.addUnit)
+	addChange(r, admin.AddExternalUnit, leader.addExternalUnit)
+	addChange(r, admin.DrainUnit, leader.drainUnit)
+	addChange(r, admin.RemoveUnit, leader.removeUnit)
+	addChange(r, admin.RecheckUnit, leader.recheckUnit)
+	addChange(r, admin.AddUnitReplica, leader.addUnitReplica)
+	addChange(r, admin.RemoveUnitReplica, leader.removeUnitReplica)
+
+	addChange(r, admin.AddServer, leader.addServer)
+	addChange(r, admin.RemoveServer, leader.removeServer)
+	addEndpoint(r, admin.TrustDisk, config.trustDisk)
+
+	r.HandleFunc("POST "+admin.BackupPath, config.serveBackup)
+	return r
+}
+
+// addEndpoint serves an operation on any server.
+func addEndpoint[Request, Response any](r router, endpoint admin.Endpoint[Request, Response], execute func(context.Context, Request) (Response, error)) {
+	r.HandleFunc("POST "+endpoint.Path, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		ctx, cancel := context.WithTimeout(httpRequest.Context(), operationTimeout)
+		defer cancel()
+		var request Request
+		var response Response
+		err := decodeRequest(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes), &request)
+		if err == nil {
+			response, err = execute(ctx, request)
+		}
+		if err != nil {
+			writeError(writer, httpRequest, err)
+			return
+		}
+		writeJSON(writer, http.StatusOK, response)
+	})
+}
+
+// addQuery serves an operation on the leader.
+func addQuery[Request, Response any](r router, endpoint admin.Endpoint[Request, Response], execute func(leader, context.Context, Request) (Response, error)) {
+	addEndpoint(r, endpoint, func(ctx context.Context, request Request) (response Response, err error) {
+		l, err := r.confirmLeadership(ctx)
+		if err != nil {
+			return response, err
+		}
+		return execute(l, ctx, request)
+	})
+}
+
+// addChange serves an operation on the leader and logs it.
+func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Empty], execute func(leader, context.Context, Request) error) {
+	addQuery(r, endpoint, func(l leader, ctx context.Context, request Request) (admin.Empty, error) {
+		err := execute(l, ctx, request)
+		r.Logger.Info("admin request", "path", endpoint.Path, "request", request, "error", err)
+		return admin.Empty{}, err
+	})
+}
+
+func (c Config) newLeader(current *coordinator.Coordinator) leader {
+	return leader{current, c.Name, c.Raft, current.Clone()}
+}
+
+func (c Config) confirmLeadership(ctx context.Context) (leader, error) {
+	if current := c.GetCoordinator(); current != nil && current.ReadIndex(ctx) == nil {
+		return c.newLeader(current), nil
+	}
+	status := c.Raft.Status()
+	if status.Leader.AdminAddress != "" && status.Leader.Name != c.Name {
+		return leader{}, redirectError{status.Leader.AdminAddress}
+	}
+	return leader{}, newError(http.StatusServiceUnavailable, "%s (%s) knows no serving leader", c.Name, status.Role)
+}
+
+func propose[Result any](l leader, command metadata.Command[Result]) error {
+	_, err := coordinator.Propose(l.Coordinator, metadata.RequestID{}, command)
+	return err
+}
+
+// decodeRequest treats an empty body as an empty object, and validates a request that is also a configuration table.
+func decodeRequest(body io.Reader, request any) error {
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(request)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if table, ok := request.(config.File); ok && err == nil {
+		err = config.Validate(table, "")
+	}
+	if err != nil {
+		return newError(http.StatusBadRequest, "invalid request: %v", err)
+	}
+	return nil
+}
+
+func newError(statusCode int, format string, arguments ...any) error {
+	return &admin.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	statusCode := http.StatusConflict
+	if redirect, ok := errors.AsType[redirectError](err); ok {
+		statusCode = http.StatusTemporaryRedirect
+		writer.Header().Set("Location", "https://"+redirect.address+request.URL.Path)
+	} else if refusal, ok := errors.AsType[*admin.Error](err); ok {
+		statusCode = refusal.StatusCode
+	} else if errors.Is(err, coordinator.ErrTermEnded) || errors.Is(err, replication.ErrLeadershipLost) {
+		statusCode = http.StatusGatewayTimeout
+	}
+	writeJSON(writer, statusCode, admin.Error{Message: err.Error()})
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has gone.
+}

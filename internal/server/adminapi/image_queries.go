@@ -1,0 +1,126 @@
+package adminapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+func (l leader) listImages(context.Context, admin.Empty) ([]admin.Image, error) {
+	images := []admin.Image{}
+	for name, file := range l.scanImages {
+		images = append(images, l.describeImage(name, file))
+	}
+	slices.SortFunc(images, func(a, b admin.Image) int { return cmp.Compare(a.Name, b.Name) })
+	return images, nil
+}
+
+// scanImages iterates over the regular files of the root directory.
+func (l leader) scanImages(yield func(string, metadata.File) bool) {
+	for entry, file := range l.state.ReadDirectory(metadata.RootID, 0) {
+		if file.Type == metadata.TypeRegular && !yield(entry.Name, file) {
+			return
+		}
+	}
+}
+
+func (l leader) describeImage(name string, file metadata.File) admin.Image {
+	return admin.Image{
+		Name:           name,
+		SizeBytes:      file.Size,
+		AllocatedBytes: l.state.GetAllocatedBytes(file.ID),
+		IsShared:       !file.IsImage,
+		HomeUnit:       l.getUnitName(file.HomeUnit),
+		Holder:         l.getHolder(file),
+		AttachedHosts:  listAttachedHosts(l.state, file),
+		Host:           file.Image.Host,
+		IsPinned:       file.Image.Pinned,
+	}
+}
+
+func (l leader) getHolder(file metadata.File) string {
+	if writer, _ := l.state.FindAttachment(file.ID, file.Image.Writer); canWrite(writer) {
+		return writer.Host
+	}
+	return ""
+}
+
+func canWrite(attachment metadata.Attachment) bool {
+	return attachment.Client != 0 && !attachment.Barred
+}
+
+func listAttachedHosts(state *metadata.State, file metadata.File) []string {
+	hosts := []string{}
+	for _, attachment := range state.ListAttachments(file.ID) {
+		if canWrite(attachment) && !slices.Contains(hosts, attachment.Host) {
+			hosts = append(hosts, attachment.Host)
+		}
+	}
+	return hosts
+}
+
+func (l leader) getImage(_ context.Context, request admin.NameRequest) (admin.ImageDetails, error) {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return admin.ImageDetails{}, err
+	}
+	return admin.ImageDetails{
+		Image: l.describeImage(request.Name, file),
+		ID:    file.ID,
+		Units: convertSlice(l.state.ListFileUnits(file), l.getUnitName),
+		Attachments: convertSlice(l.state.ListAttachments(file.ID), func(attachment metadata.Attachment) admin.Attachment {
+			return admin.Attachment{ID: attachment.ID, Host: attachment.Host, State: getAttachmentState(file, attachment)}
+		}),
+		Layouts: convertSlice(l.state.ListFileLayouts(file.ID), func(layout metadata.Layout) admin.Layout {
+			return admin.Layout{Host: layout.Host, ReadRanges: layout.Read, WriteRanges: layout.Write}
+		}),
+		WaitingFor: l.listWaitReasons(file),
+	}, nil
+}
+
+func getAttachmentState(file metadata.File, attachment metadata.Attachment) string {
+	switch {
+	case attachment.Barred:
+		return "barred"
+	case attachment.Client == 0:
+		return "detached"
+	case attachment.ID == file.Image.Writer:
+		return "writer"
+	default:
+		return "open"
+	}
+}
+
+func (l leader) listWaitReasons(file metadata.File) []string {
+	reasons := []string{}
+	for _, id := range l.state.ListFileUnits(file) {
+		if unit, err := l.state.GetUnit(id); err == nil && l.getUnitState(unit) != admin.UnitInService {
+			reasons = append(reasons, fmt.Sprintf("unit %s is %s", unit.Name, l.getUnitState(unit)))
+		}
+	}
+	for _, layout := range l.state.ListFileLayouts(file.ID) {
+		if fence, found := l.state.FindFence(layout.Key); found {
+			reasons = append(reasons, l.describeFence(fence))
+		}
+	}
+	return append(reasons, l.ListWaitReasons(file.ID)...)
+}
+
+func (l leader) describeFence(fence metadata.Fence) string {
+	return fmt.Sprintf("the fence of host %s (%s) is not confirmed by %s",
+		fence.Host, fence.Cause, strings.Join(convertSlice(fence.PendingUnits, l.getUnitName), ", "))
+}
+
+// convertSlice never returns nil, so an empty result is [] in JSON.
+func convertSlice[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	for index, input := range inputs {
+		outputs[index] = convert(input)
+	}
+	return outputs
+}

@@ -1,0 +1,143 @@
+package adminapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+)
+
+const (
+	// detachTimeout lets an agent detach after its QEMU has exited, so that a
+	// script's next command is not refused.
+	detachTimeout       = time.Second
+	detachRetryInterval = 50 * time.Millisecond
+)
+
+func (l leader) lookupImage(name string) (metadata.File, error) {
+	file, err := l.state.Lookup(metadata.RootID, name)
+	if errors.Is(err, metadata.ErrNotFound) || err == nil && file.Type != metadata.TypeRegular {
+		return file, admin.NewNotFoundError("image", name)
+	}
+	return file, err
+}
+
+// retryWhileInUse repeats, for at most detachTimeout, a change that the users of file refuse.
+func (l leader) retryWhileInUse(file base.FileID, change func() error) error {
+	for deadline := time.Now().Add(detachTimeout); ; time.Sleep(detachRetryInterval) {
+		err := change()
+		if !errors.Is(err, metadata.ErrInUse) {
+			return err
+		}
+		if !l.ExpireLapsedHolders(file) && time.Now().After(deadline) {
+			return fmt.Errorf("%w; stop its guest first", err)
+		}
+	}
+}
+
+func explainExistingImage(err error, name string) error {
+	if errors.Is(err, metadata.ErrExists) {
+		return fmt.Errorf("image %q already exists; choose another name", name)
+	}
+	return err
+}
+
+func (l leader) createImage(_ context.Context, request admin.CreateImageRequest) error {
+	err := propose(l, metadata.CreateImage{
+		Directory: metadata.RootID,
+		Name:      request.Name,
+		Size:      request.SizeBytes,
+		Shared:    request.IsShared,
+		Pinned:    request.IsPinned,
+		Placement: metadata.Placement{ExtentSize: request.ExtentSizeBytes, Striped: request.IsStriped},
+	})
+	return explainExistingImage(err, request.Name)
+}
+
+func (l leader) deleteImage(_ context.Context, request admin.NameRequest) error {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return err
+	}
+	return l.retryWhileInUse(file.ID, func() error {
+		if err := l.checkNotInUse(request.Name); err != nil {
+			return err
+		}
+		return propose(l, metadata.Remove{Directory: metadata.RootID, Name: request.Name})
+	})
+}
+
+// checkNotInUse fails if name is an attached image, or a shared one that is open.
+func (l leader) checkNotInUse(name string) (err error) {
+	l.View(func(state *metadata.State) {
+		file, lookupError := state.Lookup(metadata.RootID, name)
+		if lookupError == nil && (!file.IsImage || len(listAttachedHosts(state, file)) > 0) {
+			err = state.CheckNotInUse(file)
+		}
+	})
+	return err
+}
+
+func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageRequest) error {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return err
+	}
+	return l.retryWhileInUse(file.ID, func() error {
+		if request.SizeBytes < file.Size && !request.AllowShrink {
+			return cmp.Or(l.checkNotInUse(request.Name), fmt.Errorf("image %q has %v, more than %v; pass --allow-shrink to discard its end",
+				request.Name, config.Size(file.Size), config.Size(request.SizeBytes)))
+		}
+		_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, metadata.ResizeImage{File: file.ID, Size: request.SizeBytes})
+		return err
+	})
+}
+
+func (l leader) renameImage(_ context.Context, request admin.RenameImageRequest) error {
+	source, err := l.lookupImage(request.Name)
+	if err != nil {
+		return err
+	}
+	// A guest reconnects to its image by name.
+	if err := l.retryWhileInUse(source.ID, func() error { return l.checkNotInUse(request.Name) }); err != nil {
+		return err
+	}
+	target, _ := l.lookupImage(request.NewName)
+	return l.retryWhileInUse(target.ID, func() error {
+		if err := l.checkNotInUse(request.NewName); err != nil {
+			return err
+		}
+		return explainExistingImage(propose(l, metadata.Rename{
+			SourceDirectory: metadata.RootID, SourceName: request.Name,
+			TargetDirectory: metadata.RootID, TargetName: request.NewName,
+			NoReplace: !request.Overwrite,
+		}), request.NewName)
+	})
+}
+
+func (l leader) moveImage(ctx context.Context, request admin.MoveImageRequest) error {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return err
+	}
+	if _, err := l.lookupHost(request.Host); err != nil {
+		return err
+	}
+	_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "move to "+request.Host, file.ID, metadata.MoveImage{File: file.ID, Host: request.Host})
+	return err
+}
+
+func (l leader) pinImage(_ context.Context, request admin.PinImageRequest) error {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return err
+	}
+	return propose(l, metadata.PinImage{File: file.ID, Pinned: request.IsPinned})
+}

@@ -1,0 +1,54 @@
+package adminapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/replication"
+)
+
+func (l leader) describeServers() []admin.Server {
+	return convertSlice(l.raft.Status().Members, func(member replication.MemberStatus) admin.Server {
+		role := replication.RoleFollower
+		if member.Name == l.name {
+			role = replication.RoleLeader
+		} else if !member.IsVoter {
+			role = replication.RoleLearner
+		}
+		return admin.Server{
+			Peer:       config.Peer{Name: member.Name, NFSAddress: member.NFSAddress, RaftAddress: member.RaftAddress, AdminAddress: member.AdminAddress},
+			Role:       string(role),
+			IsCaughtUp: member.IsCaughtUp && member.IsVoter,
+			MatchIndex: member.MatchIndex,
+		}
+	})
+}
+
+func (l leader) addServer(ctx context.Context, peer config.Peer) error {
+	log, err := l.raft.WaitForLeadership(ctx)
+	if err != nil {
+		return err
+	}
+	return log.AddMember(ctx, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
+}
+
+func (l leader) removeServer(ctx context.Context, request admin.NameRequest) error {
+	if !slices.ContainsFunc(l.raft.Status().Members, func(member replication.MemberStatus) bool { return member.Name == request.Name }) {
+		return admin.NewNotFoundError("server", request.Name)
+	}
+	log, err := l.raft.WaitForLeadership(ctx)
+	if err != nil {
+		return err
+	}
+	return log.RemoveMember(ctx, request.Name)
+}
+
+func (c Config) trustDisk(ctx context.Context, request admin.NameRequest) (admin.Empty, error) {
+	if request.Name != c.Name { // The client then tries the next server.
+		return admin.Empty{}, newError(http.StatusServiceUnavailable, "this is %s, not %s", c.Name, request.Name)
+	}
+	return admin.Empty{}, c.Raft.TrustDisk(ctx)
+}

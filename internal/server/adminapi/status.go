@@ -1,0 +1,105 @@
+package adminapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+const poolWarningPercent = 80
+
+func (l leader) getStatus(context.Context, admin.Empty) (admin.Status, error) {
+	status := l.summarizeCluster()
+	for range l.scanImages {
+		status.ImageCount++
+	}
+	for _, host := range l.state.ListHosts() {
+		if !host.Removed && host.Name != pki.AdminIdentity.Name {
+			status.HostCount++
+		}
+	}
+	return status, nil
+}
+
+// summarizeCluster returns the status without the counts that take a scan.
+func (l leader) summarizeCluster() admin.Status {
+	status := admin.Status{
+		Leader:            l.name,
+		Term:              l.Term(),
+		Space:             describeSpace(l.state.GetPoolSpace()),
+		PendingFenceCount: l.state.GetStatistics().PendingFenceCount,
+		Servers:           l.describeServers(),
+		Units:             convertSlice(l.state.ListUnits(), l.describeUnit),
+	}
+	status.Warnings = listHealthProblems(status)
+	if !l.state.IsBootstrapped() {
+		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones")
+	}
+	status.IsHealthy = len(status.Warnings) == 0
+	if status.UsedPercent() >= poolWarningPercent {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
+	}
+	return status
+}
+
+func listHealthProblems(status admin.Status) []string {
+	problems := []string{}
+	for _, server := range status.Servers {
+		if !server.IsCaughtUp {
+			problems = append(problems, fmt.Sprintf("server %s is down or behind", server.Name))
+		}
+	}
+	for _, unit := range status.Units {
+		if unit.State != admin.UnitInService {
+			problems = append(problems, joinDetail(fmt.Sprintf("unit %s is %s", unit.Name, unit.State), unit.Reason))
+		}
+		for _, replica := range unit.Replicas {
+			if !replica.IsUp {
+				problems = append(problems, fmt.Sprintf("replica %s is down", replica.Name))
+			} else if !replica.IsInSync {
+				problems = append(problems, fmt.Sprintf("replica %s is resynchronizing", replica.Name))
+			}
+		}
+	}
+	return problems
+}
+
+func joinDetail(summary, detail string) string {
+	return strings.Trim(summary+": "+detail, ": ")
+}
+
+func (l leader) listEvents(context.Context, admin.Empty) ([]admin.Event, error) {
+	return convertSlice(l.state.ListEvents(0), func(event metadata.Event) admin.Event {
+		return admin.Event{
+			Sequence:        event.Sequence,
+			Time:            event.Time.Time(),
+			Kind:            string(event.Kind),
+			Subject:         event.Subject,
+			Cause:           joinDetail(event.Cause, event.Detail),
+			DurationSeconds: event.Duration.Seconds(),
+		}
+	}), nil
+}
+
+func (l leader) checkCluster(ctx context.Context, _ admin.Empty) (admin.CheckReport, error) {
+	problems := append([]string{}, l.state.Check()...)
+	problems = append(problems, l.Units.CheckUnits(ctx)...)
+	return admin.CheckReport{IsConsistent: len(problems) == 0, Problems: problems}, nil
+}
+
+func (c Config) serveBackup(writer http.ResponseWriter, request *http.Request) {
+	l, err := c.confirmLeadership(request.Context())
+	if err != nil {
+		writeError(writer, request, err)
+		return
+	}
+	if err := l.state.WriteSnapshot(writer); err != nil {
+		c.Logger.Warn("backup failed", "error", err)
+		panic(http.ErrAbortHandler) // Breaks the connection, so the client cannot take the response as complete.
+	}
+}

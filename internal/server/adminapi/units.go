@@ -1,0 +1,119 @@
+package adminapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
+)
+
+func (l leader) getUnitName(id base.UnitID) string {
+	unit, _ := l.state.GetUnit(id)
+	return unit.Name
+}
+
+func (l leader) getUnitState(unit metadata.Unit) admin.UnitState {
+	switch {
+	case unit.Status == metadata.UnitQuarantined:
+		return admin.UnitQuarantined
+	case unit.Status == metadata.UnitOutOfService:
+		return admin.UnitOutOfService
+	case !l.state.IsUnitReady(unit) || !l.Units.IsReachable(unit.ID):
+		return admin.UnitUnavailable
+	default:
+		return admin.UnitInService
+	}
+}
+
+func (l leader) describeUnit(unit metadata.Unit) admin.Unit {
+	return admin.Unit{
+		Name:          unit.Name,
+		ID:            unit.ID,
+		TargetName:    unit.TargetName,
+		State:         l.getUnitState(unit),
+		Reason:        unit.Reason,
+		Space:         describeSpace(l.state.GetUnitSpace(unit.ID)),
+		HomeFileCount: unit.HomeFileCount,
+		IsDraining:    unit.Draining,
+		IsExternal:    unit.ThirdParty,
+		Replicas: convertSlice(unit.Replicas, func(replica metadata.Replica) admin.UnitReplica {
+			return l.describeReplica(unit, replica)
+		}),
+	}
+}
+
+func describeSpace(space metadata.Space) admin.Space {
+	return admin.Space{CapacityBytes: space.Total, AllocatedBytes: space.Allocated, UnzeroedBytes: space.Dirty}
+}
+
+func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) admin.UnitReplica {
+	isPrimary := replica == unit.GetPrimary()
+	result := admin.UnitReplica{
+		UnitReplica: config.UnitReplica{
+			Name: replica.Name, ISCSIAddress: replica.Portal, ControlAddress: replica.ControlAddress, MirrorAddress: replica.MirrorAddress,
+		},
+		IsPrimary: isPrimary,
+		IsInSync:  isPrimary || unit.Mirror.IsSecondaryInSync,
+		IsUp:      l.Units.GetReplicaStatus(unit.ID, replica.Name) != nil || unit.ThirdParty && l.Units.IsReachable(unit.ID),
+	}
+	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {
+		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(primary.Mirror.ResyncOffset))
+	}
+	return result
+}
+
+// changeUnit proposes the command that newCommand returns for the unit called name.
+func changeUnit[Result any](l leader, name string, newCommand func(base.UnitID) metadata.Command[Result]) error {
+	unit, err := l.state.LookupUnit(name)
+	if err != nil {
+		return admin.NewNotFoundError("unit", name)
+	}
+	return propose(l, newCommand(unit.ID))
+}
+
+func (l leader) addUnit(ctx context.Context, request config.LogicalUnit) error {
+	return l.Units.AddUnit(ctx, request)
+}
+
+func (l leader) addExternalUnit(ctx context.Context, request admin.AddExternalUnitRequest) error {
+	return l.Units.AddExternalUnit(ctx, request.Name, request.URL, request.Overwrite)
+}
+
+func (l leader) drainUnit(_ context.Context, request admin.DrainUnitRequest) error {
+	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
+		return metadata.DrainUnit{Unit: id, Draining: !request.Cancel}
+	})
+}
+
+func (l leader) removeUnit(_ context.Context, request admin.NameRequest) error {
+	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.None] {
+		return metadata.RemoveUnit{Unit: id}
+	})
+}
+
+func (l leader) recheckUnit(_ context.Context, request admin.NameRequest) error {
+	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
+		return metadata.LiftQuarantine{Unit: id}
+	})
+}
+
+func (l leader) addUnitReplica(_ context.Context, request admin.AddUnitReplicaRequest) error {
+	return changeUnit(l, request.Unit, func(id base.UnitID) metadata.Command[metadata.Unit] {
+		return metadata.AddReplica{Unit: id, Replica: units.NewReplica(request.Replica)}
+	})
+}
+
+func (l leader) removeUnitReplica(_ context.Context, request admin.NameRequest) error {
+	for _, unit := range l.state.ListUnits() {
+		for _, replica := range unit.Replicas {
+			if replica.Name == request.Name {
+				return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name})
+			}
+		}
+	}
+	return newError(http.StatusNotFound, "no unit has a replica %q; see 'fencefs unit list'", request.Name)
+}
