@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -58,7 +59,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		r.Machine.AgentSockets = append(r.Machine.AgentSockets, agent.NBDSocket)
 	}
 	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
-		r.meter.sampleNode(ctx, node.MetricsURL)
+		r.meter.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
 	})
 	return r.cluster.Start(ctx)
 }

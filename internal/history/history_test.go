@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	testImage       ImageID = 7
-	testGranuleSize         = 4096
+	testImage       = ImageID(7)
+	testGranuleSize = 4096
 )
 
 var (

@@ -123,7 +123,7 @@ func (c *Client) run(conn net.Conn) {
 func (c *Client) useConnection(conn *rawsocket.Conn) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	defer conn.Conn.Close()
+	defer conn.Close()
 	disconnected := make(chan struct{})
 	defer close(disconnected)
 	sender.Go(func() { c.sendRequests(conn, disconnected) })
