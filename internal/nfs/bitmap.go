@@ -3,6 +3,7 @@ package nfs
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Bitmap is bitmap4: a set of attribute or notification numbers (RFC 8881 §3.3.7).
@@ -41,4 +42,18 @@ func (b Bitmap) All() iter.Seq[int] {
 			}
 		}
 	}
+}
+
+// Intersect returns the members common to b and other.
+func (b Bitmap) Intersect(other Bitmap) Bitmap {
+	common := make(Bitmap, min(len(b), len(other)))
+	for index := range common {
+		common[index] = b[index] & other[index]
+	}
+	return common
+}
+
+// Union returns the members of b and those of other.
+func (b Bitmap) Union(other Bitmap) Bitmap {
+	return NewBitmap(slices.AppendSeq(slices.Collect(b.All()), other.All())...)
 }

@@ -1,0 +1,109 @@
+package nfsd
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+)
+
+// callbackTimeout ends a callback on a silent connection, so that the next attempt can use a newer one.
+const callbackTimeout = time.Second
+
+var errNoBackChannel = errors.New("client has no usable back channel")
+
+// backChannel sends the callbacks of one session (RFC 8881 §2.10.3.1).
+type backChannel struct {
+	sessionID   metadata.SessionID
+	limits      channelLimits
+	isRequested bool // By CREATE_SESSION.
+	freeSlots   chan *callbackSlot
+
+	target atomic.Pointer[callbackTarget]
+	conn   atomic.Pointer[oncrpc.Conn] // The connection bound last.
+}
+
+// callbackSlot belongs to the callback that took it from freeSlots.
+type callbackSlot struct {
+	index        uint32
+	nextSequence uint32
+	// isInDoubt means that a callback with nextSequence went unanswered. The
+	// client may answer the next one with the cached reply to that callback.
+	isInDoubt bool
+}
+
+func newBackChannel(id metadata.SessionID, parameters sessionParameters) *backChannel {
+	channel := &backChannel{
+		sessionID: id, limits: parameters.Back, isRequested: parameters.HasBackChannel,
+		freeSlots: make(chan *callbackSlot, parameters.Back.SlotCount),
+	}
+	channel.target.Store(&parameters.Callback)
+	for index := range parameters.Back.SlotCount {
+		channel.freeSlots <- &callbackSlot{index: index, nextSequence: 1}
+	}
+	return channel
+}
+
+func (b *backChannel) bind(conn *oncrpc.Conn) { b.conn.Store(conn) }
+
+func (b *backChannel) isConnected() bool {
+	conn := b.conn.Load()
+	return conn != nil && conn.Err() == nil
+}
+
+// call sends CB_SEQUENCE and an idempotent operation, and returns the client's status as an error.
+func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.ReferringCallList4, callback nfsv4.NfsCbArgop4) error {
+	var taken *callbackSlot
+	select {
+	case taken = <-b.freeSlots:
+		defer func() { b.freeSlots <- taken }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for {
+		sequence := &nfsv4.NfsCbArgop4_OP_CB_SEQUENCE{Opcbsequence: nfsv4.CbSequence4args{
+			CsaSessionid: b.sessionID, CsaSequenceid: taken.nextSequence, CsaSlotid: taken.index,
+			CsaHighestSlotid: b.limits.SlotCount - 1, CsaReferringCallLists: referringCalls,
+		}}
+		status, resultCount, err := b.send(ctx, sequence, callback)
+		if err != nil {
+			taken.isInDoubt = true
+			return err
+		}
+		if resultCount < 2 && status != nfsv4.NFS4ERR_RETRY_UNCACHED_REP && status != nfsv4.NFS4ERR_SEQ_FALSE_RETRY {
+			return nfs.Error(status) // A failed CB_SEQUENCE does not advance the slot.
+		}
+		taken.nextSequence++
+		if !taken.isInDoubt {
+			return nfs.CheckStatus(status)
+		}
+		taken.isInDoubt = false
+	}
+}
+
+// send runs a CB_COMPOUND. Its status is that of its last result, so the results are not decoded.
+func (b *backChannel) send(ctx context.Context, callbacks ...nfsv4.NfsCbArgop4) (status nfsv4.Nfsstat4, resultCount uint32, err error) {
+	target := b.target.Load()
+	arguments, err := nfs.Marshal(&nfsv4.CbCompound4args{Minorversion: target.MinorVersion, Argarray: callbacks})
+	if err != nil {
+		return 0, 0, err
+	}
+	procedure := oncrpc.Procedure{Program: target.Program, Version: nfs.CallbackProgramVersion, Number: nfs.CompoundProcedure}
+	ctx, cancel := context.WithTimeout(ctx, callbackTimeout)
+	defer cancel()
+	reply, err := b.conn.Load().CallAs(ctx, target.Credential, procedure, arguments)
+	if err != nil {
+		return 0, 0, err
+	}
+	decoder := xdr.NewDecoder(reply)
+	status = nfsv4.Nfsstat4(decoder.Uint32())
+	decoder.Opaque(nfsv4.NFS4_OPAQUE_LIMIT) // Tag.
+	return status, decoder.Uint32(), decoder.Err()
+}

@@ -1,0 +1,85 @@
+package nfsd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+)
+
+func (s *Server) handleConnection(ctx context.Context, transport net.Conn) {
+	defer transport.Close()
+	defer context.AfterFunc(ctx, func() { transport.Close() })()
+	// A load balancer's health check connects and closes.
+	if err := s.serveConnection(ctx, transport); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
+		s.refusalCount.Inc()
+		s.warn("NFS connection refused", "address", transport.RemoteAddr().String(), "error", err)
+	}
+}
+
+// serveConnection returns an error if it refuses the connection, and nil when an admitted one ends.
+func (s *Server) serveConnection(ctx context.Context, transport net.Conn) error {
+	stream, peer, err := s.identifyPeer(ctx, transport)
+	if err != nil {
+		return err
+	}
+	if err := s.connections.acquire(peer.Host); err != nil {
+		return fmt.Errorf("connection %w", err)
+	}
+	defer s.connections.release(peer.Host)
+	s.connectionCount.Inc()
+	defer s.connectionCount.Dec()
+
+	if !peer.hasCertificate() && !peer.isRelayed && s.relayIfFollowing(ctx, stream) {
+		return nil
+	}
+	err = oncrpc.NewConn(stream, s.newPrograms(peer)...).Wait()
+	s.config.Logger.Debug("NFS connection ended", "host", peer.Host, "error", err)
+	return nil
+}
+
+// newPrograms returns the RPC programs of one connection.
+func (s *Server) newPrograms(peer Peer) []oncrpc.Program {
+	var isNative atomic.Bool
+	programs := []oncrpc.Program{{
+		Number: nfs.ProgramNumber, Version: nfs.ProgramVersion,
+		Handle: func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
+			sender := peer
+			sender.isNative = isNative.Load()
+			return s.handleCall(ctx, sender, request)
+		},
+	}}
+	if !peer.hasCertificate() {
+		return programs
+	}
+	companion := s.config.NewCompanion(peer)
+	return append(programs, oncrpc.Program{
+		Number: companion.Number, Version: companion.Version,
+		Handle: func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
+			isNative.Store(true)
+			return companion.Handle(ctx, request)
+		},
+	})
+}
+
+// handleCall runs a COMPOUND. If this server cannot answer it as the leader, it
+// closes the connection, which makes the client retransmit.
+func (s *Server) handleCall(ctx context.Context, peer Peer, request *oncrpc.Request) (reply []byte, err error) {
+	if request.Procedure != nfs.CompoundProcedure {
+		return nil, oncrpc.ErrProcedureUnavailable
+	}
+	err = coordinator.ErrTermEnded
+	if t := s.waitForTerm(ctx); t != nil {
+		reply, err = t.runCompound(peer, request)
+	}
+	if errors.Is(err, coordinator.ErrTermEnded) {
+		request.Conn.Close()
+	}
+	return reply, err
+}

@@ -1,0 +1,178 @@
+package nfsd
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+)
+
+// writeVerifier never changes, because every WRITE is durable before its reply.
+const writeVerifier = 1
+
+func (c *compound) newRequester(attachment base.AttachmentID) coordinator.Requester {
+	return coordinator.Requester{Requester: metadata.Requester{Client: c.client.ID, Attachment: attachment}, Request: c.getRequestID()}
+}
+
+// authorizeIO checks that an open, lock or special stateid permits access to
+// the current file (RFC 8881 §9.1.2). Any open permits reading, because a
+// client reads a page to change a part of it.
+func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode) (coordinator.Requester, error) {
+	return c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (base.AttachmentID, error) {
+		if stateID == anonymousStateID || stateID == bypassStateID {
+			return 0, cmp.Or(c.user.checkDataAccess(file, access), state.CheckShareAccess(file.ID, access))
+		}
+		switch info, err := c.resolveStateID(state, stateID); {
+		case err != nil:
+			return 0, err
+		case info.Kind == metadata.KindLayout:
+			return 0, metadata.ErrBadStateID
+		case access&^info.Access == metadata.ShareWrite:
+			return 0, metadata.ErrOpenMode
+		default:
+			return info.Attachment, nil
+		}
+	})
+}
+
+// authorizeDataAccess runs checkStateID on the current file, which must be
+// regular. Before it permits a write, it clears the set-user-ID and
+// set-group-ID bits, as write(2) does.
+func (c *compound) authorizeDataAccess(
+	access metadata.ShareMode, checkStateID func(*metadata.State, metadata.File) (base.AttachmentID, error),
+) (coordinator.Requester, error) {
+	var attachment base.AttachmentID
+	var update metadata.Attributes
+	err := c.viewCurrentFile(func(state *metadata.State, file metadata.File) (err error) {
+		if bits := getPrivilegeBits(file); bits != 0 && access == metadata.ShareWrite && !c.user.isRoot() {
+			update.Mode = new(file.Mode &^ bits)
+		}
+		attachment, err = checkStateID(state, file)
+		return cmp.Or(file.CheckRegular(), err)
+	})
+	if err == nil && update.Mode != nil {
+		_, err = coordinator.Propose(c.coordinator, metadata.RequestID{}, metadata.SetAttributes{File: c.current.file, Attributes: update})
+	}
+	return c.newRequester(attachment), err
+}
+
+// readFile is READ (RFC 8881 §18.22). The data is read straight into the reply.
+func (c *compound) readFile(arguments *nfsv4.Read4args) error {
+	if _, err := c.authorizeIO(arguments.Stateid, metadata.ShareRead); err != nil {
+		return err
+	}
+	const headerSize = 2 * wordSize
+	maxCount := int(min(arguments.Count, nfs.MaxIOSize))
+	c.results = slices.Grow(c.results, headerSize+maxCount+wordSize)
+	data := c.results[len(c.results)+headerSize : len(c.results)+headerSize+maxCount]
+	count, isAtEnd, err := c.coordinator.ReadFile(c.session.lifetime, c.current.file, base.FileOffset(arguments.Offset), data)
+	c.results.PutBool(isAtEnd)
+	c.results.PutOpaque(data[:count]) // The source is the destination, so nothing is copied.
+	return c.noteOutcome(err)
+}
+
+// writeFile is WRITE (RFC 8881 §18.32). It also runs the WRITEs that directly
+// follow with the same stateid, so that they share one flush of the unit. If
+// that fails, the first one fails, and any of them may have been written.
+func (c *compound) writeFile() error {
+	stateID, first := decodeWrite(c.arguments)
+	if err := c.arguments.Err(); err != nil {
+		return err
+	}
+	segments := []coordinator.Segment{first}
+	for range c.operationCount - c.resultCount {
+		lookahead := *c.arguments
+		if nfsv4.NfsOpnum4(lookahead.Uint32()) != nfsv4.OP_WRITE {
+			break
+		}
+		nextStateID, next := decodeWrite(&lookahead)
+		if lookahead.Err() != nil || nextStateID != stateID {
+			break
+		}
+		segments, *c.arguments = append(segments, next), lookahead
+	}
+
+	requester, err := c.authorizeIO(stateID, metadata.ShareWrite)
+	if err != nil {
+		return err
+	}
+	if err := c.coordinator.WriteFile(c.session.lifetime, requester, c.current.file, segments); err != nil {
+		return err
+	}
+	for index, segment := range segments {
+		if index > 0 {
+			c.beginResult(nfsv4.OP_WRITE)
+			c.recordOutcome(nfsv4.OP_WRITE, nfsv4.NFS4_OK, nil)
+		}
+		c.results.PutUint32(uint32(len(segment.Data)))
+		c.results.PutUint32(uint32(nfsv4.FILE_SYNC4))
+		c.results.PutUint64(writeVerifier)
+	}
+	return nil
+}
+
+// decodeWrite decodes WRITE4args without copying the data.
+func decodeWrite(decoder *xdr.Decoder) (nfsv4.Stateid4, coordinator.Segment) {
+	stateID, offset := decodeStateID(decoder), base.FileOffset(decoder.Uint64())
+	decoder.Uint32() // The requested stability.
+	return stateID, coordinator.Segment{Offset: offset, Data: decoder.Opaque(nfs.MaxIOSize)}
+}
+
+// commitWrites is COMMIT (RFC 8881 §18.3).
+func (c *compound) commitWrites(*nfsv4.Commit4args) error {
+	c.results.PutUint64(writeVerifier)
+	return c.checkRegularFile()
+}
+
+// allocateRange is ALLOCATE (RFC 7862 §15.1).
+func (c *compound) allocateRange(arguments *nfsv4.Allocate4args) error {
+	return c.changeAllocation(arguments.AaStateid, arguments.AaOffset, arguments.AaLength, c.coordinator.AllocateRange)
+}
+
+// deallocateRange is DEALLOCATE (RFC 7862 §15.4).
+func (c *compound) deallocateRange(arguments *nfsv4.Deallocate4args) error {
+	return c.changeAllocation(arguments.DaStateid, arguments.DaOffset, arguments.DaLength, c.coordinator.DeallocateRange)
+}
+
+func (c *compound) changeAllocation(
+	stateID nfsv4.Stateid4, offset, length uint64,
+	change func(context.Context, coordinator.Requester, base.FileID, base.FileRange) error,
+) error {
+	fileRange, err := parseRange(offset, length)
+	if err != nil {
+		return err
+	}
+	requester, err := c.authorizeIO(stateID, metadata.ShareWrite)
+	if err != nil {
+		return err
+	}
+	return change(c.session.lifetime, requester, c.current.file, fileRange)
+}
+
+// seekContent is SEEK (RFC 7862 §15.11).
+func (c *compound) seekContent(arguments *nfsv4.Seek4args) error {
+	findsData := arguments.SaWhat == nfsv4.NFS4_CONTENT_DATA
+	if !findsData && arguments.SaWhat != nfsv4.NFS4_CONTENT_HOLE {
+		return nfs.Error(nfsv4.NFS4ERR_UNION_NOTSUPP)
+	}
+	if _, err := c.authorizeIO(arguments.SaStateid, metadata.ShareRead); err != nil {
+		return err
+	}
+	return c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
+		found := uint64(state.Seek(file, base.FileOffset(min(arguments.SaOffset, file.Size)), findsData))
+		// Linux ignores sr_eof, so the absence of data has to be an error, as in lseek(2).
+		if arguments.SaOffset >= file.Size || findsData && found >= file.Size {
+			return nfs.Error(nfsv4.NFS4ERR_NXIO)
+		}
+		c.results.PutBool(found >= file.Size)
+		c.results.PutUint64(found)
+		return nil
+	})
+}

@@ -1,0 +1,112 @@
+package nfsd
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
+)
+
+// lockRange is LOCK (RFC 8881 §18.10). A blocking lock is denied like any other, and the client polls.
+func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
+	lock, err := c.parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
+	if err := cmp.Or(err, c.checkReclaim(arguments.Reclaim)); err != nil {
+		return err
+	}
+	command := metadata.LockRange{Client: lock.Client, File: c.current.file, Range: lock.Range, Exclusive: lock.Exclusive}
+	switch locker := arguments.Locker.(type) {
+	case *nfsv4.Locker4_TRUE:
+		command.StateID, command.Owner = c.getStateID(locker.OpenOwner.OpenStateid), string(locker.OpenOwner.LockOwner.Owner)
+	case *nfsv4.Locker4_FALSE:
+		command.StateID = c.getStateID(locker.LockOwner.LockStateid)
+	}
+	return c.overrideLapsedHolders(func() error {
+		id, err := propose(c, command)
+		if err == nil {
+			c.returnStateID(id)
+		}
+		return err
+	})
+}
+
+// testLock is LOCKT (RFC 8881 §18.11).
+func (c *compound) testLock(arguments *nfsv4.Lockt4args) error {
+	lock, err := c.parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
+	if err != nil {
+		return err
+	}
+	lock.Owner = string(arguments.Owner.Owner)
+	return c.overrideLapsedHolders(func() error {
+		return c.view(func(state *metadata.State) error { return state.TestLock(c.current.file, lock) })
+	})
+}
+
+// unlockRange is LOCKU (RFC 8881 §18.12).
+func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
+	lock, err := c.parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
+	if err != nil {
+		return err
+	}
+	id, err := propose(c, metadata.UnlockRange{
+		Client: lock.Client, File: c.current.file, StateID: c.getStateID(arguments.LockStateid), Range: lock.Range,
+	})
+	c.returnStateID(id)
+	return err
+}
+
+// overrideLapsedHolders repeats attempt if it was denied while a client with an
+// expired lease had the file open (RFC 8881 §8.4.3).
+func (c *compound) overrideLapsedHolders(attempt func() error) error {
+	err := attempt()
+	if getStatus(err) == nfsv4.NFS4ERR_DENIED && c.coordinator.ExpireLapsedHolders(c.current.file) {
+		return attempt()
+	}
+	return err
+}
+
+// parseLock validates the arguments that the lock operations share.
+func (c *compound) parseLock(lockType nfsv4.NfsLockType4, offset, length uint64) (lock metadata.Lock, err error) {
+	if lockType < nfsv4.READ_LT || lockType > nfsv4.WRITEW_LT {
+		return lock, fmt.Errorf("%w: lock type %d", metadata.ErrInvalid, lockType)
+	}
+	lock = metadata.Lock{Client: c.client.ID, Exclusive: lockType == nfsv4.WRITE_LT || lockType == nfsv4.WRITEW_LT}
+	if lock.Range, err = parseRange(offset, length); err != nil {
+		return lock, err
+	}
+	return lock, c.checkRegularFile()
+}
+
+func (c *compound) checkRegularFile() error {
+	return c.viewCurrentFile(func(_ *metadata.State, file metadata.File) error { return file.CheckRegular() })
+}
+
+// parseRange rejects an empty range, and one that overflows unless its length is all ones.
+func parseRange(offset, length uint64) (base.FileRange, error) {
+	parsed := base.NewRange(base.FileOffset(offset), length)
+	if parsed.IsEmpty() || length != math.MaxUint64 && parsed.Length() != length {
+		return parsed, fmt.Errorf("%w: offset %d, length %d", metadata.ErrInvalid, offset, length)
+	}
+	return parsed, nil
+}
+
+// encodeDeniedLock appends LOCK4denied.
+func (c *compound) encodeDeniedLock(lock metadata.Lock) {
+	lockType := nfsv4.READ_LT
+	if lock.Exclusive {
+		lockType = nfsv4.WRITE_LT
+	}
+	c.encodeRange(lock.Range)
+	c.results.PutUint32(uint32(lockType))
+	c.results.PutUint64(uint64(lock.Client))
+	c.results.PutString(lock.Owner)
+}
+
+func (c *compound) encodeRange(fileRange base.FileRange) {
+	c.results.PutUint64(uint64(fileRange.Start))
+	c.results.PutUint64(nfs.EncodeLength(fileRange))
+}

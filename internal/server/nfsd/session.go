@@ -1,0 +1,127 @@
+package nfsd
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// session is the part of an NFS session that lives in the leader's memory: the
+// slots with their reply cache (RFC 8881 §2.10.6), and the back channel. A new
+// leader rebuilds it from the replicated record when the client next uses it.
+type session struct {
+	id   metadata.SessionID
+	fore channelLimits
+	// isInherited means that an earlier leader created the session, so that its
+	// sequence numbers may have advanced without this leader's knowledge.
+	isInherited bool
+	backChannel *backChannel
+	// lifetime ends with the session or the term. Requests run under it, not
+	// under their connection, so a retransmission finds a definite result.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	// operations is held for reading by each running operation on a file.
+	operations sync.RWMutex
+
+	mutex sync.Mutex
+	slots map[uint32]*slot // The slots used in this term.
+}
+
+// slot is the latest request on one slot. The session's mutex guards it.
+type slot struct {
+	sequence uint32
+	// finished is nil unless the request is running, and is closed when it ends.
+	finished chan struct{}
+	// reply is nil if the request was abandoned or its reply is too large to
+	// cache. A retransmission then runs again, as it would at a new leader.
+	reply []byte
+	// layoutFiles lists the files of the request's LAYOUTGET operations.
+	layoutFiles []base.FileID
+}
+
+// acquireSlot starts the request with the given sequence number. For a
+// retransmission it returns the cached reply instead of a slot, after waiting
+// for the original: NFS4ERR_DELAY would send the client into its backoff.
+func (s *session) acquireSlot(index, sequence uint32) (*slot, []byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	latest := s.slots[index]
+	for ; latest != nil && latest.finished != nil; latest = s.slots[index] {
+		s.waitUntilFinished(latest)
+	}
+	switch {
+	case s.lifetime.Err() != nil:
+		return nil, nil, context.Cause(s.lifetime)
+	case latest == nil && (s.isInherited || sequence == 1),
+		latest != nil && (sequence == latest.sequence+1 || sequence == latest.sequence && latest.reply == nil):
+		s.slots[index] = &slot{sequence: sequence, finished: make(chan struct{})}
+		return s.slots[index], nil, nil
+	case latest == nil || sequence != latest.sequence:
+		return nil, nil, metadata.ErrMisordered
+	default:
+		return nil, latest.reply, nil
+	}
+}
+
+// waitUntilFinished releases the mutex until the running request ends.
+func (s *session) waitUntilFinished(running *slot) {
+	finished := running.finished
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	<-finished
+}
+
+// releaseSlot ends a request. reply is nil if the request was abandoned.
+func (s *session) releaseSlot(running *slot, reply []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(reply) <= maxCachedReplySize {
+		running.reply = reply
+	}
+	close(running.finished)
+	running.finished = nil
+}
+
+// runOperation runs an operation on a file, unless the session has ended.
+func (s *session) runOperation(run func() error) error {
+	s.operations.RLock()
+	defer s.operations.RUnlock()
+	if s.lifetime.Err() != nil {
+		return context.Cause(s.lifetime)
+	}
+	return run()
+}
+
+// drain ends the session and waits for its operations on files. After it, no
+// I/O of the session can reach a unit (safety rule 6).
+func (s *session) drain() {
+	s.cancel(metadata.ErrBadSession)
+	s.operations.Lock()
+	defer s.operations.Unlock()
+}
+
+// noteLayoutRequest records that the reply on running may grant a layout of file.
+func (s *session) noteLayoutRequest(running *slot, file base.FileID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	running.layoutFiles = append(running.layoutFiles, file)
+}
+
+// listReferringCalls returns the requests whose replies may grant a layout of
+// file and may not have reached the client (RFC 8881 §2.10.6.3).
+func (s *session) listReferringCalls(file base.FileID) nfsv4.ReferringCallList4 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	list := nfsv4.ReferringCallList4{RclSessionid: s.id}
+	for index, latest := range s.slots {
+		if slices.Contains(latest.layoutFiles, file) {
+			list.RclReferringCalls = append(list.RclReferringCalls, nfsv4.ReferringCall4{RcSequenceid: latest.sequence, RcSlotid: index})
+		}
+	}
+	return list
+}
