@@ -8,11 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fencefs/fencefs/internal/deployment"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
 func newCertificateCommand() *cobra.Command {
-	return newParentCommand("certificate", "List and rotate certificates", newCertificateListCommand(), newCertificateRotateCommand())
+	return newParentCommand("certificate", "List and rotate certificates",
+		newCertificateListCommand(), newCertificateRotateCommand(), newAuthorityRotateCommand())
 }
 
 type certificateSummary struct {
@@ -32,7 +34,7 @@ func newCertificateListCommand() *cobra.Command {
 }
 
 func listCertificates(_ context.Context, s *session) (certificates []certificateSummary, err error) {
-	identities, err := s.selectIdentities()
+	identities, err := s.selectIdentities(nil)
 	for _, identity := range identities {
 		path := s.directory.CredentialsPath(identity.Name)
 		expiryTime, err := pki.ReadExpiryTime(path)
@@ -57,21 +59,42 @@ over the file on its machine. A running daemon uses it from its next connection.
 		if *lifetime <= 0 {
 			return fmt.Errorf("--lifetime %v is not positive; use a value such as 8760h", *lifetime)
 		}
-		identities, err := s.selectIdentities()
-		for _, identity := range identities {
-			if err := s.directory.IssueCredentials(identity, *lifetime); err != nil {
-				return err
-			}
-			fmt.Fprintln(s.stdout, s.directory.CredentialsPath(identity.Name))
-		}
-		return err
+		return s.reissueCredentials(s.arguments, *lifetime)
 	})
 	command.Args = cobra.ArbitraryArgs
 	return command
 }
 
-// selectIdentities returns the identities that the arguments name, or all if there is no argument.
-func (s *session) selectIdentities() (selected []pki.Identity, err error) {
+func newAuthorityRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate-authority STAGE",
+		Short: "Replace the certificate authority, revoking every certificate",
+		Long: `Run the stages prepare, switch and finish in that order. Each replaces every
+credentials file and prints the paths. Copy all of them to their machines before
+the next stage, and no connection fails.`,
+		ValidArgs: []string{string(deployment.StagePrepare), string(deployment.StageSwitch), string(deployment.StageFinish)},
+	}
+	return newAdminCommand(command, func(_ context.Context, s *session) error {
+		if err := s.directory.EnterAuthorityStage(deployment.AuthorityStage(s.arguments[0])); err != nil {
+			return err
+		}
+		return s.reissueCredentials(nil, pki.DefaultLifetime)
+	})
+}
+
+func (s *session) reissueCredentials(names []string, lifetime time.Duration) error {
+	identities, err := s.selectIdentities(names)
+	for _, identity := range identities {
+		if err := s.directory.IssueCredentials(identity, lifetime); err != nil {
+			return err
+		}
+		fmt.Fprintln(s.stdout, s.directory.CredentialsPath(identity.Name))
+	}
+	return err
+}
+
+// selectIdentities returns the identities called names, or all of them if names is empty.
+func (s *session) selectIdentities(names []string) (selected []pki.Identity, err error) {
 	description, err := s.loadDescription()
 	if err != nil {
 		return nil, err
@@ -80,10 +103,10 @@ func (s *session) selectIdentities() (selected []pki.Identity, err error) {
 	for _, node := range description.ListNodes() {
 		identities = append(identities, node.Identity)
 	}
-	if len(s.arguments) == 0 {
+	if len(names) == 0 {
 		return identities, nil
 	}
-	for _, name := range s.arguments {
+	for _, name := range names {
 		index := slices.IndexFunc(identities, func(identity pki.Identity) bool { return identity.Name == name })
 		if index < 0 {
 			return nil, newUndescribedError("node", name)

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -72,6 +73,9 @@ func describeDecodeError(err *toml.DecodeError) string {
 	message := strings.TrimPrefix(err.Error(), "toml: ")
 	if strings.Contains(message, "; ") { // Size and Duration errors state their own fix.
 		return message
+	}
+	if strings.ContainsFunc(message, func(character rune) bool { return character >= utf8.RuneSelf }) {
+		return "unexpected non-ASCII character; replace non-breaking spaces and typographic quotes with plain ones"
 	}
 	return message + `; write key = value, with quotes around strings, sizes and durations only, as in size = "40GiB"`
 }

@@ -14,7 +14,6 @@ const (
 	configFileName           = "config.toml"
 	credentialsFileName      = "credentials.pem"
 	secretFileName           = "cluster.secret"
-	authorityFileName        = "authority.pem"
 	descriptionFileName      = "deployed.toml"
 	adminConfigFileName      = "admin.toml"
 	adminCredentialsFileName = "admin.pem"
@@ -51,7 +50,7 @@ func (d Directory) CredentialsPath(name string) string {
 
 // IssueCredentials writes or replaces the file at CredentialsPath(identity.Name).
 func (d Directory) IssueCredentials(identity pki.Identity, lifetime time.Duration) error {
-	authority, err := pki.LoadAuthority(d.joinPath(authorityFileName))
+	authority, err := d.loadAuthority()
 	if err != nil {
 		return fmt.Errorf("load certificate authority: %w", err)
 	}
@@ -77,11 +76,7 @@ func (d Directory) createSecrets() error {
 	if err := pki.CreateSecret(d.joinPath(secretFileName)); err != nil {
 		return err
 	}
-	authority, err := pki.NewAuthority()
-	if err != nil {
-		return err
-	}
-	return authority.Save(d.joinPath(authorityFileName))
+	return createAuthority(d.joinPath(authorityFileName))
 }
 
 // isPresent is false only for a path known not to exist, so that an unreadable file is never replaced.

@@ -2,6 +2,8 @@ package deployment
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -101,5 +104,31 @@ func TestInvalidDescriptions(t *testing.T) {
 		if err := config.Validate(&description, "."); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Validate returned %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestAuthorityRotationRevokesWithoutDowntime(t *testing.T) {
+	directory := Directory(t.TempDir())
+	requireNoError(t, directory.createSecrets())
+	var chains [][]*x509.Certificate // A leaf, then the trusted authorities.
+	for _, stage := range []AuthorityStage{StageFinish, StagePrepare, StageSwitch, StageSwitch, StageFinish} {
+		requireNoError(t, directory.EnterAuthorityStage(stage))
+		requireNoError(t, directory.IssueCredentials(pki.AdminIdentity, time.Hour))
+		pair, err := tls.LoadX509KeyPair(directory.CredentialsPath("admin"), directory.CredentialsPath("admin"))
+		requireNoError(t, err)
+		chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
+		requireNoError(t, err)
+		chains = append(chains, chain)
+	}
+	isAccepted := func(peer, verifier []*x509.Certificate) bool {
+		return slices.ContainsFunc(verifier[1:], func(authority *x509.Certificate) bool { return peer[0].CheckSignatureFrom(authority) == nil })
+	}
+	for index, later := range chains[1:] {
+		if !isAccepted(later, chains[index]) || !isAccepted(chains[index], later) {
+			t.Errorf("the credentials of steps %d and %d refuse each other", index, index+1)
+		}
+	}
+	if isAccepted(chains[0], chains[len(chains)-1]) {
+		t.Error("a certificate of the old authority is still accepted")
 	}
 }

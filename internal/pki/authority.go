@@ -28,6 +28,8 @@ const (
 type Authority struct {
 	certificate *x509.Certificate
 	key         crypto.PrivateKey
+	// trustedCertificates are the authorities that issued credentials trust, this one first.
+	trustedCertificates [][]byte
 }
 
 // NewAuthority generates a self-signed authority.
@@ -46,7 +48,7 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{certificate, key}, nil
+	return &Authority{certificate, key, [][]byte{encoded}}, nil
 }
 
 // LoadAuthority reads a file written by Save.
@@ -58,11 +60,16 @@ func LoadAuthority(path string) (*Authority, error) {
 	if !pair.Leaf.IsCA {
 		return nil, fmt.Errorf("%s belongs to %v; use the certificate authority's file", path, getIdentity(pair.Leaf))
 	}
-	return &Authority{pair.Leaf, pair.PrivateKey}, nil
+	return &Authority{pair.Leaf, pair.PrivateKey, pair.Certificate}, nil
 }
 
 // Save writes the authority's key and certificate to path.
 func (a *Authority) Save(path string) error { return saveKeyPair(path, a.key, a.certificate.Raw) }
+
+// TrustAuthority makes credentials issued from now on also accept the certificates of other.
+func (a *Authority) TrustAuthority(other *Authority) {
+	a.trustedCertificates = append(a.trustedCertificates, other.certificate.Raw)
+}
 
 // IssueCredentials writes a credentials file for identity, with a new key, to path.
 func (a *Authority) IssueCredentials(path string, identity Identity, lifetime time.Duration) error {
@@ -77,7 +84,7 @@ func (a *Authority) IssueCredentials(path string, identity Identity, lifetime ti
 	if err != nil {
 		return fmt.Errorf("issue certificate for %v: %w", identity, err)
 	}
-	return saveKeyPair(path, key, certificate, a.certificate.Raw)
+	return saveKeyPair(path, key, append([][]byte{certificate}, a.trustedCertificates...)...)
 }
 
 func newTemplate(subject pkix.Name, lifetime time.Duration) *x509.Certificate {

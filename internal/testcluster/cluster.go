@@ -5,10 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
-	"os"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +31,8 @@ type Options = localcluster.Options
 // Cluster is a local cluster whose helper methods fail the test on an error.
 type Cluster struct {
 	*localcluster.Cluster
-	t testing.TB
+	// CLI administers this cluster.
+	CLI
 }
 
 // Open creates a cluster without starting it. The cluster is destroyed when
@@ -68,7 +65,7 @@ func Open(t testing.TB, options Options) *Cluster {
 			}
 		}
 	})
-	return &Cluster{cluster, t}
+	return &Cluster{cluster, NewCLI(t, options.Binary, "FENCEFS_CONFIG="+cluster.Directory.AdminConfigPath())}
 }
 
 // Start is Open followed by StartAll.
@@ -148,36 +145,6 @@ func (c *Cluster) NewHostTLSConfig(name string) *tls.Config {
 		c.t.Fatal(err)
 	}
 	return credentials.NewClientConfig(pki.RoleServer, "")
-}
-
-// TryCLI runs fencefs against the cluster and returns its standard output. The
-// error of a failed command includes its standard error.
-func (c *Cluster) TryCLI(arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, c.Servers[0].Argv[0], arguments...)
-	command.Env = append(os.Environ(), "FENCEFS_CONFIG="+c.Directory.AdminConfigPath(), raceDetectorOptions)
-	return captureOutput(command)
-}
-
-// RunCLI is TryCLI for a command that must succeed.
-func (c *Cluster) RunCLI(arguments ...string) string {
-	c.t.Helper()
-	output, err := c.TryCLI(arguments...)
-	if err != nil {
-		c.t.Fatalf("%v%s", err, output)
-	}
-	return output
-}
-
-func captureOutput(command *exec.Cmd) (string, error) {
-	var diagnostics strings.Builder
-	command.Stderr = &diagnostics
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("%v: %w\n%s", command, err, &diagnostics)
-	}
-	return string(output), err
 }
 
 // WaitUntil polls condition until it holds, and fails the test after Timeout.
