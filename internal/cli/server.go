@@ -8,6 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/server"
 )
 
 func newServerCommand() *cobra.Command {
@@ -19,7 +20,7 @@ func newServerCommand() *cobra.Command {
 	command.AddCommand(newServerListCommand(), newServerAddCommand(), newServerRemoveCommand(), newServerTrustDiskCommand())
 	settings := config.NewServer()
 	return newDaemonCommand(command, &settings, func() error {
-		return runDaemon(command, pki.RoleServer, settings.Node, settings, nil)
+		return runDaemon(command, pki.RoleServer, settings.Node, settings, server.Run)
 	})
 }
 

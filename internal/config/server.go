@@ -15,9 +15,6 @@ type Server struct {
 	AdminAddress string `toml:"admin_address"`
 	// SecretFile holds the secret from which the servers derive CHAP secrets.
 	SecretFile string `toml:"secret_file"`
-	// Join marks a server added after the cluster was created. It never
-	// bootstraps a Raft group; it waits for the leader to contact it.
-	Join bool `toml:"join,omitempty"`
 
 	// LeaseTime is the NFS lease.
 	LeaseTime Duration `toml:"lease_time"`

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// resignTimeout bounds how long a stopping leader tries to hand over.
+const resignTimeout = time.Second
+
+// leadTerms runs a coordinator for each term that this server wins, until ctx ends or Raft stops.
+func (s *server) leadTerms(ctx context.Context) {
+	settings := coordinator.Config{
+		Name: s.settings.Name, LeaseTime: s.settings.LeaseTime.Duration, RecallTimeout: s.settings.RecallTimeout.Duration,
+		IdleFenceTimeout: s.settings.IdleFenceTimeout.Duration, MaxWait: companion.MaxWait,
+		Recaller: s.nfs, Units: s.newUnitsConfig(), Logger: s.node.Logger, Metrics: coordinator.NewMetrics(s.node.Registry),
+	}
+	for ctx.Err() == nil {
+		leader, err := s.raft.WaitForLeadership(ctx)
+		if err != nil {
+			return
+		}
+		if c, err := coordinator.Begin(settings, metastore.NewLeader(s.store, leader), 0); err == nil {
+			s.lead(c)
+		}
+	}
+}
+
+// lead returns when the term of c ends.
+func (s *server) lead(c *coordinator.Coordinator) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(c.Run)
+	group.Go(func() { s.nfs.Lead(c) })
+	s.coordinator.Store(c)
+	defer s.coordinator.Store(nil)
+	if err := s.bootstrap(c); err != nil {
+		s.node.Logger.Warn("the next leader will finish creating the cluster", "error", err)
+	}
+	<-c.Context().Done()
+}
+
+// bootstrap adds the configured stock hosts and units to a new cluster.
+func (s *server) bootstrap(c *coordinator.Coordinator) error {
+	if c.Clone().IsBootstrapped() {
+		return nil
+	}
+	for _, host := range s.settings.StockHosts {
+		command := metadata.PutHost{Name: host.Name, Stock: true, InitiatorName: host.InitiatorName}
+		for _, network := range host.Networks {
+			command.Addresses = append(command.Addresses, network.String())
+		}
+		if _, err := metastore.Propose(c.Leader, command); err != nil {
+			return err
+		}
+	}
+	if err := c.Units.AddInitialUnits(c.Context(), s.settings.Units); err != nil {
+		return err
+	}
+	_, err := metastore.Propose(c.Leader, metadata.CompleteBootstrap{})
+	return err
+}
+
+// resign hands the leadership, if this server has it, to another server, which saves an election timeout.
+func (s *server) resign() {
+	if s.GetCoordinator() == nil || len(s.raft.Status().Members) == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
+	defer cancel()
+	leader, err := s.raft.WaitForLeadership(ctx)
+	if err == nil {
+		err = leader.TransferLeadership(ctx)
+	}
+	if err != nil {
+		s.node.Logger.Info("stopping without a successor", "error", err)
+	}
+}
+
+// GetCoordinator returns nil unless this server leads.
+func (s *server) GetCoordinator() *coordinator.Coordinator { return s.coordinator.Load() }
+
+// GetLeaderAddress returns the leader's NFS address, or "" if there is none.
+func (s *server) GetLeaderAddress() string { return s.raft.Status().Leader.NFSAddress }
+
+func (s *server) getRemoteLeaderAddress() string {
+	if leader := s.raft.Status().Leader; leader.Name != s.settings.Name {
+		return leader.NFSAddress
+	}
+	return ""
+}

@@ -1,0 +1,156 @@
+// Package server assembles a metadata server: the Raft replica of the metadata,
+// the coordinator of each term that it leads, and the front ends over that.
+package server
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"net"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/adminapi"
+	"github.com/fencefs/fencefs/internal/server/companiond"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/nfsd"
+	"github.com/fencefs/fencefs/internal/server/units"
+)
+
+type server struct {
+	settings config.Server
+	node     *daemon.Node
+	secret   []byte
+	gate     *netfault.Gate // nil without fault injection.
+	store    *metastore.Store
+	raft     *replication.Node
+	nfs      *nfsd.Server
+
+	coordinator atomic.Pointer[coordinator.Coordinator] // nil unless this server leads.
+}
+
+// Run serves until ctx ends, and then returns nil, or until the server fails.
+func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
+	secret, err := pki.LoadSecret(settings.SecretFile)
+	if err != nil {
+		return err
+	}
+	s := &server{settings: settings, node: node, secret: secret}
+	if settings.FaultInjection {
+		s.gate = &netfault.Gate{}
+		node.Mux.Handle("/faults/network", s.gate)
+	}
+	raftListener, err := s.listen("raft_address", settings.RaftAddress)
+	if err != nil {
+		return err
+	}
+	defer raftListener.Close()
+	nfsListener, err := s.listen("nfs_address", settings.NFSAddress)
+	if err != nil {
+		return err
+	}
+	defer nfsListener.Close()
+	adminListener, err := s.listen("admin_address", settings.AdminAddress)
+	if err != nil {
+		return err
+	}
+	defer adminListener.Close()
+	if err := s.openReplica(raftListener); err != nil {
+		return err
+	}
+	return s.serve(ctx, nfsListener, adminListener)
+}
+
+func (s *server) listen(key, address string) (net.Listener, error) {
+	listener, err := daemon.Listen(key, address)
+	if err != nil {
+		return nil, err
+	}
+	return s.gate.WrapListener(listener), nil
+}
+
+func (s *server) openReplica(listener net.Listener) (err error) {
+	var peers []replication.Member
+	for _, peer := range s.settings.Peers {
+		peers = append(peers, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
+	}
+	credentials := s.node.Credentials
+	s.store = metastore.NewStore(metadata.NewState())
+	s.raft, err = replication.Open(replication.Config{
+		Name: s.settings.Name, Peers: peers, StateMachine: s.store,
+		DataDirectory: s.node.DataDirectory, RuntimeDirectory: s.node.RuntimeDirectory,
+		Listener: listener, Dial: s.gate.DialContext,
+		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
+		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
+		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,
+	})
+	return err
+}
+
+func (s *server) serve(stop context.Context, nfsListener, adminListener net.Listener) error {
+	s.nfs = nfsd.New(nfsd.Config{
+		ClusterID: s.deriveClusterID(), Credentials: s.node.Credentials, Store: s.store,
+		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.gate.DialContext,
+		NewCompanion: func(peer nfsd.Peer) oncrpc.Program { return companiond.NewProgram(s, peer.Host) },
+		Logger:       s.node.Logger, Registerer: s.node.Registry,
+	})
+	adminConfig := adminapi.Config{Name: s.settings.Name, Raft: s.raft, GetCoordinator: s.GetCoordinator, Logger: s.node.Logger}
+	adminListener = tls.NewListener(adminListener, s.node.Credentials.NewServerConfig(pki.RoleAdmin))
+	s.node.Registry.MustRegister(adminapi.NewStatusCollector(adminConfig))
+	s.node.SetReadinessCheck(s.checkReadiness)
+
+	// Everything keeps running after stop has ended, until the leadership is handed over.
+	running, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	defer context.AfterFunc(stop, func() {
+		s.resign()
+		cancel()
+	})()
+	group, ctx := errgroup.WithContext(running)
+	group.Go(func() error { return s.raft.Run(ctx) })
+	group.Go(func() error { return s.nfs.Serve(ctx, nfsListener) })
+	group.Go(func() error { return s.node.RunHTTPServer(ctx, adminListener, adminapi.NewHandler(adminConfig)) })
+	s.leadTerms(ctx)
+	return group.Wait()
+}
+
+// deriveClusterID returns a public value that all servers of this cluster share.
+func (s *server) deriveClusterID() string {
+	mac := hmac.New(sha256.New, s.secret)
+	mac.Write([]byte("cluster id"))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+func (s *server) checkReadiness(context.Context) (err error) {
+	if status := s.raft.Status(); status.Leader.Name == "" || status.Role == replication.RoleRecovering {
+		return errors.New("this server follows no leader")
+	}
+	s.store.View(func(state *metadata.State) {
+		if !state.IsBootstrapped() {
+			err = errors.New("the new cluster is waiting for its units")
+		}
+	})
+	return err
+}
+
+func (s *server) newUnitsConfig() units.Config {
+	return units.Config{
+		Dial: s.gate.DialContext, Secret: s.secret, Logger: s.node.Logger,
+		NewTLSConfig:   func(name string) *tls.Config { return s.node.Credentials.NewClientConfig(pki.RoleUnit, name) },
+		SuspendTimeout: s.settings.LeaseTime.Duration,
+		WitnessTime:    companion.HeartbeatInterval + companion.FailoverTimeout,
+	}
+}
