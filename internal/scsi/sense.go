@@ -44,6 +44,7 @@ var (
 	SenseReservationsPreempted             = Sense{UnitAttention, 0x2a03}
 	SenseReservationsReleased              = Sense{UnitAttention, 0x2a04}
 	SenseRegistrationsPreempted            = Sense{UnitAttention, 0x2a05}
+	SenseProtocolServiceCRCError           = Sense{AbortedCommand, 0x4705}
 )
 
 // Err returns the outcome of a command that ends with CHECK CONDITION and s.

@@ -117,7 +117,7 @@ func (u *unit) commitVersion(minimumVersion uint64) error {
 	return nil
 }
 
-// ResendState implements mirror.StateOwner.
+// ResendState implements mirror.Owner.
 func (u *unit) ResendState() error {
 	u.mutex.Lock()
 	u.version++
@@ -125,7 +125,7 @@ func (u *unit) ResendState() error {
 	return u.commitState()
 }
 
-// AdoptState implements mirror.StateOwner.
+// AdoptState implements mirror.Owner.
 func (u *unit) AdoptState(encoded []byte) error {
 	var shared sharedState
 	if err := json.Unmarshal(encoded, &shared); err != nil {

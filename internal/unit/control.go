@@ -51,6 +51,7 @@ func (u *unit) getStatus() control.Status {
 	defer u.mutex.Unlock()
 	status.Designator = u.state.Shared.Designator
 	status.ReconciledTerm = u.reconciledTerm
+	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason = u.getQuarantineReasonLocked()
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())

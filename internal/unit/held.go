@@ -1,7 +1,6 @@
 package unit
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/iscsi/target"
@@ -85,10 +84,7 @@ func (n *nexus) discardHeldTasks(matches func(*target.Task) bool) bool {
 
 // releaseQueues runs the held tasks of every session.
 func (u *unit) releaseQueues() {
-	u.mutex.Lock()
-	nexuses := slices.Collect(maps.Values(u.nexuses))
-	u.mutex.Unlock()
-	for _, n := range nexuses {
+	for _, n := range u.listNexuses() {
 		n.removeHeldTasks(func(held *heldTask) bool {
 			err := n.checkTask(&held.Task, held.permission)
 			if err == nil {

@@ -28,7 +28,7 @@ func (n *nexus) accessMedium(task *target.Task, permission *permission) error {
 		if task.IsOrdered() {
 			n.reads.Wait()
 		}
-		if err := n.applyChange(permission.key); err != nil {
+		if err := n.applyChange(task, permission.key); err != nil {
 			return n.unit.convertStoreError(err, scsi.SenseWriteError)
 		}
 		if !request.IsFUA {
@@ -42,7 +42,7 @@ func (n *nexus) accessMedium(task *target.Task, permission *permission) error {
 	return nil
 }
 
-func (n *nexus) applyChange(key base.Key) (err error) {
+func (n *nexus) applyChange(task *target.Task, key base.Key) (err error) {
 	request, volume := &n.request, n.unit.volume
 	for _, extent := range request.Ranges {
 		switch {
@@ -51,7 +51,7 @@ func (n *nexus) applyChange(key base.Key) (err error) {
 			n.statistics[writeCount]++
 			n.statistics[writtenBytes] += uint64(len(request.Data))
 		case request.Operation == disk.OperationWriteSame:
-			err = n.writeRepeatedly(request.Data, extent)
+			err = n.writeRepeatedly(task, extent)
 		case request.Operation == disk.OperationDeallocate && !extent.IsEmpty():
 			err = volume.Deallocate(extent)
 		default:
@@ -65,10 +65,14 @@ func (n *nexus) applyChange(key base.Key) (err error) {
 	return nil
 }
 
-func (n *nexus) writeRepeatedly(sector []byte, extent base.DeviceRange) error {
+// writeRepeatedly runs a WRITE SAME. That can take minutes, so it stops when a preempt or a new session has to drain it.
+func (n *nexus) writeRepeatedly(task *target.Task, extent base.DeviceRange) error {
 	const maxSectorCount = 512
-	pattern := bytes.Repeat(sector, int(min(maxSectorCount, extent.Length()/base.SectorSize)))
+	pattern := bytes.Repeat(n.request.Data, int(min(maxSectorCount, extent.Length()/base.SectorSize)))
 	for ; !extent.IsEmpty(); extent.Start += base.DeviceOffset(len(pattern)) {
+		if n.session.Err() != nil || n.checkTask(task, n.permission.Load()) != nil {
+			return scsi.ErrTaskAborted
+		}
 		if err := n.unit.volume.Write(pattern[:min(uint64(len(pattern)), extent.Length())], extent.Start); err != nil {
 			return err
 		}
@@ -120,6 +124,9 @@ func (n *nexus) startGetLBAStatus(task *target.Task) error {
 
 // convertStoreError returns the outcome of a command whose access to the store failed.
 func (u *unit) convertStoreError(err error, mediumError scsi.Sense) error {
+	if errors.Is(err, scsi.ErrTaskAborted) {
+		return err
+	}
 	if errors.Is(err, store.ErrFailed) {
 		u.failStorage(err)
 		return err

@@ -63,9 +63,9 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 
 // resign closes all sessions and streams, and returns when none of them can change the medium.
 func (u *unit) resign() {
-	closed := u.closeSessions()
+	u.stopServing()
 	u.volume.Resign()
-	for _, n := range closed {
+	for _, n := range u.listNexuses() {
 		<-n.closed
 	}
 }
@@ -74,5 +74,6 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	u.node.Logger.Info("assuming a role", "epoch", assignment.Epoch, "is_secondary", assignment.IsSecondary, "peer", assignment.Peer.Name)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.assignment, u.state.Epoch, u.reconciledTerm = assignment, assignment.Epoch, 0
+	u.assignment, u.reconciledTerm = assignment, 0
+	u.state.Epoch, u.state.IsSecondary = assignment.Epoch, assignment.IsSecondary
 }

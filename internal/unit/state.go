@@ -31,8 +31,9 @@ type sharedState struct {
 
 // durableState is the content of the state file.
 type durableState struct {
-	Shared sharedState   `json:"shared"`
-	Epoch  control.Epoch `json:"epoch"`
+	Shared      sharedState   `json:"shared"`
+	Epoch       control.Epoch `json:"epoch"`
+	IsSecondary bool          `json:"is_secondary,omitempty"` // In Epoch.
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 }

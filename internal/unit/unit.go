@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,14 +108,14 @@ func (u *unit) initialize(isNew bool) error {
 	}
 	u.volume = mirror.NewVolume(mirror.Options{
 		Store:                u.store,
-		StateOwner:           u,
+		Owner:                u,
 		TargetName:           u.settings.TargetName,
 		Credentials:          u.node.Credentials,
 		Gate:                 u.faults.mirrorGate,
 		Logger:               u.node.Logger,
 		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
 		AcknowledgedCounter:  u.acknowledgedCounter,
-	}, u.state.Epoch)
+	}, control.MirrorAssignment{Epoch: u.state.Epoch, IsSecondary: u.state.IsSecondary})
 	if u.isServing = u.settings.Standalone; u.isServing {
 		u.volume.BecomePrimary(control.MirrorAssignment{})
 	}
@@ -139,22 +141,31 @@ func (u *unit) closeStorage() error {
 // failStorage drops all sessions and stops the process, because acknowledged
 // writes may be lost: hosts must replay them on a new session (safety rule 10).
 func (u *unit) failStorage(err error) {
-	u.closeSessions()
+	u.stopServing()
 	if !u.faults.isPowerCut.Load() {
 		u.stop(fmt.Errorf("data_directory %s has failed: %w", u.settings.DataDirectory, err))
 	}
 }
 
-// closeSessions refuses new logins and closes the present ones, which it returns.
-func (u *unit) closeSessions() (closed []*nexus) {
+// stopServing refuses new logins and closes all sessions.
+func (u *unit) stopServing() {
+	u.mutex.Lock()
+	u.isServing, u.reconciledTerm, u.assignment = false, 0, control.MirrorAssignment{}
+	u.mutex.Unlock()
+	u.DisconnectHosts()
+}
+
+// DisconnectHosts implements mirror.Owner.
+func (u *unit) DisconnectHosts() {
+	for _, n := range u.listNexuses() {
+		n.session.Close()
+	}
+}
+
+func (u *unit) listNexuses() []*nexus {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.isServing, u.reconciledTerm, u.assignment = false, 0, control.MirrorAssignment{}
-	for _, n := range u.nexuses {
-		n.session.Close()
-		closed = append(closed, n)
-	}
-	return closed
+	return slices.Collect(maps.Values(u.nexuses))
 }
 
 // GetCHAPSecret implements target.Device.
@@ -163,7 +174,7 @@ func (u *unit) GetCHAPSecret(initiatorName string) (string, error) {
 	defer u.mutex.Unlock()
 	secret := u.initiators[initiatorName].CHAPSecret
 	switch {
-	case u.assignment.IsSecondary:
+	case u.assignment.IsSecondary || u.isServing && u.volume.GetStatus().State == control.MirrorBlocked:
 		return "", target.Redirect{Portal: u.assignment.Peer.Portal}
 	case !u.isServing:
 		return "", iscsi.LoginServiceUnavailable

@@ -51,7 +51,7 @@ func (p *parameters) negotiate(key, offer string) string {
 	case "DataDigest":
 		return selectDigest(offer, &p.digestSizes.data)
 	case "MaxBurstLength":
-		return selectLength(offer, MaxTransferLength, &p.maxBurstLength)
+		return selectLength(offer, maxNegotiatedLength, &p.maxBurstLength)
 	case "FirstBurstLength":
 		return selectLength(offer, maxReceiveLength, new(int))
 	case "MaxRecvDataSegmentLength":

@@ -23,7 +23,7 @@ import (
 
 const (
 	// MaxTransferLength is the most data that one command moves, in bytes.
-	MaxTransferLength = 8 << 20
+	MaxTransferLength = 32 << 20
 	// MaxConnectionCount bounds the connections of a Server.
 	MaxConnectionCount = 16384
 	// MaxSessionCountPerInitiator bounds the sessions under one initiator name.

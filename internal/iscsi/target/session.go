@@ -58,6 +58,11 @@ func (s *Session) Close() { s.cancel() }
 // waitForNetwork blocks during an injected partition, and fails once the session is closed.
 func (s *Session) waitForNetwork() error {
 	s.server.Gate.Wait(s.closed)
+	return s.Err()
+}
+
+// Err returns net.ErrClosed once the session is closed.
+func (s *Session) Err() error {
 	select {
 	case <-s.closed:
 		return net.ErrClosed

@@ -57,10 +57,11 @@ type taskQueue struct {
 type waitingTask struct {
 	Task
 	// The state of the outstanding R2T, which exists while len(Data) < burstEnd.
-	burstEnd    int
-	transferTag uint32
-	nextDataSN  uint32
-	nextR2TSN   uint32
+	burstEnd         int
+	transferTag      uint32
+	nextDataSN       uint32
+	nextR2TSN        uint32
+	hasSequenceError bool
 }
 
 func (s *Session) handleCommand(request pdu) error {
@@ -149,13 +150,17 @@ func (s *Session) handleDataOut(request pdu) error {
 		return nil // The task was aborted while this PDU was in flight.
 	}
 	task := s.queue.waiting[index]
-	offset, dataSN := int(header.Get(iscsi.FieldBufferOffset)), header.Get(iscsi.FieldDataSN)
-	if header.Get(iscsi.FieldTransferTag) != task.transferTag || dataSN != task.nextDataSN ||
-		offset != len(task.Data) || offset+len(request.data) > task.burstEnd {
-		return fmt.Errorf("%w: Data-Out with DataSN %d and %d bytes at offset %d answers no R2T", errProtocol, dataSN, len(request.data), offset)
+	offset := int(header.Get(iscsi.FieldBufferOffset))
+	if header.Get(iscsi.FieldTransferTag) != task.transferTag || offset != len(task.Data) || offset+len(request.data) > task.burstEnd {
+		return fmt.Errorf("%w: Data-Out of %d bytes at offset %d answers no R2T", errProtocol, len(request.data), offset)
 	}
 	task.Data = append(task.Data, request.data...)
+	task.hasSequenceError = task.hasSequenceError || header.Get(iscsi.FieldDataSN) != task.nextDataSN
 	task.nextDataSN++
+	if task.hasSequenceError && len(task.Data) == task.burstEnd { // §7.9
+		s.Complete(&task.Task, Result{Err: scsi.SenseProtocolServiceCRCError.Err()})
+		s.queue.waiting = slices.Delete(s.queue.waiting, index, index+1)
+	}
 	s.advanceWaitingTasks()
 	return nil
 }

@@ -117,7 +117,7 @@ func (d *Disk) encodeBlockLimits() []byte {
 	binary.BigEndian.PutUint32(page[8:], uint32(d.MaxTransferLength/base.SectorSize))
 	binary.BigEndian.PutUint32(page[20:], math.MaxUint32) // UNMAP has no length limit.
 	binary.BigEndian.PutUint32(page[24:], maxUnmapDescriptorCount)
-	binary.BigEndian.PutUint64(page[36:], maxWriteSameLength/base.SectorSize)
+	binary.BigEndian.PutUint64(page[36:], math.MaxUint32) // Nor has WRITE SAME.
 	return page
 }
 

@@ -8,11 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 )
 
-const (
-	maxUnmapDescriptorCount = 256
-	// maxWriteSameLength is in bytes. A WRITE SAME that only deallocates may exceed it.
-	maxWriteSameLength = 32 << 20
-)
+const maxUnmapDescriptorCount = 256
 
 // Disk is the identity and geometry of a logical unit.
 type Disk struct {
@@ -119,8 +115,6 @@ func (d *Disk) decodeWriteSame(request *Request, cdb *scsi.CDB, data []byte) err
 		return scsi.SenseInvalidFieldInCDB.Err()
 	case cdb[1]&scsi.FlagUnmap != 0 && [base.SectorSize]byte(data) == zeroSector:
 		request.Operation = OperationDeallocate
-	case sectorCount*base.SectorSize > maxWriteSameLength:
-		return scsi.SenseInvalidFieldInCDB.Err()
 	default:
 		request.Operation, request.Data = OperationWriteSame, data
 	}

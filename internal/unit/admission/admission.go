@@ -55,6 +55,11 @@ func (s *State) Clone() State {
 	return State{s.Reservations.Clone(), s.Term, maps.Clone(s.Live), s.Watermark, slices.Clone(s.Retired)}
 }
 
+// GetHighestKey returns the highest host key that is live or retired.
+func (s *State) GetHighestKey() base.Key {
+	return slices.Max(slices.AppendSeq(append([]base.Key{s.Watermark}, s.Retired...), maps.Keys(s.Live)))
+}
+
 // ObserveTerm records the term of a leader's message, or refuses the message with ErrStaleTerm.
 func (s *State) ObserveTerm(term base.Term) error {
 	if term < s.Term {

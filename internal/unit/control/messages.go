@@ -56,6 +56,9 @@ type Status struct {
 	FlushCounter base.FlushCounter `json:"flush_counter"`
 	// ReconciledTerm is the term of the latest Reconcile of this process; 0 after a restart.
 	ReconciledTerm base.Term `json:"reconciled_term"`
+	// NewestTerm and HighestKey are the highest values that any leader has sent. They survive a restart.
+	NewestTerm base.Term `json:"newest_term"`
+	HighestKey base.Key  `json:"highest_key"`
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).

@@ -43,6 +43,8 @@ const (
 type MirrorStatus struct {
 	State MirrorState `json:"state"`
 	Epoch Epoch       `json:"epoch"` // The newest one assigned; it survives a restart.
+	// WasSecondary is the role in Epoch; it survives a restart too.
+	WasSecondary bool `json:"was_secondary"`
 	// LocalFlushCounter is durable on this replica, but possibly not on its peer.
 	LocalFlushCounter base.FlushCounter `json:"local_flush_counter"`
 	// ResyncOffset is how far a primary in MirrorAlone has resynchronized its peer.

@@ -18,6 +18,9 @@ import (
 const (
 	dialTimeout       = time.Second
 	reconnectInterval = 100 * time.Millisecond
+	// blockedSessionTimeout is how long a blocked primary keeps its sessions. If the
+	// leader can reach it, the next epoch arrives sooner; if not, it is probably deposed.
+	blockedSessionTimeout = 600 * time.Millisecond
 )
 
 // errEpochSuperseded ends an epoch whose primary is also the primary of the next one.
@@ -60,13 +63,23 @@ func (v *Volume) runEpoch(ctx context.Context, assignment control.MirrorAssignme
 		if v.requiredLink.Load() != nil {
 			logger.Warn("lost the secondary; flushes and reads wait for a new epoch", "error", err)
 			v.setPrimaryState(ctx, control.MirrorBlocked)
+			if waitInterval(ctx, blockedSessionTimeout) {
+				v.options.Owner.DisconnectHosts()
+			}
 			return
 		}
 		failureLog.Do(func() { logger.Info("cannot resynchronize the secondary; retrying", "error", err) })
-		select {
-		case <-ctx.Done():
-		case <-time.After(reconnectInterval):
-		}
+		waitInterval(ctx, reconnectInterval)
+	}
+}
+
+// waitInterval reports whether interval passed before ctx ended.
+func waitInterval(ctx context.Context, interval time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(interval):
+		return true
 	}
 }
 
@@ -137,7 +150,7 @@ func (v *Volume) requireSecondary(ctx context.Context, link *link) error {
 	v.workers.Go(func() {
 		err := WaitFor(v.Flush)
 		if err == nil {
-			err = v.options.StateOwner.ResendState()
+			err = v.options.Owner.ResendState()
 		}
 		result <- err
 	})

@@ -12,7 +12,7 @@ import (
 
 const (
 	recordHeaderSize = 32
-	maxPayloadSize   = 16 << 20
+	maxPayloadSize   = 64 << 20
 )
 
 type recordType uint32

@@ -139,7 +139,7 @@ func (a *applier) applyRecord(message *record) error {
 	case recordWrite, recordDeallocate:
 		return message.applyTo(a.store)
 	case recordState:
-		return a.options.StateOwner.AdoptState(message.payload)
+		return a.options.Owner.AdoptState(message.payload)
 	case recordFlush:
 		a.startFlush(message.id, base.FlushCounter(message.value))
 	case recordConfirm:

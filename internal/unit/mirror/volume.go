@@ -31,18 +31,20 @@ import (
 // ErrNotPrimary fails the barriers of a replica that has stopped being the primary.
 var ErrNotPrimary = errors.New("replica is no longer the primary")
 
-// StateOwner holds the unit state that travels in the stream with the data.
-type StateOwner interface {
+// Owner is the unit that a Volume belongs to. Its state travels in the stream with the data.
+type Owner interface {
 	// ResendState passes the current state to Volume.SendState and waits for a confirm barrier.
 	ResendState() error
 	// AdoptState durably stores a state from the primary. The secondary has all flushed data by then.
 	AdoptState(state []byte) error
+	// DisconnectHosts closes all sessions of a primary that stays blocked, so that hosts try the other replica.
+	DisconnectHosts()
 }
 
 // Options configure a Volume.
 type Options struct {
 	Store       store.Store
-	StateOwner  StateOwner
+	Owner       Owner
 	TargetName  string // Both replicas must have the same one.
 	Credentials *pki.Credentials
 	Gate        *netfault.Gate // Optional.
@@ -88,13 +90,13 @@ type Volume struct {
 	stream     net.Conn                // A secondary's connection.
 }
 
-// NewVolume returns a volume with no role, whose previous process ended in lastEpoch.
-func NewVolume(options Options, lastEpoch control.Epoch) *Volume {
+// NewVolume returns a volume with no role, whose previous process had lastAssignment.
+func NewVolume(options Options, lastAssignment control.MirrorAssignment) *Volume {
 	return &Volume{
 		options:    options,
 		store:      options.Store,
 		state:      control.MirrorUnassigned,
-		assignment: control.MirrorAssignment{Epoch: lastEpoch},
+		assignment: lastAssignment,
 		cancel:     func(error) {},
 	}
 }
@@ -106,6 +108,7 @@ func (v *Volume) GetStatus() control.MirrorStatus {
 	return control.MirrorStatus{
 		State:             v.state,
 		Epoch:             v.assignment.Epoch,
+		WasSecondary:      v.assignment.IsSecondary,
 		LocalFlushCounter: v.store.FlushCounter(),
 		ResyncOffset:      base.DeviceOffset(v.resyncOffset.Load()),
 		CopiedBytes:       v.copiedBytes.Load(),

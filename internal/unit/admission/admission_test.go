@@ -1,0 +1,52 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/scsi/reservation"
+)
+
+func registerKey(state *State, key base.Key, isServer bool) bool {
+	nexus := reservation.Nexus{InitiatorName: key.String()}
+	_, err := state.Apply(reservation.Command{Nexus: nexus, Action: scsi.RegisterAndIgnoreExistingKey, ActionKey: key}, isServer)
+	return err == nil
+}
+
+// The leader issues and fences keys, while its messages arrive late, repeatedly and in any order.
+func TestDelayedMessagesNeitherReviveNorRetireAKey(t *testing.T) {
+	leaderKey := base.LeaderKey(1)
+	for seed := range uint64(200) {
+		random, state := rand.New(rand.NewPCG(seed, 0)), &State{Term: 1}
+		registerKey(state, leaderKey, true)
+		var live []Grant
+		var highestKey base.Key
+		var messages []func()
+		for range 60 {
+			if random.IntN(3) > 0 || len(live) == 0 {
+				highestKey++
+				live = append(live, Grant{Key: highestKey, InitiatorName: highestKey.String()})
+			} else {
+				index := random.IntN(len(live))
+				nexus := reservation.Nexus{InitiatorName: leaderKey.String()}
+				_, _ = state.Apply(reservation.Command{Nexus: nexus, Action: scsi.PreemptAndAbort, Key: leaderKey, ActionKey: live[index].Key}, true)
+				live = slices.Delete(live, index, index+1)
+			}
+			grants, watermark := slices.Clone(live), highestKey
+			messages = append(messages, func() { state.Admit(grants) }, func() { state.Reconcile(grants, watermark) })
+			messages[random.IntN(len(messages))]()
+
+			informed := state.Clone()
+			informed.Admit(live)
+			for key := base.Key(1); key <= highestKey; key++ {
+				isLive := slices.ContainsFunc(live, func(grant Grant) bool { return grant.Key == key })
+				if registerKey(&informed, key, false) != isLive {
+					t.Fatalf("seed %d: key %v has isLive = %t, but its registration had the opposite result", seed, key, isLive)
+				}
+			}
+		}
+	}
+}

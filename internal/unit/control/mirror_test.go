@@ -1,0 +1,39 @@
+package control
+
+import "testing"
+
+func TestPlanNext(t *testing.T) {
+	identity := Identity{Designator: Designator{1}, MinimumFlushCounter: 10}
+	newStatus := func(state MirrorState, change func(*Status)) *Status {
+		status := &Status{Designator: identity.Designator, Mirror: MirrorStatus{State: state, Epoch: 5, LocalFlushCounter: 20}}
+		if change != nil {
+			change(status)
+		}
+		return status
+	}
+	secondary := newStatus(MirrorSecondary, nil)
+	alone, inSync := MirrorRecord{Epoch: 5}, MirrorRecord{Epoch: 5, IsSecondaryInSync: true}
+	degraded, promoted := MirrorRecord{Epoch: 6}, MirrorRecord{Epoch: 6, PrimaryIndex: 1}
+
+	for name, test := range map[string]struct {
+		record             MirrorRecord
+		primary, secondary *Status
+		expected           MirrorRecord
+	}{
+		"SecondaryCatchesUp":     {alone, newStatus(MirrorSynchronized, nil), secondary, inSync},
+		"ReportOfAnOlderEpoch":   {degraded, newStatus(MirrorSynchronized, nil), secondary, degraded},
+		"SilentPrimary":          {inSync, nil, secondary, promoted},
+		"BothSilent":             {inSync, nil, nil, inSync},
+		"StaleSecondary":         {alone, nil, secondary, alone},
+		"EmptySecondary":         {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Designator[0]++ }), inSync},
+		"RolledBackSecondary":    {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Mirror.LocalFlushCounter = 9 }), inSync},
+		"QuarantinedPrimary":     {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.QuarantineReason = "old" }), secondary, promoted},
+		"BlockedPrimary":         {inSync, newStatus(MirrorBlocked, nil), nil, degraded},
+		"RestartedPrimaryBehind": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter-- }), secondary, promoted},
+		"RestartedPrimaryAhead":  {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter++ }), secondary, degraded},
+	} {
+		if next := test.record.PlanNext(identity, [2]*Status{test.primary, test.secondary}); next != test.expected {
+			t.Errorf("%s: next record = %+v, expected %+v", name, next, test.expected)
+		}
+	}
+}

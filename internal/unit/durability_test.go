@@ -1,0 +1,134 @@
+package unit_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/unittest"
+)
+
+func cyclePower(t *testing.T, process *unittest.Process) {
+	requireSuccess(t, process.Faults.CutPower(t.Context(), 1))
+	process.Stop()
+	process.Start()
+}
+
+func corruptBlock(t *testing.T, process *unittest.Process, blockIndex base.DeviceOffset) {
+	requireSuccess(t, process.Faults.Corrupt(t.Context(), base.NewRange(blockIndex*base.BlockSize, base.BlockSize)))
+}
+
+func TestFlushCoversAWriteThatStillAwaitsItsData(t *testing.T) {
+	const blockCount = 1024 // More than fits in a command PDU.
+	u := unittest.StartUnit(t, 1)
+	host := registerKey(t, u, 1)
+	requireSuccess(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+	host.startCommand(newWrite(0, blockCount, 1))
+	requireSuccess(t, host.runCommand(newFlush()))
+	cyclePower(t, getPrimary(u))
+	u.Converge()
+	logIn(t, u, 1).requireBlocks(0, blockCount, 1)
+}
+
+func TestDiskFailures(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	host, process := registerKey(t, u, 1), getPrimary(u)
+	requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
+	requireError(t, host.runCommand(newWrite(0, 1, 1)), scsi.SenseSpaceAllocationFailed.Err())
+	requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{HasIOErrors: true}))
+	requireError(t, host.runCommand(newWrite(0, 1, 1)), scsi.SenseWriteError.Err())
+	clearFaults(t, u)
+
+	host.saveBlocks(0, 1, 1)
+	corruptBlock(t, process, 0)
+	requireError(t, host.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
+
+	neighbor := registerKey(t, u, 2)
+	requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{HasFlushErrors: true}))
+	requireError(t, host.runCommand(newFlush()), initiator.ErrSessionLost)
+	<-neighbor.Done()
+	if process.Wait() == nil {
+		t.Error("the unit exited without an error after a failed flush")
+	}
+}
+
+func TestOldDiskIsQuarantined(t *testing.T) {
+	for _, witness := range []string{"runtime directory", "leader", "host"} {
+		t.Run(witness, func(t *testing.T) {
+			u := unittest.StartUnit(t, 1)
+			process := getPrimary(u)
+			registerKey(t, u, 1).saveBlocks(0, 1, 1)
+			restore := backUpDisk(t, process)
+			u.Converge()
+			host := logIn(t, u, 1)
+			host.saveBlocks(0, 1, 2)
+			config := newLoginConfig(process, 1)
+			config.FlushCounter = host.FlushCounter()
+
+			restore(witness != "runtime directory")
+			switch witness {
+			case "leader":
+				u.Request.Identity.MinimumFlushCounter = config.FlushCounter
+			case "host":
+				u.Converge()
+				neighbor := registerKey(t, u, 2)
+				for range 10 { // More flushes than were lost.
+					neighbor.saveBlocks(100, 1, 1)
+				}
+				requireLoginError(t, config, iscsi.LoginServiceUnavailable)
+				<-neighbor.Done()
+			}
+			requireError(t, u.Reconcile(0), control.ErrQuarantined)
+
+			process.Stop()
+			process.Start()
+			u.Request.Identity.MinimumFlushCounter = 0
+			requireError(t, u.Reconcile(0), control.ErrQuarantined)
+			u.Request.AcceptDataLoss = true
+			requireSuccess(t, u.Reconcile(0))
+			logInWith(t, config, 1).requireBlocks(0, 1, 1)
+		})
+	}
+}
+
+func TestEmptyDiskIsQuarantined(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	wipeDisk(t, getPrimary(u))
+	requireError(t, u.Reconcile(0), control.ErrQuarantined)
+	requireLoginError(t, newLoginConfig(getPrimary(u), 1), iscsi.LoginServiceUnavailable)
+}
+
+func TestStandaloneRegistrationsPersistOnlyWithAPTPL(t *testing.T) {
+	process := unittest.StartStandalone(t)
+	for flags, expected := range [][]base.Key{0: nil, scsi.FlagAPTPL: {7}} {
+		cdb, parameters := scsi.NewReserveOut(scsi.Register, 0, 0, 7)
+		parameters[20] = byte(flags)
+		requireSuccess(t, logInWith(t, newLoginConfig(process, 7), 7).runCommand(&initiator.Command{CDB: cdb, Output: parameters}))
+		process.Stop()
+		process.Start()
+		keys, err := logInWith(t, newLoginConfig(process, 7), 7).ReadKeys(t.Context())
+		if err != nil || !slices.Equal(keys, expected) {
+			t.Errorf("APTPL %d: keys after a restart = %v, %v; expected %v", flags, keys, err, expected)
+		}
+	}
+}
+
+// In testdata/v1, the leader of term 1 holds the reservation, key 1 is preempted and key 2 is registered.
+func TestOpensStateFormatVersion1(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	process := getPrimary(u)
+	process.Stop()
+	requireSuccess(t, os.RemoveAll(process.Settings.DataDirectory))
+	requireSuccess(t, os.RemoveAll(process.Settings.RuntimeDirectory))
+	requireSuccess(t, os.CopyFS(process.Settings.DataDirectory, os.DirFS("testdata/v1")))
+	process.Start()
+	u.Request.Identity.Designator = u.GetStatus(0).Designator
+	u.Converge()
+	requireError(t, logIn(t, u, 1).Register(t.Context(), 1), scsi.ErrReservationConflict)
+	logIn(t, u, 2).saveBlocks(0, 1, 1)
+}
