@@ -65,7 +65,7 @@ type Core struct {
 	recoveryRequests []Message
 	failure          error
 
-	// Exactly one of raft and recovery is set.
+	// raft is nil until recovery has finished.
 	raft     *raft.RawNode
 	recovery *recovery
 	// leadership is set while this server leads and has applied an entry of its term.
@@ -93,6 +93,8 @@ func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 		c.startRecovery(proof)
 		return c, nil
 	}
+	c.recovery = c.newRecovery(nil)
+	c.recovery.isFinished = true
 	return c, c.startRaft()
 }
 
@@ -126,7 +128,6 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (c *Core) startRaft() (err error) {
-	c.recovery = nil
 	c.election = electionTimer{term: c.submitted.hardState.GetTerm()}
 	c.election.scheduleCampaign(c.config.Random)
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -150,9 +151,11 @@ func (c *Core) startRaft() (err error) {
 
 // Tick advances the logical clock by TickInterval.
 func (c *Core) Tick() {
-	switch {
-	case c.recovery != nil:
+	if c.isPollingPeers() {
 		c.tickRecovery()
+	}
+	switch {
+	case c.raft == nil:
 	case c.raft.BasicStatus().RaftState == raft.StateLeader:
 		c.raft.Tick()
 		c.tickLeadership()
@@ -292,7 +295,7 @@ func (c *Core) Status() Status {
 	switch self, _ := c.members.find(c.id); {
 	case c.leadership != nil:
 		status.Role = RoleLeader
-	case self.IsVoter:
+	case self.IsVoter && c.hasReachedVoteFloor():
 		status.Role = RoleFollower
 	default:
 		status.Role = RoleLearner

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ const maxCaughtUpLag = 4096
 // MemberID is a member's raft identifier.
 type MemberID uint64
 
+// placeholderID belongs to no name.
+const placeholderID MemberID = 1 << 63
+
 // NewMemberID derives an identifier from a name, so that a server with an empty disk knows its own.
 func NewMemberID(name string) MemberID {
 	hash := fnv.New64a()
@@ -33,7 +37,7 @@ func (m Member) id() MemberID { return NewMemberID(m.Name) }
 type memberRecord struct {
 	Member
 	IsVoter bool `json:"is_voter"`
-	// RecoveryNonce is that of the last RecoveryRequest for which a leader made the member a learner.
+	// RecoveryNonce is that of the last RecoveryRequest that a leader admitted.
 	RecoveryNonce uint64 `json:"recovery_nonce,omitempty"`
 }
 
@@ -163,22 +167,41 @@ func (c *Core) applyMembershipChange(entry *pb.Entry) error {
 	if err != nil {
 		return err
 	}
+	id := MemberID(change.GetNodeId())
+	previous, _ := c.members.find(id)
+	current, _ := members.find(id)
 	c.members = members
 	if c.raft == nil {
 		return nil
 	}
-	if change.GetType() == pb.ConfChangeAddLearnerNode {
-		// Removal makes raft forget what the member acknowledged with its previous disk.
-		c.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: change.NodeId})
-	}
 	c.raft.ApplyConfChange(change)
-	c.config.Logger.Info("membership changed", "members", string(change.GetContext()))
 	if l := c.leadership; l != nil {
+		if current.RecoveryNonce == previous.RecoveryNonce || change.GetType() != pb.ConfChangeUpdateNode {
+			c.config.Logger.Info("membership changed", "server", cmp.Or(current.Name, previous.Name), "change", change.GetType())
+		} else {
+			c.resetProgress(current)
+		}
 		complete := l.completeMembershipChange
 		l.completeMembershipChange = nil
 		complete(nil)
 	}
 	return nil
+}
+
+// resetProgress makes the leader's raft forget what member acknowledged with
+// its previous disk. Raft can do that only by removing the member and adding
+// it again. A placeholder voter keeps the quorum from shrinking in between.
+func (c *Core) resetProgress(member memberRecord) {
+	applyChange := func(changeType pb.ConfChangeType, id MemberID) {
+		c.raft.ApplyConfChange(&pb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
+	}
+	applyChange(pb.ConfChangeAddNode, placeholderID)
+	applyChange(pb.ConfChangeRemoveNode, member.id())
+	applyChange(pb.ConfChangeAddLearnerNode, member.id())
+	if member.IsVoter {
+		applyChange(pb.ConfChangeAddNode, member.id())
+	}
+	applyChange(pb.ConfChangeRemoveNode, placeholderID)
 }
 
 func (c *Core) promoteLearner() {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -34,7 +35,7 @@ type RecoveryReply struct {
 	// HasLostData reports that the sender knows its own disk to be empty or old.
 	HasLostData bool `json:"has_lost_data"`
 	IsLeader    bool `json:"is_leader"`
-	// IsAdmitted reports that the sender, as leader, has made the requester a learner for Nonce.
+	// IsAdmitted reports that the sender, as leader, has committed an entry that names Nonce.
 	IsAdmitted bool `json:"is_admitted"`
 }
 
@@ -47,16 +48,17 @@ type RecoveryReply struct {
 // least log that it will vote for, its own included. It then runs normally and
 // catches up like any follower. It obtains the bound in one of two ways.
 //
-// With a leader: the leader commits an entry that makes the server a learner.
-// A quorum without this server holds that entry, so no forgotten vote can
-// still elect anyone, and any log that has it has every earlier commitment.
-// The leader's term and log are the bound.
+// With a leader: the leader commits an entry that names this recovery, and
+// forgets what the server acknowledged. A quorum without this server holds
+// that entry, so no forgotten vote can still elect anyone, and any log that
+// has it has every earlier commitment. It and the leader's term are the bound.
 //
 // Without a leader, as after a power loss of the whole cluster: the bound is
 // the highest term and the most up-to-date log of all other voters. A majority
 // of them would not do for five servers: the one left out could be a paused
 // candidate that holds this server's forgotten vote. If they are all empty,
-// the cluster is new.
+// the cluster is new. The only log that reaches the floor may itself be lost
+// before the next election, so the server keeps asking, and can lower its floor.
 //
 // A server that knows it has lost data also refuses to make up a quorum in
 // which nobody may have that data. TrustDisk overrides all waiting.
@@ -66,13 +68,21 @@ type recovery struct {
 	proof      *Proof
 	replies    map[MemberID]RecoveryReply
 	tickCount  int
-	isFinished bool // Only the Write that ends the recovery remains.
+	isFinished bool // The bound is known.
+}
+
+func (c *Core) newRecovery(proof *Proof) *recovery {
+	return &recovery{nonce: c.config.Random.Uint64() | 1, proof: proof, replies: map[MemberID]RecoveryReply{}}
+}
+
+func (c *Core) isPollingPeers() bool {
+	return !c.recovery.isFinished || c.raft != nil && !c.hasReachedVoteFloor() && c.raft.BasicStatus().Lead == raft.None
 }
 
 func (c *Core) startRecovery(proof *Proof) {
 	c.endLeadership()
 	c.raft = nil
-	c.recovery = &recovery{nonce: c.config.Random.Uint64() | 1, proof: proof, replies: map[MemberID]RecoveryReply{}}
+	c.recovery = c.newRecovery(proof)
 	c.config.Logger.Info("comparing the disk with the other servers before voting",
 		"last_index", c.submitted.lastEntry.Index, "is_known_old", proof != nil)
 	c.tickRecovery()
@@ -80,7 +90,7 @@ func (c *Core) startRecovery(proof *Proof) {
 
 func (c *Core) tickRecovery() {
 	r := c.recovery
-	if c.evaluateReplies(); r.isFinished {
+	if c.evaluateReplies(); !c.isPollingPeers() {
 		return
 	}
 	if r.tickCount%recoveryRetryTicks == 0 {
@@ -102,7 +112,7 @@ func (c *Core) ListPeers() (peers []Member) {
 	for _, record := range c.members {
 		peers = append(peers, record.Member)
 	}
-	if c.recovery != nil {
+	if c.isPollingPeers() {
 		peers = append(peers, c.surveyReplies().latest.Voters...)
 	}
 	return newInitialMembership(append(peers, c.config.Peers...)).withoutMember(c.id).listVoters()
@@ -120,7 +130,7 @@ func (m membership) listVoters() (voters []Member) {
 func (c *Core) isDiskEmpty() bool { return c.submitted.lastEntry.Index == 0 }
 
 func (c *Core) hasLostData() bool {
-	return c.isDiskEmpty() || c.recovery != nil && c.recovery.proof != nil
+	return c.isDiskEmpty() || c.recovery.proof != nil && c.submitted.lastEntry.isBefore(c.recovery.proof.LastEntry)
 }
 
 func (c *Core) describeDisk() RecoveryReply {
@@ -131,6 +141,9 @@ func (c *Core) describeDisk() RecoveryReply {
 	reply := RecoveryReply{
 		Term: c.submitted.hardState.GetTerm(), LastEntry: c.submitted.lastEntry,
 		Voters: newInitialMembership(voters).listVoters(), InitialTerm: c.config.InitialTerm, HasLostData: c.hasLostData(),
+	}
+	if !slices.ContainsFunc(reply.Voters, func(voter Member) bool { return voter.id() == c.id }) {
+		reply.LastEntry = c.applied // No quorum counts on a non-voter's uncommitted entries.
 	}
 	if c.raft != nil {
 		status := c.raft.BasicStatus()
@@ -144,9 +157,11 @@ func (c *Core) answerRecoveryRequest(requester MemberID, request RecoveryRequest
 	reply := c.describeDisk()
 	reply.Nonce = request.Nonce
 	if record, isMember := c.members.find(requester); isMember && c.leadership != nil {
-		if reply.IsAdmitted = record.RecoveryNonce == request.Nonce; !reply.IsAdmitted {
-			record.IsVoter, record.RecoveryNonce = false, request.Nonce
-			c.proposeMembership(pb.ConfChangeAddLearnerNode, requester, c.members.withRecord(record), ignoreResult)
+		if reply.IsAdmitted = record.RecoveryNonce == request.Nonce; reply.IsAdmitted {
+			reply.LastEntry = c.applied
+		} else {
+			record.RecoveryNonce = request.Nonce
+			c.proposeMembership(pb.ConfChangeUpdateNode, requester, c.members.withRecord(record), ignoreResult)
 		}
 	}
 	c.sendMessage(Message{To: requester, RecoveryReply: &reply})
@@ -154,11 +169,11 @@ func (c *Core) answerRecoveryRequest(requester MemberID, request RecoveryRequest
 
 func (c *Core) acceptRecoveryReply(sender MemberID, reply RecoveryReply) {
 	r := c.recovery
-	if r == nil || r.isFinished || reply.Nonce != r.nonce {
+	if !c.isPollingPeers() || reply.Nonce != r.nonce {
 		return
 	}
 	r.replies[sender] = reply
-	if reply.IsAdmitted {
+	if reply.IsAdmitted && !r.isFinished {
 		c.finishRecovery(reply)
 	} else {
 		c.evaluateReplies()
@@ -210,7 +225,7 @@ func (c *Core) evaluateReplies() {
 	r, survey := c.recovery, c.surveyReplies()
 	var isSafe bool
 	switch {
-	case r.isFinished, survey.hasLeader, len(survey.silentNames) > 0:
+	case survey.hasLeader, len(survey.silentNames) > 0:
 	case c.isNewCluster(survey.latest):
 		isSafe = !survey.hasDifferentConfig && (r.proof == nil || r.proof.LastEntry.Index <= initialIndex || c.config.InitialTerm != 0)
 	case r.proof != nil && !survey.latest.LastEntry.isBefore(r.proof.LastEntry):
@@ -218,8 +233,10 @@ func (c *Core) evaluateReplies() {
 	default:
 		isSafe = !c.hasLostData() || survey.intactCount > survey.lostDataCount
 	}
-	if isSafe {
+	if isSafe && !r.isFinished {
 		c.finishRecovery(survey.latest)
+	} else if isSafe && survey.latest.LastEntry.isBefore(c.submitted.voteFloor) {
+		c.submitWrite(&Write{VoteFloor: &survey.latest.LastEntry, MustSync: true})
 	}
 }
 
@@ -236,7 +253,7 @@ func (c *Core) isNewCluster(latest RecoveryReply) bool {
 // whether one was in progress. Commands that only the silent servers and this
 // server's lost data held are lost.
 func (c *Core) TrustDisk() bool {
-	if c.recovery == nil || c.recovery.isFinished {
+	if c.recovery.isFinished {
 		return false
 	}
 	c.finishRecovery(c.surveyReplies().latest)
@@ -251,7 +268,7 @@ func (c *Core) finishRecovery(bound RecoveryReply) {
 	}
 	// A vote for itself keeps this server from voting in term.
 	hardState := &pb.HardState{Term: new(term), Vote: new(uint64(c.id)), Commit: new(c.submitted.hardState.GetCommit())}
-	write := &Write{HardState: hardState, VoteFloor: &bound.LastEntry, MustSync: true}
+	write := &Write{HardState: hardState, VoteFloor: &bound.LastEntry, MustSync: true, endsRecovery: true}
 	if !c.isNewCluster(bound) {
 		c.config.Logger.Info("rejoining the cluster", "term", term, "vote_floor", bound.LastEntry)
 		c.submitWrite(write)

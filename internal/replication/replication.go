@@ -45,7 +45,7 @@ const (
 	// RoleRecovering is a server that cannot prove its disk current, and
 	// neither votes nor acknowledges until the other servers have answered it.
 	RoleRecovering Role = "recovering"
-	// RoleLearner is a server that receives the log but is not in the quorum.
+	// RoleLearner is a server that is catching up, after it was added or recovered.
 	RoleLearner Role = "learner"
 	// RoleFollower is a voter that does not lead.
 	RoleFollower Role = "follower"

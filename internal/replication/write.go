@@ -61,7 +61,8 @@ type Write struct {
 	MustSync bool
 	Proof    Proof
 
-	responses []*pb.Message
+	responses    []*pb.Message
+	endsRecovery bool
 }
 
 // Proof summarizes what a server has promised to others. It is kept in memory
@@ -135,7 +136,7 @@ func (c *Core) CompleteWrite(write *Write) error {
 	}
 	if c.raft != nil {
 		c.routeMessages(write.responses...)
-	} else if write.VoteFloor != nil {
+	} else if write.endsRecovery {
 		return c.startRaft()
 	}
 	return nil

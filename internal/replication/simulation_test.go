@@ -1,0 +1,271 @@
+package replication_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/replication/replicationtest"
+)
+
+var seedCount = flag.Uint64("seeds", 120, "number of seeds for TestRandomFaults")
+
+// simulation runs Cores on simulated disks and checks Raft's guarantees at every step.
+type simulation struct {
+	t        *testing.T
+	random   *rand.Rand
+	replicas []*replicationtest.Replica
+	states   map[string]*commandList
+	network  []replicationtest.Packet
+	isolated map[string]bool
+
+	proposalCount int
+	acknowledged  []string // The longest prefix that a proposer saw committed.
+	leaders       map[base.Term]string
+}
+
+func newSimulation(t *testing.T, seed uint64, size int) *simulation {
+	s := &simulation{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)),
+		states: map[string]*commandList{}, isolated: map[string]bool{}, leaders: map[base.Term]string{},
+	}
+	var names []string
+	for index := range size {
+		names = append(names, newMember(index).Name)
+	}
+	for _, name := range names {
+		s.replicas = append(s.replicas, replicationtest.NewReplica(name, names, seed, func() replication.StateMachine {
+			s.states[name] = new(commandList)
+			return s.states[name]
+		}))
+	}
+	s.requireConvergence()
+	return s
+}
+
+// runTicks runs a reliable network and fast disks.
+func (s *simulation) runTicks(count int) {
+	for range count {
+		for _, replica := range s.replicas {
+			s.tick(replica)
+		}
+		for range 4 {
+			for _, replica := range s.replicas {
+				replica.SyncDisk()
+				s.advance(replica)
+			}
+			for len(s.network) > 0 {
+				s.deliverPacket(s.takePacket(0))
+			}
+		}
+	}
+}
+
+func (s *simulation) tick(replica *replicationtest.Replica) {
+	if replica.Core() != nil {
+		replica.Core().Tick()
+	}
+}
+
+func (s *simulation) advance(replica *replicationtest.Replica) {
+	s.network = append(s.network, replica.Advance()...)
+	if replica.Core() == nil {
+		return
+	}
+	if term, isLeader := replica.Core().LeaderTerm(); isLeader {
+		if other := s.leaders[term]; other != "" && other != replica.Name() {
+			s.t.Fatalf("%s and %s both lead term %d", other, replica.Name(), term)
+		}
+		s.leaders[term] = replica.Name()
+	}
+}
+
+func (s *simulation) takePacket(index int) replicationtest.Packet {
+	packet := s.network[index]
+	s.network = slices.Delete(s.network, index, index+1)
+	return packet
+}
+
+func (s *simulation) deliverPacket(packet replicationtest.Packet) {
+	for _, replica := range s.replicas {
+		if replica.Name() == packet.To && s.isolated[packet.From] == s.isolated[packet.To] {
+			replica.Deliver(packet)
+		}
+	}
+}
+
+func (s *simulation) requireAcknowledged(replica *replicationtest.Replica, expected []string) []string {
+	commands := s.states[replica.Name()].getCommands()
+	if len(commands) < len(expected) || !slices.Equal(commands[:len(expected)], expected) {
+		s.t.Fatalf("%s has commands %v, which do not start with the acknowledged %v", replica.Name(), commands, expected)
+	}
+	return commands
+}
+
+func (s *simulation) submitRequests(replica *replicationtest.Replica) {
+	if replica.Core() == nil {
+		return
+	}
+	s.proposalCount++
+	command, acknowledged := fmt.Sprint(s.proposalCount), s.acknowledged
+	replica.Core().Propose([]byte(command), func(result any, err error) {
+		if err != nil {
+			return
+		}
+		commands := s.requireAcknowledged(replica, s.acknowledged[:min(len(s.acknowledged), result.(int)+1)])
+		if commands[result.(int)] != command {
+			s.t.Fatalf("command %s received the result of command %s", command, commands[result.(int)])
+		}
+		if len(commands) > len(s.acknowledged) {
+			s.acknowledged = commands
+		}
+	})
+	replica.Core().ReadIndex(func(err error) {
+		if err == nil {
+			s.requireAcknowledged(replica, acknowledged)
+		}
+	})
+}
+
+func (s *simulation) findReplicas(role replication.Role) []*replicationtest.Replica {
+	return slices.DeleteFunc(slices.Clone(s.replicas), func(replica *replicationtest.Replica) bool {
+		return replica.Core() == nil || replica.Core().Status().Role != role
+	})
+}
+
+// requireConvergence ends all faults, and requires that every server votes and has a new command.
+func (s *simulation) requireConvergence() {
+	clear(s.isolated)
+	for _, replica := range s.replicas {
+		if replica.Core() == nil {
+			replica.Start()
+		}
+	}
+	previousCount := len(s.acknowledged)
+	for range 100 {
+		for _, replica := range s.replicas {
+			s.submitRequests(replica)
+		}
+		s.runTicks(10)
+		isBehind := func(replica *replicationtest.Replica) bool {
+			return !slices.Equal(s.states[replica.Name()].getCommands(), s.acknowledged)
+		}
+		if len(s.acknowledged) > previousCount && !slices.ContainsFunc(s.replicas, isBehind) &&
+			len(s.findReplicas(replication.RoleFollower)) == len(s.replicas)-1 {
+			return
+		}
+	}
+	for _, replica := range s.replicas {
+		s.t.Logf("%s: %+v", replica.Name(), replica.Core().Status())
+	}
+	s.t.Fatal("the cluster did not converge")
+}
+
+func (s *simulation) runRandomStep() {
+	replica := s.replicas[s.random.IntN(len(s.replicas))]
+	switch draw := s.random.IntN(1000); {
+	case draw < 400 && len(s.network) > 0:
+		packet := s.takePacket(s.random.IntN(len(s.network)))
+		if draw < 10 {
+			s.network = append(s.network, packet)
+		}
+		if draw < 385 {
+			s.deliverPacket(packet)
+		}
+	case draw < 550:
+		s.tick(replica)
+	case draw < 800:
+		s.advance(replica)
+	case draw < 950:
+		replica.SyncDisk()
+	case draw < 980:
+		s.submitRequests(replica)
+	case replica.Core() == nil:
+		replica.Start()
+	case draw < 982:
+		replica.Kill()
+	case draw < 983:
+		replica.CutPower()
+	case draw < 986:
+		s.isolated[replica.Name()] = s.random.IntN(3) == 0
+	case draw < 988:
+		replica.Core().ReportDisconnected(replication.NewMemberID(replica.Core().Status().Leader.Name))
+	case draw < 989:
+		_ = replica.Core().TransferLeadership()
+	}
+}
+
+// TestRandomFaults lets one server at a time lose or roll back its disk, among any other faults.
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newSimulation(t, seed, 3+int(seed%3))
+			for range 3 {
+				victim := s.replicas[s.random.IntN(len(s.replicas))]
+				disks := []replicationtest.Disk{{}, victim.CopyDisk()}
+				for range 3000 {
+					s.runRandomStep()
+					switch draw := s.random.IntN(1500); draw {
+					case 0:
+						disks = append(disks, victim.CopyDisk())
+					case 1, 2:
+						if victim.ReplaceDisk(disks[s.random.IntN(len(disks))]); draw == 2 {
+							victim.CutPower()
+						}
+					}
+				}
+				s.requireConvergence()
+			}
+		})
+	}
+}
+
+// A command is on the leader and one follower. That follower loses it, and
+// would form a quorum with the follower that never had it.
+func TestServerWithLostDataFormsNoQuorum(t *testing.T) {
+	t.Parallel()
+	for variant := range 4 {
+		isEmpty, hasProof := variant&1 != 0, variant&2 != 0
+		t.Run(fmt.Sprintf("isEmpty=%t,hasProof=%t", isEmpty, hasProof), func(t *testing.T) {
+			s := newSimulation(t, 1, 3)
+			leader, followers := s.findReplicas(replication.RoleLeader)[0], s.findReplicas(replication.RoleFollower)
+			var disk replicationtest.Disk
+			if !isEmpty {
+				disk = followers[0].CopyDisk()
+			}
+			s.isolated[followers[1].Name()] = true
+			s.submitRequests(leader)
+			s.runTicks(5)
+
+			s.isolated = map[string]bool{leader.Name(): true}
+			if followers[0].ReplaceDisk(disk); !hasProof {
+				followers[0].CutPower()
+			}
+			followers[0].Start()
+			s.runTicks(1000)
+			if len(s.findReplicas(replication.RoleLeader)) != 0 {
+				t.Fatal("a leader was elected without the only copy of an acknowledged command")
+			}
+			s.requireConvergence()
+		})
+	}
+}
+
+func TestWipedServerRejoinsFiveWithOneDown(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 5)
+	followers, termCount := s.findReplicas(replication.RoleFollower), len(s.leaders)
+	followers[0].Kill()
+	followers[1].ReplaceDisk(replicationtest.Disk{})
+	followers[1].Start()
+	s.runTicks(100)
+	s.requireAcknowledged(followers[1], s.acknowledged)
+	if role := followers[1].Core().Status().Role; role != replication.RoleFollower || len(s.leaders) != termCount {
+		t.Errorf("role is %s after %d elections, expected a follower and no election", role, len(s.leaders)-termCount)
+	}
+}
