@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"hash/crc32"
+	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -16,6 +17,8 @@ type blockNumber uint64
 func blockAt(offset base.DeviceOffset) blockNumber { return blockNumber(offset / blockSize) }
 
 func (n blockNumber) offset() base.DeviceOffset { return base.DeviceOffset(n) * blockSize }
+
+func (n blockNumber) region() uint32 { return uint32(n / blocksPerRegion) }
 
 // checksum is the CRC-32C of a block, with 0 replaced by 1.
 type checksum uint32
@@ -74,6 +77,50 @@ func transferPieces(buffer []byte, offset base.DeviceOffset, size uint64, stride
 	return nil
 }
 
+// blockTransfer reads or writes whole blocks.
+type blockTransfer func(blocks []byte, first blockNumber) error
+
+var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+
+// readPiece reads whole blocks or part of one.
+func readPiece(buffer []byte, offset base.DeviceOffset, read blockTransfer) error {
+	if len(buffer) >= blockSize {
+		return read(buffer, blockAt(offset))
+	}
+	block := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(block)
+	err := read(block[:], blockAt(offset))
+	copy(buffer, block[offset%blockSize:])
+	return err
+}
+
+// writePiece writes whole blocks or part of one. The caller has locked the region.
+func writePiece(data []byte, offset base.DeviceOffset, read, write blockTransfer) error {
+	if len(data) >= blockSize {
+		return write(data, blockAt(offset))
+	}
+	block := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(block)
+	if err := read(block[:], blockAt(offset)); err != nil {
+		return err
+	}
+	copy(block[offset%blockSize:], data)
+	return write(block[:], blockAt(offset))
+}
+
+// regionLocks serializes changes to the regions that hash to the same lock.
+type regionLocks [256]struct {
+	sync.Mutex
+	_ [56]byte // Pads to a cache line.
+}
+
+func (l *regionLocks) lockRegion(offset base.DeviceOffset) *sync.Mutex {
+	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing spreads aligned extents.
+	lock := &l[uint64(offset/regionSize)*goldenRatio>>56].Mutex
+	lock.Lock()
+	return lock
+}
+
 // deallocatePieces implements Store.Deallocate. It skips holes, writes zeros
 // to partial blocks, and calls deallocate for each other piece (see firstPiece).
 func deallocatePieces(store Store, extent base.DeviceRange, stride base.DeviceOffset,
@@ -116,4 +163,13 @@ func describeAllocation(extent base.DeviceRange, size uint64,
 		return Allocation{}, err
 	}
 	return Allocation{Length: uint64(min(end.offset(), extent.End) - extent.Start), IsAllocated: isAllocated}, nil
+}
+
+// findRunEndInRegion returns the state of block first, and where it changes or the region ends.
+func findRunEndInRegion(first blockNumber, isBlockAllocated func(blockNumber) bool) (end blockNumber, isAllocated bool) {
+	end, isAllocated = first+1, isBlockAllocated(first)
+	for end%blocksPerRegion != 0 && isBlockAllocated(end) == isAllocated {
+		end++
+	}
+	return end, isAllocated
 }

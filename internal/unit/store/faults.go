@@ -57,6 +57,20 @@ type undoRecord struct {
 	data   []byte
 }
 
+// revertSectors writes back all, some or none of the sectors of r.
+func (r undoRecord) revertSectors(random *rand.Rand, write func(sector []byte, offset base.DeviceOffset) error) error {
+	lossProbability := [...]float64{1, 1, 0.5, 0.02, 0}[random.IntN(5)]
+	for start := 0; start < len(r.data); start += base.SectorSize {
+		if random.Float64() >= lossProbability {
+			continue
+		}
+		if err := write(r.data[start:][:base.SectorSize], r.offset+base.DeviceOffset(start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // NewFaultInjector wraps a store that Open returned. It starts with no fault.
 func NewFaultInjector(store Store) *FaultInjector { return &FaultInjector{Store: store} }
 
@@ -89,14 +103,8 @@ func (f *FaultInjector) CutPower(seed uint64) error {
 
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, record := range slices.Backward(records) {
-		lossProbability := [...]float64{1, 1, 0.5, 0}[random.IntN(4)]
-		for start := 0; start < len(record.data); start += base.SectorSize {
-			if random.Float64() >= lossProbability {
-				continue
-			}
-			if err := f.Store.Write(record.data[start:][:base.SectorSize], record.offset+base.DeviceOffset(start)); err != nil {
-				return err
-			}
+		if err := record.revertSectors(random, f.Store.Write); err != nil {
+			return err
 		}
 	}
 	_, err := Sync(f.Store)

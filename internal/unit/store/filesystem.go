@@ -1,11 +1,10 @@
 package store
 
 import (
-	"bufio"
 	"errors"
 	"io"
+	"math"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,8 +23,8 @@ func openFile(path string, flags int) (file, error) {
 }
 
 // creationFlags keeps a missing file of an existing store from being recreated as zeros.
-func creationFlags(isNew bool) int {
-	if isNew {
+func creationFlags(previousSize uint64) int {
+	if previousSize == 0 {
 		return unix.O_CREAT
 	}
 	return 0
@@ -72,12 +71,27 @@ func (f file) allocate(mode uint32, offset, length int64) error {
 	}
 }
 
-func (f file) punchHole(offset, length int64) error {
-	return f.allocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
-}
+const punchHoleMode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+
+func (f file) punchHole(offset, length int64) error { return f.allocate(punchHoleMode, offset, length) }
 
 func (f file) truncate(size int64) error {
 	return f.wrapError("truncate", unix.Ftruncate(f.descriptor, size))
+}
+
+// seek returns the next offset of data (SEEK_DATA) or of a hole (SEEK_HOLE), or math.MaxInt64 if there is none.
+func (f file) seek(offset int64, whence int) (int64, error) {
+	found, err := unix.Seek(f.descriptor, offset, whence)
+	if errors.Is(err, unix.ENXIO) {
+		return math.MaxInt64, nil
+	}
+	return found, f.wrapError("seek", err)
+}
+
+// disableReadahead keeps holes out of the page cache, and its folios small: a
+// change of one byte makes the kernel write back the whole folio.
+func (f file) disableReadahead() error {
+	return f.wrapError("fadvise", unix.Fadvise(f.descriptor, 0, 0, unix.FADV_RANDOM))
 }
 
 func (f file) sync() error { return f.wrapError("fdatasync", unix.Fdatasync(f.descriptor)) }
@@ -112,28 +126,4 @@ func measureSpace(files ...file) (statistics Statistics) {
 func IsMemoryBacked(directory string) bool {
 	var status unix.Statfs_t
 	return unix.Statfs(directory, &status) == nil && status.Type == unix.TMPFS_MAGIC
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// replaceFile atomically and durably gives path the content that write produces.
-func replaceFile(path string, write func(io.Writer) error) error {
-	temporary, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	writer := bufio.NewWriterSize(temporary, 1<<20)
-	if err := errors.Join(write(writer), writer.Flush(), temporary.Sync(), temporary.Close()); err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	if err := os.Rename(temporary.Name(), path); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
 }

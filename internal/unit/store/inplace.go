@@ -1,18 +1,18 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-const regionLockCount = 256
-
 // inPlaceStore keeps each block at its own offset of a sparse data file, and
-// its checksums in a checksumTable.
+// its checksums in a blockTable.
 //
 // A block and its checksum cannot change atomically, so a change takes three
 // steps: record the new checksum beside the old one, write the block, drop the
@@ -22,26 +22,41 @@ const regionLockCount = 256
 type inPlaceStore struct {
 	size      uint64
 	data      file
-	checksums *checksumTable
+	checksums *blockTable[checksumPair]
 	flusher
-	syncCount   atomic.Uint64
-	regionLocks [regionLockCount]regionLock
+	syncCount atomic.Uint64
+	regionLocks
 }
 
-// regionLock serializes access to the blocks and checksums of the regions that hash to it.
-type regionLock struct {
-	sync.Mutex
-	_ [56]byte // Pads to a cache line.
+// checksumPair holds the two checksums that a block may have, in one word so
+// that they change together.
+type checksumPair uint64
+
+func newChecksumPair(current, previous checksum) checksumPair {
+	return checksumPair(previous)<<32 | checksumPair(current)
 }
 
-var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+func (p checksumPair) current() checksum  { return checksum(p) }
+func (p checksumPair) previous() checksum { return checksum(p >> 32) }
 
-func openInPlaceStore(options Options, isNew bool) (Store, error) {
-	data, err := openFile(filepath.Join(options.Directory, "data"), creationFlags(isNew))
+// match returns the member of p that block has, or the current one and false.
+func (p checksumPair) match(block []byte) (checksum, bool) {
+	if min(p.current(), p.previous()) == holeChecksum && bytes.Equal(block, zeroBlock[:]) {
+		return holeChecksum, true
+	}
+	actual := computeChecksum(block)
+	if actual == p.previous() {
+		return actual, true
+	}
+	return p.current(), actual == p.current()
+}
+
+func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
+	data, err := openFile(filepath.Join(options.Directory, "data"), creationFlags(previousSize))
 	if err != nil {
 		return nil, err
 	}
-	checksums, err := openChecksumTable(filepath.Join(options.Directory, "checksums"), options.Size, isNew)
+	checksums, err := openBlockTable[checksumPair](filepath.Join(options.Directory, "checksums"), options.Size, previousSize)
 	if err != nil {
 		return nil, errors.Join(err, data.close())
 	}
@@ -66,13 +81,6 @@ func (s *inPlaceStore) commitFlush(counter base.FlushCounter) error {
 
 func (s *inPlaceStore) syncFiles() error { return errors.Join(s.data.sync(), s.checksums.file.sync()) }
 
-func (s *inPlaceStore) lockRegion(offset base.DeviceOffset) *regionLock {
-	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing spreads aligned extents.
-	lock := &s.regionLocks[uint64(offset/regionSize)*goldenRatio>>32%regionLockCount]
-	lock.Lock()
-	return lock
-}
-
 func (s *inPlaceStore) Size() uint64 { return s.size }
 
 func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {
@@ -81,20 +89,13 @@ func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) readPiece(buffer []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
-	if len(buffer) >= blockSize {
-		return s.readBlocks(buffer, blockAt(offset))
-	}
-	block := blockPool.Get().(*[blockSize]byte)
-	defer blockPool.Put(block)
-	err := s.readBlocks(block[:], blockAt(offset))
-	copy(buffer, block[offset%blockSize:])
-	return err
+	return readPiece(buffer, offset, s.readBlocks)
 }
 
 func (s *inPlaceStore) readBlocks(buffer []byte, first blockNumber) error {
 	var storage [blocksPerRegion]checksumPair
 	pairs := storage[:len(buffer)/blockSize]
-	if err := s.checksums.readPairs(pairs, first); err != nil {
+	if err := s.checksums.readEntries(pairs, first); err != nil {
 		return err
 	}
 	if err := s.data.readAt(buffer, int64(first.offset())); err != nil {
@@ -114,22 +115,15 @@ func (s *inPlaceStore) Write(data []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
-	if len(data) >= blockSize {
-		return s.replaceBlocks(blockAt(offset), len(data)/blockSize, data)
-	}
-	block := blockPool.Get().(*[blockSize]byte)
-	defer blockPool.Put(block)
-	if err := s.readBlocks(block[:], blockAt(offset)); err != nil {
-		return err
-	}
-	copy(block[offset%blockSize:], data)
-	return s.replaceBlocks(blockAt(offset), 1, block[:])
+	return writePiece(data, offset, s.readBlocks, func(blocks []byte, first blockNumber) error {
+		return s.replaceBlocks(first, len(blocks)/blockSize, blocks)
+	})
 }
 
 // replaceBlocks writes data to count blocks of one locked region, or deallocates them if data is nil.
 func (s *inPlaceStore) replaceBlocks(first blockNumber, count int, data []byte) error {
 	return s.checksums.accessMapping(func() error {
-		pairs := s.checksums.pairs[first:][:count]
+		pairs := s.checksums.entries[first:][:count]
 		for index, pair := range pairs {
 			previous, err := s.resolveChecksum(pair, first+blockNumber(index))
 			if err != nil {
@@ -178,15 +172,35 @@ func (s *inPlaceStore) Deallocate(extent base.DeviceRange) error {
 		if piece.Length() < regionSize {
 			return nil
 		}
-		return s.checksums.releaseRegion(blockAt(piece.Start))
+		return s.checksums.file.punchHole(computeEntryOffset(blockAt(piece.Start)), blockSize)
+	})
+}
+
+func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset) error {
+	if err := validateRange(base.NewRange(offset, base.SectorSize), s.size); err != nil {
+		return err
+	}
+	defer s.lockRegion(offset).Unlock()
+	wrongChecksum := ^computeChecksum(zeroBlock[:])
+	return s.checksums.accessMapping(func() error {
+		s.checksums.entries[blockAt(offset)] = newChecksumPair(wrongChecksum, wrongChecksum)
+		return s.data.punchHole(int64(blockAt(offset).offset()), blockSize)
 	})
 }
 
 func (s *inPlaceStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
-	return describeAllocation(extent, s.size, func(first blockNumber) (blockNumber, bool, error) {
-		defer s.lockRegion(first.offset()).Unlock()
-		return s.checksums.findRunEnd(first)
-	})
+	return describeAllocation(extent, s.size, s.findRunEnd)
+}
+
+func (s *inPlaceStore) findRunEnd(first blockNumber) (end blockNumber, isAllocated bool, err error) {
+	defer s.lockRegion(first.offset()).Unlock()
+	if end, err = s.checksums.seekEntry(first, unix.SEEK_DATA); err != nil || end > first {
+		return end, false, err
+	}
+	var pairs [blocksPerRegion]checksumPair
+	err = s.checksums.readEntries(pairs[first%blocksPerRegion:], first)
+	end, isAllocated = findRunEndInRegion(first, func(number blockNumber) bool { return pairs[number%blocksPerRegion] != 0 })
+	return end, isAllocated, err
 }
 
 func (s *inPlaceStore) Statistics() Statistics {

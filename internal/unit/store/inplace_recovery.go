@@ -43,16 +43,14 @@ func (s *inPlaceStore) recordBootID(id bootID) error {
 }
 
 func (s *inPlaceStore) recomputeChecksums() error {
-	if err := s.checksums.file.punchHole(pairOffset(0), int64(len(s.checksums.pairs))*checksumPairSize); err != nil {
+	if err := s.checksums.file.punchHole(computeEntryOffset(0), int64(len(s.checksums.entries))*tableEntrySize); err != nil {
 		return err
 	}
 	block := make([]byte, blockSize)
 	for offset := int64(0); ; offset += blockSize {
 		var err error
-		if offset, err = unix.Seek(s.data.descriptor, offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
-			return nil
-		} else if err != nil {
-			return s.data.wrapError("seek", err)
+		if offset, err = s.data.seek(offset, unix.SEEK_DATA); err != nil || offset >= int64(s.size) {
+			return err
 		}
 		offset -= offset % blockSize
 		if err := s.data.readAt(block, offset); err != nil {
@@ -60,7 +58,7 @@ func (s *inPlaceStore) recomputeChecksums() error {
 		}
 		if !bytes.Equal(block, zeroBlock[:]) {
 			sum := computeChecksum(block)
-			s.checksums.pairs[blockAt(base.DeviceOffset(offset))] = newChecksumPair(sum, sum)
+			s.checksums.entries[blockAt(base.DeviceOffset(offset))] = newChecksumPair(sum, sum)
 		}
 	}
 }

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 
+	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -30,6 +30,9 @@ const (
 	EngineLog Engine = "log"
 )
 
+// DefaultSpareRatio is the default of Options.SpareRatio.
+const DefaultSpareRatio = 1.5
+
 // MaxSize is the largest capacity of a store, in bytes.
 const MaxSize = 1 << 50
 
@@ -41,6 +44,10 @@ type Options struct {
 	// from one Open to the next, but not shrink.
 	Size   uint64
 	Engine Engine
+	// SpareRatio is the obsolete data that EngineLog may keep, as a multiple
+	// of the live data, while the file system has room. Less space means more
+	// cleaning. 0 selects DefaultSpareRatio.
+	SpareRatio float64
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }
@@ -71,17 +78,17 @@ func openDirectory(options Options) (Store, error) {
 	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
 		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, base.BlockSize, MaxSize)
 	}
+	options.SpareRatio = cmp.Or(options.SpareRatio, DefaultSpareRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
 	existing, err := readManifest(options)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !isNew {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
-	store, err := openEngine(options, isNew)
+	store, err := openEngine(options, existing.Size)
 	if err != nil || existing.Size == options.Size {
 		return store, err
 	}
@@ -91,12 +98,20 @@ func openDirectory(options Options) (Store, error) {
 	return store, nil
 }
 
-func selectEngine(string) Engine { return EngineInPlace }
+func selectEngine(directory string) Engine {
+	if IsMemoryBacked(directory) {
+		return EngineInPlace
+	}
+	return EngineLog
+}
 
-func openEngine(options Options, isNew bool) (Store, error) {
+// openEngine opens a store whose capacity was previousSize, or creates one if that is 0.
+func openEngine(options Options, previousSize uint64) (Store, error) {
 	switch options.Engine {
 	case EngineInPlace:
-		return openInPlaceStore(options, isNew)
+		return openInPlaceStore(options, previousSize)
+	case EngineLog:
+		return openLogStore(options, previousSize, osFileWriter)
 	default:
 		return nil, fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
 	}
@@ -122,10 +137,9 @@ func readManifest(options Options) (existing manifest, err error) {
 }
 
 func writeManifest(options Options) error {
-	if err := errors.Join(syncDirectory(options.Directory), syncDirectory(filepath.Dir(options.Directory))); err != nil {
+	encoded, err := json.Marshal(manifest{Version: formatVersion, Engine: options.Engine, Size: options.Size})
+	if err := errors.Join(err, atomicfile.SyncDirectory(options.Directory), atomicfile.SyncDirectory(filepath.Dir(options.Directory))); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(options.Directory, manifestFileName), func(writer io.Writer) error {
-		return json.NewEncoder(writer).Encode(manifest{Version: formatVersion, Engine: options.Engine, Size: options.Size})
-	})
+	return atomicfile.Write(filepath.Join(options.Directory, manifestFileName), encoded, 0o600)
 }

@@ -34,6 +34,9 @@ type Store interface {
 	// Deallocate makes extent read as zeros and releases its space. Its cost
 	// is proportional to the allocated part of extent.
 	Deallocate(extent base.DeviceRange) error
+	// InvalidateBlock makes the block that contains offset give a
+	// *ChecksumError until it is overwritten or deallocated.
+	InvalidateBlock(offset base.DeviceOffset) error
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
 	AllocationStatus(extent base.DeviceRange) (Allocation, error)
 	// Flush makes every Write and Deallocate that has returned durable,

@@ -1,8 +1,9 @@
 package store
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"runtime/debug"
 	"sync/atomic"
 	"unsafe"
@@ -11,91 +12,73 @@ import (
 )
 
 const (
-	checksumPairSize = 8
-	// A region is the part of the unit whose checksums fill one page of the table.
-	blocksPerRegion = blockSize / checksumPairSize
+	tableEntrySize = 8
+	// A region is the part of the unit whose entries fill one page of a blockTable.
+	blocksPerRegion = blockSize / tableEntrySize
 	regionSize      = blocksPerRegion * blockSize
 )
 
-// checksumPair holds the two checksums that a block may have, in one word so
-// that they change together. The zero value describes a hole.
-type checksumPair uint64
-
-func newChecksumPair(current, previous checksum) checksumPair {
-	return checksumPair(previous)<<32 | checksumPair(current)
-}
-
-func (p checksumPair) current() checksum  { return checksum(p) }
-func (p checksumPair) previous() checksum { return checksum(p >> 32) }
-
-// match returns the member of p that block has, or the current one and false.
-func (p checksumPair) match(block []byte) (checksum, bool) {
-	if min(p.current(), p.previous()) == holeChecksum && bytes.Equal(block, zeroBlock[:]) {
-		return holeChecksum, true
-	}
-	actual := computeChecksum(block)
-	if actual == p.previous() {
-		return actual, true
-	}
-	return p.current(), actual == p.current()
-}
-
-// checksumHeader is the start of the table's first page.
-type checksumHeader struct {
+// tableHeader is the start of a blockTable's first page.
+type tableHeader struct {
 	flushCounter atomic.Uint64
-	// openBootID is the boot during which the store was opened, and zero once it is closed.
+	// openBootID is the boot during which an in-place store was opened, and zero once it is closed.
 	openBootID bootID
 }
 
-// checksumTable is a sparse file with a header page and a checksumPair per
-// block. Writers use a shared mapping, which costs no system call and survives
-// the death of the process. Readers use pread, because tmpfs allocates a page
-// even for a load from a mapped hole.
-type checksumTable struct {
+// blockTable is a sparse file with a header page and one word for each block,
+// which is 0 for a hole. It is accessed through a shared mapping, so a change
+// costs no system call and survives the death of the process, and the kernel
+// evicts the pages that are not in use.
+type blockTable[Entry ~uint64] struct {
 	file    file
 	mapping []byte
-	header  *checksumHeader
-	pairs   []checksumPair
+	header  *tableHeader
+	entries []Entry
 }
 
-func openChecksumTable(path string, storeSize uint64, isNew bool) (*checksumTable, error) {
-	file, err := openFile(path, creationFlags(isNew))
+func openBlockTable[Entry ~uint64](path string, storeSize uint64, previousSize uint64) (*blockTable[Entry], error) {
+	file, err := openFile(path, creationFlags(previousSize))
 	if err != nil {
 		return nil, err
 	}
-	pairCount := blockNumber((storeSize + regionSize - 1) / regionSize * blocksPerRegion)
-	if err := errors.Join(file.truncate(pairOffset(pairCount)), file.allocate(0, 0, blockSize)); err != nil {
+	if size, err := file.seek(0, io.SeekEnd); previousSize > 0 && size < computeEntryOffset(blockNumber(previousSize/blockSize)) {
+		return nil, errors.Join(fmt.Errorf("%s was truncated to %d bytes", path, size), err, file.close())
+	}
+	entryCount := blockNumber((storeSize + regionSize - 1) / regionSize * blocksPerRegion)
+	fileSize := computeEntryOffset(entryCount)
+	if err := errors.Join(file.truncate(fileSize), file.allocate(0, 0, blockSize)); err != nil {
 		return nil, errors.Join(err, file.close())
 	}
-	mapping, err := unix.Mmap(file.descriptor, 0, int(pairOffset(pairCount)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(file.descriptor, 0, int(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err == nil {
-		err = unix.Madvise(mapping, unix.MADV_RANDOM)
+		err = errors.Join(unix.Madvise(mapping, unix.MADV_RANDOM), file.disableReadahead())
 	}
 	if err != nil {
 		return nil, errors.Join(file.wrapError("mmap", err), file.close())
 	}
-	return &checksumTable{
+	return &blockTable[Entry]{
 		file:    file,
 		mapping: mapping,
-		header:  (*checksumHeader)(unsafe.Pointer(&mapping[0])),
-		pairs:   unsafe.Slice((*checksumPair)(unsafe.Pointer(&mapping[blockSize])), pairCount),
+		header:  (*tableHeader)(unsafe.Pointer(&mapping[0])),
+		entries: unsafe.Slice((*Entry)(unsafe.Pointer(&mapping[blockSize])), entryCount),
 	}, nil
 }
 
-func pairOffset(number blockNumber) int64 { return blockSize + int64(number)*checksumPairSize }
+func computeEntryOffset(number blockNumber) int64 { return blockSize + int64(number)*tableEntrySize }
 
 // accessMapping calls access, and turns the SIGBUS of a page that the file
 // system cannot allocate or read into an error.
-func (t *checksumTable) accessMapping(access func() error) (err error) {
+func (t *blockTable[Entry]) accessMapping(access func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
 		case interface{ Addr() uintptr }:
-			err = t.file.wrapError("access mapping of", unix.EIO)
+			err = unix.EIO
 			if measureSpace(t.file).AvailableBytes < regionSize {
-				err = t.file.wrapError("access mapping of", ErrNoSpace)
+				err = ErrNoSpace
 			}
+			err = t.file.wrapError("access mapping of", err)
 		default:
 			panic(recovered)
 		}
@@ -103,35 +86,28 @@ func (t *checksumTable) accessMapping(access func() error) (err error) {
 	return access()
 }
 
-func (t *checksumTable) readPairs(pairs []checksumPair, first blockNumber) error {
-	return t.file.readAt(unsafe.Slice((*byte)(unsafe.Pointer(&pairs[0])), len(pairs)*checksumPairSize), pairOffset(first))
+// readEntries bypasses the mapping, where tmpfs would allocate a page even for a load from a hole.
+func (t *blockTable[Entry]) readEntries(entries []Entry, first blockNumber) error {
+	return t.file.readAt(unsafe.Slice((*byte)(unsafe.Pointer(&entries[0])), len(entries)*tableEntrySize), computeEntryOffset(first))
 }
 
-// findRunEnd returns whether block first is allocated, and a later block up to which all are alike.
-func (t *checksumTable) findRunEnd(first blockNumber) (end blockNumber, isAllocated bool, err error) {
-	dataOffset, err := unix.Seek(t.file.descriptor, pairOffset(first), unix.SEEK_DATA)
-	switch {
-	case errors.Is(err, unix.ENXIO):
-		return blockNumber(len(t.pairs)), false, nil
-	case err != nil:
-		return 0, false, t.file.wrapError("seek", err)
-	case dataOffset > pairOffset(first):
-		return blockNumber((dataOffset - blockSize) / checksumPairSize), false, nil
+// seekEntry returns the first block from first whose page is in the file (SEEK_DATA) or is not (SEEK_HOLE).
+func (t *blockTable[Entry]) seekEntry(first blockNumber, whence int) (blockNumber, error) {
+	offset, err := t.file.seek(computeEntryOffset(first), whence)
+	return min(blockNumber((offset-blockSize)/tableEntrySize), blockNumber(len(t.entries))), err
+}
+
+// prefetchRegions starts reading the pages of regions, which are sorted.
+func (t *blockTable[Entry]) prefetchRegions(regions []uint32) {
+	for len(regions) > 0 {
+		count := 1
+		for count < min(len(regions), 32) && regions[count] == regions[0]+uint32(count) {
+			count++
+		}
+		offset := computeEntryOffset(blockNumber(regions[0]) * blocksPerRegion)
+		_ = unix.Fadvise(t.file.descriptor, offset, int64(count)*blockSize, unix.FADV_WILLNEED) // Only a hint.
+		regions = regions[count:]
 	}
-	var storage [blocksPerRegion]checksumPair
-	pairs := storage[first%blocksPerRegion:]
-	err = t.readPairs(pairs, first)
-	isAllocated = pairs[0] != 0
-	count := 1
-	for count < len(pairs) && (pairs[count] != 0) == isAllocated {
-		count++
-	}
-	return first + blockNumber(count), isAllocated, err
 }
 
-// releaseRegion frees the page of the region that starts at block first, which is all holes.
-func (t *checksumTable) releaseRegion(first blockNumber) error {
-	return t.file.punchHole(pairOffset(first), blockSize)
-}
-
-func (t *checksumTable) close() error { return errors.Join(unix.Munmap(t.mapping), t.file.close()) }
+func (t *blockTable[Entry]) close() error { return errors.Join(unix.Munmap(t.mapping), t.file.close()) }

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// logStore appends every change to a log, and finds blocks through an index.
+//
+// A Write is copied into the open record, in memory. The committer writes all
+// waiting records with O_DIRECT, syncs once, and only then applies their
+// changes to the index. The index is a mapped file that the kernel writes back
+// whenever it likes, so after a power loss each entry may be stale, but none
+// points at data that was not durable. A checkpoint syncs the index and
+// records a position in the log; replaying the records after it repairs every
+// stale entry.
+//
+// The log file is divided into segments. One is reused once the index no
+// longer points into it and nothing pins it: not a read, nor the cleaner, nor
+// a possible replay. Overwriting a used segment costs no file system metadata
+// and is twice as fast as writing a new one. The cleaner empties segments that
+// are mostly obsolete by copying their live blocks to segments of its own,
+// which keeps cold data apart from hot data.
+type logStore struct {
+	options Options
+	log     file
+	index   *blockTable[location]
+	writer  fileWriter
+	regionLocks
+
+	// stopMaintenance returns once runMaintenance has.
+	stopMaintenance     func()
+	maintenanceRequests chan struct{}
+	committer           sync.WaitGroup
+
+	// mutex guards the entries of index and everything below.
+	mutex sync.Mutex
+	// commitNeeded wakes the committer. spaceChanged wakes those who wait for a record or a segment.
+	commitNeeded, spaceChanged sync.Cond
+	writeCache
+	segments segmentTable
+	// indexedRegions have a page in the index file. All others are holes.
+	indexedRegions roaring.Bitmap
+	// durable describes the last record that the index reflects. It has no changes.
+	durable    recordHeader
+	statistics Statistics
+	failure    error
+	isClosing  bool
+}
+
+// fileWriter performs the operations whose order decides what survives a
+// power loss. Crash tests replace it.
+type fileWriter struct {
+	writeAt  func(target file, data []byte, offset int64) error
+	allocate func(target file, mode uint32, offset, length int64) error
+	sync     func(target file) error
+}
+
+var osFileWriter = fileWriter{writeAt: file.writeAt, allocate: file.allocate, sync: file.sync}
+
+func openLogStore(options Options, previousSize uint64, writer fileWriter) (Store, error) {
+	flags := creationFlags(previousSize)
+	if !IsMemoryBacked(options.Directory) {
+		flags |= unix.O_DIRECT
+	}
+	log, err := openFile(filepath.Join(options.Directory, "log"), flags)
+	if err != nil {
+		return nil, err
+	}
+	index, err := openBlockTable[location](filepath.Join(options.Directory, "index"), options.Size, previousSize)
+	if err != nil {
+		return nil, errors.Join(err, log.close())
+	}
+	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
+	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
+	s.cachedBlocks = map[blockNumber]cachedBlock{}
+	if err := index.accessMapping(func() error { return s.recoverState(previousSize) }); err != nil {
+		return nil, errors.Join(err, log.close(), index.close())
+	}
+	s.committer.Go(s.runCommitter)
+	stop := make(chan struct{})
+	go s.runMaintenance(stop)
+	s.stopMaintenance = sync.OnceFunc(func() { stop <- struct{}{} })
+	return s, nil
+}
+
+func (s *logStore) Size() uint64 { return s.options.Size }
+
+func (s *logStore) FlushCounter() base.FlushCounter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.durable.counter
+}
+
+func (s *logStore) Statistics() Statistics {
+	statistics := measureSpace(s.log, s.index.file)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	statistics.SyncCount, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.RelocatedBytes
+	return statistics
+}
+
+// accessIndex calls access with s.mutex held, unless the store has failed.
+func (s *logStore) accessIndex(access func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	return s.index.accessMapping(access)
+}
+
+// recordFailure fails the store if err is not nil. The caller holds s.mutex.
+func (s *logStore) recordFailure(err error) {
+	if err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("%w: %s", ErrFailed, err.Error()) // Even for ENOSPC, the store is not usable.
+		s.options.Logger.Error("the store has failed", "directory", s.options.Directory, "error", err)
+		s.spaceChanged.Broadcast()
+	}
+}
+
+func (s *logStore) Close() error {
+	s.stopMaintenance()
+	err := s.checkpointAll()
+	s.mutex.Lock()
+	s.isClosing = true
+	s.commitNeeded.Signal()
+	s.mutex.Unlock()
+	s.committer.Wait()
+	return errors.Join(err, s.log.close(), s.index.close())
+}

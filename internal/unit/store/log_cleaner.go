@@ -1,0 +1,230 @@
+package store
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxVictimCount segments are read in parallel, because each read waits behind the writers.
+	maxVictimCount = 16
+	// maxReadGap obsolete blocks cost about as much to read as one more request.
+	maxReadGap = 6
+	// coldBlocksPerSegment is a lower bound that leaves room for record headers.
+	coldBlocksPerSegment = slotsPerSegment - 8
+)
+
+// cleaner copies the live blocks of mostly obsolete segments to cold segments.
+// Those are not part of the replayed log: the copies are made durable first,
+// and then announced by changeRelocate in ordinary records. A block is copied
+// with its checksum, unverified, so a corrupt one stays detectable.
+type cleaner struct {
+	store   *logStore
+	victims [maxVictimCount]victim
+	// head is where the next cold record goes, in a pinned segment, or 0.
+	head slot
+	// pinned are the segments to unpin when the round ends.
+	pinned []segmentNumber
+}
+
+// victim is a segment that is being cleaned.
+type victim struct {
+	number segmentNumber
+	// content has the segment's layout. The blocks from loadedIndex on have been read.
+	content     []byte
+	loadedIndex int
+	liveBlocks  []liveBlock
+}
+
+type liveBlock struct {
+	number         blockNumber
+	source, target location
+	data           []byte
+}
+
+func (c *cleaner) releaseBuffers() { clear(c.victims[:]) }
+
+// cleanSegments runs one round, and reports whether it found a victim.
+func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
+	victims := c.selectVictims()
+	if len(victims) == 0 {
+		return false, nil
+	}
+	defer c.finishRound()
+	var group errgroup.Group
+	for index := range victims {
+		group.Go(func() error { return c.store.loadVictim(&victims[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	var blocks []liveBlock
+	for _, loaded := range victims {
+		blocks = append(blocks, loaded.liveBlocks...)
+	}
+	slices.SortFunc(blocks, func(first, second liveBlock) int { return cmp.Compare(first.number, second.number) })
+	if err := c.copyBlocks(blocks); err != nil {
+		return false, err
+	}
+	if err := c.store.relocateBlocks(blocks); err != nil {
+		return false, err
+	}
+	c.store.requestMaintenance()
+	return true, nil
+}
+
+// selectVictims pins the best segments whose live blocks fit in the free ones.
+func (c *cleaner) selectVictims() []victim {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	t, liveCount := &c.store.segments, 0
+	ranked := t.rankVictims(rand.IntN(len(t.states)))
+	for _, number := range ranked[:min(maxVictimCount, (len(ranked)+7)/8)] {
+		liveCount += int(t.states[number].liveCount)
+		neededCount := (liveCount + coldBlocksPerSegment - 1) / coldBlocksPerSegment
+		if neededCount >= len(t.free) { // One more is for the records that announce the copies.
+			break
+		}
+		t.promisedCount = neededCount
+		t.addPins(number, 1)
+		c.victims[len(c.pinned)].number = number
+		c.pinned = append(c.pinned, number)
+	}
+	return c.victims[:len(c.pinned)]
+}
+
+func (c *cleaner) finishRound() {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	for _, number := range c.pinned {
+		c.store.segments.addPins(number, -1)
+	}
+	c.pinned, c.store.segments.promisedCount = nil, 0
+}
+
+// loadVictim finds and reads the live blocks of v.
+func (s *logStore) loadVictim(v *victim) error {
+	if v.content == nil {
+		v.content = newAlignedBuffer(segmentSize)
+	}
+	candidates, err := s.readWrittenBlocks(v)
+	if err != nil {
+		return err
+	}
+	if err := s.accessIndex(func() error { s.findLiveBlocks(v, candidates); return nil }); err != nil {
+		return err
+	}
+	var reads []diskRead
+	for _, block := range v.liveBlocks {
+		if int(block.source.slot()%slotsPerSegment) < v.loadedIndex {
+			reads = appendRead(reads, block.data, block.source.slot(), maxReadGap)
+		}
+	}
+	return s.performReads(reads)
+}
+
+// readWrittenBlocks returns the blocks that the records of v wrote, up to the first invalid header.
+func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err error) {
+	v.loadedIndex = slotsPerSegment
+	for index, headerCount := 0, 0; index < slotsPerSegment; headerCount++ {
+		position := v.number.firstSlot() + slot(index)
+		if index < v.loadedIndex {
+			buffer := sliceBlock(v.content, index)
+			if headerCount > 4+index/32 { // The records are small: one read of the rest is faster.
+				buffer, v.loadedIndex = v.content[index*blockSize:], index
+			}
+			if err := s.log.readAt(buffer, position.offset()); err != nil {
+				return nil, err
+			}
+		}
+		header, isValid := decodeRecordHeader(sliceBlock(v.content, index), position)
+		if !isValid {
+			break
+		}
+		index++
+		for _, c := range header.changes {
+			if c.kind == changeWrite {
+				written, index = append(written, c.block), index+1
+			}
+		}
+	}
+	slices.Sort(written)
+	return slices.Compact(written), nil
+}
+
+// findLiveBlocks sets v.liveBlocks, in slot order. Only the index is trusted:
+// if candidates miss a block, a header is corrupt and the whole index is searched.
+func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
+	addIfLive := func(number blockNumber) {
+		if number >= blockNumber(len(s.index.entries)) {
+			return
+		}
+		if stored := s.index.entries[number]; stored.slot().segment() == v.number {
+			data := sliceBlock(v.content, int(stored.slot()%slotsPerSegment))
+			v.liveBlocks = append(v.liveBlocks, liveBlock{number: number, source: stored, data: data})
+		}
+	}
+	v.liveBlocks = v.liveBlocks[:0]
+	for _, number := range candidates {
+		addIfLive(number)
+	}
+	if state := &s.segments.states[v.number]; len(v.liveBlocks) < int(state.liveCount) {
+		v.liveBlocks = v.liveBlocks[:0]
+		for _, region := range s.indexedRegions.ToArray() {
+			for index := range blockNumber(blocksPerRegion) {
+				addIfLive(blockNumber(region)*blocksPerRegion + index)
+			}
+		}
+		state.liveCount = int32(len(v.liveBlocks))
+	}
+	slices.SortFunc(v.liveBlocks, func(first, second liveBlock) int { return cmp.Compare(first.source, second.source) })
+}
+
+// copyBlocks durably writes blocks to cold segments and sets their targets.
+func (c *cleaner) copyBlocks(blocks []liveBlock) error {
+	for cold := newRecord(); len(blocks) > 0; {
+		if c.head == 0 {
+			c.head = c.takePromisedSegment().firstSlot()
+		}
+		for cold.reset(logPosition{slot: c.head}); len(blocks) > 0 && !cold.isFull(); blocks = blocks[1:] {
+			_, blocks[0].target = cold.appendBlock(blocks[0].number, blocks[0].data, blocks[0].source.checksum())
+		}
+		if err := c.store.writeRecord(cold); err != nil {
+			return err
+		}
+		if c.head = cold.getEndSlot(); c.head.isSegmentEnd() {
+			c.head, c.pinned = 0, append(c.pinned, cold.position.slot.segment())
+		}
+	}
+	return c.store.writer.sync(c.store.log)
+}
+
+func (c *cleaner) takePromisedSegment() segmentNumber {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	c.store.segments.promisedCount--
+	return c.store.segments.takeFree()
+}
+
+// relocateBlocks points each block that has not changed meanwhile at its target, and waits for the index.
+func (s *logStore) relocateBlocks(blocks []liveBlock) error {
+	for _, block := range blocks {
+		err := s.accessIndex(func() error {
+			s.segments.promisedCount = 0
+			open, err := s.acquireRecord(cleanerReserve)
+			if _, stored := s.findBlock(block.number); err == nil && stored == block.source {
+				open.changes = append(open.changes, change{kind: changeRelocate, block: block.number, blockCount: 1, location: block.target})
+			}
+			s.statistics.RelocatedBytes += blockSize
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	_, err := Sync(s)
+	return err
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+func (s *logStore) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.openRecord == nil && len(s.sealedRecords) == 0 && s.failure == nil {
+		return s.durable.counter, true
+	}
+	s.waiters = append(s.waiters, waiter)
+	s.commitNeeded.Signal()
+	return 0, false
+}
+
+func (s *logStore) runCommitter() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var waiters []FlushWaiter
+	for len(s.waiters) > 0 || !s.isClosing {
+		if len(s.waiters) == 0 && len(s.sealedRecords) == 0 {
+			s.commitNeeded.Wait()
+			continue
+		}
+		waiters, s.waiters = s.waiters, waiters[:0]
+		if len(waiters) > 0 && s.openRecord != nil {
+			s.sealRecord()
+		}
+		if len(s.sealedRecords) > 0 {
+			s.commitRecords()
+		}
+		counter, failure := s.durable.counter, s.failure
+		runUnlocked(&s.mutex, func() { completeFlushes(waiters, counter, failure) })
+	}
+}
+
+// commitRecords makes the sealed records durable and moves them to the index. It releases s.mutex meanwhile.
+func (s *logStore) commitRecords() {
+	records, durableCounter, err := s.sealedRecords, s.durable.counter, s.failure
+	runUnlocked(&s.mutex, func() {
+		if err == nil {
+			err = s.persistRecords(records, durableCounter)
+		}
+		for index := 0; index < len(records) && err == nil; index++ {
+			err = s.accessIndex(func() error { return s.retireRecord(records[index]) })
+		}
+	})
+	s.recordFailure(err)
+	s.statistics.SyncCount++
+	s.spareRecords = append(s.spareRecords, records...)
+	s.sealedRecords = slices.Delete(s.sealedRecords, 0, len(records))
+	s.spaceChanged.Broadcast()
+}
+
+func (s *logStore) persistRecords(records []*record, durableCounter base.FlushCounter) error {
+	for _, sealed := range records {
+		sealed.durableCounter = durableCounter
+		if err := s.writeRecord(sealed); err != nil {
+			return err
+		}
+	}
+	return s.writer.sync(s.log)
+}
+
+func (s *logStore) writeRecord(r *record) error {
+	r.encode(r.content)
+	return s.writer.writeAt(s.log, r.content, r.position.slot.offset())
+}
+
+// retireRecord moves the changes of a durable record from the write cache to the index.
+func (s *logStore) retireRecord(r *record) error {
+	for _, c := range r.changes {
+		for number := c.block; number < c.block+blockNumber(c.blockCount); number++ {
+			if s.cachedBlocks[number].record == r {
+				delete(s.cachedBlocks, number)
+			}
+		}
+	}
+	return s.applyRecord(r.recordHeader)
+}
+
+// applyRecord updates the index with a durable record.
+func (s *logStore) applyRecord(header recordHeader) error {
+	for _, c := range header.changes {
+		if err := validateRange(base.NewRange(c.block.offset(), uint64(c.blockCount)*blockSize), s.options.Size); err != nil {
+			return err
+		}
+		entries := s.index.entries[c.block:][:c.blockCount]
+		for index, previous := range entries {
+			// A long Deallocate is invisible until here, so a relocation may follow it.
+			if previous == c.location || c.kind == changeRelocate && previous.slot() == 0 {
+				continue
+			}
+			entries[index] = c.location
+			s.segments.addLiveBlocks(c.location, 1)
+			s.segments.addLiveBlocks(previous, -1)
+		}
+	}
+	s.durable = recordHeader{next: header.next, counter: header.counter}
+	s.index.header.flushCounter.Store(uint64(header.counter))
+	s.segments.replayRecordCount++
+	return nil
+}

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// A store that takes no segment for idleInterval returns its free ones to the file system.
+	idleInterval = 2 * time.Second
+	// A checkpoint is due after this many records, each of which costs one read at recovery.
+	maxReplayRecordCount = 8192
+	minSpareSegmentCount = 16
+)
+
+func (s *logStore) requestMaintenance() {
+	select {
+	case s.maintenanceRequests <- struct{}{}:
+	default:
+	}
+}
+
+// runMaintenance keeps segments free for writers and bounds the size of the
+// log. It does one thing at a time, so when cleaning cannot keep up, writers
+// run out of free segments and wait for it.
+func (s *logStore) runMaintenance(stop <-chan struct{}) {
+	ticker := time.NewTicker(idleInterval)
+	defer ticker.Stop()
+	cleaner := cleaner{store: s}
+	for hasRequests := false; ; {
+		isIdle := false
+		select {
+		case <-stop:
+			return
+		case <-s.maintenanceRequests:
+			hasRequests = true
+		case <-ticker.C:
+			isIdle, hasRequests = !hasRequests, false
+		}
+		err := s.maintainSpace(&cleaner, isIdle)
+		s.mutex.Lock()
+		if errors.Is(err, ErrNoSpace) {
+			s.segments.shortageCount++
+		} else {
+			s.recordFailure(err)
+		}
+		s.spaceChanged.Broadcast()
+		s.mutex.Unlock()
+	}
+}
+
+// spaceDemand compares the state of the log with its targets, in segments.
+type spaceDemand struct {
+	missingFreeCount int // Negative for a surplus.
+	growthLimit      int // Negative if the log is too large.
+	isCheckpointDue  bool
+}
+
+func (s *logStore) measureDemand(isIdle bool) spaceDemand {
+	availableCount := int(measureSpace(s.log).AvailableBytes / segmentSize)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := &s.segments
+	liveCount := int(t.liveBlockCount / slotsPerSegment)
+	// Spare space shrinks as the file system fills, whoever fills it.
+	spareCount := min(int(float64(liveCount)*s.options.SpareRatio), max(availableCount/2, liveCount/4))
+	spareCount = max(spareCount, minSpareSegmentCount)
+	return spaceDemand{
+		missingFreeCount: t.computeFreeTarget() - len(t.free),
+		growthLimit:      liveCount + spareCount + t.computeFreeTarget() - t.countAllocated(),
+		isCheckpointDue: len(t.replayable) > spareCount/2 || t.replayRecordCount > maxReplayRecordCount ||
+			isIdle && (t.replayRecordCount > 0 || s.openRecord != nil),
+	}
+}
+
+func (s *logStore) maintainSpace(cleaner *cleaner, isIdle bool) error {
+	if s.measureDemand(isIdle).isCheckpointDue {
+		if err := s.checkpointAll(); err != nil {
+			return err
+		}
+	}
+	// The tolerance keeps a log at its limit from releasing and allocating in turn.
+	const shrinkTolerance = 2 * maxVictimCount
+	switch demand := s.measureDemand(isIdle); {
+	case demand.missingFreeCount > 0:
+		return s.supplySegments(cleaner, demand)
+	case demand.growthLimit < -shrinkTolerance:
+		if err := s.releaseSegments(min(-demand.missingFreeCount, -demand.growthLimit)); err != nil {
+			return err
+		}
+		_, err := cleaner.cleanSegments()
+		return err
+	case isIdle:
+		cleaner.releaseBuffers()
+		return s.releaseSegments(-demand.missingFreeCount)
+	default:
+		return nil
+	}
+}
+
+// supplySegments frees or allocates segments in the cheapest way that works.
+func (s *logStore) supplySegments(cleaner *cleaner, demand spaceDemand) error {
+	if demand.growthLimit > 0 {
+		if err := s.allocateSegments(min(demand.missingFreeCount, demand.growthLimit)); !errors.Is(err, ErrNoSpace) {
+			return err
+		}
+	}
+	if hasCleaned, err := cleaner.cleanSegments(); hasCleaned || err != nil {
+		return err
+	}
+	if err := s.checkpointAll(); err != nil || s.measureDemand(false).missingFreeCount <= 0 {
+		return err
+	}
+	if hasCleaned, err := cleaner.cleanSegments(); hasCleaned || err != nil {
+		return err
+	}
+	return s.allocateSegments(1)
+}
+
+func (s *logStore) allocateSegments(count int) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for t := &s.segments; count > 0; count-- {
+		if len(t.unallocated) == 0 {
+			if len(t.states) == maxSegmentCount {
+				return s.log.wrapError("extend", ErrNoSpace)
+			}
+			t.unallocated, t.states = append(t.unallocated, segmentNumber(len(t.states))), append(t.states, segment{})
+		}
+		number := t.unallocated[len(t.unallocated)-1]
+		runUnlocked(&s.mutex, func() { err = s.writer.allocate(s.log, 0, number.firstSlot().offset(), segmentSize) })
+		if err != nil {
+			return err
+		}
+		t.free = append(t.free, popLast(&t.unallocated))
+		s.spaceChanged.Broadcast()
+	}
+	return nil
+}
+
+func (s *logStore) releaseSegments(count int) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for t := &s.segments; count > 0 && len(t.free) > t.computeFreeTarget() && err == nil; count-- {
+		number := popLast(&t.free)
+		runUnlocked(&s.mutex, func() { err = s.writer.allocate(s.log, punchHoleMode, number.firstSlot().offset(), segmentSize) })
+		t.unallocated = append(t.unallocated, number)
+	}
+	return err
+}
+
+// checkpointAll flushes the store and moves the checkpoint to the end of the log.
+func (s *logStore) checkpointAll() error {
+	if _, err := Sync(s); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := &s.segments
+	checkpoint, recordCount := s.durable, t.replayRecordCount
+	if recordCount == 0 {
+		return nil
+	}
+	var err error
+	if runUnlocked(&s.mutex, func() { err = s.writeCheckpoint(checkpoint) }); err != nil {
+		s.recordFailure(err) // The kernel has dropped the pages that it could not write.
+		return s.failure
+	}
+	t.replayRecordCount -= recordCount
+	for ; t.replayable[0] != checkpoint.next.slot.segment(); t.replayable = t.replayable[1:] {
+		t.addPins(t.replayable[0], -1)
+	}
+	return nil
+}
+
+// writeCheckpoint makes the index durable, and then stores checkpoint as the record in slot 0.
+func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
+	if err := s.writer.sync(s.index.file); err != nil {
+		return err
+	}
+	return s.persistRecords([]*record{{checkpoint, newAlignedBuffer(blockSize)}}, checkpoint.counter)
+}

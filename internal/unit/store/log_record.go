@@ -1,0 +1,131 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"unsafe"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const (
+	slotsPerSegment = 1024
+	segmentSize     = slotsPerSegment * blockSize
+
+	recordHeaderSize    = 48
+	encodedChangeSize   = 16
+	maxChangesPerRecord = (blockSize - recordHeaderSize) / encodedChangeSize
+	maxRecordSize       = (1 + maxChangesPerRecord) * blockSize
+)
+
+// slot is the index of a block in the log file. Slot 0 holds the checkpoint.
+type slot uint32
+
+// segmentNumber is the index of a segment in the log file. Segment 0 holds only the checkpoint.
+type segmentNumber uint32
+
+func (s slot) offset() int64          { return int64(s) * blockSize }
+func (s slot) segment() segmentNumber { return segmentNumber(s / slotsPerSegment) }
+
+// countRecordCapacity returns how many data blocks fit in a record that starts at s.
+func (s slot) countRecordCapacity() int {
+	return min(maxChangesPerRecord, slotsPerSegment-1-int(s%slotsPerSegment))
+}
+
+// isSegmentEnd reports whether no record fits after one that ends at s.
+func (s slot) isSegmentEnd() bool { return s%slotsPerSegment == 0 || s.countRecordCapacity() == 0 }
+
+func (n segmentNumber) firstSlot() slot { return slot(n) * slotsPerSegment }
+
+// location is the index entry of a block: its slot and its checksum.
+type location uint64
+
+const (
+	holeLocation location = 0
+	// invalidLocation is that of a block after InvalidateBlock.
+	invalidLocation location = 1
+)
+
+func newLocation(position slot, sum checksum) location { return location(position)<<32 | location(sum) }
+
+func (l location) slot() slot         { return slot(l >> 32) }
+func (l location) checksum() checksum { return checksum(l) }
+
+type changeKind uint8
+
+const (
+	// changeWrite points a block at data in the same record.
+	changeWrite changeKind = iota
+	// changeRelocate points a block at a copy that the cleaner has made durable.
+	changeRelocate
+	// changeDeallocate gives blocks of one region a location without a slot.
+	changeDeallocate
+)
+
+// change is one update of the index.
+type change struct {
+	kind       changeKind
+	block      blockNumber
+	blockCount uint16 // 1, except for changeDeallocate.
+	location   location
+}
+
+// logPosition says where a record starts, and how to recognize it.
+type logPosition struct {
+	slot slot
+	// recordID is random, so neither an earlier record nor stored data in a reused segment can have it.
+	recordID uint64
+}
+
+// recordHeader is the first block of a record. The data of its writes follows it.
+type recordHeader struct {
+	position, next logPosition
+	// counter is the store's flush counter once the record is durable.
+	counter base.FlushCounter
+	// durableCounter is the counter of a record that was durable before this one was written.
+	durableCounter base.FlushCounter
+	changes        []change
+}
+
+// encode fills block. The checksum covers only the bytes in use, so a header
+// without changes lies in one sector and cannot be torn.
+func (h *recordHeader) encode(block []byte) {
+	order := binary.LittleEndian
+	encoded := order.AppendUint32(block[:crc32.Size], uint32(len(h.changes)))
+	for _, position := range [...]logPosition{h.position, h.next} {
+		encoded = order.AppendUint64(order.AppendUint32(encoded, uint32(position.slot)), position.recordID)
+	}
+	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(h.counter)), uint64(h.durableCounter))
+	for _, c := range h.changes {
+		encoded = order.AppendUint64(encoded, uint64(c.block)<<24|uint64(c.blockCount)<<8|uint64(c.kind))
+		encoded = order.AppendUint64(encoded, uint64(c.location))
+	}
+	order.PutUint32(block, uint32(computeChecksum(encoded[crc32.Size:])))
+	clear(block[len(encoded):blockSize])
+}
+
+// decodeRecordHeader reports whether block, which was read from position, is an intact header.
+func decodeRecordHeader(block []byte, position slot) (h recordHeader, isValid bool) {
+	order := binary.LittleEndian
+	end := recordHeaderSize + uint64(order.Uint32(block[4:]))*encodedChangeSize
+	if end > blockSize || checksum(order.Uint32(block)) != computeChecksum(block[crc32.Size:end]) {
+		return h, false
+	}
+	h.position = logPosition{slot(order.Uint32(block[8:])), order.Uint64(block[12:])}
+	h.next = logPosition{slot(order.Uint32(block[20:])), order.Uint64(block[24:])}
+	h.counter, h.durableCounter = base.FlushCounter(order.Uint64(block[32:])), base.FlushCounter(order.Uint64(block[40:]))
+	for encoded := block[recordHeaderSize:end]; len(encoded) > 0; encoded = encoded[encodedChangeSize:] {
+		word := order.Uint64(encoded)
+		h.changes = append(h.changes, change{
+			kind: changeKind(word), blockCount: uint16(word >> 8), block: blockNumber(word >> 24),
+			location: location(order.Uint64(encoded[8:])),
+		})
+	}
+	return h, h.position.slot == position
+}
+
+// newAlignedBuffer returns memory that O_DIRECT accepts.
+func newAlignedBuffer(size int) []byte {
+	buffer := make([]byte, size+blockSize)
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%blockSize:][:size]
+}

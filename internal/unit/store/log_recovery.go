@@ -1,0 +1,153 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// recoverState replays the log into the index, and rebuilds the state in memory.
+func (s *logStore) recoverState(previousSize uint64) (err error) {
+	if previousSize == 0 {
+		s.durable.next.slot = segmentNumber(1).firstSlot()
+		err = s.writer.allocate(s.log, 0, segmentSize, 2*segmentSize)
+	} else {
+		err = s.replayLog()
+	}
+	if err != nil {
+		return err
+	}
+	// A new record ID disowns whatever a torn commit left at the head.
+	s.durable.next.recordID = rand.Uint64()
+	s.head, s.headCounter = s.durable.next, s.durable.counter+1
+	if err := s.writeCheckpoint(s.durable); err != nil {
+		return err
+	}
+	return s.rebuildSegments()
+}
+
+func (s *logStore) replayLog() error {
+	// A killed process may have left records that are readable but not durable.
+	if err := s.writer.sync(s.log); err != nil {
+		return err
+	}
+	headers, err := s.readHeaderChain()
+	if err != nil {
+		return err
+	}
+	if len(headers) == 0 {
+		return errors.New("the checkpoint of the log is corrupt")
+	}
+	last := headers[len(headers)-1]
+	durableCounter := max(last.durableCounter, base.FlushCounter(s.index.header.flushCounter.Load()))
+	if last.counter < durableCounter {
+		return fmt.Errorf("the log is corrupt: it ends at flush counter %d, but %d was durable", last.counter, durableCounter)
+	}
+	for _, header := range headers {
+		// In a record that was durable, a bad block is corruption, which Read reports.
+		if header.counter > durableCounter {
+			if isTorn, err := s.isRecordTorn(header); isTorn || err != nil {
+				return err
+			}
+		}
+		if err := s.applyRecord(header); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readHeaderChain returns the checkpoint and the records that follow it.
+func (s *logStore) readHeaderChain() (headers []recordHeader, err error) {
+	block := newAlignedBuffer(blockSize)
+	for position := (logPosition{}); ; {
+		if err := s.log.readAt(block, position.slot.offset()); err != nil {
+			return nil, err
+		}
+		header, isValid := decodeRecordHeader(block, position.slot)
+		if !isValid || header.position != position {
+			return headers, nil
+		}
+		headers, position = append(headers, header), header.next
+	}
+}
+
+func (s *logStore) isRecordTorn(header recordHeader) (bool, error) {
+	var locations []location
+	for _, c := range header.changes {
+		if c.kind == changeWrite {
+			locations = append(locations, c.location)
+		}
+	}
+	err := s.readLocations(make([]byte, len(locations)*blockSize), 0, locations)
+	if _, isTorn := errors.AsType[*ChecksumError](err); isTorn {
+		return true, nil
+	}
+	return false, err
+}
+
+func (s *logStore) rebuildSegments() error {
+	logSize, err := s.log.seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	t := &s.segments
+	*t = segmentTable{states: make([]segment, logSize/segmentSize), replayable: []segmentNumber{s.head.slot.segment()}}
+	if int(s.head.slot.segment()) >= len(t.states) {
+		return fmt.Errorf("the log was truncated to %d bytes", logSize)
+	}
+	t.states[s.head.slot.segment()].pinCount = 1
+	if err := s.scanIndex(); err != nil {
+		return err
+	}
+	for number := segmentNumber(len(t.states) - 1); number > 0; number-- {
+		if t.states[number].isUsed() {
+			continue
+		}
+		dataOffset, err := s.log.seek(number.firstSlot().offset(), unix.SEEK_DATA)
+		if err != nil {
+			return err
+		}
+		if dataOffset < (number + 1).firstSlot().offset() {
+			t.free = append(t.free, number)
+		} else {
+			t.unallocated = append(t.unallocated, number)
+		}
+	}
+	if err := s.allocateSegments(1 - len(t.free)); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	return nil
+}
+
+// scanIndex counts the live blocks of each segment and fills indexedRegions.
+func (s *logStore) scanIndex() error {
+	for end := blockNumber(0); end < blockNumber(len(s.index.entries)); {
+		start, dataError := s.index.seekEntry(end, unix.SEEK_DATA)
+		next, holeError := s.index.seekEntry(start, unix.SEEK_HOLE)
+		if err := errors.Join(dataError, holeError); err != nil {
+			return err
+		}
+		end = next
+		s.indexedRegions.AddRange(uint64(start.region()), uint64((end + blocksPerRegion - 1).region()))
+	}
+	const prefetchDistance = 1024
+	regions, t := s.indexedRegions.ToArray(), &s.segments
+	for index, region := range regions {
+		if index%prefetchDistance == 0 {
+			s.index.prefetchRegions(regions[index:min(index+prefetchDistance, len(regions))])
+		}
+		for _, stored := range s.index.entries[blockNumber(region)*blocksPerRegion:][:blocksPerRegion] {
+			if number := stored.slot().segment(); number != 0 && int(number) < len(t.states) {
+				t.states[number].liveCount++
+				t.liveBlockCount++
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A caller takes a free segment only if more than its reserve are available,
+// so a full store can still record a Deallocate, and then clean.
+const (
+	cleanerReserve      = 0
+	deallocationReserve = 2
+	writeReserve        = 3
+)
+
+const (
+	maxSegmentCount = 1<<32/slotsPerSegment - 1
+	// maxVictimLiveCount keeps the cleaner from copying a segment for next to nothing.
+	maxVictimLiveCount = slotsPerSegment * 9 / 10
+	// victimSampleSize bounds the candidates that one round of cleaning compares.
+	victimSampleSize = 2048
+)
+
+// segment is the state of one segment. It is free or unallocated unless it has a live block or a pin.
+type segment struct {
+	liveCount, pinCount int32
+	// takenAt is segmentTable.takenCount when the segment was last taken.
+	takenAt uint64
+}
+
+func (s *segment) isUsed() bool { return s.liveCount > 0 || s.pinCount > 0 }
+
+// segmentTable tracks the space of the log file. It is rebuilt from the index at Open.
+type segmentTable struct {
+	states []segment
+	// Free segments have disk space; unallocated ones are holes.
+	free, unallocated []segmentNumber
+	// replayable are the pinned segments from the checkpoint to the head, in log order.
+	replayable        []segmentNumber
+	replayRecordCount int
+
+	liveBlockCount int64
+	takenCount     uint64
+	// promisedCount free segments are set aside for the round of cleaning in progress.
+	promisedCount int
+	// shortageCount counts the times that neither growing nor cleaning gave a free segment.
+	shortageCount uint64
+}
+
+// contains reports whether stored is neither a hole nor a corrupt index entry.
+func (t *segmentTable) contains(stored location) bool {
+	number := stored.slot().segment()
+	return number != 0 && int(number) < len(t.states) && t.states[number].isUsed()
+}
+
+func (t *segmentTable) addLiveBlocks(stored location, count int32) {
+	if t.contains(stored) {
+		t.liveBlockCount += int64(count)
+		t.states[stored.slot().segment()].liveCount += count
+		t.freeIfUnused(stored.slot().segment())
+	}
+}
+
+func (t *segmentTable) addPins(number segmentNumber, count int32) {
+	t.states[number].pinCount += count
+	t.freeIfUnused(number)
+}
+
+func (t *segmentTable) freeIfUnused(number segmentNumber) {
+	if !t.states[number].isUsed() {
+		t.free = append(t.free, number)
+	}
+}
+
+// takeFree returns a free segment with one pin.
+func (t *segmentTable) takeFree() segmentNumber {
+	number := popLast(&t.free)
+	t.takenCount++
+	t.states[number] = segment{pinCount: 1, takenAt: t.takenCount}
+	return number
+}
+
+func (t *segmentTable) countAvailable() int { return len(t.free) - t.promisedCount }
+func (t *segmentTable) countAllocated() int { return len(t.states) - 1 - len(t.unallocated) }
+
+// computeFreeTarget returns enough free segments to last writers through one round of cleaning.
+func (t *segmentTable) computeFreeTarget() int {
+	return writeReserve + 2 + min((t.countAllocated()-len(t.free))/16, 2*maxVictimCount)
+}
+
+// rankVictims returns segments that are worth cleaning, best first, from a
+// sample that begins at start. The score is the cost-benefit ratio of
+// Rosenblum and Ousterhout's log-structured file system: an old segment is
+// cleaned at a higher utilization, because waiting will not empty it.
+func (t *segmentTable) rankVictims(start int) (victims []segmentNumber) {
+	for index := 0; index < len(t.states) && len(victims) < victimSampleSize; index++ {
+		number := (start + index) % len(t.states)
+		if state := t.states[number]; state.pinCount == 0 && state.liveCount > 0 && state.liveCount <= maxVictimLiveCount {
+			victims = append(victims, segmentNumber(number))
+		}
+	}
+	computeScore := func(number segmentNumber) float64 {
+		state := t.states[number]
+		return float64(t.takenCount-state.takenAt+1) * float64(slotsPerSegment-state.liveCount) / float64(state.liveCount)
+	}
+	slices.SortFunc(victims, func(first, second segmentNumber) int { return cmp.Compare(computeScore(second), computeScore(first)) })
+	return victims
+}

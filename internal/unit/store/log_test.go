@@ -1,0 +1,187 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+var crashCount = flag.Int("crashes", 25, "number of power losses in TestLogSurvivesPowerLoss")
+
+var errSimulatedCrash = errors.New("simulated power loss")
+
+// crashingDisk is a fileWriter that loses power after a number of operations,
+// and can then revert any part of what was not synced.
+type crashingDisk struct {
+	t              *testing.T
+	mutex          sync.Mutex
+	operationCount int // Until the power loss.
+	syncedIndex    []byte
+	overwritten    []undoRecord // Of the log file, since its last sync.
+}
+
+func (d *crashingDisk) runOperation(operation func() error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.operationCount--; d.operationCount < 0 {
+		return errSimulatedCrash
+	}
+	return operation()
+}
+
+func (d *crashingDisk) writeAt(target file, data []byte, offset int64) error {
+	return d.runOperation(func() error {
+		previous := undoRecord{base.DeviceOffset(offset), make([]byte, len(data))}
+		d.overwritten = append(d.overwritten, previous)
+		return errors.Join(target.readAt(previous.data, offset), target.writeAt(data, offset))
+	})
+}
+
+func (d *crashingDisk) allocate(target file, mode uint32, offset, length int64) error {
+	return d.runOperation(func() error { return target.allocate(mode, offset, length) })
+}
+
+func (d *crashingDisk) sync(target file) error {
+	return d.runOperation(func() (err error) {
+		if filepath.Base(target.path) == "index" {
+			d.syncedIndex, err = os.ReadFile(target.path)
+		} else {
+			d.overwritten = nil
+		}
+		return err
+	})
+}
+
+func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
+	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}} {
+		target, err := openFile(filepath.Join(directory, name), 0)
+		checkError(d.t, err)
+		for _, record := range slices.Backward(records) {
+			checkError(d.t, record.revertSectors(random, func(sector []byte, offset base.DeviceOffset) error {
+				return target.writeAt(sector, int64(offset))
+			}))
+		}
+		checkError(d.t, target.close())
+	}
+}
+
+// createLogStore creates a closed store, and returns complete options for openLogStore.
+func createLogStore(t *testing.T, size uint64) Options {
+	options := Options{Directory: createMemoryDirectory(t), Size: size, Engine: EngineLog, SpareRatio: 0.2, Logger: slog.New(slog.DiscardHandler)}
+	withStore(t, options, func(Store) {})
+	return options
+}
+
+func TestLogSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	const size = 32 << 20
+	options, m := createLogStore(t, size), newModel(t, 1, base.DeviceRange{End: size})
+	random, relocatedBytes, lostCount := rand.New(rand.NewPCG(1, 1)), uint64(0), 0
+	for crashIndex := 0; crashIndex < *crashCount || relocatedBytes == 0 || lostCount == 0; crashIndex++ {
+		disk := &crashingDisk{t: t, operationCount: random.IntN(8 << random.IntN(7))}
+		if store, err := openLogStore(options, size, fileWriter{disk.writeAt, disk.allocate, disk.sync}); err == nil {
+			disk.mutex.Lock() // The power stays on during the verification.
+			lostCount += m.verifyAfterCrash(store)
+			disk.mutex.Unlock()
+			for m.applyChange(store) == nil {
+				if random.IntN(12) > 0 {
+					continue
+				}
+				if counter, err := Sync(store); err == nil {
+					m.counter = counter
+					m.markDurable()
+				}
+			}
+			relocatedBytes += store.Statistics().RelocatedBytes
+			if err := store.Close(); !strings.Contains(fmt.Sprint(err), errSimulatedCrash.Error()) {
+				t.Fatalf("Close returned %v, expected the simulated power loss", err)
+			}
+		} else if !errors.Is(err, errSimulatedCrash) {
+			t.Fatal(err)
+		}
+		disk.revertUnsynced(options.Directory, random)
+	}
+}
+
+func TestFullLogRecoversAfterDeallocation(t *testing.T) {
+	t.Parallel()
+	const size, diskSize, chunkSize = 128 << 20, 64 << 20, 64 << 10
+	options, writer := createLogStore(t, size), osFileWriter
+	writer.allocate = func(target file, mode uint32, offset, length int64) error {
+		if mode == 0 && measureSpace(target).UsedBytes >= diskSize {
+			return ErrNoSpace
+		}
+		return target.allocate(mode, offset, length)
+	}
+	store, err := openLogStore(options, size, writer)
+	checkError(t, err)
+	var end base.DeviceOffset
+	for chunk := make([]byte, chunkSize); err == nil; end += chunkSize {
+		err = store.Write(chunk, end)
+	}
+	if !errors.Is(err, ErrNoSpace) || end < diskSize/2 {
+		t.Fatalf("Write returned %v at offset %d, expected ErrNoSpace near %d", err, end, diskSize)
+	}
+	// This empties no segment, so only cleaning can make room.
+	for offset := base.DeviceOffset(0); offset < end; offset += 4 * chunkSize {
+		checkError(t, store.Deallocate(base.NewRange(offset, 3*chunkSize)))
+	}
+	m := newModel(t, 1, base.NewRange(end, 8<<20))
+	m.applyChanges(store, 2000)
+	m.verifyLatest(store)
+	checkError(t, store.Close())
+}
+
+func TestCleanerSurvivesCorruptHeaders(t *testing.T) {
+	t.Parallel()
+	const size = 32 << 20
+	options, coldModel := createLogStore(t, size), newModel(t, 1, base.DeviceRange{End: size / 2})
+	withStore(t, options, func(store Store) { coldModel.applyChanges(store, 500) })
+	log, err := openFile(filepath.Join(options.Directory, "log"), 0)
+	checkError(t, err)
+	logSize, _ := log.seek(0, io.SeekEnd)
+	for offset := int64(segmentSize); offset < logSize; offset += segmentSize {
+		checkError(t, log.writeAt(zeroBlock[:], offset))
+	}
+	checkError(t, log.close())
+	withStore(t, options, func(store Store) {
+		cleaner := cleaner{store: store.(*logStore)}
+		cleaner.store.stopMaintenance()
+		if hasCleaned, err := cleaner.cleanSegments(); !hasCleaned || err != nil || store.Statistics().RelocatedBytes == 0 {
+			t.Errorf("cleaning returned %t and %v, expected it to relocate blocks", hasCleaned, err)
+		}
+		coldModel.verifyLatest(store)
+	})
+}
+
+// The checkpoint is moved back, so that Open replays records that are known to be durable.
+func TestCorruptSavedRecordIsNotTakenForTorn(t *testing.T) {
+	t.Parallel()
+	for corruptSlot, expected := range []string{"the log is corrupt", "checksum mismatch"} {
+		options, checkpoint := createLogStore(t, regionSize), make([]byte, blockSize)
+		log, err := openFile(filepath.Join(options.Directory, "log"), 0)
+		checkError(t, err)
+		withStore(t, options, func(store Store) {
+			checkError(t, errors.Join(log.readAt(checkpoint, 0), store.Write(zeroBlock[:], 0)))
+		})
+		checkError(t, errors.Join(log.writeAt(checkpoint, 0), log.writeAt([]byte("corrupt"), slot(slotsPerSegment+corruptSlot).offset()), log.close()))
+		store, err := Open(options)
+		if err == nil {
+			err = errors.Join(store.Read(checkpoint, 0), store.Close())
+		}
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("got %v, expected %q", err, expected)
+		}
+	}
+}
