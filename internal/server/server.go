@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -38,17 +39,23 @@ type server struct {
 	store    *metastore.Store
 	raft     *replication.Node
 	nfs      *nfsd.Server
+	// restoredTerm is the term of the restore file, or 0 without one.
+	restoredTerm base.Term
 
 	coordinator atomic.Pointer[coordinator.Coordinator] // nil unless this server leads.
 }
 
+func newServer(settings config.Server, node *daemon.Node) (*server, error) {
+	secret, err := pki.LoadSecret(settings.SecretFile)
+	return &server{settings: settings, node: node, secret: secret}, err
+}
+
 // Run serves until ctx ends, and then returns nil, or until the server fails.
 func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
-	secret, err := pki.LoadSecret(settings.SecretFile)
+	s, err := newServer(settings, node)
 	if err != nil {
 		return err
 	}
-	s := &server{settings: settings, node: node, secret: secret}
 	if settings.FaultInjection {
 		s.gate = &netfault.Gate{}
 		node.Mux.Handle("/faults/network", s.gate)
@@ -82,15 +89,19 @@ func (s *server) listen(key, address string) (net.Listener, error) {
 	return s.gate.WrapListener(listener), nil
 }
 
-func (s *server) openReplica(listener net.Listener) (err error) {
+func (s *server) openReplica(listener net.Listener) error {
 	var peers []replication.Member
 	for _, peer := range s.settings.Peers {
 		peers = append(peers, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
 	}
 	credentials := s.node.Credentials
-	s.store = metastore.NewStore(metadata.NewState())
+	state, err := s.loadInitialState()
+	if err != nil {
+		return err
+	}
+	s.store, s.restoredTerm = metastore.NewStore(state), state.Term()
 	s.raft, err = replication.Open(replication.Config{
-		Name: s.settings.Name, Peers: peers, StateMachine: s.store,
+		Name: s.settings.Name, Peers: peers, StateMachine: s.store, InitialTerm: s.restoredTerm,
 		DataDirectory: s.node.DataDirectory, RuntimeDirectory: s.node.RuntimeDirectory,
 		Listener: listener, Dial: s.gate.DialContext,
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
@@ -123,6 +134,9 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	group.Go(func() error { return s.raft.Run(ctx) })
 	group.Go(func() error { return s.nfs.Serve(ctx, nfsListener) })
 	group.Go(func() error { return s.node.RunHTTPServer(ctx, adminListener, adminapi.NewHandler(adminConfig)) })
+	if s.restoredTerm != 0 {
+		group.Go(func() error { return s.removeRestoreFile(ctx) })
+	}
 	s.leadTerms(ctx)
 	return group.Wait()
 }

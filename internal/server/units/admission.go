@@ -48,10 +48,6 @@ func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, hasRestarte
 	l := r.link
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.Mirror.Epoch == unit.Mirror.Epoch })
 	defer cancel()
-	var addresses []control.Replica
-	for _, address := range unit.Replicas {
-		addresses = append(addresses, control.Replica(address))
-	}
 	r.requestMutex.Lock()
 	defer r.requestMutex.Unlock()
 	state := l.leader.Clone()
@@ -59,7 +55,7 @@ func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, hasRestarte
 		Identity:   l.getIdentity(unit, hasRestarted),
 		Admissions: l.listAdmissions(state),
 		HighestKey: state.HighestKey(),
-		Mirror:     getMirrorRecord(unit).GetAssignment(addresses, slices.Index(unit.Replicas, r.address)),
+		Mirror:     getAssignment(unit, r.address),
 	}
 	status, err := r.client.Reconcile(ctx, request)
 	if err != nil {

@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -72,6 +73,15 @@ func getMirrorRecord(unit metadata.Unit) control.MirrorRecord {
 		return control.MirrorRecord{} // It has never been mirrored.
 	}
 	return control.MirrorRecord{Epoch: control.Epoch(mirror.Epoch), PrimaryIndex: mirror.PrimaryIndex, IsSecondaryInSync: mirror.IsSecondaryInSync}
+}
+
+// getAssignment returns the role of one replica of unit.
+func getAssignment(unit metadata.Unit, replica metadata.Replica) control.MirrorAssignment {
+	var replicas []control.Replica
+	for _, address := range unit.Replicas {
+		replicas = append(replicas, control.Replica(address))
+	}
+	return getMirrorRecord(unit).GetAssignment(replicas, slices.Index(unit.Replicas, replica))
 }
 
 func describeMirrorChange(unit metadata.Unit, next metadata.MirrorState) string {

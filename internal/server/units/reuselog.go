@@ -1,7 +1,9 @@
 package units
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -56,4 +58,40 @@ func (r reuseRecord) encode() []byte {
 	}
 	block = block[:recordSize-recordChecksumSize]
 	return binary.BigEndian.AppendUint32(block, crc32.ChecksumIEEE(block))
+}
+
+func decodeReuseRecord(block []byte) (record reuseRecord, isValid bool) {
+	body, checksum := block[:recordSize-recordChecksumSize], block[recordSize-recordChecksumSize:]
+	fields, hasMagic := bytes.CutPrefix(body, []byte(recordMagic))
+	if !hasMagic || binary.BigEndian.Uint32(checksum) != crc32.ChecksumIEEE(body) {
+		return record, false
+	}
+	getField := func(index uint64) uint64 { return binary.BigEndian.Uint64(fields[8*index:]) }
+	record.Sequence = getField(0)
+	for index := range min(getField(1), uint64(maxRangesPerRecord)) {
+		record.Ranges = append(record.Ranges, base.DeviceRange{Start: base.DeviceOffset(getField(2 + 2*index)), End: base.DeviceOffset(getField(3 + 2*index))})
+	}
+	return record, true
+}
+
+// readReuseLog returns what has been zeroed since unit had its ZeroingCount.
+func readReuseLog(unit metadata.Unit, readBlock func(base.FileOffset) ([]byte, error)) (metadata.RestoredUnit, error) {
+	restored := metadata.RestoredUnit{Mirror: unit.Mirror}
+	// The backup's own last record proves that the ring has not passed it since.
+	for sequence := max(unit.ZeroingCount, 1) - 1; ; sequence++ {
+		block, err := readBlock(getRecordOffset(unit, sequence))
+		if err != nil {
+			return restored, err
+		}
+		record, isValid := decodeReuseRecord(block)
+		switch isPresent, isNew := isValid && record.Sequence == sequence, sequence >= unit.ZeroingCount; {
+		case isPresent && isNew:
+			restored.Reused = append(restored.Reused, record.Ranges...)
+		case isNew:
+			restored.ZeroingCount = sequence
+			return restored, nil
+		case !isPresent:
+			return restored, fmt.Errorf("the backup is older than the last %d zeroing batches, which the unit remembers; use a newer one", getRecordCapacity(unit.Size))
+		}
+	}
 }
