@@ -18,6 +18,8 @@ type Unit struct {
 
 	// StoreEngine is "log" or "in-place". Empty selects by the file system of the data directory.
 	StoreEngine string `toml:"store_engine,omitempty"`
+	// StoreSpareRatio is the obsolete data that the log engine keeps per byte of live data. 0 selects the default.
+	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
 	// ResyncRate is the data per second that a resynchronization of the mirror compares.
 	ResyncRate Size `toml:"resync_rate"`
 	// ScrubInterval is the time between two verifications of all stored data.

@@ -154,6 +154,7 @@ func TestMirrorIsAddedToALiveUnit(t *testing.T) {
 	wipeDisk(t, u.Processes[1])
 	host := registerKey(t, u, 1)
 	host.saveBlocks(5000, 100, 1)
+	corruptBlock(t, u.Processes[0], 5001)
 
 	u.Replicas, u.Record = u.Replicas[:2], control.MirrorRecord{Epoch: u.Record.Epoch + 1}
 	u.Converge()
@@ -161,7 +162,9 @@ func TestMirrorIsAddedToALiveUnit(t *testing.T) {
 	failOver(u)
 	reader := logIn(t, u, 1)
 	reader.requireBlocks(0, 1, 2)
-	reader.requireBlocks(5001, 99, 1)
+	reader.requireBlocks(5000, 1, 1)
+	reader.requireBlocks(5002, 98, 1)
+	requireError(t, reader.runCommand(newRead(5001, 1)), scsi.SenseUnrecoveredReadError.Err())
 }
 
 func TestCorruptBlocksAreRepairedOnBothReplicas(t *testing.T) {

@@ -82,10 +82,11 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		nexuses:          make(map[reservation.Nexus]*nexus),
 	}
 	u.store, err = store.Open(store.Options{
-		Directory: filepath.Join(settings.DataDirectory, "store"),
-		Size:      uint64(settings.Size),
-		Engine:    store.Engine(settings.StoreEngine),
-		Logger:    node.Logger,
+		Directory:  filepath.Join(settings.DataDirectory, "store"),
+		Size:       uint64(settings.Size),
+		Engine:     store.Engine(settings.StoreEngine),
+		SpareRatio: settings.StoreSpareRatio,
+		Logger:     node.Logger,
 	})
 	if err != nil {
 		return nil, err

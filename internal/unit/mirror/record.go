@@ -27,6 +27,8 @@ const (
 	recordReply
 	recordWrite
 	recordDeallocate
+	// recordInvalidate marks a block as corrupt.
+	recordInvalidate
 	// recordState carries the unit's state as payload.
 	recordState
 	// recordFlush has the primary's flush counter as value, and its reply the secondary's.

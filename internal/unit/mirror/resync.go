@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const (
@@ -42,8 +44,8 @@ func (v *Volume) resynchronize(ctx context.Context, link *link, peerCounter uint
 		visitHole:      func(hole base.DeviceRange) { link.enqueue(newRangeRecord(recordDeallocate, hole)) },
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
 			raiseCounter(&v.resyncOffset, uint64(chunk.Start))
-			if err := v.Read(buffer, chunk.Start); err != nil {
-				return err
+			if v.Read(buffer, chunk.Start) != nil {
+				return v.copyChunk(link, chunk, buffer)
 			}
 			return v.copyChunkIfDifferent(link, chunk, buffer)
 		},
@@ -87,25 +89,39 @@ func (v *Volume) copyChunkIfDifferent(link *link, chunk base.DeviceRange, data [
 	if reply, err := link.call(comparison); err != nil || reply.value == 1 {
 		return err
 	}
+	return v.copyChunk(link, chunk, data)
+}
 
+func (v *Volume) copyChunk(link *link, chunk base.DeviceRange, buffer []byte) error {
 	defer v.locks.excludeChanges(chunk)()
 	for !chunk.IsEmpty() {
-		run, err := v.store.AllocationStatus(chunk)
+		change, err := v.readPrefixAsChange(chunk, buffer)
 		if err != nil {
 			return err
 		}
-		change := newRangeRecord(recordDeallocate, base.NewRange(chunk.Start, run.Length))
-		if run.IsAllocated {
-			change = newWriteRecord(data[:run.Length], chunk.Start)
-			if err := v.store.Read(change.payload, chunk.Start); err != nil {
-				return err
-			}
-			v.copiedBytes.Add(run.Length)
-		}
 		link.enqueue(change)
-		chunk.Start += base.DeviceOffset(run.Length)
+		v.copiedBytes.Add(uint64(len(change.payload)))
+		chunk.Start = change.getRange().End
 	}
 	return nil
+}
+
+// readPrefixAsChange returns a change that reproduces a non-empty prefix of extent.
+func (v *Volume) readPrefixAsChange(extent base.DeviceRange, buffer []byte) (record, error) {
+	run, err := v.store.AllocationStatus(extent)
+	if err != nil || !run.IsAllocated {
+		return newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length)), err
+	}
+	err = v.store.Read(buffer[:run.Length], extent.Start)
+	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
+	switch {
+	case !isCorrupt || v.requiredLink.Load() != nil:
+		return newWriteRecord(buffer[:run.Length], extent.Start), err
+	case corruption.Offset > extent.Start:
+		return v.readPrefixAsChange(base.DeviceRange{Start: extent.Start, End: corruption.Offset}, buffer)
+	}
+	// The secondary's copy may be stale, so it must give an error too.
+	return newRangeRecord(recordInvalidate, base.NewRange(extent.Start, base.BlockSize)), nil
 }
 
 // chunkWalk visits the chunks that hold data, several at a time and at a limited rate.

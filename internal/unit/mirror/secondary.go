@@ -138,6 +138,8 @@ func (a *applier) applyRecord(message *record) error {
 	case recordHeartbeat:
 	case recordWrite, recordDeallocate:
 		return message.applyTo(a.store)
+	case recordInvalidate:
+		return a.store.InvalidateBlock(message.offset)
 	case recordState:
 		return a.options.Owner.AdoptState(message.payload)
 	case recordFlush:
