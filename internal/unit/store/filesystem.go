@@ -94,6 +94,11 @@ func (f file) disableReadahead() error {
 	return f.wrapError("fadvise", unix.Fadvise(f.descriptor, 0, 0, unix.FADV_RANDOM))
 }
 
+func (f file) mapShared(offset, length int64) ([]byte, error) {
+	mapping, err := unix.Mmap(f.descriptor, offset, int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return mapping, f.wrapError("mmap", err)
+}
+
 func (f file) sync() error { return f.wrapError("fdatasync", unix.Fdatasync(f.descriptor)) }
 
 func (f file) close() error { return f.wrapError("close", unix.Close(f.descriptor)) }

@@ -17,12 +17,15 @@ import (
 // A block and its checksum cannot change atomically, so a change takes three
 // steps: record the new checksum beside the old one, write the block, drop the
 // old checksum. A reader accepts either. The kernel copies a page without
-// checking for signals, so a process that is killed at any point leaves every
+// checking for signals (for the other path see mappedData),
+// so a process that is killed at any point leaves every
 // block readable. A power loss writes pages back in no order; see recoverChecksums.
 type inPlaceStore struct {
-	size      uint64
-	data      file
-	checksums *blockTable[checksumPair]
+	size           uint64
+	data           file
+	checksums      *blockTable[checksumPair]
+	mapped         *mappedData
+	isMemoryBacked bool
 	flusher
 	syncCount atomic.Uint64
 	regionLocks
@@ -38,6 +41,8 @@ func newChecksumPair(current, previous checksum) checksumPair {
 
 func (p checksumPair) current() checksum  { return checksum(p) }
 func (p checksumPair) previous() checksum { return checksum(p >> 32) }
+
+func (p checksumPair) isSettled() bool { return p.current() == p.previous() }
 
 // match returns the member of p that block has, or the current one and false.
 func (p checksumPair) match(block []byte) (checksum, bool) {
@@ -60,12 +65,16 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.close())
 	}
-	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums}
-	if err := s.recoverChecksums(options); err != nil {
+	mapped, err := openMappedData(data, options)
+	if err != nil {
 		return nil, errors.Join(err, data.close(), checksums.close())
 	}
+	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums, mapped: mapped, isMemoryBacked: IsMemoryBacked(options.Directory)}
+	if err := s.recoverChecksums(options); err != nil {
+		return nil, errors.Join(err, s.closeFiles())
+	}
 	s.flusher = memoryFlusher{&checksums.header.flushCounter}
-	if !IsMemoryBacked(options.Directory) {
+	if !s.isMemoryBacked {
 		s.flusher = &groupFlusher{commit: s.commitFlush, durableCounter: s.FlushCounter()}
 	}
 	return s, nil
@@ -115,8 +124,21 @@ func (s *inPlaceStore) Write(data []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
-	return writePiece(data, offset, s.readBlocks, func(blocks []byte, first blockNumber) error {
-		return s.replaceBlocks(first, len(blocks)/blockSize, blocks)
+	return writePiece(data, offset, s.readBlocks, s.writeBlocks)
+}
+
+func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {
+	return s.checksums.accessMapping(func() error {
+		for ; len(blocks) > 0; blocks, first = blocks[blockSize:], first+1 {
+			pair := &s.checksums.entries[first]
+			if !s.isMemoryBacked || !pair.isSettled() || pair.current() == holeChecksum {
+				return s.replaceBlocks(first, len(blocks)/blockSize, blocks)
+			}
+			if err := s.mapped.overwriteBlock(first, blocks[:blockSize], pair); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -154,7 +176,7 @@ func (s *inPlaceStore) replaceBlocks(first blockNumber, count int, data []byte) 
 // resolveChecksum returns the member of pair that describes the stored block.
 // The two differ only after an interrupted or failed change.
 func (s *inPlaceStore) resolveChecksum(pair checksumPair, number blockNumber) (checksum, error) {
-	if pair.current() == pair.previous() {
+	if pair.isSettled() {
 		return pair.current(), nil
 	}
 	block := make([]byte, blockSize)
@@ -219,5 +241,9 @@ func (s *inPlaceStore) Close() error {
 	if err == nil {
 		err = s.recordBootID(bootID{})
 	}
-	return errors.Join(err, s.data.close(), s.checksums.close())
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *inPlaceStore) closeFiles() error {
+	return errors.Join(s.mapped.close(), s.data.close(), s.checksums.close())
 }

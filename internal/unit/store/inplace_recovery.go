@@ -20,6 +20,9 @@ func (s *inPlaceStore) recoverChecksums(options Options) error {
 	if err := s.data.truncate(int64(s.size)); err != nil {
 		return err
 	}
+	if err := s.checksums.accessMapping(func() error { return s.mapped.finishOverwrites(s.checksums.entries) }); err != nil {
+		return err
+	}
 	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return err

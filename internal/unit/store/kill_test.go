@@ -82,6 +82,6 @@ func TestInPlaceStoreAcceptsTornBlocksAfterPowerLoss(t *testing.T) {
 		extent, version := m.drawChange()
 		checkError(t, store.data.writeAt(fillSectors(m.buffer[:base.SectorSize], extent.Start, version), int64(extent.Start)))
 	}
-	checkError(t, errors.Join(store.recordBootID(bootID{1}), store.data.close(), store.checksums.close()))
+	checkError(t, errors.Join(store.recordBootID(bootID{1}), store.closeFiles()))
 	withStore(t, options, func(store Store) { m.verifyAfterCrash(store) })
 }

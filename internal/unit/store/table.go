@@ -49,12 +49,12 @@ func openBlockTable[Entry ~uint64](path string, storeSize uint64, previousSize u
 	if err := errors.Join(file.truncate(fileSize), file.allocate(0, 0, blockSize)); err != nil {
 		return nil, errors.Join(err, file.close())
 	}
-	mapping, err := unix.Mmap(file.descriptor, 0, int(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := file.mapShared(0, fileSize)
 	if err == nil {
 		err = errors.Join(unix.Madvise(mapping, unix.MADV_RANDOM), file.disableReadahead())
 	}
 	if err != nil {
-		return nil, errors.Join(file.wrapError("mmap", err), file.close())
+		return nil, errors.Join(err, file.close())
 	}
 	return &blockTable[Entry]{
 		file:    file,
