@@ -55,15 +55,18 @@ func (c *Core) tickElection() {
 	}
 }
 
+func isLeaderMessage(message *pb.Message) bool {
+	return message.GetType() == pb.MsgHeartbeat || message.GetType() == pb.MsgApp || message.GetType() == pb.MsgSnap
+}
+
 // observeMessage updates the timers after raft has processed message.
 func (c *Core) observeMessage(message *pb.Message) {
 	if c.leadership != nil {
 		c.leadership.silentTicks[MemberID(message.GetFrom())] = 0
 	}
 	status, timer := c.raft.BasicStatus(), &c.election
-	isLeaderMessage := message.GetType() == pb.MsgHeartbeat || message.GetType() == pb.MsgApp || message.GetType() == pb.MsgSnap
 	switch {
-	case status.RaftState == raft.StateLeader, isLeaderMessage && message.GetTerm() == status.GetTerm():
+	case status.RaftState == raft.StateLeader, isLeaderMessage(message) && message.GetTerm() == status.GetTerm():
 		timer.electionCount = 0
 	case status.GetTerm() > timer.term:
 		timer.electionCount = min(timer.electionCount+1, maxElectionBackoff)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -9,10 +10,11 @@ import (
 // Leader is this server's leadership during one term. Once the term ends, its
 // methods fail, even if the server leads a later one.
 type Leader struct {
-	node   *Node
-	term   base.Term
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	node           *Node
+	term           base.Term
+	leaderlessTime time.Duration
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
 }
 
 // leaderState is the current Leader, or nil, and a channel that is closed when that changes.
@@ -47,10 +49,11 @@ func (n *Node) publishLeader(ctx context.Context) {
 	n.publishStatus()
 	if previous.leader != nil {
 		previous.leader.cancel(ErrLeadershipLost)
+		n.lastLeaderTime = time.Now()
 	}
 	next := &leaderState{changed: make(chan struct{})}
 	if isLeader {
-		next.leader = &Leader{node: n, term: term}
+		next.leader = &Leader{node: n, term: term, leaderlessTime: time.Since(n.lastLeaderTime)}
 		next.leader.ctx, next.leader.cancel = context.WithCancelCause(ctx)
 	}
 	n.leaderState.Store(next)
@@ -59,6 +62,9 @@ func (n *Node) publishLeader(ctx context.Context) {
 
 // Term returns the term of this leadership.
 func (l *Leader) Term() base.Term { return l.term }
+
+// LeaderlessTime returns the time from the previous leader's last message, or from Open, until this leadership.
+func (l *Leader) LeaderlessTime() time.Duration { return l.leaderlessTime }
 
 // Context returns a context that ends with the term.
 func (l *Leader) Context() context.Context { return l.ctx }

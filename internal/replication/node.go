@@ -86,6 +86,9 @@ type Node struct {
 	stopped chan struct{}
 	tasks   *errgroup.Group
 
+	// lastLeaderTime is when this server last led or heard a leader, or was opened.
+	lastLeaderTime time.Time
+
 	// Only the Core's goroutine stores these.
 	status      atomic.Pointer[Status]
 	leaderState atomic.Pointer[leaderState]
@@ -100,7 +103,7 @@ func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{
 		events: make(chan func() error, eventQueueLength), writes: make(chan *Write, writeQueueLength),
-		stopped: make(chan struct{}),
+		stopped: make(chan struct{}), lastLeaderTime: time.Now(),
 	}
 	var err error
 	if n.snapshots, err = openSnapshotStore(filepath.Join(config.DataDirectory, "snapshots")); err != nil {
@@ -261,7 +264,14 @@ func (n *Node) startSnapshotTransfer(ctx context.Context, message Message) {
 	})
 }
 
-func (n *Node) receiveMessage(message Message) { n.postAction(func() { n.core.Step(message) }) }
+func (n *Node) receiveMessage(message Message) {
+	n.postAction(func() {
+		if isLeaderMessage(message.Raft) {
+			n.lastLeaderTime = time.Now()
+		}
+		n.core.Step(message)
+	})
+}
 
 func (n *Node) reportDisconnected(peer MemberID) {
 	n.postAction(func() { n.core.ReportDisconnected(peer) })
