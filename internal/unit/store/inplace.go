@@ -129,16 +129,16 @@ func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {
 	return s.checksums.accessMapping(func() error {
-		for ; len(blocks) > 0; blocks, first = blocks[blockSize:], first+1 {
-			pair := &s.checksums.entries[first]
-			if !s.isMemoryBacked || !pair.isSettled() || pair.current() == holeChecksum {
-				return s.replaceBlocks(first, len(blocks)/blockSize, blocks)
-			}
-			if err := s.mapped.overwriteBlock(first, blocks[:blockSize], pair); err != nil {
+		for ; s.isMemoryBacked; blocks, first = blocks[blockSize:], first+1 {
+			isWritten, err := s.mapped.overwriteBlock(first, blocks[:blockSize], &s.checksums.entries[first])
+			if err != nil || isWritten && len(blocks) == blockSize {
 				return err
 			}
+			if !isWritten {
+				break
+			}
 		}
-		return nil
+		return s.replaceBlocks(first, len(blocks)/blockSize, blocks)
 	})
 }
 

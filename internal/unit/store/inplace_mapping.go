@@ -12,8 +12,9 @@ import (
 
 const (
 	// windowSize bytes of the data file are mapped at a time, because a sparse file can exceed the address space.
-	windowSize     = 64 << 30
-	redoEntryCount = 64
+	windowSize = 64 << 30
+	// redoEntryCount is the number of writers that the region locks admit.
+	redoEntryCount = len(regionLocks{})
 )
 
 // mappedData overwrites allocated blocks of a data file on tmpfs through a
@@ -78,33 +79,41 @@ func (m *mappedData) finishOverwrites(pairs []checksumPair) (err error) {
 	return err
 }
 
-// overwriteBlock replaces an allocated block whose pair is settled.
-func (m *mappedData) overwriteBlock(number blockNumber, block []byte, pair *checksumPair) error {
+// overwriteBlock replaces a block, unless it is a hole or its pair is not settled.
+func (m *mappedData) overwriteBlock(number blockNumber, block []byte, pair *checksumPair) (isWritten bool, err error) {
 	offset := int64(number.offset())
 	window := &m.windows[offset/windowSize]
 	window.once.Do(func() { window.mapping, window.err = m.data.mapShared(offset-offset%windowSize, windowSize) })
 	if window.err != nil {
-		return window.err
+		return false, window.err
 	}
-	target := window.mapping[offset%windowSize:][:blockSize]
+	target := (*[blockSize]byte)(window.mapping[offset%windowSize:])
+	// Both miss the TLB and the cache. The checksum is computed meanwhile.
+	prefetchMemory(unsafe.Pointer(pair), tableEntrySize)
+	prefetchMemory(unsafe.Pointer(target), blockSize)
+	sum := computeChecksum(block)
+	entry := m.claimRedoEntry()
+	defer entry.isClaimed.Store(false)
+	entry.number = number
+	copy(entry.content[:], block)
+	if !pair.isSettled() || pair.current() == holeChecksum {
+		return false, nil
+	}
 	// The page fault of a load maps 16 pages; that of a store, only one.
-	(*atomic.Uint32)(unsafe.Pointer(&target[0])).Load()
+	(*atomic.Uint32)(unsafe.Pointer(target)).Load()
+	*pair = newChecksumPair(sum, pair.current())
+	copy(target[:], block)
+	*pair = newChecksumPair(sum, sum)
+	return true, nil
+}
 
+func (m *mappedData) claimRedoEntry() *redoEntry {
 	hint := m.redoHints.Get().(*int)
+	defer m.redoHints.Put(hint)
 	for !m.redoEntries[*hint].isClaimed.CompareAndSwap(false, true) {
 		*hint = (*hint + 1) % redoEntryCount
 	}
-	entry := &m.redoEntries[*hint]
-	m.redoHints.Put(hint)
-	defer entry.isClaimed.Store(false)
-
-	entry.number = number
-	copy(entry.content[:], block)
-	sum := computeChecksum(block)
-	*pair = newChecksumPair(sum, pair.current())
-	copy(target, block)
-	*pair = newChecksumPair(sum, sum)
-	return nil
+	return &m.redoEntries[*hint]
 }
 
 func (m *mappedData) close() error {
