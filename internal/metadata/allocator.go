@@ -66,14 +66,18 @@ func (f File) roundToExtents(blocks base.FileRange) base.FileRange {
 // permits, it extends each of them to the extent size, without leaving bounds.
 func (s *State) allocateHoles(destination *extentMap, file File, required, bounds base.FileRange) error {
 	var holes []base.FileRange
-	var holeBytes uint64
+	var holeBytes, requiredBytes uint64
 	for extent := range s.scanFile(file, file.roundToExtents(required).Intersect(bounds), true) {
 		if extent.State == base.NoneData && extent.Range.Overlaps(required) {
 			holes = append(holes, extent.Range)
 			holeBytes += extent.Range.Length()
+			requiredBytes += extent.Range.Intersect(required).Length()
 		}
 	}
-	isSpaceLow := holeBytes > s.zeroed.getTotal(file.HomeUnit) && holeBytes > s.getAllocatableBytes()
+	if !s.hasFreeBytes(file, requiredBytes) {
+		return fmt.Errorf("%w: %d bytes requested", ErrNoSpace, requiredBytes)
+	}
+	isSpaceLow := !s.hasFreeBytes(file, holeBytes)
 	for _, hole := range holes {
 		if isSpaceLow {
 			hole = hole.Intersect(required)
@@ -95,9 +99,6 @@ func (s *State) allocateHoles(destination *extentMap, file File, required, bound
 
 // allocateStorage takes zeroed blocks for r and charges them to file.
 func (s *State) allocateStorage(file File, r base.FileRange) (extents []base.Extent, err error) {
-	if r.Length() > s.zeroed.getTotal(file.HomeUnit) && r.Length() > s.getAllocatableBytes() {
-		return nil, fmt.Errorf("%w: %d bytes requested", ErrNoSpace, r.Length())
-	}
 	for !r.IsEmpty() {
 		preferred, length := s.getPlacement(file, r)
 		unit, err := s.selectUnit(file.ID, preferred)
@@ -214,3 +215,8 @@ func (s *State) GetPoolSpace() (pool Space) {
 }
 
 func (s *State) getAllocatableBytes() uint64 { return s.GetPoolSpace().Free() }
+
+// hasFreeBytes avoids summing the pool in the usual case, where the home unit of file suffices.
+func (s *State) hasFreeBytes(file File, byteCount uint64) bool {
+	return byteCount <= s.zeroed.getTotal(file.HomeUnit) || byteCount <= s.getAllocatableBytes()
+}

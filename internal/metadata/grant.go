@@ -192,6 +192,9 @@ func (s *State) extendLayout(a access, held base.FileRange) (_ StateID, err erro
 	}
 	if a.kind == accessWriteLayout {
 		s.recordWriter(&a, held)
+		if len(layout.Write) == 0 {
+			s.storeChanged(&a.file) // Overwrites are never reported to the server.
+		}
 		layout.Write, layout.Attachment = layout.Write.Add(held), a.Attachment
 	} else {
 		layout.Read = layout.Read.Add(held)

@@ -205,8 +205,8 @@ func (s *State) endWriteAccess(layout Layout, ranges RangeSet) {
 	for _, r := range ranges {
 		s.releaseStorage(layout.File, s.provisional.remove(layout.File, r))
 	}
-	// A stock client may have written without a LAYOUTCOMMIT, and other caches must notice.
-	if file, found := s.files.Get(layout.File); found && layout.Stock && len(ranges) > 0 {
+	// The holder may have written without a LAYOUTCOMMIT, and other caches must notice.
+	if file, found := s.files.Get(layout.File); found && len(ranges) > 0 {
 		s.storeModified(&file)
 	}
 }

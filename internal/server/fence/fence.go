@@ -74,6 +74,19 @@ type Task struct {
 	IsTakeover bool
 	// Keys are host keys whose fence is pending on the unit.
 	Keys []base.Key
+
+	// A takeover also removes every host key up to highestKey that is not in the sorted liveKeys.
+	highestKey base.Key
+	liveKeys   []base.Key
+}
+
+// isObsolete reports whether a takeover by leaderKey must remove key.
+func (t Task) isObsolete(key, leaderKey base.Key) bool {
+	if _, isLeader := key.LeaderTerm(); isLeader {
+		return key != leaderKey
+	}
+	_, isLive := slices.BinarySearch(t.liveKeys, key)
+	return key <= t.highestKey && !isLive
 }
 
 // Plan returns the next task for the unit, if it needs one.
@@ -94,7 +107,11 @@ func (d *Driver) Plan(state *metadata.State) (Task, bool) {
 	}
 	switch {
 	case !state.IsUnitReady(unit):
-		return Task{IsTakeover: true, Keys: append(blockingKeys, idleKeys...)}, true
+		task := Task{IsTakeover: true, Keys: append(blockingKeys, idleKeys...), highestKey: state.HighestKey()}
+		for _, holder := range state.ListKeyHolders() {
+			task.liveKeys = append(task.liveKeys, holder.Key)
+		}
+		return task, true
 	case len(blockingKeys) > 0:
 		return Task{Keys: blockingKeys}, true
 	default:
@@ -106,7 +123,7 @@ func (d *Driver) Plan(state *metadata.State) (Task, bool) {
 // logs it as done. It may be interrupted at any point and repeated.
 func (d *Driver) Execute(ctx context.Context, task Task) error {
 	if task.IsTakeover {
-		if err := d.takeOver(ctx); err != nil {
+		if err := d.takeOver(ctx, task); err != nil {
 			return fmt.Errorf("take over unit %d: %w", d.unit, err)
 		}
 	}
@@ -120,8 +137,8 @@ func (d *Driver) Execute(ctx context.Context, task Task) error {
 	return d.log.Propose(ctx, metadata.ConfirmFence{Unit: d.unit, Keys: task.Keys})
 }
 
-// takeOver makes the leader the reservation holder and removes all older leaders.
-func (d *Driver) takeOver(ctx context.Context) error {
+// takeOver makes the leader the reservation holder and removes all older leaders and dead host keys.
+func (d *Driver) takeOver(ctx context.Context, task Task) error {
 	if err := d.register(ctx); err != nil {
 		return err
 	}
@@ -132,8 +149,8 @@ func (d *Driver) takeOver(ctx context.Context) error {
 	// Preempting the holder transfers the reservation in one step, so the unit
 	// is never open to all. An older leader that registers after readKeys fails
 	// its own ReadIndex, and never uses the registration.
-	olderLeaders := slices.DeleteFunc(keys, func(key base.Key) bool { return key < base.LeaderKey(0) || key == d.key })
-	if err := d.preemptKeys(ctx, olderLeaders); err != nil {
+	obsoleteKeys := slices.DeleteFunc(keys, func(key base.Key) bool { return !task.isObsolete(key, d.key) })
+	if err := d.preemptKeys(ctx, obsoleteKeys); err != nil {
 		return err
 	}
 	// RESERVE succeeds only if the leader holds the reservation afterwards (SPC-4 §5.13.9).

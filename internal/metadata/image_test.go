@@ -1,0 +1,96 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+func TestFirstWriteBarsEveryOlderAttachment(t *testing.T) {
+	f := newFixture(t, 1)
+	source, destination, image := f.connectNative("host0"), f.connectNative("host1"), f.createImage("image")
+	oldWriter, neverWrote := f.attachImage(source, image, "vm1"), f.attachImage(source, image, "vm2")
+	newWriter := f.attachImage(destination, image, "vm3")
+	requireError(f, newWriteLayout(newRequester(source), image, 0, 1), ErrNotAttached)
+	mustApply(f, newWriteLayout(oldWriter, image, 0, 1))
+
+	distantWrite := newWriteLayout(newWriter, image, 1<<20, 1<<20+1)
+	requireEqual(f, "recalled range", requireConflict(f, distantWrite, source).Range, base.WholeFile())
+	f.returnLayout(source, image)
+	mustApply(f, distantWrite)
+	f.returnLayout(destination, image)
+
+	for _, barred := range []Requester{oldWriter, neverWrote} {
+		requireError(f, newWriteLayout(barred, image, 0, 1), ErrOwnershipLost)
+		requireError(f, newMediatedWrite(barred, image, 0, 1), ErrOwnershipLost)
+		requireError(f, Deallocate{barred, image, newBlockRange(0, 1)}, ErrOwnershipLost)
+	}
+	restarted := f.connectNative("host0")
+	requireError(f, AttachImage{Client: restarted.ID, File: image, Owner: "vm1"}, ErrOwnershipLost)
+	mustApply(f, newWriteLayout(f.attachImage(restarted, image, "vm4"), image, 0, 1))
+}
+
+func TestAttachmentResumesAfterClientRestart(t *testing.T) {
+	f := newFixture(t, 1)
+	crashed, image := f.connectNative("host0"), f.createImage("image")
+	original := f.attachImage(crashed, image, "vm")
+	mustApply(f, newWriteLayout(original, image, 0, 1))
+
+	resumed := f.attachImage(f.connectNative("host0"), image, "vm")
+	requireEqual(f, "attachment", resumed.Attachment, original.Attachment)
+	requireConflict(f, newWriteLayout(resumed, image, 0, 1), crashed)
+	f.confirmFences()
+	mustApply(f, newWriteLayout(resumed, image, 0, 1))
+}
+
+func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
+	f := newFixture(t, 1)
+	holder, other, image := f.connectNative("host0"), f.connectNative("host1"), f.createImage("image")
+	mustApply(f, PinImage{File: image, Pinned: true})
+	oldWrite := newWriteLayout(f.attachImage(holder, image, "vm"), image, 0, 1)
+	newWrite := newWriteLayout(f.attachImage(other, image, "vm"), image, 0, 1)
+	mustApply(f, oldWrite)
+	requireError(f, newWrite, ErrPinned)
+
+	requireError(f, MoveImage{image, "unknown"}, ErrNotFound)
+	requireConflict(f, MoveImage{image, "host1"}, holder)
+	f.returnLayout(holder, image)
+	mustApply(f, MoveImage{image, "host1"})
+	requireError(f, oldWrite, ErrOwnershipLost)
+	mustApply(f, newWrite)
+}
+
+func TestAttachedImageIsNotShrunkDeletedOrReplaced(t *testing.T) {
+	f := newFixture(t, 1)
+	client, image := f.connectNative("host0"), f.createImage("image")
+	f.createImage("other")
+	open := mustApply(f, OpenFile{Client: client.ID, File: image, Access: ShareBoth}).StateID
+	attach := AttachImage{Client: client.ID, File: image, Owner: "vm", Open: open}
+	mustApply(f, attach)
+
+	requireError(f, ResizeImage{image, mebibyte}, ErrInUse)
+	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
+	requireError(f, Rename{RootID, "other", RootID, "image", false}, ErrInUse)
+	mustApply(f, ResizeImage{image, 16 << 40})
+
+	mustApply(f, CloseFile{client.ID, image, open})
+	mustApply(f, ResizeImage{image, mebibyte})
+	requireError(f, attach, ErrOwnershipLost)
+	mustApply(f, DetachImage{Client: client.ID, File: image, Owner: "vm", Forget: true})
+	requireEqual(f, "attachments", f.ListAttachments(image), nil)
+	mustApply(f, Remove{Directory: RootID, Name: "image"})
+}
+
+func TestStockClientRegainsImageByOpeningAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	kernel, image := f.connectStock(1), f.createImage("image")
+	for _, owner := range []string{"vm1", "vm2"} {
+		open := mustApply(f, OpenFile{Client: kernel.ID, File: image, Access: ShareWrite}).StateID
+		info, _ := f.ResolveStateID(kernel.ID, open)
+		write := newMediatedWrite(Requester{Client: kernel.ID, Attachment: info.Attachment}, image, 0, 1)
+		mustApply(f, write)
+		mustApply(f, newMediatedWrite(f.attachImage(f.connectNative("host0"), image, owner), image, 0, 1))
+		requireError(f, write, ErrOwnershipLost)
+		mustApply(f, CloseFile{kernel.ID, image, open})
+	}
+}
