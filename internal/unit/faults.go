@@ -31,7 +31,7 @@ type faultState struct {
 func (u *unit) enableFaults(isNew bool) error {
 	u.faults = &faultState{
 		injector:   store.NewFaultInjector(u.store),
-		landings:   &landingRecord{writersByRegion: make(map[base.DeviceOffset]base.Key)},
+		landings:   newLandingRecord(u.store.Size()),
 		hostGate:   new(netfault.Gate),
 		serverGate: new(netfault.Gate),
 		mirrorGate: new(netfault.Gate),

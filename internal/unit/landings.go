@@ -1,9 +1,9 @@
 package unit
 
 import (
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -14,19 +14,29 @@ import (
 const (
 	maxLandingCount = 1 << 20
 	landingPageSize = 1 << 16
+	regionsPerPage  = 1 << 12
 )
+
+// writerPage holds the latest writing key of consecutive regions, plus one. 0 means none.
+type writerPage [regionsPerPage]atomic.Uint64
 
 // landingRecord keeps the entries that control.Landing describes. A nil record keeps nothing.
 type landingRecord struct {
-	mutex           sync.Mutex
-	writersByRegion map[base.DeviceOffset]base.Key
-	firstIndex      int
-	landings        []control.Landing
+	// writers changes under mutex. A write by a region's latest writer only reads it.
+	writers []atomic.Pointer[writerPage]
+
+	mutex      sync.Mutex
+	firstIndex int
+	landings   []control.Landing
+}
+
+func newLandingRecord(unitSize uint64) *landingRecord {
+	return &landingRecord{writers: make([]atomic.Pointer[writerPage], unitSize/control.LandingRegionSize/regionsPerPage+1)}
 }
 
 // recordChange records a write of data, or a deallocation if data is nil.
 func (r *landingRecord) recordChange(writer reservation.Registration, extent base.DeviceRange, data []byte) {
-	if r == nil {
+	if r == nil || data != nil && r.isLatestWriter(writer.Key, extent) {
 		return
 	}
 	r.mutex.Lock()
@@ -35,16 +45,28 @@ func (r *landingRecord) recordChange(writer reservation.Registration, extent bas
 		r.appendLocked(writer, control.Landing{Kind: control.LandingZero, Range: extent})
 		return
 	}
-	hasNewWriter := false
-	for region := extent.Start / control.LandingRegionSize; region*control.LandingRegionSize < extent.End; region++ {
-		if previous, isKnown := r.writersByRegion[region]; !isKnown || previous != writer.Key {
-			r.writersByRegion[region], hasNewWriter = writer.Key, true
+	for region, end := getRegionSpan(extent); region < end; region++ {
+		page := &r.writers[region/regionsPerPage]
+		if page.Load() == nil {
+			page.Store(new(writerPage))
+		}
+		page.Load()[region%regionsPerPage].Store(uint64(writer.Key) + 1)
+	}
+	prefix := slices.Clone(data[:control.LandingPrefixSize])
+	r.appendLocked(writer, control.Landing{Kind: control.LandingWrite, Range: extent, DataPrefix: prefix})
+}
+
+func (r *landingRecord) isLatestWriter(key base.Key, extent base.DeviceRange) bool {
+	for region, end := getRegionSpan(extent); region < end; region++ {
+		if page := r.writers[region/regionsPerPage].Load(); page == nil || page[region%regionsPerPage].Load() != uint64(key)+1 {
+			return false
 		}
 	}
-	if hasNewWriter {
-		prefix := slices.Clone(data[:control.LandingPrefixSize])
-		r.appendLocked(writer, control.Landing{Kind: control.LandingWrite, Range: extent, DataPrefix: prefix})
-	}
+	return true
+}
+
+func getRegionSpan(extent base.DeviceRange) (first, end int) {
+	return int(extent.Start / control.LandingRegionSize), int((extent.End-1)/control.LandingRegionSize) + 1
 }
 
 func (r *landingRecord) recordPreempt(victim reservation.Registration) {
@@ -53,7 +75,15 @@ func (r *landingRecord) recordPreempt(victim reservation.Registration) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.writersByRegion, func(_ base.DeviceOffset, key base.Key) bool { return key == victim.Key })
+	for pageIndex := range r.writers {
+		if page := r.writers[pageIndex].Load(); page != nil {
+			for index := range page {
+				if page[index].Load() == uint64(victim.Key)+1 {
+					page[index].Store(0)
+				}
+			}
+		}
+	}
 	r.appendLocked(victim, control.Landing{Kind: control.LandingPreempt})
 }
 
