@@ -137,12 +137,11 @@ func (f *File) recordError(err error) {
 
 // openFile is the step for a File that is not open in the current NFS session.
 func (n *inode) openFile(request *Request) error {
-	file := request.file
-	if _, err := file.open(); err != nil || file.isBarred {
+	if err := request.file.checkLossMarker(); err != nil {
 		return err
 	}
-	file.lossError = file.checkLossMarker()
-	return nil
+	_, err := request.file.open()
+	return err
 }
 
 // open opens and attaches f. It is idempotent, and is called by a step.

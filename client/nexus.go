@@ -26,6 +26,8 @@ const (
 	// fallbackTimeout is how long logins must fail, at a unit that the server
 	// reaches, before its data goes through the server.
 	fallbackTimeout = 3 * time.Second
+	// urgentLoginTimeout replaces fallbackTimeout while another host waits for a layout.
+	urgentLoginTimeout = 500 * time.Millisecond
 	// reachabilityProbeInterval is the time between logins at an unreachable unit.
 	reachabilityProbeInterval = time.Second
 
@@ -78,9 +80,10 @@ type nexus struct {
 }
 
 type loginAttempt struct {
-	done    chan struct{}
-	session *initiator.Session
-	err     error
+	reachedByServer chan struct{} // Closed once the server has said that the unit answers.
+	done            chan struct{}
+	session         *initiator.Session
+	err             error
 }
 
 // hasFailed reports whether the attempt is over and has left no live session.
@@ -118,28 +121,53 @@ func (e *epoch) getUnitSession(id base.UnitID) (*initiator.Session, error) {
 	return attempt.session, attempt.err
 }
 
+// waitForSettlement waits for one attempt to log in. If only this host fails to
+// reach the unit while isUrgent holds, it settles the old session by retiring the key.
+func (x *nexus) waitForSettlement(isUrgent func() bool) {
+	attempt := x.startLogin(nil)
+	select {
+	case <-attempt.reachedByServer:
+	case <-attempt.done:
+	}
+	for {
+		select {
+		case <-attempt.done:
+			return
+		case <-time.After(urgentLoginTimeout):
+			if isUrgent() {
+				x.epoch.revoke(errUnreachable)
+			}
+		}
+	}
+}
+
 // startLogin returns the current attempt, or starts one if that has failed.
 // parameters are fetched unless they are given.
 func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.attempt == nil || x.attempt.hasFailed() {
-		attempt := &loginAttempt{done: make(chan struct{})}
+		attempt := &loginAttempt{reachedByServer: make(chan struct{}), done: make(chan struct{})}
 		x.attempt = attempt
 		go func() {
 			defer close(attempt.done)
-			attempt.session, attempt.err = x.connect(parameters)
+			attempt.session, attempt.err = x.connect(parameters, attempt.reachedByServer)
 			x.epoch.checkRevocation(attempt.err)
 		}()
 	}
 	return x.attempt
 }
 
-func (x *nexus) connect(parameters *companion.UnitLogin) (*initiator.Session, error) {
+func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
 	var lookupError error
 	if parameters != nil {
 		x.parameters = parameters
-	} else if lookupError = x.fetchParameters(); lookupError != nil && (x.parameters == nil || !errors.Is(lookupError, errTransient)) {
+	} else {
+		lookupError = x.fetchParameters()
+	}
+	if lookupError == nil {
+		close(reachedByServer)
+	} else if x.parameters == nil || !errors.Is(lookupError, errTransient) {
 		return nil, lookupError
 	}
 	startTime := time.Now()

@@ -84,6 +84,9 @@ func (n *inode) replayDirectly() error {
 	for record := range n.log.All() {
 		units = n.appendUnlinkedUnits(units, record.Range)
 	}
+	for _, unit := range units {
+		n.epoch.getNexus(unit).waitForSettlement(n.hasRecall)
+	}
 	if err := n.linkUnits(units); err != nil {
 		return err
 	}
@@ -103,6 +106,12 @@ func (n *inode) replayDirectly() error {
 	}
 	n.flush()
 	return nil
+}
+
+func (n *inode) hasRecall() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.recalls) > 0
 }
 
 func (n *inode) replayThroughServer() error {
@@ -144,8 +153,10 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	switch {
 	case err != nil:
 		return err
-	case file.isBarred || file.isImage() && !isImageWriter:
+	case file.isBarred:
 		return companion.ERR_BARRED
+	case file.isImage() && !isImageWriter && !mutation.IsDisabled(mutation.BarOlderAttachments):
+		return ErrOwnershipLost // The server has forgotten the attachment that the writes belong to.
 	case file.isImage():
 		return n.takeImage(file)
 	}
@@ -183,6 +194,9 @@ func (n *inode) dropRetainedWrites(cause error) error {
 	}
 	for _, file := range n.writers {
 		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)
+		if errors.Is(cause, companion.ERR_BARRED) {
+			continue // The server keeps the owner from resuming.
+		}
 		if err := file.createLossMarker(); err != nil {
 			return fmt.Errorf("%w: %w", errTransient, err)
 		}

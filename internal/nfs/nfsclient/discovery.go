@@ -2,7 +2,7 @@ package nfsclient
 
 import (
 	"context"
-	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -106,7 +106,8 @@ func checkLeadership(ctx context.Context, server companion.Client) error {
 
 // isCertificateError reports whether either side refused the other's certificate.
 func isCertificateError(err error) bool {
-	_, isRefusedHere := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err)
+	_, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
 	operationError, ok := errors.AsType[*net.OpError](err)
-	return isRefusedHere || ok && operationError.Op == "remote error"
+	return isUntrusted || isInvalid || ok && operationError.Op == "remote error" // A TLS alert.
 }

@@ -1,0 +1,231 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func TestAPI(t *testing.T) {
+	runOnCluster(t, testcluster.Options{}, map[string]func(*testing.T, *testcluster.Cluster){
+		"Namespace":       testNamespace,
+		"InvalidRequests": testInvalidRequests,
+		"EndOfFile":       testEndOfFile,
+		"ListRegions":     testListRegions,
+		"HoldTimeout":     testHoldTimeout,
+		"Cancellation":    testCancellation,
+		"CloseSaves":      testCloseSaves,
+		"UntrustedServer": testUntrustedServer,
+	})
+}
+
+func TestDialRefusesInvalidConfig(t *testing.T) {
+	servers := []string{"unused"}
+	for _, config := range []client.Config{{}, {Servers: servers, RetentionDirectory: t.TempDir()}, {Servers: servers, MaxRetainedBytes: 1}} {
+		if _, err := client.Dial(t.Context(), config); err == nil {
+			t.Errorf("Dial accepted %+v", config)
+		}
+	}
+}
+
+func testUntrustedServer(t *testing.T, cluster *testcluster.Cluster) {
+	otherCluster := testcluster.Open(t, testcluster.Options{})
+	ctx := newContext(t)
+	_, err := client.Dial(ctx, client.Config{Servers: cluster.AdminConfig.NFSAddresses, TLS: otherCluster.NewHostTLSConfig("host")})
+	if err == nil || ctx.Err() != nil {
+		t.Errorf("Dial with another cluster's credentials returned %v, expected an immediate error", err)
+	}
+}
+
+func testNamespace(t *testing.T, cluster *testcluster.Cluster) {
+	host, ctx := startHost(t, cluster, client.Config{}), newContext(t)
+	requireNoError(t, host.CreateDirectory(ctx, "outer"))
+	requireNoError(t, host.CreateDirectory(ctx, "outer/inner"))
+	requireNoError(t, host.Create(ctx, "outer/file", client.CreateOptions{Size: 5, Shared: true}))
+	requireError(t, host.Create(ctx, "outer/file", client.CreateOptions{Shared: true}), fs.ErrExist)
+	requireError(t, host.Create(ctx, "outer/image", client.CreateOptions{Size: mebibyte}), fs.ErrInvalid)
+	requireError(t, host.Create(ctx, host.createFile(client.CreateOptions{Size: mebibyte}), client.CreateOptions{Size: mebibyte}), fs.ErrExist)
+
+	entries, err := host.ReadDirectory(ctx, "/outer/")
+	requireNoError(t, err)
+	if len(entries) != 2 || entries[0] != (client.FileInfo{Name: "file", Size: 5}) || !entries[1].IsDirectory {
+		t.Errorf("ReadDirectory = %+v", entries)
+	}
+	requireNoError(t, host.Remove(ctx, "outer/file"))
+	_, err = host.Stat(ctx, "outer/file")
+	requireError(t, err, fs.ErrNotExist)
+	if _, err := host.Open(ctx, "outer", client.OpenOptions{}); err == nil {
+		t.Error("Open of a directory succeeded")
+	}
+}
+
+func testInvalidRequests(t *testing.T, cluster *testcluster.Cluster) {
+	host, ctx, data := startHost(t, cluster, client.Config{}), newContext(t), newRandomBytes(1, blockSize)
+	image := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
+	for _, offset := range []int64{-1, mebibyte - 1, math.MaxInt64} {
+		requireError(t, image.tryWrite(offset, data), client.ErrOutOfRange)
+	}
+	requireError(t, image.Discard(ctx, 0, -1), client.ErrOutOfRange)
+	requireError(t, image.start(client.Request{})(), errors.ErrUnsupported)
+	shared := host.openFile(host.createFile(client.CreateOptions{Shared: true}))
+	requireError(t, shared.tryWrite(math.MaxInt64-blockSize, data), client.ErrOutOfRange)
+
+	readOnly, err := host.Open(ctx, image.Name(), client.OpenOptions{ReadOnly: true})
+	requireNoError(t, err)
+	requireError(t, testFile{readOnly, t}.tryWrite(0, data), fs.ErrPermission)
+
+	image.save(0, data)
+	requireNoError(t, image.Close(ctx))
+	requireError(t, image.tryWrite(0, data), fs.ErrClosed)
+	requireError(t, image.Close(ctx), fs.ErrClosed)
+	testFile{readOnly, t}.requireData(0, data)
+}
+
+func testEndOfFile(t *testing.T, cluster *testcluster.Cluster) {
+	host := startHost(t, cluster, client.Config{})
+	writer := host.openFile(host.createFile(client.CreateOptions{Shared: true}))
+	reader := startHost(t, cluster, client.Config{}).openFile(writer.Name())
+	if count, err := writer.WriteAt([]byte("data"), 3); count != 4 || err != nil {
+		t.Fatalf("WriteAt = %d, %v", count, err)
+	}
+	writer.sync()
+	for _, file := range []testFile{writer, reader} {
+		contents, err := io.ReadAll(io.NewSectionReader(file, 0, mebibyte))
+		requireNoError(t, err)
+		requireEqualBytes(t, 0, contents, []byte("\x00\x00\x00data"))
+	}
+}
+
+func testListRegions(t *testing.T, cluster *testcluster.Cluster) {
+	const size, dataOffset = 16 << 40, 1 << 40
+	host := startHost(t, cluster, client.Config{})
+	writer := host.openFile(host.createFile(client.CreateOptions{Size: size}))
+	reader := startHost(t, cluster, client.Config{}).openFile(writer.Name())
+	listData := func(file testFile) (dataRegions []client.Region) {
+		for offset := int64(0); offset < size; {
+			regions, err := file.ListRegions(newContext(t), offset, size-offset)
+			requireNoError(t, err)
+			last := regions[len(regions)-1]
+			offset = last.Offset + last.Length
+			dataRegions = append(dataRegions, slices.DeleteFunc(regions, func(region client.Region) bool { return region.IsHole })...)
+		}
+		return dataRegions
+	}
+	writer.write(dataOffset, newRandomBytes(1, blockSize))
+	for _, file := range []testFile{writer, reader} {
+		if regions := listData(file); len(regions) != 1 || regions[0].Offset != dataOffset || regions[0].Length > 256*mebibyte {
+			t.Errorf("data regions are %+v, expected one extent at %d", regions, dataOffset)
+		}
+		writer.sync()
+	}
+	requireNoError(t, writer.Discard(newContext(t), 0, size))
+	if regions := listData(writer); len(regions) > 0 {
+		t.Errorf("data regions after a discard are %+v", regions)
+	}
+}
+
+func testHoldTimeout(t *testing.T, cluster *testcluster.Cluster) {
+	for holdTimeout, expectedBytes := range map[time.Duration]uint64{time.Hour: 0, time.Millisecond: blockSize} {
+		host := startHost(t, cluster, client.Config{HoldTimeout: holdTimeout})
+		host.openFile(host.createFile(client.CreateOptions{Size: mebibyte})).write(0, make([]byte, blockSize))
+		testcluster.WaitUntil(t, "a write is sent only after HoldTimeout", func() bool {
+			return host.Statistics().DirectWriteBytes == expectedBytes
+		})
+	}
+}
+
+func testCancellation(t *testing.T, cluster *testcluster.Cluster) {
+	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, blockSize)
+	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
+	file.write(0, data)
+	host.isolate()
+	for _, call := range []func(context.Context) error{
+		file.Sync,
+		func(ctx context.Context) error { return host.Remove(ctx, "missing") },
+		func(ctx context.Context) error {
+			_, err := file.Execute(ctx, client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)})
+			return err
+		},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		requireError(t, call(ctx), context.DeadlineExceeded)
+		cancel()
+	}
+	host.reconnect()
+	file.sync()
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, data)
+}
+
+func testCloseSaves(t *testing.T, cluster *testcluster.Cluster) {
+	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, blockSize)
+	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
+	file.write(0, data)
+	requireNoError(t, host.Close(newContext(t)))
+	requireError(t, file.tryWrite(0, data), fs.ErrClosed)
+	_, err := host.Stat(newContext(t), file.Name())
+	requireError(t, err, fs.ErrClosed)
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, data)
+}
+
+func TestFullPoolLosesNothing(t *testing.T) {
+	t.Parallel()
+	const stride, imageSize = 64 * mebibyte, 16 << 30
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitSize: 64 * mebibyte})
+	for _, isMediated := range []bool{false, true} {
+		host := startHost(t, cluster, client.Config{DisableDirectIO: isMediated})
+		file := host.openFile(host.createFile(client.CreateOptions{Size: imageSize}))
+		writeChunk := func(index int64) error { return file.tryWrite(index*stride, newRandomBytes(byte(index), mebibyte)) }
+		var chunkCount int64
+		for writeChunk(chunkCount) == nil {
+			chunkCount++
+		}
+		requireError(t, writeChunk(chunkCount), client.ErrNoSpace)
+		requireNoError(t, writeChunk(0))
+		file.sync()
+
+		requireNoError(t, file.Discard(newContext(t), 0, stride))
+		requireNoError(t, writeChunk(chunkCount))
+		file.requireData(0, make([]byte, blockSize))
+		for index := int64(1); index <= chunkCount; index++ {
+			file.requireData(index*stride, append(newRandomBytes(byte(index), mebibyte), make([]byte, blockSize)...))
+		}
+		requireNoError(t, file.Close(newContext(t)))
+		requireNoError(t, host.Remove(newContext(t), file.Name()))
+	}
+}
+
+// TestWritePathDoesNotAllocate is not parallel, because it counts the allocations of the whole process.
+func TestWritePathDoesNotAllocate(t *testing.T) {
+	host := startHost(t, testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), client.Config{})
+	requireNoError(t, host.Close(newContext(t)))
+	host.config.DialUnit = nil // A gated connection copies what it sends.
+	host.connect()
+	file := host.openFile(host.createFile(imageOptions))
+	results := make(chan error, 9)
+	requests := make([]*client.Request, cap(results))
+	for index := range requests {
+		requests[index] = &client.Request{
+			Operation: client.OperationWrite, Offset: int64(index) * blockSize, Data: firstData,
+			OnComplete: func(_ *client.Request, err error) { results <- err },
+		}
+	}
+	requests[len(requests)-1].Operation = client.OperationSync
+	if allocationCount := testing.AllocsPerRun(1000, func() {
+		file.Submit(requests...)
+		for range requests {
+			if err := <-results; err != nil {
+				t.Fatal(err)
+			}
+		}
+	}); allocationCount >= float64(len(requests)-1) { // Heartbeats allocate too.
+		t.Errorf("8 writes and a sync take %v allocations", allocationCount)
+	}
+}

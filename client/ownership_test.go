@@ -1,0 +1,193 @@
+package client_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+var (
+	firstData  = newRandomBytes(1, blockSize)
+	secondData = newRandomBytes(2, blockSize)
+	thirdData  = newRandomBytes(3, blockSize)
+
+	imageOptions  = client.CreateOptions{Size: 1 << 30}
+	sharedOptions = client.CreateOptions{Size: 1 << 30, Shared: true}
+)
+
+func TestOwnership(t *testing.T) {
+	runOnCluster(t, testcluster.Options{}, map[string]func(*testing.T, *testcluster.Cluster){
+		"DisjointWriters":            testDisjointWriters,
+		"ConflictRecallsOverlap":     testConflictRecallsOverlap,
+		"ReaderRecallsNothing":       testReaderRecallsNothing,
+		"IgnoredRecallIsPreempted":   testIgnoredRecallIsPreempted,
+		"HandoffBarsOlderAttachment": testHandoffBarsOlderAttachments,
+		"TakeoverFromPausedHost":     testTakeoverFromPausedHost,
+		"FencedHostReadsNoStaleHole": testFencedHostReadsNoStaleHole,
+		"NamedOwnerStaysBarred":      testNamedOwnerStaysBarred,
+		"PinnedImage":                testPinnedImage,
+	})
+}
+
+func testDisjointWriters(t *testing.T, cluster *testcluster.Cluster) {
+	const partSize = 8 * mebibyte
+	hosts := []*testHost{startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{})}
+	name, contents := hosts[0].createFile(client.CreateOptions{Shared: true}), newRandomBytes(1, 2*partSize)
+	var writers sync.WaitGroup
+	for index, host := range hosts {
+		file := host.openFile(name)
+		writers.Go(func() {
+			offset := int64(index * partSize)
+			for data := range slices.Chunk(contents[offset:][:partSize], 64<<10) {
+				if err := file.tryWrite(offset, data); err != nil {
+					t.Error(err)
+				}
+				offset += int64(len(data))
+			}
+			if err := file.Sync(newContext(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	for _, host := range hosts {
+		if statistics := host.Statistics(); statistics.RecallCount > 0 || statistics.MediatedWriteBytes > 0 {
+			t.Errorf("disjoint writers interfered: %+v", statistics)
+		}
+	}
+	startHost(t, cluster, client.Config{}).openFile(name).requireData(0, contents)
+}
+
+func testConflictRecallsOverlap(t *testing.T, cluster *testcluster.Cluster) {
+	holder, other := startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{})
+	file := holder.openFile(holder.createFile(sharedOptions))
+	file.write(0, slices.Concat(firstData, firstData))
+	file.write(512*mebibyte, firstData)
+	other.openFile(file.Name()).save(blockSize, secondData)
+	if statistics := holder.Statistics(); statistics.RecallCount == 0 || statistics.RejoinCount > 0 {
+		t.Errorf("expected a recall and no fence: %+v", statistics)
+	}
+	file.requireData(0, slices.Concat(firstData, secondData))
+
+	holder.serverGate.Hold() // The rest of the layout works without the server.
+	file.save(512*mebibyte, thirdData)
+}
+
+func testReaderRecallsNothing(t *testing.T, cluster *testcluster.Cluster) {
+	writer, reader := startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{})
+	written := writer.openFile(writer.createFile(imageOptions))
+	read := reader.openFile(written.Name())
+	read.requireData(0, make([]byte, blockSize)) // Caches a hole, which the write has to recall.
+	for _, data := range [][]byte{firstData, secondData} {
+		written.save(0, data)
+		read.requireData(0, data)
+	}
+	if writer.Statistics().RecallCount > 0 || reader.Statistics().MediatedReadBytes != 2*blockSize {
+		t.Errorf("writer: %+v, reader: %+v", writer.Statistics(), reader.Statistics())
+	}
+}
+
+func testIgnoredRecallIsPreempted(t *testing.T, cluster *testcluster.Cluster) {
+	holder := startHost(t, cluster, client.Config{})
+	file := holder.openFile(holder.createFile(sharedOptions))
+	file.save(0, firstData)
+	holder.serverGate.Hold()
+	successor := startHost(t, cluster, client.Config{}).openFile(file.Name())
+	successor.save(0, secondData)
+
+	// The holder has heard nothing from the servers, so only the unit can stop it.
+	file.write(0, thirdData)
+	waitForSync := file.start(client.Request{Operation: client.OperationSync})
+	testcluster.WaitUntil(t, "the unit refuses the key", func() bool { return holder.Statistics().RejoinCount > 0 })
+	successor.requireData(0, secondData)
+
+	holder.serverGate.Release()
+	requireError(t, waitForSync(), client.ErrDataLost)
+	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
+	successor.requireData(0, secondData)
+	holder.openFile(file.Name()).requireData(0, secondData)
+}
+
+func testHandoffBarsOlderAttachments(t *testing.T, cluster *testcluster.Cluster) {
+	source := startHost(t, cluster, client.Config{})
+	for _, destination := range []*testHost{source, startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{DisableDirectIO: true})} {
+		idle := source.openFile(source.createFile(imageOptions))
+		old := source.openFile(idle.Name())
+		old.write(0, firstData)
+		current := destination.openFile(old.Name())
+		old.write(blockSize, firstData) // Opening took nothing.
+
+		current.save(0, secondData)
+		for _, barred := range []testFile{old, idle} {
+			requireError(t, barred.tryWrite(0, thirdData), client.ErrOwnershipLost)
+			requireError(t, barred.Discard(newContext(t), 0, imageOptions.Size), client.ErrOwnershipLost)
+			barred.sync()
+			barred.requireData(0, secondData)
+		}
+		current.requireData(0, slices.Concat(secondData, firstData))
+
+		source.openFile(old.Name()).save(0, thirdData) // Migrating back is a new attachment.
+		requireError(t, current.tryWrite(0, firstData), client.ErrOwnershipLost)
+	}
+}
+
+func testTakeoverFromPausedHost(t *testing.T, cluster *testcluster.Cluster) {
+	paused := startHost(t, cluster, client.Config{HoldTimeout: -1})
+	moved, kept := paused.openFile(paused.createFile(imageOptions)), paused.openFile(paused.createFile(imageOptions))
+	moved.save(0, firstData)
+	kept.write(0, firstData) // Its extent stays uncommitted.
+	paused.isolate()
+	moved.write(0, secondData)
+	successor := startHost(t, cluster, client.Config{}).openFile(moved.Name())
+	successor.save(0, thirdData)
+
+	paused.reconnect()
+	requireError(t, moved.Sync(newContext(t)), client.ErrOwnershipLost)
+	kept.sync()
+	successor.requireData(0, thirdData)
+	startHost(t, cluster, client.Config{}).openFile(kept.Name()).requireData(0, firstData)
+}
+
+func testFencedHostReadsNoStaleHole(t *testing.T, cluster *testcluster.Cluster) {
+	paused := startHost(t, cluster, client.Config{})
+	file := paused.openFile(paused.createFile(imageOptions))
+	data := make([]byte, blockSize)
+	file.requireData(0, data)
+	paused.isolate()
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).save(0, firstData)
+
+	waitForRead := file.start(client.Request{Operation: client.OperationRead, Data: data})
+	paused.reconnect()
+	requireNoError(t, waitForRead())
+	requireEqualBytes(t, 0, data, firstData)
+}
+
+func testNamedOwnerStaysBarred(t *testing.T, cluster *testcluster.Cluster) {
+	host, ctx := startHost(t, cluster, client.Config{}), newContext(t)
+	file := host.openFileAs(host.createFile(imageOptions), "vm")
+	if again := host.openFileAs(file.Name(), "vm"); again.File != file.File {
+		t.Error("a second Open by the same owner returned another File")
+	}
+	requireNoError(t, file.Close(ctx))
+	file.save(0, firstData)
+	requireNoError(t, file.Close(ctx))
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).save(0, secondData)
+
+	_, err := host.Open(ctx, file.Name(), client.OpenOptions{Owner: "vm"})
+	requireError(t, err, client.ErrOwnershipLost)
+	requireNoError(t, host.Detach(ctx, file.Name(), "vm"))
+	host.openFileAs(file.Name(), "vm").save(0, thirdData)
+}
+
+func testPinnedImage(t *testing.T, cluster *testcluster.Cluster) {
+	holder := startHost(t, cluster, client.Config{})
+	file := holder.openFile(holder.createFile(imageOptions))
+	file.save(0, firstData)
+	testcluster.CallAdmin(cluster, admin.PinImage, admin.PinImageRequest{Name: file.Name(), IsPinned: true})
+	requireError(t, startHost(t, cluster, client.Config{}).openFile(file.Name()).tryWrite(0, secondData), client.ErrPinned)
+	file.save(0, thirdData)
+}
