@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/mutation"
@@ -74,7 +77,9 @@ func (c *Client) waitForEpoch(ctx context.Context) (*epoch, error) {
 // startEpoch retires the previous key, if any, and publishes an epoch with a new one.
 func (c *Client) startEpoch(ctx context.Context) (err error) {
 	next := &epoch{client: c, nexuses: map[base.UnitID]*nexus{}}
-	if next.session, err = c.connection.GetSession(ctx); err != nil {
+	if next.session, err = c.connection.GetSession(ctx); nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
+		return errHostRefused
+	} else if err != nil {
 		return err
 	}
 	server, clientID := next.session.Companion, next.session.ClientID
@@ -116,7 +121,10 @@ func (c *Client) replaceRevokedEpochs() {
 		c.config.Logger.Warn("rejoining with a new key", "cause", context.Cause(revoked.lifetime))
 		c.counters.rejoinCount.Add(1)
 		for delay := backoff(0); c.lifetime.Err() == nil && c.getEpoch() == revoked; delay.wait(c.lifetime) {
-			if err := c.startEpoch(c.lifetime); err != nil && !isTransient(err) {
+			if err := c.startEpoch(c.lifetime); errors.Is(err, errHostRefused) {
+				c.config.Logger.Error("leaving the cluster", "error", err)
+				c.cancel(err)
+			} else if err != nil && !isTransient(err) && c.lifetime.Err() == nil {
 				c.config.Logger.Error("cannot rejoin", "error", err)
 				delay = backoff(companion.MaxWait)
 			}

@@ -37,6 +37,9 @@ var (
 // errTransient marks a failure that a later attempt may not have.
 var errTransient = errors.New("temporary failure")
 
+// errHostRefused ends a client for good.
+var errHostRefused = fmt.Errorf("%w: this host was removed from the cluster", fs.ErrPermission)
+
 var publicErrors = []struct{ cause, public error }{
 	{nfs.Error(nfsv4.NFS4ERR_NOENT), fs.ErrNotExist},
 	{nfs.Error(nfsv4.NFS4ERR_STALE), fs.ErrNotExist},
