@@ -59,7 +59,7 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 	if isTLS {
 		identity := pki.GetPeerIdentity(new(secured.ConnectionState()))
 		if identity.Role != pki.RoleServer {
-			return stream, Peer{Host: identity.Name, Role: identity.Role}, s.checkNotRemoved(identity.Name)
+			return stream, Peer{Host: identity.Name, Role: identity.Role}, nil
 		}
 		if source, err = readRelayHeader(stream); err != nil {
 			return nil, Peer{}, err
@@ -74,17 +74,6 @@ func getSourceAddress(transport net.Conn) (netip.Addr, error) {
 	return source.Addr().Unmap().WithZone(""), err
 }
 
-// checkNotRemoved refuses new connections of a removed host. Its existing ones
-// are useless, because it has no client and cannot create one.
-func (s *Server) checkNotRemoved(name string) (err error) {
-	s.config.Store.View(func(state *metadata.State) {
-		if host, _ := state.GetHost(name); host.Removed {
-			err = fmt.Errorf("%w: %s", metadata.ErrHostRemoved, name)
-		}
-	})
-	return err
-}
-
 // findStockHost returns the stock host with the longest network prefix that contains source.
 func (s *Server) findStockHost(source netip.Addr) (string, error) {
 	var hosts []metadata.Host
@@ -93,7 +82,7 @@ func (s *Server) findStockHost(source netip.Addr) (string, error) {
 	for _, host := range hosts {
 		for _, address := range host.Addresses {
 			network, _ := netip.ParsePrefix(address) // An invalid prefix contains nothing.
-			if network.Contains(source) && network.Bits() > longestMatch {
+			if !host.Removed && network.Contains(source) && network.Bits() > longestMatch {
 				name, longestMatch = host.Name, network.Bits()
 			}
 		}
@@ -101,5 +90,5 @@ func (s *Server) findStockHost(source netip.Addr) (string, error) {
 	if name == "" {
 		return "", fmt.Errorf("%s uses no TLS and belongs to no stock host", source)
 	}
-	return name, s.checkNotRemoved(name)
+	return name, nil
 }

@@ -9,23 +9,32 @@ import (
 )
 
 const validExchangeFlags = nfsv4.EXCHGID4_FLAG_SUPP_MOVED_REFER | nfsv4.EXCHGID4_FLAG_SUPP_MOVED_MIGR |
-	nfsv4.EXCHGID4_FLAG_SUPP_FENCE_OPS | nfsv4.EXCHGID4_FLAG_BIND_PRINC_STATEID |
-	nfsv4.EXCHGID4_FLAG_MASK_PNFS | nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A
+	nfsv4.EXCHGID4_FLAG_BIND_PRINC_STATEID | nfsv4.EXCHGID4_FLAG_MASK_PNFS | nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A
 
 // exchangeID is EXCHANGE_ID (RFC 8881 §18.35).
 func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
+	if c.minorVersion == 2 {
+		arguments.EiaFlags &^= nfsv4.EXCHGID4_FLAG_SUPP_FENCE_OPS // RFC 7862 §14.1.
+	}
 	switch protection := arguments.EiaStateProtect.GetSpaHow(); {
 	case protection == nfsv4.SP4_SSV:
 		return nfs.Error(nfsv4.NFS4ERR_ENCR_ALG_UNSUPP)
 	case protection != nfsv4.SP4_NONE, arguments.EiaFlags&^validExchangeFlags != 0:
 		return metadata.ErrInvalid // SP4_MACH_CRED needs RPCSEC_GSS.
 	}
-	client, err := propose(c, metadata.ExchangeID{
+	command := metadata.ExchangeID{
 		ClientIdentity: metadata.ClientIdentity{
 			Host: c.peer.Host, Owner: string(arguments.EiaClientowner.CoOwnerid), Verifier: arguments.EiaClientowner.CoVerifier,
 			Principal: c.user.getPrincipal(), Stock: !c.peer.isNative,
 		},
 		Update: arguments.EiaFlags&nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A != 0,
+	}
+	// A removed host may connect, to learn why it is refused. Without a client it can do nothing else.
+	client, err := proposeChecked(c, &command, func(state *metadata.State) error {
+		if host, _ := state.GetHost(c.peer.Host); host.Removed {
+			return metadata.ErrHostRemoved
+		}
+		return nil
 	})
 	if err != nil {
 		return err

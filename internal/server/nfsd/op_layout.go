@@ -68,25 +68,21 @@ func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
 	if err != nil {
 		return err
 	}
-	access := metadata.ShareRead
-	if command.Mode == base.IOModeReadWrite {
-		access = metadata.ShareWrite
-	}
-	requester, err := c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (base.AttachmentID, error) {
-		c.widenStockRequest(state, &command)
-		info, err := c.resolveStateID(state, arguments.LogaStateid)
-		return info.Attachment, cmp.Or(err, c.checkOpen(state, file.ID, access))
-	})
+	presented, err := c.authorizeLayoutRequest(arguments.LogaStateid, &command)
 	if err != nil {
 		return err
 	}
-	command.Requester = requester.Requester
 	if c.client.Stock {
 		c.session.noteLayoutRequest(c.slot, command.File)
 	}
-	grant, err := c.coordinator.GetLayout(c.session.lifetime, requester.Request, command)
+	grant, err := c.coordinator.GetLayout(c.session.lifetime, c.getRequestID(), command)
 	if c.noteOutcome(err) != nil {
 		return layoutStatuses.translate(err)
+	}
+	if c.client.Stock && presented.Kind == metadata.KindLayout && presented.Current.Number != grant.StateID.Number {
+		// The layout ended while the request waited. Linux would cache the extents
+		// without adopting the new stateid, and no recall could then remove them.
+		return metadata.ErrBadStateID
 	}
 	c.results.PutBool(false) // The layout outlives CLOSE.
 	c.returnStateID(grant.StateID)
@@ -96,6 +92,23 @@ func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
 	c.results.PutUint32(uint32(nfs.LayoutTypeSCSI))
 	c.results.PutOpaque(nfs.EncodeLayout(grant.Key, grant.Extents))
 	return nil
+}
+
+// authorizeLayoutRequest validates the stateid of a LAYOUTGET, and completes command.
+func (c *compound) authorizeLayoutRequest(wire nfsv4.Stateid4, command *metadata.GetLayout) (presented metadata.StateInfo, err error) {
+	access := metadata.ShareRead
+	if command.Mode == base.IOModeReadWrite {
+		access = metadata.ShareWrite
+	}
+	// The sequence number is ignored. The coordinator orders requests against recalls.
+	latest := formatStateID(metadata.StateID{Number: c.getStateID(wire).Number})
+	requester, err := c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (_ base.AttachmentID, err error) {
+		c.widenStockRequest(state, command)
+		presented, err = c.resolveStateID(state, latest)
+		return presented.Attachment, cmp.Or(err, c.checkOpen(state, file.ID, access))
+	})
+	command.Requester = requester.Requester
+	return presented, err
 }
 
 func (c *compound) parseLayoutRequest(arguments *nfsv4.Layoutget4args) (metadata.GetLayout, error) {
@@ -212,12 +225,19 @@ func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.
 	if err := cmp.Or(c.requireCurrentFile(), err, checkOrdinary(command.StateID)); err != nil {
 		return err
 	}
-	result, err := c.coordinator.ReturnLayout(c.session.lifetime, c.getRequestID(), command)
+	var result metadata.ReturnResult
+	if c.mayKeepExtents(command) {
+		c.session.noteLayoutRequest(c.slot, command.File)
+		result, err = c.deferReturn(command)
+	} else {
+		result, err = c.coordinator.ReturnLayout(c.session.lifetime, c.getRequestID(), command)
+		err = c.noteOutcome(err)
+	}
 	c.results.PutBool(result.IsPresent)
 	if result.IsPresent {
 		c.returnStateID(result.StateID)
 	}
-	return c.noteOutcome(err)
+	return err
 }
 
 func checkLayoutType(layoutType nfsv4.Layouttype4) error {

@@ -60,7 +60,7 @@ func negotiateParameters(arguments *nfsv4.CreateSession4args, minorVersion uint3
 		Back:           negotiateLimits(arguments.CsaBackChanAttrs),
 		HasBackChannel: arguments.CsaFlags&nfsv4.CREATE_SESSION4_FLAG_CONN_BACK_CHAN != 0,
 	}
-	if min(parameters.Fore.MaxRequestSize, parameters.Fore.MaxResponseSize) < minMessageSize {
+	if parameters.Fore.isTooSmall() || parameters.Back.isTooSmall() {
 		return parameters, nfs.Error(nfsv4.NFS4ERR_TOOSMALL)
 	}
 	parameters.Callback, err = selectCallbackTarget(arguments.CsaCbProgram, arguments.CsaSecParms, minorVersion)
@@ -75,6 +75,10 @@ func negotiateLimits(offer nfsv4.ChannelAttrs4) channelLimits {
 		MaxOperations:   min(offer.CaMaxoperations, maxOperationCount),
 		SlotCount:       min(offer.CaMaxrequests, maxSlotCount),
 	}
+}
+
+func (l channelLimits) isTooSmall() bool {
+	return min(l.MaxRequestSize, l.MaxResponseSize) < minMessageSize
 }
 
 func (l channelLimits) encode(encoder *xdr.Encoder) {

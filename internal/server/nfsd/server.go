@@ -119,7 +119,7 @@ func (s *Server) RecallLayout(ctx context.Context, recall coordinator.Recall) er
 	if t == nil {
 		return coordinator.ErrTermEnded
 	}
-	return t.sendRecall(ctx, recall)
+	return t.recallLayout(ctx, recall)
 }
 
 func (s *Server) recordOutcome(opcode nfsv4.NfsOpnum4, status nfsv4.Nfsstat4, err error) {

@@ -40,7 +40,7 @@ type slot struct {
 	// reply is nil if the request was abandoned or its reply is too large to
 	// cache. A retransmission then runs again, as it would at a new leader.
 	reply []byte
-	// layoutFiles lists the files of the request's LAYOUTGET operations.
+	// layoutFiles lists the files whose layouts the request may change.
 	layoutFiles []base.FileID
 }
 
@@ -105,14 +105,14 @@ func (s *session) drain() {
 	defer s.operations.Unlock()
 }
 
-// noteLayoutRequest records that the reply on running may grant a layout of file.
+// noteLayoutRequest records that the reply on running may change the layout of file.
 func (s *session) noteLayoutRequest(running *slot, file base.FileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	running.layoutFiles = append(running.layoutFiles, file)
 }
 
-// listReferringCalls returns the requests whose replies may grant a layout of
+// listReferringCalls returns the requests whose replies may change the layout of
 // file and may not have reached the client (RFC 8881 §2.10.6.3).
 func (s *session) listReferringCalls(file base.FileID) nfsv4.ReferringCallList4 {
 	s.mutex.Lock()

@@ -2,15 +2,11 @@ package nfsd
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 
-	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
-
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -76,42 +72,4 @@ func (t *term) unloadDeletedSessions() {
 	for _, id := range ids {
 		t.unloadIfDeleted(id)
 	}
-}
-
-// sendRecall sends CB_LAYOUTRECALL (RFC 8881 §20.3) on the client's newest connected back channel.
-func (t *term) sendRecall(ctx context.Context, recall coordinator.Recall) error {
-	var records []metadata.Session
-	t.coordinator.View(func(state *metadata.State) { records = state.ListSessions(recall.Client) })
-	var carrier *session
-	var referringCalls []nfsv4.ReferringCallList4
-	for _, record := range records {
-		loaded := t.findLoadedSession(record.ID)
-		if loaded == nil {
-			continue
-		}
-		if loaded.backChannel.isConnected() {
-			carrier = loaded
-		}
-		if list := loaded.listReferringCalls(recall.File); list.RclReferringCalls != nil {
-			referringCalls = append(referringCalls, list)
-		}
-	}
-	if carrier == nil {
-		return errNoBackChannel
-	}
-	err := carrier.backChannel.call(ctx, referringCalls, newLayoutRecall(recall))
-	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) {
-		return coordinator.ErrNoMatchingLayout
-	}
-	return err
-}
-
-func newLayoutRecall(recall coordinator.Recall) nfsv4.NfsCbArgop4 {
-	return &nfsv4.NfsCbArgop4_OP_CB_LAYOUTRECALL{Opcblayoutrecall: nfsv4.CbLayoutrecall4args{
-		CloraType: nfs.LayoutTypeSCSI, CloraIomode: nfsv4.Layoutiomode4(recall.Mode),
-		CloraRecall: &nfsv4.Layoutrecall4_LAYOUTRECALL4_FILE{LorLayout: nfsv4.LayoutrecallFile4{
-			LorFh: nfs.EncodeFilehandle(recall.File), LorStateid: formatStateID(recall.StateID),
-			LorOffset: uint64(recall.Range.Start), LorLength: nfs.EncodeLength(recall.Range),
-		}},
-	}}
 }
