@@ -161,6 +161,12 @@ func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64
 	return ranges
 }
 
+// HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.
+func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
+	run, _ := s.zeroed.findFit(unit, length)
+	return run.Length() >= length
+}
+
 // MarkZeroed makes dirty ranges allocatable, once they durably read as zeros.
 // A leader runs one zeroing at a time per unit, and learns the outcome of this
 // command before it lists the unit's dirty ranges again.

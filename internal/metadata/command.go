@@ -47,7 +47,7 @@ var commandTypes = [...]commandType{
 	40: describe[GetLayout]().withoutReplay(), 41: describe[CommitLayout](), 42: describe[ReturnLayout](),
 	43: describe[ReturnAllLayouts](), 44: describe[RecallLayout]().withoutReplay(),
 	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite]().withoutReplay(),
-	47: describe[Deallocate](),
+	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
 
 	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
 	53: describe[DetachImage](), 54: describe[PinImage](), 55: describe[MoveImage](),

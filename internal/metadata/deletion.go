@@ -2,9 +2,6 @@ package metadata
 
 import "github.com/fencefs/fencefs/internal/base"
 
-// maxExtentsPerReclaim bounds how long one ReclaimFile delays other commands.
-const maxExtentsPerReclaim = 512
-
 // deleteIfUnreferenced deletes a file that has neither a name nor an open. If
 // it may own storage or have layouts, it waits in deletedFiles for ReclaimFile.
 func (s *State) deleteIfUnreferenced(id base.FileID) {
@@ -51,9 +48,7 @@ func (c ReclaimFile) apply(s *State) (isDone bool, err error) {
 	if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
 		return false, err
 	}
-	if batch := collectExtents(s.committed.scan(c.File, allBlocks), allBlocks, maxExtentsPerReclaim); len(batch) > 0 {
-		s.freeExtents(c.File, base.FileRange{End: batch[len(batch)-1].Range.End})
-	}
+	s.freeExtents(c.File, s.findFreeStep(c.File, allBlocks))
 	if s.committed.rows.HasGroup(c.File) {
 		return false, nil
 	}

@@ -114,3 +114,21 @@ func (s *State) freeExtents(id base.FileID, blocks base.FileRange) {
 	s.releaseStorage(id, s.provisional.remove(id, blocks))
 	s.releaseStorage(id, s.committed.remove(id, blocks))
 }
+
+// maxExtentsPerStep bounds how long one step of a large free delays other commands.
+const maxExtentsPerStep = 512
+
+// findFreeStep returns blocks, or its suffix with the last maxExtentsPerStep committed extents.
+func (s *State) findFreeStep(id base.FileID, blocks base.FileRange) base.FileRange {
+	for start, count := blocks.End, 0; start > blocks.Start; count++ {
+		if count == maxExtentsPerStep {
+			return base.FileRange{Start: start, End: blocks.End}
+		}
+		previous, found := s.committed.rows.Floor(id, start-1)
+		if !found {
+			break
+		}
+		start = previous.Key
+	}
+	return blocks
+}

@@ -56,6 +56,7 @@ func (c CreateImage) apply(s *State) (File, error) {
 // ResizeImage changes the size of an image or ordinary file for the operator.
 // Shrinking is refused while the file is in use, needs a block-aligned Size,
 // and bars the detached attachments, whose retained writes are then obsolete.
+// It frees a bounded number of extents: repeat it until the result has Size.
 type ResizeImage struct {
 	File base.FileID
 	Size uint64
@@ -70,7 +71,6 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		if c.Size%base.BlockSize != 0 {
 			return file, fmt.Errorf("%w: reduced size %d is not a multiple of %d", ErrInvalid, c.Size, base.BlockSize)
 		}
-		tail := rangeFrom(base.FileOffset(c.Size))
 		if err := s.CheckNotInUse(file); err != nil {
 			return file, err
 		}
@@ -81,8 +81,10 @@ func (c ResizeImage) apply(s *State) (File, error) {
 			return file, err
 		}
 		s.barAttachments(c.File, func(Attachment) bool { return true })
+		tail := s.findFreeStep(c.File, alignInward(rangeFrom(base.FileOffset(c.Size))))
 		s.breakClaims(c.File, tail, "")
-		s.freeExtents(c.File, alignInward(tail))
+		s.freeExtents(c.File, tail)
+		c.Size = min(file.Size, uint64(tail.Start))
 	}
 	file.Size = c.Size
 	s.storeModified(&file)

@@ -119,6 +119,19 @@ func (c Deallocate) apply(s *State) (None, error) {
 	return None{}, nil
 }
 
+// DeallocateStep frees a part of a large deallocation or truncation ahead of
+// it, so that no single command stalls the log. FindDeallocateStep builds it.
+type DeallocateStep Deallocate
+
+func (c DeallocateStep) apply(s *State) (None, error) { return Deallocate(c).apply(s) }
+
+// FindDeallocateStep returns a step to apply while command has too many extents to free at once.
+func (s *State) FindDeallocateStep(command Deallocate) (step DeallocateStep, found bool) {
+	blocks := alignInward(command.Range)
+	command.Range = s.findFreeStep(command.File, blocks)
+	return DeallocateStep(command), command.Range != blocks
+}
+
 // CheckDeallocate returns the error that command would fail with. A truncation
 // is checked as the deallocation of everything from the new size.
 func (s *State) CheckDeallocate(command Deallocate) error {

@@ -48,15 +48,31 @@ func TestOnlyInSyncReplicaIsPromoted(t *testing.T) {
 	requireEqual(f, "primary after the removal", mustApply(f, RemoveReplica{1, "unit1"}).GetPrimary().Name, "mirror")
 }
 
-func TestReclaimFreesFragmentedFileInBoundedSteps(t *testing.T) {
-	f := newFixture(t, 1)
-	requester := newRequester(f.connectNative("host0"))
-	file := mustApply(f, CreateImage{Directory: RootID, Name: "file", Shared: true, Placement: Placement{ExtentSize: base.BlockSize}}).ID
-	for index := range maxExtentsPerReclaim + 1 {
-		mustApply(f, newMediatedWrite(requester, file, 2*index, 2*index+1))
+func TestFragmentedFileIsFreedInBoundedSteps(t *testing.T) {
+	original := newFixture(t, 1)
+	requester := newRequester(original.connectNative("host0"))
+	file := mustApply(original, CreateImage{Directory: RootID, Name: "file", Size: 1 << 30, Shared: true, Placement: Placement{ExtentSize: base.BlockSize}}).ID
+	for index := range maxExtentsPerStep + 1 {
+		mustApply(original, newMediatedWrite(requester, file, 2*index, 2*index+1))
 	}
-	mustApply(f, Remove{Directory: RootID, Name: "file"})
-	requireEqual(f, "done after one step", mustApply(f, ReclaimFile{file}), false)
-	requireEqual(f, "done after two steps", mustApply(f, ReclaimFile{file}), true)
-	requireEqual(f, "allocated bytes", f.GetPoolSpace().Allocated, 0)
+	steps := map[string]func(*fixture) (isDone bool){
+		"delete": func(f *fixture) bool {
+			_, _ = tryApply(f, Remove{Directory: RootID, Name: "file"}) // Only the first step finds the name.
+			return mustApply(f, ReclaimFile{file})
+		},
+		"shrink": func(f *fixture) bool { return mustApply(f, ResizeImage{file, 0}).Size == 0 },
+		"deallocate": func(f *fixture) bool {
+			step, found := f.FindDeallocateStep(Deallocate{requester, file, base.WholeFile()})
+			mustApply(f, step)
+			return !found
+		},
+	}
+	for name, runStep := range steps {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{original.Clone(), t}
+			requireEqual(f, "done after each step", []bool{runStep(f), runStep(f)}, []bool{false, true})
+			requireEqual(f, "allocated bytes", f.GetPoolSpace().Allocated, 0)
+			f.requireConsistent()
+		})
+	}
 }

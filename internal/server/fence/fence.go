@@ -25,8 +25,8 @@ import (
 )
 
 // Device sends persistent reservation commands to one unit, on the leader's
-// nexus, under its key, with reservation type 6h. RESERVATION CONFLICT is
-// scsi.ErrReservationConflict; after any other error the outcome is unknown.
+// nexus, under its key, with reservation type 6h. After an error other than
+// RESERVATION CONFLICT the outcome is unknown.
 type Device interface {
 	// Register is REGISTER AND IGNORE EXISTING KEY, with APTPL.
 	Register(ctx context.Context) error
@@ -183,7 +183,7 @@ func (d *Driver) preemptKeys(ctx context.Context, victims []base.Key) error {
 	for _, victim := range victims {
 		// A conflict means that the victim is not registered, or that the leader
 		// is not (SPC-4 §5.13.11.2.5). Only the read-back tells which.
-		if err := d.device.PreemptAndAbort(ctx, victim); err != nil && !errors.Is(err, scsi.ErrReservationConflict) {
+		if err := d.device.PreemptAndAbort(ctx, victim); err != nil && !scsi.HasStatus(err, scsi.StatusReservationConflict) {
 			return fmt.Errorf("preempt key %s: %w", victim, err)
 		}
 	}
