@@ -1,0 +1,244 @@
+// Package agent_test drives agents of a running cluster with stock NBD clients.
+package agent_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+const imageName = "disk"
+
+func startCluster(t *testing.T, imageSize config.Size) *testcluster.Cluster {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{AgentCount: 2})
+	cluster.CreateImage(imageName, imageSize)
+	return cluster
+}
+
+func formatURL(agent *localcluster.Node, name string) string {
+	return fmt.Sprintf("nbd+unix:///%s?socket=%s", name, agent.NBDSocket)
+}
+
+func newToolCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), testcluster.RequireTool(t, name), arguments...)
+	command.Dir = t.TempDir()
+	return command
+}
+
+func runTool(t *testing.T, name string, arguments ...string) []byte {
+	t.Helper()
+	output, err := newToolCommand(t, name, arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
+	}
+	return output
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// qemuIO is an interactive qemu-io process: QEMU's block layer without a guest.
+type qemuIO struct {
+	t       *testing.T
+	command *exec.Cmd
+	input   io.WriteCloser
+	output  *bufio.Reader
+}
+
+func startQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
+	command := newToolCommand(t, "qemu-io", "--cache=writeback", "--discard=unmap", "--image-opts",
+		"driver=nbd,server.type=unix,reconnect-delay=90,export="+imageName+",server.path="+agent.NBDSocket)
+	input, err := command.StdinPipe()
+	requireNoError(t, err)
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	command.Stderr = command.Stdout
+	requireNoError(t, localcluster.StartChild(command))
+	q := &qemuIO{t, command, input, bufio.NewReader(output)}
+	t.Cleanup(q.kill)
+	q.readUntilPrompt()
+	return q
+}
+
+func (q *qemuIO) kill() {
+	_ = q.command.Process.Kill() // It may have exited.
+	_ = q.command.Wait()
+}
+
+func (q *qemuIO) readUntilPrompt() (text string) {
+	q.t.Helper()
+	for !strings.HasSuffix(text, "qemu-io>") {
+		part, err := q.output.ReadString('>')
+		if text += part; err != nil {
+			q.t.Fatalf("qemu-io: %v after %q", err, text)
+		}
+	}
+	return text
+}
+
+func (q *qemuIO) tryCommand(line string) string {
+	q.t.Helper()
+	_, err := fmt.Fprintln(q.input, line)
+	requireNoError(q.t, err)
+	return q.readUntilPrompt()
+}
+
+func (q *qemuIO) runCommands(lines ...string) {
+	q.t.Helper()
+	for _, line := range lines {
+		if output := q.tryCommand(line); strings.Contains(output, "failed") {
+			q.t.Fatalf("qemu-io %q: %s", line, output)
+		}
+	}
+}
+
+func (q *qemuIO) expectFailure(line string) {
+	q.t.Helper()
+	if output := q.tryCommand(line); !strings.Contains(output, "failed") {
+		q.t.Fatalf("qemu-io %q succeeded: %s", line, output)
+	}
+}
+
+func TestStockToolsReadBackThroughAnotherAgentAndAfterKillingEveryNode(t *testing.T) {
+	const size = 48 << 20
+	cluster := startCluster(t, size)
+	cluster.CreateImage("fio", size)
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+	clear(content[5<<20+512 : 30<<20])
+	sourcePath := filepath.Join(t.TempDir(), "source.raw")
+	requireNoError(t, os.WriteFile(sourcePath, content, 0o600))
+	runFio := func(agent *localcluster.Node, mode string) {
+		runTool(t, "fio", "--name=verify", "--ioengine=nbd", "--uri="+formatURL(agent, "fio"), "--rw=randwrite",
+			"--bs=4k", "--size=16m", "--iodepth=16", "--end_fsync=1", "--verify=crc32c", mode)
+	}
+
+	runTool(t, "qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", sourcePath, formatURL(cluster.Agents[0], imageName))
+	runFio(cluster.Agents[0], "--do_verify=1")
+	verifyThroughSecondAgent := func() {
+		runTool(t, "qemu-img", "compare", "-f", "raw", "-F", "raw", sourcePath, formatURL(cluster.Agents[1], imageName))
+		runFio(cluster.Agents[1], "--verify_only")
+	}
+	verifyThroughSecondAgent()
+	cluster.Kill()
+	cluster.StartAll()
+	verifyThroughSecondAgent()
+}
+
+func TestTrimZeroingAndBlockStatus(t *testing.T) {
+	cluster := startCluster(t, config.GiB)
+	startQEMUIO(t, cluster.Agents[0]).runCommands(
+		"write -P 1 0 24M", "write -f -P 2 100 1000", "write -z 1M 4097", "discard 8M 16M", "write -P 3 512M 1", "flush")
+	startQEMUIO(t, cluster.Agents[1]).runCommands(
+		"read -P 1 0 100", "read -P 2 100 1000", "read -P 0 1M 4097", "read -P 1 1052673 9", "read -P 0 8M 16M", "read -P 3 512M 1")
+
+	var regions []struct {
+		Start, Length int64
+		Data          bool
+	}
+	requireNoError(t, json.Unmarshal(runTool(t, "qemu-img", "map", "-f", "raw", "--output=json", formatURL(cluster.Agents[0], imageName)), &regions))
+	for offset, expected := range map[int64]bool{0: true, 16 << 20: false, 256 << 20: false, 512 << 20: true, 1000 << 20: false} {
+		for _, region := range regions {
+			if region.Start <= offset && offset < region.Start+region.Length && region.Data != expected {
+				t.Errorf("offset %d has data = %t, expected %t; map %v", offset, region.Data, expected, regions)
+			}
+		}
+	}
+}
+
+func TestExportNames(t *testing.T) {
+	agent := startCluster(t, config.GiB).Agents[0]
+	if output := runTool(t, "qemu-nbd", "--list", "--socket", agent.NBDSocket); !bytes.Contains(output, []byte("'disk'")) {
+		t.Errorf("export list lacks the image:\n%s", output)
+	}
+	output, err := newToolCommand(t, "qemu-img", "info", formatURL(agent, "missing")).CombinedOutput()
+	if err == nil || !bytes.Contains(output, []byte(`image "missing" does not exist`)) {
+		t.Errorf("opening a missing image: %v\n%s", err, output)
+	}
+}
+
+func TestFirstWriteTakesTheImageAndBarsOlderAttachments(t *testing.T) {
+	for name, destinationIndex := range map[string]int{"same host": 0, "other host": 1} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, config.GiB)
+			source := startQEMUIO(t, cluster.Agents[0])
+			source.runCommands("write -P 1 0 8k", "flush")
+			destination := startQEMUIO(t, cluster.Agents[destinationIndex])
+			destination.runCommands("read -P 1 0 8k")
+			source.runCommands("write -P 2 0 8k")
+			destination.runCommands("write -P 3 4k 4k", "read -P 2 0 4k")
+			source.expectFailure("write -f -P 4 0 8k")
+			destination.runCommands("flush", "read -P 2 0 4k", "read -P 3 4k 4k")
+		})
+	}
+}
+
+func TestAgentRestartKeepsAcknowledgedWrites(t *testing.T) {
+	cluster := startCluster(t, config.GiB)
+	agent := cluster.Agents[0]
+	guest := startQEMUIO(t, agent)
+	for index, stopAgent := range []func(){agent.Kill, agent.Stop, agent.Kill} {
+		guest.runCommands(fmt.Sprintf("write -P 7 %dM 4k", 100*index))
+		stopAgent()
+		cluster.StartNode(agent)
+		guest.runCommands(fmt.Sprintf("write -f -P 8 %dM 512", 100*index))
+	}
+	reader := startQEMUIO(t, cluster.Agents[1])
+	for _, offset := range []int{0, 100 << 20, 200 << 20} {
+		reader.runCommands(fmt.Sprintf("read -P 8 %d 512", offset), fmt.Sprintf("read -P 7 %d 3584", offset+512))
+	}
+}
+
+func TestPausedAgentCannotWriteAnImageThatMoved(t *testing.T) {
+	cluster := startCluster(t, config.GiB)
+	source := startQEMUIO(t, cluster.Agents[0])
+	source.runCommands("write -f -P 1 0 4k", "write -P 2 0 4k")
+	requireNoError(t, cluster.Agents[0].Pause())
+	destination := startQEMUIO(t, cluster.Agents[1])
+	destination.runCommands("write -f -P 3 0 4k")
+	requireNoError(t, cluster.Agents[0].Resume())
+	source.expectFailure("write -f -P 4 0 4k")
+	destination.runCommands("read -P 3 0 4k")
+	startQEMUIO(t, cluster.Agents[0]).runCommands("read -P 3 0 4k", "write -f -P 5 0 4k")
+}
+
+func TestAttachmentEndsWithItsProcess(t *testing.T) {
+	for name, isAgentDown := range map[string]bool{"agent running": false, "agent down": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, config.GiB)
+			agent := cluster.Agents[0]
+			guest := startQEMUIO(t, agent)
+			guest.runCommands("write -P 1 0 4k")
+			tryDelete := func() bool {
+				_, err := cluster.TryCLI("image", "delete", imageName)
+				return err == nil
+			}
+			if tryDelete() {
+				t.Fatal("deleted an attached image")
+			}
+			if isAgentDown {
+				agent.Kill()
+			}
+			guest.kill()
+			cluster.StartNode(agent)
+			testcluster.WaitUntil(t, "the image can be deleted", tryDelete)
+		})
+	}
+}

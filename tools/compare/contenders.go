@@ -1,0 +1,93 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/localcluster"
+)
+
+var contendersByName = map[string]func(*trial){
+	"fencefs":       func(t *trial) { t.stopSignal = syscall.SIGTERM },
+	"fencefs-agent": startFencefsAgents,
+	"nbdkit":        startNbdkit,
+	"qemu-nbd":      startQEMUNBD,
+	"tgt":           startTgt,
+	"ceph-rbd":      startCeph,
+}
+
+func startFencefsAgents(t *trial) {
+	t.stopSignal = syscall.SIGTERM
+	t.startServer(*binaryPath, "up", "--dir", t.directory, "--units", strconv.Itoa(serverCount), "--hosts", strconv.Itoa(t.imageCount))
+	var manifest localcluster.Manifest
+	t.waitUntil(func() error {
+		data, err := os.ReadFile(t.getPath("cluster.json"))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(data, &manifest)
+	})
+	for index := range t.imageCount {
+		t.runCommand(*binaryPath, "--config", manifest.AdminConfigPath, "image", "create", strconv.Itoa(index), "--size", fmt.Sprint(t.imageSizeMiB, "MiB"))
+	}
+	for _, node := range manifest.Nodes {
+		if node.Role == localcluster.RoleAgent {
+			t.urls = append(t.urls, "nbd+unix:///{image}?socket="+node.NBDSocket)
+		}
+	}
+}
+
+// startNbdkit uses one thread per connection, which is faster than the default pool.
+func startNbdkit(t *trial) {
+	for index := range t.imageCount {
+		t.createSparseFile(index, t.imageSizeMiB)
+	}
+	for range serverCount {
+		port := t.findFreePort()
+		t.startServer("nbdkit", "--foreground", "--ipaddr", "127.0.0.1", "--port", port, "--threads", "1", "file", "dir="+t.directory)
+		t.waitForPort(port)
+		t.urls = append(t.urls, "nbd://127.0.0.1:"+port+"/{image}")
+	}
+}
+
+func startQEMUNBD(t *trial) {
+	for index := range t.imageCount {
+		port := t.findFreePort()
+		t.startServer("qemu-nbd", "--bind", "127.0.0.1", "--port", port, "--format", "raw", "--persistent", "--shared", "0",
+			"--cache", "none", "--aio", "native", t.createSparseFile(index, t.imageSizeMiB))
+		t.waitForPort(port)
+		t.urls = append(t.urls, "nbd://127.0.0.1:"+port+"/")
+	}
+}
+
+// startTgt uses the aio backing store only on tmpfs: it is the fastest, but never flushes.
+func startTgt(t *trial) {
+	const targetName, firstControlPort = "iqn.2027-01.test:compare", 7100
+	var filesystem unix.Statfs_t
+	t.recordError(unix.Statfs(t.directory, &filesystem))
+	backingStore := "rdwr"
+	if filesystem.Type == unix.TMPFS_MAGIC {
+		backingStore = "aio"
+	}
+	t.environment = []string{"TGT_IPC_SOCKET=" + t.getPath("control")}
+	for index := range serverCount {
+		port, controlPort := t.findFreePort(), strconv.Itoa(firstControlPort+index)
+		t.startServer("tgtd", "--foreground", "--control-port", controlPort, "--nr_iothreads", "1", "--iscsi", "portal=127.0.0.1:"+port)
+		t.waitUntil(func() error {
+			return t.newCommand("tgtadm", []string{"-C", controlPort, "--mode", "system", "--op", "show"}).Run()
+		})
+		configure := func(arguments ...string) {
+			t.runCommand("tgtadm", append([]string{"-C", controlPort, "--lld", "iscsi", "--tid", "1"}, arguments...)...)
+		}
+		configure("--mode", "target", "--op", "new", "--targetname", targetName)
+		configure("--mode", "logicalunit", "--op", "new", "--lun", "1", "--bstype", backingStore,
+			"--backing-store", t.createSparseFile(index, t.imageCount/serverCount*t.imageSizeMiB))
+		configure("--mode", "target", "--op", "bind", "--initiator-address", "127.0.0.1")
+		t.urls = append(t.urls, "iscsi://127.0.0.1:"+port+"/"+targetName+"/1")
+	}
+}

@@ -1,0 +1,108 @@
+// Command compare runs fencefs and its peers alternately on the same work and
+// the same cores, and prints each one's saved writes per second and per
+// CPU-second. docs/performance.md describes the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+)
+
+var (
+	binaryPath      = flag.String("fencefs", "bin/fencefs", "the fencefs executable")
+	parentDirectory = flag.String("dir", "/dev/shm", "where every contender stores its data")
+	roundCount      = flag.Int("rounds", 3, "runs of each contender")
+	durationSeconds = flag.Int("duration", 10, "measured seconds of a run")
+	warmupSeconds   = flag.Int("warmup", 3, "seconds of load before them")
+	suiteNames      = flag.String("suites", "curlew,deep-queue,fio", "suites to run")
+	skippedNames    = flag.String("skip", "", "contenders to leave out, separated by commas")
+)
+
+// measurement is the outcome of one run.
+type measurement struct {
+	writesPerSecond     float64
+	cpuMicroseconds     float64 // Per write, of the load generator and the servers together.
+	syncP99Milliseconds float64
+}
+
+// suite is one workload and the contenders that can carry it.
+type suite struct {
+	imageCount, imageSizeMiB int
+	contenderNames           []string
+	measure                  func(*trial) (measurement, error)
+}
+
+var suitesByName = map[string]suite{
+	// The main job, without migrations, which no peer has.
+	"curlew": {4000, 40960, []string{"fencefs", "nbdkit", "tgt"}, newBenchGenerator()},
+	// Few connections with deep queues: the shape at which the peers are fastest.
+	"deep-queue": {32, 256, []string{"fencefs", "nbdkit", "qemu-nbd", "tgt"}, newBenchGenerator(
+		"hosts=32", "queue_depth_per_host=64", "working_set_mib=256", "working_set_regions=1",
+		"image_zipf=0", "max_image_ops_per_s=0", "allocations_per_minute=0")},
+	// What QEMU can drive: one connection per image with 16 requests in flight.
+	"fio": {16, 256, []string{"fencefs-agent", "qemu-nbd", "nbdkit", "ceph-rbd"}, measureWithFio},
+}
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var errs []error
+	for name := range strings.SplitSeq(*suiteNames, ",") {
+		errs = append(errs, runSuite(ctx, name))
+	}
+	stop()
+	if err := errors.Join(errs...); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runSuite(ctx context.Context, suiteName string) error {
+	s, ok := suitesByName[suiteName]
+	if !ok {
+		return fmt.Errorf("unknown suite %q, expected one of %q", suiteName, slices.Sorted(maps.Keys(suitesByName)))
+	}
+	names := slices.DeleteFunc(slices.Clone(s.contenderNames), func(name string) bool {
+		return slices.Contains(strings.Split(*skippedNames, ","), name)
+	})
+	runsByName := map[string][]measurement{}
+	for range max(1, *roundCount) {
+		for _, name := range names {
+			result, err := runTrial(ctx, s, contendersByName[name])
+			if err != nil {
+				return fmt.Errorf("suite %s, contender %s: %w", suiteName, name, err)
+			}
+			log.Printf("%s, %s: %.0f writes/s", suiteName, name, result.writesPerSecond)
+			runsByName[name] = append(runsByName[name], result)
+		}
+	}
+	return printTable(os.Stdout, suiteName, names, runsByName)
+}
+
+// printTable shows the rate of every run, and the other figures of the median run.
+func printTable(output io.Writer, suiteName string, names []string, runsByName map[string][]measurement) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\tk writes/s, each run\tmedian\tCPU µs/write\tsync p99 ms\n", suiteName)
+	for _, name := range names {
+		runs := runsByName[name]
+		var rates []float64
+		for _, run := range runs {
+			rates = append(rates, run.writesPerSecond/1000)
+		}
+		medianRate := slices.Sorted(slices.Values(rates))[(len(rates)-1)/2]
+		median := runs[slices.Index(rates, medianRate)]
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.1f\t%.1f\n", name, rates, medianRate, median.cpuMicroseconds, median.syncP99Milliseconds)
+	}
+	return table.Flush()
+}
