@@ -11,8 +11,6 @@ import (
 const (
 	// maxVictimCount segments are read in parallel, because each read waits behind the writers.
 	maxVictimCount = 16
-	// maxReadGap obsolete blocks cost about as much to read as one more request.
-	maxReadGap = 6
 	// coldBlocksPerSegment is a lower bound that leaves room for record headers.
 	coldBlocksPerSegment = slotsPerSegment - 8
 )
@@ -36,13 +34,7 @@ type victim struct {
 	// content has the segment's layout. The blocks from loadedIndex on have been read.
 	content     []byte
 	loadedIndex int
-	liveBlocks  []liveBlock
-}
-
-type liveBlock struct {
-	number         blockNumber
-	source, target location
-	data           []byte
+	liveBlocks  []storedBlock
 }
 
 func (c *cleaner) releaseBuffers() { clear(c.victims[:]) }
@@ -61,15 +53,16 @@ func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
 	if err := group.Wait(); err != nil {
 		return false, err
 	}
-	var blocks []liveBlock
+	var blocks []storedBlock
 	for _, loaded := range victims {
 		blocks = append(blocks, loaded.liveBlocks...)
 	}
-	slices.SortFunc(blocks, func(first, second liveBlock) int { return cmp.Compare(first.number, second.number) })
-	if err := c.copyBlocks(blocks); err != nil {
+	slices.SortFunc(blocks, func(first, second storedBlock) int { return cmp.Compare(first.number, second.number) })
+	targets, err := c.copyBlocks(blocks)
+	if err != nil {
 		return false, err
 	}
-	if err := c.store.relocateBlocks(blocks); err != nil {
+	if err := c.store.relocateBlocks(blocks, targets); err != nil {
 		return false, err
 	}
 	c.store.requestMaintenance()
@@ -117,13 +110,8 @@ func (s *logStore) loadVictim(v *victim) error {
 	if err := s.accessIndex(func() error { s.findLiveBlocks(v, candidates); return nil }); err != nil {
 		return err
 	}
-	var reads []diskRead
-	for _, block := range v.liveBlocks {
-		if int(block.source.slot()%slotsPerSegment) < v.loadedIndex {
-			reads = appendRead(reads, block.data, block.source.slot(), maxReadGap)
-		}
-	}
-	return s.performReads(reads)
+	isLoaded := func(block storedBlock) bool { return int(block.source.slot()%slotsPerSegment) >= v.loadedIndex }
+	return s.readStoredBlocks(slices.DeleteFunc(slices.Clone(v.liveBlocks), isLoaded))
 }
 
 // readWrittenBlocks returns the blocks that the records of v wrote, up to the first invalid header.
@@ -155,7 +143,7 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 	return slices.Compact(written), nil
 }
 
-// findLiveBlocks sets v.liveBlocks, in slot order. Only the index is trusted:
+// findLiveBlocks sets v.liveBlocks. Only the index is trusted:
 // if candidates miss a block, a header is corrupt and the whole index is searched.
 func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 	addIfLive := func(number blockNumber) {
@@ -164,7 +152,7 @@ func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 		}
 		if stored := s.index.entries[number]; stored.slot().segment() == v.number {
 			data := sliceBlock(v.content, int(stored.slot()%slotsPerSegment))
-			v.liveBlocks = append(v.liveBlocks, liveBlock{number: number, source: stored, data: data})
+			v.liveBlocks = append(v.liveBlocks, storedBlock{number: number, source: stored, data: data})
 		}
 	}
 	v.liveBlocks = v.liveBlocks[:0]
@@ -180,26 +168,26 @@ func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 		}
 		state.liveCount = int32(len(v.liveBlocks))
 	}
-	slices.SortFunc(v.liveBlocks, func(first, second liveBlock) int { return cmp.Compare(first.source, second.source) })
 }
 
-// copyBlocks durably writes blocks to cold segments and sets their targets.
-func (c *cleaner) copyBlocks(blocks []liveBlock) error {
+// copyBlocks durably writes blocks to cold segments and returns their new locations.
+func (c *cleaner) copyBlocks(blocks []storedBlock) (targets []location, err error) {
 	for cold := newRecord(); len(blocks) > 0; {
 		if c.head == 0 {
 			c.head = c.takePromisedSegment().firstSlot()
 		}
 		for cold.reset(logPosition{slot: c.head}); len(blocks) > 0 && !cold.isFull(); blocks = blocks[1:] {
-			_, blocks[0].target = cold.appendBlock(blocks[0].number, blocks[0].data, blocks[0].source.checksum())
+			_, target := cold.appendBlock(blocks[0].number, blocks[0].data, blocks[0].source.checksum())
+			targets = append(targets, target)
 		}
 		if err := c.store.writeRecord(cold); err != nil {
-			return err
+			return nil, err
 		}
 		if c.head = cold.getEndSlot(); c.head.isSegmentEnd() {
 			c.head, c.pinned = 0, append(c.pinned, cold.position.slot.segment())
 		}
 	}
-	return c.store.writer.sync(c.store.log)
+	return targets, c.store.writer.sync(c.store.log)
 }
 
 func (c *cleaner) takePromisedSegment() segmentNumber {
@@ -210,13 +198,13 @@ func (c *cleaner) takePromisedSegment() segmentNumber {
 }
 
 // relocateBlocks points each block that has not changed meanwhile at its target, and waits for the index.
-func (s *logStore) relocateBlocks(blocks []liveBlock) error {
-	for _, block := range blocks {
+func (s *logStore) relocateBlocks(blocks []storedBlock, targets []location) error {
+	for index, block := range blocks {
 		err := s.accessIndex(func() error {
 			s.segments.promisedCount = 0
 			open, err := s.acquireRecord(cleanerReserve)
 			if _, stored := s.findBlock(block.number); err == nil && stored == block.source {
-				open.changes = append(open.changes, change{kind: changeRelocate, block: block.number, blockCount: 1, location: block.target})
+				open.changes = append(open.changes, change{kind: changeRelocate, block: block.number, blockCount: 1, location: targets[index]})
 			}
 			s.statistics.RelocatedBytes += blockSize
 			return err

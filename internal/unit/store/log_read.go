@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"math/bits"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -10,44 +13,76 @@ import (
 
 const (
 	maxReadSize = 1 << 20
+	// maxReadGap unneeded blocks cost about as much to read as one more request.
+	maxReadGap = 3
 	// maxParallelReads bounds the disk reads of one fragmented request.
 	maxParallelReads = 16
 )
 
-var readBufferPool = sync.Pool{New: func() any { return (*[maxReadSize]byte)(newAlignedBuffer(maxReadSize)) }}
+// readBufferPools holds aligned buffers of 1, 2, 4, ... blocks.
+var readBufferPools [9]sync.Pool
 
-// diskRead is an aligned buffer and the slot from which to fill it.
-type diskRead struct {
-	buffer []byte
-	start  slot
+// storedBlock is a block of the log and the memory for its content.
+type storedBlock struct {
+	number blockNumber
+	source location
+	data   []byte
 }
 
-func (r diskRead) getEndSlot() slot { return r.start + slot(len(r.buffer)/blockSize) }
-
-// appendRead adds a read of one block, or extends the last read if at most
-// maxGap blocks lie between the two, both on the disk and in their buffer.
-func appendRead(reads []diskRead, block []byte, position slot, maxGap slot) []diskRead {
-	if len(reads) > 0 {
-		last := &reads[len(reads)-1]
-		distance := int(position-last.start) * blockSize
-		if position-last.getEndSlot() <= maxGap && cap(last.buffer)-cap(block) == distance {
-			last.buffer = last.buffer[:distance+blockSize]
-			return reads
+// readStoredBlocks fills the data of blocks, which it reorders, with one disk read for each group of neighbours.
+func (s *logStore) readStoredBlocks(blocks []storedBlock) error {
+	slices.SortFunc(blocks, func(first, second storedBlock) int { return cmp.Compare(first.source, second.source) })
+	var runs [][]storedBlock
+	for start, end := 0, 1; start < len(blocks); end++ {
+		if end == len(blocks) || blocks[end].source.slot() > blocks[end-1].source.slot()+1+maxReadGap ||
+			blocks[end].source.slot()-blocks[start].source.slot() >= maxReadSize/blockSize {
+			runs, start = append(runs, blocks[start:end]), end
 		}
 	}
-	return append(reads, diskRead{block, position})
-}
-
-func (s *logStore) performReads(reads []diskRead) error {
-	if len(reads) == 1 {
-		return s.log.readAt(reads[0].buffer, reads[0].start.offset())
+	if len(runs) == 1 {
+		return s.readRun(runs[0])
 	}
 	var group errgroup.Group
-	group.SetLimit(maxParallelReads)
-	for _, read := range reads {
-		group.Go(func() error { return s.log.readAt(read.buffer, read.start.offset()) })
+	for first := range min(len(runs), maxParallelReads) {
+		group.Go(func() (err error) {
+			for index := first; index < len(runs) && err == nil; index += maxParallelReads {
+				err = s.readRun(runs[index])
+			}
+			return err
+		})
 	}
 	return group.Wait()
+}
+
+func (s *logStore) readRun(run []storedBlock) error {
+	start := run[0].source.slot()
+	lastIndex := uint(run[len(run)-1].source.slot() - start)
+	pool := &readBufferPools[bits.Len(lastIndex)]
+	buffer, isPooled := pool.Get().(*[]byte)
+	if !isPooled {
+		buffer = new(newAlignedBuffer(blockSize << bits.Len(lastIndex)))
+	}
+	defer pool.Put(buffer)
+	if err := s.log.readAt((*buffer)[:(lastIndex+1)*blockSize], start.offset()); err != nil {
+		return err
+	}
+	for _, block := range run {
+		copy(block.data, sliceBlock(*buffer, int(block.source.slot()-start)))
+	}
+	return nil
+}
+
+// readVerifiedBlocks is readStoredBlocks with a check of each checksum.
+func (s *logStore) readVerifiedBlocks(blocks []storedBlock) error {
+	if err := s.readStoredBlocks(slices.Clone(blocks)); err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		if computeChecksum(block.data) != block.source.checksum() {
+			return &ChecksumError{Offset: block.number.offset()}
+		}
+	}
+	return nil
 }
 
 func (s *logStore) Read(buffer []byte, offset base.DeviceOffset) error {
@@ -57,32 +92,29 @@ func (s *logStore) Read(buffer []byte, offset base.DeviceOffset) error {
 }
 
 func (s *logStore) readBlocks(buffer []byte, first blockNumber) error {
-	locations := make([]location, len(buffer)/blockSize)
-	defer s.unpinLocations(locations)
-	if err := s.accessIndex(func() error { return s.locateBlocks(buffer, first, locations) }); err != nil {
+	var pinned []storedBlock
+	defer func() { s.unpinBlocks(pinned) }()
+	err := s.accessIndex(func() error {
+		for index := range len(buffer) / blockSize {
+			number, block := first+blockNumber(index), sliceBlock(buffer, index)
+			switch data, stored := s.findBlock(number); {
+			case data != nil:
+				copy(block, data[:])
+			case stored == holeLocation:
+				clear(block)
+			case s.segments.contains(stored):
+				pinned = append(pinned, storedBlock{number, stored, block})
+				s.segments.addPins(stored.slot().segment(), 1)
+			default:
+				return &ChecksumError{Offset: number.offset()}
+			}
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	return s.readLocations(buffer, first, locations)
-}
-
-// locateBlocks fills the blocks of buffer that are cached or holes. For each
-// other block it sets the location and pins its segment.
-func (s *logStore) locateBlocks(buffer []byte, first blockNumber, locations []location) error {
-	for index := range locations {
-		number := first + blockNumber(index)
-		switch data, stored := s.findBlock(number); {
-		case data != nil:
-			copy(sliceBlock(buffer, index), data[:])
-		case stored == holeLocation:
-			clear(sliceBlock(buffer, index))
-		case s.segments.contains(stored):
-			locations[index] = stored
-			s.segments.addPins(stored.slot().segment(), 1)
-		default:
-			return &ChecksumError{Offset: number.offset()}
-		}
-	}
-	return nil
+	return s.readVerifiedBlocks(pinned)
 }
 
 // findBlock returns a block's cached data or its location, or neither for a hole.
@@ -93,40 +125,12 @@ func (s *logStore) findBlock(number blockNumber) (*[blockSize]byte, location) {
 	return nil, s.index.entries[number]
 }
 
-func (s *logStore) unpinLocations(locations []location) {
+func (s *logStore) unpinBlocks(blocks []storedBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, stored := range locations {
-		if stored != holeLocation {
-			s.segments.addPins(stored.slot().segment(), -1)
-		}
+	for _, block := range blocks {
+		s.segments.addPins(block.source.slot().segment(), -1)
 	}
-}
-
-// readLocations reads and verifies each block of buffer whose location is not holeLocation.
-func (s *logStore) readLocations(buffer []byte, first blockNumber, locations []location) error {
-	aligned := readBufferPool.Get().(*[maxReadSize]byte)
-	defer readBufferPool.Put(aligned)
-	var reads []diskRead
-	for index, stored := range locations {
-		if stored != holeLocation {
-			reads = appendRead(reads, sliceBlock(aligned[:], index), stored.slot(), 0)
-		}
-	}
-	if err := s.performReads(reads); err != nil {
-		return err
-	}
-	for index, stored := range locations {
-		if stored == holeLocation {
-			continue
-		}
-		block := sliceBlock(aligned[:], index)
-		if computeChecksum(block) != stored.checksum() {
-			return &ChecksumError{Offset: (first + blockNumber(index)).offset()}
-		}
-		copy(sliceBlock(buffer, index), block)
-	}
-	return nil
 }
 
 func (s *logStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {

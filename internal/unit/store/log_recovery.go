@@ -78,13 +78,13 @@ func (s *logStore) readHeaderChain() (headers []recordHeader, err error) {
 }
 
 func (s *logStore) isRecordTorn(header recordHeader) (bool, error) {
-	var locations []location
+	var blocks []storedBlock
 	for _, c := range header.changes {
 		if c.kind == changeWrite {
-			locations = append(locations, c.location)
+			blocks = append(blocks, storedBlock{c.block, c.location, make([]byte, blockSize)})
 		}
 	}
-	err := s.readLocations(make([]byte, len(locations)*blockSize), 0, locations)
+	err := s.readVerifiedBlocks(blocks)
 	if _, isTorn := errors.AsType[*ChecksumError](err); isTorn {
 		return true, nil
 	}
