@@ -96,7 +96,7 @@ func (r RemoveHostRequest) Validate(v *config.Validator) {
 // AddExternalUnitRequest adds a logical unit of a third-party iSCSI target.
 type AddExternalUnitRequest struct {
 	Name string `json:"name"`
-	// URL has the form iscsi://[USER:SECRET@]HOST[:PORT]/TARGET/LUN.
+	// URL has the form iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN.
 	URL string `json:"url"`
 	// Overwrite accepts a device that holds data.
 	Overwrite bool `json:"overwrite"`

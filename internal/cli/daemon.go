@@ -18,7 +18,7 @@ func newDaemonCommand(command *cobra.Command, settings config.File, run func() e
 	command.Args = checkArguments
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *path == "" {
-			return newUsageError(command, errors.New("--config FILE is required to run the daemon"))
+			return newUsageError(command, errors.New("--config FILE is required"))
 		}
 		if err := config.Load(*path, settings); err != nil {
 			return err

@@ -17,7 +17,7 @@ func newServerCommand() *cobra.Command {
 		Short:   "Run a metadata server, or manage the servers",
 		Example: "  fencefs server --config /etc/fencefs/server0/config.toml",
 	}
-	command.AddCommand(newServerListCommand(), newServerAddCommand(), newServerRemoveCommand(), newServerTrustDiskCommand())
+	command.AddCommand(newServerListCommand(), newServerAddCommand(), newServerRemoveCommand(), newServerTrustDiskCommand(), newServerRestoreCommand())
 	settings := config.NewServer()
 	return newDaemonCommand(command, &settings, func() error {
 		return runDaemon(command, pki.RoleServer, settings.Node, settings, server.Run)

@@ -63,7 +63,7 @@ must support PREEMPT AND ABORT and reservations that persist through power loss.
 		Example: "  fencefs unit add unit4\n  fencefs unit add san0 --url iscsi://192.0.2.9/iqn.2003-01.org.linux-iscsi.san:disk/0",
 	}
 	var external admin.AddExternalUnitRequest
-	command.Flags().StringVar(&external.URL, "url", "", "iscsi://[USER:SECRET@]HOST[:PORT]/TARGET/LUN of a third-party logical unit")
+	command.Flags().StringVar(&external.URL, "url", "", "iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN of a third-party logical unit")
 	command.Flags().BoolVar(&external.Overwrite, "overwrite", false, "add a third-party logical unit that holds data, destroying the data")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		switch {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ const (
 	httpHeaderTimeout  = 10 * time.Second
 	httpIdleTimeout    = 2 * time.Minute
 	maxHTTPHeaderBytes = 16 << 10
+	maxHTTPConnections = 1024
 )
 
 // Listen opens a TCP listener. Its errors name the configuration key that holds address.
@@ -49,6 +51,20 @@ func (n *Node) newHTTPServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
+		ConnState:         newConnectionLimiter(maxHTTPConnections),
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// newConnectionLimiter returns an http.Server.ConnState hook that closes each connection beyond limit.
+func newConnectionLimiter(limit int64) func(net.Conn, http.ConnState) {
+	var connectionCount atomic.Int64
+	return func(connection net.Conn, state http.ConnState) {
+		switch {
+		case state == http.StateClosed:
+			connectionCount.Add(-1)
+		case state == http.StateNew && connectionCount.Add(1) > limit:
+			connection.Close()
+		}
 	}
 }

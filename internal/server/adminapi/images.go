@@ -95,8 +95,12 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 			return cmp.Or(l.checkNotInUse(request.Name), fmt.Errorf("image %q has %v, more than %v; pass --allow-shrink to discard its end",
 				request.Name, config.Size(file.Size), config.Size(request.SizeBytes)))
 		}
-		_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, metadata.ResizeImage{File: file.ID, Size: request.SizeBytes})
-		return err
+		for { // One command frees a bounded number of extents.
+			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, metadata.ResizeImage{File: file.ID, Size: request.SizeBytes})
+			if err != nil || resized.Size == request.SizeBytes {
+				return err
+			}
+		}
 	})
 }
 

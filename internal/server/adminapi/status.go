@@ -1,9 +1,11 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -36,6 +38,9 @@ func (l leader) summarizeCluster() admin.Status {
 		Servers:           l.describeServers(),
 		Units:             convertSlice(l.state.ListUnits(), l.describeUnit),
 	}
+	slices.SortFunc(status.Units, func(a, b admin.Unit) int { // Shorter first puts unit2 before unit10.
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	status.Warnings = listHealthProblems(status)
 	if !l.state.IsBootstrapped() {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones")

@@ -1,0 +1,95 @@
+package cli_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func TestImageLifecycle(t *testing.T) {
+	t.Parallel()
+	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
+	requireText(t, cli.RunCLI("image", "list", "--json"), "[]")
+	cli.RunCLI("image", "create", "vm1", "--size", "40g")
+	cli.RunCLI("image", "create", "scratch", "--size", "1 GiB", "--shared", "--striped", "--extent-size", "1MiB")
+	requireText(t, cli.RunCLI("image", "list"), "scratch 1GiB 0B", "(shared)", "vm1 40GiB 0B")
+	requireText(t, cli.RunCLI("__complete", "image", "info", ""), "scratch vm1")
+
+	requireFailure(t, cli, "already exists", "image", "create", "vm1", "--size", "1GiB")
+	requireFailure(t, cli, "multiple of 512", "image", "create", "vm2", "--size", "40")
+	requireFailure(t, cli, "without slashes", "image", "create", "pool/vm2", "--size", "1GiB")
+	requireFailure(t, cli, "--allow-shrink", "image", "resize", "vm1", "--size", "1GiB")
+	requireFailure(t, cli, "already exists", "image", "rename", "vm1", "scratch")
+
+	cli.RunCLI("image", "resize", "vm1", "--size", "1GiB", "--allow-shrink")
+	cli.RunCLI("image", "rename", "vm1", "vm2")
+	requireText(t, cli.RunCLI("image", "info", "vm2"), "Size: 1GiB (1073741824 bytes)")
+	cli.RunCLI("image", "delete", "vm2")
+	requireFailure(t, cli, `image "vm1" does not exist`, "image", "info", "vm1")
+	requireFailure(t, cli, `image "vm2" does not exist`, "image", "delete", "vm2")
+	requireText(t, cli.RunCLI("check"), "are consistent")
+}
+
+func TestAttachedImageCanOnlyGrow(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1})
+	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
+	file := attachImage(t, cluster, "alpha", "vm1")
+	data := generateData(1, 4096)
+	requireNoError(t, saveData(newTimeoutContext(t), file, data, 0))
+	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Holder: alpha", "alpha writes the whole file", "Waiting for: -")
+
+	for _, arguments := range [][]string{
+		{"image", "delete", "vm1"},
+		{"image", "rename", "vm1", "vm2"},
+		{"image", "resize", "vm1", "--size", "1MiB"},
+		{"image", "resize", "vm1", "--size", "1MiB", "--allow-shrink"},
+		{"image", "import", "--overwrite", writeTemporaryFile(t, data), "vm1"},
+	} {
+		requireFailure(t, cluster.CLI, `attached on host "alpha"`, arguments...)
+	}
+
+	cluster.RunCLI("image", "resize", "vm1", "--size", "16TiB")
+	requireNoError(t, saveData(newTimeoutContext(t), file, data, 16<<40-4096))
+}
+
+func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1})
+	ctx, data := newTimeoutContext(t), generateData(1, 8192)
+	cluster.RunCLI("image", "create", "vm1", "--size", "8KiB")
+	source := attachImage(t, cluster, "alpha", "vm1")
+	_, err := source.WriteAt(data[:4096], 0) // The move must save it.
+	requireNoError(t, err)
+
+	cluster.RunCLI("image", "pin", "vm1")
+	if saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 0) == nil {
+		t.Fatal("another host wrote a pinned image")
+	}
+	cluster.RunCLI("image", "move", "vm1", "--to", "beta")
+	requireNoError(t, saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 4096))
+	if err := saveData(ctx, source, data[:4096], 4096); !errors.Is(err, client.ErrOwnershipLost) {
+		t.Fatalf("the previous holder's write returned %v", err)
+	}
+	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Holder: beta", "Pinned to: beta")
+	requireText(t, cluster.RunCLI("events"), "takeover vm1", "from alpha to beta")
+	requireImageContents(t, cluster.CLI, "vm1", data)
+
+	requireFailure(t, cluster.CLI, `host "gamma" does not exist`, "image", "move", "vm1", "--to", "gamma")
+	cluster.RunCLI("image", "unpin", "vm1")
+	requireNoError(t, saveData(ctx, attachImage(t, cluster, "gamma", "vm1"), data, 0))
+}
+
+func TestImageInfoNamesTheUnitThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
+	cluster.Units[0].Kill()
+	testcluster.WaitUntil(t, "status reports the failure", func() bool { return !queryJSON[admin.Status](t, cluster.CLI, "status").IsHealthy })
+	requireText(t, cluster.RunCLI("status"), "Health: degraded", "Warning: unit unit0 is")
+	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Waiting for: unit unit0 is")
+	requireFailure(t, cluster.CLI, "the check failed", "check")
+}

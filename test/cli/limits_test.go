@@ -1,0 +1,80 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// capMemory lets a process map at most headroomBytes more private memory than it has.
+func capMemory(t *testing.T, pid int, headroomBytes uint64) {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	requireNoError(t, err)
+	_, field, _ := strings.Cut(string(status), "VmData:")
+	var kibibytes uint64
+	_, err = fmt.Sscan(field, &kibibytes)
+	requireNoError(t, err)
+	limit := kibibytes<<10 + headroomBytes
+	requireNoError(t, unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+}
+
+// sendUntilClosed sends message and waits for the peer to close the connection.
+func sendUntilClosed(network, address string, message []byte) error {
+	connection, err := net.Dial(network, address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
+	_, _ = connection.Write(message) // The peer may close before it has read everything.
+	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return nil
+}
+
+// Allocating what the binary headers announce would take at least 1.5 GiB on each node.
+func TestOversizedMessagesAreRefusedUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
+	const connectionCount, headroomBytes = 100, 1 << 30
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 1})
+	cluster.RunCLI("host", "add", "stock", "--address", "127.0.0.1")
+	stopAndVerify := startGuest(t, cluster, "vm1")
+	for _, node := range cluster.Nodes() {
+		capMemory(t, node.PID(), headroomBytes)
+	}
+
+	var group sync.WaitGroup
+	for name, test := range map[string]struct{ network, address, message string }{
+		"RPC record":  {"tcp", cluster.Servers[0].NFSAddress, strings.Repeat("\xff", 64)},
+		"iSCSI login": {"tcp", cluster.Units[0].ISCSIAddress, "\x43\x81\x00\x00\x00\xff\xff\xff" + strings.Repeat("\x00", 40)},
+		"NBD option":  {"unix", cluster.Agents[0].NBDSocket, "\x00\x00\x00\x01IHAVEOPT\x00\x00\x00\x07\xff\xff\xff\xff"},
+		"HTTP header": {"tcp", cluster.AdminConfig.MetricsTargets[0], "GET /" + strings.Repeat("a", mebibyte)},
+	} {
+		message := []byte(test.message)
+		for range connectionCount {
+			group.Go(func() {
+				if err := sendUntilClosed(test.network, test.address, message); err != nil {
+					t.Errorf("oversized %s: %v", name, err)
+				}
+			})
+		}
+	}
+	group.Wait()
+	_, err := admin.GetImage.Call(t.Context(), cluster.Admin, admin.NameRequest{Name: strings.Repeat("a", 100<<10)})
+	requireText(t, fmt.Sprint(err), "too large")
+	requireFailure(t, cluster.CLI, "1 to 255 bytes", "image", "create", strings.Repeat("a", 256), "--size", "1GiB")
+	stopAndVerify()
+}

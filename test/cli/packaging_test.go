@@ -1,0 +1,71 @@
+package cli_test
+
+import (
+	"debug/elf"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/top"
+)
+
+func runTool(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v\n%s", name, arguments, err, output)
+	}
+}
+
+// The build occupies every processor, so this test is not parallel.
+func TestPackagedBinaryRunsACluster(t *testing.T) {
+	dpkgDeb, outputDirectory, root := testcluster.RequireTool(t, "dpkg-deb"), t.TempDir(), t.TempDir()
+	runTool(t, "../../packaging/build-deb", outputDirectory)
+	packages, _ := filepath.Glob(filepath.Join(outputDirectory, "*.deb"))
+	runTool(t, dpkgDeb, "--extract", packages[0], root)
+	for _, path := range []string{
+		"lib/systemd/system/fencefs-agent@.service",
+		"usr/share/man/man1/fencefs-image-import.1.gz",
+		"usr/share/bash-completion/completions/fencefs",
+		"usr/share/fencefs/alerts.yml",
+	} {
+		if info, err := os.Stat(filepath.Join(root, path)); err != nil || info.Size() == 0 {
+			t.Errorf("the package lacks %s", path)
+		}
+	}
+
+	binary := filepath.Join(root, "usr/bin/fencefs")
+	executable, err := elf.Open(binary)
+	requireNoError(t, err)
+	if executable.Section(".interp") != nil {
+		t.Error("the packaged binary is dynamically linked")
+	}
+	requireNoError(t, executable.Close())
+
+	cli, data := testcluster.Start(t, testcluster.Options{Binary: binary}).CLI, generateData(1, mebibyte)
+	cli.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	requireImageContents(t, cli, "vm1", data)
+}
+
+func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 1})
+	startAgentLoad(t, cluster)
+	paths, _ := filepath.Glob("../../packaging/monitoring/*")
+	for _, path := range append(paths, "../../docs/operations.md") {
+		text, err := os.ReadFile(path)
+		requireNoError(t, err)
+		for _, name := range regexp.MustCompile(`fencefs_[a-z_]*[a-z]\b`).FindAllString(string(text), -1) {
+			testcluster.WaitUntil(t, "a node exports "+name, func() bool {
+				return slices.ContainsFunc(cluster.AdminConfig.MetricsTargets, func(address string) bool {
+					families, _ := top.ScrapeMetrics(t.Context(), address)
+					return families[strings.TrimSuffix(name, "_bucket")] != nil
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func TestRestoreNeverExposesReusedBlocks(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitSize: 64 * config.MiB})
+	const reusedSize = 32 * mebibyte // Two images of this size do not fit side by side.
+	keptData, backupPath := generateData(1, 4*mebibyte), filepath.Join(t.TempDir(), "backup")
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, keptData), "kept")
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, generateData(2, reusedSize)), "deleted")
+	cluster.RunCLI("backup", backupPath)
+	requireFailure(t, cluster.CLI, "--overwrite", "backup", backupPath)
+	cluster.RunCLI("image", "delete", "deleted")
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, generateData(3, reusedSize)), "newer")
+	testcluster.WaitUntil(t, "the deleted image has been zeroed", func() bool {
+		status := queryJSON[admin.Status](t, cluster.CLI, "status")
+		return status.UnzeroedBytes == 0 && status.AllocatedBytes == uint64(len(keptData)+reusedSize)
+	})
+
+	for _, node := range cluster.Servers {
+		node.Kill()
+	}
+	first := cluster.Servers[0]
+	requireFailure(t, cluster.CLI, "is not empty", "server", "restore", backupPath, "--config", first.ConfigPath)
+	for _, node := range cluster.Servers {
+		requireNoError(t, node.Wipe())
+	}
+	requireText(t, cluster.RunCLI("server", "restore", backupPath, "--config", first.ConfigPath), `deleted" has blocks that now read as zeros`)
+	for _, node := range cluster.Servers[1:] {
+		requireNoError(t, os.CopyFS(node.DataDirectory, os.DirFS(first.DataDirectory)))
+	}
+	cluster.StartAll()
+
+	requireImageContents(t, cluster.CLI, "kept", keptData)
+	requireImageContents(t, cluster.CLI, "deleted", make([]byte, reusedSize))
+	cluster.RunCLI("check")
+}
+
+func TestTrustDiskRestoresAQuorumAfterReboots(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1})
+	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
+	for _, node := range cluster.Servers {
+		node.Kill()
+		requireNoError(t, node.ClearRuntimeDirectory())
+	}
+	survivors := cluster.Servers[:2]
+	for _, node := range survivors {
+		requireNoError(t, node.Start())
+	}
+	testcluster.WaitUntil(t, "status reports both servers as recovering", func() bool {
+		_, err := cluster.TryCLI("status")
+		return strings.Count(fmt.Sprint(err), "(recovering)") == 2
+	})
+	for _, node := range survivors {
+		cluster.RunCLI("server", "trust-disk", node.Name)
+	}
+	cluster.GetLeader()
+	requireText(t, cluster.RunCLI("image", "list"), "vm1")
+}

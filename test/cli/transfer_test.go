@@ -1,0 +1,100 @@
+package cli_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func TestImportAndExportKeepAFileSparse(t *testing.T) {
+	t.Parallel()
+	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
+	const size = 1<<40 + 777
+	data := generateData(1, 5*mebibyte+3)
+	dataOffsets := []int64{0, 300<<30 + 1, size - int64(len(data))}
+
+	source, err := os.Create(filepath.Join(t.TempDir(), "sparse.raw"))
+	requireNoError(t, err)
+	_, err = source.WriteAt(make([]byte, 64*mebibyte), 1<<30) // Zeros that are not a hole.
+	requireNoError(t, err)
+	for _, offset := range dataOffsets {
+		_, err = source.WriteAt(data, offset)
+		requireNoError(t, err)
+	}
+	requireNoError(t, source.Close())
+	cli.RunCLI("image", "import", source.Name(), "vm1")
+	if image := queryJSON[admin.Image](t, cli, "image", "info", "vm1"); image.SizeBytes != size || image.AllocatedBytes > 48*mebibyte {
+		t.Errorf("the imported image is %+v", image)
+	}
+
+	requireFailure(t, cli, "--overwrite", "image", "export", "vm1", source.Name())
+	path := writeTemporaryFile(t, []byte("old contents"))
+	cli.RunCLI("image", "export", "vm1", path, "--overwrite")
+	var status syscall.Stat_t
+	requireNoError(t, syscall.Stat(path, &status))
+	if status.Size != size || status.Blocks*512 > 48*mebibyte {
+		t.Errorf("the exported file has %d bytes in %d sectors", status.Size, status.Blocks)
+	}
+	exported, err := os.Open(path)
+	requireNoError(t, err)
+	for _, offset := range dataOffsets {
+		actual := make([]byte, len(data))
+		if _, err := exported.ReadAt(actual, offset); !bytes.Equal(actual, data) {
+			t.Errorf("the exported data at offset %d differs (read error: %v)", offset, err)
+		}
+	}
+	requireNoError(t, exported.Close())
+}
+
+func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
+	t.Parallel()
+	qemuImg := testcluster.RequireTool(t, "qemu-img")
+	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
+	path := filepath.Join(t.TempDir(), "disk.img")
+	for _, format := range []string{"vmdk", "vdi", "vhdx", "vpc", "qed", "qcow2"} {
+		runTool(t, qemuImg, "create", "-f", format, path, "64M")
+		requireFailure(t, cli, "qemu-img convert -f "+format, "image", "import", path, "vm1")
+	}
+	requireFailure(t, cli, "is a directory", "image", "import", t.TempDir(), "vm1")
+	requireFailure(t, cli, "is empty", "image", "import", writeTemporaryFile(t, nil), "vm1")
+
+	cli.RunCLI("image", "import", "--raw", path, "vm1")
+	expected, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireImageContents(t, cli, "vm1", expected)
+}
+
+func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+			listImages := func() []admin.Image { return queryJSON[[]admin.Image](t, cluster.CLI, "image", "list") }
+			oldData, newData := generateData(1, mebibyte), generateData(2, 2*mebibyte)
+			newPath := writeTemporaryFile(t, newData)
+			cluster.RunCLI("image", "import", writeTemporaryFile(t, oldData), "vm1")
+			requireFailure(t, cluster.CLI, "pass --overwrite", "image", "import", newPath, "vm1")
+
+			requireNoError(t, cluster.Units[0].Pause()) // The import cannot finish.
+			process := cluster.StartCLI("image", "import", "--overwrite", newPath, "vm1")
+			testcluster.WaitUntil(t, "the import has begun", func() bool { return len(listImages()[0].AttachedHosts) > 0 })
+			if process.Stop(signal) == nil {
+				t.Fatal("the interrupted import reported success")
+			}
+			requireNoError(t, cluster.Units[0].Resume())
+			requireImageContents(t, cluster.CLI, "vm1", oldData)
+
+			cluster.RunCLI("image", "import", "--overwrite", newPath, "vm1")
+			requireImageContents(t, cluster.CLI, "vm1", newData)
+			if images := listImages(); len(images) != 1 {
+				t.Errorf("a temporary image remains: %+v", images)
+			}
+		})
+	}
+}

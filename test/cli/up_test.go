@@ -1,0 +1,99 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// startUp runs 'fencefs up' until it has written its manifest.
+func startUp(t *testing.T, cli testcluster.CLI, directory string, flags ...string) (process *testcluster.Process, manifest localcluster.Manifest) {
+	t.Helper()
+	process = cli.StartCLI(append([]string{"up"}, flags...)...)
+	process.WaitForOutput("reconnect-delay")
+	testcluster.WaitUntil(t, "cluster.json exists", func() bool {
+		data, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
+		return err == nil && json.Unmarshal(data, &manifest) == nil
+	})
+	return process, manifest
+}
+
+func isAnyNodeRunning(manifest localcluster.Manifest) bool {
+	return slices.ContainsFunc(manifest.Nodes, func(node localcluster.ManifestNode) bool {
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID))
+		return strings.Contains(string(commandLine), node.ConfigPath)
+	})
+}
+
+func TestUpBringsTheSameClusterBack(t *testing.T) {
+	t.Parallel()
+	stateDirectory := t.TempDir()
+	directory := filepath.Join(stateDirectory, "fencefs")
+	cli := testcluster.NewCLI(t, testcluster.BuildBinary(t), "XDG_STATE_HOME="+stateDirectory)
+	requireFailure(t, cli, "start a local cluster with 'fencefs up'", "status")
+
+	process, manifest := startUp(t, cli, directory)
+	if status := queryJSON[admin.Status](t, cli, "status"); !status.IsHealthy || status.Leader == "" || len(manifest.Nodes) != 9 {
+		t.Fatalf("%d nodes, status %+v", len(manifest.Nodes), status)
+	}
+	data := generateData(1, mebibyte)
+	cli.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	agent := manifest.Nodes[8]
+	requireFailure(t, cli, "in use by another fencefs process", "up")
+	requireFailure(t, cli, "in use by another fencefs process", agent.Argv[1:]...)
+	requireNoError(t, syscall.Kill(agent.PID, syscall.SIGKILL))
+	process.WaitForOutput("host1 exited: signal: killed")
+
+	_ = process.Stop(syscall.SIGKILL)
+	testcluster.WaitUntil(t, "every node has exited", func() bool { return !isAnyNodeRunning(manifest) })
+
+	process, manifest = startUp(t, cli, directory, "--dir", directory, "--units", "2")
+	process.WaitForOutput("ignoring --units 2")
+	requireImageContents(t, cli, "vm1", data)
+	requireNoError(t, process.Stop(syscall.SIGTERM))
+	if isAnyNodeRunning(manifest) {
+		t.Error("a node outlived 'fencefs up'")
+	}
+}
+
+func TestUsageErrorsAreOneLine(t *testing.T) {
+	t.Parallel()
+	cli := testcluster.NewCLI(t, testcluster.BuildBinary(t))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer listener.Close()
+	for expected, arguments := range map[string][]string{
+		"did you mean 'fencefs status'?":      {"stats"},
+		`unknown command "clone"`:             {"image", "clone"},
+		"missing argument NAME":               {"image", "import", "disk.raw"},
+		`unexpected argument "extra"`:         {"status", "extra"},
+		`"size" not set`:                      {"image", "create", "vm1"},
+		"such as 512MiB":                      {"image", "create", "vm1", "--size", "big"},
+		"use 1 or 2":                          {"up", "--unit-replicas", "3"},
+		"multiple of 4KiB":                    {"up", "--unit-size", "64"},
+		"--config FILE is required":           {"server"},
+		"--standalone requires --dir":         {"unit", "--standalone"},
+		`line 1: unknown key "nmae"; use one`: {"agent", "--config", writeTemporaryFile(t, []byte(`nmae = "host0"`))},
+		"choose another port":                 {"unit", "--standalone", "--dir", t.TempDir(), "--listen", listener.Addr().String()},
+	} {
+		requireFailure(t, cli, expected, arguments...)
+	}
+}
+
+func TestInitWritesEveryNode(t *testing.T) {
+	t.Parallel()
+	cli, directory := testcluster.NewCLI(t, testcluster.BuildBinary(t)), t.TempDir()
+	requireText(t, cli.RunCLI("init", "../../packaging/cluster.example.toml", "--dir", directory), "unit1b unit 192.0.2.20")
+	requireText(t, cli.RunCLI("certificate", "list", "--config", filepath.Join(directory, "admin.toml")),
+		"admin admin", "server2 server", "unit1b unit", "host1 host")
+}
