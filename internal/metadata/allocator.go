@@ -124,7 +124,7 @@ func (s *State) findStorage(id base.FileID, offset base.FileOffset, unit base.Un
 			return following
 		}
 	}
-	run, _ := s.zeroed.findFit(unit, length)
+	run := s.zeroed.findFit(unit, length)
 	return base.NewRange(run.Start, min(length, run.Length()))
 }
 
@@ -163,8 +163,7 @@ func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64
 
 // HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.
 func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
-	run, _ := s.zeroed.findFit(unit, length)
-	return run.Length() >= length
+	return s.zeroed.findFit(unit, length).Length() >= length
 }
 
 // MarkZeroed makes dirty ranges allocatable, once they durably read as zeros.

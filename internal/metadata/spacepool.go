@@ -37,19 +37,20 @@ func (p *spacePool) findRun(unit base.UnitID, offset base.DeviceOffset) (base.De
 }
 
 // findFit returns a short run of at least length bytes, or else one of the longest.
-func (p *spacePool) findFit(unit base.UnitID, length uint64) (run base.DeviceRange, found bool) {
+func (p *spacePool) findFit(unit base.UnitID, length uint64) (run base.DeviceRange) {
+	selectFrom := func(class sizeClass) {
+		if row, found := p.runsBySize.Ceiling(class, 0); found {
+			run = base.DeviceRange{Start: row.Key, End: row.Value}
+		}
+	}
 	first := getSizeClass(unit, length)
 	for class := first; class <= getSizeClass(unit, MaxUnitSize) && run.Length() < length; class++ {
-		if row, exists := p.runsBySize.Ceiling(class, 0); exists {
-			run, found = base.DeviceRange{Start: row.Key, End: row.Value}, true
-		}
+		selectFrom(class)
 	}
-	for class := first - 1; class >= getSizeClass(unit, base.BlockSize) && !found; class-- {
-		if row, exists := p.runsBySize.Ceiling(class, 0); exists {
-			run, found = base.DeviceRange{Start: row.Key, End: row.Value}, true
-		}
+	for class := first - 1; class >= getSizeClass(unit, base.BlockSize) && run.IsEmpty(); class-- {
+		selectFrom(class)
 	}
-	return run, found
+	return run
 }
 
 // add inserts r, which must not overlap the pool.

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	maxFaultDuration    = 2 * time.Second
+	maxConcurrentFaults = 3
+)
+
+// faultSettings are drawn per seed, so that some runs are mostly faults and others mostly work.
+type faultSettings struct {
+	messageFaultProbability float64 // Of loss, and again of a long delay.
+	stepFaultProbability    float64
+	endTimes                []time.Duration // Of the node faults in progress.
+}
+
+func (s *simulation) enableFaults() {
+	s.faults = faultSettings{
+		messageFaultProbability: drawElement(s, []float64{0, 0.001, 0.004, 0.015}),
+		stepFaultProbability:    drawElement(s, []float64{0.0002, 0.0005, 0.001, 0.003}),
+	}
+}
+
+func (n *node) injectRandomFault() {
+	if n.drawChance(n.faults.stepFaultProbability) {
+		n.injectFault()
+	}
+}
+
+// injectFaultSoon makes a fault of n likely at a step where random ones are too rare.
+func (n *node) injectFaultSoon(probability float64) {
+	if n.drawChance(probability) {
+		n.schedule(n.drawDuration(3*networkLatency), n.injectFault)
+	}
+}
+
+func (n *node) injectFault() {
+	n.faults.endTimes = slices.DeleteFunc(n.faults.endTimes, func(end time.Duration) bool { return end <= n.now })
+	if n.faults.stepFaultProbability == 0 || len(n.faults.endTimes) == maxConcurrentFaults {
+		return
+	}
+	duration := n.drawDuration(maxFaultDuration)
+	n.faults.endTimes = append(n.faults.endTimes, n.now+duration)
+	switch percentile := n.random.IntN(100); {
+	case percentile < 35:
+		n.record("pause", n.name, duration)
+		n.pausedUntil = n.now + duration
+	case percentile < 65:
+		n.record("partition", n.name, duration)
+		n.partitionedUntil = n.now + duration
+		n.unreachableNodes = slices.DeleteFunc(slices.Clone(n.nodes), func(*node) bool { return n.drawChance(0.3) })
+	case percentile < 98:
+		n.crashFor(duration)
+	default:
+		n.record("crash of all nodes")
+		for _, victim := range n.nodes {
+			victim.crashFor(n.drawDuration(duration + 1))
+		}
+	}
+}
+
+func (n *node) crashFor(duration time.Duration) {
+	if len(n.processes) == 0 {
+		return
+	}
+	n.record("crash", n.name, duration)
+	n.crash()
+	n.killProcesses()
+	n.schedule(duration, n.start)
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/replication/replicationtest"
+)
+
+// server runs the shipped Raft core and metadata state machine.
+type server struct {
+	*node
+	process *process
+	replica *replicationtest.Replica
+	machine *stateMachine
+	leader  *leader // Nil unless the core leads.
+
+	isSyncing bool
+	// oldDisk is the disk that the next crash may bring back. Only one server
+	// has one, because no protocol survives the rollback of a majority.
+	oldDisk *replicationtest.Disk
+}
+
+func newServer(s *simulation, name string, peerNames []string) *server {
+	v := &server{}
+	v.node = s.addNode(name, v.startDaemon, v.crashDaemon)
+	v.replica = replicationtest.NewReplica(name, peerNames, s.Seed, func() replication.StateMachine {
+		v.machine = &stateMachine{checker: s.checker, state: metadata.NewState()}
+		return v.machine
+	})
+	v.replica.SnapshotLogBytes = 2 << 10
+	if name == peerNames[0] {
+		v.oldDisk = &replicationtest.Disk{}
+	}
+	return v
+}
+
+func (v *server) startDaemon() {
+	v.process, v.leader, v.isSyncing = v.startProcess(), nil, false
+	v.replica.Start()
+	v.process.runAfter(v.drawDuration(replication.TickInterval), v.tick)
+}
+
+func (v *server) crashDaemon() {
+	v.replica.Kill()
+	if v.drawChance(0.4) {
+		v.record("server power loss", v.name)
+		v.replica.CutPower()
+	}
+	if v.oldDisk != nil && v.drawChance(0.4) {
+		v.record("old or empty server disk", v.name)
+		v.replica.ReplaceDisk(*v.oldDisk)
+	}
+}
+
+func (v *server) tick() {
+	v.replica.Core().Tick()
+	v.advance()
+	if v.oldDisk != nil && v.drawChance(0.003) {
+		*v.oldDisk = v.replica.CopyDisk()
+	}
+	v.process.runAfter(replication.TickInterval, v.tick)
+}
+
+// advance performs the work that the core has produced.
+func (v *server) advance() {
+	for _, packet := range v.replica.Advance() {
+		peer := v.servers[slices.IndexFunc(v.servers, func(other *server) bool { return other.name == packet.To })]
+		v.send(peer.process, func() {
+			peer.replica.Deliver(packet)
+			peer.advance()
+		})
+	}
+	if v.replica.HasDiskWork() && !v.isSyncing {
+		v.isSyncing = true
+		v.process.runAfter(v.drawDuration(networkLatency), func() {
+			v.isSyncing = false
+			v.replica.SyncDisk()
+			v.advance()
+		})
+	}
+	if v.leader != nil && !v.leader.isCurrent() {
+		v.leader.kill()
+		v.leader = nil
+	}
+	if term, isLeader := v.replica.Core().LeaderTerm(); isLeader && v.leader == nil {
+		v.leader = startLeader(v, term)
+	}
+}
+
+// stateMachine adapts metadata.State to replication, and shows the checker every entry.
+type stateMachine struct {
+	checker      *checker
+	state        *metadata.State
+	appliedCount int
+}
+
+type outcome struct {
+	result any
+	err    error
+}
+
+func (m *stateMachine) Apply(entry []byte) any {
+	m.checker.checkEntry(m.appliedCount, entry)
+	m.appliedCount++
+	result, err := m.state.Apply(entry)
+	return outcome{result, err}
+}
+
+func (m *stateMachine) Snapshot() io.WriterTo {
+	snapshot := encodeState(m.state)
+	snapshot.Write(binary.BigEndian.AppendUint32(nil, uint32(m.appliedCount)))
+	return snapshot
+}
+
+func (m *stateMachine) Restore(snapshot io.Reader) (err error) {
+	m.checker.record("snapshot restored")
+	if m.state, err = metadata.ReadSnapshot(snapshot); err != nil {
+		return err
+	}
+	var appliedCount uint32
+	err = binary.Read(snapshot, binary.BigEndian, &appliedCount)
+	m.appliedCount = int(appliedCount)
+	return err
+}

@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/mutation"
+)
+
+var (
+	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount  = flag.Uint64("seeds", 150, "number of seeds that TestSeeds runs")
+	replaySeed = flag.Uint64("replay", 0, "seed whose trace TestReplay prints")
+)
+
+// requiredSituations must each occur in TestSeeds, or it would prove little.
+var requiredSituations = []string{
+	"I/O refused", "block relocated", "crash of all nodes", "fence after recall timeout",
+	"fenced key registered but not confirmed", "file reclaimed", "handle failed", "layout returned",
+	"mediated read", "mediated write", "old or empty server disk", "partition", "pause",
+	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",
+	"unit replica wiped", "write resumed after a fence",
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	totals := make(map[string]int)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		workers.Go(func() error {
+			report, err := Run(Options{Seed: seed})
+			if err != nil {
+				t.Errorf("%v\nreplay: go test ./test/simulation -v -run TestReplay -replay %d", err, seed)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			totals["step"] += report.StepCount
+			for situation, count := range report.Counts {
+				totals[situation] += count
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // The workers report through t.
+	for _, situation := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%12d %s", totals[situation], situation)
+	}
+	for _, situation := range requiredSituations {
+		if totals[situation] == 0 {
+			t.Errorf("no seed reached %q", situation)
+		}
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *replaySeed != 0 {
+		if _, err := Run(Options{Seed: *replaySeed, Trace: os.Stdout}); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	for seed := range uint64(8) {
+		var traces [2]bytes.Buffer
+		for index := range traces {
+			if _, err := Run(Options{Seed: seed, Trace: &traces[index]}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) {
+			t.Errorf("two runs of seed %d have different traces", seed)
+		}
+	}
+}
+
+func TestCheckerDetectsMissingProtection(t *testing.T) {
+	for _, protection := range []mutation.Protection{mutation.AbortOnPreempt, mutation.HoldMediatedRange, mutation.ConfirmLocalReads} {
+		t.Run(string(protection), func(t *testing.T) {
+			t.Parallel()
+			const maxSeedCount = 2000
+			for seed := range uint64(maxSeedCount) {
+				if _, err := Run(Options{Seed: seed, DisabledProtection: protection}); err != nil {
+					t.Log(err)
+					return
+				}
+			}
+			t.Errorf("%d seeds passed without the protection", maxSeedCount)
+		})
+	}
+}
