@@ -16,6 +16,8 @@ type Command[R any] interface {
 // None is the result of a command that returns only an error.
 type None struct{}
 
+var _ = []Command[None]{CompleteBootstrap{}, CompleteReclaim{}, RecordFlushCounters{}, UpdateSession{}}
+
 // Header carries the inputs of a command that only its proposer knows.
 type Header struct {
 	Time    Timestamp
@@ -45,7 +47,7 @@ var commandTypes = [...]commandType{
 	33: describe[LockRange](), 34: describe[UnlockRange](), 35: describe[FreeStateID](),
 
 	40: describe[GetLayout]().withoutReplay(), 41: describe[CommitLayout](), 42: describe[ReturnLayout](),
-	43: describe[ReturnAllLayouts](), 44: describe[RecallLayout]().withoutReplay(),
+	44: describe[RecallLayout]().withoutReplay(),
 	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite]().withoutReplay(),
 	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
 

@@ -151,25 +151,6 @@ func (c ReturnLayout) apply(s *State) (ReturnResult, error) {
 	return ReturnResult{StateID: s.advanceLayout(layout), IsPresent: true}, nil
 }
 
-// ReturnAllLayouts is LAYOUTRETURN with LAYOUTRETURN4_FSID or LAYOUTRETURN4_ALL.
-type ReturnAllLayouts struct {
-	Client base.ClientID
-	Mode   base.IOMode
-}
-
-func (c ReturnAllLayouts) apply(s *State) (None, error) {
-	client, err := s.GetClient(c.Client)
-	if err != nil {
-		return None{}, err
-	}
-	for _, id := range s.layoutsByKey.Keys(client.Key) {
-		if _, err := (ReturnLayout{Client: c.Client, File: id, Range: allBlocks, Mode: c.Mode}).apply(s); err != nil {
-			return None{}, err
-		}
-	}
-	return None{}, nil
-}
-
 // RecallLayout advances a layout stateid for a CB_LAYOUTRECALL (RFC 8881 §12.5.3) and returns it.
 type RecallLayout struct {
 	Client base.ClientID
