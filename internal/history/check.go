@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -76,7 +77,7 @@ func (c *imageChecker) checkObservation(reader *attachmentRecord, observed *obse
 	c.sectors = growZeroed(c.sectors, int(end))
 	c.granules = growZeroed(c.granules, int(end/reader.sectorsPerGranule)+1)
 	for index := observed.firstSector; index < end; index++ {
-		promise, err := c.checkSector(reader.epoch, observed.write, index/reader.sectorsPerGranule, &c.sectors[index])
+		promise, err := c.checkSector(reader.epoch, observed, index/reader.sectorsPerGranule, &c.sectors[index])
 		if err != nil {
 			offset := observed.offset + base.FileOffset(index-observed.firstSector)*base.SectorSize
 			c.report.addViolation(promise, "image %v, attachment %d: offset %d: %v", reader.image, reader.epoch, offset, err)
@@ -85,15 +86,20 @@ func (c *imageChecker) checkObservation(reader *attachmentRecord, observed *obse
 	}
 }
 
-func (c *imageChecker) checkSector(reader Epoch, write WriteID, granuleIndex uint32, state *sectorState) (Promise, error) {
-	granule := &c.granules[granuleIndex]
-	switch write {
-	case successorZeros:
-		return LatestRead, c.requireLaterZeroing(reader, granuleIndex)
-	case 0:
-		if write = granule.zeroed; write < granule.saved {
-			return Durability, fmt.Errorf("read zeros, but write %v was saved", granule.saved)
+func (c *imageChecker) checkSector(reader Epoch, observed *observation, granuleIndex uint32, state *sectorState) (Promise, error) {
+	granule, write := &c.granules[granuleIndex], observed.write
+	switch {
+	case write == 0 && granule.zeroed >= granule.saved:
+		write = granule.zeroed
+		if observed.mayBeSuccessors {
+			return "", nil
 		}
+	case (write == 0 || write == successorZeros) && observed.mayBeSuccessors && c.hasLaterZeroing(reader, granuleIndex):
+		return "", nil
+	case write == 0:
+		return Durability, fmt.Errorf("read zeros, but write %v was saved", granule.saved)
+	case write == successorZeros:
+		return LatestRead, errors.New("read zeros after a write had completed")
 	default:
 		switch writer := c.findAttachment(write.Epoch()); {
 		case writer == nil || writer.getGranule(granuleIndex).issued < write:
@@ -101,7 +107,7 @@ func (c *imageChecker) checkSector(reader Epoch, write WriteID, granuleIndex uin
 		case writer.isLate(write):
 			return Fencing, fmt.Errorf("read write %v, which was issued after a later attachment had taken the image", write)
 		case write.Epoch() > reader:
-			return "", nil // The reader had lost the image, and saw its successor's data.
+			return "", nil // The reader had lost the image.
 		case write < granule.saved:
 			return Durability, fmt.Errorf("read write %v, but write %v was saved", write, granule.saved)
 		case write > state.newest && write.Epoch() < state.reader:
@@ -114,13 +120,10 @@ func (c *imageChecker) checkSector(reader Epoch, write WriteID, granuleIndex uin
 	return "", nil
 }
 
-func (c *imageChecker) requireLaterZeroing(reader Epoch, granuleIndex uint32) error {
-	for _, attachment := range c.attachments {
-		if attachment.epoch > reader && attachment.getGranule(granuleIndex).zeroed != 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("read zeros after a write to granule %d had completed", granuleIndex)
+func (c *imageChecker) hasLaterZeroing(reader Epoch, granuleIndex uint32) bool {
+	return slices.ContainsFunc(c.attachments, func(attachment *attachmentRecord) bool {
+		return attachment.epoch > reader && attachment.getGranule(granuleIndex).zeroed != 0
+	})
 }
 
 func (c *imageChecker) findAttachment(epoch Epoch) *attachmentRecord {

@@ -77,11 +77,24 @@ func TestCheckJournals(t *testing.T) {
 			after := writeSaved(old, firstSpan)
 			old.EndRead(&read, slices.Concat(before[:512], after[512:]))
 		}},
-		"old holder reads its successor's data and zeros": {"", func(_ *Journal, old, next *Recorder) {
+		"old holder reads its successor's data and zeros": {"", func(journal *Journal, old, next *Recorder) {
 			writeSaved(old, secondSpan)
+			journal.Depose(old.Handle())
 			next.BeginZeroing(secondSpan)
 			readData(old, firstSpan, writeSaved(next, firstSpan))
 			readData(old, secondSpan, zeros)
+		}},
+		"old holder reads its successor's zeros over inherited data": {"", func(journal *Journal, _, _ *Recorder) {
+			writeSaved(attach(journal, testImage, 3), firstSpan)
+			reader := attach(journal, testImage, 4)
+			journal.Depose(reader.Handle())
+			attach(journal, testImage, 5).BeginZeroing(firstSpan)
+			readData(reader, firstSpan, zeros)
+		}},
+		"a later zeroing does not excuse the owner's zeros": {Durability, func(journal *Journal, old, next *Recorder) {
+			writeSaved(old, firstSpan)
+			readData(next, firstSpan, zeros)
+			attach(journal, testImage, 3).BeginZeroing(firstSpan)
 		}},
 		"deposed holder fails": {"", func(journal *Journal, old, _ *Recorder) {
 			journal.Depose(old.Handle())

@@ -70,6 +70,8 @@ type observation struct {
 	write       WriteID // Zero for zeros, or successorZeros.
 	firstSector uint32  // Counted from the start of granule 0.
 	sectorCount uint32
+	// mayBeSuccessors means that the reader had been deposed, so a later attachment may have written the sectors.
+	mayBeSuccessors bool
 }
 
 // successorZeros marks zeros that only a zeroing by a later attachment can explain.

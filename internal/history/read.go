@@ -31,6 +31,7 @@ func (r *Recorder) BeginRead(read *Read, span Span) {
 func (r *Recorder) EndRead(read *Read, data []byte) {
 	var run observation
 	next := observation{reader: r.handle, offset: read.span.Offset, firstSector: read.span.FirstGranule * r.sectorsPerGranule, sectorCount: 1}
+	next.mayBeSuccessors = r.isDeposed.Load() != 0
 	for index, oldest := range read.oldestAllowed {
 		granuleIndex := read.span.FirstGranule + uint32(index)
 		granule, runStart := r.getGranule(granuleIndex), next.firstSector
