@@ -27,7 +27,7 @@ func (r *runner) openCluster(ctx context.Context) (err error) {
 	if r.AdminConfigPath == "" {
 		return nil
 	}
-	if err := config.Load(r.AdminConfigPath, &r.adminConfig); err != nil || len(r.Machine.NBDURLs) > 0 {
+	if err := config.Load(r.AdminConfigPath, &r.adminConfig); err != nil || len(r.Machine.PeerURLs) > 0 {
 		return err
 	}
 	r.admin, err = admin.NewClient(r.adminConfig)

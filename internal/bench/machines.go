@@ -126,7 +126,7 @@ func (r *runner) buildAssignment(machineIndex int) (assignment host.Assignment, 
 func getHostName(index int) string { return fmt.Sprint("bench-host", index) }
 
 func (r *runner) issueCredentials(hostName string) ([]byte, error) {
-	if r.Machine.UsesNBD() {
+	if r.Machine.BypassesClient() {
 		return nil, nil
 	}
 	directory := deployment.Directory(filepath.Dir(r.AdminConfigPath))

@@ -99,7 +99,7 @@ func (r *runner) readCounters(ctx context.Context) (map[counterID]float64, error
 		r.meter.setSample(fmt.Sprint("machine ", index), map[counterID]float64{{string(pki.RoleHost), cpuMetric}: seconds})
 		return err
 	})
-	for _, pid := range r.ServerPIDs {
+	for _, pid := range r.PeerPIDs {
 		seconds, readError := host.ReadCPUSeconds(pid)
 		r.meter.setSample(fmt.Sprint("pid ", pid), map[counterID]float64{{string(pki.RoleUnit), cpuMetric}: seconds})
 		err = errors.Join(err, readError)

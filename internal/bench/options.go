@@ -13,7 +13,7 @@ import (
 )
 
 // Options describe a run. By default it starts a cluster of its own. With
-// AdminConfigPath it drives a running cluster, and with Machine.NBDURLs any NBD server.
+// AdminConfigPath it drives a running cluster, and with Machine.PeerURLs any NBD server or iSCSI target.
 type Options struct {
 	Workload *workload.Workload
 	// Directory and UnitDirectory are where the run creates its temporary directories.
@@ -42,17 +42,19 @@ type Options struct {
 	MachineCount  int
 	ListenAddress string
 
-	// ServerPIDs are the processes behind Machine.NBDURLs, whose processor time is reported as the units'.
-	ServerPIDs []int
+	// PeerPIDs are the processes behind Machine.PeerURLs, whose processor time is reported as the units'.
+	PeerPIDs []int
 }
 
-func (o *Options) startsCluster() bool { return o.AdminConfigPath == "" && len(o.Machine.NBDURLs) == 0 }
+func (o *Options) startsCluster() bool {
+	return o.AdminConfigPath == "" && len(o.Machine.PeerURLs) == 0
+}
 
 func (o *Options) validate() error {
-	w, isForeign := o.Workload, len(o.Machine.NBDURLs) > 0
+	w, isForeign := o.Workload, len(o.Machine.PeerURLs) > 0
 	switch {
 	case isForeign && (w.MigrationsPerHour > 0 || len(w.Events) > 0):
-		return errors.New("--nbd-url needs migrations_per_hour=0 and no events, because NBD has no notion of ownership")
+		return errors.New("--peer-url needs migrations_per_hour=0 and no events, because a peer has no notion of ownership")
 	case o.HostsPerProcess < 1:
 		return fmt.Errorf("--hosts-per-process is %d, expected at least 1", o.HostsPerProcess)
 	case o.MachineCount < 1 || o.MachineCount > w.HostCount:
@@ -61,12 +63,12 @@ func (o *Options) validate() error {
 		return errors.New("--machines needs --config and --listen")
 	case o.AdminConfigPath == "" && len(o.Machine.AgentSockets) > 0:
 		return errors.New("--agent-socket needs --config")
-	case o.UseAgents && !o.startsCluster() && !o.Machine.UsesNBD():
+	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():
 		return errors.New("--interface nbd on a running cluster needs --agent-socket")
 	}
 	for _, event := range w.Events {
 		switch action := event.Action; {
-		case !o.startsCluster() && (action.IsNodeFault() || action.IsHostFault() && o.Machine.UsesNBD()):
+		case !o.startsCluster() && (action.IsNodeFault() || action.IsHostFault() && o.Machine.BypassesClient()):
 			return fmt.Errorf("event %s needs a cluster that the run starts itself; omit --config", action)
 		case (action.NeedsMirrors() || event.IsOnSecondary) && o.UnitReplicaCount < 2:
 			return fmt.Errorf("event %s needs --unit-replicas 2", action)

@@ -29,7 +29,7 @@ const (
 	// startDelay is the time for the start command to reach every host.
 	startDelay = 200 * time.Millisecond
 	// progressTimeout fails a run that, outside its load phase, completes no step for so long.
-	progressTimeout = 2 * time.Minute
+	progressTimeout = 90 * time.Second
 	// maxConcurrentImages bounds the images that are set up or read back at a time.
 	maxConcurrentImages = 256
 )
@@ -43,7 +43,7 @@ type runner struct {
 	watchdog *time.Timer
 
 	adminConfig       config.Admin
-	admin             *admin.Client         // Nil for a foreign NBD server.
+	admin             *admin.Client         // Nil for a peer.
 	cluster           *localcluster.Cluster // Nil unless the run started it, as is injector.
 	injector          *nodefault.Injector
 	unitDataDirectory string

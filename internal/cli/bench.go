@@ -34,7 +34,8 @@ func newBenchCommand() *cobra.Command {
 workload's events, checks every read, reads all data back from other hosts, and
 removes what it created. The exit code is 0 only if no promise was broken.
 
-With --config it drives a running cluster instead, and with --nbd-url any NBD server.
+With --config it drives a running cluster instead, and with --peer-url any NBD server
+or iSCSI target.
 
 Presets: ` + strings.Join(workload.ListPresets(), ", "),
 		Example: `  fencefs bench --workload smoke
@@ -63,8 +64,8 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.IntVar(&f.MachineCount, "machines", 1, "machines that share the hosts, this one included")
 	flags.StringVar(&f.ListenAddress, "listen", "", "`ADDRESS` at which the other machines join")
 	flags.StringVar(&f.runnerAddress, "join", "", "run a share of the hosts of the machine that listens at `ADDRESS`")
-	flags.StringArrayVar(&f.Machine.NBDURLs, "nbd-url", nil, "export `URL` of any NBD server; "+host.ImagePlaceholder+" becomes the image index (repeatable)")
-	flags.IntSliceVar(&f.ServerPIDs, "nbd-pid", nil, "processes of that server, whose CPU time is reported as the units'")
+	flags.StringArrayVar(&f.Machine.PeerURLs, "peer-url", nil, "nbd://, nbd+unix:// or iscsi:// `URL` whose data is OVERWRITTEN; "+host.ImagePlaceholder+" becomes the image index (repeatable)")
+	flags.IntSliceVar(&f.PeerPIDs, "peer-pid", nil, "processes of that peer, whose CPU time is reported as the units'")
 	command.MarkFlagsOneRequired("workload", "join")
 	command.MarkFlagsMutuallyExclusive("workload", "join")
 	return command

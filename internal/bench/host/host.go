@@ -3,11 +3,8 @@ package host
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,26 +12,25 @@ import (
 	"github.com/fencefs/fencefs/internal/bench/load"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/history"
-	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
-// ImagePlaceholder stands for the index of an image in MachineOptions.NBDURLs.
-const ImagePlaceholder = "{image}"
-
 // loadHost is one host inside its process.
 type loadHost struct {
+	name                 string
 	config               *ProcessConfig
 	logger               *slog.Logger
 	journal              *history.Journal
 	engine               *load.Engine
 	imageRates           []float64
-	client               *client.Client // Nil if the host uses NBD.
+	client               *client.Client // Nil if the host uses an agent or a peer.
 	serverGate, unitGate *netfault.Gate
 	// imagesByHandle holds an *openImage for each history.Handle. The runner
 	// sends one command at a time for each.
 	imagesByHandle sync.Map
+	// iscsiSessions holds, by the index of a peer URL, a function that logs in once.
+	iscsiSessions sync.Map
 }
 
 type openImage struct {
@@ -44,11 +40,11 @@ type openImage struct {
 
 func newLoadHost(ctx context.Context, config *ProcessConfig, identity Identity, memory *sharedMemory, imageRates []float64) (*loadHost, error) {
 	h := &loadHost{
-		config: config, journal: memory.journal, imageRates: imageRates,
+		name: identity.Name, config: config, journal: memory.journal, imageRates: imageRates,
 		logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("host", identity.Name),
 		engine: load.NewEngine(config.Settings.Workload, identity.Index, memory.statistics),
 	}
-	if config.Machine.UsesNBD() {
+	if config.Machine.BypassesClient() {
 		return h, nil
 	}
 	if identity.CanBePartitioned {
@@ -132,34 +128,4 @@ func (h *loadHost) openImage(ctx context.Context, command Command) (history.Hand
 	image := &openImage{load.NewAttachment(device, h.journal, description), geometry}
 	h.imagesByHandle.Store(image.Handle(), image)
 	return image.Handle(), nil
-}
-
-func (h *loadHost) openDevice(ctx context.Context, command Command) (load.Device, error) {
-	if h.client != nil {
-		file, err := h.client.Open(ctx, command.Image.Name, client.OpenOptions{ReadOnly: command.Verb == OpenReadOnly})
-		return load.FileDevice{File: file}, err
-	}
-	export, err := h.locateExport(command.Attachment)
-	if err != nil {
-		return nil, err
-	}
-	connection, err := nbd.Dial(ctx, export)
-	if size := h.config.Settings.Workload.ImageSize(); err == nil && connection.Size() < size {
-		return nil, fmt.Errorf("NBD export %q has %d bytes, but image_size_mib needs %d", export.ExportName, connection.Size(), size)
-	}
-	return load.NBDDevice{Client: connection}, err
-}
-
-func (h *loadHost) locateExport(attachment Attachment) (nbd.ClientConfig, error) {
-	if urls := h.config.Machine.NBDURLs; len(urls) > 0 {
-		index := attachment.Image.Index
-		return nbd.ParseURL(strings.ReplaceAll(urls[index%len(urls)], ImagePlaceholder, strconv.Itoa(index)))
-	}
-	sockets := h.config.Machine.AgentSockets
-	return nbd.ClientConfig{
-		Network: "unix", Address: sockets[attachment.HostIndex%len(sockets)],
-		// The tag makes each opening a new attachment, as a new QEMU process would be.
-		ExportName:       fmt.Sprintf("%s//%d", attachment.Image.Name, attachment.Epoch),
-		ReconnectTimeout: h.config.Settings.Workload.Duration.Duration() + time.Minute,
-	}, nil
 }

@@ -30,13 +30,13 @@ type MachineOptions struct {
 	ProfileDirectory string
 	// AgentSockets, if set, makes the hosts use agents. They share them round-robin.
 	AgentSockets []string
-	// NBDURLs, if set, makes the hosts use these exports of any NBD server.
-	// The images share them round-robin; see ImagePlaceholder.
-	NBDURLs []string
+	// PeerURLs, if set, makes the hosts use another product's NBD exports or iSCSI
+	// logical units. The images share them round-robin.
+	PeerURLs []string
 }
 
-// UsesNBD reports whether the hosts speak NBD instead of using the client package.
-func (o *MachineOptions) UsesNBD() bool { return len(o.AgentSockets)+len(o.NBDURLs) > 0 }
+// BypassesClient reports whether the hosts use agents or peers instead of the client package.
+func (o *MachineOptions) BypassesClient() bool { return len(o.AgentSockets)+len(o.PeerURLs) > 0 }
 
 func (o *MachineOptions) getCredentialsPath(identity Identity) string {
 	return filepath.Join(o.Directory, identity.Name+".pem")

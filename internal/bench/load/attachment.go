@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 )
 
 // Attachment is an open image whose every request is recorded. It is not safe
@@ -37,6 +38,7 @@ type request struct {
 	stream   *stream // Nil for a blocking request.
 
 	buffer  []byte
+	command *initiator.Command // Only for an ISCSIDevice.
 	read    history.Read
 	covered []acknowledgedWrite // What a sync saves.
 }

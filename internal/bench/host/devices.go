@@ -1,0 +1,88 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/bench/load"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/nbd"
+)
+
+// ImagePlaceholder stands for the index of an image in an NBD URL of MachineOptions.PeerURLs.
+const ImagePlaceholder = "{image}"
+
+func (h *loadHost) openDevice(ctx context.Context, command Command) (load.Device, error) {
+	if h.client != nil {
+		file, err := h.client.Open(ctx, command.Image.Name, client.OpenOptions{ReadOnly: command.Verb == OpenReadOnly})
+		return load.FileDevice{File: file}, err
+	}
+	if len(h.config.Machine.PeerURLs) > 0 {
+		return h.openPeerDevice(ctx, command.Image.Index)
+	}
+	sockets := h.config.Machine.AgentSockets
+	return h.openExport(ctx, nbd.ClientConfig{
+		Network: "unix", Address: sockets[command.HostIndex%len(sockets)],
+		// The tag makes each opening a new attachment, as a new QEMU process would be.
+		ExportName:       fmt.Sprintf("%s//%d", command.Image.Name, command.Epoch),
+		ReconnectTimeout: h.config.Settings.Workload.Duration.Duration() + time.Minute,
+	})
+}
+
+func (h *loadHost) openExport(ctx context.Context, config nbd.ClientConfig) (load.Device, error) {
+	export, err := nbd.Dial(ctx, config)
+	if size := h.config.Settings.Workload.ImageSize(); err == nil && export.Size() < size {
+		return nil, fmt.Errorf("NBD export %q has %d bytes, but image_size_mib needs %d", config.ExportName, export.Size(), size)
+	}
+	return load.NBDDevice{Client: export}, err
+}
+
+func (h *loadHost) openPeerDevice(ctx context.Context, imageIndex int) (load.Device, error) {
+	urls := h.config.Machine.PeerURLs
+	urlIndex, sliceIndex := imageIndex%len(urls), imageIndex/len(urls)
+	if !strings.HasPrefix(urls[urlIndex], "iscsi:") {
+		config, err := nbd.ParseURL(strings.ReplaceAll(urls[urlIndex], ImagePlaceholder, strconv.Itoa(imageIndex)))
+		if err != nil {
+			return nil, err
+		}
+		return h.openExport(ctx, config)
+	}
+	getSession, _ := h.iscsiSessions.LoadOrStore(urlIndex, sync.OnceValues(func() (*load.ISCSISession, error) { return h.loginToPeer(ctx, urlIndex) }))
+	session, err := getSession.(func() (*load.ISCSISession, error))()
+	return load.ISCSIDevice{Session: session, Start: base.DeviceOffset(int64(sliceIndex) * h.config.Settings.Workload.ImageSize())}, err
+}
+
+func (h *loadHost) loginToPeer(ctx context.Context, urlIndex int) (*load.ISCSISession, error) {
+	w, urls := h.config.Settings.Workload, h.config.Machine.PeerURLs
+	target, err := url.Parse(urls[urlIndex])
+	if err != nil {
+		return nil, err
+	}
+	lun, err := strconv.ParseUint(path.Base(target.Path), 10, 16)
+	if err != nil {
+		return nil, errors.New("an iSCSI URL has the form iscsi://HOST:PORT/TARGET/LUN")
+	}
+	session, err := initiator.Login(ctx, initiator.Config{
+		InitiatorName: "iqn.2027-01.io.fencefs:" + h.name, ISID: iscsi.NewISID(base.Key(urlIndex + 1)),
+		TargetName: strings.Trim(path.Dir(target.Path), "/"), Portals: []string{target.Host}, LUN: uint16(lun),
+	})
+	if err != nil {
+		return nil, err
+	}
+	size, err := session.ReadCapacity(ctx) // This also clears the unit attention of a new session.
+	sliceCount := (w.ImageCount - urlIndex + len(urls) - 1) / len(urls)
+	if requiredSize := uint64(sliceCount) * uint64(w.ImageSize()); err == nil && size < requiredSize {
+		return nil, fmt.Errorf("%s has %d bytes, but its %d images need %d", target, size, sliceCount, requiredSize)
+	}
+	return load.NewISCSISession(session), err
+}

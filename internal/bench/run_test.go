@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func newTestOptions(t *testing.T, overrides ...string) Options {
+	t.Helper()
+	w, err := workload.Load("smoke", append([]string{"duration_s=1", "warmup_s=0", "images=12", "working_set_mib=1", "rate_ops_per_s=1000"}, overrides...)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Options{Workload: w, Directory: t.TempDir(), Progress: t.Output()}
+}
+
+// addressWatcher sends the address from the runner's "waiting on ADDRESS" line.
+type addressWatcher chan string
+
+func (w addressWatcher) Write(line []byte) (int, error) {
+	if _, rest, ok := bytes.Cut(line, []byte("waiting on ")); ok {
+		w <- string(bytes.Fields(rest)[0])
+	}
+	return len(line), nil
+}
+
+func TestMachinesShareARunningClusterAndCleanUp(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	options, addresses, joinOutcome := newTestOptions(t), make(addressWatcher, 1), make(chan error, 1)
+	options.AdminConfigPath, options.Machine.Binary = cluster.Directory.AdminConfigPath(), testcluster.BuildBinary(t)
+	options.MachineCount, options.ListenAddress, options.HostsPerProcess = 2, "127.0.0.1:0", 2
+	options.Progress = io.MultiWriter(t.Output(), addresses)
+	go func() { joinOutcome <- Join(t.Context(), <-addresses, options) }()
+
+	result, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatalf("%v: %+v", err, result)
+	}
+	if err := <-joinOutcome; err != nil {
+		t.Fatal(err)
+	}
+	if expected := uint64(12 << 20 / 512); result.VerifiedSectorCount < expected {
+		t.Errorf("%d sectors were verified, expected at least the %d of the working sets", result.VerifiedSectorCount, expected)
+	}
+	if images := testcluster.CallAdmin(cluster, admin.ListImages, admin.Empty{}); len(images) > 0 {
+		t.Errorf("the run left %d images", len(images))
+	}
+	if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) > 0 {
+		t.Errorf("the run left the files %v (error: %v)", entries, err)
+	}
+}
+
+func TestUnsupportedEventIsRefused(t *testing.T) {
+	for action, expected := range map[string]string{"wipe_unit_replica": "--unit-replicas 2", "kill_agent": "--interface nbd"} {
+		_, err := Run(t.Context(), newTestOptions(t, `events=[{"action": "`+action+`"}]`))
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s gave the error %v, expected it to name %s", action, err, expected)
+		}
+	}
+}
