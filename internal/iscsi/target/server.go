@@ -120,7 +120,7 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 	err := session.logIn()
 	timer.Stop()
 	if err == nil {
-		err = session.serveInEventLoop()
+		err = session.serveRequests()
 	}
 
 	level := slog.LevelDebug
