@@ -24,6 +24,10 @@ func setMirrorPartition(t *testing.T, process *unittest.Process, isHeld bool) {
 	requireSuccess(t, netfault.SetHeld(t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, isHeld))
 }
 
+func waitUntilBlocked(t *testing.T, u *unittest.Unit) {
+	testcluster.WaitUntil(t, "the primary is blocked", func() bool { return u.GetStatus(0).Mirror.State == control.MirrorBlocked })
+}
+
 // failOver stops the primary of a synchronized pair, and has the secondary promoted.
 func failOver(u *unittest.Unit) {
 	u.Converge()
@@ -77,13 +81,31 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 	}
 }
 
+func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	setMirrorPartition(t, u.Processes[0], true)
+	u.Record = u.Record.PlanNext(u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
+	requireSuccess(t, u.Reconcile(1))
+
+	result := make(chan error, 1)
+	go func() {
+		_, err := initiator.Login(t.Context(), newLoginConfig(u.Processes[0], 1))
+		result <- err
+	}()
+	waitUntilBlocked(t, u)
+	requireSuccess(t, u.Reconcile(0))
+	if <-result == nil {
+		t.Error("a deposed primary accepted a login")
+	}
+}
+
 func TestPrimaryContinuesAloneOnlyInANewEpoch(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)
 	setMirrorPartition(t, u.Processes[1], true)
 	requireSuccess(t, host.runCommand(newWrite(0, 1, 1)))
 	result := host.startCommand(newFlush())
-	testcluster.WaitUntil(t, "the primary is blocked", func() bool { return u.GetStatus(0).Mirror.State == control.MirrorBlocked })
+	waitUntilBlocked(t, u)
 	if len(result) > 0 && host.Err() == nil {
 		t.Fatalf("the flush ended with %v while the secondary was in sync and unreachable", <-result)
 	}

@@ -187,6 +187,11 @@ func (u *unit) GetCHAPSecret(initiatorName string) (string, error) {
 
 // OpenNexus implements target.Device.
 func (u *unit) OpenNexus(session *target.Session) (target.Nexus, error) {
+	// A host takes a login as proof that its earlier commands have ended (safety
+	// rule 6). A deposed primary cannot vouch for those queued on its successor.
+	if err := mirror.WaitFor(u.volume.Confirm); err != nil {
+		return nil, err
+	}
 	if err := u.checkInitiatorWitness(session); err != nil {
 		return nil, err
 	}
