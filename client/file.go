@@ -234,7 +234,7 @@ func (n *inode) closeFile(request *Request) error {
 	file.isClosed = true
 	// The layouts stay only for another File's writes.
 	if len(n.writers) == 0 || slices.Contains(n.writers, file) {
-		if err := n.returnLayout(base.WholeFile(), n.layoutStateID); err != nil {
+		if err := n.returnAllLayouts(); err != nil {
 			return err
 		}
 		n.mutex.Lock()

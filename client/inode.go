@@ -52,6 +52,7 @@ type inode struct {
 	links         []link
 	hasTakenImage bool // writers[0] owns the image, and for direct I/O holds a layout of all of it.
 	layoutStateID nfsclient.StateID
+	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
 
 	size          base.FileOffset // Includes unsynced writes.
 	committedSize base.FileOffset // Last known at the server.

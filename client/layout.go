@@ -150,6 +150,7 @@ func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.layoutStateID.Update(layout.StateID)
+	n.unnamedGrant = nil
 	n.updateSize(layout.FileSize, minSize)
 	span := base.FileRange{Start: granted[0].Range.Start, End: granted[len(granted)-1].Range.End}
 	for cached := range n.extents.Clip(span) {
@@ -182,7 +183,7 @@ func (n *inode) addWriter(request *Request) error {
 // takeImage makes file the writing attachment, which bars all older ones (safety rule 8).
 func (n *inode) takeImage(file *File) error {
 	if n.hasTakenImage && !file.isWriter { // A write layout belongs to one attachment.
-		if err := n.returnLayout(base.WholeFile(), n.layoutStateID); err != nil {
+		if err := n.returnAllLayouts(); err != nil {
 			return err
 		}
 	}
@@ -195,6 +196,9 @@ func (n *inode) takeImage(file *File) error {
 		return fmt.Errorf("take image: %w", err)
 	}
 	n.hasTakenImage = true
+	if layoutKey != 0 {
+		n.unnamedGrant = &unnamedGrant{file: file}
+	}
 	return nil
 }
 
@@ -213,7 +217,7 @@ func (n *inode) returnRecalledLayout(*Request) error {
 	if recall.StateID.Other == n.layoutStateID.Other {
 		recall.StateID.Update(n.layoutStateID)
 	}
-	n.grant.size = base.BlockSize
+	n.grant.size, n.unnamedGrant = base.BlockSize, nil
 	if err := n.returnLayout(recall.Range, recall.StateID); err != nil {
 		return err
 	}
@@ -222,6 +226,24 @@ func (n *inode) returnRecalledLayout(*Request) error {
 	n.mutex.Unlock()
 	n.client.releaseInode(n)
 	return nil
+}
+
+// unnamedGrant is a block of a layout from the companion program, whose replies carry no stateid.
+type unnamedGrant struct {
+	file   *File
+	offset base.FileOffset
+}
+
+// returnAllLayouts is returnLayout of the whole file. It first learns the stateid, if need be.
+func (n *inode) returnAllLayouts() error {
+	if grant := n.unnamedGrant; grant != nil {
+		plan := nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.NewRange(grant.offset, base.BlockSize)}
+		if err := n.fetchLayout(grant.file, plan); isTransient(err) {
+			return err
+		}
+		n.unnamedGrant = nil
+	}
+	return n.returnLayout(base.WholeFile(), n.layoutStateID)
 }
 
 // returnLayout gives up fileRange, which must be drained (safety rule 6). Its

@@ -63,7 +63,7 @@ func (n *inode) adoptCurrentEpoch() error {
 	n.links = nil
 	if n.epoch != current {
 		n.epoch, n.mustRegrant = current, !n.log.IsEmpty()
-		n.extents, n.hasTakenImage, n.layoutStateID = nil, false, nfsclient.StateID{}
+		n.extents, n.hasTakenImage, n.layoutStateID, n.unnamedGrant = nil, false, nfsclient.StateID{}, nil
 	}
 	return nil
 }
@@ -169,6 +169,7 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, extent.Range); err != nil {
 			return fmt.Errorf("regrant bytes %d to %d: %w", extent.Range.Start, extent.Range.End, err)
 		}
+		n.unnamedGrant = &unnamedGrant{file, extent.Range.Start}
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (n *inode) updateSize(committedSize, uncommittedSize base.FileOffset) {
 
 // truncate is the step of Truncate, whose size is the request's offset.
 func (n *inode) truncate(request *Request) error {
-	if err := n.returnLayout(base.WholeFile(), n.layoutStateID); err != nil {
+	if err := n.returnAllLayouts(); err != nil {
 		return err
 	}
 	size := request.remaining.Start
