@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -70,6 +71,9 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	for _, segment := range segments {
 		span, byteCount = joinRanges(span, segment.getRange()), byteCount+len(segment.Data)
 	}
+	if err := checkFileEnd(span.End); err != nil {
+		return err
+	}
 	a := c.newAccess(requester, accessModify, "mediated write", id, span)
 	a.attempt = func() error {
 		extents := make([]extentio.Map, len(segments))
@@ -91,6 +95,13 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	return nil
 }
 
+func checkFileEnd(end base.FileOffset) error {
+	if end > metadata.MaxFileSize {
+		return fmt.Errorf("%w: offset %d exceeds %d", metadata.ErrFileTooLarge, end, uint64(metadata.MaxFileSize))
+	}
+	return nil
+}
+
 // TakeImage makes the requester's attachment the writer of an image, as its first mediated write would.
 func (c *Coordinator) TakeImage(ctx context.Context, requester metadata.Requester, id base.FileID) error {
 	firstBlock := base.FileRange{End: base.BlockSize}
@@ -105,8 +116,7 @@ func (c *Coordinator) TakeImage(ctx context.Context, requester metadata.Requeste
 // prepareWrite returns the extents of the blocks that cover fileRange, which a
 // may then write. Overwriting committed extents needs no log entry.
 func (c *Coordinator) prepareWrite(a *access, fileRange base.FileRange, skipAllocation bool) (extentio.Map, error) {
-	blocks := joinRanges(fileRange, alignToBlocks(fileRange)) // An excessive end stays, to be refused.
-	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: blocks, SkipAllocation: skipAllocation}
+	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: alignToBlocks(fileRange), SkipAllocation: skipAllocation}
 	extents, err := Query(c, func(state *metadata.State) ([]base.Extent, error) { return state.MapWrite(command) })
 	if err != nil || extents != nil {
 		return extents, err

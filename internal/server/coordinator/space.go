@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -25,20 +26,19 @@ const (
 
 // AllocateRange backs fileRange with storage and grows the file to its end (RFC 7862 §15.1).
 func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
-	if _, err := Query(c, func(state *metadata.State) (metadata.None, error) {
-		if fileRange.End > metadata.MaxFileSize {
-			return metadata.None{}, metadata.ErrFileTooLarge
-		}
-		if fileRange.Length() > state.GetPoolSpace().Free()+state.GetAllocatedBytes(id) {
-			return metadata.None{}, metadata.ErrNoSpace
-		}
-		return metadata.None{}, nil
-	}); err != nil {
+	if err := checkFileEnd(fileRange.End); err != nil {
 		return err
 	}
 	a := c.newAccess(requester, accessModify, "allocation", id, fileRange)
 	remaining := fileRange
 	a.attempt = func() error {
+		var availableBytes uint64
+		c.View(func(state *metadata.State) {
+			availableBytes = state.GetPoolSpace().Free() + state.GetAllocatedBytes(id)
+		})
+		if fileRange.Length() > availableBytes { // Failing later would leave the pool full.
+			return fmt.Errorf("%w: %d bytes requested", metadata.ErrNoSpace, fileRange.Length())
+		}
 		for !remaining.IsEmpty() {
 			part := remaining.Intersect(base.NewRange(remaining.Start, maxAllocationSize))
 			if _, err := c.prepareWrite(a, part, false); err != nil {

@@ -87,7 +87,7 @@ func readReuseLog(unit metadata.Unit, readBlock func(base.FileOffset) ([]byte, e
 		switch isPresent, isNew := isValid && record.Sequence == sequence, sequence >= unit.ZeroingCount; {
 		case isPresent && isNew:
 			restored.Reused = append(restored.Reused, record.Ranges...)
-		case isNew:
+		case isNew && (!isValid || record.Sequence < sequence):
 			restored.ZeroingCount = sequence
 			return restored, nil
 		case !isPresent:

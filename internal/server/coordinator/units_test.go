@@ -1,0 +1,169 @@
+package coordinator
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+func (f *fixture) getHomeUnit(file base.FileID) metadata.Unit {
+	state := f.Clone()
+	record, _ := state.GetFile(file)
+	unit, err := state.GetUnit(record.HomeUnit)
+	f.check(err)
+	return unit
+}
+
+func (f *fixture) getPrimaryNode(file base.FileID) *localcluster.Node {
+	return f.cluster.FindNode(f.getHomeUnit(file).GetPrimary().Name)
+}
+
+func TestNewLeaderAbortsWritesOfOldLeader(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, writer := f.createFile("file"), f.addHost("writer")
+	f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
+	oldLeader, endOldTerm := f.Coordinator, f.endTerm
+	var staleWrite <-chan error
+	release := f.holdQueue(func() {
+		staleWrite = startAsync(func() error {
+			return oldLeader.WriteFile(t.Context(), Requester{Requester: writer.Requester}, file, []Segment{{0, newBlock(2)}})
+		})
+	})
+	f.log.isPartitioned.Store(true)
+	f.beginTerm(f.config, f.Clone())
+	f.addHost("successor").getWriteLayout(file, firstBlock)
+	release()
+	f.requireContents(file, 0, newBlock(1))
+	endOldTerm()
+	f.requireError(<-staleWrite, ErrTermEnded)
+	f.requireContents(file, 0, newBlock(1))
+}
+
+func TestMediatedWriteSurvivesPowerLossOfUnit(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, writer, node := f.createFile("file"), f.addHost("writer"), f.cluster.Units[0]
+	faults := control.FaultClient{MetricsURL: node.MetricsURL}
+	f.check(faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+	saved := bytes.Repeat([]byte{1}, 1<<20)
+	f.check(writer.writeMediated(file, Segment{0, saved}))
+	f.check(faults.CutPower(t.Context(), 1))
+	node.Kill()
+	f.check(node.Start())
+	f.requireContents(file, 0, saved)
+
+	var write <-chan error
+	f.holdQueue(func() {
+		write = startAsync(func() error { return writer.writeMediated(file, Segment{0, newBlock(2)}) })
+	})
+	node.Kill()
+	f.check(node.Start())
+	f.check(<-write)
+	f.requireContents(file, 0, newBlock(2))
+}
+
+func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) { config.Units.SuspendTimeout = shortTimeout })
+	blocked, unaffected := f.createFile("blocked"), f.createFile("unaffected")
+	holder, successor := f.addHost("holder"), f.addHost("successor")
+	writeDirect := holder.register(holder.getWriteLayout(blocked, firstBlock))
+	holder.getWriteLayout(unaffected, firstBlock)
+	node := f.getPrimaryNode(blocked)
+	f.check(node.Pause())
+	f.check(f.FenceHost(t.Context(), holder.name, "test")) // It returns once the unit is out of service.
+	f.failOver()
+
+	result := successor.startLayoutRequest(blocked, firstBlock)
+	successor.getWriteLayout(unaffected, firstBlock)
+	f.waitForReasons(blocked, metadata.ErrUnitUnavailable.Error(), 1)
+	f.check(node.Resume())
+	f.check(<-result)
+	f.requireError(writeDirect(1), scsi.ErrReservationConflict)
+}
+
+func TestOldOrEmptyUnitIsQuarantined(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			f := newDefaultFixture(t)
+			file, writer, node := f.createFile("file"), f.addHost("writer"), f.cluster.Units[0]
+			replaceDisk := func(savedSuffix, installedSuffix string) {
+				node.Kill()
+				directory := node.DataDirectory
+				f.check(errors.Join(os.Rename(directory, directory+savedSuffix), os.Rename(directory+installedSuffix, directory)))
+				f.check(errors.Join(node.ClearRuntimeDirectory(), node.Start()))
+			}
+			f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
+			node.Kill()
+			f.check(exec.Command("cp", "-a", "--sparse=always", node.DataDirectory, node.DataDirectory+"old").Run())
+			f.check(errors.Join(os.Mkdir(node.DataDirectory+"empty", 0o700), node.Start()))
+			f.check(writer.writeMediated(file, Segment{0, newBlock(2)}))
+
+			replaceDisk("current", disk)
+			_, _, err := f.ReadFile(t.Context(), file, 0, newBlock(0))
+			f.requireError(err, metadata.ErrQuarantined)
+			replaceDisk(disk, "current")
+			f.waitForUnitStatus(f.getHomeUnit(file).ID, metadata.UnitInService)
+			f.requireContents(file, 0, newBlock(2))
+		})
+	}
+}
+
+func TestPromotedMirrorKeepsDataAndFences(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitReplicaCount: 2}, nil)
+	file, writer, fenced := f.createFile("file"), f.addHost("writer"), f.addHost("fenced")
+	fenced.register(fenced.getWriteLayout(file, firstBlock))
+	f.check(f.FenceHost(t.Context(), fenced.name, "test"))
+	for value := range byte(2) { // The second round promotes the replica that the first has wiped.
+		f.waitUntil("the pair is in sync", func(*metadata.State) bool { return f.getHomeUnit(file).Mirror.IsSecondaryInSync })
+		f.check(writer.writeMediated(file, Segment{0, newBlock(value + 1)}))
+		// Without a leader the in-sync set cannot shrink, so the primary is not the last copy.
+		f.waitUntil("a term ends with the pair in sync", func(*metadata.State) bool {
+			if !f.getHomeUnit(file).Mirror.IsSecondaryInSync {
+				return false
+			}
+			if f.endTerm(); f.getHomeUnit(file).Mirror.IsSecondaryInSync {
+				return true
+			}
+			f.failOver()
+			return false
+		})
+		node := f.getPrimaryNode(file)
+		node.Kill()
+		f.failOver()
+		f.requireContents(file, 0, newBlock(value+1))
+		f.check(errors.Join(node.Wipe(), node.Start()))
+	}
+	testcluster.WaitUntil(t, "the unit has no stray key", func() bool { return len(f.Units.CheckUnits(t.Context())) == 0 })
+}
+
+func TestDrainRecallsWriterAndMovesData(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	image := f.createImage("image")
+	writer, source := f.addHost("writer").attachImage(image), f.getHomeUnit(image)
+	var segments []Segment
+	for offset := base.FileOffset(0); offset < fileSize; offset += metadata.DefaultExtentSize { // Two batches.
+		segments = append(segments, Segment{offset, newBlock(byte(len(segments) + 1))})
+	}
+	f.check(writer.writeMediated(image, segments...))
+	writeDirect := writer.register(writer.getWriteLayout(image, firstBlock))
+
+	apply(f, metadata.DrainUnit{Unit: source.ID, Draining: true})
+	writer.waitForRecall()
+	f.check(writeDirect(0xff))
+	segments[0].Data = newBlock(0xff)
+	writer.answerRecall()
+	f.waitUntil("the unit is empty", func(state *metadata.State) bool { return len(state.ListUnitFiles(source.ID)) == 0 })
+	apply(f, metadata.RemoveUnit{Unit: source.ID})
+	f.cluster.FindNode(source.GetPrimary().Name).Kill()
+	for _, segment := range segments {
+		f.requireContents(image, segment.Offset, append(segment.Data, newBlock(0)...))
+	}
+}

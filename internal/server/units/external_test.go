@@ -1,0 +1,31 @@
+package units
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+func TestParseUnitURL(t *testing.T) {
+	for url, expected := range map[string]string{
+		"iscsi://san/iqn.a:b/0":               "san:3260 iqn.a:b 0  ",
+		"iscsi://192.0.2.1:99/iqn.a:b/12":     "192.0.2.1:99 iqn.a:b 12  ",
+		"iscsi://user%s3cret@[::1]/iqn.a:b/1": "[::1]:3260 iqn.a:b 1 user s3cret",
+	} {
+		unit, err := parseUnitURL(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if parsed := fmt.Sprintf("%s %s %d %s %s", unit.GetPrimary().Portal, unit.TargetName, unit.LUN, unit.CHAPUser, unit.CHAPSecret); parsed != expected {
+			t.Errorf("%s gave %q, expected %q", url, parsed, expected)
+		}
+	}
+	for _, url := range []string{"", "http://san/iqn.a/0", "iscsi://san/iqn.a", "iscsi://user%s3cret@san/iqn.a/x"} {
+		if _, err := parseUnitURL(url); !errors.Is(err, metadata.ErrInvalid) || strings.Contains(err.Error(), "s3cret") {
+			t.Errorf("%q gave %v, expected ErrInvalid without the secret", url, err)
+		}
+	}
+}
