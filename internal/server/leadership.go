@@ -26,7 +26,7 @@ func (s *server) leadTerms(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if c, err := coordinator.Begin(settings, metastore.NewLeader(s.store, leader), 0); err == nil {
+		if c, err := coordinator.Begin(settings, metastore.NewLeader(s.store, leader), leader.LeaderlessTime()); err == nil {
 			s.lead(c)
 		}
 	}

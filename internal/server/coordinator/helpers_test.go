@@ -151,6 +151,13 @@ func (f *fixture) requireError(err, expected error) {
 	}
 }
 
+func (f *fixture) requireStatus(err error, expected scsi.Status) {
+	f.t.Helper()
+	if !scsi.HasStatus(err, expected) {
+		f.t.Fatalf("error is %v, expected status %v", err, expected)
+	}
+}
+
 func apply[R any](f *fixture, command metadata.Command[R]) R {
 	f.t.Helper()
 	result, err := metastore.Propose(f.Leader, command)

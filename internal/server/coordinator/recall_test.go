@@ -119,8 +119,8 @@ func TestUnansweredRecallEndsInFence(t *testing.T) {
 
 			successor.getWriteLayout(image, firstBlock)
 			release()
-			f.requireError(<-queuedWrite, scsi.ErrTaskAborted)
-			f.requireError(writeDirect(3), scsi.ErrReservationConflict)
+			f.requireStatus(<-queuedWrite, scsi.StatusTaskAborted)
+			f.requireStatus(writeDirect(3), scsi.StatusReservationConflict)
 			apply(f, metadata.RenewKey{Client: holder.Client})
 			f.requireError(holder.writeMediated(image, Segment{0, newBlock(4)}), metadata.ErrOwnershipLost)
 			f.requireContents(image, 0, newBlock(1))
@@ -146,7 +146,7 @@ func TestSilenceWithoutWaiterFencesNobody(t *testing.T) {
 		t.Fatal("ExpireLapsedHolders spared a holder whose lease has ended")
 	}
 	f.waitUntil("the fence is confirmed", func(state *metadata.State) bool { return len(state.ListFences()) == 0 })
-	f.requireError(writeDirect(2), scsi.ErrReservationConflict)
+	f.requireStatus(writeDirect(2), scsi.StatusReservationConflict)
 }
 
 func TestIdleClientExpires(t *testing.T) {

@@ -85,11 +85,12 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 // proposeFree zeroes the partial blocks at the ends of fileRange, and replicates
 // command, which frees the blocks between them.
 func proposeFree[R any](c *Coordinator, a *access, fileRange base.FileRange, command metadata.Command[R]) (result R, err error) {
+	deallocation := metadata.Deallocate{Requester: a.Requester.Requester, File: a.file, Range: fileRange}
 	var isApplied bool
 	c.View(func(state *metadata.State) {
 		// Zeroing again for a repeated request could destroy what was written since.
 		if result, isApplied = metadata.FindResult(state, a.Request, command); !isApplied {
-			err = state.CheckDeallocate(metadata.Deallocate{Requester: a.Requester.Requester, File: a.file, Range: fileRange})
+			err = state.CheckDeallocate(deallocation)
 		}
 	})
 	if isApplied || err != nil {
@@ -98,7 +99,16 @@ func proposeFree[R any](c *Coordinator, a *access, fileRange base.FileRange, com
 	if err := c.zeroPartialBlocks(a, fileRange.Intersect(base.FileRange{End: metadata.MaxFileSize})); err != nil {
 		return result, err
 	}
-	return proposeFor(c, a, command)
+	for { // Many extents are freed in steps, so that no command stalls the log.
+		var step metadata.DeallocateStep
+		var needsStep bool
+		if c.View(func(state *metadata.State) { step, needsStep = state.FindDeallocateStep(deallocation) }); !needsStep {
+			return proposeFor(c, a, command)
+		}
+		if _, err := proposeFor(c, a, step); err != nil {
+			return result, err
+		}
+	}
 }
 
 func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) error {

@@ -86,7 +86,7 @@ func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
 	f.waitForReasons(blocked, metadata.ErrUnitUnavailable.Error(), 1)
 	f.check(node.Resume())
 	f.check(<-result)
-	f.requireError(writeDirect(1), scsi.ErrReservationConflict)
+	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
 }
 
 func TestOldOrEmptyUnitIsQuarantined(t *testing.T) {

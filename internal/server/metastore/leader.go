@@ -91,7 +91,7 @@ func convertLogError(err error) error {
 func isClusterChange(command any) bool {
 	switch command.(type) {
 	case metadata.GetLayout, metadata.CommitLayout, metadata.ReturnLayout, metadata.RecallLayout,
-		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.SetAttributes,
+		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
 		metadata.CreateImage, metadata.AttachImage, metadata.DetachImage, metadata.RecordFlushCounters:
