@@ -53,6 +53,9 @@ func (u *unit) getStatus() control.Status {
 	status.ReconciledTerm = u.reconciledTerm
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason = u.getQuarantineReasonLocked()
+	if status.Mirror.State == control.MirrorUnassigned {
+		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
+	}
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())
 	}

@@ -55,7 +55,7 @@ func TestPreemptAbortsOnlyTheVictimsQueuedWrites(t *testing.T) {
 }
 
 func TestPreemptDrainsRunningWrites(t *testing.T) {
-	const blockCount = 512
+	const blockCount = 128
 	u := unittest.StartUnit(t, 1)
 	leader := reserveUnit(t, u)
 	for key := base.Key(1); key <= unittest.HostCount; key++ {

@@ -169,6 +169,23 @@ func TestEitherReplicaRecoversFromAnOldDisk(t *testing.T) {
 	}
 }
 
+func TestPrimaryFromAnEarlierEpochDoesNotServe(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	u.Processes[1].Stop()
+	restore := backUpDisk(t, u.Processes[0])
+	u.Converge()
+	u.Processes[1].Start()
+	u.Converge()
+	registerKey(t, u, 1).saveBlocks(0, 1, 1)
+
+	u.Processes[1].Stop()
+	restore(true)
+	requireError(t, u.Reconcile(0), control.ErrQuarantined)
+	u.Processes[1].Start()
+	u.Converge()
+	logIn(t, u, 1).requireBlocks(0, 1, 1)
+}
+
 func TestMirrorIsAddedToALiveUnit(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	u.Replicas, u.Record = u.Replicas[:1], control.MirrorRecord{Epoch: u.Record.Epoch + 1}

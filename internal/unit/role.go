@@ -33,11 +33,11 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 
 func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	if request.AcceptDataLoss {
-		if err := u.acceptDataLoss(request.Identity); err != nil {
+		if err := u.acceptDataLoss(request); err != nil {
 			return err
 		}
 	}
-	if err := u.checkIdentity(request.Identity); err != nil {
+	if err := u.checkIdentity(request); err != nil {
 		return err
 	}
 	next := request.Mirror

@@ -119,11 +119,14 @@ func (u *unit) checkInitiatorWitness(session *target.Session) error {
 }
 
 // checkIdentity quarantines the unit unless it has the data that the leader expects.
-func (u *unit) checkIdentity(expected control.Identity) error {
+func (u *unit) checkIdentity(request *control.ReconcileRequest) error {
+	expected := request.Identity
 	u.mutex.Lock()
 	u.identityError = ""
 	if actual := u.state.Shared.Designator; actual != expected.Designator {
 		u.identityError = fmt.Sprintf("the disk is empty or another unit's: its designator is %v, expected %v", actual, expected.Designator)
+	} else if request.Mirror.HasSynchronized && u.state.Epoch < request.Mirror.Epoch {
+		u.state.RollbackEvidence = fmt.Sprintf("the data is old: it is from mirror epoch %d, expected %d", u.state.Epoch, request.Mirror.Epoch)
 	} else if u.state.RollbackEvidence == "" {
 		u.state.RollbackEvidence = u.findRollbackLocked("the leader", expected.MinimumFlushCounter)
 	}
@@ -146,7 +149,8 @@ func (u *unit) enforceQuarantine() error {
 
 // acceptDataLoss ends a quarantine on an operator's order. It raises the flush
 // counter above anything that a witness of the lost data can have seen.
-func (u *unit) acceptDataLoss(identity control.Identity) error {
+func (u *unit) acceptDataLoss(request *control.ReconcileRequest) error {
+	identity := request.Identity
 	if u.enforceQuarantine() == nil {
 		return nil
 	}
@@ -157,6 +161,9 @@ func (u *unit) acceptDataLoss(identity control.Identity) error {
 	u.mutex.Lock()
 	u.state.Shared.Designator, u.state.Shared.SkippedCounters = identity.Designator, nil
 	u.state.RollbackEvidence, u.identityError = "", ""
+	if request.Mirror.HasSynchronized {
+		u.state.Epoch = request.Mirror.Epoch
+	}
 	u.mutex.Unlock()
 	u.node.Logger.Warn("an operator accepted the loss of data")
 	return u.saveState()

@@ -1,14 +1,18 @@
 package unit
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
@@ -17,8 +21,10 @@ import (
 )
 
 const (
-	stateFileName      = "state.json"
+	stateFileName      = "state"
 	stateFormatVersion = 1
+	// stateFileSize is the space reserved for the state, enough for several thousand hosts.
+	stateFileSize = 1 << 20
 )
 
 // sharedState is what both replicas of a pair hold besides the data.
@@ -38,6 +44,7 @@ type durableState struct {
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 }
 
+// stateFile is JSON, followed by a NUL byte and unused space.
 type stateFile struct {
 	FormatVersion int             `json:"format_version"`
 	Checksum      uint32          `json:"checksum"` // CRC-32 of State.
@@ -68,6 +75,7 @@ func loadState(directory string, isStandalone bool) (state durableState, isNew b
 
 func decodeState(data []byte, state *durableState) error {
 	var file stateFile
+	data, _, _ = bytes.Cut(data, []byte{0})
 	switch err := json.Unmarshal(data, &file); {
 	case err != nil:
 		return err
@@ -97,11 +105,38 @@ func (u *unit) saveState() error {
 	state := encodeJSON(u.state)
 	u.mutex.Unlock()
 	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
-	err := atomicfile.Write(filepath.Join(u.settings.DataDirectory, stateFileName), file, 0o600)
+	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))
 	if err != nil {
 		u.failStorage(err)
 	}
 	return err
+}
+
+// replaceInReservedSpace replaces a file atomically. It exchanges two
+// preallocated files, so that a fence succeeds on a full disk too.
+func replaceInReservedSpace(path string, data []byte) error {
+	sparePath := path + ".spare"
+	spare, err := os.OpenFile(sparePath, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	size, err := spare.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = spare.WriteAt(append(data, make([]byte, max(0, stateFileSize-size))...), 0)
+	}
+	if err := errors.Join(err, spare.Sync(), spare.Close()); err != nil {
+		return err
+	}
+	switch err := unix.Renameat2(unix.AT_FDCWD, sparePath, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE); {
+	case errors.Is(err, fs.ErrNotExist): // The first call creates both files.
+		if err := os.Rename(sparePath, path); err != nil {
+			return err
+		}
+		return replaceInReservedSpace(path, data)
+	case err != nil:
+		return fmt.Errorf("exchange %s with %s: %w", path, sparePath, err)
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(path))
 }
 
 // encodeJSON encodes a value whose type cannot fail to encode.

@@ -116,7 +116,7 @@ func (u *unit) initialize(isNew bool) error {
 		Logger:               u.node.Logger,
 		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
 		AcknowledgedCounter:  u.acknowledgedCounter,
-	}, control.MirrorAssignment{Epoch: u.state.Epoch, IsSecondary: u.state.IsSecondary})
+	})
 	if u.isServing = u.settings.Standalone; u.isServing {
 		u.volume.BecomePrimary(control.MirrorAssignment{})
 	}

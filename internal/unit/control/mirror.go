@@ -20,6 +20,8 @@ type MirrorAssignment struct {
 	Epoch       Epoch   `json:"epoch"`
 	IsSecondary bool    `json:"is_secondary,omitempty"`
 	Peer        Replica `json:"peer,omitzero"` // Zero without a mirror.
+	// HasSynchronized tells a primary that it has already served in Epoch.
+	HasSynchronized bool `json:"has_synchronized,omitempty"`
 }
 
 // MirrorState is what a replica is doing in its epoch.
@@ -65,6 +67,7 @@ type MirrorRecord struct {
 // GetAssignment returns the role of replicas[index], given one or two replicas.
 func (r MirrorRecord) GetAssignment(replicas []Replica, index int) MirrorAssignment {
 	assignment := MirrorAssignment{Epoch: r.Epoch, IsSecondary: index != r.PrimaryIndex}
+	assignment.HasSynchronized = r.IsSecondaryInSync && !assignment.IsSecondary
 	if len(replicas) == 2 {
 		assignment.Peer = replicas[1-index]
 	}

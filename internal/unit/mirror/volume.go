@@ -90,15 +90,9 @@ type Volume struct {
 	stream     net.Conn                // A secondary's connection.
 }
 
-// NewVolume returns a volume with no role, whose previous process had lastAssignment.
-func NewVolume(options Options, lastAssignment control.MirrorAssignment) *Volume {
-	return &Volume{
-		options:    options,
-		store:      options.Store,
-		state:      control.MirrorUnassigned,
-		assignment: lastAssignment,
-		cancel:     func(error) {},
-	}
+// NewVolume returns a volume with no role.
+func NewVolume(options Options) *Volume {
+	return &Volume{options: options, store: options.Store, state: control.MirrorUnassigned, cancel: func(error) {}}
 }
 
 // GetStatus returns the replica's status.
