@@ -26,8 +26,8 @@ import (
 // longer points into it and nothing pins it: not a read, nor the cleaner, nor
 // a possible replay. Overwriting a used segment costs no file system metadata
 // and is twice as fast as writing a new one. The cleaner empties segments that
-// are mostly obsolete by copying their live blocks to segments of its own,
-// which keeps cold data apart from hot data.
+// are mostly obsolete by copying their live blocks to segments of its own.
+// That and selectStream keep cold data apart from hot data.
 type logStore struct {
 	options Options
 	log     file

@@ -176,7 +176,7 @@ func (c *cleaner) copyBlocks(blocks []storedBlock) (targets []location, err erro
 		if c.head == 0 {
 			c.head = c.takePromisedSegment().firstSlot()
 		}
-		for cold.reset(logPosition{slot: c.head}); len(blocks) > 0 && !cold.isFull(); blocks = blocks[1:] {
+		for cold.reset(c.head); len(blocks) > 0 && !cold.isFull(); blocks = blocks[1:] {
 			_, target := cold.appendBlock(blocks[0].number, blocks[0].data, blocks[0].source.checksum())
 			targets = append(targets, target)
 		}
@@ -184,7 +184,7 @@ func (c *cleaner) copyBlocks(blocks []storedBlock) (targets []location, err erro
 			return nil, err
 		}
 		if c.head = cold.getEndSlot(); c.head.isSegmentEnd() {
-			c.head, c.pinned = 0, append(c.pinned, cold.position.slot.segment())
+			c.head, c.pinned = 0, append(c.pinned, cold.position.segment())
 		}
 	}
 	return targets, c.store.writer.sync(c.store.log)
@@ -202,7 +202,7 @@ func (s *logStore) relocateBlocks(blocks []storedBlock, targets []location) erro
 	for index, block := range blocks {
 		err := s.accessIndex(func() error {
 			s.segments.promisedCount = 0
-			open, err := s.acquireRecord(cleanerReserve)
+			open, err := s.acquireBarrierRecord(cleanerReserve)
 			if _, stored := s.findBlock(block.number); err == nil && stored == block.source {
 				open.changes = append(open.changes, change{kind: changeRelocate, block: block.number, blockCount: 1, location: targets[index]})
 			}

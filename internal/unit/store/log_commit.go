@@ -6,10 +6,12 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+const minBusyRecordSize = 128 << 10
+
 func (s *logStore) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.openRecord == nil && len(s.sealedRecords) == 0 && s.failure == nil {
+	if !s.hasOpenRecord() && len(s.sealedRecords) == 0 && s.failure == nil {
 		return s.durable.counter, true
 	}
 	s.waiters = append(s.waiters, waiter)
@@ -27,8 +29,9 @@ func (s *logStore) runCommitter() {
 			continue
 		}
 		waiters, s.waiters = s.waiters, waiters[:0]
-		if len(waiters) > 0 && s.openRecord != nil {
-			s.sealRecord()
+		if len(waiters) > 0 {
+			s.sealRecord(mainStream)
+			s.sealRecord(hotStream)
 		}
 		if len(s.sealedRecords) > 0 {
 			s.commitRecords()
@@ -51,6 +54,7 @@ func (s *logStore) commitRecords() {
 	})
 	s.recordFailure(err)
 	s.statistics.SyncCount++
+	s.isBusy = slices.ContainsFunc(records, func(r *record) bool { return len(r.content) >= minBusyRecordSize })
 	s.spareRecords = append(s.spareRecords, records...)
 	s.sealedRecords = slices.Delete(s.sealedRecords, 0, len(records))
 	s.spaceChanged.Broadcast()
@@ -68,7 +72,7 @@ func (s *logStore) persistRecords(records []*record, durableCounter base.FlushCo
 
 func (s *logStore) writeRecord(r *record) error {
 	r.encode(r.content)
-	return s.writer.writeAt(s.log, r.content, r.position.slot.offset())
+	return s.writer.writeAt(s.log, r.content, r.position.offset())
 }
 
 // retireRecord moves the changes of a durable record from the write cache to the index.

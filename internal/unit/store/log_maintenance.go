@@ -69,7 +69,7 @@ func (s *logStore) measureDemand(isIdle bool) spaceDemand {
 		missingFreeCount: t.computeFreeTarget() - len(t.free),
 		growthLimit:      liveCount + spareCount + t.computeFreeTarget() - t.countAllocated(),
 		isCheckpointDue: len(t.replayable) > spareCount/2 || t.replayRecordCount > maxReplayRecordCount ||
-			isIdle && (t.replayRecordCount > 0 || s.openRecord != nil),
+			isIdle && (t.replayRecordCount > 0 || s.hasOpenRecord()),
 	}
 }
 
@@ -167,8 +167,8 @@ func (s *logStore) checkpointAll() error {
 		return s.failure
 	}
 	t.replayRecordCount -= recordCount
-	for ; t.replayable[0] != checkpoint.next.slot.segment(); t.replayable = t.replayable[1:] {
-		t.addPins(t.replayable[0], -1)
+	for ; len(t.replayable) > 0 && t.replayable[0].lastCounter <= checkpoint.counter; t.replayable = t.replayable[1:] {
+		t.addPins(t.replayable[0].number, -1)
 	}
 	return nil
 }
@@ -178,5 +178,5 @@ func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
 	if err := s.writer.sync(s.index.file); err != nil {
 		return err
 	}
-	return s.persistRecords([]*record{{checkpoint, newAlignedBuffer(blockSize)}}, checkpoint.counter)
+	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.counter)
 }

@@ -12,7 +12,7 @@ const (
 	slotsPerSegment = 1024
 	segmentSize     = slotsPerSegment * blockSize
 
-	recordHeaderSize    = 48
+	recordHeaderSize    = 52
 	encodedChangeSize   = 16
 	maxChangesPerRecord = (blockSize - recordHeaderSize) / encodedChangeSize
 	maxRecordSize       = (1 + maxChangesPerRecord) * blockSize
@@ -70,16 +70,28 @@ type change struct {
 	location   location
 }
 
-// logPosition says where a record starts, and how to recognize it.
-type logPosition struct {
-	slot slot
-	// recordID is random, so neither an earlier record nor stored data in a reused segment can have it.
-	recordID uint64
+// streamNumber selects one of the places at which the log grows.
+type streamNumber int
+
+const (
+	mainStream streamNumber = iota
+	// hotStream takes the writes that are expected to be overwritten soon.
+	hotStream
+	streamCount
+)
+
+// recordLink says where to look for the next record, and how to recognize it.
+type recordLink struct {
+	heads [streamCount]slot
+	// id is random, so neither an earlier record nor stored data in a reused segment can have it.
+	id uint64
 }
 
 // recordHeader is the first block of a record. The data of its writes follows it.
 type recordHeader struct {
-	position, next logPosition
+	position slot
+	id       uint64
+	next     recordLink
 	// counter is the store's flush counter once the record is durable.
 	counter base.FlushCounter
 	// durableCounter is the counter of a record that was durable before this one was written.
@@ -92,9 +104,10 @@ type recordHeader struct {
 func (h *recordHeader) encode(block []byte) {
 	order := binary.LittleEndian
 	encoded := order.AppendUint32(block[:crc32.Size], uint32(len(h.changes)))
-	for _, position := range [...]logPosition{h.position, h.next} {
-		encoded = order.AppendUint64(order.AppendUint32(encoded, uint32(position.slot)), position.recordID)
+	for _, position := range [...]slot{h.position, h.next.heads[mainStream], h.next.heads[hotStream]} {
+		encoded = order.AppendUint32(encoded, uint32(position))
 	}
+	encoded = order.AppendUint64(order.AppendUint64(encoded, h.id), h.next.id)
 	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(h.counter)), uint64(h.durableCounter))
 	for _, c := range h.changes {
 		encoded = order.AppendUint64(encoded, uint64(c.block)<<24|uint64(c.blockCount)<<8|uint64(c.kind))
@@ -111,9 +124,10 @@ func decodeRecordHeader(block []byte, position slot) (h recordHeader, isValid bo
 	if end > blockSize || checksum(order.Uint32(block)) != computeChecksum(block[crc32.Size:end]) {
 		return h, false
 	}
-	h.position = logPosition{slot(order.Uint32(block[8:])), order.Uint64(block[12:])}
-	h.next = logPosition{slot(order.Uint32(block[20:])), order.Uint64(block[24:])}
-	h.counter, h.durableCounter = base.FlushCounter(order.Uint64(block[32:])), base.FlushCounter(order.Uint64(block[40:]))
+	h.position = slot(order.Uint32(block[8:]))
+	h.next.heads = [...]slot{slot(order.Uint32(block[12:])), slot(order.Uint32(block[16:]))}
+	h.id, h.next.id = order.Uint64(block[20:]), order.Uint64(block[28:])
+	h.counter, h.durableCounter = base.FlushCounter(order.Uint64(block[36:])), base.FlushCounter(order.Uint64(block[44:]))
 	for encoded := block[recordHeaderSize:end]; len(encoded) > 0; encoded = encoded[encodedChangeSize:] {
 		word := order.Uint64(encoded)
 		h.changes = append(h.changes, change{
@@ -121,7 +135,7 @@ func decodeRecordHeader(block []byte, position slot) (h recordHeader, isValid bo
 			location: location(order.Uint64(encoded[8:])),
 		})
 	}
-	return h, h.position.slot == position
+	return h, h.position == position
 }
 
 // newAlignedBuffer returns memory that O_DIRECT accepts.

@@ -14,7 +14,7 @@ import (
 // recoverState replays the log into the index, and rebuilds the state in memory.
 func (s *logStore) recoverState(previousSize uint64) (err error) {
 	if previousSize == 0 {
-		s.durable.next.slot = segmentNumber(1).firstSlot()
+		s.durable.next.heads = [...]slot{segmentNumber(1).firstSlot(), segmentNumber(2).firstSlot()}
 		err = s.writer.allocate(s.log, 0, segmentSize, 2*segmentSize)
 	} else {
 		err = s.replayLog()
@@ -23,8 +23,8 @@ func (s *logStore) recoverState(previousSize uint64) (err error) {
 		return err
 	}
 	// A new record ID disowns whatever a torn commit left at the head.
-	s.durable.next.recordID = rand.Uint64()
-	s.head, s.headCounter = s.durable.next, s.durable.counter+1
+	s.durable.next.id = rand.Uint64()
+	s.next, s.nextCounter = s.durable.next, s.durable.counter+1
 	if err := s.writeCheckpoint(s.durable); err != nil {
 		return err
 	}
@@ -65,16 +65,25 @@ func (s *logStore) replayLog() error {
 // readHeaderChain returns the checkpoint and the records that follow it.
 func (s *logStore) readHeaderChain() (headers []recordHeader, err error) {
 	block := newAlignedBuffer(blockSize)
-	for position := (logPosition{}); ; {
-		if err := s.log.readAt(block, position.slot.offset()); err != nil {
-			return nil, err
+	for link := (recordLink{}); ; {
+		header, isFound, err := s.followLink(link, block)
+		if !isFound {
+			return headers, err
 		}
-		header, isValid := decodeRecordHeader(block, position.slot)
-		if !isValid || header.position != position {
-			return headers, nil
-		}
-		headers, position = append(headers, header), header.next
+		headers, link = append(headers, header), header.next
 	}
+}
+
+func (s *logStore) followLink(link recordLink, block []byte) (header recordHeader, isFound bool, err error) {
+	for _, position := range link.heads {
+		if err := s.log.readAt(block, position.offset()); err != nil {
+			return header, false, err
+		}
+		if header, isValid := decodeRecordHeader(block, position); isValid && header.id == link.id {
+			return header, true, nil
+		}
+	}
+	return header, false, nil
 }
 
 func (s *logStore) isRecordTorn(header recordHeader) (bool, error) {
@@ -97,11 +106,13 @@ func (s *logStore) rebuildSegments() error {
 		return err
 	}
 	t := &s.segments
-	*t = segmentTable{states: make([]segment, logSize/segmentSize), replayable: []segmentNumber{s.head.slot.segment()}}
-	if int(s.head.slot.segment()) >= len(t.states) {
-		return fmt.Errorf("the log was truncated to %d bytes", logSize)
+	*t = segmentTable{states: make([]segment, logSize/segmentSize), takenCount: uint64(logSize / segmentSize)}
+	for _, head := range s.next.heads {
+		if int(head.segment()) >= len(t.states) {
+			return fmt.Errorf("the log was truncated to %d bytes", logSize)
+		}
+		t.states[head.segment()].pinCount = 1
 	}
-	t.states[s.head.slot.segment()].pinCount = 1
 	if err := s.scanIndex(); err != nil {
 		return err
 	}

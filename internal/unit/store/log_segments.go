@@ -3,14 +3,17 @@ package store
 import (
 	"cmp"
 	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // A caller takes a free segment only if more than its reserve are available,
-// so a full store can still record a Deallocate, and then clean.
+// so a full store can still record a Deallocate, and then clean. A round of
+// cleaning needs two free segments, and earlier rounds may have half filled two.
 const (
 	cleanerReserve      = 0
-	deallocationReserve = 2
-	writeReserve        = 3
+	deallocationReserve = 4
+	writeReserve        = 5
 )
 
 const (
@@ -30,13 +33,18 @@ type segment struct {
 
 func (s *segment) isUsed() bool { return s.liveCount > 0 || s.pinCount > 0 }
 
+type filledSegment struct {
+	number      segmentNumber
+	lastCounter base.FlushCounter // Of its last record.
+}
+
 // segmentTable tracks the space of the log file. It is rebuilt from the index at Open.
 type segmentTable struct {
 	states []segment
 	// Free segments have disk space; unallocated ones are holes.
 	free, unallocated []segmentNumber
-	// replayable are the pinned segments from the checkpoint to the head, in log order.
-	replayable        []segmentNumber
+	// replayable are pinned because they were filled after the checkpoint.
+	replayable        []filledSegment
 	replayRecordCount int
 
 	liveBlockCount int64
@@ -51,6 +59,11 @@ type segmentTable struct {
 func (t *segmentTable) contains(stored location) bool {
 	number := stored.slot().segment()
 	return number != 0 && int(number) < len(t.states) && t.states[number].isUsed()
+}
+
+// isYoung reports whether less than half as much as the live data has been written since stored.
+func (t *segmentTable) isYoung(stored location) bool {
+	return t.contains(stored) && (t.takenCount-t.states[stored.slot().segment()].takenAt)*slotsPerSegment < uint64(t.liveBlockCount/2)
 }
 
 func (t *segmentTable) addLiveBlocks(stored location, count int32) {

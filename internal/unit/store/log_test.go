@@ -116,7 +116,7 @@ func TestLogSurvivesPowerLoss(t *testing.T) {
 
 func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 	t.Parallel()
-	const size, diskSize, chunkSize = 128 << 20, 64 << 20, 64 << 10
+	const size, diskSize, chunkSize = 128 << 20, 96 << 20, 64 << 10
 	options, writer := createLogStore(t, size), osFileWriter
 	writer.allocate = func(target file, mode uint32, offset, length int64) error {
 		if mode == 0 && measureSpace(target).UsedBytes >= diskSize {

@@ -58,7 +58,7 @@ func listAllocatedRanges(t *testing.T, store Store) (allocated []base.DeviceRang
 }
 
 func TestDeallocationReleasesSpace(t *testing.T) {
-	const size, dataSize = 8 << 40, 96 << 20
+	const size, dataSize = 8 << 40, 128 << 20
 	runOnEachEngine(t, size, func(t *testing.T, options Options) {
 		expected := []base.DeviceRange{{Start: blockSize, End: dataSize}, {Start: size - blockSize, End: size}}
 		withStore(t, options, func(store Store) {

@@ -1,0 +1,165 @@
+package store
+
+import (
+	"math/rand/v2"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// maxCachedRecords bounds the write cache, to about 32 MiB.
+const maxCachedRecords = 32
+
+// writeCache holds the changes that the index does not reflect yet.
+type writeCache struct {
+	cachedBlocks map[blockNumber]cachedBlock
+	streams      [streamCount]stream
+	// sealedRecords are waiting for the committer, or being committed.
+	sealedRecords []*record
+	spareRecords  []*record
+	waiters       []FlushWaiter
+	// next and nextCounter belong to the next record that is sealed.
+	next        recordLink
+	nextCounter base.FlushCounter
+	// uncachedCounter is that of the last record with a change that cachedBlocks omits.
+	uncachedCounter base.FlushCounter
+	// isBusy reports that the last commit was large enough to hide the cost of a second stream.
+	isBusy bool
+}
+
+type stream struct {
+	openRecord *record
+	// nextSegment is 0, or reserved for when the head leaves its segment, so that sealing cannot fail.
+	nextSegment segmentNumber
+}
+
+// cachedBlock is the latest content of a block; data is nil for a hole.
+type cachedBlock struct {
+	data   *[blockSize]byte
+	record *record
+}
+
+// record is a header block and the data blocks that follow it.
+type record struct {
+	recordHeader
+	content []byte
+	// isBarrier marks a record with changes other than writes.
+	isBarrier bool
+}
+
+func newRecord() *record { return &record{content: newAlignedBuffer(maxRecordSize)} }
+
+func (r *record) reset(position slot) {
+	*r = record{recordHeader: recordHeader{position: position, changes: r.changes[:0]}, content: r.content[:blockSize]}
+}
+
+func (r *record) getEndSlot() slot { return r.position + slot(len(r.content)/blockSize) }
+
+func (r *record) isFull() bool {
+	return len(r.changes) == maxChangesPerRecord || len(r.content)/blockSize > r.position.countRecordCapacity()
+}
+
+// appendBlock copies block into r and returns the copy and its location.
+func (r *record) appendBlock(number blockNumber, block []byte, sum checksum) (*[blockSize]byte, location) {
+	stored := newLocation(r.getEndSlot(), sum)
+	r.changes = append(r.changes, change{kind: changeWrite, block: number, blockCount: 1, location: stored})
+	r.content = append(r.content, block...)
+	return (*[blockSize]byte)(r.content[len(r.content)-blockSize:]), stored
+}
+
+// selectStream chooses where to write a block. One whose previous version
+// was young will probably be overwritten soon again. Segments of such blocks
+// become empty without cleaning.
+//
+// Records are applied in the order in which they are sealed, so a change must
+// go into any open record that may already have a change of the same block.
+func (s *logStore) selectStream(number blockNumber) streamNumber {
+	cached, isCached := s.cachedBlocks[number]
+	for candidate := range streamCount {
+		if open := s.streams[candidate].openRecord; open != nil && (open.isBarrier || open == cached.record) {
+			return candidate
+		}
+	}
+	if s.isBusy && (isCached || s.segments.isYoung(s.index.entries[number])) {
+		return hotStream
+	}
+	return mainStream
+}
+
+func selectMainStream() streamNumber { return mainStream }
+
+// acquireBarrierRecord returns the only open record, and keeps it so until it is sealed.
+func (s *logStore) acquireBarrierRecord(reserve int) (*record, error) {
+	open, err := s.acquireRecord(reserve, selectMainStream)
+	if err == nil {
+		s.sealRecord(hotStream)
+		open.isBarrier = true
+	}
+	return open, err
+}
+
+// acquireRecord returns an open record with room for one change. It leaves
+// reserve segments free, and may release s.mutex while it waits.
+func (s *logStore) acquireRecord(reserve int, selectStream func() streamNumber) (*record, error) {
+	// The next shortage may be that of an attempt that began before a Deallocate.
+	maxShortageCount := s.segments.shortageCount + 1
+	for s.failure == nil {
+		number := selectStream()
+		switch selected := &s.streams[number]; {
+		case selected.openRecord != nil && !selected.openRecord.isFull():
+			return selected.openRecord, nil
+		case selected.openRecord != nil:
+			s.sealRecord(number)
+		case len(s.sealedRecords) >= maxCachedRecords:
+			s.spaceChanged.Wait()
+		case selected.nextSegment != 0:
+			selected.openRecord = s.takeSpareRecord()
+			selected.openRecord.reset(s.next.heads[number])
+		case s.segments.countAvailable() > reserve:
+			selected.nextSegment = s.segments.takeFree()
+			s.requestMaintenance()
+		case reserve == cleanerReserve || s.segments.shortageCount > maxShortageCount:
+			return nil, s.log.wrapError("extend", ErrNoSpace)
+		default:
+			s.requestMaintenance()
+			s.spaceChanged.Wait()
+		}
+	}
+	return nil, s.failure
+}
+
+func (c *writeCache) takeSpareRecord() *record {
+	if len(c.spareRecords) == 0 {
+		return newRecord()
+	}
+	return popLast(&c.spareRecords)
+}
+
+func (c *writeCache) hasOpenRecord() bool {
+	return c.streams[mainStream].openRecord != nil || c.streams[hotStream].openRecord != nil
+}
+
+// sealRecord gives the open record of a stream, if any, its position in the order of the log.
+func (s *logStore) sealRecord(number streamNumber) {
+	selected := &s.streams[number]
+	sealed := selected.openRecord
+	if sealed == nil {
+		return
+	}
+	head := sealed.getEndSlot()
+	if head.isSegmentEnd() {
+		s.segments.replayable = append(s.segments.replayable, filledSegment{sealed.position.segment(), s.nextCounter})
+		head, selected.nextSegment = selected.nextSegment.firstSlot(), 0
+	}
+	sealed.id, sealed.counter = s.next.id, s.nextCounter
+	s.next.heads[number], s.next.id = head, rand.Uint64()
+	s.nextCounter++
+	sealed.next = s.next
+	selected.openRecord, s.sealedRecords = nil, append(s.sealedRecords, sealed)
+	s.commitNeeded.Signal()
+}
+
+func popLast[Element any](stack *[]Element) Element {
+	last := (*stack)[len(*stack)-1]
+	*stack = (*stack)[:len(*stack)-1]
+	return last
+}
