@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -22,14 +23,8 @@ type writeCache struct {
 	nextCounter base.FlushCounter
 	// uncachedCounter is that of the last record with a change that cachedBlocks omits.
 	uncachedCounter base.FlushCounter
-	// isBusy reports that the last commit was large enough to hide the cost of a second stream.
-	isBusy bool
-}
-
-type stream struct {
-	openRecord *record
-	// nextSegment is 0, or reserved for when the head leaves its segment, so that sealing cannot fail.
-	nextSegment segmentNumber
+	lastCommitSize  int
+	lifetimes       lifetimeTable
 }
 
 // cachedBlock is the latest content of a block; data is nil for a hole.
@@ -66,32 +61,11 @@ func (r *record) appendBlock(number blockNumber, block []byte, sum checksum) (*[
 	return (*[blockSize]byte)(r.content[len(r.content)-blockSize:]), stored
 }
 
-// selectStream chooses where to write a block. One whose previous version
-// was young will probably be overwritten soon again. Segments of such blocks
-// become empty without cleaning.
-//
-// Records are applied in the order in which they are sealed, so a change must
-// go into any open record that may already have a change of the same block.
-func (s *logStore) selectStream(number blockNumber) streamNumber {
-	cached, isCached := s.cachedBlocks[number]
-	for candidate := range streamCount {
-		if open := s.streams[candidate].openRecord; open != nil && (open.isBarrier || open == cached.record) {
-			return candidate
-		}
-	}
-	if s.isBusy && (isCached || s.segments.isYoung(s.index.entries[number])) {
-		return hotStream
-	}
-	return mainStream
-}
-
-func selectMainStream() streamNumber { return mainStream }
-
 // acquireBarrierRecord returns the only open record, and keeps it so until it is sealed.
 func (s *logStore) acquireBarrierRecord(reserve int) (*record, error) {
 	open, err := s.acquireRecord(reserve, selectMainStream)
 	if err == nil {
-		s.sealRecord(hotStream)
+		s.sealRecordsFrom(mainStream + 1)
 		open.isBarrier = true
 	}
 	return open, err
@@ -135,7 +109,13 @@ func (c *writeCache) takeSpareRecord() *record {
 }
 
 func (c *writeCache) hasOpenRecord() bool {
-	return c.streams[mainStream].openRecord != nil || c.streams[hotStream].openRecord != nil
+	return slices.ContainsFunc(c.streams[:], func(s stream) bool { return s.openRecord != nil })
+}
+
+func (s *logStore) sealRecordsFrom(first streamNumber) {
+	for number := first; number < streamCount; number++ {
+		s.sealRecord(number)
+	}
 }
 
 // sealRecord gives the open record of a stream, if any, its position in the order of the log.

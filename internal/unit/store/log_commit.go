@@ -6,8 +6,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-const minBusyRecordSize = 128 << 10
-
 func (s *logStore) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -30,8 +28,7 @@ func (s *logStore) runCommitter() {
 		}
 		waiters, s.waiters = s.waiters, waiters[:0]
 		if len(waiters) > 0 {
-			s.sealRecord(mainStream)
-			s.sealRecord(hotStream)
+			s.sealRecordsFrom(mainStream)
 		}
 		if len(s.sealedRecords) > 0 {
 			s.commitRecords()
@@ -54,7 +51,10 @@ func (s *logStore) commitRecords() {
 	})
 	s.recordFailure(err)
 	s.statistics.SyncCount++
-	s.isBusy = slices.ContainsFunc(records, func(r *record) bool { return len(r.content) >= minBusyRecordSize })
+	s.lastCommitSize = 0
+	for _, committed := range records {
+		s.lastCommitSize += len(committed.content)
+	}
 	s.spareRecords = append(s.spareRecords, records...)
 	s.sealedRecords = slices.Delete(s.sealedRecords, 0, len(records))
 	s.spaceChanged.Broadcast()
@@ -98,6 +98,9 @@ func (s *logStore) applyRecord(header recordHeader) error {
 			// A long Deallocate is invisible until here, so a relocation may follow it.
 			if previous == c.location || c.kind == changeRelocate && previous.slot() == 0 {
 				continue
+			}
+			if c.kind == changeWrite && s.segments.contains(previous) {
+				s.lifetimes.recordLifetime(c.block, s.segments.computeAge(previous.slot().segment()))
 			}
 			entries[index] = c.location
 			s.segments.addLiveBlocks(c.location, 1)

@@ -12,7 +12,7 @@ const (
 	slotsPerSegment = 1024
 	segmentSize     = slotsPerSegment * blockSize
 
-	recordHeaderSize    = 52
+	recordHeaderSize    = 44 + 4*streamCount
 	encodedChangeSize   = 16
 	maxChangesPerRecord = (blockSize - recordHeaderSize) / encodedChangeSize
 	maxRecordSize       = (1 + maxChangesPerRecord) * blockSize
@@ -70,16 +70,6 @@ type change struct {
 	location   location
 }
 
-// streamNumber selects one of the places at which the log grows.
-type streamNumber int
-
-const (
-	mainStream streamNumber = iota
-	// hotStream takes the writes that are expected to be overwritten soon.
-	hotStream
-	streamCount
-)
-
 // recordLink says where to look for the next record, and how to recognize it.
 type recordLink struct {
 	heads [streamCount]slot
@@ -104,11 +94,12 @@ type recordHeader struct {
 func (h *recordHeader) encode(block []byte) {
 	order := binary.LittleEndian
 	encoded := order.AppendUint32(block[:crc32.Size], uint32(len(h.changes)))
-	for _, position := range [...]slot{h.position, h.next.heads[mainStream], h.next.heads[hotStream]} {
-		encoded = order.AppendUint32(encoded, uint32(position))
-	}
 	encoded = order.AppendUint64(order.AppendUint64(encoded, h.id), h.next.id)
 	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(h.counter)), uint64(h.durableCounter))
+	encoded = order.AppendUint32(encoded, uint32(h.position))
+	for _, head := range h.next.heads {
+		encoded = order.AppendUint32(encoded, uint32(head))
+	}
 	for _, c := range h.changes {
 		encoded = order.AppendUint64(encoded, uint64(c.block)<<24|uint64(c.blockCount)<<8|uint64(c.kind))
 		encoded = order.AppendUint64(encoded, uint64(c.location))
@@ -124,10 +115,12 @@ func decodeRecordHeader(block []byte, position slot) (h recordHeader, isValid bo
 	if end > blockSize || checksum(order.Uint32(block)) != computeChecksum(block[crc32.Size:end]) {
 		return h, false
 	}
-	h.position = slot(order.Uint32(block[8:]))
-	h.next.heads = [...]slot{slot(order.Uint32(block[12:])), slot(order.Uint32(block[16:]))}
-	h.id, h.next.id = order.Uint64(block[20:]), order.Uint64(block[28:])
-	h.counter, h.durableCounter = base.FlushCounter(order.Uint64(block[36:])), base.FlushCounter(order.Uint64(block[44:]))
+	h.id, h.next.id = order.Uint64(block[8:]), order.Uint64(block[16:])
+	h.counter, h.durableCounter = base.FlushCounter(order.Uint64(block[24:])), base.FlushCounter(order.Uint64(block[32:]))
+	h.position = slot(order.Uint32(block[40:]))
+	for index := range h.next.heads {
+		h.next.heads[index] = slot(order.Uint32(block[44+4*index:]))
+	}
 	for encoded := block[recordHeaderSize:end]; len(encoded) > 0; encoded = encoded[encodedChangeSize:] {
 		word := order.Uint64(encoded)
 		h.changes = append(h.changes, change{

@@ -14,8 +14,10 @@ import (
 // recoverState replays the log into the index, and rebuilds the state in memory.
 func (s *logStore) recoverState(previousSize uint64) (err error) {
 	if previousSize == 0 {
-		s.durable.next.heads = [...]slot{segmentNumber(1).firstSlot(), segmentNumber(2).firstSlot()}
-		err = s.writer.allocate(s.log, 0, segmentSize, 2*segmentSize)
+		for index := range s.durable.next.heads {
+			s.durable.next.heads[index] = segmentNumber(1 + index).firstSlot()
+		}
+		err = s.writer.allocate(s.log, 0, segmentSize, streamCount*segmentSize)
 	} else {
 		err = s.replayLog()
 	}

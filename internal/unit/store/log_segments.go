@@ -61,9 +61,9 @@ func (t *segmentTable) contains(stored location) bool {
 	return number != 0 && int(number) < len(t.states) && t.states[number].isUsed()
 }
 
-// isYoung reports whether less than half as much as the live data has been written since stored.
-func (t *segmentTable) isYoung(stored location) bool {
-	return t.contains(stored) && (t.takenCount-t.states[stored.slot().segment()].takenAt)*slotsPerSegment < uint64(t.liveBlockCount/2)
+// computeAge returns the number of segments taken since, and including, a segment.
+func (t *segmentTable) computeAge(number segmentNumber) float32 {
+	return float32(t.takenCount - t.states[number].takenAt + 1)
 }
 
 func (t *segmentTable) addLiveBlocks(stored location, count int32) {
@@ -112,9 +112,9 @@ func (t *segmentTable) rankVictims(start int) (victims []segmentNumber) {
 			victims = append(victims, segmentNumber(number))
 		}
 	}
-	computeScore := func(number segmentNumber) float64 {
-		state := t.states[number]
-		return float64(t.takenCount-state.takenAt+1) * float64(slotsPerSegment-state.liveCount) / float64(state.liveCount)
+	computeScore := func(number segmentNumber) float32 {
+		liveCount := float32(t.states[number].liveCount)
+		return t.computeAge(number) * (slotsPerSegment - liveCount) / liveCount
 	}
 	slices.SortFunc(victims, func(first, second segmentNumber) int { return cmp.Compare(computeScore(second), computeScore(first)) })
 	return victims
