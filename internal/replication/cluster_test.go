@@ -95,10 +95,11 @@ func (c *cluster) startServers(servers ...*server) {
 	}
 }
 
-func (c *cluster) startServer(s *server, state *commandList) error {
+func (c *cluster) startServer(s *server, state replication.StateMachine) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	c.checkError(err)
-	s.state, s.config.StateMachine, s.config.Listener = state, state, s.gate.WrapListener(listener)
+	s.state, _ = state.(*commandList)
+	s.config.StateMachine, s.config.Listener = state, s.gate.WrapListener(listener)
 	node, err := replication.Open(s.config)
 	if err != nil {
 		listener.Close()
@@ -133,7 +134,7 @@ func (c *cluster) waitUntil(description string, isSatisfied func() bool) {
 	}
 }
 
-// findLeader returns the reachable leader with the highest term, or nils.
+// findLeader returns the leader with the highest term, or nils.
 func (c *cluster) findLeader() (leaderServer *server, leader *replication.Leader) {
 	canceled, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -194,10 +195,9 @@ func (c *cluster) waitForConvergence(expected []string) {
 			if s.node == nil {
 				return false
 			}
-			commands, status := s.state.getCommands(), s.node.Status()
+			status := s.node.Status()
 			isVoter := status.Role == replication.RoleFollower || status.Role == replication.RoleLeader
-			return !isVoter || status.AppliedIndex < leaderStatus.AppliedIndex ||
-				len(commands) < len(expected) || !slices.Equal(commands[:len(expected)], expected)
+			return !isVoter || status.AppliedIndex < leaderStatus.AppliedIndex || expected != nil && !hasPrefix(s.state.getCommands(), expected)
 		})
 	})
 }

@@ -38,3 +38,7 @@ func (l *commandList) Restore(snapshot io.Reader) error {
 	l.commands = nil
 	return json.NewDecoder(snapshot).Decode(&l.commands)
 }
+
+func hasPrefix(commands, prefix []string) bool {
+	return len(commands) >= len(prefix) && slices.Equal(commands[:len(prefix)], prefix)
+}

@@ -100,7 +100,7 @@ func (s *simulation) deliverPacket(packet replicationtest.Packet) {
 
 func (s *simulation) requireAcknowledged(replica *replicationtest.Replica, expected []string) []string {
 	commands := s.states[replica.Name()].getCommands()
-	if len(commands) < len(expected) || !slices.Equal(commands[:len(expected)], expected) {
+	if !hasPrefix(commands, expected) {
 		s.t.Fatalf("%s has commands %v, which do not start with the acknowledged %v", replica.Name(), commands, expected)
 	}
 	return commands
