@@ -7,9 +7,10 @@ import "cmp"
 // then become obsolete at about the same time, which leaves less to clean.
 type streamNumber int
 
+const mainStream streamNumber = 0
+
 const (
-	mainStream  streamNumber = 0
-	streamCount              = 3
+	streamCount = 3
 	// streamLifetimeRatio is the ratio between the lifetimes in successive streams.
 	streamLifetimeRatio = 4
 	// minSeparatedCommitSize is the size of commit, in bytes, from which one
@@ -51,7 +52,7 @@ func (s *logStore) selectStream(number blockNumber) streamNumber {
 		return mainStream
 	}
 	// Under uniform traffic, every lifetime is about the size of the live data.
-	limit := 0.8 * float32(s.segments.liveBlockCount/slotsPerSegment)
+	limit := 0.6 * float32(s.segments.liveBlockCount/slotsPerSegment)
 	for ; lifetime < limit && selected < streamCount-1; limit /= streamLifetimeRatio {
 		selected++
 	}

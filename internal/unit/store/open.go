@@ -31,7 +31,7 @@ const (
 )
 
 // DefaultSpareRatio is the default of Options.SpareRatio.
-const DefaultSpareRatio = 1.5
+const DefaultSpareRatio = 2
 
 // MaxSize is the largest capacity of a store, in bytes.
 const MaxSize = 1 << 50

@@ -1,0 +1,24 @@
+package store
+
+import (
+	"archive/zip"
+	"os"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Each archive is a store that was flushed, but not closed, after the first 50 changes of a model.
+func TestOpenFormatVersion1(t *testing.T) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		archive, err := zip.OpenReader("testdata/version1-" + string(options.Engine) + ".zip")
+		checkError(t, err)
+		checkError(t, os.CopyFS(options.Directory, archive))
+		checkError(t, archive.Close())
+		m := newModel(t, 1, base.DeviceRange{End: regionSize})
+		for range 50 {
+			m.drawChange()
+		}
+		withStore(t, options, m.verifyLatest)
+	})
+}
