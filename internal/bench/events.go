@@ -58,8 +58,9 @@ func (r *runner) recreateImages(ctx context.Context, event workload.Event) error
 	})
 }
 
+// runStorm prepares later than a simultaneous host fault, and so leaves that fault's victims alone.
 func (r *runner) runStorm(ctx context.Context, event workload.Event) error {
-	if err := r.waitForEvent(ctx, event, preparationPeriod); err != nil {
+	if err := r.waitForEvent(ctx, event, preparationPeriod/2); err != nil {
 		return err
 	}
 	p := r.placement

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -14,9 +15,31 @@ import (
 
 func (r *runner) setUpImages(ctx context.Context) error {
 	r.logger.Printf("creating and prefilling %d images", r.Workload.ImageCount)
+	owners := r.chooseFirstOwners()
 	return r.forEachImage(func(created *image) error {
-		return r.createImage(ctx, created, created.Index%r.Workload.HostCount, host.Prefill, host.Start)
+		return r.createImage(ctx, created, owners[created.Index], host.Prefill, host.Start)
 	})
+}
+
+// chooseFirstOwners spreads the images evenly, except that a victim starts with
+// those that its event needs. Migrating hundreds to it under load could delay the event.
+func (r *runner) chooseFirstOwners() []int {
+	w := r.Workload
+	owners, heldCounts := make([]int, w.ImageCount), make([]int, w.HostCount)
+	for index := range owners {
+		owners[index] = index % w.HostCount
+		heldCounts[owners[index]]++
+	}
+	victims := slices.Concat(r.hostVictims...)
+	movable := slices.DeleteFunc(w.NewRandom("owners").Perm(w.ImageCount), func(index int) bool { return slices.Contains(victims, owners[index]) })
+	for index, event := range w.Events {
+		for _, victim := range r.hostVictims[index] {
+			for ; event.ImageCount != nil && heldCounts[victim] < *event.ImageCount && len(movable) > 0; heldCounts[victim]++ {
+				owners[movable[0]], movable = victim, movable[1:]
+			}
+		}
+	}
+	return owners
 }
 
 // createImage creates an image, opens it on a host and applies verbs.

@@ -2,7 +2,6 @@ package history
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -142,9 +141,6 @@ func parseAttachment(body []byte) attachmentRecord {
 
 // parseJournal decodes the result of Journal.Bytes. The attachments point into data.
 func parseJournal(data []byte) (map[Handle]*attachmentRecord, []Violation, error) {
-	if len(data) < lengthSize || uint64(len(data)) != lengthSize+*castBytes[uint64](data) {
-		return nil, nil, errors.New("the journal is truncated")
-	}
 	attachments := map[Handle]*attachmentRecord{}
 	var failures []Violation
 	for offset := lengthSize; offset < len(data); {

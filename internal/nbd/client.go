@@ -136,7 +136,7 @@ func (c *Client) reconnect(cause error) (net.Conn, error) {
 	defer cancel()
 	for ; ctx.Err() == nil && c.requeueCalls(); time.Sleep(reconnectInterval) {
 		conn, _, err := connectToExport(ctx, c.config)
-		if err == nil || errors.Is(err, errExportRefused) {
+		if err == nil || errors.Is(err, ErrExportRefused) {
 			return conn, err
 		}
 		cause = err

@@ -17,7 +17,8 @@ const (
 	replyErrorFlag       = 1 << 31
 )
 
-var errExportRefused = errors.New("the server refused the export")
+// ErrExportRefused is wrapped by the error of a Dial that the server answered with an error.
+var ErrExportRefused = errors.New("the server refused the export")
 
 // ParseURL parses nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH.
 func ParseURL(text string) (ClientConfig, error) {
@@ -72,7 +73,7 @@ func selectExport(conn net.Conn, name string) (size int64, err error) {
 		case err != nil || reply == replyAck:
 			return size, err
 		case reply&replyErrorFlag != 0:
-			return 0, fmt.Errorf("%w with error %d: %q", errExportRefused, reply&^replyErrorFlag, data)
+			return 0, fmt.Errorf("%w with error %d: %q", ErrExportRefused, reply&^replyErrorFlag, data)
 		case reply == replyInfo && len(data) >= 10 && bigEndian.Uint16(data) == infoExport:
 			size = int64(bigEndian.Uint64(data[2:]))
 		}

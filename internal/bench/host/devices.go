@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bench/load"
+	"github.com/fencefs/fencefs/internal/bench/wait"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nbd"
@@ -30,13 +32,25 @@ func (h *loadHost) openDevice(ctx context.Context, command Command) (load.Device
 	if len(h.config.Machine.PeerURLs) > 0 {
 		return h.openPeerDevice(ctx, command.Image.Index)
 	}
+	return h.openOnAgent(ctx, command.Attachment)
+}
+
+// openOnAgent waits for an agent that is restarting.
+func (h *loadHost) openOnAgent(ctx context.Context, attachment Attachment) (device load.Device, err error) {
 	sockets := h.config.Machine.AgentSockets
-	return h.openExport(ctx, nbd.ClientConfig{
-		Network: "unix", Address: sockets[command.HostIndex%len(sockets)],
+	config := nbd.ClientConfig{
+		Network: "unix", Address: sockets[attachment.HostIndex%len(sockets)],
 		// The tag makes each opening a new attachment, as a new QEMU process would be.
-		ExportName:       fmt.Sprintf("%s//%d", command.Image.Name, command.Epoch),
+		ExportName:       fmt.Sprintf("%s//%d", attachment.Image.Name, attachment.Epoch),
 		ReconnectTimeout: h.config.Settings.Workload.Duration.Duration() + time.Minute,
+	}
+	waitError := wait.UntilSuccess(ctx, func() error {
+		if device, err = h.openExport(ctx, config); errors.Is(err, nbd.ErrExportRefused) {
+			return nil
+		}
+		return err
 	})
+	return device, cmp.Or(waitError, err)
 }
 
 func (h *loadHost) openExport(ctx context.Context, config nbd.ClientConfig) (load.Device, error) {
