@@ -18,7 +18,7 @@ type Journal struct {
 	mutex  sync.Mutex // Serializes appends. Only one process at a time may append.
 }
 
-// Handle is the offset of an attachment's record in its Journal.
+// Handle is the offset of an attachment's record in its Journal. It is never zero.
 type Handle uint64
 
 type recordKind uint32

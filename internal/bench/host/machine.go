@@ -206,10 +206,13 @@ func (m *Machine) Execute(command Command, reply *Reply) (err error) {
 		err = c.pause()
 	case Resume:
 		err = c.command.Process.Signal(syscall.SIGCONT)
-	case Depose:
-		memory.journal.Depose(command.Handle)
-	case Supersede:
-		memory.journal.Supersede(command.Handle, command.Span)
+	case Depose, Supersede:
+		if reply.WasKilled = command.Handle == 0; reply.WasKilled {
+			break // The process died before Open returned.
+		}
+		if memory.journal.Depose(command.Handle); command.Verb == Supersede {
+			memory.journal.Supersede(command.Handle, command.Span)
+		}
 	default:
 		if reply.WasKilled = command.RestartCount != c.restartCount; !reply.WasKilled {
 			*reply, reply.WasKilled, err = callChild[Reply](m.ctx, c, "Execute", command)

@@ -1,0 +1,100 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/bench"
+	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// smallShape scales a workload down to a fraction of two cores.
+var smallShape = []string{
+	"hosts=4", "units=2", "images=16", "working_set_mib=1", "warmup_s=1",
+	"rate_ops_per_s=1000", "allocations_per_minute=600", "migrations_per_hour=7200",
+}
+
+// runWorkload runs a preset at smallShape, and fails the test if a promise is broken.
+func runWorkload(t *testing.T, preset string, overrides ...string) *bench.Result {
+	t.Helper()
+	return runLoadedWorkload(t, bench.Options{}, loadSmallWorkload(t, preset, overrides...))
+}
+
+func loadSmallWorkload(t *testing.T, preset string, overrides ...string) *workload.Workload {
+	t.Helper()
+	w, err := workload.Load(preset, slices.Concat(smallShape, overrides)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func runLoadedWorkload(t *testing.T, options bench.Options, w *workload.Workload) *bench.Result {
+	t.Helper()
+	t.Parallel()
+	options.Workload, options.Directory, options.Progress = w, t.ArtifactDir(), t.Output()
+	options.Machine.Binary = testcluster.BuildBinary(t)
+	result, err := bench.Run(t.Context(), options)
+	if result == nil {
+		t.Fatal(err)
+	}
+	if err != nil || result.VerifiedSectorCount == 0 || result.LandingCount == 0 {
+		t.Fatalf("%+v", result.Report)
+	}
+	return result
+}
+
+func TestHostDeathInStorm(t *testing.T) {
+	result := runWorkload(t, "host-death-in-storm", "duration_s=5", `events=[
+		{"at_s": 1, "action": "migration_storm", "images": 6, "hosts": 2},
+		{"at_s": 1, "action": "kill_host", "images": 6, "hosts": 2}]`)
+	if result.Latency.Takeover.Count == 0 || result.FenceCount == 0 {
+		t.Fatalf("%d takeovers and %d fences, expected both", result.Latency.Takeover.Count, result.FenceCount)
+	}
+}
+
+func TestHostPauseWithQueuedWrites(t *testing.T) {
+	runWorkload(t, "host-pause-with-queued-writes", "duration_s=7", `events=[
+		{"at_s": 1, "action": "stall_unit_queue", "duration_s": 4},
+		{"at_s": 2, "action": "pause_host", "duration_s": 4, "images": 8, "hosts": 2}]`)
+}
+
+func TestCrashBeforeCommit(t *testing.T) {
+	runWorkload(t, "crash-before-commit", "duration_s=8", "allocations_per_minute=3000", `events=[
+		{"at_s": 0.5, "action": "delete_and_create_images", "images": 4},
+		{"at_s": 1, "action": "kill_host", "count": 2, "duration_s": 3, "images": 3, "hosts": 2},
+		{"at_s": 4, "action": "delete_and_create_images", "images": 4},
+		{"at_s": 4.02, "action": "kill_leader", "duration_s": 2},
+		{"at_s": 6, "action": "power_cycle_unit", "count": 2, "duration_s": 0.5}]`)
+}
+
+func TestWholeClusterLosesPower(t *testing.T) {
+	runWorkload(t, "smoke", "duration_s=4", `events=[
+		{"at_s": 1, "action": "power_cycle_all_servers", "duration_s": 1},
+		{"at_s": 1, "action": "power_cycle_unit", "count": 2, "duration_s": 1},
+		{"at_s": 1, "action": "kill_host", "count": 4, "duration_s": 1}]`)
+}
+
+func TestShortPauseWithoutWaiterFencesNobody(t *testing.T) {
+	result := runWorkload(t, "smoke", "duration_s=3", "migrations_per_hour=0",
+		`events=[{"at_s": 0.2, "action": "pause_host", "duration_s": 2.5}]`)
+	if result.FenceCount != 0 {
+		t.Fatalf("%d fences, expected none", result.FenceCount)
+	}
+}
+
+func TestRandomOverlappingFaults(t *testing.T) {
+	for name, options := range map[string]bench.Options{
+		"client":   {},
+		"nbd":      {UseAgents: true},
+		"mirrored": {UnitReplicaCount: 2},
+		"mediated": {DisableDirectIO: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := loadSmallWorkload(t, "random-faults", "duration_s=15")
+			w.AddRandomFaults(1, options.UnitReplicaCount > 1, options.UseAgents)
+			runLoadedWorkload(t, options, w)
+		})
+	}
+}
