@@ -22,9 +22,11 @@ type Client struct {
 	connection    *nfsclient.Connection
 	root          base.FileID
 	retentionLock *os.File // Nil without a retention directory.
-	lifetime      context.Context
-	cancel        context.CancelCauseFunc
-	background    sync.WaitGroup
+	// mayShareInstance is set if neither a random name nor the lock makes Config.Instance unique.
+	mayShareInstance bool
+	lifetime         context.Context
+	cancel           context.CancelCauseFunc
+	background       sync.WaitGroup
 
 	counters counters
 
@@ -59,14 +61,16 @@ type counters struct {
 
 // Dial joins a cluster. It waits for a leader until ctx ends; ctx has no effect afterwards.
 func Dial(ctx context.Context, config Config) (*Client, error) {
+	mayShareInstance := config.Instance != "" && config.RetentionDirectory == ""
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
 	c := &Client{
-		config:        config,
-		epochReplaced: make(chan struct{}),
-		inodes:        map[base.FileID]*inode{},
-		units:         map[base.UnitID]*unit{},
+		config:           config,
+		mayShareInstance: mayShareInstance,
+		epochReplaced:    make(chan struct{}),
+		inodes:           map[base.FileID]*inode{},
+		units:            map[base.UnitID]*unit{},
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	if err := c.start(ctx); err != nil {

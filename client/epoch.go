@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -136,12 +137,22 @@ func (c *Client) replaceRevokedEpochs() {
 type serverEvents struct{ client *Client }
 
 func (s serverEvents) RecallLayout(recall nfsclient.Recall) {
+	if s.client.getEpoch() == nil {
+		return
+	}
 	s.client.counters.recallCount.Add(1)
 	// Even a file that is not open gets an inode, which orders the return before any new grant.
 	n := s.client.acquireInode(recall.File, 0)
 	n.mutex.Lock()
-	n.recalls = append(n.recalls, recall)
+	// The first recall may be answered already, so only the others make this one a duplicate.
+	isDuplicate := len(n.recalls) > 1 && slices.Contains(n.recalls[1:], recall)
+	if !isDuplicate {
+		n.recalls = append(n.recalls, recall)
+	}
 	n.advanceAndUnlock()
+	if isDuplicate {
+		s.client.releaseInode(n)
+	}
 }
 
 func (s serverEvents) DescribeKey() (key base.Key, witnesses []companion.FlushWitness) {

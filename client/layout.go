@@ -53,9 +53,9 @@ func (n *inode) prepareDirectIO(request *Request) error {
 	var err error
 	if missing, isMissing := n.findMissingBlocks(request); isMissing {
 		var others sync.WaitGroup
-		for _, allocation := range n.planOtherAllocations(request, missing) {
-			// A failure shows again when that write reaches the head of the queue.
-			others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, allocation)) })
+		for _, plan := range n.planOtherLayouts(request, missing) {
+			// A failure shows again when a request needs that range.
+			others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, plan)) })
 		}
 		err = n.fetchLayout(request.file, missing)
 		others.Wait()
@@ -106,9 +106,10 @@ func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutReques
 	return plan, true
 }
 
-// planOtherAllocations looks behind head for writes to an image that need space
-// too, so that their allocations share a Raft commit.
-func (n *inode) planOtherAllocations(head *Request, headPlan nfsclient.LayoutRequest) []nfsclient.LayoutRequest {
+// planOtherLayouts returns the LAYOUTGETs that an image's writer sends along with
+// headPlan: for the writes behind head that need space too, so that they share a
+// Raft commit, and after a takeover for the extents before head.
+func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest) []nfsclient.LayoutRequest {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	plans := []nfsclient.LayoutRequest{headPlan}
@@ -123,6 +124,9 @@ func (n *inode) planOtherAllocations(head *Request, headPlan nfsclient.LayoutReq
 		}) {
 			plans = append(plans, plan)
 		}
+	}
+	if n.hasTakenImage && len(n.extents) == 0 && headPlan.Range.Start > 0 {
+		plans = append(plans, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.FileRange{End: headPlan.Range.Start}})
 	}
 	return plans[1:]
 }

@@ -149,6 +149,10 @@ func (n *inode) replayThroughServer() error {
 
 // regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
 func (n *inode) regrantRetainedRanges(file *File) error {
+	if !file.isImage() && n.client.mayShareInstance && file.session != n.epoch.session {
+		// The server would not count the writes of that other client as another writer's.
+		return errors.New("another client with the same Instance may have replaced this one")
+	}
 	isImageWriter, err := file.open()
 	switch {
 	case err != nil:

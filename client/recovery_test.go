@@ -16,6 +16,7 @@ func TestRecovery(t *testing.T) {
 	runOnCluster(t, testcluster.Options{}, map[string]func(*testing.T, *testcluster.Cluster){
 		"FallbackAndReturn":       testFallbackAndReturn,
 		"RestartReplaysWrites":    testRestartReplaysWrites,
+		"DuplicateInstance":       testDuplicateInstance,
 		"RestartAfterOtherWriter": testRestartAfterOtherWriter,
 	})
 }
@@ -88,6 +89,24 @@ func testRestartAfterOtherWriter(t *testing.T, cluster *testcluster.Cluster) {
 		}
 		successor.requireData(0, secondData)
 	}
+}
+
+func testDuplicateInstance(t *testing.T, cluster *testcluster.Cluster) {
+	paused := startHost(t, cluster, client.Config{Instance: "worker"})
+	file := paused.openFile(paused.createFile(sharedOptions))
+	file.write(0, firstData)
+	paused.isolate()
+
+	duplicate := &testHost{t: t, config: paused.config}
+	duplicate.config.DialServer, duplicate.config.DialUnit = nil, nil
+	duplicate.connect()
+	t.Cleanup(duplicate.crash)
+	duplicate.openFile(file.Name()).save(0, secondData)
+	requireNoError(t, duplicate.Close(newContext(t)))
+
+	paused.reconnect()
+	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
+	paused.openFile(file.Name()).requireData(0, secondData)
 }
 
 func TestExpiredClientResumes(t *testing.T) {

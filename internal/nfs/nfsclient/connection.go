@@ -125,14 +125,8 @@ func (c *Connection) followLeader() {
 	defer close(c.monitorDone)
 	ticker := time.NewTicker(companion.HeartbeatInterval)
 	defer ticker.Stop()
-	for leader, _ := c.getLeader(); ; {
-		select {
-		case <-c.lifetime.Done():
-			leader.Close()
-			return
-		case <-leader.Done():
-		case <-ticker.C:
-		}
+	leader, _ := c.getLeader()
+	for c.lifetime.Err() == nil {
 		if successor := c.checkLeader(leader); successor != nil {
 			c.mutex.Lock()
 			close(c.leaderEnded)
@@ -140,8 +134,15 @@ func (c *Connection) followLeader() {
 			c.mutex.Unlock()
 			leader.Close()
 			leader = successor
+			continue // The first heartbeat binds the back channel.
+		}
+		select {
+		case <-c.lifetime.Done():
+		case <-leader.Done():
+		case <-ticker.C:
 		}
 	}
+	leader.Close()
 }
 
 // checkLeader sends one heartbeat. If it fails, or for as long as it is

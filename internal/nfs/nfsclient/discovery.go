@@ -73,7 +73,7 @@ func (c *Connection) waitForLeadership(ctx context.Context, address string) (tra
 	}
 }
 
-// probeServer connects unless transport is set, and binds the session if the server leads.
+// probeServer connects unless transport is set, and checks that the server leads.
 func (c *Connection) probeServer(ctx context.Context, address string, transport *oncrpc.Conn) (*oncrpc.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -89,11 +89,7 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
 		})
 	}
-	err := checkLeadership(ctx, newCompanionClient(transport.Call))
-	if session := c.session.Load(); err == nil && session != nil {
-		err = session.bindTransport(ctx, transport)
-	}
-	return transport, err
+	return transport, checkLeadership(ctx, newCompanionClient(transport.Call))
 }
 
 func checkLeadership(ctx context.Context, server companion.Client) error {

@@ -71,6 +71,7 @@ func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID St
 }
 
 func (c *compound) addWrites(stateID StateID, writes []Write) {
+	c.isCached = true // A second run could undo another host's write in between.
 	for _, write := range writes {
 		c.addOperation(nfsv4.OP_WRITE)
 		c.putStateID(stateID)
@@ -103,6 +104,7 @@ func (r results) checkWrites(writes []Write) error {
 // Deallocate durably zeroes fileRange and frees the extents inside it.
 func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
 	request := newFileCompound(file)
+	request.isCached = true
 	request.addOperation(nfsv4.OP_DEALLOCATE)
 	request.putStateID(stateID)
 	request.putRange(fileRange)
