@@ -77,28 +77,44 @@ func (s *logStore) acquireRecord(reserve int, selectStream func() streamNumber) 
 	// The next shortage may be that of an attempt that began before a Deallocate.
 	maxShortageCount := s.segments.shortageCount + 1
 	for s.failure == nil {
+		// A write must not fill a segment that another caller took from the reserve.
+		if reserve < writeReserve || len(s.segments.free) >= writeReserve {
+			if open := s.prepareRecord(selectStream, reserve); open != nil {
+				return open, nil
+			}
+		}
+		if len(s.sealedRecords) < maxCachedRecords {
+			if reserve == cleanerReserve || s.segments.shortageCount > maxShortageCount {
+				return nil, s.log.wrapError("extend", ErrNoSpace)
+			}
+			s.requestMaintenance()
+		}
+		s.spaceChanged.Wait()
+	}
+	return nil, s.failure
+}
+
+// prepareRecord is acquireRecord without waiting. It returns nil if the cache is full or no segment is available.
+func (s *logStore) prepareRecord(selectStream func() streamNumber, reserve int) *record {
+	for {
 		number := selectStream()
 		switch selected := &s.streams[number]; {
 		case selected.openRecord != nil && !selected.openRecord.isFull():
-			return selected.openRecord, nil
+			return selected.openRecord
 		case selected.openRecord != nil:
 			s.sealRecord(number)
 		case len(s.sealedRecords) >= maxCachedRecords:
-			s.spaceChanged.Wait()
+			return nil
 		case selected.nextSegment != 0:
 			selected.openRecord = s.takeSpareRecord()
 			selected.openRecord.reset(s.next.heads[number])
 		case s.segments.countAvailable() > reserve:
 			selected.nextSegment = s.segments.takeFree()
 			s.requestMaintenance()
-		case reserve == cleanerReserve || s.segments.shortageCount > maxShortageCount:
-			return nil, s.log.wrapError("extend", ErrNoSpace)
 		default:
-			s.requestMaintenance()
-			s.spaceChanged.Wait()
+			return nil
 		}
 	}
-	return nil, s.failure
 }
 
 func (c *writeCache) takeSpareRecord() *record {

@@ -116,7 +116,7 @@ func TestLogSurvivesPowerLoss(t *testing.T) {
 
 func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 	t.Parallel()
-	const size, diskSize, chunkSize = 128 << 20, 96 << 20, 64 << 10
+	const size, diskSize, chunkSize = 256 << 20, 96 << 20, 64 << 10
 	options, writer := createLogStore(t, size), osFileWriter
 	writer.allocate = func(target file, mode uint32, offset, length int64) error {
 		if mode == 0 && measureSpace(target).UsedBytes >= diskSize {
@@ -130,8 +130,13 @@ func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 	for chunk := make([]byte, chunkSize); err == nil; end += chunkSize {
 		err = store.Write(chunk, end)
 	}
-	if !errors.Is(err, ErrNoSpace) || end < diskSize/2 {
+	if !errors.Is(err, ErrNoSpace) || end < diskSize/3 {
 		t.Fatalf("Write returned %v at offset %d, expected ErrNoSpace near %d", err, end, diskSize)
+	}
+	for range 500 { // A mirrored unit raises the counter at every flush, and its guests retry.
+		store.RaiseFlushCounter(syncStore(t, store) + 1)
+		_ = store.Write(make([]byte, chunkSize), end)
+		end += chunkSize
 	}
 	// This empties no segment, so only cleaning can make room.
 	for offset := base.DeviceOffset(0); offset < end; offset += 4 * chunkSize {

@@ -170,3 +170,13 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 		requireError(options, "format version is 2")
 	})
 }
+
+// Truncation stands in for a full or failing file system: all raise SIGBUS.
+func TestInaccessibleMappingIsAnError(t *testing.T) {
+	withStore(t, Options{Directory: createMemoryDirectory(t), Size: regionSize}, func(store Store) {
+		checkError(t, store.(*inPlaceStore).checksums.file.truncate(blockSize))
+		if err := store.Write(zeroBlock[:], 0); !strings.Contains(fmt.Sprint(err), "access mapping") {
+			t.Errorf("Write returned %v, expected a mapping error", err)
+		}
+	})
+}
