@@ -14,8 +14,9 @@ import (
 const (
 	loopbackAddress = "127.0.0.1"
 	maxServerCount  = 7
-	// maxNodeCount keeps a cluster's ports well inside the reservable range.
-	maxNodeCount = 2048
+	// These keep a cluster's ports inside the reservable range.
+	maxUnitCount  = 256
+	maxAgentCount = 2048
 )
 
 // Options describes a local cluster. The counts, UnitSize and UnitDirectory
@@ -59,8 +60,10 @@ func (o *Options) resolveDefaults() (err error) {
 		return fmt.Errorf("server count %d is invalid; use 1 to %d", o.ServerCount, maxServerCount)
 	case o.UnitReplicaCount != 1 && o.UnitReplicaCount != 2:
 		return fmt.Errorf("unit replica count %d is invalid; use 1 or 2", o.UnitReplicaCount)
-	case min(o.UnitCount, o.AgentCount) < 0 || max(o.UnitCount, o.AgentCount) > maxNodeCount:
-		return fmt.Errorf("unit count %d or host count %d is invalid; use 0 to %d", o.UnitCount, o.AgentCount, maxNodeCount)
+	case o.UnitCount < 0 || o.UnitCount > maxUnitCount:
+		return fmt.Errorf("unit count %d is invalid; use at most %d", o.UnitCount, maxUnitCount)
+	case o.AgentCount < 0 || o.AgentCount > maxAgentCount:
+		return fmt.Errorf("host count %d is invalid; use 0 to %d", o.AgentCount, maxAgentCount)
 	}
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {

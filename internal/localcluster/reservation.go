@@ -22,10 +22,10 @@ import (
 const (
 	reservationFileName = "reservation.json"
 
-	// Linux assigns ephemeral ports from 32768, so no outgoing connection
-	// takes a port in this range while its node is down.
-	minPort = 10000
-	maxPort = 32767
+	portRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
+	minPort       = 5000
+	// minPortLimit leaves room for clusters on a machine where almost every port is ephemeral.
+	minPortLimit = 15000
 	// sparePortCount is reserved for nodes that are added later.
 	sparePortCount      = 32
 	maxPortAttemptCount = 1000
@@ -163,15 +163,29 @@ func (r reservation) isStale() bool {
 	return err == nil && lock.Close() == nil
 }
 
+// getPortLimit returns the first ephemeral port. No outgoing connection takes a
+// lower port while the node that owns it is down.
+func getPortLimit() (port int, err error) {
+	text, err := os.ReadFile(portRangePath)
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &port)
+	}
+	return max(port, minPortLimit), err
+}
+
 func createReservation(clusterDirectory string, portCount int, others []reservation) (reservation, error) {
 	r := reservation{ID: strings.ToLower(cryptorand.Text()[:10]), ClusterDirectory: clusterDirectory, PortCount: portCount}
+	portLimit, err := getPortLimit()
+	if err != nil {
+		return r, err
+	}
 	for range maxPortAttemptCount {
-		r.FirstPort = minPort + rand.IntN(maxPort-minPort-portCount)
+		r.FirstPort = minPort + rand.IntN(portLimit-minPort-portCount)
 		if !slices.ContainsFunc(others, r.overlapsPorts) && r.arePortsFree() {
 			return r, r.saveTo(clusterDirectory)
 		}
 	}
-	return r, fmt.Errorf("no %d consecutive ports from %d to %d are free; delete the directories of unused local clusters", portCount, minPort, maxPort)
+	return r, fmt.Errorf("no %d consecutive ports from %d to %d are free; delete the directories of unused local clusters", portCount, minPort, portLimit)
 }
 
 func (r reservation) arePortsFree() bool {

@@ -103,11 +103,11 @@ func saveData(ctx context.Context, file *client.File, data []byte, offset int64)
 	return file.Sync(ctx)
 }
 
-// startGuest creates an image and writes it continuously. The returned function
+// startGuest creates the image vm1 and writes it continuously. The returned function
 // stops the writes, and requires that none failed and that the image holds them all.
-func startGuest(t *testing.T, cluster *testcluster.Cluster, name string) (stopAndVerify func()) {
+func startGuest(t *testing.T, cluster *testcluster.Cluster) (stopAndVerify func()) {
 	t.Helper()
-	const blockSize, writeInterval = 4096, 2 * time.Millisecond
+	const name, blockSize, writeInterval = "vm1", 4096, 2 * time.Millisecond
 	expected := generateData(1, 16*mebibyte)
 	cluster.RunCLI("image", "import", writeTemporaryFile(t, expected), name)
 	file := attachImage(t, cluster, "host-"+name, name)

@@ -18,7 +18,7 @@ func TestFencedHostRejoinsWithANewKey(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1})
 	getHost := func() admin.Host { return queryJSON[[]admin.Host](t, cluster.CLI, "host", "list")[0] }
-	stopAndVerify := startGuest(t, cluster, "vm1")
+	stopAndVerify := startGuest(t, cluster)
 	testcluster.WaitUntil(t, "the host holds its image", func() bool { return getHost().LayoutCount == 1 })
 	requireText(t, cluster.RunCLI("host", "list"), "host-vm1 fencefs active 1 1 0")
 	oldKey := getHost().Keys[0]

@@ -51,7 +51,7 @@ func TestOversizedMessagesAreRefusedUnderAMemoryCap(t *testing.T) {
 	const connectionCount, headroomBytes = 100, 1 << 30
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 1})
 	cluster.RunCLI("host", "add", "stock", "--address", "127.0.0.1")
-	stopAndVerify := startGuest(t, cluster, "vm1")
+	stopAndVerify := startGuest(t, cluster)
 	for _, node := range cluster.Nodes() {
 		capMemory(t, node.PID(), headroomBytes)
 	}

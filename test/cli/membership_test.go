@@ -27,7 +27,7 @@ func startUnitReplica(t *testing.T, cluster *testcluster.Cluster, unitName, name
 func TestReplaceTheLeaderUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	stopAndVerify := startGuest(t, cluster, "vm1")
+	stopAndVerify := startGuest(t, cluster)
 	requireFailure(t, cluster.CLI, "not in the cluster description", "server", "add", "server3")
 	added, err := cluster.AddServer("server3")
 	requireNoError(t, err)
@@ -48,7 +48,7 @@ func TestReplaceTheLeaderUnderLoad(t *testing.T) {
 func TestDrainAUnitUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
-	stopAndVerify := startGuest(t, cluster, "vm1")
+	stopAndVerify := startGuest(t, cluster)
 	requireFailure(t, cluster.CLI, "drain it first", "unit", "remove", "unit0")
 	requireFailure(t, cluster.CLI, "no space left", "unit", "drain", "unit0")
 
@@ -69,7 +69,7 @@ func TestDrainAUnitUnderLoad(t *testing.T) {
 func TestReplaceAReplicaUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
-	stopAndVerify := startGuest(t, cluster, "vm1")
+	stopAndVerify := startGuest(t, cluster)
 	requireFailure(t, cluster.CLI, "only in-sync copy", "unit", "remove-replica", "unit0")
 
 	startUnitReplica(t, cluster, "unit0", "unit0b")
@@ -86,7 +86,7 @@ func TestReplaceAReplicaUnderLoad(t *testing.T) {
 func TestRotateCertificatesAndRestartEveryNodeUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2})
-	stopAndVerify := startGuest(t, cluster, "vm1")
+	stopAndVerify := startGuest(t, cluster)
 	requireFailure(t, cluster.CLI, "not in the cluster description", "certificate", "rotate", "missing")
 	requireFailure(t, cluster.CLI, `the next stage is "prepare"`, "certificate", "rotate-authority", "switch")
 	for _, stage := range []string{"prepare", "switch", "finish"} {

@@ -73,18 +73,18 @@ func TestUsageErrorsAreOneLine(t *testing.T) {
 	requireNoError(t, err)
 	defer listener.Close()
 	for expected, arguments := range map[string][]string{
-		"did you mean 'fencefs status'?":      {"stats"},
-		`unknown command "clone"`:             {"image", "clone"},
-		"missing argument NAME":               {"image", "import", "disk.raw"},
-		`unexpected argument "extra"`:         {"status", "extra"},
-		`"size" not set`:                      {"image", "create", "vm1"},
-		"such as 512MiB":                      {"image", "create", "vm1", "--size", "big"},
-		"use 1 or 2":                          {"up", "--unit-replicas", "3"},
-		"multiple of 4KiB":                    {"up", "--unit-size", "64"},
-		"--config FILE is required":           {"server"},
-		"--standalone requires --dir":         {"unit", "--standalone"},
-		`line 1: unknown key "nmae"; use one`: {"agent", "--config", writeTemporaryFile(t, []byte(`nmae = "host0"`))},
-		"choose another port":                 {"unit", "--standalone", "--dir", t.TempDir(), "--listen", listener.Addr().String()},
+		"did you mean 'fencefs status'?":          {"stats"},
+		`unknown command "clone"`:                 {"image", "clone"},
+		"missing argument NAME":                   {"image", "import", "disk.raw"},
+		`unexpected argument "extra"`:             {"status", "extra"},
+		`"size" not set`:                          {"image", "create", "vm1"},
+		"such as 512MiB":                          {"image", "create", "vm1", "--size", "big"},
+		"use 1 or 2":                              {"up", "--unit-replicas", "3"},
+		"multiple of 4KiB":                        {"up", "--unit-size", "64"},
+		"--config FILE is required":               {"server"},
+		"--standalone requires --dir":             {"unit", "--standalone"},
+		`line 1: unknown key "hostname"; use one`: {"agent", "--config", writeTemporaryFile(t, []byte(`hostname = "host0"`))},
+		"choose another port":                     {"unit", "--standalone", "--dir", t.TempDir(), "--listen", listener.Addr().String()},
 	} {
 		requireFailure(t, cli, expected, arguments...)
 	}
