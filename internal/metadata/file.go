@@ -59,6 +59,10 @@ func (f File) getWholeBlocks() base.FileRange {
 	return alignInward(base.FileRange{End: base.FileOffset(f.Size)})
 }
 
+func (f File) wasCreatedWith(verifier Verifier) bool {
+	return f.CreateVerifier != nil && *f.CreateVerifier == verifier
+}
+
 // GetFile returns the file with the given id.
 func (s *State) GetFile(id base.FileID) (File, error) {
 	file, found := s.files.Get(id)

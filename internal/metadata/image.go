@@ -26,9 +26,14 @@ type CreateImage struct {
 	Shared    bool
 	Pinned    bool
 	Placement Placement
+	// Verifier, if set, makes a repeated command return the image that it created.
+	Verifier *Verifier
 }
 
 func (c CreateImage) apply(s *State) (File, error) {
+	if file, err := s.Lookup(c.Directory, c.Name); err == nil && c.Verifier != nil && file.wasCreatedWith(*c.Verifier) {
+		return file, nil
+	}
 	if size := c.Placement.ExtentSize; size != 0 && (bits.OnesCount64(size) != 1 || size < base.BlockSize || size > MaxExtentSize) {
 		return File{}, fmt.Errorf("%w: extent size %d is not a power of two from %d to %d", ErrInvalid, size, base.BlockSize, MaxExtentSize)
 	}
@@ -41,7 +46,7 @@ func (c CreateImage) apply(s *State) (File, error) {
 		return File{}, err
 	}
 	file := created.File
-	file.Placement = c.Placement
+	file.Placement, file.CreateVerifier = c.Placement, c.Verifier
 	if !c.Shared {
 		file.IsImage, file.Image = true, Image{Name: c.Name, Pinned: c.Pinned}
 	}

@@ -100,7 +100,7 @@ func (c OpenFile) findOrCreateFile(s *State) (result OpenResult, err error) {
 		return result, err
 	}
 	file, found, err := s.findEntry(c.Directory, c.Name)
-	isRetry := c.CreateMode == CreateExclusive && file.CreateVerifier != nil && *file.CreateVerifier == c.Verifier
+	isRetry := c.CreateMode == CreateExclusive && file.wasCreatedWith(c.Verifier)
 	switch {
 	case err != nil:
 		return result, err
