@@ -30,11 +30,12 @@ type nexus struct {
 	backlog      backlog
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
-	mutex      sync.Mutex
-	request    disk.Request // The command being run.
-	spareReply *reply
-	statistics statistics // Of the current batch.
-	heldTasks  []heldTask
+	mutex           sync.Mutex
+	request         disk.Request // The command being run.
+	spareReply      *reply
+	statistics      statistics // Of the current batch.
+	hasPendingFlush bool       // In the current batch.
+	heldTasks       []heldTask
 }
 
 func newNexus(u *unit, session *target.Session, designator control.Designator) *nexus {
@@ -49,15 +50,18 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 	return n
 }
 
-func (n *nexus) Execute(tasks []target.Task) {
+func (n *nexus) Execute(tasks []target.Task) (hasPendingFlush bool) {
 	n.runBatch(func() {
+		n.hasPendingFlush = false
 		for index := range tasks {
 			if err := n.startTask(&tasks[index]); err != nil {
 				n.session.Complete(&tasks[index], target.Result{Err: err})
 			}
 		}
+		hasPendingFlush = n.hasPendingFlush
 	})
 	n.backlog.waitUntilAtMost(maxBacklogSize)
+	return hasPendingFlush
 }
 
 // runBatch calls run under the mutex, and adds its statistics to the unit's.

@@ -41,9 +41,11 @@ func (n *nexus) newReply(task *target.Task, dataLength int) *reply {
 
 // finishReply answers within the current batch if it can, and then reuses r.
 func (n *nexus) finishReply(r *reply) {
-	if r.startBarrier() {
+	if needsFlush := r.needsFlush; r.startBarrier() {
 		r.queueResponse()
 		n.spareReply = r
+	} else if needsFlush {
+		n.hasPendingFlush = true
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	commandWindowSize = 1024
 	// maxImmediateCommandCount bounds the immediate commands that may exceed the window.
 	maxImmediateCommandCount = 16
+	// maxDelayedLength bounds the responses that wait for a flush, in bytes.
+	maxDelayedLength = 8 << 10
 )
 
 var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -38,6 +40,7 @@ type sender struct {
 
 	mutex            sync.Mutex // Never held across I/O.
 	unsent           *[]byte    // Nil if there is nothing to send.
+	isUrgent         bool       // unsent must not wait for a flush.
 	statSN           uint32
 	expCmdSN         uint32
 	maxCmdSN         uint32
@@ -100,7 +103,7 @@ func (s *Session) sendResponses() {
 	s.sender.isScheduled.Store(false)
 	s.sender.mutex.Lock()
 	buffer := s.sender.unsent
-	s.sender.unsent = nil
+	s.sender.unsent, s.sender.isUrgent = nil, false
 	s.sender.mutex.Unlock()
 	if buffer == nil || s.waitForNetwork() != nil {
 		return
@@ -162,6 +165,7 @@ func (s *Session) appendPDULocked(header *iscsi.Header, data []byte) {
 		sender.statSN++
 	}
 
+	sender.isUrgent = sender.isUrgent || header.Opcode() != iscsi.OpResponse || sender.unsent != nil && len(*sender.unsent) > maxDelayedLength
 	if sender.unsent == nil {
 		sender.unsent = sendBuffers.Get().(*[]byte)
 	}

@@ -47,7 +47,8 @@ type Device interface {
 type Nexus interface {
 	// Execute starts tasks in order. Each gets one call of Session.Complete or
 	// Session.Discard, now or later. The tasks and their data are valid only during the call.
-	Execute(tasks []Task)
+	// If it leaves a flush outstanding, the statuses of the other tasks wait to be sent with that one.
+	Execute(tasks []Task) (hasPendingFlush bool)
 	// AbortTasks returns once no matching task is outstanding, and reports whether it aborted any.
 	AbortTasks(matches func(*Task) bool) bool
 	// ResetLogicalUnit applies a reset to the other nexuses.

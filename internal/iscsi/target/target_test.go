@@ -26,7 +26,7 @@ func (d *echoDevice) OpenNexus(session *Session) (Nexus, error) {
 	return d, nil
 }
 
-func (d *echoDevice) Execute(tasks []Task) {
+func (d *echoDevice) Execute(tasks []Task) bool {
 	for _, task := range tasks {
 		if task.GetInputLength() > 0 {
 			d.session.Complete(&task, Result{Data: d.data})
@@ -35,6 +35,7 @@ func (d *echoDevice) Execute(tasks []Task) {
 			d.session.Complete(&task, Result{ConsumedLength: len(task.Data)})
 		}
 	}
+	return false
 }
 
 func (*echoDevice) AbortTasks(func(*Task) bool) bool   { return false }

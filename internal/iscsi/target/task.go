@@ -97,15 +97,16 @@ func (s *Session) addToBatch(task Task) {
 }
 
 func (s *Session) executeBatch() {
+	hasPendingFlush := false
 	if len(s.queue.batch) > 0 {
-		s.nexus.Execute(s.queue.batch)
+		hasPendingFlush = s.nexus.Execute(s.queue.batch)
 		clear(s.queue.batch)
 		s.queue.batch, s.queue.batchInputLength = s.queue.batch[:0], 0
 	}
 	s.sender.mutex.Lock()
-	hasResponses := s.sender.unsent != nil
+	mustSend := s.sender.isUrgent || s.sender.unsent != nil && !hasPendingFlush
 	s.sender.mutex.Unlock()
-	if hasResponses { // Otherwise, do not queue behind another goroutine's socket write.
+	if mustSend {
 		s.sendResponses()
 	}
 }
