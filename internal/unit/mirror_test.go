@@ -206,6 +206,19 @@ func TestMirrorIsAddedToALiveUnit(t *testing.T) {
 	requireError(t, reader.runCommand(newRead(5001, 1)), scsi.SenseUnrecoveredReadError.Err())
 }
 
+func TestReplicasSwitchToCleartextOneAtATime(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	for index, process := range u.Processes {
+		process.Stop()
+		process.Settings.MirrorCleartext = true
+		process.Start()
+		u.Converge()
+		registerKey(t, u, 1).saveBlocks(index, 1, 1)
+	}
+	failOver(u)
+	logIn(t, u, 1).requireBlocks(0, 2, 1)
+}
+
 func TestCorruptBlocksAreRepairedOnBothReplicas(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)

@@ -114,6 +114,7 @@ func (u *unit) initialize(isNew bool) error {
 		Credentials:          u.node.Credentials,
 		Gate:                 u.faults.mirrorGate,
 		Logger:               u.node.Logger,
+		AllowsCleartext:      u.settings.MirrorCleartext,
 		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
 		AcknowledgedCounter:  u.acknowledgedCounter,
 	})

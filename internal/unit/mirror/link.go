@@ -15,8 +15,7 @@ var errLinkLost = errors.New("mirror stream ended")
 // link is the primary's end of one stream.
 type link struct {
 	*outbox
-	volume   *Volume
-	peerName string
+	volume *Volume
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
 	ended chan struct{}
 	err   error
@@ -40,11 +39,10 @@ type request struct {
 	reply        chan record
 }
 
-func startLink(volume *Volume, peerName string, transport transport) *link {
+func startLink(volume *Volume, transport transport) *link {
 	l := &link{
 		outbox:       newOutbox(transport),
 		volume:       volume,
-		peerName:     peerName,
 		ended:        make(chan struct{}),
 		requestsByID: make(map[uint64]request),
 	}
@@ -122,7 +120,7 @@ func (l *link) sealBatchLocked() {
 func (l *link) receiveReplies() error {
 	var reply record
 	for {
-		if err := reply.readFrom(l.secureConn); err != nil {
+		if err := reply.readFrom(l.conn); err != nil {
 			return err
 		}
 		l.mutex.Lock()

@@ -91,12 +91,12 @@ func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignm
 	socket := newBufferedSocket(conn, v.options.Gate)
 	closeSocket := func() { _ = socket.Close() }
 	defer context.AfterFunc(ctx, closeSocket)()
-	transport, err := openTransport(socket, tls.Client, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name))
+	transport, err := v.openTransport(socket, tls.Client, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name))
 	if err != nil {
 		closeSocket()
 		return err
 	}
-	link := startLink(v, assignment.Peer.Name, transport)
+	link := startLink(v, transport)
 	defer func() {
 		closeSocket()
 		<-link.ended

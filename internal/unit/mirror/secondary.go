@@ -64,17 +64,16 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 // serveStream returns an error if it did not accept the stream.
 func (v *Volume) serveStream(socket *bufferedSocket) error {
 	timer := time.AfterFunc(helloTimeout, func() { _ = socket.Close() })
-	transport, err := openTransport(socket, tls.Server, v.options.Credentials.NewServerConfig(pki.RoleUnit))
+	transport, err := v.openTransport(socket, tls.Server, v.options.Credentials.NewServerConfig(pki.RoleUnit))
 	var hello record
 	if err == nil {
-		err = hello.readFrom(transport.secureConn)
+		err = hello.readFrom(transport.conn)
 	}
 	timer.Stop()
 	if err != nil {
 		return err
 	}
-	tlsState := transport.secureConn.ConnectionState()
-	if err := v.claimStream(socket, pki.GetPeerIdentity(&tlsState).Name, hello); err != nil {
+	if err := v.claimStream(socket, transport.peerName, hello); err != nil {
 		refusal := record{recordType: recordReply, id: hello.id, payload: []byte(err.Error())}
 		return errors.Join(err, transport.send(refusal.appendTo(nil)))
 	}
@@ -124,7 +123,7 @@ type applier struct {
 func (a *applier) run() error {
 	var message record
 	for {
-		if err := message.readFrom(a.outbox.secureConn); err != nil {
+		if err := message.readFrom(a.outbox.conn); err != nil {
 			return err
 		}
 		if err := a.applyRecord(&message); err != nil {

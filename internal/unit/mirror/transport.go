@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// protocolName is the ALPN name, which carries the version of the stream.
-	protocolName = "fencefs-mirror/1"
+	// The ALPN names carry the version of the stream.
+	encryptedProtocol = "fencefs-mirror/1"
+	cleartextProtocol = "fencefs-mirror-cleartext/1"
 
 	heartbeatInterval = 200 * time.Millisecond
 	// maxSilentIntervalCount closes a connection after about 1.2 s without a byte
@@ -30,8 +31,8 @@ type bufferedSocket struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
 	gate   *netfault.Gate
-	// isCorked is set after the handshake, when Write starts to need a Flush.
-	isCorked            bool
+	// isEstablished is set after the handshake, when Write starts to need a Flush.
+	isEstablished       bool
 	silentIntervalCount atomic.Int32
 	closeOnce           sync.Once
 	closed              chan struct{}
@@ -68,6 +69,9 @@ func (s *bufferedSocket) repeatUntilClosed(action func()) {
 func (s *bufferedSocket) Read(buffer []byte) (int, error) {
 	s.silentIntervalCount.Store(1)
 	defer s.silentIntervalCount.Store(-1)
+	if !s.isEstablished {
+		buffer = buffer[:1] // TLS must not read ahead into a cleartext stream.
+	}
 	count, err := s.reader.Read(buffer)
 	s.gate.Wait(s.closed)
 	return count, err
@@ -75,7 +79,7 @@ func (s *bufferedSocket) Read(buffer []byte) (int, error) {
 
 func (s *bufferedSocket) Write(data []byte) (int, error) {
 	s.gate.Wait(s.closed)
-	if !s.isCorked {
+	if !s.isEstablished {
 		return s.Conn.Write(data)
 	}
 	return s.writer.Write(data)
@@ -89,22 +93,33 @@ func (s *bufferedSocket) Close() error {
 
 // transport is one end of a stream, after the TLS handshake.
 type transport struct {
-	socket     *bufferedSocket
-	secureConn *tls.Conn
+	socket   *bufferedSocket
+	conn     net.Conn // TLS over socket, or socket itself.
+	peerName string
 }
 
 // openTransport runs the handshake; wrap is tls.Client or tls.Server.
-func openTransport(socket *bufferedSocket, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (transport, error) {
-	config.NextProtos = []string{protocolName}
-	config.DynamicRecordSizingDisabled = true
-	secureConn := wrap(socket, config)
-	err := secureConn.Handshake()
-	socket.isCorked = true
-	return transport{socket, secureConn}, err
+func (v *Volume) openTransport(socket *bufferedSocket, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (transport, error) {
+	config.NextProtos = []string{encryptedProtocol}
+	if v.options.AllowsCleartext {
+		config.NextProtos = []string{cleartextProtocol, encryptedProtocol}
+	}
+	config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = true, true
+	conn := wrap(socket, config)
+	if err := conn.Handshake(); err != nil {
+		return transport{}, err
+	}
+	socket.isEstablished = true
+	state := conn.ConnectionState()
+	opened := transport{socket, conn, pki.GetPeerIdentity(&state).Name}
+	if state.NegotiatedProtocol == cleartextProtocol {
+		opened.conn = socket
+	}
+	return opened, nil
 }
 
 func (t transport) send(records []byte) error {
-	if _, err := t.secureConn.Write(records); err != nil {
+	if _, err := t.conn.Write(records); err != nil {
 		return err
 	}
 	return t.socket.writer.Flush()

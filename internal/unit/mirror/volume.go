@@ -49,6 +49,8 @@ type Options struct {
 	Credentials *pki.Credentials
 	Gate        *netfault.Gate // Optional.
 	Logger      *slog.Logger
+	// AllowsCleartext ends TLS after the handshake, if the peer allows that too.
+	AllowsCleartext bool
 	// ResyncBytesPerSecond limits the data that a resynchronization compares.
 	ResyncBytesPerSecond uint64
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
