@@ -120,8 +120,8 @@ func (c *checker) checkRead(host string, address blockAddress, startTime time.Du
 func (c *checker) checkLanding(r *replica, key base.Key, blocks base.DeviceRange, data *write) {
 	c.record("write landed", r.name, key, blocks, data)
 	unit, _ := c.state.GetUnit(r.unit.id)
-	if unit.Mirror.PrimaryIndex != r.index {
-		return // A deposed primary is overwritten before it serves again.
+	if unit.Mirror.PrimaryIndex != r.index && r.getPeer().disk.epoch > r.disk.epoch {
+		return // Its peer has been promoted, so it is overwritten before it serves again.
 	}
 	term, isLeader := key.LeaderTerm()
 	if isLeader {
