@@ -13,6 +13,8 @@ type Status struct {
 	Term   base.Term `json:"term"`
 	// IsHealthy means that every server and unit replica is up and caught up.
 	IsHealthy bool `json:"healthy"`
+	// IsBootstrapped means that every unit of the initial configuration has joined.
+	IsBootstrapped bool `json:"bootstrapped"`
 	// Warnings has a line for each cause of IsHealthy being false, and for a filling pool.
 	Warnings []string `json:"warnings"`
 	Space
@@ -121,7 +123,7 @@ type Attachment struct {
 // Layout lists the byte ranges that a host may access directly.
 type Layout struct {
 	Host        string           `json:"host"`
-	ReadRanges  []base.FileRange `json:"read_ranges,omitempty"`
+	ReadRanges  []base.FileRange `json:"read_ranges,omitempty"` // Excludes WriteRanges.
 	WriteRanges []base.FileRange `json:"write_ranges,omitempty"`
 }
 

@@ -8,17 +8,20 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 )
 
-// startTimeout covers the recovery of large units and a resynchronization.
-const startTimeout = 10 * time.Minute
+const startReportInterval = 15 * time.Second
+
+var errSlowStart = errors.New("still starting")
 
 // getDefaultDirectory follows the XDG Base Directory Specification.
 func getDefaultDirectory() string {
@@ -70,10 +73,7 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options) (err 
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	reportIgnoredFlags(command, cluster.GetOptions())
 
-	ctx := command.Context()
-	startContext, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	if err := cluster.Start(startContext); err != nil {
+	if err := startLocalCluster(command, cluster); err != nil {
 		return err
 	}
 	isStarted.Store(true)
@@ -81,8 +81,29 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options) (err 
 	if err := cluster.WriteManifest(); err != nil {
 		return err
 	}
-	<-ctx.Done()
+	<-command.Context().Done()
 	return nil
+}
+
+// startLocalCluster reports why a start is slow. It accepts a degraded cluster
+// whose units all serve I/O or are quarantined, which only an operator can repair.
+func startLocalCluster(command *cobra.Command, cluster *localcluster.Cluster) error {
+	isStarting := func(unit admin.Unit) bool {
+		return unit.State != admin.UnitInService && unit.State != admin.UnitQuarantined
+	}
+	for {
+		ctx, cancel := context.WithTimeoutCause(command.Context(), startReportInterval, errSlowStart)
+		err := cluster.Start(ctx)
+		cancel()
+		if !errors.Is(err, errSlowStart) {
+			return err
+		}
+		command.PrintErrln("warning:", err)
+		status, err := admin.GetStatus.Call(command.Context(), cluster.Admin, admin.Empty{})
+		if err == nil && status.IsBootstrapped && !slices.ContainsFunc(status.Units, isStarting) {
+			return localcluster.WaitUntilAllReady(command.Context(), cluster.Agents)
+		}
+	}
 }
 
 // reportIgnoredFlags warns of flags that differ from the existing cluster.

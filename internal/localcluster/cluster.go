@@ -113,12 +113,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}
-	for _, node := range c.Nodes() {
-		if err := node.WaitUntilReady(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return WaitUntilAllReady(ctx, c.Nodes())
 }
 
 // Stop shuts down the agents, then the servers, then the units, so that each can finish its I/O.

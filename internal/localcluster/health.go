@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -24,6 +25,16 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// WaitUntilAllReady is Node.WaitUntilReady for each of nodes.
+func WaitUntilAllReady(ctx context.Context, nodes []*Node) error {
+	for _, node := range nodes {
+		if err := node.WaitUntilReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // FindLeader waits until a server is the leader and returns it.
@@ -53,10 +64,8 @@ func waitUntil(ctx context.Context, nodes []*Node, check func(context.Context) e
 			return nil
 		case ctx.Err() == nil:
 			lastError = err
-		case lastError == nil:
-			return err
 		default:
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastError)
+			return fmt.Errorf("%w: %w", context.Cause(ctx), cmp.Or(lastError, err))
 		}
 	}
 }

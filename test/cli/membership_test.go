@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -18,7 +19,12 @@ func startUnitReplica(t *testing.T, cluster *testcluster.Cluster, unitName, name
 	node, err := cluster.AddUnitReplica(unitName, name)
 	requireNoError(t, err)
 	requireNoError(t, node.Start())
-	testcluster.WaitUntil(t, name+" listens", func() bool {
+	waitUntilListening(t, node)
+}
+
+func waitUntilListening(t *testing.T, node *localcluster.Node) {
+	t.Helper()
+	testcluster.WaitUntil(t, node.Name+" listens", func() bool {
 		connection, err := net.Dial("tcp", node.ControlAddress)
 		return err == nil && connection.Close() == nil
 	})

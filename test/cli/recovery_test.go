@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -68,4 +69,27 @@ func TestTrustDiskRestoresAQuorumAfterReboots(t *testing.T) {
 	}
 	cluster.GetLeader()
 	requireText(t, cluster.RunCLI("image", "list"), "vm1")
+}
+
+func TestQuarantineEndsOnlyOnTheRightDisk(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	data, unit := generateData(1, mebibyte), cluster.Units[0]
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	isQuarantined := func() bool { return strings.Contains(cluster.RunCLI("unit", "list"), "quarantined") }
+
+	unit.Kill()
+	savedDirectory := filepath.Join(t.TempDir(), "data")
+	requireNoError(t, errors.Join(os.Rename(unit.DataDirectory, savedDirectory), unit.Wipe(), unit.Start()))
+	testcluster.WaitUntil(t, "the empty unit is quarantined", isQuarantined)
+	cluster.RunCLI("unit", "recheck", "unit0")
+	testcluster.WaitUntil(t, "the empty unit is quarantined again", isQuarantined)
+	requireFailure(t, cluster.CLI, "vm1", "image", "export", "vm1", filepath.Join(t.TempDir(), "exported"))
+
+	unit.Kill()
+	requireNoError(t, errors.Join(unit.Wipe(), os.Rename(savedDirectory, unit.DataDirectory), unit.Start()))
+	waitUntilListening(t, unit)
+	cluster.RunCLI("unit", "recheck", "unit0")
+	cluster.RequireHealthy()
+	requireImageContents(t, cluster.CLI, "vm1", data)
 }

@@ -43,8 +43,9 @@ func TestUpBringsTheSameClusterBack(t *testing.T) {
 	requireFailure(t, cli, "start a local cluster with 'fencefs up'", "status")
 
 	process, manifest := startUp(t, cli, directory)
-	if status := queryJSON[admin.Status](t, cli, "status"); !status.IsHealthy || status.Leader == "" || len(manifest.Nodes) != 9 {
-		t.Fatalf("%d nodes, status %+v", len(manifest.Nodes), status)
+	testcluster.WaitUntil(t, "the cluster is healthy", func() bool { return queryJSON[admin.Status](t, cli, "status").IsHealthy })
+	if len(manifest.Nodes) != 9 {
+		t.Fatalf("cluster.json lists %d nodes, expected 9", len(manifest.Nodes))
 	}
 	data := generateData(1, mebibyte)
 	cli.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")

@@ -77,6 +77,9 @@ func (l leader) getImage(_ context.Context, request admin.NameRequest) (admin.Im
 			return admin.Attachment{ID: attachment.ID, Host: attachment.Host, State: getAttachmentState(file, attachment)}
 		}),
 		Layouts: convertSlice(l.state.ListFileLayouts(file.ID), func(layout metadata.Layout) admin.Layout {
+			for _, writable := range layout.Write {
+				layout.Read = layout.Read.Subtract(writable)
+			}
 			return admin.Layout{Host: layout.Host, ReadRanges: layout.Read, WriteRanges: layout.Write}
 		}),
 		WaitingFor: l.listWaitReasons(file),

@@ -33,6 +33,7 @@ func (l leader) summarizeCluster() admin.Status {
 	status := admin.Status{
 		Leader:            l.name,
 		Term:              l.Term(),
+		IsBootstrapped:    l.state.IsBootstrapped(),
 		Space:             describeSpace(l.state.GetPoolSpace()),
 		PendingFenceCount: l.state.GetStatistics().PendingFenceCount,
 		Servers:           l.describeServers(),
@@ -42,7 +43,7 @@ func (l leader) summarizeCluster() admin.Status {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	status.Warnings = listHealthProblems(status)
-	if !l.state.IsBootstrapped() {
+	if !status.IsBootstrapped {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones")
 	}
 	status.IsHealthy = len(status.Warnings) == 0
