@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
