@@ -85,6 +85,7 @@ func TestShortPauseWithoutWaiterFencesNobody(t *testing.T) {
 }
 
 func TestRandomOverlappingFaults(t *testing.T) {
+	t.Parallel()
 	for name, options := range map[string]bench.Options{
 		"client":   {},
 		"nbd":      {UseAgents: true},
@@ -95,6 +96,26 @@ func TestRandomOverlappingFaults(t *testing.T) {
 			w := loadSmallWorkload(t, "random-faults", "duration_s=15")
 			w.AddRandomFaults(1, options.UnitReplicaCount > 1, options.UseAgents)
 			runLoadedWorkload(t, options, w)
+		})
+	}
+}
+
+func TestEachReplicaFailsInTurn(t *testing.T) {
+	t.Parallel()
+	actions := []workload.Action{
+		workload.WipeUnitReplica, workload.RollBackUnitReplica, workload.KillUnit, workload.PauseUnit, workload.PowerCycleUnit,
+		workload.PartitionUnitFromHosts, workload.PartitionUnitFromServers, workload.PartitionUnitFromMirror,
+	}
+	for name, isOnSecondary := range map[string]bool{"primary": false, "secondary": true} {
+		t.Run(name, func(t *testing.T) {
+			w := loadSmallWorkload(t, "random-faults", "duration_s=18",
+				`events=[{"at_s": 2, "action": "pause_host", "duration_s": 6, "hosts": 2}]`) // Fenced when a replica is killed.
+			for index, action := range actions {
+				w.Events = append(w.Events, workload.Event{
+					At: workload.Seconds(2 * index), Action: action, VictimCount: 1, Duration: new(workload.Seconds(3)), IsOnSecondary: isOnSecondary,
+				})
+			}
+			runLoadedWorkload(t, bench.Options{UnitReplicaCount: 2}, w)
 		})
 	}
 }
