@@ -15,7 +15,7 @@ import (
 )
 
 func TestAPI(t *testing.T) {
-	runOnCluster(t, testcluster.Options{}, map[string]func(*testing.T, *testcluster.Cluster){
+	runOnCluster(t, map[string]func(*testing.T, *testcluster.Cluster){
 		"Namespace":       testNamespace,
 		"InvalidRequests": testInvalidRequests,
 		"EndOfFile":       testEndOfFile,

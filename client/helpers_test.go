@@ -55,9 +55,9 @@ func newRandomBytes(seed byte, length int) []byte {
 }
 
 // runOnCluster runs tests in parallel on one cluster.
-func runOnCluster(t *testing.T, options testcluster.Options, tests map[string]func(*testing.T, *testcluster.Cluster)) {
+func runOnCluster(t *testing.T, tests map[string]func(*testing.T, *testcluster.Cluster)) {
 	t.Parallel()
-	cluster := testcluster.Start(t, options)
+	cluster := testcluster.Start(t, testcluster.Options{})
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 )
@@ -46,7 +47,7 @@ func (f *File) Execute(ctx context.Context, request Request) (int, error) {
 	}
 	request.initialize(f)
 	err := f.waitFor(ctx, &request)
-	if err != nil && err != io.EOF { //nolint:errorlint // io.EOF is never wrapped.
+	if err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
 	}
 	if isCancellable && request.Operation == OperationRead {

@@ -20,7 +20,7 @@ var (
 )
 
 func TestOwnership(t *testing.T) {
-	runOnCluster(t, testcluster.Options{}, map[string]func(*testing.T, *testcluster.Cluster){
+	runOnCluster(t, map[string]func(*testing.T, *testcluster.Cluster){
 		"DisjointWriters":            testDisjointWriters,
 		"ConflictRecallsOverlap":     testConflictRecallsOverlap,
 		"ReaderRecallsNothing":       testReaderRecallsNothing,

@@ -13,7 +13,7 @@ import (
 )
 
 func TestRecovery(t *testing.T) {
-	runOnCluster(t, testcluster.Options{}, map[string]func(*testing.T, *testcluster.Cluster){
+	runOnCluster(t, map[string]func(*testing.T, *testcluster.Cluster){
 		"FallbackAndReturn":       testFallbackAndReturn,
 		"RestartReplaysWrites":    testRestartReplaysWrites,
 		"DuplicateInstance":       testDuplicateInstance,

@@ -87,7 +87,7 @@ func (r *Request) ByteCount() int {
 	switch {
 	case r.err == nil:
 		return len(r.Data)
-	case r.err == io.EOF: //nolint:errorlint // io.EOF is never wrapped.
+	case errors.Is(r.err, io.EOF):
 		return int(r.remaining.Length())
 	}
 	return 0
