@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -20,6 +22,8 @@ func TestAPI(t *testing.T) {
 		"InvalidRequests": testInvalidRequests,
 		"EndOfFile":       testEndOfFile,
 		"ListRegions":     testListRegions,
+		"SequentialRuns":  testSequentialRuns,
+		"FragmentedFile":  testFragmentedFile,
 		"HoldTimeout":     testHoldTimeout,
 		"Cancellation":    testCancellation,
 		"CloseSaves":      testCloseSaves,
@@ -28,8 +32,13 @@ func TestAPI(t *testing.T) {
 }
 
 func TestDialRefusesInvalidConfig(t *testing.T) {
-	servers := []string{"unused"}
-	for _, config := range []client.Config{{}, {Servers: servers, RetentionDirectory: t.TempDir()}, {Servers: servers, MaxRetainedBytes: 1}} {
+	servers, tlsConfig := []string{"unused"}, &tls.Config{}
+	for _, config := range []client.Config{
+		{TLS: tlsConfig},
+		{Servers: servers},
+		{Servers: servers, TLS: tlsConfig, RetentionDirectory: t.TempDir()},
+		{Servers: servers, TLS: tlsConfig, MaxRetainedBytes: 1},
+	} {
 		if _, err := client.Dial(t.Context(), config); err == nil {
 			t.Errorf("Dial accepted %+v", config)
 		}
@@ -130,6 +139,40 @@ func testListRegions(t *testing.T, cluster *testcluster.Cluster) {
 	if regions := listData(writer); len(regions) > 0 {
 		t.Errorf("data regions after a discard are %+v", regions)
 	}
+}
+
+func testSequentialRuns(t *testing.T, cluster *testcluster.Cluster) {
+	const writtenSize, requestSize = 36 * mebibyte, 256 << 10
+	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, requestSize)
+	name := host.createFile(imageOptions)
+	requireAllocationAfter := func(operation client.Operation, maxAllocatedBytes uint64) {
+		file := host.openFile(name)
+		for offset := int64(0); offset < writtenSize; offset += requestSize {
+			requireNoError(t, file.start(client.Request{Operation: operation, Offset: offset, Data: data, Length: requestSize})())
+		}
+		requireNoError(t, file.Close(newContext(t)))
+		if image := testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name}); image.AllocatedBytes > maxAllocatedBytes {
+			t.Errorf("%d bytes are allocated after %v, expected at most %d", image.AllocatedBytes, operation, maxAllocatedBytes)
+		}
+	}
+	requireAllocationAfter(client.OperationWrite, writtenSize*5/4)
+	requireAllocationAfter(client.OperationDiscard, writtenSize/4)
+}
+
+// testFragmentedFile reads and writes more extents than one layout can list.
+func testFragmentedFile(t *testing.T, cluster *testcluster.Cluster) {
+	host, contents := startHost(t, cluster, client.Config{DisableDirectIO: true}), newRandomBytes(1, 300*blockSize)
+	file := host.openFile(host.createFile(sharedOptions))
+	file.save(0, contents)
+	for offset := 0; offset < len(contents); offset += 2 * blockSize {
+		requireNoError(t, file.Discard(newContext(t), int64(offset), blockSize))
+		clear(contents[offset:][:blockSize])
+	}
+	direct := startHost(t, cluster, client.Config{}).openFile(file.Name())
+	direct.requireData(0, contents)
+	contents = newRandomBytes(2, len(contents))
+	direct.save(0, contents)
+	file.requireData(0, contents)
 }
 
 func testHoldTimeout(t *testing.T, cluster *testcluster.Cluster) {

@@ -28,8 +28,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 type Config struct {
 	// Servers lists the NFS addresses (host:port) of the servers.
 	Servers []string
-	// TLS holds the host's certificate and the cluster's CA. If it is nil the
-	// client speaks cleartext, which servers accept only from listed addresses.
+	// TLS holds the host's certificate and the cluster's CA. LoadTLSConfig returns it.
 	TLS *tls.Config
 	// Instance distinguishes the clients of one host. Dialing with the Instance
 	// of an earlier client fences that client at once, which is what a restarted
@@ -60,6 +59,8 @@ func (c *Config) applyDefaults() error {
 	switch {
 	case len(c.Servers) == 0:
 		return errors.New("Config.Servers is empty")
+	case c.TLS == nil:
+		return errors.New("Config.TLS is nil; use LoadTLSConfig")
 	case c.RetentionDirectory != "" && c.Instance == "":
 		return errors.New("Config.RetentionDirectory requires Config.Instance")
 	case c.MaxRetainedBytes < minRetainedBytes || c.MaxRetainedBytes > maxRetainedBytes:

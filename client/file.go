@@ -48,6 +48,7 @@ type File struct {
 	stateID    nfsclient.StateID
 	attachment base.AttachmentID // 0 unless the file is an image that may be written.
 	isWriter   bool              // Listed in inode.writers.
+	run        sequentialRun
 	isBarred   bool
 	isClosed   bool
 	lossError  error // Why completed writes were dropped.

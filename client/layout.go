@@ -57,7 +57,7 @@ func (n *inode) prepareDirectIO(request *Request) error {
 			// A failure shows again when a request needs that range.
 			others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, plan)) })
 		}
-		err = n.fetchLayout(request.file, missing)
+		err = n.fetchLayoutAhead(request.file, missing)
 		others.Wait()
 	}
 	if err == nil {
@@ -113,6 +113,7 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	plans := []nfsclient.LayoutRequest{headPlan}
+	preallocated := base.NewRange(head.remaining.End, uint64(head.file.run.getPreallocationSize()))
 	request := head.next
 	for count := 0; n.hasTakenImage && request != nil && count < maxConcurrentAllocations; request, count = request.next, count+1 {
 		if request.Operation != OperationWrite || request.file != head.file || request.isFinished || request.remaining.End > n.size {
@@ -120,8 +121,8 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 		}
 		plan, isMissing := n.findMissingBlocks(request)
 		if isMissing && !slices.ContainsFunc(plans, func(other nfsclient.LayoutRequest) bool {
-			return other.Range.Start/initialGrantSize == plan.Range.Start/initialGrantSize
-		}) {
+			return other.Range.Start/preallocationStepSize == plan.Range.Start/preallocationStepSize
+		}) && !preallocated.Overlaps(request.remaining) {
 			plans = append(plans, plan)
 		}
 	}
@@ -129,6 +130,20 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 		plans = append(plans, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.FileRange{End: headPlan.Range.Start}})
 	}
 	return plans[1:]
+}
+
+// fetchLayoutAhead is fetchLayout that also allocates ahead of an image's sequential writer, if the pool has room.
+func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error {
+	if size := file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.hasTakenImage {
+		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: base.FileOffset(file.Size())})
+		generous := plan
+		generous.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
+		generous.Range.End += size
+		if err := n.fetchLayout(file, generous); err == nil || isTransient(err) {
+			return err
+		}
+	}
+	return n.fetchLayout(file, plan)
 }
 
 // fetchLayout performs one LAYOUTGET and caches its extents.

@@ -18,9 +18,6 @@ const (
 	flushesPerLog = 4
 	// maxZeroingRecordSize bounds the commands that one record turns into.
 	maxZeroingRecordSize = 64 << 20
-	// minDeallocationSize is the smallest discard that goes to the server to free
-	// extents. A smaller one is a zeroing, which releases space only inside the unit.
-	minDeallocationSize = 1 << 20
 
 	minTickInterval = 10 * time.Millisecond
 	// logShrinkTimeout is how long a log stays unused before it gives up its memory.
@@ -32,7 +29,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if file := request.file; !file.isWriter || file.isImage() && !n.hasTakenImage {
 		return n.afterDrain((*inode).addWriter), false
 	}
-	if request.Operation == OperationDiscard && request.remaining.Length() >= minDeallocationSize && !n.isHole(request.remaining) {
+	if request.file.run.include(request); request.Operation == OperationDiscard && n.planDeallocation(request) {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
 	for !request.remaining.IsEmpty() {
@@ -57,11 +54,6 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	}
 	n.complete(request, nil)
 	return nil, true
-}
-
-func (n *inode) isHole(fileRange base.FileRange) bool {
-	extent, isCached := n.extents.Find(fileRange.Start)
-	return isCached && extent.State == base.NoneData && extent.Range.Covers(fileRange)
 }
 
 // canMutate reports whether the layout of extent permits request. A cached hole

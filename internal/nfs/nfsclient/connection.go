@@ -35,7 +35,7 @@ type Handler interface {
 // Config describes a Connection.
 type Config struct {
 	Servers []string
-	TLS     *tls.Config // Nil for cleartext.
+	TLS     *tls.Config
 	Dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	// Owner is the client owner of EXCHANGE_ID (RFC 8881 §2.4).
 	Owner   string

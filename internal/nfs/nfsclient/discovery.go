@@ -79,7 +79,7 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 	defer cancel()
 	if transport == nil {
 		socket, err := c.config.Dial(ctx, "tcp", address)
-		if err == nil && c.config.TLS != nil {
+		if err == nil {
 			socket, err = oncrpc.StartTLS(ctx, socket, nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
 		}
 		if err != nil {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxLayoutSize limits one LAYOUTGET to 256 extents, so that its cost does not grow with the file.
-	maxLayoutSize        = nfs.LayoutOverhead + 256*nfs.EncodedExtentSize
+	// maxExtentCount limits one LAYOUTGET, so that its cost does not grow with the file.
+	maxExtentCount       = 256
+	maxLayoutSize        = nfs.LayoutOverhead + maxExtentCount*nfs.EncodedExtentSize
 	maxDeviceAddressSize = 1 << 10
 )
 
@@ -29,7 +30,7 @@ type LayoutRequest struct {
 type Layout struct {
 	StateID StateID
 	Key     base.Key
-	// Extents are contiguous, and may end before the requested range does.
+	// Extents are contiguous, and may end before the requested range does, even before MinLength.
 	Extents []base.Extent
 	// FileSize is the size of the file after the grant.
 	FileSize base.FileOffset
@@ -48,7 +49,10 @@ func (s *Session) GetLayout(ctx context.Context, file base.FileID, stateID State
 	request.PutUint32(uint32(maxLayoutSize))
 	request.addGetAttributes()
 	reply, err := s.execute(ctx, request)
-	if err != nil {
+	if HasStatus(err, nfsv4.NFS4ERR_TOOSMALL) && arguments.MinLength > base.BlockSize {
+		arguments.MinLength /= 2 // The range has more than maxExtentCount extents.
+		return s.GetLayout(ctx, file, stateID, arguments)
+	} else if err != nil {
 		return Layout{}, fmt.Errorf("LAYOUTGET: %w", err)
 	}
 
