@@ -190,3 +190,64 @@ func TestCorruptSavedRecordIsNotTakenForTorn(t *testing.T) {
 		}
 	}
 }
+
+func TestChangesKeepTheirOrderAcrossStreams(t *testing.T) {
+	t.Parallel()
+	withStore(t, createLogStore(t, segmentSize), func(opened Store) {
+		store, block := opened.(*logStore), make([]byte, blockSize)
+		checkError(t, store.Write(make([]byte, segmentSize), 0))
+		syncStore(t, store)
+		const hotLifetime, coldLifetime = 0.001, 1000
+		writeVersion := func(offset base.DeviceOffset, version uint32, lifetime float32) {
+			checkError(t, store.accessIndex(func() error {
+				store.lastCommitSize, store.lifetimes[0] = minSeparatedCommitSize, lifetime
+				return nil
+			}))
+			checkError(t, store.Write(fillSectors(block, offset, version), offset))
+		}
+		for name, applyEarlierChange := range map[string]func(){
+			"write":      func() { writeVersion(0, 1, coldLifetime) },
+			"deallocate": func() { checkError(t, store.Deallocate(base.DeviceRange{End: blockSize})) },
+		} {
+			applyEarlierChange()
+			// A record of the hot stream would fill, and be sealed, before that of the earlier change.
+			for number := range blockNumber(maxChangesPerRecord + 1) {
+				writeVersion(number.offset(), 2, hotLifetime)
+			}
+			syncStore(t, store)
+			if checkError(t, store.Read(block, 0)); block[0] != 2 {
+				t.Errorf("an earlier %s replaced a later write", name)
+			}
+		}
+	})
+}
+
+// Recovery does not verify relocated blocks, so a torn copy would replace saved data.
+func TestCopiesAreDurableBeforeTheirRelocation(t *testing.T) {
+	t.Parallel()
+	const size = 32 << 20
+	var mutex sync.Mutex
+	writer, hasUnsyncedCopies := osFileWriter, false
+	writer.writeAt = func(target file, data []byte, offset int64) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		header, _ := decodeRecordHeader(data, 0)
+		hasUnsyncedCopies = hasUnsyncedCopies || header.counter == 0
+		if hasUnsyncedCopies && slices.ContainsFunc(header.changes, func(c change) bool { return c.kind == changeRelocate }) {
+			t.Error("a relocation was written before its copy was synced")
+		}
+		return target.writeAt(data, offset)
+	}
+	writer.sync = func(file) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasUnsyncedCopies = false
+		return nil
+	}
+	store, err := openLogStore(createLogStore(t, size), size, writer)
+	checkError(t, err)
+	for m := newModel(t, 1, base.DeviceRange{End: size}); store.Statistics().RelocatedBytes < 8<<20; {
+		m.applyChanges(store, 100)
+	}
+	checkError(t, store.Close())
+}
