@@ -34,6 +34,7 @@ type logStore struct {
 	index   *blockTable[location]
 	writer  fileWriter
 	regionLocks
+	cleaner cleaner // Used only by runMaintenance.
 
 	// stopMaintenance returns once runMaintenance has.
 	stopMaintenance     func()
@@ -81,9 +82,13 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks = map[blockNumber]cachedBlock{}
-	if err := index.accessMapping(func() error { return s.recoverState(previousSize) }); err != nil {
+	if err = index.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
+		err = s.allocateRecords()
+	}
+	if err != nil {
 		return nil, errors.Join(err, log.close(), index.close())
 	}
+	s.cleaner = cleaner{store: s, record: popLast(&s.spareRecords)}
 	s.committer.Go(s.runCommitter)
 	stop := make(chan struct{})
 	go s.runMaintenance(stop)
@@ -134,5 +139,5 @@ func (s *logStore) Close() error {
 	s.commitNeeded.Signal()
 	s.mutex.Unlock()
 	s.committer.Wait()
-	return errors.Join(err, s.log.close(), s.index.close())
+	return errors.Join(err, s.log.close(), s.index.close(), unix.Munmap(s.recordMemory))
 }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -17,6 +19,7 @@ type writeCache struct {
 	// sealedRecords are waiting for the committer, or being committed.
 	sealedRecords []*record
 	spareRecords  []*record
+	recordMemory  []byte
 	waiters       []FlushWaiter
 	// next and nextCounter belong to the next record that is sealed.
 	next        recordLink
@@ -41,7 +44,17 @@ type record struct {
 	isBarrier bool
 }
 
-func newRecord() *record { return &record{content: newAlignedBuffer(maxRecordSize)} }
+// allocateRecords fills spareRecords, with one more for the cleaner. They lie
+// in huge pages, so that writing one is a single DMA segment instead of 253.
+func (c *writeCache) allocateRecords() (err error) {
+	const recordCount = maxCachedRecords + streamCount + 1
+	c.recordMemory, err = unix.Mmap(-1, 0, recordCount*recordBufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	_ = unix.Madvise(c.recordMemory, unix.MADV_HUGEPAGE) // Only a hint.
+	for content := range slices.Chunk(c.recordMemory, recordBufferSize) {
+		c.spareRecords = append(c.spareRecords, &record{content: content})
+	}
+	return err
+}
 
 func (r *record) reset(position slot) {
 	*r = record{recordHeader: recordHeader{position: position, changes: r.changes[:0]}, content: r.content[:blockSize]}
@@ -106,7 +119,7 @@ func (s *logStore) prepareRecord(selectStream func() streamNumber, reserve int) 
 		case len(s.sealedRecords) >= maxCachedRecords:
 			return nil
 		case selected.nextSegment != 0:
-			selected.openRecord = s.takeSpareRecord()
+			selected.openRecord = popLast(&s.spareRecords)
 			selected.openRecord.reset(s.next.heads[number])
 		case s.segments.countAvailable() > reserve:
 			selected.nextSegment = s.segments.takeFree()
@@ -115,13 +128,6 @@ func (s *logStore) prepareRecord(selectStream func() streamNumber, reserve int) 
 			return nil
 		}
 	}
-}
-
-func (c *writeCache) takeSpareRecord() *record {
-	if len(c.spareRecords) == 0 {
-		return newRecord()
-	}
-	return popLast(&c.spareRecords)
 }
 
 func (c *writeCache) hasOpenRecord() bool {

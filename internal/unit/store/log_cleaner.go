@@ -21,6 +21,7 @@ const (
 // with its checksum, unverified, so a corrupt one stays detectable.
 type cleaner struct {
 	store   *logStore
+	record  *record
 	victims [maxVictimCount]victim
 	// head is where the next cold record goes, in a pinned segment, or 0.
 	head slot
@@ -172,7 +173,7 @@ func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 
 // copyBlocks durably writes blocks to cold segments and returns their new locations.
 func (c *cleaner) copyBlocks(blocks []storedBlock) (targets []location, err error) {
-	for cold := newRecord(); len(blocks) > 0; {
+	for cold := c.record; len(blocks) > 0; {
 		if c.head == 0 {
 			c.head = c.takePromisedSegment().firstSlot()
 		}

@@ -26,7 +26,6 @@ func (s *logStore) requestMaintenance() {
 func (s *logStore) runMaintenance(stop <-chan struct{}) {
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
-	cleaner := cleaner{store: s}
 	for hasRequests := false; ; {
 		isIdle := false
 		select {
@@ -37,7 +36,7 @@ func (s *logStore) runMaintenance(stop <-chan struct{}) {
 		case <-ticker.C:
 			isIdle, hasRequests = !hasRequests, false
 		}
-		err := s.maintainSpace(&cleaner, isIdle)
+		err := s.maintainSpace(isIdle)
 		s.mutex.Lock()
 		if errors.Is(err, ErrNoSpace) {
 			s.segments.shortageCount++
@@ -73,7 +72,7 @@ func (s *logStore) measureDemand(isIdle bool) spaceDemand {
 	}
 }
 
-func (s *logStore) maintainSpace(cleaner *cleaner, isIdle bool) error {
+func (s *logStore) maintainSpace(isIdle bool) error {
 	if s.measureDemand(isIdle).isCheckpointDue {
 		if err := s.checkpointAll(); err != nil {
 			return err
@@ -83,15 +82,15 @@ func (s *logStore) maintainSpace(cleaner *cleaner, isIdle bool) error {
 	const shrinkTolerance = 2 * maxVictimCount
 	switch demand := s.measureDemand(isIdle); {
 	case demand.missingFreeCount > 0:
-		return s.supplySegments(cleaner, demand)
+		return s.supplySegments(demand)
 	case demand.growthLimit < -shrinkTolerance:
 		if err := s.releaseSegments(min(-demand.missingFreeCount, -demand.growthLimit)); err != nil {
 			return err
 		}
-		_, err := cleaner.cleanSegments()
+		_, err := s.cleaner.cleanSegments()
 		return err
 	case isIdle:
-		cleaner.releaseBuffers()
+		s.cleaner.releaseBuffers()
 		return s.releaseSegments(-demand.missingFreeCount)
 	default:
 		return nil
@@ -99,19 +98,19 @@ func (s *logStore) maintainSpace(cleaner *cleaner, isIdle bool) error {
 }
 
 // supplySegments frees or allocates segments in the cheapest way that works.
-func (s *logStore) supplySegments(cleaner *cleaner, demand spaceDemand) error {
+func (s *logStore) supplySegments(demand spaceDemand) error {
 	if demand.growthLimit > 0 {
 		if err := s.allocateSegments(min(demand.missingFreeCount, demand.growthLimit)); !errors.Is(err, ErrNoSpace) {
 			return err
 		}
 	}
-	if hasCleaned, err := cleaner.cleanSegments(); hasCleaned || err != nil {
+	if hasCleaned, err := s.cleaner.cleanSegments(); hasCleaned || err != nil {
 		return err
 	}
 	if err := s.checkpointAll(); err != nil || s.measureDemand(false).missingFreeCount <= 0 {
 		return err
 	}
-	if hasCleaned, err := cleaner.cleanSegments(); hasCleaned || err != nil {
+	if hasCleaned, err := s.cleaner.cleanSegments(); hasCleaned || err != nil {
 		return err
 	}
 	return s.allocateSegments(1)

@@ -15,7 +15,7 @@ const (
 	recordHeaderSize    = 44 + 4*streamCount
 	encodedChangeSize   = 16
 	maxChangesPerRecord = (blockSize - recordHeaderSize) / encodedChangeSize
-	maxRecordSize       = (1 + maxChangesPerRecord) * blockSize
+	recordBufferSize    = 1 << 20
 )
 
 // slot is the index of a block in the log file. Slot 0 holds the checkpoint.

@@ -161,7 +161,7 @@ func TestCleanerSurvivesCorruptHeaders(t *testing.T) {
 	}
 	checkError(t, log.close())
 	withStore(t, options, func(store Store) {
-		cleaner := cleaner{store: store.(*logStore)}
+		cleaner := &store.(*logStore).cleaner
 		cleaner.store.stopMaintenance()
 		if hasCleaned, err := cleaner.cleanSegments(); !hasCleaned || err != nil || store.Statistics().RelocatedBytes == 0 {
 			t.Errorf("cleaning returned %t and %v, expected it to relocate blocks", hasCleaned, err)
@@ -207,7 +207,7 @@ func TestChangesKeepTheirOrderAcrossStreams(t *testing.T) {
 		}
 		for name, applyEarlierChange := range map[string]func(){
 			"write":      func() { writeVersion(0, 1, coldLifetime) },
-			"deallocate": func() { checkError(t, store.Deallocate(base.DeviceRange{End: blockSize})) },
+			"deallocate": func() { checkError(t, store.appendDeallocation(0, 1, holeLocation, false)) },
 		} {
 			applyEarlierChange()
 			// A record of the hot stream would fill, and be sealed, before that of the earlier change.
