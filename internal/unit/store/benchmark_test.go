@@ -164,6 +164,9 @@ func BenchmarkOverwrite(b *testing.B) {
 		})
 	}
 	measure("in-place", store.Write)
+	measure("in-place-sector", func(block []byte, offset base.DeviceOffset) error {
+		return store.Write(block[:base.SectorSize], offset)
+	})
 	measure("log", log.Write)
 	measure("checksum", func(block []byte, _ base.DeviceOffset) error { computeChecksum(block); return nil })
 	measure("pwrite", func(block []byte, offset base.DeviceOffset) error { return store.data.writeAt(block, int64(offset)) })

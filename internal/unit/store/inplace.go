@@ -124,7 +124,16 @@ func (s *inPlaceStore) Write(data []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
-	return writePiece(data, offset, s.readBlocks, s.writeBlocks)
+	return writePiece(data, offset, s.readForUpdate, s.writeBlocks)
+}
+
+func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {
+	return s.checksums.accessMapping(func() error {
+		if s.isMemoryBacked && s.mapped.readBlock(number, block, &s.checksums.entries[number]) {
+			return nil
+		}
+		return s.readBlocks(block, number)
+	})
 }
 
 func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {

@@ -79,18 +79,37 @@ func (m *mappedData) finishOverwrites(pairs []checksumPair) (err error) {
 	return err
 }
 
-// overwriteBlock replaces a block, unless it is a hole or its pair is not settled.
-func (m *mappedData) overwriteBlock(number blockNumber, block []byte, pair *checksumPair) (isWritten bool, err error) {
+// prefetchBlock returns the mapping of a block. It and pair both miss the TLB
+// and the cache, and prefetching overlaps the misses with the caller's work.
+func (m *mappedData) prefetchBlock(number blockNumber, pair *checksumPair) (*[blockSize]byte, error) {
 	offset := int64(number.offset())
 	window := &m.windows[offset/windowSize]
 	window.once.Do(func() { window.mapping, window.err = m.data.mapShared(offset-offset%windowSize, windowSize) })
 	if window.err != nil {
-		return false, window.err
+		return nil, window.err
 	}
-	target := (*[blockSize]byte)(window.mapping[offset%windowSize:])
-	// Both miss the TLB and the cache. The checksum is computed meanwhile.
+	block := (*[blockSize]byte)(window.mapping[offset%windowSize:])
 	prefetchMemory(unsafe.Pointer(pair), tableEntrySize)
-	prefetchMemory(unsafe.Pointer(target), blockSize)
+	prefetchMemory(unsafe.Pointer(block), blockSize)
+	return block, nil
+}
+
+// readBlock reports whether it filled block with an allocated block that has its current checksum.
+func (m *mappedData) readBlock(number blockNumber, block []byte, pair *checksumPair) bool {
+	source, err := m.prefetchBlock(number, pair)
+	if err != nil || !pair.isSettled() || pair.current() == holeChecksum {
+		return false
+	}
+	copy(block, source[:])
+	return computeChecksum(block) == pair.current()
+}
+
+// overwriteBlock replaces a block, unless it is a hole or its pair is not settled.
+func (m *mappedData) overwriteBlock(number blockNumber, block []byte, pair *checksumPair) (isWritten bool, err error) {
+	target, err := m.prefetchBlock(number, pair)
+	if err != nil {
+		return false, err
+	}
 	sum := computeChecksum(block)
 	entry := m.claimRedoEntry()
 	defer entry.isClaimed.Store(false)
