@@ -9,7 +9,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 // Recall asks a client to return a part of a layout.
@@ -112,22 +111,11 @@ func (c *Coordinator) hasRecall(client base.ClientID, id base.FileID, fileRange 
 
 // deliverRecall sends r until ctx ends.
 func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
-	message := r.Recall
-	// A stock client orders a recall against its own requests by the stateid (RFC
-	// 8881 §12.5.5.2). A native client waits for its replies, which saves this log entry.
-	needsStateID := r.isStock
 	for ctx.Err() == nil {
-		var err error
-		if needsStateID {
-			message.StateID, err = metastore.Propose(c.Leader, metadata.RecallLayout{Client: r.Client, File: r.File})
-			needsStateID = err != nil
-		}
-		if err == nil {
-			err = c.config.Recaller.RecallLayout(ctx, message)
-		}
+		err := c.config.Recaller.RecallLayout(ctx, r.Recall)
 		// Only a stock client is believed, because the units enforce its return.
 		if errors.Is(err, ErrNoMatchingLayout) && r.isStock {
-			_, err = c.ReturnLayout(ctx, metadata.RequestID{}, metadata.ReturnLayout(message))
+			_, err = c.ReturnLayout(ctx, metadata.RequestID{}, metadata.ReturnLayout(r.Recall))
 		}
 		interval := recallRepeatInterval
 		if err != nil {

@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
@@ -104,7 +103,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // Lead runs NFS requests on leader, and returns when its term ends.
 func (s *Server) Lead(leader *coordinator.Coordinator) {
-	t := &term{Server: s, coordinator: leader, sessionsByID: map[metadata.SessionID]*session{}}
+	t := s.newTerm(leader)
 	s.currentTerm.Store(t)
 	defer s.currentTerm.CompareAndSwap(t, nil)
 	pollUntil(leader.Context().Done(), leader.LeaseTime(), func() bool {

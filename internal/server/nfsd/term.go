@@ -19,6 +19,10 @@ type term struct {
 	sessionsByID map[metadata.SessionID]*session // The sessions used in this term.
 }
 
+func (s *Server) newTerm(leader *coordinator.Coordinator) *term {
+	return &term{Server: s, coordinator: leader, sessionsByID: map[metadata.SessionID]*session{}}
+}
+
 // view runs inspect on the leader's state. inspect must not block.
 func (t *term) view(inspect func(*metadata.State) error) (err error) {
 	t.coordinator.View(func(state *metadata.State) { err = inspect(state) })

@@ -1,0 +1,143 @@
+package nfsd
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// startCluster starts real servers and a unit. It returns the NFS address of a
+// follower, so these tests also cover the relay.
+func startCluster(t *testing.T) (*testcluster.Cluster, string) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, ConfigureServer: func(server *config.Server) {
+		server.LeaseTime.Duration = server.IdleFenceTimeout.Duration
+		server.StockHosts = []config.StockHost{{
+			Name: "stock", Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, InitiatorName: "iqn.2027-01.test:stock",
+		}}
+	}})
+	follower := cluster.Servers[0]
+	if follower == cluster.GetLeader() {
+		follower = cluster.Servers[1]
+	}
+	testcluster.WaitUntil(t, "the follower knows the stock host", func() bool {
+		_, err := newTestClient(t, dialFrom(t, "127.0.0.1", follower.NFSAddress)).trySend(2)
+		return err == nil
+	})
+	return cluster, follower.NFSAddress
+}
+
+// acquireLayout creates "file" with one block and returns its open stateid and a write layout.
+func (c *testClient) acquireLayout() (nfsv4.Stateid4, nfsv4.Layoutget4resok) {
+	open := c.openFile("file", shareBoth, 0)
+	reply := c.run(newLookup("file"), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 4096), newLayoutGet(open, nil))
+	return open, getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
+}
+
+// startWrite sends a WRITE to "file" and returns a channel for its outcome.
+func (c *testClient) startWrite(data string) <-chan error {
+	request, outcome := c.newRequest(newLookup("file"), newWrite(anonymousStateID, 0, data)), make(chan error, 1)
+	go func() {
+		reply, err := c.trySend(2, request...)
+		outcome <- errors.Join(err, nfs.CheckStatus(reply.Status))
+	}()
+	return outcome
+}
+
+func (c *testClient) readFile(offset uint64, count uint32) nfsv4.Read4resok {
+	reply := c.run(newLookup("file"), newRead(anonymousStateID, offset, count))
+	return getLastResult[*nfsv4.NfsResop4_OP_READ](reply).Opread.(*nfsv4.Read4res_NFS4_OK).Resok4
+}
+
+func TestWritesOfOneCompoundApplyInOrder(t *testing.T) {
+	_, address := startCluster(t)
+	c := mount(t, address)
+	open := c.openFile("file", shareBoth, 0)
+	reply := c.run(newLookup("file"), newWrite(open, 2, "aaaaa"), newWrite(open, 3, "bb"), newWrite(anonymousStateID, 4, "c"), &nfsv4.NfsArgop4_OP_COMMIT{})
+	expectEqual(t, "result count", len(reply.Resarray), 7)
+	expectEqual(t, "whole file", c.readFile(0, 1<<31), nfsv4.Read4resok{Eof: true, Data: []byte("\x00\x00abcaa")})
+	expectEqual(t, "middle of the file", c.readFile(3, 1), nfsv4.Read4resok{Data: []byte("b")})
+	c.expect(nfsv4.NFS4ERR_FBIG, newLookup("file"), newWrite(open, nfsv4.NFS4_UINT64_MAX-1, "xyz"))
+}
+
+func TestLayoutOfAStockClient(t *testing.T) {
+	cluster, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	open, grant := c.acquireLayout()
+	key, extents, err := nfs.DecodeLayout(grant.LogrLayout[0].LoContent.LocBody)
+	if err != nil || len(extents) != 1 || extents[0].State != base.ReadWriteData || extents[0].Range != (base.FileRange{End: 4096}) {
+		t.Fatalf("extents %+v, error %v; expected committed storage up to the size", extents, err)
+	}
+	device := base.NewDeviceID(extents[0].Unit, key)
+	tooSmall := getLastResult[*nfsv4.NfsResop4_OP_GETDEVICEINFO](c.expect(nfsv4.NFS4ERR_TOOSMALL, newGetDeviceInfo(device, 8)))
+	c.run(newGetDeviceInfo(device, tooSmall.Opgetdeviceinfo.(*nfsv4.Getdeviceinfo4res_NFS4ERR_TOOSMALL).GdirMincount))
+	mount(t, address).expect(nfsv4.NFS4ERR_NOENT, newGetDeviceInfo(device, 4096))
+
+	for expected, configure := range map[nfsv4.Nfsstat4]func(*nfsv4.Layoutget4args){
+		nfsv4.NFS4ERR_BADLAYOUT:          func(a *nfsv4.Layoutget4args) { a.LogaOffset = 4096 },
+		nfsv4.NFS4ERR_BADIOMODE:          func(a *nfsv4.Layoutget4args) { a.LogaIomode = nfsv4.LAYOUTIOMODE4_ANY },
+		nfsv4.NFS4ERR_UNKNOWN_LAYOUTTYPE: func(a *nfsv4.Layoutget4args) { a.LogaLayoutType = nfsv4.LAYOUT4_BLOCK_VOLUME },
+		nfsv4.NFS4ERR_INVAL:              func(a *nfsv4.Layoutget4args) { a.LogaLength = 1 },
+		nfsv4.NFS4ERR_TOOSMALL:           func(a *nfsv4.Layoutget4args) { a.LogaMaxcount = 64 },
+		nfsv4.NFS4ERR_BAD_STATEID:        func(a *nfsv4.Layoutget4args) { a.LogaStateid = anonymousStateID },
+	} {
+		c.expect(expected, file, newLayoutGet(open, configure))
+	}
+
+	testcluster.CallAdmin(cluster, admin.FenceHost, admin.NameRequest{Name: "stock"})
+	c.run(file, newLayoutCommit(grant.LogrStateid))
+	c.expect(nfsv4.NFS4ERR_NOENT, newGetDeviceInfo(device, 4096))
+	c.expect(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, file, newLayoutGet(open, nil))
+}
+
+func TestStockLayoutIsRecalledAgainAfterItsReturn(t *testing.T) {
+	_, address := startCluster(t)
+	holder, writer := mount(t, address), mount(t, address)
+	_, grant := holder.acquireLayout()
+	outcome := writer.startWrite("new")
+
+	// receiveRecall skips repetitions of earlier recalls.
+	receiveRecall := func(after nfsv4.Stateid4) nfsv4.Stateid4 {
+		for {
+			callback := <-holder.callbacks
+			id := callback.Argarray[1].(*nfsv4.NfsCbArgop4_OP_CB_LAYOUTRECALL).Opcblayoutrecall.CloraRecall.(*nfsv4.Layoutrecall4_LAYOUTRECALL4_FILE).LorLayout.LorStateid
+			if id.Seqid == after.Seqid+1 {
+				sequence := callback.Argarray[0].(*nfsv4.NfsCbArgop4_OP_CB_SEQUENCE).Opcbsequence
+				expectEqual(t, "referring calls", sequence.CsaReferringCallLists, []nfsv4.ReferringCallList4{{
+					RclSessionid: holder.sequence.SaSessionid, RclReferringCalls: []nfsv4.ReferringCall4{{RcSequenceid: holder.sequence.SaSequenceid}},
+				}})
+				return id
+			}
+		}
+	}
+	reply := holder.run(newLookup("file"), newLayoutReturn(receiveRecall(grant.LogrStateid)))
+	returned := getLastResult[*nfsv4.NfsResop4_OP_LAYOUTRETURN](reply).Oplayoutreturn.(*nfsv4.Layoutreturn4res_NFS4_OK).LorrStateid
+	receiveRecall(returned.(*nfsv4.LayoutreturnStateid_TRUE).LrsStateid)
+	expectEqual(t, "data before NFS4ERR_NOMATCHING_LAYOUT", holder.readFile(0, 3).Data, make([]byte, 3))
+
+	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	requireSuccess(t, <-outcome)
+	expectEqual(t, "data after it", holder.readFile(0, 3).Data, []byte("new"))
+}
+
+func TestDestroySessionEndsItsQueuedWrite(t *testing.T) {
+	_, address := startCluster(t)
+	holder, writer := mount(t, address), mount(t, address)
+	open, grant := holder.acquireLayout()
+	outcome := writer.startWrite("new")
+	<-holder.callbacks
+	writer.send(nfsv4.NFS4_OK, newDestroySession(writer))
+	holder.run(newLookup("file"), newClose(open), newLayoutReturn(grant.LogrStateid))
+	if err := <-outcome; !errors.Is(err, nfs.Error(nfsv4.NFS4ERR_BADSESSION)) {
+		t.Errorf("queued write: error = %v, expected NFS4ERR_BADSESSION", err)
+	}
+	expectEqual(t, "data", holder.readFile(0, 3).Data, make([]byte, 3))
+}
