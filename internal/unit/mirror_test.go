@@ -169,6 +169,18 @@ func TestEitherReplicaRecoversFromAnOldDisk(t *testing.T) {
 	}
 }
 
+// Both replicas must count the same flushes, whatever else their stores write.
+func TestFlushCountersOfBothReplicasEqualTheHosts(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	host := registerKey(t, u, 1)
+	host.saveBlocks(0, 4096, 1)
+	for index := range u.Replicas {
+		if counter := u.GetStatus(index).Mirror.LocalFlushCounter; counter != host.FlushCounter() {
+			t.Errorf("replica %d has flush counter %d, expected %d", index, counter, host.FlushCounter())
+		}
+	}
+}
+
 func TestPrimaryFromAnEarlierEpochDoesNotServe(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	u.Processes[1].Stop()

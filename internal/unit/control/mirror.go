@@ -49,6 +49,8 @@ type MirrorStatus struct {
 	WasSecondary bool `json:"was_secondary"`
 	// LocalFlushCounter is durable on this replica, but possibly not on its peer.
 	LocalFlushCounter base.FlushCounter `json:"local_flush_counter"`
+	// IsProvenCurrent says that the runtime directory shows the disk to hold every flush that it acknowledged.
+	IsProvenCurrent bool `json:"is_proven_current"`
 	// ResyncOffset is how far a primary in MirrorAlone has resynchronized its peer.
 	ResyncOffset base.DeviceOffset `json:"resync_offset"`
 	// CopiedBytes counts the data that resynchronizations by this process have sent.
@@ -95,9 +97,12 @@ func (r MirrorRecord) PlanNext(identity Identity, statuses [2]*Status) MirrorRec
 	}
 	switch primary.Mirror.State {
 	case MirrorUnassigned:
-		// The primary restarted. Its disk may be old, and the secondary is a witness.
-		if canPromote && secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter {
+		// The primary restarted. If its disk may be old, the secondary may have the only current copy.
+		if canPromote && (secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
 			return promoted
+		}
+		if r.IsSecondaryInSync && secondary == nil && !primary.Mirror.IsProvenCurrent {
+			return r
 		}
 		return degraded
 	case MirrorBlocked:

@@ -29,6 +29,8 @@ func TestPlanNext(t *testing.T) {
 		"RolledBackSecondary":    {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Mirror.LocalFlushCounter = 9 }), inSync},
 		"QuarantinedPrimary":     {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.QuarantineReason = "old" }), secondary, promoted},
 		"BlockedPrimary":         {inSync, newStatus(MirrorBlocked, nil), nil, degraded},
+		"RebootedPrimaryWaits":   {inSync, newStatus(MirrorUnassigned, nil), nil, inSync},
+		"ProvenPrimaryContinues": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.IsProvenCurrent = true }), nil, degraded},
 		"RestartedPrimaryBehind": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter-- }), secondary, promoted},
 		"RestartedPrimaryAhead":  {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter++ }), secondary, degraded},
 	} {

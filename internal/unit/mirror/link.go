@@ -129,7 +129,7 @@ func (l *link) receiveReplies() error {
 		l.mutex.Unlock()
 
 		if request.flushCounter != 0 {
-			l.volume.changes.Load().advanceCheckpoint(checkpoint{l.peerName, request.flushCounter, reply.value})
+			l.volume.changes.Load().advanceCheckpoint(checkpoint{l.peerName, request.flushCounter})
 		}
 		for _, barrier := range request.barriers {
 			barrier.completeRemotePart(nil)

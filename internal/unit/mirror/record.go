@@ -31,7 +31,7 @@ const (
 	recordInvalidate
 	// recordState carries the unit's state as payload.
 	recordState
-	// recordFlush has the primary's flush counter as value, and its reply the secondary's.
+	// recordFlush has the primary's flush counter as value.
 	recordFlush
 	recordConfirm
 	// recordCompare has the SHA-256 digest of a range as payload. The reply's value is 1 if it matches.

@@ -54,11 +54,10 @@ type changeMap struct {
 }
 
 // checkpoint is the latest flush that a caught-up secondary acknowledged. It
-// covers every region whose counter is below primaryCounter.
+// covers every region whose counter is below flushCounter.
 type checkpoint struct {
-	peerName       string
-	primaryCounter uint64
-	peerCounter    uint64 // The secondary's own durable counter.
+	peerName     string
+	flushCounter uint64
 }
 
 func newChangeMap(size uint64) *changeMap {
@@ -85,12 +84,11 @@ func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 func (m *changeMap) listStaleRanges(bounds base.DeviceRange, peerName string, peerCounter uint64) (ranges []base.DeviceRange) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if peerName != m.checkpoint.peerName || peerCounter < m.checkpoint.peerCounter {
-		m.checkpoint = checkpoint{} // The peer's counter is about to rise without the data.
+	if peerName != m.checkpoint.peerName || peerCounter < m.checkpoint.flushCounter {
 		return []base.DeviceRange{bounds}
 	}
 	for index := range m.counters {
-		if m.counters[index].Load() < m.checkpoint.primaryCounter {
+		if m.counters[index].Load() < m.checkpoint.flushCounter {
 			continue
 		}
 		region := base.NewRange(base.DeviceOffset(index)*m.regionSize, uint64(m.regionSize)).Intersect(bounds)

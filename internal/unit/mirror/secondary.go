@@ -160,14 +160,14 @@ func (a *applier) applyRecord(message *record) error {
 }
 
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
-	acknowledge := func(counter base.FlushCounter, err error) {
+	acknowledge := func(_ base.FlushCounter, err error) {
 		if err != nil {
 			a.options.Logger.Error("cannot flush the primary's writes", "error", err)
 			_ = a.outbox.socket.Close()
 			return
 		}
 		raiseCounter(a.options.AcknowledgedCounter, uint64(minimumCounter))
-		a.sendReply(record{id: id, value: uint64(counter)})
+		a.sendReply(record{id: id})
 	}
 	a.store.RaiseFlushCounter(minimumCounter)
 	if counter, isComplete := a.store.Flush(store.FlushWaiterFunc(acknowledge)); isComplete {

@@ -129,6 +129,7 @@ func (m *model) markDurable() {
 }
 
 func (m *model) syncChanges(store Store) {
+	store.RaiseFlushCounter(m.counter + 1)
 	m.counter = syncStore(m.t, store)
 	m.markDurable()
 }

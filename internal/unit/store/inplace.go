@@ -73,7 +73,7 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 	if err := s.recoverChecksums(options); err != nil {
 		return nil, errors.Join(err, s.closeFiles())
 	}
-	s.flusher = memoryFlusher{&checksums.header.flushCounter}
+	s.flusher = memoryFlusher{&checksums.header.counter}
 	if !s.isMemoryBacked {
 		s.flusher = &groupFlusher{commit: s.commitFlush, durableCounter: s.FlushCounter()}
 	}
@@ -83,7 +83,7 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 func (s *inPlaceStore) commitFlush(counter base.FlushCounter) error {
 	s.syncCount.Add(1)
 	return s.checksums.accessMapping(func() error {
-		s.checksums.header.flushCounter.Store(uint64(counter))
+		s.checksums.header.counter.Store(uint64(counter))
 		return s.syncFiles()
 	})
 }

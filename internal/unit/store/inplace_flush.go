@@ -20,7 +20,7 @@ type flusher interface {
 type memoryFlusher struct{ counter *atomic.Uint64 }
 
 func (f memoryFlusher) Flush(FlushWaiter) (base.FlushCounter, bool) {
-	return base.FlushCounter(f.counter.Add(1)), true
+	return f.FlushCounter(), true
 }
 
 func (f memoryFlusher) FlushCounter() base.FlushCounter { return base.FlushCounter(f.counter.Load()) }
@@ -64,7 +64,7 @@ func (f *groupFlusher) serveWaiters() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for len(f.waiters) > 0 {
-		waiters, counter := f.waiters, max(f.durableCounter+1, f.minimumCounter)
+		waiters, counter := f.waiters, max(f.durableCounter, f.minimumCounter)
 		f.waiters = nil
 		if f.failure == nil {
 			var err error

@@ -101,7 +101,7 @@ func (s *logStore) Size() uint64 { return s.options.Size }
 func (s *logStore) FlushCounter() base.FlushCounter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.durable.counter
+	return s.durable.flushCounter
 }
 
 func (s *logStore) Statistics() Statistics {

@@ -21,13 +21,15 @@ type writeCache struct {
 	spareRecords  []*record
 	recordMemory  []byte
 	waiters       []FlushWaiter
-	// next and nextCounter belong to the next record that is sealed.
-	next        recordLink
-	nextCounter base.FlushCounter
-	// uncachedCounter is that of the last record with a change that cachedBlocks omits.
-	uncachedCounter base.FlushCounter
-	lastCommitSize  int
-	lifetimes       lifetimeTable
+	// next and nextSequence belong to the next record that is sealed.
+	next         recordLink
+	nextSequence sequenceNumber
+	// uncachedSequence is that of the last record with a change that cachedBlocks omits.
+	uncachedSequence sequenceNumber
+	// raisedCounter becomes sealedCounter once every change before it is in a sealed record.
+	raisedCounter, sealedCounter base.FlushCounter
+	lastCommitSize               int
+	lifetimes                    lifetimeTable
 }
 
 // cachedBlock is the latest content of a block; data is nil for a hole.
@@ -149,14 +151,18 @@ func (s *logStore) sealRecord(number streamNumber) {
 	}
 	head := sealed.getEndSlot()
 	if head.isSegmentEnd() {
-		s.segments.replayable = append(s.segments.replayable, filledSegment{sealed.position.segment(), s.nextCounter})
+		s.segments.replayable = append(s.segments.replayable, filledSegment{sealed.position.segment(), s.nextSequence})
 		head, selected.nextSegment = selected.nextSegment.firstSlot(), 0
 	}
-	sealed.id, sealed.counter = s.next.id, s.nextCounter
+	sealed.id, sealed.sequence = s.next.id, s.nextSequence
 	s.next.heads[number], s.next.id = head, rand.Uint64()
-	s.nextCounter++
+	s.nextSequence++
 	sealed.next = s.next
 	selected.openRecord, s.sealedRecords = nil, append(s.sealedRecords, sealed)
+	if !s.hasOpenRecord() {
+		s.sealedCounter = s.raisedCounter
+	}
+	sealed.flushCounter = s.sealedCounter
 	s.commitNeeded.Signal()
 }
 

@@ -10,7 +10,7 @@ func (s *logStore) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.hasOpenRecord() && len(s.sealedRecords) == 0 && s.failure == nil {
-		return s.durable.counter, true
+		return s.durable.flushCounter, true
 	}
 	s.waiters = append(s.waiters, waiter)
 	s.commitNeeded.Signal()
@@ -33,17 +33,17 @@ func (s *logStore) runCommitter() {
 		if len(s.sealedRecords) > 0 {
 			s.commitRecords()
 		}
-		counter, failure := s.durable.counter, s.failure
+		counter, failure := s.durable.flushCounter, s.failure
 		runUnlocked(&s.mutex, func() { completeFlushes(waiters, counter, failure) })
 	}
 }
 
 // commitRecords makes the sealed records durable and moves them to the index. It releases s.mutex meanwhile.
 func (s *logStore) commitRecords() {
-	records, durableCounter, err := s.sealedRecords, s.durable.counter, s.failure
+	records, durableSequence, err := s.sealedRecords, s.durable.sequence, s.failure
 	runUnlocked(&s.mutex, func() {
 		if err == nil {
-			err = s.persistRecords(records, durableCounter)
+			err = s.persistRecords(records, durableSequence)
 		}
 		for index := 0; index < len(records) && err == nil; index++ {
 			err = s.accessIndex(func() error { return s.retireRecord(records[index]) })
@@ -60,9 +60,9 @@ func (s *logStore) commitRecords() {
 	s.spaceChanged.Broadcast()
 }
 
-func (s *logStore) persistRecords(records []*record, durableCounter base.FlushCounter) error {
+func (s *logStore) persistRecords(records []*record, durableSequence sequenceNumber) error {
 	for _, sealed := range records {
-		sealed.durableCounter = durableCounter
+		sealed.durableSequence = durableSequence
 		if err := s.writeRecord(sealed); err != nil {
 			return err
 		}
@@ -107,8 +107,8 @@ func (s *logStore) applyRecord(header recordHeader) error {
 			s.segments.addLiveBlocks(previous, -1)
 		}
 	}
-	s.durable = recordHeader{next: header.next, counter: header.counter}
-	s.index.header.flushCounter.Store(uint64(header.counter))
+	s.durable = recordHeader{next: header.next, sequence: header.sequence, flushCounter: header.flushCounter}
+	s.index.header.counter.Store(uint64(header.sequence))
 	s.segments.replayRecordCount++
 	return nil
 }

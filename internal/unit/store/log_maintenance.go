@@ -166,7 +166,7 @@ func (s *logStore) checkpointAll() error {
 		return s.failure
 	}
 	t.replayRecordCount -= recordCount
-	for ; len(t.replayable) > 0 && t.replayable[0].lastCounter <= checkpoint.counter; t.replayable = t.replayable[1:] {
+	for ; len(t.replayable) > 0 && t.replayable[0].lastSequence <= checkpoint.sequence; t.replayable = t.replayable[1:] {
 		t.addPins(t.replayable[0].number, -1)
 	}
 	return nil
@@ -177,5 +177,5 @@ func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
 	if err := s.writer.sync(s.index.file); err != nil {
 		return err
 	}
-	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.counter)
+	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.sequence)
 }

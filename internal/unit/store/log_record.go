@@ -12,7 +12,7 @@ const (
 	slotsPerSegment = 1024
 	segmentSize     = slotsPerSegment * blockSize
 
-	recordHeaderSize    = 44 + 4*streamCount
+	recordHeaderSize    = 52 + 4*streamCount
 	encodedChangeSize   = 16
 	maxChangesPerRecord = (blockSize - recordHeaderSize) / encodedChangeSize
 	recordBufferSize    = 1 << 20
@@ -70,6 +70,9 @@ type change struct {
 	location   location
 }
 
+// sequenceNumber is the position of a record in the order of the log.
+type sequenceNumber uint64
+
 // recordLink says where to look for the next record, and how to recognize it.
 type recordLink struct {
 	heads [streamCount]slot
@@ -82,11 +85,12 @@ type recordHeader struct {
 	position slot
 	id       uint64
 	next     recordLink
-	// counter is the store's flush counter once the record is durable.
-	counter base.FlushCounter
-	// durableCounter is the counter of a record that was durable before this one was written.
-	durableCounter base.FlushCounter
-	changes        []change
+	sequence sequenceNumber
+	// durableSequence is that of a record that was durable before this one was written.
+	durableSequence sequenceNumber
+	// flushCounter is the store's flush counter once the record is durable.
+	flushCounter base.FlushCounter
+	changes      []change
 }
 
 // encode fills block. The checksum covers only the bytes in use, so a header
@@ -95,7 +99,8 @@ func (h *recordHeader) encode(block []byte) {
 	order := binary.LittleEndian
 	encoded := order.AppendUint32(block[:crc32.Size], uint32(len(h.changes)))
 	encoded = order.AppendUint64(order.AppendUint64(encoded, h.id), h.next.id)
-	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(h.counter)), uint64(h.durableCounter))
+	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(h.sequence)), uint64(h.durableSequence))
+	encoded = order.AppendUint64(encoded, uint64(h.flushCounter))
 	encoded = order.AppendUint32(encoded, uint32(h.position))
 	for _, head := range h.next.heads {
 		encoded = order.AppendUint32(encoded, uint32(head))
@@ -116,10 +121,11 @@ func decodeRecordHeader(block []byte, position slot) (h recordHeader, isValid bo
 		return h, false
 	}
 	h.id, h.next.id = order.Uint64(block[8:]), order.Uint64(block[16:])
-	h.counter, h.durableCounter = base.FlushCounter(order.Uint64(block[24:])), base.FlushCounter(order.Uint64(block[32:]))
-	h.position = slot(order.Uint32(block[40:]))
+	h.sequence, h.durableSequence = sequenceNumber(order.Uint64(block[24:])), sequenceNumber(order.Uint64(block[32:]))
+	h.flushCounter = base.FlushCounter(order.Uint64(block[40:]))
+	h.position = slot(order.Uint32(block[48:]))
 	for index := range h.next.heads {
-		h.next.heads[index] = slot(order.Uint32(block[44+4*index:]))
+		h.next.heads[index] = slot(order.Uint32(block[52+4*index:]))
 	}
 	for encoded := block[recordHeaderSize:end]; len(encoded) > 0; encoded = encoded[encodedChangeSize:] {
 		word := order.Uint64(encoded)

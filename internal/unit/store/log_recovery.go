@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/fencefs/fencefs/internal/base"
 )
 
 // recoverState replays the log into the index, and rebuilds the state in memory.
@@ -26,7 +24,8 @@ func (s *logStore) recoverState(previousSize uint64) (err error) {
 	}
 	// A new record ID disowns whatever a torn commit left at the head.
 	s.durable.next.id = rand.Uint64()
-	s.next, s.nextCounter = s.durable.next, s.durable.counter+1
+	s.next, s.nextSequence = s.durable.next, s.durable.sequence+1
+	s.raisedCounter, s.sealedCounter = s.durable.flushCounter, s.durable.flushCounter
 	if err := s.writeCheckpoint(s.durable); err != nil {
 		return err
 	}
@@ -46,13 +45,13 @@ func (s *logStore) replayLog() error {
 		return errors.New("the checkpoint of the log is corrupt")
 	}
 	last := headers[len(headers)-1]
-	durableCounter := max(last.durableCounter, base.FlushCounter(s.index.header.flushCounter.Load()))
-	if last.counter < durableCounter {
-		return fmt.Errorf("the log is corrupt: it ends at flush counter %d, but %d was durable", last.counter, durableCounter)
+	durableSequence := max(last.durableSequence, sequenceNumber(s.index.header.counter.Load()))
+	if last.sequence < durableSequence {
+		return fmt.Errorf("the log is corrupt: it ends at record %d, but record %d was durable", last.sequence, durableSequence)
 	}
 	for _, header := range headers {
 		// In a record that was durable, a bad block is corruption, which Read reports.
-		if header.counter > durableCounter {
+		if header.sequence > durableSequence {
 			if isTorn, err := s.isRecordTorn(header); isTorn || err != nil {
 				return err
 			}

@@ -3,8 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-
-	"github.com/fencefs/fencefs/internal/base"
 )
 
 // A caller takes a free segment only if more than its reserve are available,
@@ -34,8 +32,8 @@ type segment struct {
 func (s *segment) isUsed() bool { return s.liveCount > 0 || s.pinCount > 0 }
 
 type filledSegment struct {
-	number      segmentNumber
-	lastCounter base.FlushCounter // Of its last record.
+	number       segmentNumber
+	lastSequence sequenceNumber // Of its last record.
 }
 
 // segmentTable tracks the space of the log file. It is rebuilt from the index at Open.

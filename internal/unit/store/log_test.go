@@ -232,7 +232,7 @@ func TestCopiesAreDurableBeforeTheirRelocation(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		header, _ := decodeRecordHeader(data, 0)
-		hasUnsyncedCopies = hasUnsyncedCopies || header.counter == 0
+		hasUnsyncedCopies = hasUnsyncedCopies || header.sequence == 0
 		if hasUnsyncedCopies && slices.ContainsFunc(header.changes, func(c change) bool { return c.kind == changeRelocate }) {
 			t.Error("a relocation was written before its copy was synced")
 		}

@@ -16,7 +16,7 @@ func (s *logStore) Write(data []byte, offset base.DeviceOffset) error {
 // readForUpdate reads a block as the end of the log has it, so that writing it back undoes no Deallocate in progress.
 func (s *logStore) readForUpdate(block []byte, number blockNumber) error {
 	s.mutex.Lock()
-	isCacheComplete := s.uncachedCounter <= s.durable.counter
+	isCacheComplete := s.uncachedSequence <= s.durable.sequence
 	s.mutex.Unlock()
 	if !isCacheComplete {
 		if _, err := Sync(s); err != nil {
@@ -100,7 +100,7 @@ func (s *logStore) appendDeallocation(first, end blockNumber, replacement locati
 	}
 	open.changes = append(open.changes, change{kind: changeDeallocate, block: first, blockCount: uint16(end - first), location: replacement})
 	if !isCached {
-		s.uncachedCounter = s.nextCounter
+		s.uncachedSequence = s.nextSequence
 		return nil
 	}
 	for number := first; number < end; number++ {
@@ -112,9 +112,9 @@ func (s *logStore) appendDeallocation(first, end blockNumber, replacement locati
 func (s *logStore) RaiseFlushCounter(minimum base.FlushCounter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if minimum >= s.nextCounter {
+	if minimum > s.raisedCounter {
 		_, err := s.acquireRecord(cleanerReserve, selectMainStream)
 		s.recordFailure(err)
-		s.nextCounter = max(s.nextCounter, minimum)
+		s.raisedCounter = minimum
 	}
 }

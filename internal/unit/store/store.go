@@ -45,8 +45,8 @@ type Store interface {
 	// calls waiter once from another goroutine, possibly before it returns.
 	// Concurrent flushes share one fdatasync; waiters are called in order.
 	Flush(waiter FlushWaiter) (counter base.FlushCounter, isComplete bool)
-	// FlushCounter returns the durable flush counter. It rises with every
-	// flush that covers a new change, and no crash lowers it.
+	// FlushCounter returns the highest durable value of RaiseFlushCounter; every change before
+	// that call is durable too. It never rises by itself, so that replicas can be compared.
 	FlushCounter() base.FlushCounter
 	// RaiseFlushCounter makes every later Flush report at least minimum.
 	RaiseFlushCounter(minimum base.FlushCounter)

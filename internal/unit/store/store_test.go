@@ -92,13 +92,13 @@ func TestFlushCounter(t *testing.T) {
 			raised := syncStore(t, store)
 			checkError(t, store.Write(zeroBlock[:], 0))
 			store.RaiseFlushCounter(1)
-			if counter = syncStore(t, store); raised < minimum || counter <= raised {
-				t.Errorf("counters are %d and %d, expected them to rise from %d", raised, counter, minimum)
+			if counter = syncStore(t, store); raised != minimum || counter != minimum {
+				t.Errorf("counters are %d and %d, expected both to be %d", raised, counter, minimum)
 			}
 		})
 		withStore(t, options, func(store Store) {
-			if store.FlushCounter() < counter {
-				t.Errorf("counter fell from %d to %d", counter, store.FlushCounter())
+			if store.FlushCounter() != counter {
+				t.Errorf("counter changed from %d to %d", counter, store.FlushCounter())
 			}
 		})
 	})

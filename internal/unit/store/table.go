@@ -20,7 +20,8 @@ const (
 
 // tableHeader is the start of a blockTable's first page.
 type tableHeader struct {
-	flushCounter atomic.Uint64
+	// counter is the in-place flush counter, or the sequence number of the last durable log record.
+	counter atomic.Uint64
 	// openBootID is the boot during which an in-place store was opened, and zero once it is closed.
 	openBootID bootID
 }
