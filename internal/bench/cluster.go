@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -61,7 +62,15 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
 		r.meter.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
 	})
-	return r.cluster.Start(ctx)
+	if err := r.cluster.Start(ctx); err != nil {
+		return err
+	}
+	for _, node := range slices.Concat(r.cluster.Units, r.cluster.Agents) {
+		if pid := node.PID(); pid != 0 {
+			host.LowerPriority(pid)
+		}
+	}
+	return nil
 }
 
 func (r *runner) configureUnit(unit *config.Unit) {

@@ -115,6 +115,12 @@ func (r *runner) measureUsage(ctx context.Context) (err error) {
 	if r.meter.atStart, err = r.readCounters(ctx); err != nil {
 		return err
 	}
+	// The nodes of a running cluster can restart without notice, which resets their counters.
+	for r.cluster == nil && time.Until(r.endTime) > 2*scrapeTimeout {
+		if _, err = r.readCounters(ctx); errors.Join(err, wait.UntilTime(ctx, time.Now().Add(scrapeTimeout))) != nil {
+			break // The last sample reports the error.
+		}
+	}
 	if err = wait.UntilTime(ctx, r.endTime); err == nil {
 		r.meter.atEnd, err = r.readCounters(ctx)
 	}

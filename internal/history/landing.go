@@ -24,6 +24,10 @@ type UnitRecord struct {
 	Landings []Landing
 	// WasAlwaysInService means that the record has no gap and that every fence had to wait for this replica.
 	WasAlwaysInService bool
+	// MayHaveBeenDeposed means that the replica may have run commands after its
+	// mirror was promoted. Those are not writes to the logical unit: a
+	// resynchronization must undo them, which the clients' reads then check.
+	MayHaveBeenDeposed bool
 }
 
 // Takeover is a change of writer during all of which the old one could not return its layout.
@@ -77,7 +81,7 @@ func (r *Report) checkUnitRecord(unit UnitRecord, index landingIndex) {
 		if !ok {
 			continue
 		}
-		if newest := newestWriters[id.image]; id.write.Epoch() < newest {
+		if newest := newestWriters[id.image]; id.write.Epoch() < newest && !unit.MayHaveBeenDeposed {
 			r.addViolation(SingleWriter, "%s: write %v of image %v landed under key %v after a write of attachment %d", unit.Name, id.write, id.image, landing.Key, newest)
 		}
 		newestWriters[id.image] = max(newestWriters[id.image], id.write.Epoch())

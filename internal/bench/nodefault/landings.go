@@ -53,7 +53,9 @@ func (i *Injector) CollectLandings(ctx context.Context) ([]history.UnitRecord, e
 	}
 	var records []history.UnitRecord
 	for _, unit := range i.cluster.Units {
-		records = append(records, history.UnitRecord{Name: unit.Name, Landings: i.landings[unit].landings, WasAlwaysInService: !wasDisturbed[unit.Unit]})
+		records = append(records, history.UnitRecord{
+			Name: unit.Name, Landings: i.landings[unit].landings, WasAlwaysInService: !wasDisturbed[unit.Unit], MayHaveBeenDeposed: isMirrored(unit),
+		})
 	}
 	return records, nil
 }

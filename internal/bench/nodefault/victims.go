@@ -62,8 +62,10 @@ func (i *Injector) selectByStatus(listClaims func(admin.Status) [][]*node) selec
 	}
 }
 
+func isMirrored(replica *node) bool { return replica.Name != replica.Unit }
+
 func (i *Injector) selectReplica(isPrimary bool) selector {
-	if units := i.cluster.Units; units[0].Name == units[0].Unit {
+	if units := i.cluster.Units; !isMirrored(units[0]) {
 		return selectAny(units) // Without mirrors, no leader is needed to choose.
 	}
 	return i.selectByStatus(func(status admin.Status) (claims [][]*node) {
