@@ -41,6 +41,11 @@ func (n *negotiator) negotiate() error {
 	offer.Add("ErrorRecoveryLevel", "0")
 	offer.Add("DefaultTime2Wait", "0")
 	offer.Add("DefaultTime2Retain", "0")
+	// Linux LIO proposes each of these four defaults that the offer omits, and waits for an answer.
+	offer.Add("MaxConnections", "1")
+	offer.Add("MaxOutstandingR2T", "1")
+	offer.Add("DataPDUInOrder", "Yes")
+	offer.Add("DataSequenceInOrder", "Yes")
 	offer.Add("InitialR2T", "Yes")
 	offer.Add("ImmediateData", "Yes")
 	offer.Add("MaxRecvDataSegmentLength", strconv.Itoa(maxSegmentLength))
