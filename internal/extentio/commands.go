@@ -12,8 +12,8 @@ import (
 const (
 	// maxTransferSize lets a write travel as one PDU with immediate data.
 	maxTransferSize = 256 << 10
-	// maxZeroingSize is below the 65,535 sectors to which Linux LIO limits WRITE SAME.
-	maxZeroingSize = 16 << 20
+	// MaxZeroingSize is the 4,096 sectors to which Linux LIO limits WRITE SAME on a file.
+	MaxZeroingSize = 2 << 20
 )
 
 var zeroSector [base.SectorSize]byte
@@ -95,7 +95,7 @@ func (l *CommandList) AddZeroing(extents Map, fileRange base.FileRange) []*Comma
 	first := l.count
 	for extent := range extents.Clip(fileRange) {
 		for HasData(extent) && !extent.Range.IsEmpty() {
-			command, _ := l.addPrefix(&extent, maxZeroingSize, scsi.NewWriteZeroes)
+			command, _ := l.addPrefix(&extent, MaxZeroingSize, scsi.NewWriteZeroes)
 			command.Output = zeroSector[:]
 		}
 	}

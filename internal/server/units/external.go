@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -36,7 +37,7 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 	unit.Name = name
 	session, err := m.config.logIn(ctx, m.leader.Term(), unit, fenceInitiatorName)
 	if err != nil {
-		return fmt.Errorf("cannot log in to %s as %s: %w", unit.TargetName, fenceInitiatorName, err)
+		return fmt.Errorf("initiator %s: %w", fenceInitiatorName, err)
 	}
 	defer session.Close()
 	if err := m.probeUnit(ctx, session, &unit, overwrite); err != nil {
@@ -141,7 +142,7 @@ func checkUnused(ctx context.Context, session *initiator.Session, deviceSize uin
 	return nil
 }
 
-// tryFencing fences a second session and zeroes a sector. It leaves no registration behind.
+// tryFencing fences a second session and zeroes the first blocks. It leaves no registration behind.
 func (m *Manager) tryFencing(ctx context.Context, session *initiator.Session, unit metadata.Unit) (err error) {
 	key := base.LeaderKey(m.leader.Term())
 	victim, err := m.config.logIn(ctx, m.leader.Term(), unit, dataInitiatorName)
@@ -160,16 +161,15 @@ func (m *Manager) tryFencing(ctx context.Context, session *initiator.Session, un
 	if err := session.PreemptAndAbort(ctx, key, probeKey); err != nil {
 		return fmt.Errorf("it does not support PREEMPT AND ABORT: %w", err)
 	}
-	address := base.DeviceOffset(unit.Size).LBA()
-	write := initiator.Command{CDB: scsi.NewWrite(address, 1), Output: slices.Repeat([]byte{0xff}, base.SectorSize)}
+	write := initiator.Command{CDB: scsi.NewWrite(0, 1), Output: slices.Repeat([]byte{0xff}, base.SectorSize)}
 	if err := victim.ExecuteRetrying(ctx, &write); !scsi.HasStatus(err, scsi.StatusReservationConflict) {
 		return errors.Join(errors.New("it gave no RESERVATION CONFLICT to a preempted writer"), err)
 	}
-	zeroing := initiator.Command{CDB: scsi.NewWriteZeroes(address, 1), Output: make([]byte, base.SectorSize)}
+	zeroing := initiator.Command{CDB: scsi.NewWriteZeroes(0, extentio.MaxZeroingSize/base.SectorSize), Output: make([]byte, base.SectorSize)}
 	if err := cmp.Or(session.ExecuteRetrying(ctx, &write), session.ExecuteRetrying(ctx, &zeroing)); err != nil {
-		return fmt.Errorf("it does not support WRITE SAME with UNMAP (on Linux LIO, set emulate_tpws=1): %w", err)
+		return fmt.Errorf("it does not support WRITE SAME with UNMAP of 2 MiB (on Linux LIO, set emulate_tpws=1): %w", err)
 	}
-	sector, err := session.Query(ctx, scsi.NewRead(address, 1), base.SectorSize, base.SectorSize)
+	sector, err := session.Query(ctx, scsi.NewRead(0, 1), base.SectorSize, base.SectorSize)
 	if err == nil && slices.Max(sector) != 0 {
 		return errors.New("a sector does not read as zeros after WRITE SAME with UNMAP")
 	}

@@ -14,7 +14,7 @@ const (
 	// zeroedReserve is the allocatable space that a unit keeps ahead of demand.
 	zeroedReserve = 4 << 30
 	// maxZeroingBytes bounds one batch, so that mediated I/O never queues behind much of it.
-	maxZeroingBytes = 2 << 30
+	maxZeroingBytes = 1 << 30
 	// releaseInterval is how long freed space collects into a batch while the reserve is full.
 	releaseInterval = time.Second
 )

@@ -1,0 +1,146 @@
+package companiond_test
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/server/companiond"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// idleHandler holds no key and ignores recalls.
+type idleHandler struct{}
+
+func (idleHandler) RecallLayout(nfsclient.Recall)                     {}
+func (idleHandler) DescribeKey() (base.Key, []companion.FlushWitness) { return 0, nil }
+func (idleHandler) RevokeKey(base.Key, error)                         {}
+
+type host struct {
+	*nfsclient.Session
+	key base.Key
+}
+
+func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
+	connection, err := nfsclient.Dial(t.Context(), nfsclient.Config{
+		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(name), Dial: new(net.Dialer).DialContext,
+		Owner: name, Handler: idleHandler{}, Logger: slog.New(slog.DiscardHandler),
+	})
+	requireError(t, err, nil)
+	t.Cleanup(connection.Close)
+	session, err := connection.GetSession(t.Context())
+	requireError(t, err, nil)
+	key, err := session.Companion.IssueKey(t.Context(), session.ClientID)
+	requireError(t, err, nil)
+	return host{session, key}
+}
+
+func (h host) createFile(t *testing.T, name string, isShared bool) base.FileID {
+	requireError(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared), nil)
+	attributes, err := h.Lookup(t.Context(), metadata.RootID, name)
+	requireError(t, err, nil)
+	return attributes.File
+}
+
+func (h host) attachImage(t *testing.T, image base.FileID) (base.AttachmentID, bool, error) {
+	_, err := h.Open(t.Context(), image, "guest", false)
+	requireError(t, err, nil)
+	return h.Companion.AttachImage(t.Context(), h.ClientID, image, []byte("guest"))
+}
+
+func requireError(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+func TestProgram(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ServerCount: 1}), t.Context()
+
+	t.Run("a host cannot act as another", func(t *testing.T) {
+		owner, other := dialHost(t, cluster, "owner"), dialHost(t, cluster, "other")
+		requireError(t, other.Companion.RetireKey(ctx, owner.ClientID, owner.key), companion.ERR_ACCESS)
+		requireError(t, other.Companion.RetireKey(ctx, other.ClientID, owner.key), nil)
+		requireError(t, owner.Companion.ConfirmKey(ctx, owner.ClientID, owner.key), nil)
+		_, err := other.Companion.GetUnits(ctx, other.ClientID, owner.key, 1)
+		requireError(t, err, companion.ERR_KEY_REVOKED)
+		requireError(t, other.Companion.SendHeartbeat(ctx, 1<<40, 0, nil), companion.ERR_STALE_CLIENT)
+
+		ownerLogins, ownerErr := owner.Companion.GetUnits(ctx, owner.ClientID, owner.key, 1)
+		otherLogins, otherErr := other.Companion.GetUnits(ctx, other.ClientID, other.key, 1)
+		if requireError(t, errors.Join(ownerErr, otherErr), nil); string(ownerLogins[0].ChapSecret) == string(otherLogins[0].ChapSecret) {
+			t.Fatal("two hosts share a CHAP secret")
+		}
+	})
+
+	t.Run("a retired key is replaced once", func(t *testing.T) {
+		h := dialHost(t, cluster, "retiring")
+		requireError(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil)
+		requireError(t, h.Companion.ConfirmKey(ctx, h.ClientID, h.key), companion.ERR_KEY_REVOKED)
+		requireError(t, h.Companion.SendHeartbeat(ctx, h.ClientID, h.key, nil), companion.ERR_KEY_REVOKED)
+		first, firstErr := h.Companion.IssueKey(ctx, h.ClientID)
+		requireError(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil) // A late duplicate.
+		second, secondErr := h.Companion.IssueKey(ctx, h.ClientID)
+		if requireError(t, errors.Join(firstErr, secondErr), nil); first <= h.key || second != first {
+			t.Fatalf("key %v was followed by %v and %v, expected one higher key twice", h.key, first, second)
+		}
+	})
+
+	t.Run("an older attachment stays barred until it is detached", func(t *testing.T) {
+		source, destination := dialHost(t, cluster, "source"), dialHost(t, cluster, "destination")
+		image := source.createFile(t, "image", false)
+		older, _, olderErr := source.attachImage(t, image)
+		newer, _, newerErr := destination.attachImage(t, image)
+		requireError(t, errors.Join(olderErr, newerErr, destination.Companion.TakeImage(ctx, destination.ClientID, 0, image, newer)), nil)
+		if resumed, isWriter, err := destination.attachImage(t, image); resumed != newer || !isWriter || err != nil {
+			t.Fatalf("resuming attachment %d gave %d, writer %t, error %v", newer, resumed, isWriter, err)
+		}
+		requireError(t, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, older), companion.ERR_BARRED)
+		_, _, err := source.attachImage(t, image)
+		requireError(t, err, companion.ERR_BARRED)
+		requireError(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), nil)
+		newest, _, err := source.attachImage(t, image)
+		requireError(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)), nil)
+	})
+
+	t.Run("bad requests get their status", func(t *testing.T) {
+		h := dialHost(t, cluster, "mistaken")
+		file := h.createFile(t, "shared", true)
+		requireError(t, h.Companion.CreateImage(ctx, h.ClientID, "shared", 1, false), companion.ERR_EXISTS)
+		requireError(t, h.Companion.CreateImage(ctx, h.ClientID, "a/b", 1, false), companion.ERR_INVALID)
+		_, _, err := h.attachImage(t, file)
+		requireError(t, err, companion.ERR_NOT_IMAGE)
+		requireError(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.FileRange{End: 1}), companion.ERR_RANGE_LOST)
+		requireError(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.WholeFile()), companion.ERR_INVALID)
+		requireError(t, h.Companion.TakeImage(ctx, h.ClientID, h.key, 1<<40, 1), companion.ERR_NOT_FOUND)
+		_, err = h.Companion.GetUnits(ctx, h.ClientID, h.key, 99)
+		requireError(t, err, companion.ERR_NOT_FOUND)
+	})
+}
+
+type follower struct{}
+
+func (follower) GetCoordinator() *coordinator.Coordinator { return nil }
+func (follower) GetLeaderAddress() string                 { return "" }
+
+func FuzzProgram(f *testing.F) {
+	for procedure := range uint32(13) {
+		f.Add(procedure, make([]byte, 40))
+		f.Add(procedure, []byte{0xff})
+	}
+	program := companiond.NewProgram(follower{}, "host")
+	f.Fuzz(func(t *testing.T, procedure uint32, arguments []byte) {
+		_, err := program.Handle(t.Context(), &oncrpc.Request{Procedure: procedure, Arguments: arguments})
+		if err != nil && !errors.Is(err, oncrpc.ErrGarbageArguments) && !errors.Is(err, oncrpc.ErrProcedureUnavailable) {
+			t.Fatalf("procedure %d failed with %v", procedure, err)
+		}
+	})
+}
