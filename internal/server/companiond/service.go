@@ -144,7 +144,7 @@ func (c caller) appendLogin(ctx context.Context, logins *[]companion.UnitLogin, 
 	if err != nil {
 		return err
 	}
-	login := c.Units.GetUnitLogin(unit, host)
+	login := c.Units.GetUnitLogin(unit, host, c.client.Key)
 	*logins = append(*logins, companion.UnitLogin{
 		Unit: uint32(id), InitiatorName: login.InitiatorName, TargetName: login.TargetName, Portals: login.Portals, Lun: uint32(login.LUN),
 		ChapName: login.CHAP.Name, ChapSecret: []byte(login.CHAP.Secret), FlushCounter: uint64(login.FlushCounter),

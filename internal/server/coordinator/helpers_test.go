@@ -16,7 +16,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
-	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pki"
@@ -293,8 +292,7 @@ func (h *host) register(extent base.Extent) (writeDirect func(value byte) error)
 	unit, err := h.GetDevice(h.t.Context(), h.Client, base.NewDeviceID(extent.Unit, h.key))
 	h.check(err)
 	record, _ := h.Clone().GetHost(h.name)
-	login := h.Units.GetUnitLogin(unit, record)
-	login.ISID = iscsi.NewISID(h.key)
+	login := h.Units.GetUnitLogin(unit, record, h.key)
 	session, err := initiator.Login(h.t.Context(), login)
 	h.check(err)
 	h.t.Cleanup(session.Close)

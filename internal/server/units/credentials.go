@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -40,17 +42,21 @@ func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret("host", host.Name, host.SecretGeneration)}
 }
 
-// GetUnitLogin returns the parameters, except the ISID, with which host logs in to unit.
-func (m *Manager) GetUnitLogin(unit metadata.Unit, host metadata.Host) initiator.Config {
-	return newLoginConfig(unit, m.GetHostLogin(host))
+// GetUnitLogin returns the parameters with which host logs in to unit in order to use key.
+func (m *Manager) GetUnitLogin(unit metadata.Unit, host metadata.Host, key base.Key) initiator.Config {
+	return newLoginConfig(unit, m.GetHostLogin(host), key)
 }
 
-func newLoginConfig(unit metadata.Unit, identity control.Initiator) initiator.Config {
+func newLoginConfig(unit metadata.Unit, identity control.Initiator, key base.Key) initiator.Config {
 	login := initiator.Config{
-		InitiatorName: identity.Name, TargetName: unit.TargetName, Portals: unit.ListPortals(), LUN: uint16(unit.LUN),
+		InitiatorName: identity.Name, ISID: iscsi.NewISID(key), TargetName: unit.TargetName, Portals: unit.ListPortals(), LUN: uint16(unit.LUN),
 		CHAP: initiator.CHAP{Name: identity.Name, Secret: identity.CHAPSecret}, FlushCounter: unit.FlushCounter,
 	}
 	if unit.ThirdParty {
+		// Linux LIO admits I/O by initiator name, whatever the ISID. Under one name,
+		// registering a new key would revive the sessions of a preempted one. The unit
+		// id keeps the sessions to two logical units of one target apart.
+		login.InitiatorName += fmt.Sprintf(".k%x.u%d", uint64(key), unit.ID)
 		login.CHAP = initiator.CHAP{Name: unit.CHAPUser, Secret: unit.CHAPSecret}
 	}
 	return login

@@ -21,8 +21,6 @@ import (
 const (
 	// probeKey is the victim of the trial fence. No host is ever issued a key this high.
 	probeKey base.Key = 1 << 62
-	// probeTerm selects an ISID of no leader, so that a trial login ends no session of a unit in use.
-	probeTerm base.Term = 0
 	// The search for existing data reads sampleCount windows, the first and the last of the device among them.
 	sampleCount, sampleSize = 65, 256 << 10
 )
@@ -37,9 +35,9 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 		return err
 	}
 	unit.Name = name
-	session, err := m.config.logIn(ctx, probeTerm, unit, fenceInitiatorName)
+	session, err := m.config.logIn(ctx, m.leader.Term(), unit, fenceInitiatorName)
 	if err != nil {
-		return fmt.Errorf("initiator %s: %w", fenceInitiatorName, err)
+		return fmt.Errorf("the target must accept every initiator name that starts with %s: %w", initiatorPrefix, err)
 	}
 	defer session.Close()
 	if err := m.probeUnit(ctx, session, &unit, overwrite); err != nil {
@@ -147,9 +145,9 @@ func checkUnused(ctx context.Context, session *initiator.Session, deviceSize uin
 // tryFencing fences a second session and zeroes the first blocks. It leaves no registration behind.
 func (m *Manager) tryFencing(ctx context.Context, session *initiator.Session, unit metadata.Unit) (err error) {
 	key := base.LeaderKey(m.leader.Term())
-	victim, err := m.config.logIn(ctx, probeTerm, unit, dataInitiatorName)
+	victim, err := m.config.logIn(ctx, m.leader.Term(), unit, dataInitiatorName)
 	if err != nil {
-		return fmt.Errorf("cannot log in as %s: %w", dataInitiatorName, err)
+		return err
 	}
 	defer victim.Close()
 	clearKeys := func() error { return session.ReserveOut(ctx, scsi.Clear, 0, key, 0) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/fence"
@@ -15,8 +14,8 @@ import (
 
 // logIn opens a session to the primary of unit under one of the servers' initiator names.
 func (c Config) logIn(ctx context.Context, term base.Term, unit metadata.Unit, initiatorName string) (*initiator.Session, error) {
-	login := newLoginConfig(unit, c.newServerInitiator(initiatorName))
-	login.Portals, login.ISID, login.Dial = login.Portals[:1], iscsi.NewISID(base.LeaderKey(term)), c.Dial
+	login := newLoginConfig(unit, c.newServerInitiator(initiatorName), base.LeaderKey(term))
+	login.Portals, login.Dial = login.Portals[:1], c.Dial
 	login.SilenceTimeout = requestTimeout
 	if len(unit.Replicas) > 1 {
 		login.SilenceTimeout = failureTimeout

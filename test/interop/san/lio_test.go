@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fencefs/fencefs/client"
@@ -74,34 +76,50 @@ func TestLIOServesAsAUnit(t *testing.T) {
 	cluster.CreateImage("image", 64*config.MiB)
 
 	// The holder is cut off with a write on its way to the target, and an agent takes the image.
-	var gate netfault.Gate
+	var serverGate, staleGate netfault.Gate
+	var unitGate atomic.Pointer[netfault.Gate]
+	unitGate.Store(&staleGate)
 	holder, err := client.Dial(t.Context(), client.Config{
-		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig("holder"),
-		DialServer: gate.DialContext, DialUnit: gate.DialContext, HoldTimeout: -1,
+		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig("holder"), HoldTimeout: -1, DialServer: serverGate.DialContext,
+		DialUnit: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return unitGate.Load().DialContext(ctx, network, address)
+		},
 	})
 	requireSuccess(t, err)
-	t.Cleanup(func() { _ = holder.Close(t.Context()) }) // Its file has failed.
-	file, err := holder.Open(t.Context(), "image", client.OpenOptions{})
-	requireSuccess(t, err)
-	_, err = file.WriteAt(bytes.Repeat([]byte{1}, 8192), 0)
-	requireSuccess(t, errors.Join(err, file.Sync(t.Context())))
-	if holder.Statistics().DirectWriteBytes == 0 {
-		t.Fatal("the holder did not write directly")
-	}
-	gate.Hold()
+	t.Cleanup(func() { _ = holder.Close(t.Context()) }) // One of its files has failed.
+	file := openAndWrite(t, holder, "image")
+	serverGate.Hold()
+	staleGate.Hold()
 	_, err = file.WriteAt(bytes.Repeat([]byte{2}, 8192), 0)
 	requireSuccess(t, err)
 	runQEMUIO(t, cluster, "write -P 3 0 4k", "flush")
 
-	gate.Release()
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
-	if err := file.Sync(ctx); !errors.Is(err, client.ErrOwnershipLost) {
+	// The write arrives only after the holder has registered a new key on the target.
+	unitGate.Store(nil)
+	serverGate.Release()
+	if err := file.Sync(t.Context()); !errors.Is(err, client.ErrOwnershipLost) {
 		t.Fatalf("the fenced holder's Sync returned %v, expected ErrOwnershipLost", err)
 	}
+	cluster.CreateImage("other", 64*config.MiB)
+	openAndWrite(t, holder, "other")
+	staleGate.Release()
+
 	cluster.GetLeader().Kill()
-	runQEMUIO(t, cluster, "write -P 4 32M 4k", "read -P 3 0 4k", "read -P 1 4k 4k", "read -P 0 8k 4M")
+	runQEMUIO(t, cluster, "write -P 4 32M 4k", "read -v 0 16", "read -P 3 0 4k", "read -P 1 4k 4k", "read -P 0 8k 4M")
 	cluster.RunCLI("check")
+}
+
+// openAndWrite saves 8 KiB of ones at the start of an image, on the direct path.
+func openAndWrite(t *testing.T, host *client.Client, name string) *client.File {
+	t.Helper()
+	file, err := host.Open(t.Context(), name, client.OpenOptions{})
+	requireSuccess(t, err)
+	_, err = file.WriteAt(bytes.Repeat([]byte{1}, 8192), 0)
+	requireSuccess(t, errors.Join(err, file.Sync(t.Context())))
+	if byteCount := host.Statistics().MediatedWriteBytes; byteCount != 0 {
+		t.Fatalf("%d bytes went through the server", byteCount)
+	}
+	return file
 }
 
 func runQEMUIO(t *testing.T, cluster *testcluster.Cluster, commands ...string) {
