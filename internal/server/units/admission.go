@@ -17,7 +17,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 	var reconciledHostsVersion uint64
 	hasReconciled := false
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
-		status, _ := r.getStatus()
+		status := r.getStatus()
 		hostsVersion := l.hostsVersion.Load()
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):

@@ -21,12 +21,19 @@ type replica struct {
 	// read of the state that it carries, so an older state never follows a newer one.
 	requestMutex sync.Mutex
 
-	mutex      sync.Mutex
-	status     *control.Status // The latest, or nil before the first.
-	answerTime time.Time       // When status arrived, or when polling began.
+	mutex sync.Mutex
+	observation
+	answerTime time.Time // When status arrived, or when polling began.
 	// witnessDeadline is when the hosts have reported what they last saw of the process.
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
+}
+
+// observation is the latest status of a process.
+type observation struct {
+	status *control.Status // nil before the first, and for a silent process.
+	// status was read after requestTime. The process last restarted before restartTime.
+	requestTime, restartTime time.Time
 }
 
 func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
@@ -82,21 +89,30 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 		previous.IsServing != status.IsServing || previous.Mirror.State != status.Mirror.State {
 		defer r.link.leader.NotifyChange()
 	}
-	r.status, r.answerTime = &status, time.Now()
+	if r.answerTime = time.Now(); status.ReconciledTerm == 0 && (r.status == nil || r.status.ReconciledTerm != 0) {
+		r.restartTime = r.answerTime
+	}
+	r.status, r.requestTime = &status, requestTime
 	if status.IsServing {
 		r.witnessDeadline = r.answerTime.Add(r.link.config.WitnessTime)
 	}
 }
 
-// getStatus returns the latest status, or nil if the process is silent. isKnown
-// is false while it has neither answered nor had failureTimeout to do so.
-func (r *replica) getStatus() (status *control.Status, isKnown bool) {
+// observe returns the latest observation. isKnown is false while the process has
+// neither answered nor had failureTimeout to do so.
+func (r *replica) observe() (latest observation, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.answerTime) > failureTimeout {
-		return nil, true
+		return observation{}, true
 	}
-	return r.status, r.status != nil
+	return r.observation, r.status != nil
+}
+
+// getStatus returns the latest status, or nil if the process is silent.
+func (r *replica) getStatus() *control.Status {
+	latest, _ := r.observe()
+	return latest.status
 }
 
 // findServingPrimary returns the primary of unit if it answers, serves, and is reconciled by this leader.
@@ -105,7 +121,7 @@ func (l *link) findServingPrimary(unit metadata.Unit) *replica {
 	if !found {
 		return nil
 	}
-	if status, _ := r.getStatus(); status == nil || !status.IsServing || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch) {
+	if status := r.getStatus(); status == nil || !status.IsServing || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch) {
 		return nil
 	}
 	return r
@@ -127,15 +143,18 @@ func (m *Manager) GetReplicaStatus(id base.UnitID, name string) *control.Status 
 	return nil
 }
 
-// listStatuses returns the result of getStatus for all replicas of unit, by index.
+// listStatuses returns the statuses of the replicas of unit, by index, and whether they suffice for a decision.
 func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasPerUnit]*control.Status, areKnown bool) {
+	var observations [metadata.MaxReplicasPerUnit]observation
 	areKnown = true
 	for index, address := range unit.Replicas {
 		r, isKnown := l.replicas.find(address)
 		if isKnown {
-			statuses[index], isKnown = r.getStatus()
+			observations[index], isKnown = r.observe()
 		}
-		areKnown = areKnown && isKnown
+		statuses[index], areKnown = observations[index].status, areKnown && isKnown
 	}
-	return statuses, areKnown
+	// A status from before the primary's restart can miss flushes that the primary's disk has lost.
+	primary, secondary := observations[unit.Mirror.PrimaryIndex], observations[1-unit.Mirror.PrimaryIndex]
+	return statuses, areKnown && (secondary.status == nil || secondary.requestTime.After(primary.restartTime))
 }
