@@ -34,7 +34,8 @@ type logStore struct {
 	index   *blockTable[location]
 	writer  fileWriter
 	regionLocks
-	cleaner cleaner // Used only by runMaintenance.
+	diskReads chan struct{} // A semaphore.
+	cleaner   cleaner       // Used only by runMaintenance.
 
 	// stopMaintenance returns once runMaintenance has.
 	stopMaintenance     func()
@@ -81,7 +82,7 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 	}
 	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
-	s.cachedBlocks = map[blockNumber]cachedBlock{}
+	s.cachedBlocks, s.diskReads = map[blockNumber]cachedBlock{}, make(chan struct{}, maxDiskReads)
 	if err = index.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
 		err = s.allocateRecords()
 	}

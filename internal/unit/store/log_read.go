@@ -17,6 +17,8 @@ const (
 	maxReadGap = 3
 	// maxParallelReads bounds the disk reads of one fragmented request.
 	maxParallelReads = 16
+	// maxDiskReads bounds those of the store. Each occupies a thread and a buffer.
+	maxDiskReads = 128
 )
 
 // readBufferPools holds aligned buffers of 1, 2, 4, ... blocks.
@@ -55,6 +57,8 @@ func (s *logStore) readStoredBlocks(blocks []storedBlock) error {
 }
 
 func (s *logStore) readRun(run []storedBlock) error {
+	s.diskReads <- struct{}{}
+	defer func() { <-s.diskReads }()
 	start := run[0].source.slot()
 	lastIndex := uint(run[len(run)-1].source.slot() - start)
 	pool := &readBufferPools[bits.Len(lastIndex)]
