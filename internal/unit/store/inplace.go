@@ -82,9 +82,12 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 
 func (s *inPlaceStore) commitFlush(counter base.FlushCounter) error {
 	s.syncCount.Add(1)
+	if err := s.data.sync(); err != nil { // The counter must not reach the disk first.
+		return err
+	}
 	return s.checksums.accessMapping(func() error {
 		s.checksums.header.counter.Store(uint64(counter))
-		return s.syncFiles()
+		return s.checksums.file.sync()
 	})
 }
 
