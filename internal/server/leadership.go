@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -86,8 +87,8 @@ func (s *server) resign() {
 // GetCoordinator returns nil unless this server leads.
 func (s *server) GetCoordinator() *coordinator.Coordinator { return s.coordinator.Load() }
 
-// GetLeaderAddress returns the leader's NFS address, or "" if there is none.
-func (s *server) GetLeaderAddress() string { return s.raft.Status().Leader.NFSAddress }
+// GetRaftStatus returns this server's view of the leader and the members.
+func (s *server) GetRaftStatus() replication.Status { return s.raft.Status() }
 
 func (s *server) getRemoteLeaderAddress() string {
 	if leader := s.raft.Status().Leader; leader.Name != s.settings.Name {

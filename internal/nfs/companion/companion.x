@@ -2,6 +2,7 @@ package "github.com/fencefs/fencefs/internal/nfs/companion";
 
 const MAX_NAME_LENGTH = 255;
 const MAX_OWNER_LENGTH = 1024;
+const MAX_SERVER_COUNT = 64;
 const MAX_PORTAL_COUNT = 8;
 const MAX_UNIT_COUNT = 1024;
 
@@ -37,6 +38,8 @@ enum status {
     ERR_NO_SPACE = 14
 };
 
+typedef string address<MAX_NAME_LENGTH>;
+
 struct status_result {
     status status;
 };
@@ -44,7 +47,9 @@ struct status_result {
 struct leader_result {
     bool is_leader;
     /* Empty while the server knows no leader. */
-    string leader_address<MAX_NAME_LENGTH>;
+    address leader_address;
+    /* Every server, so that a client can follow a change of the membership. */
+    address server_addresses<MAX_SERVER_COUNT>;
 };
 
 struct client_arguments {
@@ -81,13 +86,11 @@ struct units_arguments {
     unsigned int unit;
 };
 
-typedef string portal<MAX_NAME_LENGTH>;
-
 struct unit_login {
     unsigned int unit;
     string initiator_name<MAX_NAME_LENGTH>;
     string target_name<MAX_NAME_LENGTH>;
-    portal portals<MAX_PORTAL_COUNT>;
+    address portals<MAX_PORTAL_COUNT>;
     unsigned int lun;
     /* Both empty if the target needs no authentication. */
     string chap_name<MAX_NAME_LENGTH>;

@@ -13,6 +13,8 @@ const MAX_NAME_LENGTH = 255
 
 const MAX_OWNER_LENGTH = 1024
 
+const MAX_SERVER_COUNT = 64
+
 const MAX_PORTAL_COUNT = 8
 
 const MAX_UNIT_COUNT = 1024
@@ -95,6 +97,37 @@ var Status_name = map[Status]string{
 	0:  "OK",
 }
 
+// Type definition "address".
+
+type Address = string
+
+func ReadAddress(r io.Reader) (m string, nTotal int64, err error) {
+	var nField int64
+	m, nField, err = runtime.ReadASCIIString(r, 255)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+func WriteAddress(w io.Writer, m string) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteASCIIString(w, 255, m)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+func GetAddressEncodedSizeBytes(m string) (nTotal int) {
+	nTotal += (len(m) + 7) &^ 3
+	return
+}
+
 // Type definition "status_result".
 
 type StatusResult struct {
@@ -136,8 +169,9 @@ const StatusResultEncodedSizeBytes = 4
 // Type definition "leader_result".
 
 type LeaderResult struct {
-	IsLeader      bool
-	LeaderAddress string
+	IsLeader        bool
+	LeaderAddress   string
+	ServerAddresses []string
 }
 
 func (m *LeaderResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -159,6 +193,32 @@ func (m *LeaderResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		nTotal += nField
 		if err != nil {
 			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ServerAddresses
+		var m []string
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 64 {
+			err = fmt.Errorf("size of %d elements exceeds leader_result.server_addresses's maximum of 64 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			mParent := &m
+			var m string
+			m, nField, err = runtime.ReadASCIIString(r, 255)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+			*mParent = append(*mParent, m)
 		}
 		*mSave = m
 	}
@@ -184,6 +244,25 @@ func (m *LeaderResult) WriteTo(w io.Writer) (nTotal int64, err error) {
 			goto done
 		}
 	}
+	{
+		m := m.ServerAddresses
+		if uint(len(m)) > 64 {
+			err = fmt.Errorf("size of %d elements exceeds leader_result.server_addresses's maximum of 64 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = runtime.WriteASCIIString(w, 255, m)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
 done:
 	return
 }
@@ -193,6 +272,13 @@ func (m *LeaderResult) GetEncodedSizeBytes() (nTotal int) {
 	{
 		m := m.LeaderAddress
 		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.ServerAddresses
+		nTotal += 4
+		for _, m := range m {
+			nTotal += (len(m) + 7) &^ 3
+		}
 	}
 	return
 }
@@ -591,37 +677,6 @@ done:
 }
 
 const UnitsArgumentsEncodedSizeBytes = 20
-
-// Type definition "portal".
-
-type Portal = string
-
-func ReadPortal(r io.Reader) (m string, nTotal int64, err error) {
-	var nField int64
-	m, nField, err = runtime.ReadASCIIString(r, 255)
-	nTotal += nField
-	if err != nil {
-		goto done
-	}
-done:
-	return
-}
-
-func WritePortal(w io.Writer, m string) (nTotal int64, err error) {
-	var nField int64
-	nField, err = runtime.WriteASCIIString(w, 255, m)
-	nTotal += nField
-	if err != nil {
-		goto done
-	}
-done:
-	return
-}
-
-func GetPortalEncodedSizeBytes(m string) (nTotal int) {
-	nTotal += (len(m) + 7) &^ 3
-	return
-}
 
 // Type definition "unit_login".
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -19,8 +20,8 @@ import (
 type Leadership interface {
 	// GetCoordinator returns nil unless this server leads.
 	GetCoordinator() *coordinator.Coordinator
-	// GetLeaderAddress returns the leader's NFS address, or "" if there is none.
-	GetLeaderAddress() string
+	// GetRaftStatus returns this server's view of the leader and the members.
+	GetRaftStatus() replication.Status
 }
 
 // NewProgram returns the program for one connection, whose peer is the authenticated host.

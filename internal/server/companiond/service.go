@@ -63,7 +63,12 @@ func (c caller) checkKey(key uint64) error {
 func (s *service) CompanionV1Ping(context.Context) error { return nil }
 
 func (s *service) CompanionV1GetLeader(context.Context) (*companion.LeaderResult, error) {
-	return &companion.LeaderResult{IsLeader: s.leadership.GetCoordinator() != nil, LeaderAddress: s.leadership.GetLeaderAddress()}, nil
+	status := s.leadership.GetRaftStatus()
+	result := &companion.LeaderResult{IsLeader: s.leadership.GetCoordinator() != nil, LeaderAddress: status.Leader.NFSAddress}
+	for _, member := range status.Members {
+		result.ServerAddresses = append(result.ServerAddresses, member.NFSAddress)
+	}
+	return result, nil
 }
 
 func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.HeartbeatArguments) (*companion.StatusResult, error) {

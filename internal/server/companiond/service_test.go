@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/companiond"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -129,7 +130,7 @@ func TestProgram(t *testing.T) {
 type follower struct{}
 
 func (follower) GetCoordinator() *coordinator.Coordinator { return nil }
-func (follower) GetLeaderAddress() string                 { return "" }
+func (follower) GetRaftStatus() replication.Status        { return replication.Status{} }
 
 func FuzzProgram(f *testing.F) {
 	for procedure := range uint32(13) {
