@@ -10,9 +10,6 @@ import (
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
-// maxFlushingBatchCount is the pipeline depth beyond which a file's syncs share one flush.
-const maxFlushingBatchCount = 2
-
 // batch is the records between two flushes. Batches are pipelined, and retire
 // strictly in order: a batch is durable once all its commands have returned
 // GOOD, its layout update is committed, and every earlier batch is durable.
@@ -61,21 +58,10 @@ func popLast[T any](list *[]*T) (last *T) {
 }
 
 func (n *inode) startSync(request *Request) {
-	switch {
-	case n.flushedEnd < n.log.End():
-		n.openBatch.syncs.push(request)
-		n.flushForSyncs()
-	case len(n.flushingBatches) > 0:
-		n.flushingBatches[len(n.flushingBatches)-1].syncs.push(request)
-	default:
+	if n.flush(); len(n.flushingBatches) == 0 {
 		n.complete(request, nil)
-	}
-}
-
-// flushForSyncs flushes the open batch if a sync waits for it and the pipeline has room.
-func (n *inode) flushForSyncs() {
-	if !n.openBatch.syncs.isEmpty() && len(n.flushingBatches) < maxFlushingBatchCount {
-		n.flush()
+	} else {
+		n.flushingBatches[len(n.flushingBatches)-1].syncs.push(request)
 	}
 }
 
@@ -161,7 +147,6 @@ func (b *batch) countCompletionAndUnlock() {
 			n.startCommit(oldest)
 		}
 	}
-	n.flushForSyncs()
 	n.advanceAndUnlock()
 }
 
