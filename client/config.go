@@ -26,7 +26,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // Config describes how a Client reaches its cluster. Only Servers and TLS are required.
 type Config struct {
-	// Servers lists the NFS addresses (host:port) of the servers.
+	// Servers lists the NFS addresses (host:port) of the servers. The client learns of later membership changes.
 	Servers []string
 	// TLS holds the host's certificate and the cluster's CA. LoadTLSConfig returns it.
 	TLS *tls.Config

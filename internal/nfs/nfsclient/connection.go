@@ -50,6 +50,7 @@ type Connection struct {
 	lifetime    context.Context
 	cancel      context.CancelCauseFunc
 	monitorDone chan struct{}
+	servers     serverList
 	session     atomic.Pointer[Session] // The newest session, or nil.
 
 	mutex       sync.Mutex
@@ -60,6 +61,7 @@ type Connection struct {
 // Dial connects to the leader, and waits for one to be elected until ctx ends.
 func Dial(ctx context.Context, config Config) (*Connection, error) {
 	c := &Connection{config: config, monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
+	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1)}
 	var err error
 	if c.leader, err = c.findLeader(ctx); err != nil {
 		return nil, err
@@ -178,7 +180,7 @@ func (c *Connection) sendHeartbeat(transport *oncrpc.Conn) error {
 	server := newCompanionClient(transport.Call)
 	session := c.session.Load()
 	if session == nil || session.IsExpired() {
-		return checkLeadership(c.lifetime, server)
+		return c.checkLeadership(c.lifetime, server)
 	}
 	if err := session.bindTransport(c.lifetime, transport); err != nil {
 		return err
@@ -192,6 +194,8 @@ func (c *Connection) sendHeartbeat(transport *oncrpc.Conn) error {
 		c.config.Handler.RevokeKey(key, err)
 	case errors.Is(err, companion.ERR_NOT_LEADER), errors.Is(err, oncrpc.ErrClosed):
 		return err
+	case c.servers.needsRefresh():
+		return c.checkLeadership(c.lifetime, server)
 	}
 	return nil
 }

@@ -20,25 +20,41 @@ const (
 	probeInterval = 50 * time.Millisecond
 )
 
-// findLeader polls all servers at once and returns a transport to the first
-// that leads. It fails when ctx ends, or when every server refuses the TLS handshake.
+// searchResult is how the polling of one server ended.
+type searchResult struct {
+	address   string
+	transport *oncrpc.Conn
+	err       error
+}
+
+// findLeader polls all servers at once, including those that it learns of meanwhile, and
+// returns a transport to the first that leads. It fails when ctx ends, or when
+// the TLS handshake fails with every server.
 func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err error) {
-	type result struct {
-		address   string
-		transport *oncrpc.Conn
-		err       error
-	}
 	searching, stopSearching := context.WithCancel(ctx)
 	defer stopSearching()
-	results := make(chan result)
-	for _, address := range c.config.Servers {
-		go func() {
-			transport, err := c.waitForLeadership(searching, address)
-			results <- result{address, transport, err}
-		}()
-	}
-	for range c.config.Servers {
-		switch result := <-results; {
+	results, isPolled := make(chan searchResult), map[string]bool{}
+	for resultCount := 0; ; {
+		for _, address := range c.servers.list() {
+			if !isPolled[address] && leader == nil {
+				isPolled[address] = true
+				go func() {
+					transport, err := c.waitForLeadership(searching, address)
+					results <- searchResult{address, transport, err}
+				}()
+			}
+		}
+		if resultCount == len(isPolled) {
+			break
+		}
+		var result searchResult
+		select {
+		case <-c.servers.changed:
+			continue
+		case result = <-results:
+			resultCount++
+		}
+		switch {
 		case result.err != nil:
 			err = errors.Join(err, fmt.Errorf("server %s: %w", result.address, result.err))
 		case leader == nil:
@@ -89,15 +105,18 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
 		})
 	}
-	return transport, checkLeadership(ctx, newCompanionClient(transport.Call))
+	return transport, c.checkLeadership(ctx, newCompanionClient(transport.Call))
 }
 
-func checkLeadership(ctx context.Context, server companion.Client) error {
+func (c *Connection) checkLeadership(ctx context.Context, server companion.Client) error {
 	result, err := server.GetLeader(ctx)
-	if err == nil && !result.IsLeader {
+	if err != nil {
+		return err
+	}
+	if c.servers.learn(result); !result.IsLeader {
 		return companion.ERR_NOT_LEADER
 	}
-	return err
+	return nil
 }
 
 // isCertificateError reports whether either side refused the other's certificate.

@@ -1,0 +1,51 @@
+package nfsclient
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+)
+
+// membershipRefreshInterval is how often the leader is asked for the servers' addresses.
+const membershipRefreshInterval = 2 * time.Second
+
+// serverList holds the addresses to look for the leader at. It follows the
+// cluster's membership, so every configured server can be replaced under a running client.
+type serverList struct {
+	configured []string
+	changed    chan struct{} // Capacity 1. Signalled when a follower names an unknown leader.
+
+	mutex       sync.Mutex
+	learned     []string
+	refreshTime time.Time
+}
+
+func (s *serverList) list() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Concat(s.configured, s.learned)
+}
+
+func (s *serverList) needsRefresh() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.refreshTime) >= membershipRefreshInterval
+}
+
+// learn takes the member list from the leader, and from a follower only the leader's address.
+func (s *serverList) learn(result companion.LeaderResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case result.IsLeader:
+		s.learned, s.refreshTime = result.ServerAddresses, time.Now()
+	case result.LeaderAddress != "" && !slices.Contains(s.learned, result.LeaderAddress):
+		s.learned = append(s.learned[max(len(s.learned)-companion.MAX_SERVER_COUNT, 0):], result.LeaderAddress)
+		select {
+		case s.changed <- struct{}{}:
+		default:
+		}
+	}
+}
