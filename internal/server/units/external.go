@@ -63,8 +63,22 @@ func parseUnitURL(url string) (metadata.Unit, error) {
 }
 
 // probeUnit fills in the size and designator of unit, or says why it is unfit.
-func (m *Manager) probeUnit(ctx context.Context, session *initiator.Session, unit *metadata.Unit, overwrite bool) error {
-	deviceSize, err := session.ReadCapacity(ctx)
+func (m *Manager) probeUnit(ctx context.Context, session *initiator.Session, unit *metadata.Unit, overwrite bool) (err error) {
+	if unit.Designator, err = readDesignator(ctx, session); err != nil {
+		return err
+	}
+	// The trials below must not run on a unit that is in use. The size is not known yet.
+	unit.Size = base.BlockSize
+	if _, err := metadata.Execute(m.leader.Clone(), metadata.Header{}, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas}); err != nil {
+		return err
+	}
+	if err := checkPersistence(ctx, session); err != nil {
+		return err
+	}
+	if err := m.clearRegistrations(ctx, session, overwrite); err != nil {
+		return err
+	}
+	deviceSize, err := session.ReadCapacity(ctx) // Linux LIO refuses this under another initiator's reservation.
 	if err != nil {
 		return err
 	}
@@ -72,23 +86,12 @@ func (m *Manager) probeUnit(ctx context.Context, session *initiator.Session, uni
 		return fmt.Errorf("it has %d bytes, fewer than %d", deviceSize, sampleCount*sampleSize)
 	}
 	unit.Size = getAllocatableSize(deviceSize)
-	if unit.Designator, err = readDesignator(ctx, session); err != nil {
-		return err
-	}
-	// The trials below must not run on a unit that is in use.
-	command := metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas}
-	if _, err := metadata.Execute(m.leader.Clone(), metadata.Header{}, command); err != nil {
-		return err
-	}
-	if err := checkPersistence(ctx, session); err != nil {
-		return err
-	}
 	if !overwrite {
-		if err := checkUnused(ctx, session, deviceSize); err != nil {
+		if err := checkEmpty(ctx, session, deviceSize); err != nil {
 			return err
 		}
 	}
-	return m.tryFencing(ctx, session, *unit)
+	return cmp.Or(m.tryFencing(ctx, session, *unit), m.clearRegistrations(ctx, session, true))
 }
 
 // readDesignator returns the NAA or EUI-64 designator of the logical unit (SPC-4 §7.8.6).
@@ -121,14 +124,20 @@ func checkPersistence(ctx context.Context, session *initiator.Session) error {
 	return nil
 }
 
-func checkUnused(ctx context.Context, session *initiator.Session, deviceSize uint64) error {
+// clearRegistrations removes all keys and the reservation. Without overwrite, it fails if there is any.
+func (m *Manager) clearRegistrations(ctx context.Context, session *initiator.Session, overwrite bool) error {
 	keys, err := session.ReadKeys(ctx)
-	if err != nil {
+	if err != nil || len(keys) == 0 {
 		return err
 	}
-	if len(keys) > 0 {
+	if !overwrite {
 		return fmt.Errorf("it has %d registered keys, so it may be in use; pass --overwrite to erase it", len(keys))
 	}
+	key := base.LeaderKey(m.leader.Term())
+	return cmp.Or(session.Register(ctx, key), session.ReserveOut(ctx, scsi.Clear, 0, key, 0))
+}
+
+func checkEmpty(ctx context.Context, session *initiator.Session, deviceSize uint64) error {
 	for index := range uint64(sampleCount) {
 		offset := base.DeviceOffset((deviceSize - sampleSize) / (sampleCount - 1) * index)
 		data, err := session.Query(ctx, scsi.NewRead(offset.LBA(), sampleSize/base.SectorSize), sampleSize, sampleSize)
@@ -142,19 +151,17 @@ func checkUnused(ctx context.Context, session *initiator.Session, deviceSize uin
 	return nil
 }
 
-// tryFencing fences a second session and zeroes the first blocks. It leaves no registration behind.
-func (m *Manager) tryFencing(ctx context.Context, session *initiator.Session, unit metadata.Unit) (err error) {
+// tryFencing fences a second session and zeroes the first blocks.
+func (m *Manager) tryFencing(ctx context.Context, session *initiator.Session, unit metadata.Unit) error {
 	key := base.LeaderKey(m.leader.Term())
 	victim, err := m.config.logIn(ctx, m.leader.Term(), unit, dataInitiatorName)
 	if err != nil {
 		return err
 	}
 	defer victim.Close()
-	clearKeys := func() error { return session.ReserveOut(ctx, scsi.Clear, 0, key, 0) }
-	if err := cmp.Or(session.Register(ctx, key), clearKeys(), session.Register(ctx, key)); err != nil {
+	if err := session.Register(ctx, key); err != nil {
 		return fmt.Errorf("it refuses a registration with APTPL: %w", err)
 	}
-	defer func() { err = cmp.Or(err, clearKeys()) }()
 	if err := cmp.Or(session.Reserve(ctx, key), victim.Register(ctx, probeKey)); err != nil {
 		return fmt.Errorf("it refuses a reservation of type 6h: %w", err)
 	}
