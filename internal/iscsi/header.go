@@ -122,12 +122,23 @@ func (h *Header) LUN() uint64 { return binary.BigEndian.Uint64(h[8:]) }
 // SetLUN stores a logical unit number in its 8-byte SAM encoding.
 func (h *Header) SetLUN(lun uint64) { binary.BigEndian.PutUint64(h[8:], lun) }
 
-// FlushCounter returns bytes 8 to 15 of a SCSI Response, which are reserved
-// unless the session negotiated KeyFlushCounter.
-func (h *Header) FlushCounter() base.FlushCounter { return base.FlushCounter(h.LUN()) }
+// A session that negotiated KeyFlushCounter carries it in two fields of a SCSI
+// Response that it has no other use for. Protocol analyzers accept any value there.
+const (
+	fieldFlushCounterHigh Field = 20 // SNACK tag.
+	fieldFlushCounterLow  Field = 40 // Bidirectional read residual count.
+)
+
+// FlushCounter returns the flush counter of a SCSI Response.
+func (h *Header) FlushCounter() base.FlushCounter {
+	return base.FlushCounter(h.Get(fieldFlushCounterHigh))<<32 | base.FlushCounter(h.Get(fieldFlushCounterLow))
+}
 
 // SetFlushCounter stores the value that FlushCounter returns.
-func (h *Header) SetFlushCounter(counter base.FlushCounter) { h.SetLUN(uint64(counter)) }
+func (h *Header) SetFlushCounter(counter base.FlushCounter) {
+	h.Set(fieldFlushCounterHigh, uint32(counter>>32))
+	h.Set(fieldFlushCounterLow, uint32(counter))
+}
 
 // CDB returns the command descriptor block of a SCSI Command, aliasing h.
 func (h *Header) CDB() *scsi.CDB { return (*scsi.CDB)(h[32:]) }

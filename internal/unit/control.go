@@ -41,6 +41,7 @@ func writeJSON(writer http.ResponseWriter, value any) {
 
 func (u *unit) getStatus() control.Status {
 	status := control.Status{
+		ProcessID:      u.processID,
 		TargetName:     u.settings.TargetName,
 		SizeBytes:      u.store.Size(),
 		AllocatedBytes: u.store.Statistics().UsedBytes,
@@ -78,6 +79,9 @@ func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
 }
 
 func (u *unit) reconcile(request *control.ReconcileRequest) error {
+	if request.ProcessID != u.processID {
+		return fmt.Errorf("%w: the unit has restarted", control.ErrOutOfOrder)
+	}
 	if err := u.applyConfiguration(request); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -28,12 +29,13 @@ import (
 // roleMutex, commitMutex, nexus.mutex, fileMutex, mutex.
 type unit struct {
 	// Constant.
-	settings config.Unit
-	node     *daemon.Node
-	store    store.Store
-	volume   *mirror.Volume
-	faults   *faultState
-	stop     context.CancelCauseFunc
+	processID uint64
+	settings  config.Unit
+	node      *daemon.Node
+	store     store.Store
+	volume    *mirror.Volume
+	faults    *faultState
+	stop      context.CancelCauseFunc
 	// hasBlockingReads says that reads wait for a disk, and so should run concurrently.
 	hasBlockingReads bool
 
@@ -72,6 +74,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		return nil, err
 	}
 	u := &unit{
+		processID:        rand.Uint64(),
 		settings:         settings,
 		node:             node,
 		stop:             stop,

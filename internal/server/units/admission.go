@@ -23,7 +23,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case !hasReconciled || hostsVersion != reconciledHostsVersion || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch):
 			if hasRestarted := status.ReconciledTerm == 0; !hasRestarted || r.mayResume(unit) {
-				err := r.reconcile(ctx, unit, hasRestarted)
+				err := r.reconcile(ctx, unit, status.ProcessID, hasRestarted)
 				hasReconciled, reconciledHostsVersion = err == nil, hostsVersion
 				l.logFailure(ctx, "cannot reconcile replica "+r.address.Name, err)
 			}
@@ -44,7 +44,7 @@ func (r *replica) mayResume(unit metadata.Unit) bool {
 	return unit.Term == 0 || time.Now().After(r.witnessDeadline)
 }
 
-func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, hasRestarted bool) error {
+func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, processID uint64, hasRestarted bool) error {
 	l := r.link
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.Mirror.Epoch == unit.Mirror.Epoch })
 	defer cancel()
@@ -52,6 +52,7 @@ func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, hasRestarte
 	defer r.requestMutex.Unlock()
 	state := l.leader.Clone()
 	request := control.ReconcileRequest{
+		ProcessID:  processID,
 		Identity:   l.getIdentity(unit, hasRestarted),
 		Admissions: l.listAdmissions(state),
 		HighestKey: state.HighestKey(),

@@ -121,7 +121,12 @@ func (s *survey) takeOverUnit(ctx context.Context, unit metadata.Unit) (restored
 func (s *survey) reconcilePrimary(ctx context.Context, unit metadata.Unit) error {
 	client := s.newControlClient(s.term, unit.GetPrimary())
 	defer client.HTTP.CloseIdleConnections()
-	status, err := client.Reconcile(ctx, control.ReconcileRequest{
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	status, err = client.Reconcile(ctx, control.ReconcileRequest{
+		ProcessID:  status.ProcessID,
 		Identity:   control.Identity{Designator: control.Designator(unit.Designator), MinimumFlushCounter: unit.FlushCounter},
 		Admissions: control.Admissions{Initiators: []control.Initiator{s.newServerInitiator(fenceInitiatorName)}},
 		HighestKey: s.highestKey,

@@ -19,7 +19,7 @@ import (
 var (
 	// ErrStaleTerm means that the unit has heard from a newer leader.
 	ErrStaleTerm = admission.ErrStaleTerm
-	// ErrOutOfOrder means that a later request or a newer epoch reached the unit first.
+	// ErrOutOfOrder means that a later request, a newer epoch or a restart came first.
 	ErrOutOfOrder = errors.New("request is out of order")
 	// ErrNotReconciled means that the unit needs Reconcile first.
 	ErrNotReconciled = errors.New("unit is not reconciled")

@@ -47,6 +47,7 @@ func (d *Designator) UnmarshalText(text []byte) error {
 
 // Status describes one unit process.
 type Status struct {
+	ProcessID      uint64     `json:"process_id"`  // Drawn at random at each start.
 	TargetName     string     `json:"target_name"` // The logical unit is LUN 0 of this target.
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
@@ -129,6 +130,8 @@ type Identity struct {
 type ReconcileRequest struct {
 	Stamp    Stamp    `json:"stamp"`
 	Identity Identity `json:"identity"`
+	// ProcessID is that of the Status that the leader judged. Any other process refuses the request.
+	ProcessID uint64 `json:"process_id"`
 	// Admissions replaces the previous admissions. The sessions of an
 	// initiator that is no longer listed are closed.
 	Admissions Admissions `json:"admissions"`

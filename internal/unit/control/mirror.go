@@ -77,9 +77,9 @@ func (r MirrorRecord) GetAssignment(replicas []Replica, index int) MirrorAssignm
 }
 
 // PlanNext returns the record that should follow r, or r itself. A nil status
-// stands for a replica that has not answered for the failure timeout. Statuses
-// may be arbitrarily old: safety needs only that the result is committed by a
-// compare-and-swap against r, and that replicas hear only committed records.
+// stands for a replica that has not answered for the failure timeout. The
+// caller commits the result by a compare-and-swap against r, and tells replicas
+// only committed records. The secondary's status must be newer than the primary's latest start.
 func (r MirrorRecord) PlanNext(identity Identity, statuses [2]*Status) MirrorRecord {
 	primary, secondary := statuses[r.PrimaryIndex], statuses[1-r.PrimaryIndex]
 	canPromote := r.IsSecondaryInSync && r.hasCurrentData(identity, secondary)

@@ -173,7 +173,7 @@ func (u *Unit) GetStatus(index int) *control.Status {
 // Reconcile sends Request to one replica, with its role in Record.
 func (u *Unit) Reconcile(index int) error {
 	request := u.Request
-	request.Mirror = u.Record.GetAssignment(u.Replicas, index)
+	request.ProcessID, request.Mirror = u.GetStatus(index).ProcessID, u.Record.GetAssignment(u.Replicas, index)
 	_, err := u.GetClient(index).Reconcile(u.t.Context(), request)
 	return err
 }
