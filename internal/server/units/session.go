@@ -5,9 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/fence"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -59,10 +62,15 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 	defer l.fenceSession.Store(nil)
 	term := l.leader.Term()
 	driver := fence.NewDriver(term, l.id, fenceDevice{session, base.LeaderKey(term)}, fenceLog{l.leader})
+	prober := rate.Sometimes{Interval: pollInterval}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
 		var task fence.Task
 		var found bool
 		if l.leader.View(func(state *metadata.State) { task, found = driver.Plan(state) }); !found {
+			// A session notices a silent portal only while it has a command outstanding.
+			prober.Do(func() {
+				l.logFailure(ctx, "the unit is not ready", session.ExecuteRetrying(ctx, &initiator.Command{CDB: scsi.NewTestUnitReady()}))
+			})
 			return
 		}
 		err := driver.Execute(ctx, task)

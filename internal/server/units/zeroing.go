@@ -13,6 +13,8 @@ import (
 const (
 	// zeroedReserve is the allocatable space that a unit keeps ahead of demand.
 	zeroedReserve = 4 << 30
+	// contiguousReserve keeps small freed fragments from making up the whole reserve, and so every new extent.
+	contiguousReserve = 256 << 20
 	// maxZeroingBytes bounds one batch, so that mediated I/O never queues behind much of it.
 	maxZeroingBytes = 1 << 30
 	// releaseInterval is how long freed space collects into a batch while the reserve is full.
@@ -30,7 +32,7 @@ func (l *link) zeroFreeSpace(ctx context.Context) {
 		}
 		var ranges []base.DeviceRange
 		l.leader.View(func(state *metadata.State) {
-			if isReserveLow := state.GetUnitSpace(l.id).Zeroed < zeroedReserve; isReserveLow {
+			if state.GetUnitSpace(l.id).Zeroed < zeroedReserve || !state.HasZeroedRun(l.id, contiguousReserve) {
 				ranges = state.ListDirtyRanges(l.id, maxRangesPerRecord, maxZeroingBytes)
 			} else if time.Since(batchTime) > releaseInterval {
 				ranges = listFreedRanges(state, unit)
