@@ -38,6 +38,7 @@ type Conn struct {
 	sendQueue chan record
 	// requestBudget bounds the memory of the incoming calls that are running.
 	requestBudget *semaphore.Weighted
+	largeReplies  chan struct{} // A semaphore for Request.ReserveReply.
 	goroutines    sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -53,6 +54,7 @@ func NewConn(transport net.Conn, programs ...Program) *Conn {
 		programs:      programs,
 		sendQueue:     make(chan record, sendQueueLength),
 		requestBudget: semaphore.NewWeighted(requestBudgetSize),
+		largeReplies:  make(chan struct{}, maxLargeReplies),
 		repliesByXID:  map[uint32]chan<- *xdr.Decoder{},
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())

@@ -23,7 +23,9 @@ func newProgram(handle Handler) Program {
 	return Program{Number: testProcedure.Program, Version: testProcedure.Version, Handle: handle}
 }
 
-func echoArguments(_ context.Context, request *Request) ([]byte, error) { return request.Arguments, nil }
+func echoArguments(_ context.Context, request *Request) ([]byte, error) {
+	return request.Arguments, nil
+}
 
 func newTestConn(t *testing.T, transport net.Conn, handle Handler) *Conn {
 	conn := NewConn(transport, newProgram(handle))
@@ -124,6 +126,28 @@ func TestRunningCallsAreBoundedAndEndWithTheConnection(t *testing.T) {
 		}
 		server.Close()
 		calls.Wait()
+	})
+}
+
+func TestLargeRepliesToAPeerThatDoesNotReadAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const replySize = 2 * minRequestCost
+		var replyCount atomic.Int32
+		clientEnd, serverEnd := net.Pipe()
+		newTestConn(t, serverEnd, func(_ context.Context, request *Request) ([]byte, error) {
+			request.ReserveReply(replySize)
+			replyCount.Add(1)
+			return make([]byte, replySize), nil
+		})
+		for xid := range uint32(4 * maxLargeReplies) {
+			if err := (record{header: encodeCallHeader(xid, testProcedure, Credential{})}).writeTo(clientEnd); err != nil {
+				t.Fatal(err)
+			}
+		}
+		synctest.Wait()
+		if expected := int32(maxLargeReplies + sendQueueLength + 1); replyCount.Load() != expected {
+			t.Errorf("%d replies are in memory, expected %d", replyCount.Load(), expected)
+		}
 	})
 }
 

@@ -16,6 +16,9 @@ const (
 	minRequestCost     = requestBudgetSize / MaxConcurrentCalls
 )
 
+// At most maxLargeReplies calls of a connection hold results above minRequestCost bytes.
+const maxLargeReplies = 64
+
 const nullProcedure = 0
 
 // Request is an incoming call.
@@ -25,6 +28,24 @@ type Request struct {
 	Credential Credential
 	Arguments  []byte // Owned by the handler.
 	RecordSize int    // Size of the whole message in bytes.
+
+	hasLargeReply bool
+}
+
+// ReserveReply is called before a handler allocates results of size bytes. It
+// waits while the connection has too many large replies, so that small requests
+// from a peer that does not read cannot exhaust memory.
+func (r *Request) ReserveReply(size int) {
+	if size > minRequestCost && !r.hasLargeReply {
+		r.Conn.largeReplies <- struct{}{}
+		r.hasLargeReply = true
+	}
+}
+
+func (r *Request) releaseReply() {
+	if r.hasLargeReply {
+		<-r.Conn.largeReplies
+	}
 }
 
 // Handler runs one call, on a goroutine of its own, and returns its encoded
@@ -50,6 +71,7 @@ func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error
 	request := &Request{Conn: c, Procedure: header.procedure.Number, Arguments: decoder.Remaining(), RecordSize: recordSize}
 	c.goroutines.Go(func() {
 		defer c.requestBudget.Release(cost)
+		defer request.releaseReply()
 		reply := c.runCall(xid, header, request)
 		if c.Err() != nil {
 			return // The reply may describe only the cancellation.

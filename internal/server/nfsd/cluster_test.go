@@ -92,6 +92,11 @@ func TestLayoutOfAStockClient(t *testing.T) {
 		c.expect(expected, file, newLayoutGet(open, configure))
 	}
 
+	// A return that answers no recall, such as after a device error, takes effect at once.
+	c.run(file, newLayoutReturn(grant.LogrStateid))
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
+
+	open, grant = c.acquireLayout()
 	testcluster.CallAdmin(cluster, admin.FenceHost, admin.NameRequest{Name: "stock"})
 	c.run(file, newLayoutCommit(grant.LogrStateid))
 	c.expect(nfsv4.NFS4ERR_NOENT, newGetDeviceInfo(device, 4096))

@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"errors"
+	"net"
 	"testing"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -38,13 +39,15 @@ func FuzzCompound(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, count uint8, encoded []byte, isNative bool) {
 		server := newTestServer(t)
+		transport, _ := net.Pipe()
+		client := newTestClient(t, transport)
 		run := func(count uint8, encoded []byte) (reply nfsv4.Compound4res) {
 			var arguments xdr.Encoder
 			arguments.PutString("")
 			arguments.PutUint32(2)
 			arguments.PutUint32(uint32(count))
 			peer := Peer{Host: "host0", Role: pki.RoleHost, isNative: isNative}
-			results, err := server.currentTerm.Load().runCompound(peer, &oncrpc.Request{Arguments: append(arguments, encoded...)})
+			results, err := server.currentTerm.Load().runCompound(peer, &oncrpc.Request{Conn: client.conn, Arguments: append(arguments, encoded...)})
 			if !errors.Is(err, xdr.ErrMalformed) {
 				requireSuccess(t, err)
 				reply, err = decodeReply(results)
@@ -54,7 +57,7 @@ func FuzzCompound(f *testing.F) {
 		}
 		run(1, encodeOperations(t, newExchangeID("client", 0)))
 		created := getLastResult[*nfsv4.NfsResop4_OP_CREATE_SESSION](run(1, encodeOperations(t, newCreateSession(1, nil))))
-		client := testClient{sequence: nfsv4.Sequence4args{SaSessionid: created.OpcreateSession.(*nfsv4.CreateSession4res_NFS4_OK).CsrResok4.CsrSessionid}}
+		client.sequence.SaSessionid = created.OpcreateSession.(*nfsv4.CreateSession4res_NFS4_OK).CsrResok4.CsrSessionid
 		prefix := client.newRequest(&nfsv4.NfsArgop4_OP_RECLAIM_COMPLETE{}, newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}))
 		run(uint8(len(prefix))+count, append(encodeOperations(t, prefix...), encoded...))
 		if problems := server.config.Store.Clone().Check(); len(problems) > 0 {

@@ -13,21 +13,11 @@ import (
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
-// LAYOUTRETURN does not empty the extent cache of the Linux client. If I/O on
-// the file continues, the old extents survive and take precedence over those of
-// the next layout, so the client would read blocks that have been freed since.
-// It drops them only when it answers a recall with NFS4ERR_NOMATCHING_LAYOUT
-// while its layout stateid is still valid.
-//
-// So while a stock client has a file open, its LAYOUTRETURN releases nothing
-// and keeps the stateid alive. The server then recalls again, the client has no
-// layout left to match, and that answer is what releases the range. A server may
-// always assume that a client holds more than it does (RFC 8881 §12.5.5.1).
-
 // returnPollInterval is how often a recall checks whether a stock client has returned its layout.
 const returnPollInterval = 2 * time.Millisecond
 
-// recallLayout delivers a recall, and repeats it to a stock client after each return.
+// recallLayout delivers a recall, and repeats it to a stock client after each
+// return. coordinator.AcceptReturn gives the reason.
 func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) error {
 	layout := t.findLayout(recall.Client, recall.File)
 	if !layout.Stock {
@@ -55,28 +45,6 @@ func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) erro
 func (t *term) findLayout(client base.ClientID, file base.FileID) (layout metadata.Layout) {
 	t.coordinator.View(func(state *metadata.State) { layout, _ = state.FindLayout(client, file) })
 	return layout
-}
-
-// mayKeepExtents reports whether the sender of a LAYOUTRETURN may go on using the returned extents.
-func (c *compound) mayKeepExtents(command metadata.ReturnLayout) (mayKeep bool) {
-	c.coordinator.View(func(state *metadata.State) {
-		layout, _ := state.FindLayout(command.Client, command.File)
-		mayKeep = layout.Stock && layout.StateID.Number == command.StateID.Number && state.GetOpenAccess(command.Client, command.File) != 0
-	})
-	return mayKeep
-}
-
-// deferReturn answers a LAYOUTRETURN by advancing the layout stateid past the
-// presented one, which may include the increment of a recall.
-func (c *compound) deferReturn(command metadata.ReturnLayout) (result metadata.ReturnResult, err error) {
-	id := c.findLayout(command.Client, command.File).StateID
-	if command.StateID.Sequence > id.Sequence+1 {
-		return result, metadata.ErrBadStateID
-	}
-	for err == nil && id.Sequence <= command.StateID.Sequence {
-		id, err = propose(c, metadata.RecallLayout{Client: command.Client, File: command.File})
-	}
-	return metadata.ReturnResult{StateID: id, IsPresent: true}, err
 }
 
 // sendRecall sends CB_LAYOUTRECALL (RFC 8881 §20.3) on the client's newest connected back channel.

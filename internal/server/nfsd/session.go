@@ -81,7 +81,7 @@ func (s *session) releaseSlot(running *slot, reply []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(reply) <= maxCachedReplySize {
-		running.reply = reply
+		running.reply = slices.Clone(reply) // Its capacity may be that of a large READ.
 	}
 	close(running.finished)
 	running.finished = nil
@@ -105,8 +105,8 @@ func (s *session) drain() {
 	defer s.operations.Unlock()
 }
 
-// noteLayoutRequest records that the reply on running may change the layout of file.
-func (s *session) noteLayoutRequest(running *slot, file base.FileID) {
+// addLayoutFile records that the reply on running may change the layout of file.
+func (s *session) addLayoutFile(running *slot, file base.FileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	running.layoutFiles = append(running.layoutFiles, file)

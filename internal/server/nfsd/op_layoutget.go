@@ -3,7 +3,6 @@ package nfsd
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -11,7 +10,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
-	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -72,9 +70,7 @@ func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
 	if err != nil {
 		return err
 	}
-	if c.client.Stock {
-		c.session.noteLayoutRequest(c.slot, command.File)
-	}
+	c.noteLayoutRequest()
 	grant, err := c.coordinator.GetLayout(c.session.lifetime, c.getRequestID(), command)
 	if c.noteOutcome(err) != nil {
 		return layoutStatuses.translate(err)
@@ -103,9 +99,8 @@ func (c *compound) authorizeLayoutRequest(wire nfsv4.Stateid4, command *metadata
 	// The sequence number is ignored. The coordinator orders requests against recalls.
 	latest := formatStateID(metadata.StateID{Number: c.getStateID(wire).Number})
 	requester, err := c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (_ base.AttachmentID, err error) {
-		c.widenStockRequest(state, command)
 		presented, err = c.resolveStateID(state, latest)
-		return presented.Attachment, cmp.Or(err, c.checkOpen(state, file.ID, access))
+		return presented.Attachment, cmp.Or(err, c.checkOpen(state, file.ID, access), c.adjustStockRequest(state, file, command))
 	})
 	command.Requester = requester.Requester
 	return presented, err
@@ -134,14 +129,27 @@ func (c *compound) parseLayoutRequest(arguments *nfsv4.Layoutget4args) (metadata
 	}
 }
 
-// widenStockRequest extends the request of a file's only user to the end of the
-// file. Linux asks only for the range of the I/O at hand, so each random write
-// would cost a LAYOUTGET.
-func (c *compound) widenStockRequest(state *metadata.State, command *metadata.GetLayout) {
+// adjustStockRequest fits a stock client's request to the behaviour of Linux.
+func (c *compound) adjustStockRequest(state *metadata.State, file metadata.File, command *metadata.GetLayout) error {
+	if !c.client.Stock {
+		return nil
+	}
+	// It splits an O_DIRECT read at the end of a layout, but not at the end of an
+	// extent. A read that is not page-aligned would run on into the adjacent blocks.
+	if command.Required.Length() <= base.BlockSize {
+		command.MaxExtents = 1
+	}
+	// It asks only for the range of the I/O at hand, so each random write would cost a LAYOUTGET.
 	isForeign := func(open metadata.Open) bool { return open.Client != c.client.ID }
-	if c.client.Stock && !slices.ContainsFunc(state.ListOpens(command.File), isForeign) {
+	if !slices.ContainsFunc(state.ListOpens(file.ID), isForeign) {
 		command.Range.End = base.WholeFile().End
 	}
+	// Under a layout, its O_DIRECT read from beyond the end of the file returns data.
+	command.Range.End = min(command.Range.End, base.FileOffset(file.Size-file.Size%base.BlockSize))
+	if !command.Range.Covers(command.Required) {
+		return metadata.ErrBadLayout
+	}
+	return nil
 }
 
 // checkOpen checks that the client has the open that direct I/O needs (RFC 8154 §3.1).
@@ -156,101 +164,17 @@ func (c *compound) checkOpen(state *metadata.State, file base.FileID, access met
 	}
 }
 
-// commitLayout is LAYOUTCOMMIT (RFC 8881 §18.42).
-func (c *compound) commitLayout() error {
-	command, err := c.decodeLayoutCommit()
-	if err != nil {
-		return err
+// noteLayoutRequest makes this request a referring call of later recalls on the
+// current file. A native client needs none: it waits for its replies.
+func (c *compound) noteLayoutRequest() {
+	if c.client.Stock {
+		c.session.addLayoutFile(c.slot, c.current.file)
 	}
-	// A stock client's commit only sets the modification time, and must not fail
-	// an fsync whose data is safe. It is accepted even after a fence (safety rule 14).
-	if err := c.view(func(state *metadata.State) error {
-		if _, hasLayout := state.FindLayout(c.client.ID, command.File); hasLayout || !c.client.Stock {
-			return nil
-		}
-		if c.checkOpen(state, command.File, metadata.ShareWrite) != nil {
-			return metadata.ErrBadLayout
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	result, err := c.coordinator.CommitLayout(c.getRequestID(), command)
-	c.results.PutBool(result.SizeChanged)
-	if result.SizeChanged {
-		c.results.PutUint64(result.Size)
-	}
-	return c.noteOutcome(err)
-}
-
-func (c *compound) decodeLayoutCommit() (command metadata.CommitLayout, err error) {
-	const rangeSize, timeSize = 16, 12
-	decoder := c.arguments
-	decoder.Fixed(rangeSize) // The ranges in the body supersede the outer one.
-	isReclaim := decoder.Bool()
-	command = metadata.CommitLayout{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(decodeStateID(decoder))}
-	if decoder.Bool() {
-		command.MinSize = min(decoder.Uint64(), math.MaxUint64-1) + 1
-	}
-	if decoder.Bool() {
-		decoder.Fixed(timeSize) // The server's clock sets the modification time.
-	}
-	layoutType, body := nfsv4.Layouttype4(decoder.Uint32()), decoder.Opaque(oncrpc.MaxRecordSize)
-	if err := cmp.Or(decoder.Err(), checkLayoutType(layoutType), c.checkReclaim(isReclaim), checkOrdinary(command.StateID)); err != nil {
-		return command, err
-	}
-	command.Ranges, err = nfs.DecodeLayoutUpdate(body)
-	return command, err
-}
-
-// returnLayout is LAYOUTRETURN (RFC 8881 §18.44).
-func (c *compound) returnLayout(arguments *nfsv4.Layoutreturn4args) error {
-	mode := base.IOMode(arguments.LoraIomode)
-	if mode < base.IOModeRead || mode > base.IOModeAny {
-		return fmt.Errorf("%w: I/O mode %d", metadata.ErrInvalid, mode)
-	}
-	if err := cmp.Or(checkLayoutType(arguments.LoraLayoutType), c.checkReclaim(arguments.LoraReclaim)); err != nil {
-		return err
-	}
-	if scope, isFile := arguments.LoraLayoutreturn.(*nfsv4.Layoutreturn4_LAYOUTRETURN4_FILE); isFile {
-		return c.returnFileLayout(scope.LrLayout, mode)
-	}
-	c.results.PutBool(false) // No stateid.
-	return c.coordinator.ReturnAllLayouts(c.session.lifetime, c.client.ID, mode)
-}
-
-func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.IOMode) (err error) {
-	command := metadata.ReturnLayout{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(returned.LrfStateid), Mode: mode}
-	command.Range, err = parseRange(returned.LrfOffset, returned.LrfLength)
-	if err := cmp.Or(c.requireCurrentFile(), err, checkOrdinary(command.StateID)); err != nil {
-		return err
-	}
-	var result metadata.ReturnResult
-	if c.mayKeepExtents(command) {
-		c.session.noteLayoutRequest(c.slot, command.File)
-		result, err = c.deferReturn(command)
-	} else {
-		result, err = c.coordinator.ReturnLayout(c.session.lifetime, c.getRequestID(), command)
-		err = c.noteOutcome(err)
-	}
-	c.results.PutBool(result.IsPresent)
-	if result.IsPresent {
-		c.returnStateID(result.StateID)
-	}
-	return err
 }
 
 func checkLayoutType(layoutType nfsv4.Layouttype4) error {
 	if layoutType != nfs.LayoutTypeSCSI {
 		return nfs.Error(nfsv4.NFS4ERR_UNKNOWN_LAYOUTTYPE)
-	}
-	return nil
-}
-
-// checkOrdinary rejects a special or foreign stateid, which a layout command would take as a wildcard.
-func checkOrdinary(id metadata.StateID) error {
-	if id.Number == 0 {
-		return metadata.ErrBadStateID
 	}
 	return nil
 }

@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// When the Linux client returns a recalled layout, it keeps the extents in its
+// cache for as long as I/O on the file continues. They take precedence over
+// those of its next layout, so it would read blocks that have been freed since.
+// It drops them only when it answers a recall with NFS4ERR_NOMATCHING_LAYOUT
+// while its layout stateid is still valid.
+//
+// So such a return releases nothing, and keeps the stateid alive. The Recaller
+// then recalls again, the client has no layout left to match, and that answer
+// releases the range. A server may always assume that a client holds more than
+// it does (RFC 8881 §12.5.5.1).
+
+// AcceptReturn handles a client's LAYOUTRETURN. It is ReturnLayout, unless the
+// client may go on using the returned extents.
+func (c *Coordinator) AcceptReturn(ctx context.Context, request metadata.RequestID, command metadata.ReturnLayout) (metadata.ReturnResult, error) {
+	var layout metadata.Layout
+	var isOpen bool
+	c.View(func(state *metadata.State) {
+		layout, _ = state.FindLayout(command.Client, command.File)
+		isOpen = state.GetOpenAccess(command.Client, command.File) != 0
+	})
+	// The sequence number of a recall is not logged, so it also reveals one sent by an earlier leader.
+	mayAnswerRecall := command.StateID != layout.StateID || c.hasRecall(command.Client, command.File, base.WholeFile())
+	if layout.Stock && layout.StateID.Number == command.StateID.Number && isOpen && mayAnswerRecall {
+		return c.deferReturn(request, command, layout)
+	}
+	return c.ReturnLayout(ctx, request, command)
+}
+
+// deferReturn advances the stateid of layout past the returned one. It also stops
+// the client's writes, which may be repeated through the server next (safety rule 6).
+func (c *Coordinator) deferReturn(request metadata.RequestID, command metadata.ReturnLayout, layout metadata.Layout) (result metadata.ReturnResult, err error) {
+	if command.StateID.Sequence > layout.StateID.Sequence+1 {
+		return result, metadata.ErrBadStateID
+	}
+	if command.Mode != base.IOModeRead {
+		var extents []base.Extent
+		c.View(func(state *metadata.State) {
+			extents = state.ListWritableExtents(layout, getWholeBlocks(command.Range))
+		})
+		err = c.Units.WithdrawRanges(layout.Key, extents)
+	}
+	result = metadata.ReturnResult{StateID: layout.StateID, IsPresent: true}
+	for err == nil && result.StateID.Sequence <= command.StateID.Sequence {
+		result.StateID, err = Propose(c, request, metadata.RecallLayout{Client: command.Client, File: command.File})
+	}
+	return result, err
+}

@@ -1,0 +1,103 @@
+package nfsd
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+)
+
+// commitLayout is LAYOUTCOMMIT (RFC 8881 §18.42).
+func (c *compound) commitLayout() error {
+	command, err := c.decodeLayoutCommit()
+	if err != nil {
+		return err
+	}
+	// A stock client's commit only sets the modification time, and must not fail
+	// an fsync whose data is safe. It is accepted even after a fence (safety rule 14).
+	if err := c.view(func(state *metadata.State) error {
+		if _, hasLayout := state.FindLayout(c.client.ID, command.File); hasLayout || !c.client.Stock {
+			return nil
+		}
+		if c.checkOpen(state, command.File, metadata.ShareWrite) != nil {
+			return metadata.ErrBadLayout
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	result, err := c.coordinator.CommitLayout(c.getRequestID(), command)
+	c.results.PutBool(result.SizeChanged)
+	if result.SizeChanged {
+		c.results.PutUint64(result.Size)
+	}
+	return c.noteOutcome(err)
+}
+
+func (c *compound) decodeLayoutCommit() (command metadata.CommitLayout, err error) {
+	const rangeSize, timeSize = 16, 12
+	decoder := c.arguments
+	decoder.Fixed(rangeSize) // The ranges in the body supersede the outer one.
+	isReclaim := decoder.Bool()
+	command = metadata.CommitLayout{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(decodeStateID(decoder))}
+	if decoder.Bool() {
+		command.MinSize = min(decoder.Uint64(), math.MaxUint64-1) + 1
+	}
+	if decoder.Bool() {
+		decoder.Fixed(timeSize) // The server's clock sets the modification time.
+	}
+	layoutType, body := nfsv4.Layouttype4(decoder.Uint32()), decoder.Opaque(oncrpc.MaxRecordSize)
+	if err := cmp.Or(decoder.Err(), checkLayoutType(layoutType), c.checkReclaim(isReclaim), checkOrdinary(command.StateID)); err != nil {
+		return command, err
+	}
+	command.Ranges, err = nfs.DecodeLayoutUpdate(body)
+	return command, err
+}
+
+// returnLayout is LAYOUTRETURN (RFC 8881 §18.44).
+func (c *compound) returnLayout(arguments *nfsv4.Layoutreturn4args) error {
+	mode := base.IOMode(arguments.LoraIomode)
+	if mode < base.IOModeRead || mode > base.IOModeAny {
+		return fmt.Errorf("%w: I/O mode %d", metadata.ErrInvalid, mode)
+	}
+	if err := cmp.Or(checkLayoutType(arguments.LoraLayoutType), c.checkReclaim(arguments.LoraReclaim)); err != nil {
+		return err
+	}
+	if scope, isFile := arguments.LoraLayoutreturn.(*nfsv4.Layoutreturn4_LAYOUTRETURN4_FILE); isFile {
+		return c.returnFileLayout(scope.LrLayout, mode)
+	}
+	c.results.PutBool(false) // No stateid.
+	return c.coordinator.ReturnAllLayouts(c.session.lifetime, c.client.ID, mode)
+}
+
+func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.IOMode) (err error) {
+	command := metadata.ReturnLayout{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(returned.LrfStateid), Mode: mode}
+	command.Range, err = parseRange(returned.LrfOffset, returned.LrfLength)
+	if err := cmp.Or(c.requireCurrentFile(), err, checkOrdinary(command.StateID)); err != nil {
+		return err
+	}
+	c.noteLayoutRequest()
+	result, err := c.coordinator.AcceptReturn(c.session.lifetime, c.getRequestID(), command)
+	c.results.PutBool(result.IsPresent)
+	if result.IsPresent {
+		c.returnStateID(result.StateID)
+	}
+	if c.client.Stock {
+		return err // A deferred return may log nothing.
+	}
+	return c.noteOutcome(err)
+}
+
+// checkOrdinary rejects a special or foreign stateid, which a layout command would take as a wildcard.
+func checkOrdinary(id metadata.StateID) error {
+	if id.Number == 0 {
+		return metadata.ErrBadStateID
+	}
+	return nil
+}
