@@ -211,7 +211,7 @@ func TestCheckLandings(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var report Report
-			report.CheckLandings([]UnitRecord{{"home", test.home, true, false}, {"other", test.other, true, false}}, []Takeover{{testImage, 1, 2}})
+			report.CheckLandings([]UnitRecord{{Unit: "home", Landings: test.home}, {Unit: "home"}, {Unit: "other", Landings: test.other}, {Unit: "silent", HadFault: true}}, []Takeover{{testImage, 1, 2}})
 			requirePromise(t, report, test.expected)
 			if test.expected == "" && report.OrderedTakeoverCount != 1 {
 				t.Fatalf("OrderedTakeoverCount is %d, expected 1", report.OrderedTakeoverCount)

@@ -21,9 +21,10 @@ type Landing struct {
 // the first write under a key after each of its preempts.
 type UnitRecord struct {
 	Name     string
+	Unit     string // The logical unit, which the replicas of a pair share.
 	Landings []Landing
-	// WasAlwaysInService means that the record has no gap and that every fence had to wait for this replica.
-	WasAlwaysInService bool
+	// HadFault means that the record may have a gap, or that a fence may not have waited for the unit.
+	HadFault bool
 	// MayHaveBeenDeposed means that the replica may have run commands after its
 	// mirror was promoted. Those are not writes to the logical unit: a
 	// resynchronization must undo them, which the clients' reads then check.
@@ -45,7 +46,7 @@ type attachmentID struct {
 type landingIndex struct {
 	firstWrites  map[attachmentID]Landing
 	lastDirect   map[attachmentID]Landing          // The last write under a host's key.
-	preemptTimes map[string]map[base.Key]time.Time // The first, by unit, for units that were always in service.
+	preemptTimes map[string]map[base.Key]time.Time // The first of each key, by logical unit.
 }
 
 // CheckLandings adds to r the outcome of the units' own records: nothing lands
@@ -57,6 +58,11 @@ func (r *Report) CheckLandings(units []UnitRecord, takeovers []Takeover) {
 	for _, unit := range units {
 		r.checkUnitRecord(unit, index)
 	}
+	for _, unit := range units {
+		if unit.HadFault {
+			delete(index.preemptTimes, unit.Unit)
+		}
+	}
 	for _, takeover := range takeovers {
 		r.checkTakeover(takeover, index)
 	}
@@ -64,9 +70,6 @@ func (r *Report) CheckLandings(units []UnitRecord, takeovers []Takeover) {
 
 func (r *Report) checkUnitRecord(unit UnitRecord, index landingIndex) {
 	preemptTimes := map[base.Key]time.Time{}
-	if unit.WasAlwaysInService {
-		index.preemptTimes[unit.Name] = preemptTimes
-	}
 	newestWriters := map[ImageID]Epoch{}
 	for _, landing := range unit.Landings {
 		r.LandingCount++
@@ -87,6 +90,13 @@ func (r *Report) checkUnitRecord(unit UnitRecord, index landingIndex) {
 		newestWriters[id.image] = max(newestWriters[id.image], id.write.Epoch())
 		index.addWrite(attachmentID{id.image, id.write.Epoch()}, landing)
 	}
+	// Only the primary of a pair records a preempt.
+	for key, mirrorTime := range index.preemptTimes[unit.Unit] {
+		if ownTime, ok := preemptTimes[key]; !ok || mirrorTime.Before(ownTime) {
+			preemptTimes[key] = mirrorTime
+		}
+	}
+	index.preemptTimes[unit.Unit] = preemptTimes
 }
 
 func (index landingIndex) addWrite(writer attachmentID, landing Landing) {

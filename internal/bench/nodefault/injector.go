@@ -85,7 +85,7 @@ func (i *Injector) injectClaimed(ctx context.Context, action workload.Action, cl
 	victim, steps := claimed[0], i.getFaultSteps(action)
 	i.beforeFault(ctx, victim)
 	if record := i.landings[victim]; record != nil && action != workload.StallUnitQueue {
-		record.wasDisturbed = true
+		record.hadFault = true
 	}
 	i.logger.Printf("%s: %s", action, victim.Name)
 	return func() error {

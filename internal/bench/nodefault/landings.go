@@ -14,8 +14,8 @@ import (
 // landingRecord accumulates the records of the successive processes of one unit
 // replica. It belongs to whoever has claimed the replica.
 type landingRecord struct {
-	landings     []history.Landing
-	wasDisturbed bool
+	landings []history.Landing
+	hadFault bool
 }
 
 // fetchLandings appends the record of the running process.
@@ -28,7 +28,7 @@ func (r *landingRecord) fetchLandings(ctx context.Context, unit *node) error {
 		if len(page.Landings) == 0 {
 			return nil
 		}
-		r.wasDisturbed = r.wasDisturbed || page.FirstIndex != nextIndex
+		r.hadFault = r.hadFault || page.FirstIndex != nextIndex
 		nextIndex = page.FirstIndex + len(page.Landings)
 		for _, landing := range page.Landings {
 			r.landings = append(r.landings, history.Landing{
@@ -47,14 +47,11 @@ func (i *Injector) CollectLandings(ctx context.Context) ([]history.UnitRecord, e
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	wasDisturbed := map[string]bool{}
-	for unit, record := range i.landings {
-		wasDisturbed[unit.Unit] = wasDisturbed[unit.Unit] || record.wasDisturbed
-	}
 	var records []history.UnitRecord
 	for _, unit := range i.cluster.Units {
+		record := i.landings[unit]
 		records = append(records, history.UnitRecord{
-			Name: unit.Name, Landings: i.landings[unit].landings, WasAlwaysInService: !wasDisturbed[unit.Unit], MayHaveBeenDeposed: isMirrored(unit),
+			Name: unit.Name, Unit: unit.Unit, Landings: record.landings, HadFault: record.hadFault, MayHaveBeenDeposed: isMirrored(unit),
 		})
 	}
 	return records, nil
