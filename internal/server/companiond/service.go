@@ -26,6 +26,7 @@ type service struct {
 type caller struct {
 	*coordinator.Coordinator
 	client metadata.Client
+	mark   metastore.ReadMark // The start of the call.
 }
 
 // serve runs handle if this server leads and id is a native client of the peer's host.
@@ -34,16 +35,17 @@ func (s *service) serve(id uint64, handle func(caller) error) companion.Status {
 	if c == nil {
 		return companion.ERR_NOT_LEADER
 	}
+	mark := c.BeginRead()
 	client, err := c.GetClient(base.ClientID(id))
 	if err == nil && (client.Host != s.host || client.Stock) {
 		return companion.ERR_ACCESS
 	}
 	if err == nil {
 		c.RenewLease(client.ID)
-		err = handle(caller{c, client})
+		err = handle(caller{c, client, mark})
 	}
 	// A client acts on a refusal, so it must not come from a deposed leader's old state.
-	if err != nil && c.ReadIndex(c.Context()) != nil {
+	if err != nil && c.ConfirmRead(mark) != nil {
 		return companion.ERR_NOT_LEADER
 	}
 	return getStatus(err)
@@ -227,6 +229,8 @@ func (c caller) grantRange(ctx context.Context, requester metadata.Requester, ke
 		return err
 	}
 	command := metadata.GetLayout{Requester: requester, File: file, Mode: base.IOModeReadWrite, Required: fileRange, SkipAllocation: true}
-	_, err := c.GetLayout(ctx, metadata.RequestID{}, command)
-	return err
+	if _, err := c.GetLayout(ctx, metadata.RequestID{}, command); err != nil {
+		return err
+	}
+	return c.ConfirmRead(c.mark)
 }

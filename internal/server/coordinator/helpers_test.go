@@ -168,8 +168,8 @@ func (f *fixture) createFile(name string) base.FileID {
 	return apply(f, metadata.CreateImage{Directory: metadata.RootID, Name: name, Size: fileSize, Shared: true}).ID
 }
 
-func (f *fixture) createImage(name string) base.FileID {
-	return apply(f, metadata.CreateImage{Directory: metadata.RootID, Name: name, Size: fileSize}).ID
+func (f *fixture) createImage() base.FileID {
+	return apply(f, metadata.CreateImage{Directory: metadata.RootID, Name: "image", Size: fileSize}).ID
 }
 
 func (f *fixture) requireContents(file base.FileID, offset base.FileOffset, expected []byte) {

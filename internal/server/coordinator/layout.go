@@ -12,7 +12,8 @@ import (
 
 // GetLayout grants a layout. A write layout waits, in order, until the
 // conflicting layouts have been returned or fenced. A read layout that conflicts
-// fails with ErrHasWriter.
+// fails with ErrHasWriter. Extents that the client already holds are listed
+// without a log entry, so the caller follows with ConfirmRead.
 func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID, command metadata.GetLayout) (grant metadata.Grant, err error) {
 	kind := accessReadLayout
 	if command.Mode == base.IOModeReadWrite {
@@ -27,7 +28,7 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 		a.held = base.WholeFile() // The writer of an image is granted all of it.
 	}
 	a.attempt = func() (err error) {
-		grant, err = c.attemptGrant(ctx, a, command)
+		grant, err = c.attemptGrant(a, command)
 		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict && kind == accessReadLayout {
 			return fmt.Errorf("%w: file %d, offset %d", ErrHasWriter, command.File, command.Required.Start)
 		}
@@ -37,7 +38,7 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 	return grant, err
 }
 
-func (c *Coordinator) attemptGrant(ctx context.Context, a *access, command metadata.GetLayout) (metadata.Grant, error) {
+func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metadata.Grant, error) {
 	if c.hasRecall(a.Client, a.file, a.required) {
 		return metadata.Grant{}, ErrRecallConflict // RFC 8881 §12.5.5.2.1.3.
 	}
@@ -48,11 +49,8 @@ func (c *Coordinator) attemptGrant(ctx context.Context, a *access, command metad
 		}
 		return fetchHeldExtents(state, command), nil
 	})
-	if err != nil {
+	if err != nil || grant.Extents != nil {
 		return grant, err
-	}
-	if grant.Extents != nil {
-		return grant, c.ReadIndex(ctx) // The extents were current if this server still leads.
 	}
 	if grant, err = proposeFor(c, a, command); err != nil {
 		return grant, err

@@ -69,7 +69,7 @@ func TestOffsetsBeyondMaxFileSize(t *testing.T) {
 
 func TestTakeoverWaitsForMediatedWrite(t *testing.T) {
 	f := newDefaultFixture(t)
-	image := f.createImage("image")
+	image := f.createImage()
 	source, destination := f.addHost("source").attachImage(image), f.addHost("destination").attachImage(image)
 	var write <-chan error
 	release := f.holdQueue(func() {

@@ -77,7 +77,7 @@ func TestReaderDoesNotRecallWriter(t *testing.T) {
 
 func TestHeldExtentsAreFetchedWithoutLogEntry(t *testing.T) {
 	f := newDefaultFixture(t)
-	image := f.createImage("image")
+	image := f.createImage()
 	writer := f.addHost("writer").attachImage(image)
 	writer.getWriteLayout(image, firstBlock)
 	layout, _ := f.findLayout(writer.Client, image)
@@ -110,7 +110,7 @@ func TestUnansweredRecallEndsInFence(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			f := newFixture(t, testcluster.Options{}, configure)
-			image := f.createImage("image")
+			image := f.createImage()
 			holder, successor := f.addHost("holder").attachImage(image), f.addHost("successor").attachImage(image)
 			f.check(holder.writeMediated(image, Segment{0, newBlock(1)}))
 			writeDirect := holder.register(holder.getWriteLayout(image, firstBlock))

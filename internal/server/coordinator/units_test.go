@@ -146,7 +146,7 @@ func TestPromotedMirrorKeepsDataAndFences(t *testing.T) {
 
 func TestDrainRecallsWriterAndMovesData(t *testing.T) {
 	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
-	image := f.createImage("image")
+	image := f.createImage()
 	writer, source := f.addHost("writer").attachImage(image), f.getHomeUnit(image)
 	var segments []Segment
 	for offset := base.FileOffset(0); offset < fileSize; offset += metadata.DefaultExtentSize { // Two batches.

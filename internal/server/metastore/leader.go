@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -31,6 +32,9 @@ type Log interface {
 type Leader struct {
 	*Store
 	log Log
+	// Every proposal and ReadIndex takes a number when it starts. Its success shows
+	// that this server still led at that time.
+	startedRound, confirmedRound atomic.Uint64
 
 	mutex   sync.Mutex
 	changed chan struct{} // Closed and replaced by NotifyChange.
@@ -49,11 +53,40 @@ func (l *Leader) Context() context.Context { return l.log.Context() }
 
 // ReadIndex returns once View reflects every command that was committed before the call.
 func (l *Leader) ReadIndex(ctx context.Context) error {
-	err := l.log.ReadIndex(ctx)
-	if err == nil || ctx.Err() != nil && l.Context().Err() == nil {
+	round := l.startedRound.Add(1)
+	switch err := l.log.ReadIndex(ctx); {
+	case err == nil:
+		l.recordConfirmation(round)
+		return nil
+	case ctx.Err() != nil && l.Context().Err() == nil:
 		return err
+	default:
+		return convertLogError(err)
 	}
-	return convertLogError(err)
+}
+
+// ReadMark is the moment at which a request began.
+type ReadMark uint64
+
+// BeginRead returns the present moment, for ConfirmRead.
+func (l *Leader) BeginRead() ReadMark { return ReadMark(l.startedRound.Load()) }
+
+// ConfirmRead succeeds if this server still led at mark, which makes every View
+// since then linearizable. It needs no Raft round of its own if one that started
+// after mark has succeeded, such as a proposal of the same request.
+func (l *Leader) ConfirmRead(mark ReadMark) error {
+	if l.confirmedRound.Load() > uint64(mark) {
+		return nil
+	}
+	return l.ReadIndex(l.Context())
+}
+
+func (l *Leader) recordConfirmation(round uint64) {
+	for {
+		if confirmed := l.confirmedRound.Load(); confirmed >= round || l.confirmedRound.CompareAndSwap(confirmed, round) {
+			return
+		}
+	}
 }
 
 // Propose replicates command and returns its result. It cannot be cancelled: a
@@ -65,10 +98,12 @@ func Propose[R any](l *Leader, command metadata.Command[R]) (R, error) {
 // ProposeWithHeader is Propose with the Request and Waited fields of header.
 func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadata.Command[R]) (result R, err error) {
 	header.Time = metadata.NewTimestamp(time.Now())
+	round := l.startedRound.Add(1)
 	untyped, err := l.log.Propose(l.Context(), metadata.Encode(header, command))
 	if err != nil {
 		return result, convertLogError(err)
 	}
+	l.recordConfirmation(round)
 	applied := untyped.(outcome)
 	if applied.err != nil {
 		return result, applied.err
