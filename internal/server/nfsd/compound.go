@@ -51,8 +51,7 @@ type compound struct {
 	client      metadata.Client
 	cachedReply []byte // Not nil for a retransmission.
 
-	current, saved        fileContext
-	isLeadershipConfirmed bool
+	current, saved fileContext
 }
 
 // fileContext is a filehandle, 0 if unset, and the stateid that goes with it (RFC 8881 §16.2.3.1).
@@ -68,9 +67,10 @@ func (t *term) runCompound(peer Peer, request *oncrpc.Request) ([]byte, error) {
 		term: t, peer: peer, user: identifyUser(peer, request.Credential),
 		request: request, arguments: xdr.NewDecoder(request.Arguments), results: make(xdr.Encoder, 0, 256),
 	}
+	mark := t.coordinator.BeginRead()
 	reply, err := c.run()
-	if err == nil && !c.isLeadershipConfirmed {
-		if err = t.coordinator.ReadIndex(t.coordinator.Context()); err != nil {
+	if err == nil {
+		if err = t.coordinator.ConfirmRead(mark); err != nil {
 			reply, err = nil, errors.Join(coordinator.ErrTermEnded, err)
 		}
 	}
@@ -203,7 +203,7 @@ func (c *compound) viewCurrentFile(inspect func(*metadata.State, metadata.File) 
 // propose replicates command on behalf of the running operation.
 func propose[R any](c *compound, command metadata.Command[R]) (R, error) {
 	result, err := coordinator.Propose(c.coordinator, c.getRequestID(), command)
-	return result, c.noteOutcome(err)
+	return result, err
 }
 
 // proposeChecked is propose after prepare, which checks permissions and may
@@ -221,10 +221,4 @@ func proposeChecked[C metadata.Command[R], R any](c *compound, command *C, prepa
 		return result, err
 	}
 	return propose(c, *command)
-}
-
-// noteOutcome returns err, the outcome of a coordinator call whose success proves leadership.
-func (c *compound) noteOutcome(err error) error {
-	c.isLeadershipConfirmed = c.isLeadershipConfirmed || err == nil
-	return err
 }

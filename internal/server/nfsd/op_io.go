@@ -76,7 +76,7 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 	count, isAtEnd, err := c.coordinator.ReadFile(c.session.lifetime, c.current.file, base.FileOffset(arguments.Offset), data)
 	c.results.PutBool(isAtEnd)
 	c.results.PutOpaque(data[:count]) // The source is the destination, so nothing is copied.
-	return c.noteOutcome(err)
+	return err
 }
 
 // writeFile is WRITE (RFC 8881 §18.32). It also runs the WRITEs that directly

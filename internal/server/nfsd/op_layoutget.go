@@ -72,7 +72,7 @@ func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
 	}
 	c.noteLayoutRequest()
 	grant, err := c.coordinator.GetLayout(c.session.lifetime, c.getRequestID(), command)
-	if c.noteOutcome(err) != nil {
+	if err != nil {
 		return layoutStatuses.translate(err)
 	}
 	if c.client.Stock && presented.Kind == metadata.KindLayout && presented.Current.Number != grant.StateID.Number {

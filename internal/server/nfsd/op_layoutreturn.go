@@ -37,7 +37,7 @@ func (c *compound) commitLayout() error {
 	if result.SizeChanged {
 		c.results.PutUint64(result.Size)
 	}
-	return c.noteOutcome(err)
+	return err
 }
 
 func (c *compound) decodeLayoutCommit() (command metadata.CommitLayout, err error) {
@@ -91,7 +91,7 @@ func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.
 	if c.client.Stock {
 		return err // A deferred return may log nothing.
 	}
-	return c.noteOutcome(err)
+	return err
 }
 
 // checkOrdinary rejects a special or foreign stateid, which a layout command would take as a wildcard.

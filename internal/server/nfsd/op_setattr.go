@@ -50,7 +50,7 @@ func (c *compound) applyUpdate(stateID nfsv4.Stateid4, update attributeUpdate) e
 		return err
 	}
 	_, err = c.coordinator.SetAttributes(c.session.lifetime, requester, c.current.file, update.Attributes)
-	return c.noteOutcome(err)
+	return err
 }
 
 // checkTimeChange applies the rules of utimensat(2).
