@@ -9,7 +9,8 @@ which would then have to accept server certificates as administrators. A 307 red
 **Retries.** Request ids in the replicated state would make every call safe to repeat, at the cost of one more
 table to expire. Instead, each call opens a new connection, so a dead or paused server fails the TLS handshake
 before anything is sent. That case and a 503 are always retried. A call that fails later is retried only if its
-endpoint is idempotent; otherwise the error says that the outcome is unknown.
+endpoint is idempotent; otherwise the error says that the outcome is unknown. Creating an image, the most frequent
+change, is made idempotent by a random verifier that the file stores.
 
 **Listings.** Each request reads a copy-on-write clone of the state, so it holds no lock that Raft needs. We
 expected to need pagination and did not. Wall time of the whole command in ms, five runs each, with 20,000 written

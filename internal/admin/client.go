@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -25,6 +26,9 @@ const (
 	connectTimeout = 2 * time.Second
 	retryInterval  = 50 * time.Millisecond
 )
+
+// ErrNoLeader is the error of a call that found no leader. The call can safely be repeated.
+var ErrNoLeader = errors.New("no leader answered")
 
 // Client calls the leader of one cluster. It is safe for concurrent use.
 type Client struct {
@@ -61,6 +65,9 @@ func NewClient(settings config.Admin) (*Client, error) {
 
 // Call executes the operation on the leader. A refusal is an *Error.
 func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
+	if create, ok := any(&request).(*CreateImageRequest); ok && create.Verifier == 0 {
+		create.Verifier = rand.Uint64()
+	}
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return response, err
@@ -100,19 +107,35 @@ func (c *Client) callLeader(ctx context.Context, path string, request []byte, is
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
 			}
+			if finalError := checkRetry(err, isIdempotent); finalError != nil {
+				return nil, finalError
+			}
 			if cause, ok := errors.AsType[notExecutedError](err); ok {
 				err = cause
-			} else if refusal, ok := errors.AsType[*Error](err); ok && refusal.StatusCode != http.StatusGatewayTimeout {
-				return nil, refusal
-			} else if !isIdempotent {
-				return nil, fmt.Errorf("the outcome is unknown: %w; check the cluster's state before repeating the command", err)
 			}
 			failures[index] = fmt.Sprintf("%s: %v", c.addresses[index], err)
 		}
 		time.Sleep(retryInterval)
 	}
-	return nil, fmt.Errorf("no leader answered within %v (%s); check that a majority of the servers is running",
-		leaderTimeout, strings.Join(failures, ", "))
+	return nil, fmt.Errorf("%w within %v (%s); check that a majority of the servers is running",
+		ErrNoLeader, leaderTimeout, strings.Join(failures, ", "))
+}
+
+// checkRetry returns nil if an attempt that failed with err may be repeated, and otherwise the error of the call.
+func checkRetry(err error, isIdempotent bool) error {
+	_, isNotExecuted := errors.AsType[notExecutedError](err)
+	refusal, isRefusal := errors.AsType[*Error](err)
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	switch {
+	case isRefusal && refusal.StatusCode != http.StatusGatewayTimeout:
+		return refusal
+	case isNetworkError && networkError.Op == "remote error": // A TLS alert.
+		return fmt.Errorf("the server refused the credentials (%w); set credentials_file to this cluster's admin.pem", networkError.Err)
+	case isNotExecuted || isIdempotent:
+		return nil
+	default:
+		return fmt.Errorf("the outcome is unknown: %w; check the cluster's state before repeating the command", err)
+	}
 }
 
 func (c *Client) postRequest(ctx context.Context, url string, body []byte) (io.ReadCloser, error) {

@@ -28,6 +28,8 @@ type CreateImageRequest struct {
 	IsStriped bool `json:"striped"`
 	// ExtentSizeBytes is the allocation granularity; 0 is the default.
 	ExtentSizeBytes uint64 `json:"extent_size_bytes"`
+	// Verifier, unless 0, lets a repetition of this request succeed, as in an exclusive NFS create. Call sets it.
+	Verifier uint64 `json:"verifier"`
 }
 
 // Validate implements config.File.

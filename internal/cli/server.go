@@ -74,7 +74,7 @@ func newServerTrustDiskCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trust-disk NAME",
 		Short: "Let a rebooted server vote without confirmation by its peers",
-		Long: `After a reboot, a server votes only once a majority of the other servers has
+		Long: `After a reboot, a server votes only once a leader, or every other server, has
 confirmed that its disk is current. If they cannot return, this command asserts
 it. Never use it on a disk that was restored from a copy or a snapshot: changes
 that only the missing servers hold would be lost.`,

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"testing"
 	"time"
 
@@ -120,8 +121,11 @@ func (c *Cluster) GetLeader() (leader *localcluster.Node) {
 func CallAdmin[Request, Response any](c *Cluster, endpoint admin.Endpoint[Request, Response], request Request) (response Response) {
 	c.t.Helper()
 	c.requireSuccess(func(ctx context.Context) (err error) {
-		response, err = endpoint.Call(ctx, c.Admin, request)
-		return err
+		for {
+			if response, err = endpoint.Call(ctx, c.Admin, request); !errors.Is(err, admin.ErrNoLeader) {
+				return err
+			}
+		}
 	})
 	return response
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -58,7 +59,9 @@ func TestAttachedImageCanOnlyGrow(t *testing.T) {
 
 func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1})
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, ConfigureServer: func(server *config.Server) {
+		server.RecallTimeout = server.LeaseTime // The holder must yield, not be fenced, on a loaded machine too.
+	}})
 	ctx, data := newTimeoutContext(t), generateData(1, 8192)
 	cluster.RunCLI("image", "create", "vm1", "--size", "8KiB")
 	source := attachImage(t, cluster, "alpha", "vm1")
@@ -88,7 +91,9 @@ func TestImageInfoNamesTheUnitThatItWaitsFor(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
 	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
 	cluster.Units[0].Kill()
-	testcluster.WaitUntil(t, "status reports the failure", func() bool { return !queryJSON[admin.Status](t, cluster.CLI, "status").IsHealthy })
+	testcluster.WaitUntil(t, "status reports the failure", func() bool {
+		return queryJSON[admin.Status](t, cluster.CLI, "status").Units[0].State != admin.UnitInService
+	})
 	requireText(t, cluster.RunCLI("status"), "Health: degraded", "Warning: unit unit0 is")
 	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Waiting for: unit unit0 is")
 	requireFailure(t, cluster.CLI, "the check failed", "check")

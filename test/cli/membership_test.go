@@ -35,11 +35,7 @@ func TestReplaceTheLeaderUnderLoad(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	stopAndVerify := startGuest(t, cluster)
 	requireFailure(t, cluster.CLI, "not in the cluster description", "server", "add", "server3")
-	added, err := cluster.AddServer("server3")
-	requireNoError(t, err)
-	requireNoError(t, added.Start())
-	cluster.RunCLI("server", "add", "server3")
-	cluster.RequireHealthy()
+	addServer(t, cluster, "server3")
 
 	removed := cluster.GetLeader()
 	cluster.RunCLI("server", "remove", removed.Name)
@@ -141,4 +137,27 @@ func TestFullPoolRecoversAfterTrimAndAfterAnAddedUnit(t *testing.T) {
 	startUnitReplica(t, cluster, "unit1", "unit1")
 	cluster.RunCLI("unit", "add", "unit1")
 	fillPool()
+}
+
+func TestClientsFollowALeaderThatWasAddedLater(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
+	original, file := cluster.Servers[0], attachImage(t, cluster, "alpha", "vm1")
+	addServer(t, cluster, "server1")
+	addServer(t, cluster, "server2")
+
+	original.Stop()
+	cluster.GetLeader()
+	cluster.StartNode(original)
+	requireNoError(t, saveData(newTimeoutContext(t), file, []byte("needs an allocation"), 0))
+}
+
+func addServer(t *testing.T, cluster *testcluster.Cluster, name string) {
+	t.Helper()
+	node, err := cluster.AddServer(name)
+	requireNoError(t, err)
+	requireNoError(t, node.Start())
+	cluster.RunCLI("server", "add", name)
+	cluster.RequireHealthy()
 }

@@ -3,6 +3,7 @@ package adminapi
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -50,15 +51,18 @@ func explainExistingImage(err error, name string) error {
 }
 
 func (l leader) createImage(_ context.Context, request admin.CreateImageRequest) error {
-	err := propose(l, metadata.CreateImage{
+	command := metadata.CreateImage{
 		Directory: metadata.RootID,
 		Name:      request.Name,
 		Size:      request.SizeBytes,
 		Shared:    request.IsShared,
 		Pinned:    request.IsPinned,
 		Placement: metadata.Placement{ExtentSize: request.ExtentSizeBytes, Striped: request.IsStriped},
-	})
-	return explainExistingImage(err, request.Name)
+	}
+	if request.Verifier != 0 {
+		command.Verifier = (*metadata.Verifier)(binary.BigEndian.AppendUint64(nil, request.Verifier))
+	}
+	return explainExistingImage(propose(l, command), request.Name)
 }
 
 func (l leader) deleteImage(_ context.Context, request admin.NameRequest) error {
