@@ -10,6 +10,9 @@ import (
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
+// maxOverlapScanCount keeps the cost of a write constant in a file that rarely syncs.
+const maxOverlapScanCount = 128
+
 // batch is the records between two flushes. Batches are pipelined, and retire
 // strictly in order: a batch is durable once all its commands have returned
 // GOOD, its layout update is committed, and every earlier batch is durable.
@@ -79,12 +82,23 @@ func (n *inode) sendHeldRecords() {
 			commands = b.commands.AddZeroing(n.extents, record.Range)
 			n.requireFlush(record.Range)
 		}
-		_, hasOverlap := n.log.FindOverlap(record.Range, n.sentEnd)
+		_, hasOverlap := n.findUnacknowledgedOverlap(record.Range, n.sentEnd)
 		b.pendingCount += n.enqueueCommands(commands, b, hasOverlap)
 		sentSize += len(record.Data)
 	}
 	n.heldSize = 0
 	n.client.counters.directWriteBytes.Add(uint64(sentSize))
+}
+
+// findUnacknowledgedOverlap returns the newest record before end that a command
+// on fileRange may have to follow. Beyond maxOverlapScanCount it assumes that there is one.
+func (n *inode) findUnacknowledgedOverlap(fileRange base.FileRange, end retention.Sequence) (retention.Sequence, bool) {
+	count := end - max(n.acknowledgedEnd, n.log.Start())
+	start := end - min(count, maxOverlapScanCount)
+	if sequence, hasOverlap := n.log.FindOverlap(fileRange, start, end); hasOverlap {
+		return sequence, true
+	}
+	return start - 1, count > maxOverlapScanCount
 }
 
 // requireFlush marks the units of a zeroing. Zeroing a hole takes no command, but its flush proves that the key is live.
@@ -139,6 +153,9 @@ func (b *batch) countCompletionAndUnlock() {
 	if b.pendingCount--; b.pendingCount > 0 {
 		n.mutex.Unlock()
 		return
+	}
+	if len(n.flushingBatches) == 0 { // So b is the open batch.
+		n.acknowledgedEnd = n.sentEnd
 	}
 	for len(n.flushingBatches) > 0 && n.flushingBatches[0].isFlushed() {
 		if oldest := n.flushingBatches[0]; oldest.update.isEmpty() {

@@ -61,6 +61,7 @@ type inode struct {
 	// records before flushedEnd, and the records from sentEnd on are held.
 	log                     retention.Log
 	flushedEnd, sentEnd     retention.Sequence
+	acknowledgedEnd         retention.Sequence // No record before it has a command in flight.
 	unflushedSize, heldSize int
 	openBatch               *batch   // Gets the records from flushedEnd on.
 	flushingBatches         []*batch // Oldest first.

@@ -84,7 +84,7 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
 // startMediatedRead reads through the server, once the server can see the
 // retained writes that matter. Such reads run concurrently, and are not steps.
 func (n *inode) startMediatedRead(request *Request) (isStarted bool) {
-	if _, hasOverlap := n.log.FindOverlap(request.remaining, n.log.End()); hasOverlap || n.size > n.committedSize && !n.log.IsEmpty() {
+	if _, hasOverlap := n.log.FindOverlap(request.remaining, n.log.Start(), n.log.End()); hasOverlap || n.size > n.committedSize && !n.log.IsEmpty() {
 		n.flush()
 		return false
 	}

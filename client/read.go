@@ -82,7 +82,7 @@ func (r *directRead) addCommands() (hasOverlap bool) {
 	}
 	r.commands.AddRead(n.extents, sectors.Start, data)
 	n.client.counters.directReadBytes.Add(request.remaining.Length())
-	sequence, hasOverlap := n.log.FindOverlap(sectors, n.log.End())
+	sequence, hasOverlap := n.findUnacknowledgedOverlap(sectors, n.log.End())
 	if hasOverlap && sequence >= n.sentEnd {
 		n.sendHeldRecords()
 	}

@@ -75,7 +75,7 @@ func (n *inode) mergeBatches() (syncs requestQueue, update layoutUpdate) {
 		update.absorb(&b.update)
 	}
 	n.flushingBatches, n.openBatch = nil, n.newBatch()
-	n.flushedEnd, n.sentEnd = n.log.Start(), n.log.Start()
+	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
 	return syncs, update
 }
 

@@ -44,7 +44,7 @@ func (n *inode) setWriters(writers []*File) error {
 	for _, file := range n.writers {
 		file.isWriter = false
 	}
-	n.writers, n.flushedEnd, n.sentEnd = nil, 0, 0
+	n.writers, n.flushedEnd, n.sentEnd, n.acknowledgedEnd = nil, 0, 0, 0
 	if err := n.log.Close(); err != nil || len(writers) == 0 {
 		return err
 	}

@@ -126,9 +126,9 @@ func (l *Log) All() iter.Seq[Record] {
 	}
 }
 
-// FindOverlap returns the newest record before end that overlaps fileRange.
-func (l *Log) FindOverlap(fileRange base.FileRange, end Sequence) (Sequence, bool) {
-	for sequence := end; sequence > l.start; sequence-- {
+// FindOverlap returns the newest record from start to before end that overlaps fileRange.
+func (l *Log) FindOverlap(fileRange base.FileRange, start, end Sequence) (Sequence, bool) {
+	for sequence := end; sequence > start; sequence-- {
 		other := &l.descriptors[(sequence-1)%descriptorCount].fileRange
 		if other.Start < fileRange.End && fileRange.Start < other.End {
 			return sequence - 1, true

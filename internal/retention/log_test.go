@@ -89,10 +89,10 @@ func TestFindOverlapAndRecordLimit(t *testing.T) {
 	if err := log.Append(Record{}); !errors.Is(err, ErrFull) {
 		t.Errorf("Append past MaxRecordCount = %v, expected ErrFull", err)
 	}
-	if sequence, ok := log.FindOverlap(base.FileRange{Start: 512, End: 1024}, 201); !ok || sequence != 101 {
+	if sequence, ok := log.FindOverlap(base.FileRange{Start: 512, End: 1024}, 0, 201); !ok || sequence != 101 {
 		t.Errorf("FindOverlap = %d, %v, expected 101", sequence, ok)
 	}
-	if _, ok := log.FindOverlap(base.FileRange{Start: 100 * 512, End: 1 << 20}, log.End()); ok {
+	if _, ok := log.FindOverlap(base.FileRange{Start: 100 * 512, End: 1 << 20}, 0, log.End()); ok {
 		t.Error("FindOverlap matched an adjacent range")
 	}
 }
