@@ -36,7 +36,7 @@ type Placement struct {
 	// Striped spreads consecutive extents over all units. It lets one file
 	// exceed the throughput of a unit. It is off by default because a sync then
 	// flushes several units, and the file waits whenever any unit is down. Turn
-	// it on for a file that saturates its unit. See journal/extent-placement.md.
+	// it on for large reads of one hot file. See journal/extent-placement.md.
 	Striped bool
 }
 

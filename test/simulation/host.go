@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/scsi"
 )
@@ -144,7 +145,12 @@ func (c *client) useUnit(id base.UnitID, performIO func(*initiator) error) error
 	}
 	c.injectFaultSoon(0.005)
 	err := performIO(c.initiators[id])
-	if errors.Is(err, scsi.ErrReservationConflict) || c.initiators[id].login(c.task) != nil {
+	isRefused := errors.Is(err, scsi.ErrReservationConflict)
+	if isRefused && c.DisabledProtection == mutation.RetirePreemptedKey {
+		delete(c.initiators, id) // The next attempt registers the key again.
+		return err
+	}
+	if isRefused || c.initiators[id].login(c.task) != nil {
 		return metadata.ErrFenced
 	}
 	return err
@@ -157,6 +163,9 @@ func (c *client) registerKey(id base.UnitID) error {
 	c.injectFaultSoon(0.02)
 	registerErr := registrant.register(c.task)
 	_, err := callLeader(c, func(l *leader, t *task) (struct{}, error) { return struct{}{}, l.confirmKey(t, key) })
+	if registerErr == nil && c.DisabledProtection == mutation.RetirePreemptedKey {
+		err = nil
+	}
 	if err = errors.Join(registerErr, err); err == nil {
 		c.initiators[id] = registrant
 	}

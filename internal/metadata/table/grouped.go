@@ -41,9 +41,26 @@ func (t *Grouped[G, K, V]) Save(writer *codec.Writer) error {
 	return saveRows(writer, t.Len(), t.tree.Scan)
 }
 
-// Load implements Table.
+// Load implements Table. Appending sorted rows leaves every node half full, so
+// it appends every other row and then inserts the rest, which halves the memory.
 func (t *Grouped[G, K, V]) Load(reader *codec.Reader) error {
-	return loadRows(reader, func(row Row[G, K, V]) { t.tree.Load(row) })
+	const batchSize = 4096
+	skipped, isSkipped := make([]Row[G, K, V], 0, batchSize), true
+	insertSkipped := func() {
+		var hint btree.PathHint
+		for _, row := range skipped {
+			t.tree.SetHint(row, &hint)
+		}
+		skipped = skipped[:0]
+	}
+	defer insertSkipped()
+	return loadRows(reader, func(row Row[G, K, V]) {
+		if isSkipped = !isSkipped; !isSkipped {
+			t.tree.Load(row)
+		} else if skipped = append(skipped, row); len(skipped) == batchSize {
+			insertSkipped()
+		}
+	})
 }
 
 // Len returns the number of rows in all groups.
