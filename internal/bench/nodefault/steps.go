@@ -114,8 +114,8 @@ func (i *Injector) killNode(ctx context.Context, victim *node) (err error) {
 
 // rollBackDisk copies the disk of a paused node, lets the node run on, then kills it and restores the copy.
 func (i *Injector) rollBackDisk(ctx context.Context, victim *node) error {
-	const runningPeriod = time.Second
-	copyPath := victim.DataDirectory + ".old"
+	const runningPeriod, harmlessPause = time.Second, 300 * time.Millisecond
+	copyPath, startTime := victim.DataDirectory+".old", time.Now()
 	if err := errors.Join(
 		victim.Pause(),
 		exec.CommandContext(ctx, "cp", "--archive", "--sparse=always", victim.DataDirectory, copyPath).Run(),
@@ -123,6 +123,11 @@ func (i *Injector) rollBackDisk(ctx context.Context, victim *node) error {
 		wait.UntilTime(ctx, time.Now().Add(runningPeriod)),
 	); err != nil {
 		return err
+	}
+	if time.Since(startTime) > runningPeriod+harmlessPause { // The pause may have degraded the pair.
+		if err := i.waitUntilInSync(ctx, victim.Unit); err != nil {
+			return err
+		}
 	}
 	return errors.Join(i.killNode(ctx, victim), os.RemoveAll(victim.DataDirectory), os.Rename(copyPath, victim.DataDirectory))
 }

@@ -50,11 +50,15 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 	return slices.Repeat([]selector{selectVictim}, event.VictimCount)
 }
 
+func (i *Injector) getStatus(ctx context.Context) (admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return admin.GetStatus.Call(ctx, i.cluster.Admin, admin.Empty{})
+}
+
 func (i *Injector) selectByStatus(listClaims func(admin.Status) [][]*node) selector {
 	return func(ctx context.Context) ([][]*node, error) {
-		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-		defer cancel()
-		status, err := admin.GetStatus.Call(ctx, i.cluster.Admin, admin.Empty{})
+		status, err := i.getStatus(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -113,6 +117,19 @@ func (i *Injector) listRedundantReplicas(status admin.Status, isPrimary bool) (c
 		}
 	}
 	return claims
+}
+
+func (i *Injector) waitUntilInSync(ctx context.Context, unitName string) error {
+	isBehind := func(replica admin.UnitReplica) bool { return !replica.IsUp || !replica.IsInSync }
+	return wait.UntilSuccess(ctx, func() error {
+		status, err := i.getStatus(ctx)
+		for _, unit := range status.Units {
+			if unit.Name == unitName && slices.ContainsFunc(unit.Replicas, isBehind) {
+				return errors.New("the pair is not in sync")
+			}
+		}
+		return err
+	})
 }
 
 func (i *Injector) isSettled(candidate *node) bool {
