@@ -160,8 +160,8 @@ func (c *testClient) startSession(configure func(*nfsv4.CreateSession4args)) {
 }
 
 // trySend sends a COMPOUND and decodes its reply with the generated decoder.
-func (c *testClient) trySend(minorVersion uint32, requests ...nfsv4.NfsArgop4) (reply nfsv4.Compound4res, err error) {
-	arguments, err := nfs.Marshal(&nfsv4.Compound4args{Minorversion: minorVersion, Argarray: requests})
+func (c *testClient) trySend(requests ...nfsv4.NfsArgop4) (reply nfsv4.Compound4res, err error) {
+	arguments, err := nfs.Marshal(&nfsv4.Compound4args{Minorversion: 2, Argarray: requests})
 	if err != nil {
 		return reply, err
 	}
@@ -187,7 +187,7 @@ func decodeReply(encoded []byte) (reply nfsv4.Compound4res, err error) {
 // send sends requests as they are, and requires the expected status.
 func (c *testClient) send(expected nfsv4.Nfsstat4, requests ...nfsv4.NfsArgop4) nfsv4.Compound4res {
 	c.t.Helper()
-	reply, err := c.trySend(2, requests...)
+	reply, err := c.trySend(requests...)
 	requireSuccess(c.t, err)
 	if reply.Status != expected {
 		c.t.Fatalf("operation %d of %d: %v, expected %v", len(reply.Resarray), len(requests), nfs.Error(reply.Status), nfs.Error(expected))
@@ -212,10 +212,10 @@ func (c *testClient) run(requests ...nfsv4.NfsArgop4) nfsv4.Compound4res {
 	return c.expect(nfsv4.NFS4_OK, requests...)
 }
 
-// openFile opens or creates a file in the root directory.
-func (c *testClient) openFile(name string, access, deny uint32) nfsv4.Stateid4 {
+// openFile opens or creates "file" in the root directory.
+func (c *testClient) openFile(access, deny uint32) nfsv4.Stateid4 {
 	c.t.Helper()
-	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(newOpen(name, access, deny, &nfsv4.Createhow4_UNCHECKED4{}))).
+	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(newOpen("file", access, deny, &nfsv4.Createhow4_UNCHECKED4{}))).
 		Opopen.(*nfsv4.Open4res_NFS4_OK).Resok4.Stateid
 }
 

@@ -39,7 +39,7 @@ func TestRequestWithUnknownOutcomeIsAppliedOnce(t *testing.T) {
 	} {
 		request := c.newRequest(operation)
 		server.log.isDeposed.Store(true)
-		if reply, err := c.trySend(2, request...); !errors.Is(err, oncrpc.ErrClosed) {
+		if reply, err := c.trySend(request...); !errors.Is(err, oncrpc.ErrClosed) {
 			t.Fatalf("%T at a deposed leader: status %d, error %v; expected a closed connection", operation, reply.Status, err)
 		}
 		server.beginTerm()
@@ -113,13 +113,13 @@ func TestHostCannotUseAnotherHostsState(t *testing.T) {
 	other.send(nfsv4.NFS4ERR_STALE_CLIENTID, newCreateSession(owner.id, nil))
 	other.send(nfsv4.NFS4ERR_STALE_CLIENTID, &nfsv4.NfsArgop4_OP_DESTROY_CLIENTID{OpdestroyClientid: nfsv4.DestroyClientid4args{DcaClientid: owner.id}})
 	other.startSession(nil)
-	other.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newClose(owner.openFile("file", shareBoth, 0)))
+	other.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newClose(owner.openFile(shareBoth, 0)))
 }
 
 func TestConnectionsAreRefused(t *testing.T) {
 	server := startTestServer(t)
 	isAdmitted := func(source string) bool {
-		_, err := newTestClient(t, dialFrom(t, source, server.address)).trySend(2)
+		_, err := newTestClient(t, dialFrom(t, source, server.address)).trySend()
 		return err == nil
 	}
 	expectEqual(t, "admission of an unlisted address", isAdmitted("127.0.0.3"), false)

@@ -98,8 +98,9 @@ func (h *linuxHost) runThroughAgent(name string, commands ...string) {
 	}
 }
 
-func saveData(ctx context.Context, file *client.File, offset int64, data []byte) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
+// saveData writes data at the start of file and syncs it.
+func saveData(ctx context.Context, file *client.File, data []byte) error {
+	if _, err := file.WriteAt(data, 0); err != nil {
 		return err
 	}
 	return file.Sync(ctx)

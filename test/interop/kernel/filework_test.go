@@ -143,7 +143,7 @@ func testRemapUnderLoad(h *linuxHost) {
 		file.write(blockSize, generateData(0, blockSize))
 		requireSuccess(h.t, nativeFile.Discard(ctx, 0, mebibyte))
 		data := generateData(round+1, 2*blockSize)
-		requireSuccess(h.t, saveData(ctx, nativeFile, 0, data[:blockSize]))
+		requireSuccess(h.t, saveData(ctx, nativeFile, data[:blockSize]))
 		requireSuccess(h.t, nativeFile.Close(ctx))
 		file.expectData(0, data[:blockSize])
 		file.write(blockSize, data[blockSize:])
@@ -233,7 +233,7 @@ func testHandoff(h *linuxHost) {
 			})
 			h.expectSavedData(name, 0, guestData)
 			nativeFile := h.openNatively(name, client.OpenOptions{})
-			fromGuestTime += measureTime(func() { requireSuccess(h.t, saveData(h.t.Context(), nativeFile, 0, nativeData)) })
+			fromGuestTime += measureTime(func() { requireSuccess(h.t, saveData(h.t.Context(), nativeFile, nativeData)) })
 			file.expectData(0, nativeData)
 			file.close()
 		}
@@ -254,7 +254,7 @@ func testHandoff(h *linuxHost) {
 	nativeFile := h.openNatively("shared", client.OpenOptions{})
 	for round := range byte(3) {
 		data := generateData(100+round, blockSize)
-		requireSuccess(h.t, saveData(h.t.Context(), nativeFile, 0, data))
+		requireSuccess(h.t, saveData(h.t.Context(), nativeFile, data))
 		file := h.openFile("shared", 0)
 		file.expectData(0, data)
 		file.close()

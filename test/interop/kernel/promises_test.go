@@ -9,15 +9,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/test/interop/guest"
 	"github.com/fencefs/fencefs/test/interop/kernel/fileservice"
 )
 
+// shortLeaseTime is for the tests that wait for a lease to end.
+const shortLeaseTime = 25 * time.Second
+
 // TestPromises checks safety rule 14 against the kernel's real behaviour.
 func TestPromises(t *testing.T) {
-	runOnEachKernel(t, newClusterOptions(1, 25*time.Second), map[guest.Kernel]string{guest.Linux61: "4.1", guest.Linux612: "4.2"}, func(h *linuxHost) {
+	runOnEachKernel(t, newClusterOptions(1, shortLeaseTime), map[guest.Kernel]string{guest.Linux61: "4.1", guest.Linux612: "4.2"}, func(h *linuxHost) {
 		h.runSubtest("LeaderFailover", func(h *linuxHost) {
 			testFaultBeforeSync(h, "failover", func() {
 				h.cluster.GetLeader().Kill()
@@ -43,9 +47,18 @@ func TestPromises(t *testing.T) {
 				h.cluster.StartAll()
 			})
 		})
-		h.runSubtest("PauseWithQueuedWrites", testPauseWithQueuedWrites)
+		h.runSubtest("PauseWithQueuedWrites", func(h *linuxHost) { testPauseWithQueuedWrites(h, false) })
 		h.cluster.RunCLI("check")
 	})
+}
+
+// TestExpiredGuestCannotWriteMovedFiles pauses the guest until the servers have
+// forgotten it. It wakes to a new client id, and reopens its files unasked.
+func TestExpiredGuestCannotWriteMovedFiles(t *testing.T) {
+	options := testcluster.Options{UnitCount: 1, ConfigureServer: func(server *config.Server) {
+		server.LeaseTime.Duration, server.IdleFenceTimeout.Duration = shortLeaseTime, shortLeaseTime
+	}}
+	runOnEachKernel(t, options, map[guest.Kernel]string{guest.Linux612: "4.1"}, func(h *linuxHost) { testPauseWithQueuedWrites(h, true) })
 }
 
 // testFaultBeforeSync injects a fault between direct writes to new blocks and
@@ -85,7 +98,7 @@ func testRecallAfterFailover(h *linuxHost) {
 			file.sync()
 		}
 		data := generateData(round+1, blockSize)
-		requireSuccess(h.t, saveData(h.t.Context(), nativeFile, 0, data))
+		requireSuccess(h.t, saveData(h.t.Context(), nativeFile, data))
 		file.expectData(0, data)
 	}
 	if count := h.countFences(); count > 0 {
@@ -96,7 +109,7 @@ func testRecallAfterFailover(h *linuxHost) {
 // testPauseWithQueuedWrites moves an image and an ordinary file while the guest
 // is paused with writes queued in the unit. On waking, the kernel retries them
 // at the unit, then through the server, and after 120 s tries to register again.
-func testPauseWithQueuedWrites(h *linuxHost) {
+func testPauseWithQueuedWrites(h *linuxHost, waitsForExpiry bool) {
 	const pauseTime, deviceRetryTime = 45 * time.Second, 125 * time.Second
 	names := []string{"image", "shared"}
 	h.cluster.CreateImage("image", 64*mebibyte)
@@ -125,12 +138,18 @@ func testPauseWithQueuedWrites(h *linuxHost) {
 	requireSuccess(h.t, h.machine.Execute("stop", nil, nil))
 	resumeTime := time.Now().Add(pauseTime)
 
+	waitForAbort := func() {
+		h.waitForUnitCounter("the guest's writes are aborted", len(files), func(c control.Counters) uint64 { return c.AbortedCommandCount })
+	}
+	if waitsForExpiry {
+		waitForAbort()
+	}
 	var takeovers errgroup.Group
 	for _, name := range names {
 		nativeFile := h.openNatively(name, client.OpenOptions{})
-		takeovers.Go(func() error { return saveData(h.t.Context(), nativeFile, 0, newData) })
+		takeovers.Go(func() error { return saveData(h.t.Context(), nativeFile, newData) })
 	}
-	h.waitForUnitCounter("the guest's writes are aborted", len(files), func(c control.Counters) uint64 { return c.AbortedCommandCount })
+	waitForAbort()
 	h.setUnitFaults(control.Faults{})
 	requireSuccess(h.t, takeovers.Wait())
 	if *isFullRun {
