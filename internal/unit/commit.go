@@ -132,6 +132,11 @@ func (u *unit) AdoptState(encoded []byte) error {
 		return errors.Join(errors.New("malformed state from the primary"), err)
 	}
 	u.mutex.Lock()
+	for key, grant := range u.state.Shared.Keys.Live {
+		if _, isLive := shared.Keys.Live[key]; !isLive {
+			u.faults.landings.recordPreempt(reservation.Registration{Nexus: reservation.Nexus{InitiatorName: grant.InitiatorName}, Key: key})
+		}
+	}
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
 	u.mutex.Unlock()
