@@ -1,0 +1,62 @@
+# Mirroring
+
+## One stream per epoch
+
+The hard cases of a pair are the reconnections: either replica may have restarted, lost unflushed writes, or come back old. Instead of
+resuming a stream safely, any break between in-sync replicas ends the epoch. The servers pick one survivor, and the same resynchronization handles
+every case. The price is a period with one eligible copy after every restart, which is long if the primary restarted, because its record of changed regions is in memory.
+
+A read lease would save the round trip that each read makes to the secondary, but would make safety depend on clocks.
+
+## What went wrong
+
+- **Saved writes were lost in a random-fault run.** A primary was restored from a copy 1.5 s old during a leader change, was judged current, and
+  overwrote its secondary. The run could not be repeated on demand. Reading the code found four ways for it to happen, and all are closed:
+  1. The stores' flush counters also rose by themselves, for example with each log record. I had expected that drift to be negligible;
+     one 16 MiB write made it 20. An old disk could look newer than the secondary and than every host. The counter is now exact.
+  2. A rebooted primary continued alone if the secondary was silent. It now waits.
+  3. The leader could compare it with a status of the secondary from before the restart.
+  4. A reconcile request meant for the old process could reach the new one.
+- **A deposed primary accepted logins.** The simulator found that a host then takes its earlier write as settled, while that write is still
+  queued on the new primary. A login now waits for the secondary's confirmation, like a read.
+- **A deposed primary answered pings,** so hosts would have waited on it for ever. It now closes its sessions after 0.6 s.
+- **One corrupt block would have stopped every resynchronization.** It is now copied as a corrupt block.
+
+## Pauses
+
+The longest sync, in seconds, of `fencefs bench --workload smoke --unit-replicas 2 --set units=2 --set rate_ops_per_s=3000` with one 6 s event
+(32 shared cores, tmpfs, one run each, no violation):
+
+| Event | On the primary | On the secondary |
+|---|---|---|
+| `kill_unit` | 0.69 | 0.47 |
+| `partition_unit_from_hosts` | 2.41 | 0.32 |
+| `partition_unit_from_mirror` | 3.88 | 8.75 |
+| `partition_unit_from_servers` | 0.86 | 2.94 |
+| `pause_unit` | 2.21 | 1.23 |
+| `power_cycle_unit` | 3.73 | 0.14 |
+| `roll_back_unit_replica` | 0.64 | 0.17 |
+| `wipe_unit_replica` | 1.02 | 0.20 |
+
+A primary with a silent portal at first paused I/O for the whole event, because the leader's idle session noticed nothing. With a probe it took 2.9-3.1 s,
+twice the hosts' silence timeout of 1.5 s. The table is with 1.2 s, which made a paused primary cost more than the earlier 1.5 s.
+
+On three virtual machines (two with 2 cores for the replicas, on disk), one holding three primaries and a secondary was destroyed under 10,000 requests/s.
+The longest sync took 1.9 s, and 3.7 M sectors verified with no violation and no error.
+
+## Cost
+
+The goal was 55% of the unmirrored rate on the same cores. It is missed. Command and machine as in [iscsi-target.md](iscsi-target.md), with `--set duration_s=5`:
+
+| | Thousand saved writes/s | Unit CPU per write (µs) | Host CPU (µs) |
+|---|---|---|---|
+| Unmirrored | 752, 708, 775 | 3.3, 3.5, 3.4 | 6.4, 6.9, 6.3 |
+| Mirrored | 293, 228, 254 | 15.2, 18.5, 16.9 | 8.5, 11.7, 10.3 |
+| Mirrored, prototype of `mirror_cleartext` | 372, 331, 353 | 10.5, 11.6, 10.9 | 8.5, 9.6, 9.0 |
+
+A profile of both replicas has 32% in system calls, 22% in AES-GCM, 20% in the two stores and 11% in memory copies, part of which are the stores'. AES-GCM alone
+costs about 3.8 µs a write, more than a whole unmirrored write. Encryption stays the default, with the switch for private links. A quarter of the
+Curlew peak (375,000/s) was not held on these 8 cores; 125,000/s was, with a sync p99 of 28-62 ms.
+
+A wrong guess: the copies are slow because megabytes of backlog leave the cache, so a small stream buffer should help. In one run each, a limit of 8 MiB
+gave 288,000 writes/s, 512 KiB gave 258,000, and 256 KiB with 200 KiB socket buffers gave 227,000.
