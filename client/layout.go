@@ -50,16 +50,7 @@ func (n *inode) mustMediate(until time.Time) bool {
 // prepareDirectIO gets the layout and the sessions that request lacks. If
 // either is refused, such requests go through the server for a while.
 func (n *inode) prepareDirectIO(request *Request) error {
-	var err error
-	if missing, isMissing := n.findMissingBlocks(request); isMissing {
-		var others sync.WaitGroup
-		for _, plan := range n.planOtherLayouts(request, missing) {
-			// A failure shows again when a request needs that range.
-			others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, plan)) })
-		}
-		err = n.fetchLayoutAhead(request.file, missing)
-		others.Wait()
-	}
+	err := n.fetchMissingLayouts(request)
 	if err == nil {
 		err = n.linkUnits(n.appendUnlinkedUnits(nil, getRequiredRange(request)))
 	}
@@ -74,6 +65,20 @@ func (n *inode) prepareDirectIO(request *Request) error {
 		return request.file.detectBarring(err)
 	}
 	return nil
+}
+
+func (n *inode) fetchMissingLayouts(request *Request) error {
+	missing, isMissing := n.findMissingBlocks(request)
+	if !isMissing {
+		return nil
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	for _, plan := range n.planOtherLayouts(request, missing) {
+		// A failure shows again when a request needs that range.
+		others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, plan)) })
+	}
+	return n.fetchLayoutAhead(request.file, missing)
 }
 
 // findMissingBlocks plans the LAYOUTGET for the first part of request that the cached extents do not permit.
@@ -178,111 +183,5 @@ func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
 		}
 	}
 	n.extents.Replace(span, granted...)
-	return nil
-}
-
-// addWriter prepares the log for the writes of a File, and takes the image if it is one.
-func (n *inode) addWriter(request *Request) error {
-	file := request.file
-	writers := append(slices.Clip(n.writers), file)
-	if file.isImage() {
-		if err := n.takeImage(file); err != nil {
-			return err
-		}
-		writers = []*File{file}
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if file.isWriter {
-		return nil
-	}
-	return n.setWriters(writers)
-}
-
-// takeImage makes file the writing attachment, which bars all older ones (safety rule 8).
-func (n *inode) takeImage(file *File) error {
-	if n.hasTakenImage && !file.isWriter { // A write layout belongs to one attachment.
-		if err := n.returnAllLayouts(); err != nil {
-			return err
-		}
-	}
-	n.forgetLayout(base.WholeFile())
-	session, layoutKey := n.epoch.session, n.epoch.key
-	if n.client.config.DisableDirectIO {
-		layoutKey = 0
-	}
-	if err := session.Companion.TakeImage(n.client.lifetime, session.ClientID, layoutKey, n.id, file.attachment); err != nil {
-		return fmt.Errorf("take image: %w", err)
-	}
-	n.hasTakenImage = true
-	if layoutKey != 0 {
-		n.unnamedGrant = &unnamedGrant{file: file}
-	}
-	return nil
-}
-
-// forgetLayout stops the use of fileRange. It is called by a step.
-func (n *inode) forgetLayout(fileRange base.FileRange) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.extents.Remove(fileRange)
-	n.hasTakenImage = false
-}
-
-func (n *inode) returnRecalledLayout(*Request) error {
-	n.mutex.Lock()
-	recall := n.recalls[0]
-	n.mutex.Unlock()
-	if recall.StateID.Other == n.layoutStateID.Other {
-		recall.StateID.Update(n.layoutStateID)
-	}
-	n.grant.size, n.unnamedGrant = base.BlockSize, nil
-	if err := n.returnLayout(recall.Range, recall.StateID); err != nil {
-		return err
-	}
-	n.mutex.Lock()
-	n.recalls = n.recalls[1:]
-	n.mutex.Unlock()
-	n.client.releaseInode(n)
-	return nil
-}
-
-// unnamedGrant is a block of a layout from the companion program, whose replies carry no stateid.
-type unnamedGrant struct {
-	file   *File
-	offset base.FileOffset
-}
-
-// returnAllLayouts is returnLayout of the whole file. It first learns the stateid, if need be.
-func (n *inode) returnAllLayouts() error {
-	if grant := n.unnamedGrant; grant != nil {
-		plan := nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.NewRange(grant.offset, base.BlockSize)}
-		if err := n.fetchLayout(grant.file, plan); isTransient(err) {
-			return err
-		}
-		n.unnamedGrant = nil
-	}
-	return n.returnLayout(base.WholeFile(), n.layoutStateID)
-}
-
-// returnLayout gives up fileRange, which must be drained (safety rule 6). Its
-// error is transient: any other means that the server holds nothing under stateID.
-func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID) error {
-	n.forgetLayout(fileRange)
-	if stateID.IsZero() {
-		return nil
-	}
-	remaining, err := n.epoch.session.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
-	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
-		return err
-	}
-	if err == nil || stateID.Other == n.layoutStateID.Other {
-		n.mutex.Lock()
-		n.layoutStateID = remaining
-		n.mutex.Unlock()
-		if remaining.IsZero() {
-			n.forgetLayout(base.WholeFile())
-		}
-	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	// unitSilenceTimeout ends a session whose unit answers neither commands nor pings.
-	unitSilenceTimeout = 1500 * time.Millisecond
+	unitSilenceTimeout = 1200 * time.Millisecond
 	// portalLookupTimeout bounds the wait for the server before a login at the last known portals.
 	portalLookupTimeout = 2 * time.Second
 	// fallbackTimeout is how long logins must fail, at a unit that the server

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// forgetLayout stops the use of fileRange. It is called by a step.
+func (n *inode) forgetLayout(fileRange base.FileRange) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.extents.Remove(fileRange)
+	n.hasTakenImage = false
+}
+
+func (n *inode) returnRecalledLayout(*Request) error {
+	n.mutex.Lock()
+	recall := n.recalls[0]
+	n.mutex.Unlock()
+	if recall.StateID.Other == n.layoutStateID.Other {
+		recall.StateID.Update(n.layoutStateID)
+	}
+	n.grant.size, n.unnamedGrant = base.BlockSize, nil
+	if err := n.returnLayout(recall.Range, recall.StateID); err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	n.recalls = n.recalls[1:]
+	n.mutex.Unlock()
+	n.client.releaseInode(n)
+	return nil
+}
+
+// unnamedGrant is a block of a layout from the companion program, whose replies carry no stateid.
+type unnamedGrant struct {
+	file   *File
+	offset base.FileOffset
+}
+
+// returnAllLayouts is returnLayout of the whole file. It first learns the stateid, if need be.
+func (n *inode) returnAllLayouts() error {
+	if grant := n.unnamedGrant; grant != nil {
+		plan := nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.NewRange(grant.offset, base.BlockSize)}
+		if err := n.fetchLayout(grant.file, plan); isTransient(err) {
+			return err
+		}
+		n.unnamedGrant = nil
+	}
+	return n.returnLayout(base.WholeFile(), n.layoutStateID)
+}
+
+// returnLayout gives up fileRange, which must be drained (safety rule 6). Its
+// error is transient: any other means that the server holds nothing under stateID.
+func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID) error {
+	n.forgetLayout(fileRange)
+	if stateID.IsZero() {
+		return nil
+	}
+	remaining, err := n.epoch.session.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
+	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
+		return err
+	}
+	if err == nil || stateID.Other == n.layoutStateID.Other {
+		n.mutex.Lock()
+		n.layoutStateID = remaining
+		n.mutex.Unlock()
+		if remaining.IsZero() {
+			n.forgetLayout(base.WholeFile())
+		}
+	}
+	return nil
+}
