@@ -39,7 +39,7 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 	} else if next != unit.Mirror {
 		command := metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: describeMirrorChange(unit, next)}
 		_, err = metastore.Propose(l.leader, command)
-		l.setLoggingIn(false)
+		l.setPortalPending(false)
 		return err
 	}
 	statuses, _ := l.listStatuses(unit)

@@ -30,8 +30,8 @@ type link struct {
 	flushCounter base.FlushCounter
 	// witnessedCounter is the highest that hosts have reported since the unit last showed its own.
 	witnessedCounter base.FlushCounter
-	// loginStartTime is when the leader began to log in to a serving primary, or zero if it is not trying.
-	loginStartTime time.Time
+	// portalRequestTime is since when the portal of a serving primary has left a login or a probe unanswered, or zero.
+	portalRequestTime time.Time
 }
 
 func (m *Manager) newLink(id base.UnitID) *link {

@@ -50,14 +50,14 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 func (l *link) keepFenceSession(ctx context.Context) {
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
 		isServing := unit.ThirdParty || l.findServingPrimary(unit) != nil
-		if l.setLoggingIn(isServing); isServing {
+		if l.setPortalPending(isServing); isServing {
 			l.useSession(ctx, unit, fenceInitiatorName, l.runFenceDriver)
 		}
 	})
 }
 
 func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
-	l.setLoggingIn(false)
+	l.setPortalPending(false)
 	l.fenceSession.Store(session)
 	defer l.fenceSession.Store(nil)
 	term := l.leader.Term()
@@ -67,10 +67,7 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 		var task fence.Task
 		var found bool
 		if l.leader.View(func(state *metadata.State) { task, found = driver.Plan(state) }); !found {
-			// A session notices a silent portal only while it has a command outstanding.
-			prober.Do(func() {
-				l.logFailure(ctx, "the unit is not ready", session.ExecuteRetrying(ctx, &initiator.Command{CDB: scsi.NewTestUnitReady()}))
-			})
+			prober.Do(func() { l.probePortal(ctx, session) })
 			return
 		}
 		err := driver.Execute(ctx, task)
@@ -84,6 +81,14 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 		}
 		l.logFailure(l.leader.Context(), "reservation work failed", err)
 	})
+}
+
+// probePortal sends a command that no disk delays. An idle session would not notice a silent portal.
+func (l *link) probePortal(ctx context.Context, session *initiator.Session) {
+	l.setPortalPending(true)
+	err := session.ExecuteRetrying(ctx, &initiator.Command{CDB: scsi.NewTestUnitReady()})
+	l.setPortalPending(errors.Is(err, initiator.ErrSessionLost))
+	l.logFailure(ctx, "the unit is not ready", err)
 }
 
 // keepDataSession provides the session for mediated I/O and zeroing.
@@ -113,21 +118,21 @@ func (l *link) publishDataSession(ctx context.Context, session *initiator.Sessio
 	l.dataSession.Store(nil)
 }
 
-func (l *link) setLoggingIn(isLoggingIn bool) {
+func (l *link) setPortalPending(isPending bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !isLoggingIn {
-		l.loginStartTime = time.Time{}
-	} else if l.loginStartTime.IsZero() {
-		l.loginStartTime = time.Now()
+	if !isPending {
+		l.portalRequestTime = time.Time{}
+	} else if l.portalRequestTime.IsZero() {
+		l.portalRequestTime = time.Now()
 	}
 }
 
-// isPortalSilent reports whether a primary that claims to serve accepts no login.
+// isPortalSilent reports whether a primary that claims to serve does not answer over iSCSI.
 func (l *link) isPortalSilent() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.loginStartTime.IsZero() && time.Since(l.loginStartTime) > failureTimeout/2
+	return !l.portalRequestTime.IsZero() && time.Since(l.portalRequestTime) > failureTimeout
 }
 
 // IsReachable reports whether the leader has an iSCSI session to a unit.
