@@ -102,6 +102,9 @@ func (i *Injector) listRedundantFollowers(status admin.Status) (claims [][]*node
 // listRedundantReplicas keeps the loss of a replica's disk inside the fault
 // model: its mirror is in sync, and stays so until the replica restarts.
 func (i *Injector) listRedundantReplicas(status admin.Status, isPrimary bool) (claims [][]*node) {
+	if slices.ContainsFunc(i.cluster.Servers, func(server *node) bool { return !i.isSettled(server) }) {
+		return nil // A new leader may not yet have logged that a mirror stream has ended.
+	}
 	for _, unit := range status.Units {
 		var pair []*node
 		for _, replica := range unit.Replicas {
