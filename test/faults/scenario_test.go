@@ -55,6 +55,7 @@ type scenario struct {
 
 	journal   *history.Journal
 	lastEpoch history.Epoch
+	hostCount int
 	takeovers []history.Takeover
 }
 
@@ -184,9 +185,10 @@ func (s *scenario) openOnAgent(image history.ImageID) attachment {
 	return holder
 }
 
-// openOnNewHost attaches image through a client in this process, whose direct I/O bypasses the proxy.
-func (s *scenario) openOnNewHost(image history.ImageID, settings client.Config) attachment {
-	settings.Servers, settings.TLS = s.AdminConfig.NFSAddresses, s.NewHostTLSConfig(fmt.Sprint("client", s.lastEpoch+1))
+// dialNewHost returns a client in this process, whose direct I/O bypasses the proxy.
+func (s *scenario) dialNewHost(settings client.Config) *client.Client {
+	s.hostCount++
+	settings.Servers, settings.TLS = s.AdminConfig.NFSAddresses, s.NewHostTLSConfig(fmt.Sprint("client", s.hostCount))
 	settings.DialUnit = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == s.proxyAddress {
 			address = s.Units[0].ISCSIAddress
@@ -196,7 +198,11 @@ func (s *scenario) openOnNewHost(image history.ImageID, settings client.Config) 
 	host, err := client.Dial(s.t.Context(), settings)
 	s.requireSuccess(err)
 	s.t.Cleanup(func() { _ = host.Close(s.t.Context()) }) // The context has ended, so this does not wait.
-	file, err := host.Open(s.t.Context(), image.String(), client.OpenOptions{})
+	return host
+}
+
+func (s *scenario) openOnNewHost(image history.ImageID, settings client.Config) attachment {
+	file, err := s.dialNewHost(settings).Open(s.t.Context(), image.String(), client.OpenOptions{})
 	s.requireSuccess(err)
 	return s.newAttachment(image, load.FileDevice{File: file})
 }
