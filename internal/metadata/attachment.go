@@ -39,8 +39,6 @@ type AttachImage struct {
 	Owner  string
 	// Open, if not zero, is an open stateid that ResolveStateID then maps to the attachment.
 	Open StateID
-	// ResumeOnly fails with ErrOwnershipLost instead of creating an attachment.
-	ResumeOnly bool
 }
 
 func (c AttachImage) apply(s *State) (Attachment, error) {
@@ -53,7 +51,7 @@ func (c AttachImage) apply(s *State) (Attachment, error) {
 		return Attachment{}, err
 	}
 	attachment, found := s.findOwnedAttachment(c.File, client.Host, c.Owner)
-	if attachment.Barred || !found && c.ResumeOnly {
+	if attachment.Barred {
 		return Attachment{}, newBarredError(file)
 	}
 	if !found {
@@ -171,9 +169,9 @@ func (s *State) checkDetached(file File) error {
 	return nil
 }
 
-// FindClientAttachment returns the newest attachment of client on an image, or
+// findClientAttachment returns the newest attachment of client on an image, or
 // 0. A stock client has at most one, which all its opens for writing share.
-func (s *State) FindClientAttachment(client base.ClientID, file base.FileID) (newest base.AttachmentID) {
+func (s *State) findClientAttachment(client base.ClientID, file base.FileID) (newest base.AttachmentID) {
 	for id, attachment := range s.attachments.Scan(file) {
 		if attachment.Client == client {
 			newest = id

@@ -16,6 +16,7 @@ type Command[R any] interface {
 // None is the result of a command that returns only an error.
 type None struct{}
 
+// These return None only because Command requires a result.
 var _ = []Command[None]{CompleteBootstrap{}, CompleteReclaim{}, RecordFlushCounters{}, UpdateSession{}}
 
 // Header carries the inputs of a command that only its proposer knows.
@@ -34,7 +35,7 @@ type opcode uint8
 
 // commandTypes is indexed by opcode. Opcodes are stored in the Raft log: never renumber them.
 var commandTypes = [...]commandType{
-	1: describe[BeginTerm](), 2: describe[RecordEvent](), 3: describe[CompleteBootstrap](),
+	1: describe[BeginTerm](), 3: describe[CompleteBootstrap](),
 
 	10: describe[Create](), 11: describe[Link](), 12: describe[Remove](), 13: describe[Rename](),
 	14: describe[SetAttributes](), 15: describe[ReclaimFile](),

@@ -1,6 +1,9 @@
 package metadata
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // EventKind classifies an Event.
 type EventKind string
@@ -36,22 +39,9 @@ func (s *State) ListEvents(after uint64) (events []Event) {
 	return events
 }
 
-// RecordEvent logs an event that only the leader observes. Sequence and Time are assigned.
-type RecordEvent struct {
-	Event Event
-}
-
-func (c RecordEvent) apply(s *State) (None, error) {
-	s.logEvent(c.Event)
-	return None{}, nil
-}
-
 func (s *State) logEvent(event Event) {
 	s.last.Event++
-	event.Sequence, event.Time = s.last.Event, s.now
-	if event.Duration == 0 {
-		event.Duration = s.waited
-	}
+	event.Sequence, event.Time, event.Duration = s.last.Event, s.now, cmp.Or(event.Duration, s.waited)
 	s.events.Set(event.Sequence, event)
 	if event.Sequence > MaxEvents {
 		s.events.Delete(event.Sequence - MaxEvents)

@@ -112,7 +112,7 @@ func TestRemovedHostIsFencedAndRefused(t *testing.T) {
 func TestEventLogIsBounded(t *testing.T) {
 	f := newFixture(t, 0)
 	for range MaxEvents + 5 {
-		mustApply(f, RecordEvent{Event{Kind: EventHost}})
+		mustApply(f, BeginTerm{Term: f.Term() + 1})
 	}
 	requireEqual(f, "event count", len(f.ListEvents(0)), MaxEvents)
 }

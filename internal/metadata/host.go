@@ -39,15 +39,11 @@ type PutHost struct {
 	Stock         bool
 	Addresses     []string
 	InitiatorName string
-	RotateSecret  bool
 }
 
 func (c PutHost) apply(s *State) (Host, error) {
 	host, _ := s.hosts.Get(c.Name)
 	host.Name, host.Stock, host.Addresses, host.InitiatorName, host.Removed = c.Name, c.Stock, c.Addresses, c.InitiatorName, false
-	if c.RotateSecret {
-		host.SecretGeneration++
-	}
 	s.hosts.Set(c.Name, host)
 	return host, CheckName(c.Name)
 }

@@ -148,7 +148,7 @@ func (c OpenFile) reserveShare(s *State, file base.FileID) (open Open, err error
 }
 
 func (s *State) attachStockClient(client base.ClientID, file base.FileID) (base.AttachmentID, error) {
-	if id := s.FindClientAttachment(client, file); id != 0 {
+	if id := s.findClientAttachment(client, file); id != 0 {
 		return id, nil
 	}
 	attachment, err := AttachImage{Client: client, File: file}.apply(s)

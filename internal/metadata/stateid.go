@@ -77,7 +77,7 @@ func (s *State) ResolveStateID(client base.ClientID, id StateID) (StateInfo, err
 		layout, _ := s.FindLayout(client, reference.File)
 		info.Current, info.Attachment = layout.StateID, layout.Attachment
 		if layout.Stock || info.Attachment == 0 {
-			info.Attachment = s.FindClientAttachment(client, reference.File)
+			info.Attachment = s.findClientAttachment(client, reference.File)
 		}
 		if int32(id.Sequence-layout.StateID.Sequence) < 0 {
 			return info, nil
