@@ -2,9 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,8 @@ const (
 	fallbackTimeout = 3 * time.Second
 	// urgentLoginTimeout replaces fallbackTimeout while another host waits for a layout.
 	urgentLoginTimeout = 500 * time.Millisecond
+	// promotionPollInterval is the time between portal lookups during a login at a mirrored unit.
+	promotionPollInterval = 200 * time.Millisecond
 	// reachabilityProbeInterval is the time between logins at an unreachable unit.
 	reachabilityProbeInterval = time.Second
 
@@ -160,11 +164,10 @@ func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
 
 func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
 	var lookupError error
-	if parameters != nil {
-		x.parameters = parameters
-	} else {
-		lookupError = x.fetchParameters()
+	if parameters == nil {
+		parameters, lookupError = x.fetchParameters(x.epoch.lifetime)
 	}
+	x.parameters = cmp.Or(parameters, x.parameters)
 	if lookupError == nil {
 		close(reachedByServer)
 	} else if x.parameters == nil || !errors.Is(lookupError, errTransient) {
@@ -188,23 +191,27 @@ func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- 
 }
 
 // fetchParameters asks for the current portals. It succeeds only if the server reaches the unit.
-func (x *nexus) fetchParameters() error {
-	ctx, cancel := context.WithTimeoutCause(x.epoch.lifetime, portalLookupTimeout, errTransient)
+func (x *nexus) fetchParameters(ctx context.Context) (*companion.UnitLogin, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, portalLookupTimeout, errTransient)
 	defer cancel()
 	units, err := x.epoch.session.Companion.GetUnits(ctx, x.epoch.session.ClientID, x.epoch.key, x.id)
 	if err == nil && len(units) != 1 {
 		err = fmt.Errorf("server listed %d units, expected 1", len(units))
 	}
 	if err != nil {
-		return fmt.Errorf("look up unit %d: %w", x.id, err)
+		return nil, fmt.Errorf("look up unit %d: %w", x.id, err)
 	}
-	x.parameters = &units[0]
-	return nil
+	return &units[0], nil
 }
 
 // logIn opens a session that ends with the epoch.
 func (x *nexus) logIn() (*initiator.Session, error) {
-	session, err := initiator.Login(x.epoch.lifetime, initiator.Config{
+	ctx, cancel := context.WithCancelCause(x.epoch.lifetime)
+	defer cancel(nil)
+	if len(x.parameters.Portals) > 1 {
+		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
+	}
+	session, err := initiator.Login(ctx, initiator.Config{
 		InitiatorName:  x.parameters.InitiatorName,
 		TargetName:     x.parameters.TargetName,
 		Portals:        x.parameters.Portals,
@@ -227,6 +234,15 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		}
 	}()
 	return session, nil
+}
+
+// cancelOnPromotion ends a login at a silent primary once its mirror has replaced it.
+func (x *nexus) cancelOnPromotion(ctx context.Context, primary string, cancel context.CancelCauseFunc) {
+	for sleep(ctx, promotionPollInterval); ctx.Err() == nil; sleep(ctx, promotionPollInterval) {
+		if current, err := x.fetchParameters(ctx); err == nil && slices.Index(current.Portals, primary) != 0 {
+			cancel(fmt.Errorf("portal %s is no longer the primary", primary))
+		}
+	}
 }
 
 // establishKey makes session usable for I/O. A fence may come between the issue
