@@ -83,7 +83,7 @@ func callUntilApplied[Request any](ctx context.Context, client *admin.Client, en
 
 // recreateImage replaces a claimed image by an empty one on the same host.
 func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
-	if err := r.closeImage(ctx, claimed); err != nil {
+	if err := r.detachImage(ctx, claimed); err != nil {
 		return err
 	}
 	if err := r.deleteImage(ctx, claimed); err != nil {
@@ -91,6 +91,16 @@ func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
 	}
 	claimed.Image, claimed.lastEpoch = newImageIdentity(claimed.Index), 0
 	return r.createImage(ctx, claimed, claimed.owner.HostIndex, host.Start)
+}
+
+// detachImage is closeImage before a deletion. NBD_CMD_DISC has no reply, so an
+// agent that is killed meanwhile keeps the image in use until the host's process exits.
+func (r *runner) detachImage(ctx context.Context, claimed *image) error {
+	closeClaimed := func() error { return r.closeImage(ctx, claimed) }
+	if r.cluster == nil || !r.UseAgents {
+		return closeClaimed()
+	}
+	return r.injector.RunWithoutFault(ctx, r.cluster.Agents[claimed.owner.HostIndex], closeClaimed)
 }
 
 func (r *runner) closeImage(ctx context.Context, claimed *image) error {

@@ -80,6 +80,16 @@ func (i *Injector) InjectFault(ctx context.Context, action workload.Action, vict
 	return i.injectClaimed(ctx, action, claimed)
 }
 
+// RunWithoutFault runs action while protected has no fault.
+func (i *Injector) RunWithoutFault(ctx context.Context, protected *localcluster.Node, action func() error) error {
+	claimed, err := i.claimNodes(ctx, selectNode(protected))
+	if err != nil {
+		return err
+	}
+	defer i.releaseNodes(claimed)
+	return action()
+}
+
 // injectClaimed applies action to the first of claimed. Healing releases them all.
 func (i *Injector) injectClaimed(ctx context.Context, action workload.Action, claimed []*node) (heal func() error, err error) {
 	victim, steps := claimed[0], i.getFaultSteps(action)

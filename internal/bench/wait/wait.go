@@ -20,10 +20,12 @@ func UntilTime(ctx context.Context, deadline time.Time) error {
 
 // UntilSuccess repeats attempt until it returns nil. If ctx ends first, the error includes the last failure.
 func UntilSuccess(ctx context.Context, attempt func() error) error {
+	var failure error
 	for {
-		failure := attempt()
-		if failure == nil {
+		if err := attempt(); err == nil {
 			return nil
+		} else if failure == nil || ctx.Err() == nil {
+			failure = err
 		}
 		if err := UntilTime(ctx, time.Now().Add(retryInterval)); err != nil {
 			return fmt.Errorf("%w: %w", err, failure)
