@@ -37,7 +37,7 @@ func startCluster(t *testing.T) (*testcluster.Cluster, string) {
 
 // acquireLayout creates "file" with one block and returns its open stateid and a write layout.
 func (c *testClient) acquireLayout() (nfsv4.Stateid4, nfsv4.Layoutget4resok) {
-	open := c.openFile(shareBoth, 0)
+	open := c.openFile(0)
 	reply := c.run(newLookup("file"), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 4096), newLayoutGet(open, nil))
 	return open, getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
 }
@@ -60,7 +60,7 @@ func (c *testClient) readFile(offset uint64, count uint32) nfsv4.Read4resok {
 func TestWritesOfOneCompoundApplyInOrder(t *testing.T) {
 	_, address := startCluster(t)
 	c := mount(t, address)
-	open := c.openFile(shareBoth, 0)
+	open := c.openFile(0)
 	reply := c.run(newLookup("file"), newWrite(open, 2, "aaaaa"), newWrite(open, 3, "bb"), newWrite(anonymousStateID, 4, "c"), &nfsv4.NfsArgop4_OP_COMMIT{})
 	expectEqual(t, "result count", len(reply.Resarray), 7)
 	expectEqual(t, "whole file", c.readFile(0, 1<<31), nfsv4.Read4resok{Eof: true, Data: []byte("\x00\x00abcaa")})

@@ -87,13 +87,13 @@ func TestCreateModes(t *testing.T) {
 func TestSharesAndLocksExcludeOtherClients(t *testing.T) {
 	server := startTestServer(t)
 	holder, other, file := mount(t, server.address), mount(t, server.address), newLookup("file")
-	denying := holder.openFile(shareBoth, shareWrite)
+	denying := holder.openFile(shareWrite)
 	other.expect(nfsv4.NFS4ERR_SHARE_DENIED, newOpen("file", shareWrite, 0, &nfsv4.Createhow4_UNCHECKED4{}))
 	other.expect(nfsv4.NFS4ERR_LOCKED, file, newWrite(anonymousStateID, 0, "x"))
 	holder.run(file, newClose(denying))
 	holder.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newRead(denying, 0, 1))
 
-	holderOpen, otherOpen := holder.openFile(shareBoth, 0), other.openFile(shareBoth, 0)
+	holderOpen, otherOpen := holder.openFile(0), other.openFile(0)
 	holder.run(file, newWriteLock(holderOpen, 10, nfsv4.NFS4_UINT64_MAX))
 	other.expect(nfsv4.NFS4ERR_INVAL, file, newWriteLock(otherOpen, 10, nfsv4.NFS4_UINT64_MAX-1))
 	denied := getLastResult[*nfsv4.NfsResop4_OP_LOCK](other.expect(nfsv4.NFS4ERR_DENIED, file, newWriteLock(otherOpen, 0, 11))).

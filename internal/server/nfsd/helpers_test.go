@@ -213,9 +213,9 @@ func (c *testClient) run(requests ...nfsv4.NfsArgop4) nfsv4.Compound4res {
 }
 
 // openFile opens or creates "file" in the root directory.
-func (c *testClient) openFile(access, deny uint32) nfsv4.Stateid4 {
+func (c *testClient) openFile(deny uint32) nfsv4.Stateid4 {
 	c.t.Helper()
-	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(newOpen("file", access, deny, &nfsv4.Createhow4_UNCHECKED4{}))).
+	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(newOpen("file", shareBoth, deny, &nfsv4.Createhow4_UNCHECKED4{}))).
 		Opopen.(*nfsv4.Open4res_NFS4_OK).Resok4.Stateid
 }
 

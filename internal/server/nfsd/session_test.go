@@ -113,7 +113,7 @@ func TestHostCannotUseAnotherHostsState(t *testing.T) {
 	other.send(nfsv4.NFS4ERR_STALE_CLIENTID, newCreateSession(owner.id, nil))
 	other.send(nfsv4.NFS4ERR_STALE_CLIENTID, &nfsv4.NfsArgop4_OP_DESTROY_CLIENTID{OpdestroyClientid: nfsv4.DestroyClientid4args{DcaClientid: owner.id}})
 	other.startSession(nil)
-	other.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newClose(owner.openFile(shareBoth, 0)))
+	other.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newClose(owner.openFile(0)))
 }
 
 func TestConnectionsAreRefused(t *testing.T) {
