@@ -51,13 +51,15 @@ func openAttachmentTable(ctx context.Context, cluster *client.Client, directory 
 		return nil, err
 	}
 	t := &attachmentTable{ctx: ctx, cluster: cluster, records: recordDirectory(directory), logger: logger, byKey: map[attachmentKey]*attachment{}}
-	keys, err := t.records.list()
-	for _, key := range keys {
+	records, err := t.records.list()
+	for _, r := range records {
+		a := t.lockAttachment(r.attachmentKey)
 		go func() {
-			if a, err := t.addConnection(key); err == nil {
-				a.removeConnection(false)
-			} else if ctx.Err() == nil {
-				logger.Warn("cannot resume an attachment", "image", key.Image, "pid", key.Peer.PID, "error", err)
+			defer a.mutex.Unlock()
+			err := a.openLocked()
+			a.logFailure("cannot resume an attachment", ignoreIfDone(ctx, err))
+			if r.IsEnding || errors.Is(err, fs.ErrNotExist) {
+				a.endLocked()
 			}
 		}()
 	}
@@ -69,10 +71,14 @@ func (t *attachmentTable) addConnection(key attachmentKey) (*attachment, error) 
 	a := t.lockAttachment(key)
 	defer a.mutex.Unlock()
 	if a.file.Load() == nil {
-		if err := a.openLocked(); err != nil {
-			if !errors.Is(err, client.ErrOwnershipLost) {
-				a.endLocked()
-			}
+		err := t.records.save(key, false)
+		if err == nil {
+			err = a.openLocked()
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			a.endLocked()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -130,9 +136,6 @@ func (t *attachmentTable) suspend() {
 
 func (a *attachment) openLocked() error {
 	t := a.table
-	if err := t.records.add(a.key); err != nil {
-		return err
-	}
 	file, err := t.cluster.Open(t.ctx, a.key.Image, client.OpenOptions{Owner: a.key.formatOwner()})
 	if err != nil {
 		return err
@@ -161,6 +164,7 @@ func (a *attachment) removeConnection(isOrderly bool) {
 	defer a.mutex.Unlock()
 	a.connectionCount--
 	if a.connectionCount == 0 && (a.hasPeerExited || isOrderly && !a.isBarred.Load()) {
+		a.logFailure("cannot update an attachment record", a.table.records.save(a.key, true))
 		a.endLocked()
 	}
 }

@@ -29,6 +29,8 @@ func (k attachmentKey) formatOwner() string {
 type record struct {
 	FormatVersion int `json:"format_version"`
 	attachmentKey
+	// IsEnding means that only the detach remains to be done.
+	IsEnding bool `json:"is_ending,omitempty"`
 }
 
 // recordDirectory holds one file for each attachment that the servers may know,
@@ -39,8 +41,8 @@ func (d recordDirectory) getPath(key attachmentKey) string {
 	return filepath.Join(string(d), fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Image+"\x00"+key.formatOwner()))))
 }
 
-func (d recordDirectory) add(key attachmentKey) error {
-	data, err := json.Marshal(record{recordFormatVersion, key})
+func (d recordDirectory) save(key attachmentKey, isEnding bool) error {
+	data, err := json.Marshal(record{recordFormatVersion, key, isEnding})
 	if err != nil {
 		return err
 	}
@@ -49,12 +51,12 @@ func (d recordDirectory) add(key attachmentKey) error {
 
 func (d recordDirectory) remove(key attachmentKey) error { return os.RemoveAll(d.getPath(key)) }
 
-func (d recordDirectory) list() ([]attachmentKey, error) {
+func (d recordDirectory) list() ([]record, error) {
 	names, err := fs.Glob(os.DirFS(string(d)), "*.json")
 	if err != nil {
 		return nil, err
 	}
-	var keys []attachmentKey
+	var records []record
 	for _, name := range names {
 		path := filepath.Join(string(d), name)
 		data, err := os.ReadFile(path)
@@ -68,7 +70,7 @@ func (d recordDirectory) list() ([]attachmentKey, error) {
 		if r.FormatVersion != recordFormatVersion {
 			return nil, fmt.Errorf("attachment record %q has format version %d, expected %d; upgrade fencefs", path, r.FormatVersion, recordFormatVersion)
 		}
-		keys = append(keys, r.attachmentKey)
+		records = append(records, r)
 	}
-	return keys, nil
+	return records, nil
 }

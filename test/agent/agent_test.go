@@ -16,6 +16,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -219,6 +220,31 @@ func TestPausedAgentCannotWriteAnImageThatMoved(t *testing.T) {
 	startQEMUIO(t, cluster.Agents[0]).runCommands("read -P 3 0 4k", "write -f -P 5 0 4k")
 }
 
+func TestInterruptedDetachIsFinishedByTheNextAgent(t *testing.T) {
+	cluster := startCluster(t, config.GiB)
+	agent := cluster.Agents[0]
+	guest, err := nbd.Dial(t.Context(), nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName})
+	requireNoError(t, err)
+	for _, server := range cluster.Servers {
+		server.Kill()
+	}
+	requireNoError(t, guest.Close(t.Context()))
+	paths, err := filepath.Glob(filepath.Join(agent.DataDirectory, "attachments", "*.json"))
+	requireNoError(t, err)
+	testcluster.WaitUntil(t, "the agent has recorded the close", func() bool {
+		record, _ := os.ReadFile(paths[0])
+		return bytes.Contains(record, []byte("is_ending"))
+	})
+	agent.Kill()
+	cluster.StartAll()
+	testcluster.WaitUntil(t, "the image can be deleted", func() bool { return tryDelete(cluster) })
+}
+
+func tryDelete(cluster *testcluster.Cluster) bool {
+	_, err := cluster.TryCLI("image", "delete", imageName)
+	return err == nil
+}
+
 func TestAttachmentEndsWithItsProcess(t *testing.T) {
 	for name, isAgentDown := range map[string]bool{"agent running": false, "agent down": true} {
 		t.Run(name, func(t *testing.T) {
@@ -226,11 +252,7 @@ func TestAttachmentEndsWithItsProcess(t *testing.T) {
 			agent := cluster.Agents[0]
 			guest := startQEMUIO(t, agent)
 			guest.runCommands("write -P 1 0 4k")
-			tryDelete := func() bool {
-				_, err := cluster.TryCLI("image", "delete", imageName)
-				return err == nil
-			}
-			if tryDelete() {
+			if tryDelete(cluster) {
 				t.Fatal("deleted an attached image")
 			}
 			if isAgentDown {
@@ -238,7 +260,7 @@ func TestAttachmentEndsWithItsProcess(t *testing.T) {
 			}
 			guest.kill()
 			cluster.StartNode(agent)
-			testcluster.WaitUntil(t, "the image can be deleted", tryDelete)
+			testcluster.WaitUntil(t, "the image can be deleted", func() bool { return tryDelete(cluster) })
 		})
 	}
 }
