@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/admin"
-	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/nodefault"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/config"
@@ -49,6 +47,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		ConfigureServer: r.ConfigureServer, ConfigureUnit: r.configureUnit,
 		OnUnexpectedExit: func(_ *localcluster.Node, err error) { r.abort(err) },
 	}
+	if r.hasSingleThreadedUnits() {
+		options.UnitProcessorCount = 1
+	}
 	if r.UseAgents {
 		options.AgentCount = r.Workload.HostCount
 	}
@@ -63,15 +64,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
 		r.meter.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
 	})
-	if err := r.cluster.Start(ctx); err != nil {
-		return err
-	}
-	for _, node := range slices.Concat(r.cluster.Units, r.cluster.Agents) {
-		if pid := node.PID(); pid != 0 {
-			host.LowerPriority(pid)
-		}
-	}
-	return nil
+	return r.cluster.Start(ctx)
 }
 
 func (r *runner) configureUnit(unit *config.Unit) {

@@ -142,6 +142,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	if err := r.forEachMachine(func(_ int, machine host.Remote) error { return machine.StartLoad(ctx, r.origin) }); err != nil {
 		return err
 	}
+	r.startTask(func() error { return r.pinProcesses(ctx) })
 	r.startTask(func() error { return r.measureUsage(ctx) })
 	r.startTask(func() error { return r.writeProfiles(ctx) })
 	r.startTask(func() error { return r.runMigrations(ctx) })

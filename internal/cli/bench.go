@@ -55,6 +55,7 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd for an agent per host")
 	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")
+	flags.BoolVar(&f.DisablePinning, "no-pinning", false, "do not pin processes to cores when hosts outnumber them")
 	flags.DurationVar(&f.HoldTimeout, "hold-timeout", 0, "how long a client holds a write for its sync; negative sends at once (default: the client's)")
 	flags.BoolVar(&f.DisableDirectIO, "mediated", false, "send all of the clients' data through the server")
 	flags.StringVar(&f.Machine.ProfileDirectory, "profile", "", "write a CPU profile of every process to `DIR`")

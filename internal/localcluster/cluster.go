@@ -37,7 +37,6 @@ type Cluster struct {
 	options     Options
 	description deployment.Description
 	reservation reservation
-	environment []string
 	locks       []io.Closer
 }
 
@@ -51,11 +50,20 @@ func Open(options Options) (*Cluster, error) {
 	if err := c.prepareDirectory(); err != nil {
 		return nil, errors.Join(err, c.releaseLocks())
 	}
-	// An idle Go scheduler spins on every processor that it may use, so each
-	// node gets a share of them. A later entry overrides an earlier one.
-	processorCount := min(runtime.GOMAXPROCS(0), max(4, 2*runtime.GOMAXPROCS(0)/len(c.Nodes())))
-	c.environment = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", processorCount)}, os.Environ(), options.Environment)
 	return c, nil
+}
+
+// buildEnvironment gives a node a share of the processors, because an idle Go
+// scheduler spins on all that it may use. A later entry overrides an earlier one.
+func (c *Cluster) buildEnvironment(role Role) []string {
+	processorCount := max(1, 2*runtime.GOMAXPROCS(0)/len(c.Nodes()))
+	if role != RoleAgent {
+		processorCount = max(4, processorCount)
+	}
+	if role == RoleUnit && c.options.UnitProcessorCount > 0 {
+		processorCount = c.options.UnitProcessorCount
+	}
+	return slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", min(processorCount, runtime.GOMAXPROCS(0)))}, os.Environ(), c.options.Environment)
 }
 
 func (c *Cluster) prepareDirectory() error {

@@ -113,7 +113,10 @@ func (n *Node) Start() (err error) {
 	defer func() { err = errors.Join(err, log.Close()) }()
 
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
-	command.Stdout, command.Stderr, command.Env = log, log, n.cluster.environment
+	command.Stdout, command.Stderr, command.Env = log, log, n.cluster.buildEnvironment(n.Role)
+	// In a session of its own, as under a service manager, a daemon gets a
+	// scheduler share that does not shrink with the number of client processes.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := StartChild(command); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	FaultInjection bool
 	// Environment holds KEY=VALUE entries that every node gets besides this process's own.
 	Environment []string
+	// UnitProcessorCount, if it is not 0, is the GOMAXPROCS of each unit replica.
+	UnitProcessorCount int
 
 	// These adjust each configuration before it is saved. They run concurrently.
 	ConfigureServer func(*config.Server)

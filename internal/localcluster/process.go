@@ -25,7 +25,10 @@ var getSpawner = sync.OnceValue(func() chan<- func() {
 // any means. The child has its own process group, so an interrupt from the
 // terminal reaches only this process, which can then stop its children in order.
 func StartChild(command *exec.Cmd) error {
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if command.SysProcAttr == nil {
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	}
+	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	result := make(chan error)
 	getSpawner() <- func() { result <- command.Start() }
 	return <-result

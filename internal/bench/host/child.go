@@ -58,14 +58,12 @@ func startChild(config ProcessConfig, restartCount int, memoryFiles []*os.File) 
 	if err := localcluster.StartChild(c.command); err != nil {
 		return nil, errors.Join(err, c.client.Close())
 	}
-	LowerPriority(c.command.Process.Pid)
+	lowerPriority(c.command.Process.Pid)
 	return c, nil
 }
 
-// LowerPriority makes a process of the data path yield to the servers on its
-// machine. With an equal share among hundreds of busy processes they miss their
-// heartbeats, which they would not on machines of their own: see journal/load-generator.md.
-func LowerPriority(processGroupID int) {
+// lowerPriority makes a host yield to the runner, which times its events.
+func lowerPriority(processGroupID int) {
 	const niceValue = 10
 	_ = unix.Setpriority(unix.PRIO_PGRP, processGroupID, niceValue) // It fails if the priority is lower already.
 }
