@@ -25,18 +25,20 @@ A read lease would save the round trip that each read makes to the secondary, bu
 ## Pauses
 
 The longest sync, in seconds, of `fencefs bench --workload smoke --unit-replicas 2 --set units=2 --set rate_ops_per_s=3000` with one 6 s event
-(32 shared cores, tmpfs, one run each, no violation):
+(8-core virtual machine, tmpfs, four runs at a time, the worse of two, no violation):
 
 | Event | On the primary | On the secondary |
 |---|---|---|
-| `kill_unit` | 0.69 | 0.47 |
-| `partition_unit_from_hosts` | 2.41 | 0.32 |
-| `partition_unit_from_mirror` | 3.88 | 8.75 |
-| `partition_unit_from_servers` | 0.86 | 2.94 |
-| `pause_unit` | 2.21 | 1.23 |
-| `power_cycle_unit` | 3.73 | 0.14 |
-| `roll_back_unit_replica` | 0.64 | 0.17 |
-| `wipe_unit_replica` | 1.02 | 0.20 |
+| `kill_unit` | 0.86 | 0.15 |
+| `pause_unit` | 2.28 | 1.31 |
+| `power_cycle_unit` | 0.78 | 0.30 |
+| `wipe_unit_replica` | 0.77 | 0.20 |
+| `roll_back_unit_replica` | 0.75 | 0.19 |
+| `partition_unit_from_hosts` | 2.38 | 0.05 |
+| `partition_unit_from_servers` | 0.62 | 0.02 |
+| `partition_unit_from_mirror` | 1.33 | 1.36 |
+
+One pass on a machine that other work overloaded had three pauses above 3 s, the longest 8.7 s.
 
 A primary with a silent portal at first paused I/O for the whole event, because the leader's idle session noticed nothing. With a probe it took 2.9-3.1 s,
 twice the hosts' silence timeout of 1.5 s. The table is with 1.2 s, which made a paused primary cost more than the earlier 1.5 s.
