@@ -125,7 +125,8 @@ func (c PinImage) apply(s *State) (File, error) {
 }
 
 // MoveImage assigns an image, and its pin, to Host. The write layouts of other
-// hosts conflict; once they are gone, those hosts' attachments are barred.
+// hosts conflict; once they are gone, those hosts' attachments are barred. An
+// empty Host leaves the image with no host, like a new one.
 type MoveImage struct {
 	File base.FileID
 	Host string
@@ -136,7 +137,7 @@ func (c MoveImage) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	if err := s.checkHostActive(c.Host); err != nil {
+	if err := s.checkHostActive(c.Host); err != nil && c.Host != "" {
 		return file, err
 	}
 	err = s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {
@@ -162,7 +163,7 @@ func (s *State) takeImage(a *access) {
 }
 
 func (s *State) transferImage(file *File, writer base.AttachmentID, host, cause string) {
-	if previous := file.Image.Host; previous != "" && previous != host {
+	if previous := file.Image.Host; previous != "" && host != "" && previous != host {
 		s.logEvent(Event{Kind: EventTakeover, Subject: file.Image.Name, Cause: cause, Detail: fmt.Sprintf("from %s to %s", previous, host)})
 	}
 	file.Image.Writer, file.Image.Host = writer, host

@@ -63,12 +63,12 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 		server.RecallTimeout = server.LeaseTime // The holder must yield, not be fenced, on a loaded machine too.
 	}})
 	ctx, data := newTimeoutContext(t), generateData(1, 8192)
-	cluster.RunCLI("image", "create", "vm1", "--size", "8KiB")
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, generateData(2, len(data))), "vm1")
+	cluster.RunCLI("image", "pin", "vm1") // To the first host that writes.
 	source := attachImage(t, cluster, "alpha", "vm1")
 	_, err := source.WriteAt(data[:4096], 0) // The move must save it.
 	requireNoError(t, err)
 
-	cluster.RunCLI("image", "pin", "vm1")
 	if saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 0) == nil {
 		t.Fatal("another host wrote a pinned image")
 	}

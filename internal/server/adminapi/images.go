@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -108,7 +109,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	})
 }
 
-func (l leader) renameImage(_ context.Context, request admin.RenameImageRequest) error {
+func (l leader) renameImage(ctx context.Context, request admin.RenameImageRequest) error {
 	source, err := l.lookupImage(request.Name)
 	if err != nil {
 		return err
@@ -116,6 +117,12 @@ func (l leader) renameImage(_ context.Context, request admin.RenameImageRequest)
 	// A guest reconnects to its image by name.
 	if err := l.retryWhileInUse(source.ID, func() error { return l.checkNotInUse(request.Name) }); err != nil {
 		return err
+	}
+	// An import ends with a rename. The image must not be pinned to, or taken over from, the administrator.
+	if source.Image.Host == pki.AdminIdentity.Name {
+		if _, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "import", source.ID, metadata.MoveImage{File: source.ID}); err != nil {
+			return err
+		}
 	}
 	target, _ := l.lookupImage(request.NewName)
 	return l.retryWhileInUse(target.ID, func() error {
