@@ -28,7 +28,7 @@ type replyQueue struct {
 func newReplyQueue(socket *rawsocket.Conn, isStructured bool) *replyQueue {
 	q := &replyQueue{isStructured: isStructured}
 	q.released.L = &q.mutex
-	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleError: func(error) { socket.Conn.Close() }}
+	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleError: func(error) { _ = socket.Close() }}
 	return q
 }
 

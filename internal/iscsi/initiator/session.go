@@ -172,7 +172,7 @@ func (s *Session) fail(cause error) {
 		s.err = fmt.Errorf("%w: portal %s: %w", ErrSessionLost, s.portal, cause)
 	}
 	s.mutex.Unlock()
-	s.conn.Conn.Close()
+	_ = s.conn.Close()
 }
 
 // end completes the remaining commands, once no sender refers to their buffers.
