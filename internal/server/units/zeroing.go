@@ -61,7 +61,11 @@ func (l *link) zeroRanges(unit metadata.Unit, ranges []base.DeviceRange) error {
 	if err := l.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		for _, r := range ranges {
-			list.AddZeroing(mapDevice(unit.ID), base.FileRange{Start: base.FileOffset(r.Start), End: base.FileOffset(r.End)})
+			if unit.ThirdParty {
+				list.AddZeroing(mapDevice(unit.ID), base.FileRange{Start: base.FileOffset(r.Start), End: base.FileOffset(r.End)})
+			} else { // The log store waits for its disk once per large command.
+				list.AddUnsplitZeroing(unit.ID, r)
+			}
 		}
 		record := reuseRecord{Sequence: unit.ZeroingCount, Ranges: ranges}
 		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), record.encode())
