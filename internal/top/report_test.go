@@ -32,14 +32,17 @@ func collectSampleAt(t *testing.T, seconds int64, expositions ...string) Sample 
 
 func formatAgentMetrics(host, image string, writeCount int) string {
 	return fmt.Sprintf(`fencefs_node_info{node=%q} 1
+# TYPE fencefs_agent_image_requests_total counter
 fencefs_agent_image_requests_total{image=%[2]q,operation="write"} %[3]d
+# TYPE fencefs_agent_image_bytes_total counter
 fencefs_agent_image_bytes_total{image=%[2]q,operation="write"} %[4]d
+# TYPE fencefs_agent_image_request_seconds_total counter
 fencefs_agent_image_request_seconds_total{image=%[2]q,operation="write"} %[5]d
 `, host, image, writeCount, writeCount*512, writeCount/4)
 }
 
 func TestCompareSamples(t *testing.T) {
-	const unitMetrics = "fencefs_node_info{node=\"unit0\"} 1\nfencefs_unit_requests_total{operation=\"sync\"} "
+	const unitMetrics = "fencefs_node_info{node=\"unit0\"} 1\n# TYPE fencefs_unit_requests_total counter\nfencefs_unit_requests_total{operation=\"sync\"} "
 	earlier := collectSampleAt(t, 10, formatAgentMetrics("host0", "vm0", 100), formatAgentMetrics("restarted", "vm1", 900), unitMetrics+"1\n", "")
 	later := collectSampleAt(t, 12, formatAgentMetrics("host0", "vm0", 120), formatAgentMetrics("restarted", "vm1", 40), unitMetrics+"7\n", "")
 
