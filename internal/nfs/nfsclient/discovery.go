@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
 const (
@@ -96,7 +97,7 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 	if transport == nil {
 		socket, err := c.config.Dial(ctx, "tcp", address)
 		if err == nil {
-			socket, err = oncrpc.StartTLS(ctx, socket, nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
+			socket, err = oncrpc.StartTLS(ctx, rawsocket.New(socket), nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
 		}
 		if err != nil {
 			return nil, err
