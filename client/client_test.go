@@ -17,7 +17,7 @@ import (
 )
 
 func TestAPI(t *testing.T) {
-	runOnCluster(t, map[string]func(*testing.T, *testcluster.Cluster){
+	runOnCluster(t, preventFences, map[string]func(*testing.T, *testcluster.Cluster){
 		"Namespace":       testNamespace,
 		"InvalidRequests": testInvalidRequests,
 		"EndOfFile":       testEndOfFile,

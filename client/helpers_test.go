@@ -14,6 +14,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -54,10 +55,15 @@ func newRandomBytes(seed byte, length int) []byte {
 	return data
 }
 
-// runOnCluster runs tests in parallel on one cluster.
-func runOnCluster(t *testing.T, tests map[string]func(*testing.T, *testcluster.Cluster)) {
+// preventFences lengthens the timeouts, so that no host is fenced for being slow on a loaded machine.
+func preventFences(server *config.Server) {
+	server.RecallTimeout, server.LeaseTime = server.IdleFenceTimeout, server.IdleFenceTimeout
+}
+
+// runOnCluster runs tests in parallel on one cluster. configureServer may be nil.
+func runOnCluster(t *testing.T, configureServer func(*config.Server), tests map[string]func(*testing.T, *testcluster.Cluster)) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{ConfigureServer: configureServer})
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -126,7 +126,7 @@ func TestModel(t *testing.T) {
 			testHostFaults(t, cluster, isShared)
 		}
 	}
-	runOnCluster(t, tests)
+	runOnCluster(t, preventFences, tests)
 }
 
 // testSinglePath uses the same seed for direct and mediated I/O, which must therefore give the same bytes.

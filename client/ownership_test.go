@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"errors"
 	"slices"
-	"sync"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
@@ -20,46 +22,65 @@ var (
 )
 
 func TestOwnership(t *testing.T) {
-	runOnCluster(t, map[string]func(*testing.T, *testcluster.Cluster){
+	runOnCluster(t, preventFences, map[string]func(*testing.T, *testcluster.Cluster){
 		"DisjointWriters":            testDisjointWriters,
+		"InterleavedWriters":         testInterleavedWriters,
 		"ConflictRecallsOverlap":     testConflictRecallsOverlap,
 		"ReaderRecallsNothing":       testReaderRecallsNothing,
-		"IgnoredRecallIsPreempted":   testIgnoredRecallIsPreempted,
 		"HandoffBarsOlderAttachment": testHandoffBarsOlderAttachments,
-		"TakeoverFromPausedHost":     testTakeoverFromPausedHost,
-		"FencedHostReadsNoStaleHole": testFencedHostReadsNoStaleHole,
 		"NamedOwnerStaysBarred":      testNamedOwnerStaysBarred,
 		"PinnedImage":                testPinnedImage,
 	})
 }
 
+func TestFencing(t *testing.T) {
+	runOnCluster(t, nil, map[string]func(*testing.T, *testcluster.Cluster){
+		"IgnoredRecallIsPreempted":   testIgnoredRecallIsPreempted,
+		"TakeoverFromPausedHost":     testTakeoverFromPausedHost,
+		"FencedHostReadsNoStaleHole": testFencedHostReadsNoStaleHole,
+	})
+}
+
 func testDisjointWriters(t *testing.T, cluster *testcluster.Cluster) {
-	const partSize = 8 * mebibyte
+	const partSize, chunkSize = 8 * mebibyte, 64 << 10
 	hosts := []*testHost{startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{})}
-	name, contents := hosts[0].createFile(client.CreateOptions{Shared: true}), newRandomBytes(1, 2*partSize)
-	var writers sync.WaitGroup
-	for index, host := range hosts {
-		file := host.openFile(name)
-		writers.Go(func() {
-			offset := int64(index * partSize)
-			for data := range slices.Chunk(contents[offset:][:partSize], 64<<10) {
-				if err := file.tryWrite(offset, data); err != nil {
-					t.Error(err)
-				}
-				offset += int64(len(data))
-			}
-			if err := file.Sync(newContext(t)); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	writers.Wait()
+	writeConcurrently(t, hosts, newRandomBytes(1, 2*partSize), chunkSize, func(index int) int { return index * chunkSize / partSize })
 	for _, host := range hosts {
 		if statistics := host.Statistics(); statistics.RecallCount > 0 || statistics.MediatedWriteBytes > 0 {
 			t.Errorf("disjoint writers interfered: %+v", statistics)
 		}
 	}
-	startHost(t, cluster, client.Config{}).openFile(name).requireData(0, contents)
+}
+
+// testInterleavedWriters has hosts compete for the same sectors, so that every
+// write is a read-modify-write between two recalls.
+func testInterleavedWriters(t *testing.T, cluster *testcluster.Cluster) {
+	const recordSize = 100
+	hosts := []*testHost{startHost(t, cluster, client.Config{DisableDirectIO: true})}
+	for range 3 {
+		host := startHost(t, cluster, client.Config{})
+		hosts = append(hosts, host, host) // Two Files on each.
+	}
+	writeConcurrently(t, hosts, newRandomBytes(1, 210*recordSize), recordSize, func(index int) int { return index % len(hosts) })
+}
+
+// writeConcurrently writes a new file in chunks, each from the host that getHostIndex selects, and verifies it.
+func writeConcurrently(t *testing.T, hosts []*testHost, contents []byte, chunkSize int, getHostIndex func(chunkIndex int) int) {
+	name := hosts[0].createFile(client.CreateOptions{Shared: true})
+	var writers errgroup.Group
+	for hostIndex, host := range hosts {
+		file := host.openFile(name)
+		writers.Go(func() (err error) {
+			for offset := 0; offset < len(contents) && err == nil; offset += chunkSize {
+				if getHostIndex(offset/chunkSize) == hostIndex {
+					err = file.tryWrite(int64(offset), contents[offset:][:chunkSize])
+				}
+			}
+			return errors.Join(err, file.Sync(newContext(t)))
+		})
+	}
+	requireNoError(t, writers.Wait())
+	startHost(t, hosts[0].cluster, client.Config{}).openFile(name).requireData(0, contents)
 }
 
 func testConflictRecallsOverlap(t *testing.T, cluster *testcluster.Cluster) {

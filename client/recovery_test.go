@@ -13,7 +13,7 @@ import (
 )
 
 func TestRecovery(t *testing.T) {
-	runOnCluster(t, map[string]func(*testing.T, *testcluster.Cluster){
+	runOnCluster(t, nil, map[string]func(*testing.T, *testcluster.Cluster){
 		"FallbackAndReturn":       testFallbackAndReturn,
 		"RestartReplaysWrites":    testRestartReplaysWrites,
 		"DuplicateInstance":       testDuplicateInstance,
