@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxVictimCount segments are read in parallel, because each read waits behind the writers.
+	// maxVictimCount segments can be read in parallel, because on a saturated disk each read waits behind the writers.
 	maxVictimCount = 16
 	// coldBlocksPerSegment is a lower bound that leaves room for record headers.
 	coldBlocksPerSegment = slotsPerSegment - 8
@@ -42,12 +42,13 @@ func (c *cleaner) releaseBuffers() { clear(c.victims[:]) }
 
 // cleanSegments runs one round, and reports whether it found a victim.
 func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
-	victims := c.selectVictims()
+	victims, parallelCount := c.selectVictims()
 	if len(victims) == 0 {
 		return false, nil
 	}
 	defer c.finishRound()
 	var group errgroup.Group
+	group.SetLimit(parallelCount)
 	for index := range victims {
 		group.Go(func() error { return c.store.loadVictim(&victims[index]) })
 	}
@@ -71,7 +72,9 @@ func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
 }
 
 // selectVictims pins the best segments whose live blocks fit in the free ones.
-func (c *cleaner) selectVictims() []victim {
+// A burst of reads delays flushes, so they are read in parallel only as far as
+// cleaning has fallen behind.
+func (c *cleaner) selectVictims() (victims []victim, parallelCount int) {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	t, liveCount := &c.store.segments, 0
@@ -87,7 +90,8 @@ func (c *cleaner) selectVictims() []victim {
 		c.victims[len(c.pinned)].number = number
 		c.pinned = append(c.pinned, number)
 	}
-	return c.victims[:len(c.pinned)]
+	missingCount := t.computeFreeTarget() - len(t.free)
+	return c.victims[:len(c.pinned)], max(1, 4*(missingCount-1))
 }
 
 func (c *cleaner) finishRound() {
@@ -125,7 +129,7 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 			if headerCount > 4+index/32 { // The records are small: one read of the rest is faster.
 				buffer, v.loadedIndex = v.content[index*blockSize:], index
 			}
-			if err := s.log.readAt(buffer, position.offset()); err != nil {
+			if err := s.readInChunks(buffer, position.offset()); err != nil {
 				return nil, err
 			}
 		}
@@ -142,6 +146,17 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 	}
 	slices.Sort(written)
 	return slices.Compact(written), nil
+}
+
+// readInChunks lets the committer's writes pass between the parts of a long read.
+func (s *logStore) readInChunks(buffer []byte, offset int64) error {
+	for chunk := range slices.Chunk(buffer, maxReadSize) {
+		if err := s.log.readAt(chunk, offset); err != nil {
+			return err
+		}
+		offset += maxReadSize
+	}
+	return nil
 }
 
 // findLiveBlocks sets v.liveBlocks. Only the index is trusted:
