@@ -123,20 +123,18 @@ func (l *regionLocks) lockRegion(offset base.DeviceOffset) *sync.Mutex {
 
 // deallocatePieces implements Store.Deallocate. It skips holes, writes zeros
 // to partial blocks, and calls deallocate for each other piece (see firstPiece).
-func deallocatePieces(store Store, extent base.DeviceRange, stride base.DeviceOffset,
-	deallocate func(piece base.DeviceRange) error,
-) error {
+func deallocatePieces(store Store, extent base.DeviceRange, deallocate func(piece base.DeviceRange) error) error {
 	if err := validateRange(extent, store.Size()); err != nil {
 		return err
 	}
 	for !extent.IsEmpty() {
-		piece := firstPiece(extent, stride)
+		piece := firstPiece(extent, regionSize)
 		allocation, err := store.AllocationStatus(extent)
 		switch {
 		case err != nil:
 		case !allocation.IsAllocated && allocation.Length >= piece.Length():
 			holeEnd := extent.Start + base.DeviceOffset(allocation.Length)
-			piece.End = max(piece.End, holeEnd-holeEnd%stride)
+			piece.End = max(piece.End, holeEnd-holeEnd%regionSize)
 		case piece.Length() < blockSize:
 			err = store.Write(zeroBlock[:piece.Length()], piece.Start)
 		default:

@@ -198,7 +198,7 @@ func (s *inPlaceStore) resolveChecksum(pair checksumPair, number blockNumber) (c
 }
 
 func (s *inPlaceStore) Deallocate(extent base.DeviceRange) error {
-	return deallocatePieces(s, extent, regionSize, func(piece base.DeviceRange) error {
+	return deallocatePieces(s, extent, func(piece base.DeviceRange) error {
 		defer s.lockRegion(piece.Start).Unlock()
 		if err := s.replaceBlocks(blockAt(piece.Start), int(piece.Length()/blockSize), nil); err != nil {
 			return err

@@ -82,7 +82,8 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 	}
 	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
-	s.cachedBlocks, s.diskReads = map[blockNumber]cachedBlock{}, make(chan struct{}, maxDiskReads)
+	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
+	s.diskReads = make(chan struct{}, maxDiskReads)
 	if err = index.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
 		err = s.allocateRecords()
 	}

@@ -14,8 +14,10 @@ const maxCachedRecords = 32
 
 // writeCache holds the changes that the index does not reflect yet.
 type writeCache struct {
-	cachedBlocks map[blockNumber]cachedBlock
-	streams      [streamCount]stream
+	// A cached block is newer than any cached deallocation of it. Those are listed by region, oldest first.
+	cachedBlocks        map[blockNumber]cachedBlock
+	cachedDeallocations map[uint32][]change
+	streams             [streamCount]stream
 	// sealedRecords are waiting for the committer, or being committed.
 	sealedRecords []*record
 	spareRecords  []*record
@@ -24,15 +26,13 @@ type writeCache struct {
 	// next and nextSequence belong to the next record that is sealed.
 	next         recordLink
 	nextSequence sequenceNumber
-	// uncachedSequence is that of the last record with a change that cachedBlocks omits.
-	uncachedSequence sequenceNumber
 	// raisedCounter becomes sealedCounter once every change before it is in a sealed record.
 	raisedCounter, sealedCounter base.FlushCounter
 	lastCommitSize               int
 	lifetimes                    lifetimeTable
 }
 
-// cachedBlock is the latest content of a block; data is nil for a hole.
+// cachedBlock is the latest content of a block, and the record that holds it.
 type cachedBlock struct {
 	data   *[blockSize]byte
 	record *record

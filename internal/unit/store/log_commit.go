@@ -78,10 +78,13 @@ func (s *logStore) writeRecord(r *record) error {
 // retireRecord moves the changes of a durable record from the write cache to the index.
 func (s *logStore) retireRecord(r *record) error {
 	for _, c := range r.changes {
-		for number := c.block; number < c.block+blockNumber(c.blockCount); number++ {
-			if s.cachedBlocks[number].record == r {
-				delete(s.cachedBlocks, number)
-			}
+		switch region := c.block.region(); {
+		case c.kind == changeWrite && s.cachedBlocks[c.block].record == r:
+			delete(s.cachedBlocks, c.block)
+		case c.kind == changeDeallocate && len(s.cachedDeallocations[region]) == 1:
+			delete(s.cachedDeallocations, region)
+		case c.kind == changeDeallocate:
+			s.cachedDeallocations[region] = s.cachedDeallocations[region][1:]
 		}
 	}
 	return s.applyRecord(r.recordHeader)
@@ -95,8 +98,7 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		}
 		entries := s.index.entries[c.block:][:c.blockCount]
 		for index, previous := range entries {
-			// A long Deallocate is invisible until here, so a relocation may follow it.
-			if previous == c.location || c.kind == changeRelocate && previous.slot() == 0 {
+			if previous == c.location {
 				continue
 			}
 			if c.kind == changeWrite && s.segments.contains(previous) {

@@ -126,6 +126,11 @@ func (s *logStore) findBlock(number blockNumber) (*[blockSize]byte, location) {
 	if cached, isCached := s.cachedBlocks[number]; isCached || !s.indexedRegions.Contains(number.region()) {
 		return cached.data, holeLocation
 	}
+	for _, deallocation := range slices.Backward(s.cachedDeallocations[number.region()]) {
+		if deallocation.block <= number && number < deallocation.block+blockNumber(deallocation.blockCount) {
+			return nil, deallocation.location
+		}
+	}
 	return nil, s.index.entries[number]
 }
 

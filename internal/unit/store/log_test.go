@@ -207,7 +207,7 @@ func TestChangesKeepTheirOrderAcrossStreams(t *testing.T) {
 		}
 		for name, applyEarlierChange := range map[string]func(){
 			"write":      func() { writeVersion(0, 1, coldLifetime) },
-			"deallocate": func() { checkError(t, store.appendDeallocation(0, 1, holeLocation, false)) },
+			"deallocate": func() { checkError(t, store.Deallocate(base.DeviceRange{End: blockSize})) },
 		} {
 			applyEarlierChange()
 			// A record of the hot stream would fill, and be sealed, before that of the earlier change.

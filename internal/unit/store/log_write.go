@@ -2,28 +2,11 @@ package store
 
 import "github.com/fencefs/fencefs/internal/base"
 
-// maxCachedDeallocation is the longest Deallocate, in bytes, that is cached
-// block by block. A longer one waits until the index reflects it.
-const maxCachedDeallocation = 1 << 20
-
 func (s *logStore) Write(data []byte, offset base.DeviceOffset) error {
 	return transferPieces(data, offset, s.options.Size, regionSize, func(piece []byte, offset base.DeviceOffset) error {
 		defer s.lockRegion(offset).Unlock()
-		return writePiece(piece, offset, s.readForUpdate, s.writeBlocks)
+		return writePiece(piece, offset, s.readBlocks, s.writeBlocks)
 	})
-}
-
-// readForUpdate reads a block as the end of the log has it, so that writing it back undoes no Deallocate in progress.
-func (s *logStore) readForUpdate(block []byte, number blockNumber) error {
-	s.mutex.Lock()
-	isCacheComplete := s.uncachedSequence <= s.durable.sequence
-	s.mutex.Unlock()
-	if !isCacheComplete {
-		if _, err := Sync(s); err != nil {
-			return err
-		}
-	}
-	return s.readBlocks(block, number)
 }
 
 func (s *logStore) writeBlocks(blocks []byte, first blockNumber) error {
@@ -64,31 +47,20 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 }
 
 func (s *logStore) Deallocate(extent base.DeviceRange) error {
-	mustWait := false
-	err := deallocatePieces(s, extent, regionSize, func(piece base.DeviceRange) error {
-		defer s.lockRegion(piece.Start).Unlock()
-		mustWait = extent.Length() > maxCachedDeallocation
-		return s.appendDeallocation(blockAt(piece.Start), blockAt(piece.End), holeLocation, !mustWait)
+	return deallocatePieces(s, extent, func(piece base.DeviceRange) error {
+		return s.appendDeallocation(blockAt(piece.Start), blockAt(piece.End), holeLocation)
 	})
-	if err == nil && mustWait {
-		_, err = Sync(s)
-	}
-	return err
 }
 
 func (s *logStore) InvalidateBlock(offset base.DeviceOffset) error {
 	if err := validateRange(base.NewRange(offset, base.SectorSize), s.options.Size); err != nil {
 		return err
 	}
-	defer s.lockRegion(offset).Unlock()
-	if err := s.appendDeallocation(blockAt(offset), blockAt(offset)+1, invalidLocation, false); err != nil {
-		return err
-	}
-	_, err := Sync(s)
-	return err
+	return s.appendDeallocation(blockAt(offset), blockAt(offset)+1, invalidLocation)
 }
 
-func (s *logStore) appendDeallocation(first, end blockNumber, replacement location, isCached bool) error {
+func (s *logStore) appendDeallocation(first, end blockNumber, replacement location) error {
+	defer s.lockRegion(first.offset()).Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.allocateIndexPage(first); err != nil {
@@ -98,13 +70,11 @@ func (s *logStore) appendDeallocation(first, end blockNumber, replacement locati
 	if err != nil {
 		return err
 	}
-	open.changes = append(open.changes, change{kind: changeDeallocate, block: first, blockCount: uint16(end - first), location: replacement})
-	if !isCached {
-		s.uncachedSequence = s.nextSequence
-		return nil
-	}
+	deallocation := change{kind: changeDeallocate, block: first, blockCount: uint16(end - first), location: replacement}
+	open.changes = append(open.changes, deallocation)
+	s.cachedDeallocations[first.region()] = append(s.cachedDeallocations[first.region()], deallocation)
 	for number := first; number < end; number++ {
-		s.cachedBlocks[number] = cachedBlock{record: open}
+		delete(s.cachedBlocks, number)
 	}
 	return nil
 }
