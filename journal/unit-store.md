@@ -1,0 +1,98 @@
+# The unit store
+
+Machines: *large* is a 32-core AMD EPYC VM that other work was loading, often heavily; *small* is an otherwise idle 8-core one.
+Both have one virtio disk with ext4. What the hypervisor does with a flush is unknown. Store benchmarks are
+`TMPDIR=... go test ./internal/unit/store -run - -bench NAME`, with the flags given.
+
+## On a disk: a log
+
+The disk takes 89,000 random 4 KiB writes a second, but about 2 GB/s sequentially. The target is 250,000 saved writes a second.
+
+`-bench SteadyState -benchtime 1x -flush-depth 128`: 16 stores of 256 MiB, Zipf 0.9, a flush per 8 writes, measured after
+writing the data three times; small machine.
+
+| | In place (1 run) | Log (3 runs) |
+|---|--:|--:|
+| Saved writes/s | 36,000 | 406,000-430,000; 467,000-483,000 with the paced cleaner |
+| Space / live data | 1.0 | 3.3 |
+| Cold 4 KiB reads/s, 16 in flight | 36,000 | 57,000-61,000 |
+| Cold 1 MiB reads/s of randomly written data | 3,048 | 221-373 |
+
+The log is the default. Its price is space, and large reads of data that was written at random, so the in-place engine stays
+behind `store_engine`.
+
+Whole system, `fencefs bench --workload curlew-saturation`, 220 hosts and 16 units on the large machine, one run each, no violations:
+
+| `--set` | Live data | Saved writes/s | Sync p99 |
+|---|--:|--:|--:|
+| `working_set_mib=1 warmup_s=40 duration_s=20` | 4 GB | 465,000 | 151 ms |
+| `working_set_mib=3 warmup_s=150 duration_s=60` | 12 GB | 358,000 | 258 ms |
+| nothing; first version, one stream, small pages | 16 GB | 125,000 | 579 ms |
+
+The last row needs 50 GB of disk and was not repeated. In it the disk fell from 1,550 to 475 MB/s after some 25 GB. We suspected the store,
+but fio writing 35 GB sequentially shows the same periods at 460-490 MB/s, so the limit is below the guest. They also occur in the 12 GB row.
+
+### The index
+
+A map in memory needs checkpoints of its own and must fit in memory, so we did not build one. The index is a mapped file that gets an
+entry only after the data is durable, and the kernel may then write or evict any page at any time. Data bypasses the page cache:
+16 busy stores had 1.2-1.4 GB resident for 4 GiB of live data. Open scans the index. A synthetic one for 1 TiB took 1.65 s cold and
+0.7 s cached, and replaying 8,000 records, about the most there can be, took 0.55 s (large machine, 3 runs each).
+
+### Cleaning
+
+Wrong guess: that skewed traffic is cheaper to clean. At a spare ratio of 1.5 it took 0.23 copies per write against 0.13 for uniform
+traffic, because each segment mixes hot blocks with cold ones that must be copied out. The victim policy made no difference: greedy
+and cost-benefit with age to the power 0.5, 1 or 2 all gave 0.23-0.24. Sorting writes by the age of the block they replace
+(commit 3ae41db) gave 0.21; one sample is too noisy. The average age in a 2 MiB region works:
+
+| Streams | Copies per write | Saved writes/s (`-units 4 -working-set-mib 1024 -passes 4 -flush-depth 256`, small machine, alternating) |
+|--:|--:|---|
+| 1 | 0.163 | 398, 352, 359 thousand |
+| 2 | 0.087 | 474, 386, 391 thousand |
+| 3 (chosen) | 0.079 | 427, 418, 430 thousand |
+
+Spare space matters most (same flags with 3 passes, one run each):
+
+| `store_spare_ratio` | 0.25 | 0.5 | 1 | 2 (default) |
+|---|--:|--:|--:|--:|
+| Copies per write | 1.48 | 0.61 | 0.24 | 0.07 |
+| Saved writes/s | 115,000 | 201,000 | 301,000 | 336,000 |
+
+### Other changes, each by itself (small machine, 3 alternating runs)
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Records in huge pages: thousand writes/s in the first three passes | 383, 472, 465 | 586, 517, 528 | yes |
+| The same, in steady state | 223, 328, 358 | 358, 304, 437 | |
+| A commit's records written in parallel, in steady state | 223, 328, 358 | 306, 316, 372 | no: within the noise |
+| Cleaner reads in parallel only when behind: sync p99 in ms (`curlew-peak` with 4 units at 60,000 writes/s) | 17.8, 22.8, 28.8 | 8.3, 7.3, 6.9 | yes |
+| The same: thousand writes/s at saturation | 476, 447, 433 | 483, 475, 467 | |
+
+We did not build an io_uring path: writing records was 6% of a unit's CPU profile.
+
+## On tmpfs: in place, through a mapping
+
+`-bench Overwrite -cpu 1,4 -working-set-mib 1024`, large machine, wall-clock µs per random 4 KiB overwrite:
+
+| | 1 thread | 4 threads |
+|---|--:|--:|
+| CRC-32C alone | 0.21 | 0.05 |
+| pwrite alone | 2.03 | 1.91 |
+| Copy to a mapping alone | 0.73 | 0.22 |
+| Log engine | 4.82 | 8.73 |
+| In place, pwrite | 2.29 | 1.96 |
+| In place, mapping | 1.43 | 0.42 |
+| In place, mapping and prefetch (chosen) | 1.04 | not measured |
+
+pwrite does not scale, because it takes the inode's lock. But SIGKILL can stop a copy to a mapping in the middle of a sector, so each
+block goes through a redo entry first; without that, `TestKilledProcessLosesNoSavedWrite` failed in 2 of 30 runs. Reading partly
+written blocks through the mapping as well cut a unit's CPU per misaligned 4 KiB write from 10.1 to 5.0 µs (small machine).
+
+Still slow: with 10% 64 KiB discards a unit takes 18 µs per request on tmpfs, 59% of it in the kernel, freeing pages and allocating them again.
+Delaying the hole punch would hide that, on tmpfs only; we did not build it.
+
+## What the tests missed
+
+We removed six protections of the log, one at a time. The random power-loss test caught three. The sync of relocated copies and the
+two ordering rules between streams needed tests of their own.
