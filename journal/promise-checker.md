@@ -1,0 +1,80 @@
+# The promise checker
+
+## Problem
+
+Check every read of a run at 1.5 to 3 million writes a second, on 220 processes of which some are killed with SIGKILL, possibly on
+several machines, for well under a microsecond per write. The checks had to come from the promises, not from the implementation:
+they were written before the client and the server existed.
+
+## Options
+
+Only the last was built; the sizes of the others are arithmetic.
+
+| Design | Why not |
+|---|---|
+| Log every request and search for a linearization | 3 M writes/s at 16 bytes is 2.9 GB a minute, before any search. And an unsynced write may appear and vanish again, which is not linearizable and not wrong |
+| One table per image, handed to the next owner at each move | The old owner is paused, dead or cut off at exactly the moves that matter. A host cut off from the servers even goes on saving writes until it is fenced, so its table is final only afterwards |
+| **One table per attachment, merged after the run** | Chosen. Nothing is transferred at a move, no clocks are compared, and the read-back is just one more attachment |
+
+A sector names its own write, so the last issued, acknowledged, saved and zeroing write of each granule is enough: 32 bytes. The
+tables live in a memfd of the supervising process. That makes them survive SIGKILL, and it lets the supervisor mark a *paused*
+process as superseded by reading its last write number, which gives "issued after the takeover" without a clock.
+
+Clients alone cannot see a queued write that lands after its preempt but before the new owner's write. The units' landing record
+can. It keeps the first bytes of each write, so the checker ties keys to attachments without asking the servers for extent maps.
+
+## Can it fail?
+
+Random workloads hit the interleaving of a removed protection only by luck: without `fence-before-reissue`, the preempt would
+normally still win the race against the new owner's write. So `TestProtections` scripts each interleaving, with a proxy that delays
+only the servers' iSCSI traffic. All eight mutations are caught, six by the clients' history and two (`abort-on-preempt`,
+`fence-before-reissue`) by the landing record.
+
+## What it found
+
+| Finding | How |
+|---|---|
+| **Saved writes were lost on a mirrored unit.** A primary came back on an old disk during a leader change, evicted its in-sync secondary and served old data. The compared flush counters also rose by themselves, so the old disk did not look old | `--random-faults 0.7 --unit-replicas 2 --interface nbd`, seed 7506: 3,906 stale sectors. Seed 7510 also lost writes on that build; seed 5510 failed too, but its output was deleted unread. The scripted rollback tests had passed |
+| A fence of a key that was not registered retried forever | `TestNextLeaderFinishesFence`, `TestWholeClusterLosesPower` |
+| After a short stall of the leader, two healthy hosts answered no further recall and were fenced | `host-death-in-storm` on an overloaded machine |
+| An image stayed in use after its agent was killed around an orderly close | `--interface nbd`, seed 7511 |
+| With a silent primary portal, hosts resumed 1.9 s after the promotion | One event at a time, below |
+
+## Where the checker was wrong
+
+Each false alarm was traced to its cause before a check changed.
+
+- A deposed host may read zeros that its successor wrote over data that it had inherited. The checker called that a lost write. It
+  now excuses zeros only for a reader that was already deposed; before, it had also excused an *owner's* zeros over its own write
+  by any later zeroing, so the fix made it stricter as well.
+- A paused primary wakes after its mirror was promoted, and runs the commands left in its sockets, in any order. Those are not
+  writes to the logical unit. The rule "no write of an older attachment after a newer one's" therefore no longer applies to the
+  record of a mirror replica. The clients' reads after later promotions check that a resynchronization undid them; the rule about
+  preempted keys still applies. This is the one check that became weaker.
+- A secondary did not record preempts. They are now looked up per logical unit.
+- The runner superseded an attachment whose process had died before `Open` returned, and so wrote over the first record of the
+  journal. It showed as 10^19 unexpected errors.
+- The injector wiped a primary 24 ms before a new leader logged that the secondary had fallen out of sync: two failures of one
+  pair, correctly quarantined. A wipe now waits until neither the pair nor a server has had a fault for 3 s.
+
+## Pauses, one event at a time
+
+Longest sync, one run each. `fencefs bench --workload curlew-peak` with 28 hosts, 4 units, 500 images, 50,000 writes/s and one
+event of 6 s; 8-core VM, units on tmpfs; commit da96022.
+
+| Leader | Only committed extents | With 10,000 allocations a minute and 60,000 migrations an hour |
+|---|---|---|
+| killed | 25 ms | 109 ms |
+| paused | 11 ms | 951 ms |
+| partitioned | 16 ms | 1,005 ms |
+
+| Mirror replica | Primary | Secondary |
+|---|---|---|
+| killed | 874 ms | 286 ms |
+| paused | 1,512 ms | 1,272 ms |
+| power-cycled | 765 ms | 199 ms |
+| wiped | 892 ms | 142 ms |
+| rolled back | 1,510 ms | 1,231 ms |
+| cut off from iSCSI | 6,611 ms | 27 ms |
+| cut off from the control API | 647 ms | 27 ms |
+| cut off from its mirror | 1,040 ms | 1,279 ms |
