@@ -176,7 +176,9 @@ func (n *Node) runCore(ctx context.Context) (err error) {
 }
 
 func (n *Node) advanceCore(ctx context.Context) error {
+	startTime := time.Now()
 	output, err := n.core.Advance()
+	n.core.AddWorkTime(time.Since(startTime))
 	if err != nil {
 		return err
 	}

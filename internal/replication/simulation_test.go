@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/replication"
@@ -267,5 +268,16 @@ func TestWipedServerRejoinsFiveWithOneDown(t *testing.T) {
 	s.requireAcknowledged(followers[1], s.acknowledged)
 	if role := followers[1].Core().Status().Role; role != replication.RoleFollower || len(s.leaders) != termCount {
 		t.Errorf("role is %s after %d elections, expected a follower and no election", role, len(s.leaders)-termCount)
+	}
+}
+
+func TestSlowCommandsTriggerSnapshot(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 1)
+	core := s.replicas[0].Core()
+	core.AddWorkTime(time.Minute)
+	s.runTicks(1)
+	if status := core.Status(); status.SnapshotIndex != status.AppliedIndex {
+		t.Errorf("snapshot index is %d, expected the applied index %d", status.SnapshotIndex, status.AppliedIndex)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,6 +13,9 @@ import (
 
 // entryOverheadBytes approximates the memory of a log entry without its command.
 const entryOverheadBytes = 128
+
+// maxReplayTime bounds the work that a restart repeats. A short command can take long to apply.
+const maxReplayTime = 20 * time.Second
 
 // SnapshotTask asks the driver to save State durably under Index.
 type SnapshotTask struct {
@@ -25,21 +29,25 @@ type SnapshotTask struct {
 // quarter of the last snapshot, which bounds write amplification for a large
 // state and replay time for a small one.
 type snapshotSchedule struct {
-	logBytes           uint64 // Applied since the last snapshot.
+	logBytes           uint64        // Applied since the last snapshot.
+	workTime           time.Duration // Spent since the last snapshot.
 	snapshotBytes      uint64
 	isSnapshotRequired bool // The last snapshot predates a member that needs it.
 	isSnapshotRunning  bool
 }
 
+// AddWorkTime reports how long a call of Advance took.
+func (c *Core) AddWorkTime(duration time.Duration) { c.workTime += duration }
+
 func (c *Core) startSnapshotIfDue() {
-	isDue := c.isSnapshotRequired || c.logBytes >= max(c.config.SnapshotLogBytes, c.snapshotBytes/4)
+	isDue := c.isSnapshotRequired || c.workTime >= maxReplayTime || c.logBytes >= max(c.config.SnapshotLogBytes, c.snapshotBytes/4)
 	if isDue && c.raft != nil && !c.isSnapshotRunning && c.applied.Index > c.submitted.snapshotIndex {
 		c.startSnapshot(&Write{Snapshot: newSnapshot(c.applied, c.members), MustSync: true})
 	}
 }
 
 func (c *Core) startSnapshot(write *Write) {
-	c.logBytes, c.isSnapshotRunning = 0, true
+	c.logBytes, c.workTime, c.isSnapshotRunning = 0, 0, true
 	c.output.Snapshot = &SnapshotTask{
 		Index: write.Snapshot.GetMetadata().GetIndex(), State: c.config.StateMachine.Snapshot(), write: write,
 	}
