@@ -81,14 +81,6 @@ func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
 	return s.serve(ctx, nfsListener, adminListener)
 }
 
-func (s *server) listen(key, address string) (net.Listener, error) {
-	listener, err := daemon.Listen(key, address)
-	if err != nil {
-		return nil, err
-	}
-	return s.gate.WrapListener(listener), nil
-}
-
 func (s *server) openReplica(listener net.Listener) error {
 	var peers []replication.Member
 	for _, peer := range s.settings.Peers {
@@ -103,7 +95,7 @@ func (s *server) openReplica(listener net.Listener) error {
 	s.raft, err = replication.Open(replication.Config{
 		Name: s.settings.Name, Peers: peers, StateMachine: s.store, InitialTerm: s.restoredTerm,
 		DataDirectory: s.node.DataDirectory, RuntimeDirectory: s.node.RuntimeDirectory,
-		Listener: listener, Dial: s.gate.DialContext,
+		Listener: listener, Dial: s.dialPeer,
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
 		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
 		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,

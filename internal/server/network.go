@@ -1,0 +1,37 @@
+package server
+
+import (
+	"context"
+	"net"
+
+	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/rawsocket"
+)
+
+// A server's messages are small and far apart, so waking the Go runtime's monitor
+// thread for each would cost more than the message. Its sockets avoid that.
+
+func (s *server) listen(key, address string) (net.Listener, error) {
+	listener, err := daemon.Listen(key, address)
+	if err != nil {
+		return nil, err
+	}
+	return s.gate.WrapListener(rawListener{listener}), nil
+}
+
+func (s *server) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
+	return s.gate.WrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		return wrapRaw(new(net.Dialer).DialContext(ctx, network, address))
+	})(ctx, network, address)
+}
+
+type rawListener struct{ net.Listener }
+
+func (l rawListener) Accept() (net.Conn, error) { return wrapRaw(l.Listener.Accept()) }
+
+func wrapRaw(conn net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.New(conn), nil
+}
