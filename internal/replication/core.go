@@ -255,26 +255,20 @@ func (c *Core) sendMessage(message Message) {
 }
 
 func (c *Core) applyEntries(entries []*pb.Entry) error {
+	results := applyCommands(c.config.StateMachine, entries)
 	for _, entry := range entries {
-		if err := c.applyEntry(entry); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Core) applyEntry(entry *pb.Entry) error {
-	c.applied = identifyEntry(entry)
-	c.logBytes += uint64(len(entry.GetData())) + entryOverheadBytes
-	switch {
-	case entry.GetType() == pb.EntryConfChange:
-		if err := c.applyMembershipChange(entry); err != nil {
-			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-		}
-	case len(entry.GetData()) > 0:
-		result := c.config.StateMachine.Apply(entry.GetData())
-		if c.leadership != nil {
-			c.leadership.completeProposal(len(entry.GetData()), result)
+		c.applied = identifyEntry(entry)
+		c.logBytes += uint64(len(entry.GetData())) + entryOverheadBytes
+		switch {
+		case entry.GetType() == pb.EntryConfChange:
+			if err := c.applyMembershipChange(entry); err != nil {
+				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			}
+		case isCommand(entry):
+			if c.leadership != nil {
+				c.leadership.completeProposal(len(entry.GetData()), results[0])
+			}
+			results = results[1:]
 		}
 	}
 	return nil

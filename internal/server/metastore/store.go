@@ -42,14 +42,23 @@ type outcome struct {
 }
 
 // Apply executes a committed command.
-func (s *Store) Apply(command []byte) any {
+func (s *Store) Apply(command []byte) any { return s.ApplyBatch([][]byte{command})[0] }
+
+// ApplyBatch executes committed commands under one acquisition of the lock. Each
+// release admits the blocked readers, and the next acquisition has to wait until
+// all of them have been scheduled.
+func (s *Store) ApplyBatch(commands [][]byte) []any {
+	outcomes := make([]any, len(commands))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	result, err := s.state.Apply(command)
-	if errors.Is(err, metadata.ErrUnknownFormat) {
-		panic(fmt.Sprintf("this server would diverge from the others; upgrade it: %v", err))
+	for index, command := range commands {
+		result, err := s.state.Apply(command)
+		if errors.Is(err, metadata.ErrUnknownFormat) {
+			panic(fmt.Sprintf("this server would diverge from the others; upgrade it: %v", err))
+		}
+		outcomes[index] = outcome{result, err}
 	}
-	return outcome{result, err}
+	return outcomes
 }
 
 // Snapshot captures the state.
