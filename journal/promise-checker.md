@@ -75,6 +75,6 @@ event of 6 s; 8-core VM, units on tmpfs; commit da96022.
 | power-cycled | 765 ms | 199 ms |
 | wiped | 892 ms | 142 ms |
 | rolled back | 1,510 ms | 1,231 ms |
-| cut off from iSCSI | 6,611 ms | 27 ms |
+| cut off from iSCSI | 6,611 ms; at commit 2f8f6c7, on the shared 32-core machine, 2,168, 1,750 and 1,878 ms | 27 ms |
 | cut off from the control API | 647 ms | 27 ms |
 | cut off from its mirror | 1,040 ms | 1,279 ms |
