@@ -89,9 +89,53 @@ func TestOldDiskIsQuarantined(t *testing.T) {
 			process.Start()
 			u.Request.Identity.MinimumFlushCounter = 0
 			requireError(t, u.Reconcile(0), control.ErrQuarantined)
-			u.Request.AcceptDataLoss = true
-			requireSuccess(t, u.Reconcile(0))
-			logInWith(t, config, 1).requireBlocks(0, 1, 1)
+		})
+	}
+}
+
+func TestOperatorDismissesAWrongFlushCounter(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	process, host := getPrimary(u), registerKey(t, u, 1)
+	host.saveBlocks(0, 1, 1)
+	config := newLoginConfig(process, 2)
+	config.FlushCounter = host.FlushCounter() + 1000
+	requireLoginError(t, config, iscsi.LoginServiceUnavailable)
+	restartDismissing := func(reason string) {
+		process.Stop()
+		process.Settings.DismissedQuarantine = reason
+		process.Start()
+	}
+
+	restartDismissing("another reason")
+	requireError(t, u.Reconcile(0), control.ErrQuarantined)
+	restartDismissing(u.GetStatus(0).QuarantineReason)
+	requireSuccess(t, u.Reconcile(0))
+	logIn(t, u, 1).requireBlocks(0, 1, 1)
+
+	// The setting does not disable the check.
+	requireLoginError(t, config, iscsi.LoginServiceUnavailable)
+}
+
+func TestPreemptMakesTheVictimsWritesDurable(t *testing.T) {
+	for name, replicaCount := range map[string]int{"unmirrored": 1, "mirrored": 2} {
+		t.Run(name, func(t *testing.T) {
+			const blockCount = 64
+			u := unittest.StartUnit(t, replicaCount)
+			leader, victim := reserveUnit(t, u), registerKey(t, u, 1)
+			for _, process := range u.Processes {
+				requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+			}
+			for blockIndex := range blockCount {
+				requireSuccess(t, victim.runCommand(newWrite(blockIndex, 1, 1)))
+			}
+			requireSuccess(t, leader.preemptKey(1))
+			registerKey(t, u, 2).requireBlocks(0, blockCount, 1)
+
+			for _, process := range u.Processes {
+				cyclePower(t, process)
+			}
+			u.Converge()
+			logIn(t, u, 2).requireBlocks(0, blockCount, 1)
 		})
 	}
 }

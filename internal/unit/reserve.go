@@ -8,8 +8,12 @@ import (
 )
 
 // startReservationCommand runs PERSISTENT RESERVE IN or OUT at once, and answers after the commit.
+//
+// A preempt also flushes. Nobody replays the victim's unsynced writes, so a power
+// loss would otherwise revert data that the next owner has already read.
 func (n *nexus) startReservationCommand(task *target.Task) error {
 	var result target.Result
+	needsFlush := false
 	if task.CDB.Opcode() == scsi.OpPersistentReserveIn {
 		result.Data = disk.TruncateReply(&task.CDB, n.unit.reportReservations(scsi.ReserveInAction(task.CDB.ServiceAction())))
 	} else {
@@ -18,17 +22,24 @@ func (n *nexus) startReservationCommand(task *target.Task) error {
 			return err
 		}
 		result = target.Result{Err: n.unit.changeReservations(n, command), ConsumedLength: scsi.ReserveOutParametersSize}
+		needsFlush = isPreempt(command)
 	}
 
 	reply := n.newReply(task, len(result.Data))
 	go func() {
 		if err := n.unit.commitState(); err != nil {
-			result.Err = err
+			result.Err, needsFlush = err, false
 		}
-		reply.result = result
-		reply.sendLater()
+		reply.result, reply.needsFlush = result, needsFlush
+		if !needsFlush || reply.startBarrier() {
+			reply.sendLater()
+		}
 	}()
 	return nil
+}
+
+func isPreempt(command reservation.Command) bool {
+	return command.Action == scsi.Preempt || command.Action == scsi.PreemptAndAbort
 }
 
 func (u *unit) reportReservations(action scsi.ReserveInAction) []byte {
@@ -52,7 +63,7 @@ func (u *unit) changeReservations(sender *nexus, command reservation.Command) (e
 		return effects
 	})
 
-	if command.Action == scsi.Preempt || command.Action == scsi.PreemptAndAbort {
+	if isPreempt(command) {
 		u.uncommitted.preempted = append(u.uncommitted.preempted, effects.Removed...)
 	}
 	if _, isLive := keys.Live[command.ActionKey]; wasLive && !isLive {

@@ -32,11 +32,6 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 }
 
 func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
-	if request.AcceptDataLoss {
-		if err := u.acceptDataLoss(request); err != nil {
-			return err
-		}
-	}
 	if err := u.checkIdentity(request); err != nil {
 		return err
 	}

@@ -71,6 +71,10 @@ func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
 	if isNew {
 		u.acknowledgedCounter.Store(0) // The designator exposes an empty disk.
 	}
+	if reason := u.state.RollbackEvidence; reason != "" && reason == u.settings.DismissedQuarantine {
+		u.node.Logger.Warn("dismissed_quarantine ends the quarantine", "reason", reason)
+		u.state.RollbackEvidence = ""
+	}
 	evidence := u.findRollbackLocked("the previous process", base.FlushCounter(u.acknowledgedCounter.Load()))
 	if u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence); u.state.RollbackEvidence == "" {
 		return nil
@@ -145,28 +149,6 @@ func (u *unit) enforceQuarantine() error {
 	u.errorLog.Do(func() { u.node.Logger.Error("refusing to serve", "error", err) })
 	u.resign()
 	return errors.Join(err, u.saveState())
-}
-
-// acceptDataLoss ends a quarantine on an operator's order. It raises the flush
-// counter above anything that a witness of the lost data can have seen.
-func (u *unit) acceptDataLoss(request *control.ReconcileRequest) error {
-	identity := request.Identity
-	if u.enforceQuarantine() == nil {
-		return nil
-	}
-	u.store.RaiseFlushCounter(max(u.store.FlushCounter(), identity.MinimumFlushCounter) + 1024*minGapLength)
-	if _, err := store.Sync(u.store); err != nil {
-		return err
-	}
-	u.mutex.Lock()
-	u.state.Shared.Designator, u.state.Shared.SkippedCounters = identity.Designator, nil
-	u.state.RollbackEvidence, u.identityError = "", ""
-	if request.Mirror.HasSynchronized {
-		u.state.Epoch = request.Mirror.Epoch
-	}
-	u.mutex.Unlock()
-	u.node.Logger.Warn("an operator accepted the loss of data")
-	return u.saveState()
 }
 
 // skipCounters opens a gap in the flush counters before the unit starts to serve.

@@ -140,9 +140,6 @@ type ReconcileRequest struct {
 	HighestKey base.Key `json:"highest_key"`
 	// Mirror is the zero value for a unit that was never mirrored.
 	Mirror MirrorAssignment `json:"mirror"`
-	// AcceptDataLoss is an operator's order to end a quarantine: the unit
-	// adopts Identity and serves the data that it has.
-	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }
 
 // AdmitRequest adds to the admissions of a reconciled unit.
