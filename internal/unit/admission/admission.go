@@ -21,8 +21,12 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 )
 
-// maxNexusCountPerKey keeps one host from using up the unit's registrations.
-const maxNexusCountPerKey = 64
+// These limits keep one host, however many keys it has, from using up the
+// registrations that other hosts and the next leader need.
+const (
+	maxNexusCountPerKey       = 64
+	maxNexusCountPerInitiator = 2048
+)
 
 // ErrStaleTerm reports a message from a leader that has been superseded.
 var ErrStaleTerm = errors.New("stale leader term")
@@ -135,14 +139,18 @@ func (s *State) mayRegister(nexus reservation.Nexus, key base.Key, isServer bool
 	if term, isLeaderKey := key.LeaderTerm(); isLeaderKey {
 		return isServer && term == s.Term
 	}
-	otherNexusCount := 0
-	for _, registration := range s.Reservations.Registrations {
-		if registration.Key == key && registration.Nexus != nexus {
-			otherNexusCount++
+	keyNexusCount, initiatorNexusCount := 0, 0
+	for _, other := range s.Reservations.Registrations {
+		if other.Nexus == nexus || other.Nexus.InitiatorName != nexus.InitiatorName {
+			continue
+		}
+		if initiatorNexusCount++; other.Key == key {
+			keyNexusCount++
 		}
 	}
 	grant, isLive := s.Live[key]
-	return key == 0 || isLive && grant.InitiatorName == nexus.InitiatorName && otherNexusCount < maxNexusCountPerKey
+	return key == 0 || isLive && grant.InitiatorName == nexus.InitiatorName &&
+		keyNexusCount < maxNexusCountPerKey && initiatorNexusCount < maxNexusCountPerInitiator
 }
 
 func (s *State) retireKey(key base.Key) {

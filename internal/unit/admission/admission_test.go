@@ -50,3 +50,19 @@ func TestDelayedMessagesNeitherReviveNorRetireAKey(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHostCannotUseUpTheRegistrations(t *testing.T) {
+	state := &State{Term: 1}
+	for index := range maxNexusCountPerInitiator + 1 {
+		key := base.Key(1 + index/maxNexusCountPerKey)
+		state.Admit([]Grant{{Key: key, InitiatorName: "host"}})
+		nexus := reservation.Nexus{InitiatorName: "host", ISID: [6]byte{byte(index), byte(index >> 8)}}
+		_, err := state.Apply(reservation.Command{Nexus: nexus, Action: scsi.Register, ActionKey: key}, false)
+		if (err == nil) != (index < maxNexusCountPerInitiator) {
+			t.Fatalf("registration %d returned %v, the limit is %d", index, err, maxNexusCountPerInitiator)
+		}
+	}
+	if !registerKey(state, base.LeaderKey(1), true) {
+		t.Error("the leader cannot register")
+	}
+}
