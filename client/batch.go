@@ -104,11 +104,7 @@ func (n *inode) findUnacknowledgedOverlap(fileRange base.FileRange, end retentio
 // requireFlush marks the units of a zeroing. Zeroing a hole takes no command, but its flush proves that the key is live.
 func (n *inode) requireFlush(fileRange base.FileRange) {
 	for extent := range n.extents.Clip(fileRange) {
-		link := n.findLink(extent.Unit)
-		if link == nil { // Allocated since the zeroing, and not written yet.
-			link = &n.links[0]
-		}
-		link.needsFlush = true
+		n.findLink(extent.Unit).needsFlush = true
 	}
 }
 

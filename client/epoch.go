@@ -29,6 +29,10 @@ type epoch struct {
 	lifetime  context.Context
 	cancel    context.CancelCauseFunc
 	isRevoked atomic.Bool
+	// replayMutex is read-locked by each replay to an ordinary file. A WRITE names
+	// no key, so the next key is not requested while one could still arrive: the
+	// server would run it although its regrant has been revoked.
+	replayMutex sync.RWMutex
 
 	mutex   sync.Mutex
 	nexuses map[base.UnitID]*nexus
@@ -88,6 +92,8 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 		if err := server.RetireKey(ctx, clientID, previous.key); err != nil {
 			return fmt.Errorf("retire key %v: %w", previous.key, err)
 		}
+		previous.replayMutex.Lock() // The replays end promptly, since a client without a key cannot write.
+		defer previous.replayMutex.Unlock()
 	}
 	if next.key, err = server.IssueKey(ctx, clientID); err != nil {
 		return fmt.Errorf("get a reservation key: %w", err)

@@ -70,7 +70,8 @@ type inode struct {
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
 	// mustRegrant is set while the log has records from an earlier epoch.
-	mustRegrant bool
+	mustRegrant  bool
+	regrantedEnd base.FileOffset // Their ranges before this offset are held again.
 
 	files             []*File
 	mediatedReadCount int

@@ -173,6 +173,9 @@ func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if !n.mustRecover { // A held zeroing must use the extents, and so the links, that it was accepted with.
+		n.sendHeldRecords()
+	}
 	n.layoutStateID.Update(layout.StateID)
 	n.unnamedGrant = nil
 	n.updateSize(layout.FileSize, minSize)

@@ -62,7 +62,7 @@ func (n *inode) adoptCurrentEpoch() error {
 	defer n.mutex.Unlock()
 	n.links = nil
 	if n.epoch != current {
-		n.epoch, n.mustRegrant = current, !n.log.IsEmpty()
+		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
 		n.extents, n.hasTakenImage, n.layoutStateID, n.unnamedGrant = nil, false, nfsclient.StateID{}, nil
 	}
 	return nil
@@ -119,6 +119,13 @@ func (n *inode) replayThroughServer() error {
 	if err := n.regrantRetainedRanges(file); err != nil {
 		return err
 	}
+	if !file.isImage() { // The server refuses a late write to an image by its attachment.
+		n.epoch.replayMutex.RLock()
+		defer n.epoch.replayMutex.RUnlock()
+		if n.epoch.isRevoked.Load() {
+			return errTransient
+		}
+	}
 	n.client.counters.replayCount.Add(1)
 	var writes []nfsclient.Write
 	for record := range n.log.All() {
@@ -148,6 +155,7 @@ func (n *inode) replayThroughServer() error {
 }
 
 // regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
+// It asks for each only once, because a recall that waits for the replay would block a repetition.
 func (n *inode) regrantRetainedRanges(file *File) error {
 	if !file.isImage() && n.client.mayShareInstance && file.session != n.epoch.session {
 		// The server would not count the writes of that other client as another writer's.
@@ -161,6 +169,8 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 		return companion.ERR_BARRED
 	case file.isImage() && !isImageWriter && !mutation.IsDisabled(mutation.BarOlderAttachments):
 		return ErrOwnershipLost // The server has forgotten the attachment that the writes belong to.
+	case n.hasTakenImage:
+		return nil
 	case file.isImage():
 		return n.takeImage(file)
 	}
@@ -169,11 +179,11 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
 	}
 	session := n.epoch.session
-	for _, extent := range ranges {
+	for extent := range ranges.Clip(base.FileRange{Start: n.regrantedEnd, End: base.WholeFile().End}) {
 		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, extent.Range); err != nil {
 			return fmt.Errorf("regrant bytes %d to %d: %w", extent.Range.Start, extent.Range.End, err)
 		}
-		n.unnamedGrant = &unnamedGrant{file, extent.Range.Start}
+		n.regrantedEnd, n.unnamedGrant = extent.Range.End, &unnamedGrant{file, extent.Range.Start}
 	}
 	return nil
 }

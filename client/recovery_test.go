@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"context"
+	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ func TestRecovery(t *testing.T) {
 	runOnCluster(t, nil, map[string]func(*testing.T, *testcluster.Cluster){
 		"FallbackAndReturn":       testFallbackAndReturn,
 		"RestartReplaysWrites":    testRestartReplaysWrites,
+		"FenceDuringReplay":       testFenceDuringReplay,
 		"DuplicateInstance":       testDuplicateInstance,
 		"RestartAfterOtherWriter": testRestartAfterOtherWriter,
 	})
@@ -89,6 +93,41 @@ func testRestartAfterOtherWriter(t *testing.T, cluster *testcluster.Cluster) {
 		}
 		successor.requireData(0, secondData)
 	}
+}
+
+// observedConn calls beforeFileData before it sends a message that is large enough to be a WRITE.
+type observedConn struct {
+	net.Conn
+	beforeFileData func()
+}
+
+func (c observedConn) Write(data []byte) (int, error) {
+	if len(data) > blockSize {
+		c.beforeFileData()
+	}
+	return c.Conn.Write(data)
+}
+
+func testFenceDuringReplay(t *testing.T, cluster *testcluster.Cluster) {
+	host := startHost(t, cluster, client.Config{})
+	requireNoError(t, host.Close(newContext(t)))
+	dial, isolateOnce := host.config.DialServer, sync.OnceFunc(host.isolate)
+	host.config.DialServer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return observedConn{conn, isolateOnce}, err
+	}
+	host.connect()
+	file := host.openFile(host.createFile(sharedOptions))
+	file.write(0, newRandomBytes(1, 3*mebibyte))
+	host.fence()
+	testcluster.WaitUntil(t, "the replay has its regrant and starts to write", host.serverGate.IsHeld)
+
+	successor := startHost(t, cluster, client.Config{}).openFile(file.Name())
+	successor.save(0, secondData)
+	host.dropConnections() // So the WRITE is retransmitted while the host rejoins.
+	host.reconnect()
+	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
+	successor.requireData(0, secondData)
 }
 
 func testDuplicateInstance(t *testing.T, cluster *testcluster.Cluster) {

@@ -2,6 +2,7 @@ package nfsclient
 
 import (
 	"context"
+	"unicode/utf8"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -25,6 +26,9 @@ func (c *Connection) handleCallback(_ context.Context, request *oncrpc.Request) 
 	}
 	arguments := results{Decoder: xdr.NewDecoder(request.Arguments)}
 	tag := arguments.Opaque(nfsv4.NFS4_OPAQUE_LIMIT)
+	if !utf8.Valid(tag) {
+		arguments.Failf("tag is not UTF-8")
+	}
 	arguments.Fixed(8) // Minor version and callback_ident.
 	operationCount := arguments.Count(4)
 
