@@ -38,6 +38,7 @@ new error with that status, so the driver's `errors.Is` held only in the model. 
 `go test ./test/simulation -v -timeout 0 -run TestSeeds -seeds 100000` with `GOGC=600`, on an 8-core AMD EPYC VM:
 all seeds pass, in 1,110 s. They made 1.78 billion steps, with 417,272 elections, 244,574 fences after a recall timeout, 31,721 aborted
 queued commands, 114,642 promotions, 12,186 wiped replicas, 47,214 old or empty server disks and 14.5 million verified reads.
+Seeds 100,001 to 200,000 also pass, on a later commit.
 
 With one protection removed from the shipped code, of 300 seeds 36 fail without `fence-before-reissue`, 269 without
 `bar-older-attachments` and 297 without `zero-before-reuse`. None fails without the unit's `retire-preempted-key`,
