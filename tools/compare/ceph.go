@@ -15,16 +15,19 @@ const (
 
 // cephConfig has one copy of the data, as unmirrored units do. Without the RBD
 // cache, Ceph commits every write before it replies.
-const cephConfig = `[global]
-fsid = ` + cephClusterID + `
-mon_host = v2:127.0.0.1:%[2]s
+const cephConfig = `[osd]
 public_addr = 127.0.0.1
 cluster_addr = 127.0.0.1
+
+[global]
+fsid = ` + cephClusterID + `
+mon_host = v2:127.0.0.1:%[2]s
 run_dir = %[1]s
 mon_data = %[1]s/mon
 osd_data = %[1]s/osd$id
 log_to_file = false
 mon_cluster_log_to_file = false
+paxos_propose_interval = 0.05
 ms_bind_msgr1 = false
 auth_cluster_required = none
 auth_service_required = none

@@ -14,6 +14,7 @@ import (
 
 var contendersByName = map[string]func(*trial){
 	"fencefs":       func(t *trial) { t.stopSignal = syscall.SIGTERM },
+	"fencefs-nbd":   func(t *trial) { t.stopSignal, t.benchFlags = syscall.SIGTERM, []string{"--interface", "nbd"} },
 	"fencefs-agent": startFencefsAgents,
 	"nbdkit":        startNbdkit,
 	"qemu-nbd":      startQEMUNBD,

@@ -24,6 +24,7 @@ func newBenchGenerator(overrides ...string) func(*trial) (measurement, error) {
 		arguments := []string{"bench", "--workload", "curlew-saturation", "--json", "-", "--set", "migrations_per_hour=0",
 			"--set", fmt.Sprint("images=", t.imageCount), "--set", fmt.Sprint("image_size_mib=", t.imageSizeMiB),
 			"--set", fmt.Sprint("duration_s=", *durationSeconds), "--set", fmt.Sprint("warmup_s=", *warmupSeconds)}
+		arguments = append(arguments, t.benchFlags...)
 		for _, override := range overrides {
 			arguments = append(arguments, "--set", override)
 		}

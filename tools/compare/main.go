@@ -25,7 +25,7 @@ var (
 	roundCount      = flag.Int("rounds", 3, "runs of each contender")
 	durationSeconds = flag.Int("duration", 10, "measured seconds of a run")
 	warmupSeconds   = flag.Int("warmup", 3, "seconds of load before them")
-	suiteNames      = flag.String("suites", "curlew,deep-queue,fio", "suites to run")
+	suiteNames      = flag.String("suites", "curlew,deep-queue,guest,fio", "suites to run")
 	skippedNames    = flag.String("skip", "", "contenders to leave out, separated by commas")
 )
 
@@ -43,14 +43,18 @@ type suite struct {
 	measure                  func(*trial) (measurement, error)
 }
 
+// wholeImageOverrides spread unlimited, uniform traffic over whole 256 MiB images.
+var wholeImageOverrides = []string{"working_set_mib=256", "working_set_regions=1", "image_zipf=0", "max_image_ops_per_s=0", "allocations_per_minute=0"}
+
 var suitesByName = map[string]suite{
 	// The main job, without migrations, which no peer has.
 	"curlew": {4000, 40960, []string{"fencefs", "nbdkit", "tgt"}, newBenchGenerator()},
 	// Few connections with deep queues: the shape at which the peers are fastest.
-	"deep-queue": {32, 256, []string{"fencefs", "nbdkit", "qemu-nbd", "tgt"}, newBenchGenerator(
-		"hosts=32", "queue_depth_per_host=64", "working_set_mib=256", "working_set_regions=1",
-		"image_zipf=0", "max_image_ops_per_s=0", "allocations_per_minute=0")},
+	"deep-queue": {32, 256, []string{"fencefs", "nbdkit", "qemu-nbd", "tgt"}, newBenchGenerator(slices.Concat(
+		wholeImageOverrides, []string{"hosts=32", "queue_depth_per_host=64"})...)},
 	// What QEMU can drive: one connection per image with 16 requests in flight.
+	"guest": {16, 256, []string{"fencefs-nbd", "qemu-nbd", "nbdkit"}, newBenchGenerator(slices.Concat(
+		wholeImageOverrides, []string{"hosts=16", "queue_depth_per_host=16", "wait_for_sync=true"})...)},
 	"fio": {16, 256, []string{"fencefs-agent", "qemu-nbd", "nbdkit", "ceph-rbd"}, measureWithFio},
 }
 

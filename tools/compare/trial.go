@@ -37,7 +37,8 @@ type trial struct {
 
 	// urls are used round-robin by the images; "{image}" stands for the index.
 	// With none, the generator starts a fencefs cluster of its own.
-	urls []string
+	urls       []string
+	benchFlags []string
 }
 
 func runTrial(ctx context.Context, s suite, startContender func(*trial)) (result measurement, err error) {
