@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -20,7 +21,8 @@ import (
 // that connected again afterwards could take its image back from the newer
 // owner. An attachment therefore outlives its connections and the agent itself.
 // It ends when its process exits, or when the process closes the image with
-// NBD_CMD_DISC and has never been refused it.
+// NBD_CMD_DISC and has never been refused it. Not even the deletion of the image
+// ends it, or the process could reconnect to another image of the same name.
 type attachmentTable struct {
 	ctx     context.Context // Ends with the agent.
 	cluster *client.Client
@@ -40,6 +42,7 @@ type attachment struct {
 	counters     [len(operationLabels)]requestCounters
 
 	mutex           sync.Mutex // Held across opening and closing the file.
+	imageID         uint64     // See record.ImageID.
 	connectionCount int
 	hasPeerExited   bool
 	hasEnded        bool
@@ -56,9 +59,10 @@ func openAttachmentTable(ctx context.Context, cluster *client.Client, directory 
 		a := t.lockAttachment(r.attachmentKey)
 		go func() {
 			defer a.mutex.Unlock()
+			a.imageID = r.ImageID
 			err := a.openLocked()
 			a.logFailure("cannot resume an attachment", ignoreIfDone(ctx, err))
-			if r.IsEnding || errors.Is(err, fs.ErrNotExist) {
+			if r.IsEnding || a.imageID == 0 && errors.Is(err, fs.ErrNotExist) {
 				a.endLocked()
 			}
 		}()
@@ -71,11 +75,11 @@ func (t *attachmentTable) addConnection(key attachmentKey) (*attachment, error) 
 	a := t.lockAttachment(key)
 	defer a.mutex.Unlock()
 	if a.file.Load() == nil {
-		err := t.records.save(key, false)
+		err := t.records.save(key, a.imageID, false)
 		if err == nil {
 			err = a.openLocked()
 		}
-		if errors.Is(err, fs.ErrNotExist) {
+		if a.imageID == 0 && errors.Is(err, fs.ErrNotExist) {
 			a.endLocked()
 		}
 		if err != nil {
@@ -140,8 +144,25 @@ func (a *attachment) openLocked() error {
 	if err != nil {
 		return err
 	}
+	if err := a.bindImageLocked(file.ID()); err != nil {
+		return errors.Join(err, file.Close(t.ctx), t.cluster.Detach(t.ctx, a.key.Image, a.key.formatOwner()))
+	}
 	a.file.Store(file)
 	t.logger.Info("attached", "image", a.key.Image, "pid", a.key.Peer.PID)
+	return nil
+}
+
+// bindImageLocked records the image of the first open, and refuses any other.
+func (a *attachment) bindImageLocked(imageID uint64) error {
+	if a.imageID == 0 {
+		if err := a.table.records.save(a.key, imageID, false); err != nil {
+			return err
+		}
+		a.imageID = imageID
+	}
+	if a.imageID != imageID {
+		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
+	}
 	return nil
 }
 
@@ -164,7 +185,7 @@ func (a *attachment) removeConnection(isOrderly bool) {
 	defer a.mutex.Unlock()
 	a.connectionCount--
 	if a.connectionCount == 0 && (a.hasPeerExited || isOrderly && !a.isBarred.Load()) {
-		a.logFailure("cannot update an attachment record", a.table.records.save(a.key, true))
+		a.logFailure("cannot update an attachment record", a.table.records.save(a.key, a.imageID, true))
 		a.endLocked()
 	}
 }

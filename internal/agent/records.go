@@ -29,6 +29,8 @@ func (k attachmentKey) formatOwner() string {
 type record struct {
 	FormatVersion int `json:"format_version"`
 	attachmentKey
+	// ImageID is the image that the name denoted at the first open, or 0 before it.
+	ImageID uint64 `json:"image_id,omitempty"`
 	// IsEnding means that only the detach remains to be done.
 	IsEnding bool `json:"is_ending,omitempty"`
 }
@@ -41,8 +43,8 @@ func (d recordDirectory) getPath(key attachmentKey) string {
 	return filepath.Join(string(d), fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Image+"\x00"+key.formatOwner()))))
 }
 
-func (d recordDirectory) save(key attachmentKey, isEnding bool) error {
-	data, err := json.Marshal(record{recordFormatVersion, key, isEnding})
+func (d recordDirectory) save(key attachmentKey, imageID uint64, isEnding bool) error {
+	data, err := json.Marshal(record{recordFormatVersion, key, imageID, isEnding})
 	if err != nil {
 		return err
 	}

@@ -264,3 +264,25 @@ func TestAttachmentEndsWithItsProcess(t *testing.T) {
 		})
 	}
 }
+
+func TestProcessCannotReconnectToAnotherImageOfTheSameName(t *testing.T) {
+	cluster := startCluster(t, config.GiB)
+	agent := cluster.Agents[0]
+	export := nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName}
+	_, err := nbd.Dial(t.Context(), export)
+	requireNoError(t, err)
+	requireRefusal := func(expected string) {
+		t.Helper()
+		if _, err := nbd.Dial(t.Context(), export); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("Dial returned %v, expected an error that contains %q", err, expected)
+		}
+	}
+
+	agent.Kill()
+	testcluster.WaitUntil(t, "the image can be deleted", func() bool { return tryDelete(cluster) })
+	cluster.StartNode(agent)
+	requireRefusal("does not exist")
+	cluster.CreateImage(imageName, config.GiB)
+	requireRefusal("has been replaced")
+	startQEMUIO(t, agent).runCommands("write -f -P 1 0 4k")
+}
