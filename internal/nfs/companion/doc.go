@@ -41,6 +41,10 @@
 // fence the next write starts with TAKE_IMAGE again, and ERR_BARRED tells that
 // the image has moved. NFS operations report that as NFS4ERR_ACCESS.
 //
+// A LAYOUTGET(RW) or WRITE under the attachment's open stateid takes the image in
+// the same way, which saves a round trip. TAKE_IMAGE is then needed only to learn
+// the reason for a refusal.
+//
 // On any file, LAYOUTGET(RW, offset, length, minlength) grants [offset,
 // offset+length) and allocates at least [offset, offset+minlength). New extents
 // are INVALID_DATA and zeroed on the unit. LAYOUTCOMMIT of any byte commits the
