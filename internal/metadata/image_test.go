@@ -60,7 +60,7 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 	mustApply(f, newWrite)
 }
 
-func TestAttachedImageIsNotShrunkDeletedOrReplaced(t *testing.T) {
+func TestAttachedImageIsNotShrunkDeletedRenamedOrReplaced(t *testing.T) {
 	f := newFixture(t, 1)
 	client, image := f.connectNative("host0"), f.createImage("image")
 	f.createImage("other")
@@ -71,6 +71,7 @@ func TestAttachedImageIsNotShrunkDeletedOrReplaced(t *testing.T) {
 	requireError(f, ResizeImage{image, mebibyte}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
 	requireError(f, Rename{RootID, "other", RootID, "image", false}, ErrInUse)
+	requireError(f, Rename{RootID, "image", RootID, "renamed", false}, ErrInUse)
 	mustApply(f, ResizeImage{image, 16 << 40})
 
 	mustApply(f, CloseFile{client.ID, image, open})

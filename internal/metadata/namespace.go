@@ -163,6 +163,10 @@ func (c Rename) moveEntry(s *State) error {
 		file.Parent = c.TargetDirectory
 	}
 	if file.IsImage {
+		// A guest reconnects by name, and could otherwise reach another image.
+		if err := s.checkDetached(file); err != nil {
+			return err
+		}
 		file.Image.Name = c.TargetName
 	}
 	s.storeChanged(&file)
