@@ -39,6 +39,10 @@ entry only after the data is durable, and the kernel may then write or evict any
 16 busy stores had 1.2-1.4 GB resident for 4 GiB of live data. Open scans the index. A synthetic one for 1 TiB took 1.65 s cold and
 0.7 s cached, and replaying 8,000 records, about the most there can be, took 0.55 s (large machine, 3 runs each).
 
+At first an entry that corruption had zeroed read as a hole, with no error. A digest of each index page would detect that, but after a power loss a page and its
+digest differ legitimately, and computing the digest again would accept any corruption. A separate bitmap of allocated blocks is replayed like the
+index, and names the lost blocks, so a mirror repairs only those. A disk that returns an *older* version of a synced page is still not detected.
+
 ### Cleaning
 
 Wrong guess: that skewed traffic is cheaper to clean. At a spare ratio of 1.5 it took 0.23 copies per write against 0.13 for uniform

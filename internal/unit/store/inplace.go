@@ -226,8 +226,21 @@ func (s *inPlaceStore) AllocationStatus(extent base.DeviceRange) (Allocation, er
 	return describeAllocation(extent, s.size, s.findRunEnd)
 }
 
+// findRunEnd reports a hole only where the data file has one too, so that a
+// block whose entry was zeroed is still scrubbed, and is not mirrored as a hole.
 func (s *inPlaceStore) findRunEnd(first blockNumber) (end blockNumber, isAllocated bool, err error) {
 	defer s.lockRegion(first.offset()).Unlock()
+	if end, isAllocated, err = s.findEntryRunEnd(first); isAllocated || err != nil {
+		return end, isAllocated, err
+	}
+	dataOffset, err := s.data.seek(int64(first.offset()), unix.SEEK_DATA)
+	if holeEnd := blockAt(base.DeviceOffset(dataOffset)); holeEnd > first {
+		return min(end, holeEnd), false, err
+	}
+	return first + 1, true, err
+}
+
+func (s *inPlaceStore) findEntryRunEnd(first blockNumber) (end blockNumber, isAllocated bool, err error) {
 	if end, err = s.checksums.seekEntry(first, unix.SEEK_DATA); err != nil || end > first {
 		return end, false, err
 	}

@@ -32,6 +32,7 @@ type logStore struct {
 	options Options
 	log     file
 	index   *blockTable[location]
+	bitmap  allocationBitmap
 	writer  fileWriter
 	regionLocks
 	diskReads chan struct{} // A semaphore.
@@ -42,7 +43,7 @@ type logStore struct {
 	maintenanceRequests chan struct{}
 	committer           sync.WaitGroup
 
-	// mutex guards the entries of index and everything below.
+	// mutex guards the entries of index and bitmap, and everything below.
 	mutex sync.Mutex
 	// commitNeeded wakes the committer. spaceChanged wakes those who wait for a record or a segment.
 	commitNeeded, spaceChanged sync.Cond
@@ -80,7 +81,11 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
-	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
+	bitmap, err := openAllocationBitmap(filepath.Join(options.Directory, "bitmap"), options.Size, previousSize)
+	if err != nil {
+		return nil, errors.Join(err, log.close(), index.close())
+	}
+	s := &logStore{options: options, log: log, index: index, bitmap: bitmap, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads = make(chan struct{}, maxDiskReads)
@@ -88,7 +93,7 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 		err = s.allocateRecords()
 	}
 	if err != nil {
-		return nil, errors.Join(err, log.close(), index.close())
+		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.cleaner = cleaner{store: s, record: popLast(&s.spareRecords)}
 	s.committer.Go(s.runCommitter)
@@ -107,7 +112,7 @@ func (s *logStore) FlushCounter() base.FlushCounter {
 }
 
 func (s *logStore) Statistics() Statistics {
-	statistics := measureSpace(s.log, s.index.file)
+	statistics := measureSpace(s.log, s.index.file, s.bitmap.file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics.SyncCount, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.RelocatedBytes
@@ -141,5 +146,9 @@ func (s *logStore) Close() error {
 	s.commitNeeded.Signal()
 	s.mutex.Unlock()
 	s.committer.Wait()
-	return errors.Join(err, s.log.close(), s.index.close(), unix.Munmap(s.recordMemory))
+	return errors.Join(err, s.closeFiles(), unix.Munmap(s.recordMemory))
+}
+
+func (s *logStore) closeFiles() error {
+	return errors.Join(s.log.close(), s.index.close(), s.bitmap.close())
 }

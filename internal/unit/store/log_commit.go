@@ -98,13 +98,15 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		}
 		entries := s.index.entries[c.block:][:c.blockCount]
 		for index, previous := range entries {
+			// An equal entry is stored too: after a failed sync its page is cached as clean, and replay must dirty it.
+			entries[index] = c.location
+			s.bitmap.setAllocated(c.block+blockNumber(index), c.location != holeLocation)
 			if previous == c.location {
 				continue
 			}
 			if c.kind == changeWrite && s.segments.contains(previous) {
 				s.lifetimes.recordLifetime(c.block, s.segments.computeAge(previous.slot().segment()))
 			}
-			entries[index] = c.location
 			s.segments.addLiveBlocks(c.location, 1)
 			s.segments.addLiveBlocks(previous, -1)
 		}

@@ -82,7 +82,7 @@ func (s *logStore) readVerifiedBlocks(blocks []storedBlock) error {
 		return err
 	}
 	for _, block := range blocks {
-		if computeChecksum(block.data) != block.source.checksum() {
+		if computeAddressedChecksum(block.number, block.data) != block.source.checksum() {
 			return &ChecksumError{Offset: block.number.offset()}
 		}
 	}
@@ -131,7 +131,11 @@ func (s *logStore) findBlock(number blockNumber) (*[blockSize]byte, location) {
 			return nil, deallocation.location
 		}
 	}
-	return nil, s.index.entries[number]
+	stored := s.index.entries[number]
+	if stored == holeLocation && s.bitmap.isAllocated(number) {
+		return nil, invalidLocation
+	}
+	return nil, stored
 }
 
 func (s *logStore) unpinBlocks(blocks []storedBlock) {

@@ -42,7 +42,7 @@ type location uint64
 
 const (
 	holeLocation location = 0
-	// invalidLocation is that of a block after InvalidateBlock.
+	// invalidLocation is that of a block after InvalidateBlock, or whose entry was zeroed.
 	invalidLocation location = 1
 )
 
@@ -50,6 +50,11 @@ func newLocation(position slot, sum checksum) location { return location(positio
 
 func (l location) slot() slot         { return slot(l >> 32) }
 func (l location) checksum() checksum { return checksum(l) }
+
+// computeAddressedChecksum includes number, so that an index entry is not valid for another block.
+func computeAddressedChecksum(number blockNumber, block []byte) checksum {
+	return computeChecksum(block) ^ checksum(number)
+}
 
 type changeKind uint8
 

@@ -139,22 +139,12 @@ func (s *logStore) rebuildSegments() error {
 
 // scanIndex counts the live blocks of each segment and fills indexedRegions.
 func (s *logStore) scanIndex() error {
-	for end := blockNumber(0); end < blockNumber(len(s.index.entries)); {
-		start, dataError := s.index.seekEntry(end, unix.SEEK_DATA)
-		next, holeError := s.index.seekEntry(start, unix.SEEK_HOLE)
-		if err := errors.Join(dataError, holeError); err != nil {
-			return err
-		}
-		end = next
-		s.indexedRegions.AddRange(uint64(start.region()), uint64((end + blocksPerRegion - 1).region()))
+	if err := errors.Join(s.index.collectStoredPages(&s.indexedRegions), s.bitmap.collectAllocatedRegions(&s.indexedRegions)); err != nil {
+		return err
 	}
-	const prefetchDistance = 1024
-	regions, t := s.indexedRegions.ToArray(), &s.segments
-	for index, region := range regions {
-		if index%prefetchDistance == 0 {
-			s.index.prefetchRegions(regions[index:min(index+prefetchDistance, len(regions))])
-		}
-		for _, stored := range s.index.entries[blockNumber(region)*blocksPerRegion:][:blocksPerRegion] {
+	t := &s.segments
+	for _, entries := range s.index.scanPages(s.indexedRegions.ToArray()) {
+		for _, stored := range entries {
 			if number := stored.slot().segment(); number != 0 && int(number) < len(t.states) {
 				t.states[number].liveCount++
 				t.liveBlockCount++

@@ -28,6 +28,7 @@ type crashingDisk struct {
 	mutex          sync.Mutex
 	operationCount int // Until the power loss.
 	syncedIndex    []byte
+	syncedBitmap   []byte
 	overwritten    []undoRecord // Of the log file, since its last sync.
 }
 
@@ -54,9 +55,12 @@ func (d *crashingDisk) allocate(target file, mode uint32, offset, length int64) 
 
 func (d *crashingDisk) sync(target file) error {
 	return d.runOperation(func() (err error) {
-		if filepath.Base(target.path) == "index" {
+		switch filepath.Base(target.path) {
+		case "index":
 			d.syncedIndex, err = os.ReadFile(target.path)
-		} else {
+		case "bitmap":
+			d.syncedBitmap, err = os.ReadFile(target.path)
+		default:
 			d.overwritten = nil
 		}
 		return err
@@ -64,7 +68,7 @@ func (d *crashingDisk) sync(target file) error {
 }
 
 func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
-	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}} {
+	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}, "bitmap": {{data: d.syncedBitmap}}} {
 		target, err := openFile(filepath.Join(directory, name), 0)
 		checkError(d.t, err)
 		for _, record := range slices.Backward(records) {

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"errors"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 func (s *logStore) Write(data []byte, offset base.DeviceOffset) error {
 	return transferPieces(data, offset, s.options.Size, regionSize, func(piece []byte, offset base.DeviceOffset) error {
@@ -11,8 +15,8 @@ func (s *logStore) Write(data []byte, offset base.DeviceOffset) error {
 
 func (s *logStore) writeBlocks(blocks []byte, first blockNumber) error {
 	for index := range len(blocks) / blockSize {
-		block := sliceBlock(blocks, index)
-		if err := s.appendBlock(first+blockNumber(index), block, computeChecksum(block)); err != nil {
+		number, block := first+blockNumber(index), sliceBlock(blocks, index)
+		if err := s.appendBlock(number, block, computeAddressedChecksum(number, block)); err != nil {
 			return err
 		}
 	}
@@ -39,7 +43,7 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 	if s.indexedRegions.Contains(number.region()) {
 		return nil
 	}
-	runUnlocked(&s.mutex, func() { err = s.index.file.allocate(0, computeEntryOffset(number-number%blocksPerRegion), blockSize) })
+	runUnlocked(&s.mutex, func() { err = errors.Join(s.bitmap.allocatePage(number), s.index.allocatePage(number)) })
 	if err == nil {
 		s.indexedRegions.Add(number.region())
 	}

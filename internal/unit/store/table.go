@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"runtime/debug"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -96,6 +98,40 @@ func (t *blockTable[Entry]) readEntries(entries []Entry, first blockNumber) erro
 func (t *blockTable[Entry]) seekEntry(first blockNumber, whence int) (blockNumber, error) {
 	offset, err := t.file.seek(computeEntryOffset(first), whence)
 	return min(blockNumber((offset-blockSize)/tableEntrySize), blockNumber(len(t.entries))), err
+}
+
+// allocatePage reserves disk space for the page that has the entry of number.
+func (t *blockTable[Entry]) allocatePage(number blockNumber) error {
+	return t.file.allocate(0, computeEntryOffset(number-number%blocksPerRegion), blockSize)
+}
+
+// collectStoredPages adds each region whose page is in the file to regions.
+func (t *blockTable[Entry]) collectStoredPages(regions *roaring.Bitmap) error {
+	for end := blockNumber(0); end < blockNumber(len(t.entries)); {
+		start, dataError := t.seekEntry(end, unix.SEEK_DATA)
+		next, holeError := t.seekEntry(start, unix.SEEK_HOLE)
+		if err := errors.Join(dataError, holeError); err != nil {
+			return err
+		}
+		end = next
+		regions.AddRange(uint64(start.region()), uint64((end + blocksPerRegion - 1).region()))
+	}
+	return nil
+}
+
+// scanPages yields each of regions, which are sorted, with the entries of its page.
+func (t *blockTable[Entry]) scanPages(regions []uint32) iter.Seq2[uint32, []Entry] {
+	const prefetchDistance = 1024
+	return func(yield func(uint32, []Entry) bool) {
+		for index, region := range regions {
+			if index%prefetchDistance == 0 {
+				t.prefetchRegions(regions[index:min(index+prefetchDistance, len(regions))])
+			}
+			if !yield(region, t.entries[blockNumber(region)*blocksPerRegion:][:blocksPerRegion]) {
+				return
+			}
+		}
+	}
 }
 
 // prefetchRegions starts reading the pages of regions, which are sorted.

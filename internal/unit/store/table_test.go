@@ -1,0 +1,69 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// corruptedBlock is in the second page of the log engine's bitmap.
+const corruptedBlock blockNumber = 70*blocksPerRegion + 67
+
+var tableCorruptions = map[string]func(table file) error{
+	"zeroed entry": func(table file) error {
+		return table.writeAt(zeroBlock[:tableEntrySize], computeEntryOffset(corruptedBlock))
+	},
+	"deallocated page": func(table file) error {
+		return table.punchHole(computeEntryOffset(corruptedBlock-corruptedBlock%blocksPerRegion), blockSize)
+	},
+	"entry of another block": func(table file) error {
+		entry := make([]byte, tableEntrySize)
+		return errors.Join(table.readAt(entry, computeEntryOffset(0)), table.writeAt(entry, computeEntryOffset(corruptedBlock)))
+	},
+}
+
+func TestCorruptTableEntryGivesChecksumError(t *testing.T) {
+	runOnEachEngine(t, 80*regionSize, func(t *testing.T, options Options) {
+		tableName := map[Engine]string{EngineLog: "index", EngineInPlace: "checksums"}[options.Engine]
+		for name, corruptTable := range tableCorruptions {
+			t.Run(name, func(t *testing.T) {
+				checkError(t, os.RemoveAll(options.Directory))
+				offset := corruptedBlock.offset()
+				expected, actual := fillSectors(make([]byte, blockSize), offset, 1), make([]byte, blockSize)
+				withStore(t, options, func(store Store) {
+					checkError(t, errors.Join(store.Write(zeroBlock[:], 0), store.Write(expected, offset)))
+				})
+				withStore(t, options, func(store Store) {
+					table, err := openFile(filepath.Join(options.Directory, tableName), 0)
+					checkError(t, errors.Join(err, corruptTable(table), table.close()))
+					checkBlockIsCorrupt(t, store, offset)
+				})
+				withStore(t, options, func(store Store) {
+					checkBlockIsCorrupt(t, store, offset)
+					checkError(t, store.Read(actual, offset+blockSize)) // A hole in the same page.
+					checkError(t, store.Write(expected, offset))
+					syncStore(t, store)
+					if checkError(t, store.Read(actual, offset)); !bytes.Equal(actual, expected) {
+						t.Errorf("the block at offset %d differs from its overwrite", offset)
+					}
+				})
+			})
+		}
+	})
+}
+
+// checkBlockIsCorrupt also requires the block to be allocated, because scrub and resynchronization do not read holes.
+func checkBlockIsCorrupt(t *testing.T, store Store, offset base.DeviceOffset) {
+	t.Helper()
+	err := store.Read(make([]byte, blockSize), offset)
+	if corruption, isCorrupt := errors.AsType[*ChecksumError](err); !isCorrupt || corruption.Offset != offset {
+		t.Errorf("Read returned %v, expected a ChecksumError at offset %d", err, offset)
+	}
+	if allocation, err := store.AllocationStatus(base.NewRange(offset, blockSize)); !allocation.IsAllocated {
+		t.Errorf("AllocationStatus at offset %d returned %+v and %v, expected an allocated run", offset, allocation, err)
+	}
+}
