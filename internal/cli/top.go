@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fencefs/fencefs/internal/top"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -57,10 +58,7 @@ func sampleReports(ctx context.Context, addresses []string, interval time.Durati
 		timeout := max(interval, minScrapeTimeout)
 		earlier := top.CollectSample(ctx, addresses, timeout)
 		for index := uint(0); reportCount == 0 || index < reportCount; index++ {
-			select {
-			case <-ctx.Done():
-			case <-time.After(interval):
-			}
+			wait.Sleep(ctx, interval)
 			later := top.CollectSample(ctx, addresses, timeout)
 			if ctx.Err() != nil || !yield(top.CompareSamples(earlier, later)) {
 				return

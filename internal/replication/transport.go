@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -111,7 +113,7 @@ func (t *transport) runSender(ctx context.Context, recipient MemberID, queue cha
 		for range len(queue) {
 			<-queue // Raft sends again what is still needed.
 		}
-		sleep(ctx, redialInterval)
+		wait.Sleep(ctx, redialInterval)
 	}
 }
 
@@ -121,13 +123,6 @@ func findRootCause(err error) error {
 		err = errors.Unwrap(err)
 	}
 	return err
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 // streamMessages sends message, and then those in queue, on a new connection until it fails.

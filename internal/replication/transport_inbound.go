@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // maxInboundConnections bounds the memory that unauthenticated dialers can occupy.
@@ -27,7 +28,7 @@ func (t *transport) acceptConnections(ctx context.Context) error {
 		if errors.Is(err, net.ErrClosed) && !isCanceled(ctx) {
 			return err
 		} else if err != nil {
-			sleep(ctx, redialInterval) // Usually the process has no free descriptor.
+			wait.Sleep(ctx, redialInterval) // Usually the process has no free descriptor.
 			continue
 		}
 		select {
@@ -70,7 +71,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 }
 
 func writeKeepalives(ctx context.Context, connection net.Conn) {
-	for err := error(nil); err == nil && !isCanceled(ctx); sleep(ctx, keepaliveInterval) {
+	for err := error(nil); err == nil && !isCanceled(ctx); wait.Sleep(ctx, keepaliveInterval) {
 		_, err = connection.Write([]byte{keepaliveByte})
 	}
 }

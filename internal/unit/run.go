@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Run serves a unit until ctx ends or its disk fails.
@@ -86,12 +86,7 @@ func (u *unit) checkReadiness(context.Context) error {
 }
 
 func (u *unit) scrubPeriodically(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(u.settings.ScrubInterval.Duration):
-		}
+	for wait.Sleep(ctx, u.settings.ScrubInterval.Duration) {
 		if err := u.volume.Scrub(ctx, uint64(u.settings.ScrubRate)); err != nil && ctx.Err() == nil {
 			u.node.Logger.Error("scrub failed", "error", err)
 		}
