@@ -61,7 +61,7 @@ func (t *trial) runFio(arguments ...string) (report fioReport) {
 	for index := range t.imageCount {
 		url := strings.ReplaceAll(t.urls[index%len(t.urls)], "{image}", strconv.Itoa(index))
 		if name, isRBD := strings.CutPrefix(url, rbdScheme); isRBD {
-			arguments = append(arguments, "--name=job", "--ioengine=rbd", "--pool=rbd", "--rbdname="+name, "--fsync=0")
+			arguments = append(arguments, "--name=job", "--ioengine=rbd", "--pool=rbd", "--rbdname="+name, "--thread", "--fsync=0", "--end_fsync=0")
 		} else {
 			arguments = append(arguments, "--name=job", "--ioengine=nbd", "--uri="+url)
 		}
