@@ -1,0 +1,60 @@
+# Ordering conflicting requests, and the time of a handoff
+
+## Problem
+
+NFS answers a conflicting LAYOUTGET with "try later". A client then polls, which loses its turn and, with Linux, backs off
+for up to 15 s. The targets are a handoff within 20 ms at p99, 100 ms in a storm of 400, and a takeover within 3 s.
+
+## Design
+
+Requests wait in the server and are woken by the return. One range lock is not enough. If a waiter kept the lock that
+mediated I/O needs, a holder that must flush through the server could never return its layout. So there are two: a queue
+for order, kept during the recall, and a hold for safety, kept only during an attempt.
+
+One cycle remained: two clients that each wait for a reply before they answer a recall. A recall therefore cancels its
+client's own queued requests on that file.
+
+A recall to a fencefs host advances no stateid, and extents inside a held layout are listed without a Raft entry. The
+first protocol had a separate TAKE_IMAGE before the LAYOUTGET; the LAYOUTGET now takes the image itself. That leaves two
+Raft rounds in a handoff: the return and the grant.
+
+## Results
+
+`fencefs bench` at the full shape with `working_set_mib=1`, 32 AMD EPYC cores shared with other work, units on tmpfs,
+server logs on disk. Single runs.
+
+| Workload | Writes/s | p50 | p99 | Sync p99 | Target |
+|---|---|---|---|---|---|
+| `curlew-handoffs`, earlier build | 1.0 M | 8 ms | 16 ms | 6 ms | |
+| `curlew-handoffs` | 1.5 M | 11 ms | 84 ms | 78 ms | missed |
+| One storm of 400 images | 1.5 M | 136 ms | 208 ms | 45 ms | missed |
+| `host-death-in-storm`, takeover | 1.5 M | 2.00 s | 2.03 s | | met |
+
+At 1.5 M/s the handoff tail is about the tail of the sync that ends it. A takeover is the 2 s of silence and little else.
+
+## The storm
+
+These runs have four storms of 400 images at 100,000 writes/s, on the same machine. Figures are p50 / p99 in ms.
+
+| Guess | Change | Before | After | Outcome |
+|---|---|---|---|---|
+| The leader lacks processors | `GOMAXPROCS` 4 to 16 | 260 / 315, profiled | 222 / 289 | Within the noise |
+| Garbage collection | `GOGC=1000` | 260 / 315, profiled | 281 / 319 | Wrong |
+| A lock convoy | One lock acquisition per committed batch | 348 / 524, 323 / 466 | 247 / 344, 231 / 352 | Kept |
+
+The last row was measured after a change to how the benchmark schedules its processes, so compare within a row only.
+
+The CPU profile did not show the convoy. A block profile did: the Raft goroutine spent 1.8 s of one run waiting for the
+state lock. Unlocking a Go `RWMutex` admits all blocked readers, and the next `Lock` waits until each has been scheduled.
+On an 8-core VM, at a quarter of the hosts, the choice of lock hardly mattered (p50 of three runs each: per entry 214-226,
+per batch 193-203, a plain mutex 222-285, readers that yield instead of blocking 250-266).
+
+What remains is spread evenly over the RPCs of a migration, the old holder's refused write, close and detach included.
+Not tried: one Raft entry for the return and the grant, and one recall message for many files.
+
+## Server CPU
+
+On the 8-core VM the three servers together use 0.2 cores when nothing is allocated or moved, and 1.6-1.7 at Curlew's 167
+allocations a second. At that rate each Raft round carries about one entry, and pays for three `fdatasync` calls and their
+thread wake-ups. Raw sockets under TLS changed 1.72, 1.64 and 1.69 cores to 1.46, 1.56 and 1.66, and did nothing for the
+storm. Delaying proposals to batch them would save more, at the cost of handoff latency, and was not built.

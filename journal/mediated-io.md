@@ -1,0 +1,38 @@
+# Mediated I/O is write-through
+
+## Problem
+
+A client without a layout, or without a route to a unit, writes through the leader. Those writes must keep the same
+promises as direct ones, at no less than NFS-Ganesha's 158,000 writes/s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| UNSTABLE writes that the server retains until COMMIT | Not built. It is a second retention buffer, and a failover loses it anyway |
+| UNSTABLE writes with a verifier that changes with every lost unit session | Not built. One unit's restart makes every client resend, and a range could be granted to another host between a write and its resend |
+| Every WRITE durable before its reply | Chosen |
+
+Write-through is only affordable in batches. The consecutive WRITEs of a COMPOUND reach the coordinator as one call, and
+leave as one socket write with one ORDERED flush per unit. An overwrite of committed extents needs no Raft entry. If stock
+hosts are configured it needs one, because their caches follow the change attribute.
+
+## Measurements
+
+`fencefs bench --workload curlew-saturation --mediated --set hosts=32 --set images=128 --set queue_depth_per_host=64 --set
+working_set_mib=1 --set duration_s=4`, 32 AMD EPYC cores shared with other work, units on tmpfs, server logs on disk.
+Three alternating rounds; every run verified its data. The machine slowed down during the third. Units on disk were not measured.
+
+| Servers | Saved writes/s | Server CPU per write |
+|---|---|---|
+| `GOMAXPROCS=4` | 123 k, 128 k, 95 k | 35-42 µs |
+| `GOMAXPROCS=16` | 253 k, 265 k, 156 k | 42-49 µs |
+| `GOMAXPROCS=16 GOGC=800` | 334 k, 243 k, 143 k | 31-40 µs |
+
+The leader is CPU-bound and its profile is flat: system calls 24%, allocation 13%, the access check and extent lookup 13%,
+TLS decryption 6%. `GOGC` saves CPU but did not reliably raise the rate, and would multiply the memory of a large extent
+map, so it stays at its default.
+
+The workload's own shape (220 hosts, 16 requests in flight over 18 images each) gave 39 k/s at 92 µs per write, in one run
+with 4 processors on an overloaded machine. A mediated write completes only when it is durable, so at that depth an
+image rarely has a second write to add to a batch. That shape misses the target.
