@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -77,4 +78,46 @@ func TestOversizedMessagesAreRefusedUnderAMemoryCap(t *testing.T) {
 	requireText(t, fmt.Sprint(err), "too large")
 	requireFailure(t, cluster.CLI, "1 to 255 bytes", "image", "create", strings.Repeat("a", 256), "--size", "1GiB")
 	stopAndVerify()
+}
+
+// openExport completes an NBD handshake with NBD_OPT_EXPORT_NAME. The connection is closed when the test ends.
+func openExport(t *testing.T, socketPath, name string) (net.Conn, error) {
+	t.Helper()
+	const flagsAndOption, greetingSize, exportReplySize = "\x00\x00\x00\x03IHAVEOPT\x00\x00\x00\x01", 18, 10
+	connection, err := net.Dial("unix", socketPath)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
+	if _, err = connection.Write(append(binary.BigEndian.AppendUint32([]byte(flagsAndOption), uint32(len(name))), name...)); err == nil {
+		_, err = io.CopyN(io.Discard, connection, greetingSize+exportReplySize)
+	}
+	return connection, err
+}
+
+// The connections map less than 1 GiB. The cap leaves room for the race detector.
+func TestAgentRefusesConnectionsOverItsLimitUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
+	const connectionLimit, imageCount, headroomBytes = 4096, 8, 4 << 30
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 1})
+	for index := range imageCount {
+		cluster.CreateImage(fmt.Sprint("vm", index), mebibyte)
+	}
+	agent := cluster.Agents[0]
+	capMemory(t, agent.PID(), headroomBytes)
+
+	var connection net.Conn
+	for index := range connectionLimit {
+		var err error
+		if connection, err = openExport(t, agent.NBDSocket, fmt.Sprint("vm", index%imageCount)); err != nil {
+			t.Fatalf("connection %d: %v", index, err)
+		}
+	}
+	if _, err := openExport(t, agent.NBDSocket, "vm0"); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("connection %d: got error %v, expected a closed connection", connectionLimit, err)
+	}
+	requireNoError(t, connection.Close())
+	testcluster.WaitUntil(t, "the agent accepts a connection again", func() bool {
+		_, err := openExport(t, agent.NBDSocket, "vm0")
+		return err == nil
+	})
 }
