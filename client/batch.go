@@ -8,6 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // maxOverlapScanCount keeps the cost of a write constant in a file that rarely syncs.
@@ -194,7 +195,7 @@ func (b *batch) commit(e *epoch, stateID nfsclient.StateID) {
 	err := e.session.CommitLayout(e.lifetime, n.id, stateID, ranges, b.update.size)
 	e.checkRevocation(err)
 	if isTransient(err) {
-		sleep(e.lifetime, serverRetryDelay)
+		wait.Sleep(e.lifetime, serverRetryDelay)
 	} else if err != nil {
 		// The server and this client disagree about the layout. A new key resets both.
 		e.revoke(err)

@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Errors are matched with errors.Is. A missing file gives fs.ErrNotExist, an
@@ -96,7 +97,7 @@ const (
 type backoff time.Duration
 
 func (b *backoff) wait(ctx context.Context) {
-	sleep(ctx, time.Duration(*b))
+	wait.Sleep(ctx, time.Duration(*b))
 	*b = min(max(2**b, backoff(minRetryDelay)), backoff(maxRetryDelay))
 }
 
@@ -108,11 +109,4 @@ func retry(ctx context.Context, attempt func() error) error {
 		}
 	}
 	return context.Cause(ctx)
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

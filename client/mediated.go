@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // maxMediatedRequestCount bounds the waiting requests that one step sends through the server.
@@ -102,7 +103,7 @@ func (n *inode) runMediatedRead(session *nfsclient.Session, stateID nfsclient.St
 	}
 	mustRetry := isTransient(err)
 	if mustRetry {
-		sleep(n.client.lifetime, serverRetryDelay)
+		wait.Sleep(n.client.lifetime, serverRetryDelay)
 	}
 
 	n.mutex.Lock()

@@ -18,6 +18,7 @@ import (
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -238,7 +239,7 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 
 // cancelOnPromotion ends a login at a silent primary once its mirror has replaced it.
 func (x *nexus) cancelOnPromotion(ctx context.Context, primary string, cancel context.CancelCauseFunc) {
-	for sleep(ctx, promotionPollInterval); ctx.Err() == nil; sleep(ctx, promotionPollInterval) {
+	for wait.Sleep(ctx, promotionPollInterval); ctx.Err() == nil; wait.Sleep(ctx, promotionPollInterval) {
 		if current, err := x.fetchParameters(ctx); err == nil && slices.Index(current.Portals, primary) != 0 {
 			cancel(fmt.Errorf("portal %s is no longer the primary", primary))
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Handler is the holder of the layouts and the key. Its methods must not block.
@@ -171,7 +172,7 @@ func (c *Connection) checkLeader(leader *oncrpc.Conn) *oncrpc.Conn {
 			return successor
 		}
 		c.config.Logger.Error("cannot connect to any server", "error", err)
-		sleep(unanswered, time.Second)
+		wait.Sleep(unanswered, time.Second)
 	}
 }
 
@@ -198,12 +199,4 @@ func (c *Connection) sendHeartbeat(transport *oncrpc.Conn) error {
 		return c.checkLeadership(c.lifetime, server)
 	}
 	return nil
-}
-
-// sleep waits for duration or until ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

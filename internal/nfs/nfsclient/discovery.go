@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/rawsocket"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -78,7 +79,7 @@ func (c *Connection) waitForLeadership(ctx context.Context, address string) (tra
 		if transport, err = c.probeServer(ctx, address, transport); err == nil {
 			return transport, nil
 		}
-		sleep(ctx, probeInterval)
+		wait.Sleep(ctx, probeInterval)
 		isFinal := ctx.Err() != nil || isCertificateError(err)
 		if transport != nil && (isFinal || !errors.Is(err, companion.ERR_NOT_LEADER)) {
 			transport.Close()

@@ -15,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -190,7 +191,7 @@ func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compoun
 			go s.executeOnSlot(s.connection.lifetime, slot, request.clone()) //nolint:errcheck // The caller has left.
 			return reply, err
 		case HasStatus(err, nfsv4.NFS4ERR_RETRY_UNCACHED_REP), reply.count <= 1 && HasStatus(err, nfsv4.NFS4ERR_DELAY):
-			sleep(ctx, retransmitDelay)
+			wait.Sleep(ctx, retransmitDelay)
 			request = request.clone()
 			continue
 		case HasStatus(err, nfsv4.NFS4ERR_BADSESSION, nfsv4.NFS4ERR_DEADSESSION, nfsv4.NFS4ERR_STALE_CLIENTID, nfsv4.NFS4ERR_SEQ_MISORDERED):
