@@ -23,12 +23,6 @@ func (c *Cluster) AddUnitReplica(unitName, name string) (*Node, error) {
 	return c.generateNode(name)
 }
 
-// AddAgent creates the files of a further agent, which needs only to be started.
-func (c *Cluster) AddAgent(name string) (*Node, error) {
-	c.describeHost(name)
-	return c.generateNode(name)
-}
-
 // GetOptions returns the options of Open, with the counts and the unit size that the cluster really has.
 func (c *Cluster) GetOptions() Options {
 	options := c.options

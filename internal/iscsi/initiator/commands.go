@@ -107,8 +107,3 @@ func (s *Session) ReadCapacity(ctx context.Context) (uint64, error) {
 	}
 	return (binary.BigEndian.Uint64(data) + 1) * base.SectorSize, nil
 }
-
-// SynchronizeCache makes durable every write that has returned GOOD on this session.
-func (s *Session) SynchronizeCache(ctx context.Context) error {
-	return s.Execute(ctx, &Command{CDB: scsi.NewSynchronizeCache(), Ordered: true})
-}
