@@ -43,6 +43,7 @@ func (r CreateImageRequest) Validate(v *config.Validator) {
 func checkImageName(v *config.Validator, name string) {
 	v.Require(name != "" && len(name) <= maxImageNameBytes && !strings.Contains(name, "/") && !strings.ContainsFunc(name, unicode.IsControl),
 		"image name %q is invalid; use 1 to %d bytes, without slashes or control characters", name, maxImageNameBytes)
+	v.Require(name != "." && name != "..", "image name %q is reserved; choose another name", name)
 }
 
 func checkImageSize(v *config.Validator, size uint64) {

@@ -77,6 +77,7 @@ func TestOversizedMessagesAreRefusedUnderAMemoryCap(t *testing.T) {
 	_, err := admin.GetImage.Call(t.Context(), cluster.Admin, admin.NameRequest{Name: strings.Repeat("a", 100<<10)})
 	requireText(t, fmt.Sprint(err), "too large")
 	requireFailure(t, cluster.CLI, "1 to 255 bytes", "image", "create", strings.Repeat("a", 256), "--size", "1GiB")
+	requireFailure(t, cluster.CLI, "is reserved", "image", "create", "..", "--size", "1GiB")
 	stopAndVerify()
 }
 
