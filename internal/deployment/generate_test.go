@@ -13,31 +13,25 @@ import (
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func loadExample(t *testing.T) (description Description) {
 	t.Helper()
-	requireNoError(t, config.Load("../../packaging/cluster.example.toml", &description))
+	require.NoError(t, config.Load("../../packaging/cluster.example.toml", &description))
 	return description
 }
 
 func TestEachNodeGetsOnlyItsOwnSecrets(t *testing.T) {
 	directory := Directory(t.TempDir())
-	requireNoError(t, directory.Generate(loadExample(t), Hooks{}))
+	require.NoError(t, directory.Generate(loadExample(t), Hooks{}))
 	for name, expected := range map[string][]string{
 		"server0": {"cluster.secret", "config.toml", "credentials.pem"},
 		"unit0a":  {"config.toml", "credentials.pem"},
 		"host0":   {"config.toml", "credentials.pem"},
 	} {
 		entries, err := os.ReadDir(directory.joinPath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var names []string
 		for _, entry := range entries {
 			names = append(names, entry.Name())
@@ -54,19 +48,19 @@ func TestEachNodeGetsOnlyItsOwnSecrets(t *testing.T) {
 func TestRegenerationKeepsCredentialsAndEditedKeys(t *testing.T) {
 	directory, description := Directory(t.TempDir()), loadExample(t)
 	editedLease := config.Duration{Duration: 17 * time.Second}
-	requireNoError(t, directory.Generate(description, Hooks{ConfigureServer: func(server *config.Server) { server.LeaseTime = editedLease }}))
+	require.NoError(t, directory.Generate(description, Hooks{ConfigureServer: func(server *config.Server) { server.LeaseTime = editedLease }}))
 	original, err := os.ReadFile(directory.CredentialsPath("server0"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	description.Servers[2] = Node{Name: "server3", Address: "server3.example"}
-	requireNoError(t, directory.Generate(description, Hooks{}))
+	require.NoError(t, directory.Generate(description, Hooks{}))
 
 	if current, _ := os.ReadFile(directory.CredentialsPath("server0")); !bytes.Equal(current, original) {
 		t.Error("the credentials of server0 were replaced")
 	}
 	var existing, added config.Server
-	requireNoError(t, config.Load(directory.ConfigPath("server0"), &existing))
-	requireNoError(t, config.Load(directory.ConfigPath("server3"), &added))
+	require.NoError(t, config.Load(directory.ConfigPath("server0"), &existing))
+	require.NoError(t, config.Load(directory.ConfigPath("server3"), &added))
 	if existing.LeaseTime != editedLease || len(existing.Peers) != 3 || existing.Peers[2].RaftAddress != "server3.example:7401" {
 		t.Errorf("server0 has lease_time %v and peers %v", existing.LeaseTime, existing.Peers)
 	}
@@ -77,8 +71,8 @@ func TestRegenerationKeepsCredentialsAndEditedKeys(t *testing.T) {
 
 func TestLostAuthorityIsNeverReplaced(t *testing.T) {
 	directory, description := Directory(t.TempDir()), loadExample(t)
-	requireNoError(t, directory.Generate(description, Hooks{}))
-	requireNoError(t, os.Remove(directory.joinPath(authorityFileName)))
+	require.NoError(t, directory.Generate(description, Hooks{}))
+	require.NoError(t, os.Remove(directory.joinPath(authorityFileName)))
 	description.Hosts[1].Name = "host2"
 	if err := directory.Generate(description, Hooks{}); err == nil || !strings.Contains(err.Error(), authorityFileName) {
 		t.Errorf("Generate returned %v, expected an error about %s", err, authorityFileName)
@@ -109,15 +103,15 @@ func TestInvalidDescriptions(t *testing.T) {
 
 func TestAuthorityRotationRevokesWithoutDowntime(t *testing.T) {
 	directory := Directory(t.TempDir())
-	requireNoError(t, directory.createSecrets())
+	require.NoError(t, directory.createSecrets())
 	var chains [][]*x509.Certificate // A leaf, then the trusted authorities.
 	for _, stage := range []AuthorityStage{StageFinish, StagePrepare, StageSwitch, StageSwitch, StageFinish} {
-		requireNoError(t, directory.EnterAuthorityStage(stage))
-		requireNoError(t, directory.IssueCredentials(pki.AdminIdentity, time.Hour))
+		require.NoError(t, directory.EnterAuthorityStage(stage))
+		require.NoError(t, directory.IssueCredentials(pki.AdminIdentity, time.Hour))
 		pair, err := tls.LoadX509KeyPair(directory.CredentialsPath("admin"), directory.CredentialsPath("admin"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		chains = append(chains, chain)
 	}
 	isAccepted := func(peer, verifier []*x509.Certificate) bool {

@@ -8,35 +8,29 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func openTestCluster(t *testing.T, directory, binary string) *Cluster {
 	t.Helper()
 	cluster, err := Open(Options{Directory: directory, Binary: binary, ServerCount: 3, UnitCount: 2, UnitReplicaCount: 2, AgentCount: 1, UnitSize: config.GiB})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Destroy()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
 	return cluster
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func isReserved(t *testing.T, expected reservation) bool {
 	t.Helper()
 	root, err := lockRuntimeRoot()
-	requireNoError(t, err)
-	defer func() { requireNoError(t, root.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, root.Close()) }()
 	return slices.Contains(collectReservations(), expected)
 }
 
 func TestReservationLastsAsLongAsTheClusterDirectory(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), strings.Repeat("long", 50))
 	first := openTestCluster(t, directory, "")
-	requireNoError(t, first.Close())
+	require.NoError(t, first.Close())
 	if !isReserved(t, first.reservation) {
 		t.Fatal("a stopped cluster lost its reservation")
 	}
@@ -47,11 +41,11 @@ func TestReservationLastsAsLongAsTheClusterDirectory(t *testing.T) {
 			t.Errorf("the addresses of %s changed when the cluster was reopened", node.Name)
 		}
 	}
-	requireNoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.RemoveAll(directory))
 	if !isReserved(t, first.reservation) {
 		t.Error("an open cluster lost its reservation")
 	}
-	requireNoError(t, second.Close())
+	require.NoError(t, second.Close())
 	if isReserved(t, first.reservation) {
 		t.Error("a deleted cluster kept its reservation")
 	}
@@ -59,7 +53,7 @@ func TestReservationLastsAsLongAsTheClusterDirectory(t *testing.T) {
 
 func TestStartReportsWhyANodeExited(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "fencefs")
-	requireNoError(t, os.WriteFile(binary, []byte("#!/bin/sh\necho starting\necho 'fencefs: port is in use' >&2\nexit 1\n"), 0o700))
+	require.NoError(t, os.WriteFile(binary, []byte("#!/bin/sh\necho starting\necho 'fencefs: port is in use' >&2\nexit 1\n"), 0o700))
 	err := openTestCluster(t, t.TempDir(), binary).Start(t.Context())
 	if err == nil || !strings.Contains(err.Error(), " exited: port is in use") {
 		t.Errorf("Start returned %v", err)

@@ -12,19 +12,20 @@ import (
 
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/pki/pkitest"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // runHandshake returns the connection as the server sees it, and the errors of both sides.
 func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (*tls.ConnectionState, error) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	clientConnection, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer clientConnection.Close()
 	serverConnection, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer serverConnection.Close()
 
 	clientError := make(chan error)
@@ -32,13 +33,6 @@ func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (*tls.Co
 	server := tls.Server(serverConnection, serverConfig)
 	err = errors.Join(server.Handshake(), <-clientError)
 	return new(server.ConnectionState()), err
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -84,24 +78,24 @@ func TestReplacingTheFileRotatesTheCertificate(t *testing.T) {
 	serverConfig := authority.IssueCredentials(pki.RoleServer, "server0").NewServerConfig(pki.RoleHost)
 	path := authority.IssueFile(pki.RoleHost, "host0")
 	host, err := pki.LoadCredentials(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clientConfig := host.NewClientConfig(pki.RoleServer, "")
 	getPresentedSerial := func() string {
 		state, err := runHandshake(t, serverConfig, clientConfig)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return state.PeerCertificates[0].SerialNumber.String()
 	}
 
 	original := getPresentedSerial()
-	requireNoError(t, os.WriteFile(path, []byte("-----BEGIN PRIV"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("-----BEGIN PRIV"), 0o600))
 	if getPresentedSerial() != original {
 		t.Error("a partly written file replaced the certificate")
 	}
-	requireNoError(t, os.Rename(authority.IssueFile(pki.RoleHost, "host1"), path))
+	require.NoError(t, os.Rename(authority.IssueFile(pki.RoleHost, "host1"), path))
 	if getPresentedSerial() != original {
 		t.Error("another node's file replaced the certificate")
 	}
-	requireNoError(t, os.Rename(authority.IssueFile(pki.RoleHost, "host0"), path))
+	require.NoError(t, os.Rename(authority.IssueFile(pki.RoleHost, "host0"), path))
 	if getPresentedSerial() == original {
 		t.Error("the new certificate is not in use")
 	}
@@ -109,13 +103,13 @@ func TestReplacingTheFileRotatesTheCertificate(t *testing.T) {
 
 func TestLoadCredentialsRefusesUnsafeFiles(t *testing.T) {
 	authority, err := pki.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "credentials.pem")
-	requireNoError(t, authority.IssueCredentials(path, pki.Identity{Name: "host0", Role: pki.RoleHost}, -time.Hour))
+	require.NoError(t, authority.IssueCredentials(path, pki.Identity{Name: "host0", Role: pki.RoleHost}, -time.Hour))
 	_, err = pki.LoadCredentials(path)
 	requireErrorText(t, err, "expired")
 
-	requireNoError(t, os.Chmod(path, 0o644))
+	require.NoError(t, os.Chmod(path, 0o644))
 	_, err = pki.LoadCredentials(path)
 	requireErrorText(t, err, "chmod 600")
 }

@@ -8,28 +8,29 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
 func cyclePower(t *testing.T, process *unittest.Process) {
-	requireSuccess(t, process.Faults.CutPower(t.Context(), 1))
+	require.NoError(t, process.Faults.CutPower(t.Context(), 1))
 	process.Stop()
 	process.Start()
 }
 
 func corruptBlock(t *testing.T, process *unittest.Process, blockIndex base.DeviceOffset) {
-	requireSuccess(t, process.Faults.Corrupt(t.Context(), base.NewRange(blockIndex*base.BlockSize, base.BlockSize)))
+	require.NoError(t, process.Faults.Corrupt(t.Context(), base.NewRange(blockIndex*base.BlockSize, base.BlockSize)))
 }
 
 func TestFlushCoversAWriteThatStillAwaitsItsData(t *testing.T) {
 	const blockCount = 1024 // More than fits in a command PDU.
 	u := unittest.StartUnit(t, 1)
 	host := registerKey(t, u, 1)
-	requireSuccess(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+	require.NoError(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
 	host.startCommand(newWrite(0, blockCount, 1))
-	requireSuccess(t, host.runCommand(newFlush()))
+	require.NoError(t, host.runCommand(newFlush()))
 	cyclePower(t, getPrimary(u))
 	u.Converge()
 	logIn(t, u, 1).requireBlocks(0, blockCount, 1)
@@ -38,9 +39,9 @@ func TestFlushCoversAWriteThatStillAwaitsItsData(t *testing.T) {
 func TestDiskFailures(t *testing.T) {
 	u := unittest.StartUnit(t, 1)
 	host, process := registerKey(t, u, 1), getPrimary(u)
-	requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
 	requireError(t, host.runCommand(newWrite(0, 1, 1)), scsi.SenseSpaceAllocationFailed.Err())
-	requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{HasIOErrors: true}))
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{HasIOErrors: true}))
 	requireError(t, host.runCommand(newWrite(0, 1, 1)), scsi.SenseWriteError.Err())
 	clearFaults(t, u)
 
@@ -49,7 +50,7 @@ func TestDiskFailures(t *testing.T) {
 	requireError(t, host.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
 
 	neighbor := registerKey(t, u, 2)
-	requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{HasFlushErrors: true}))
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{HasFlushErrors: true}))
 	requireError(t, host.runCommand(newFlush()), initiator.ErrSessionLost)
 	<-neighbor.Done()
 	if process.Wait() == nil {
@@ -109,7 +110,7 @@ func TestOperatorDismissesAWrongFlushCounter(t *testing.T) {
 	restartDismissing("another reason")
 	requireError(t, u.Reconcile(0), control.ErrQuarantined)
 	restartDismissing(u.GetStatus(0).QuarantineReason)
-	requireSuccess(t, u.Reconcile(0))
+	require.NoError(t, u.Reconcile(0))
 	logIn(t, u, 1).requireBlocks(0, 1, 1)
 
 	// The setting does not disable the check.
@@ -123,12 +124,12 @@ func TestPreemptMakesTheVictimsWritesDurable(t *testing.T) {
 			u := unittest.StartUnit(t, replicaCount)
 			leader, victim := reserveUnit(t, u), registerKey(t, u, 1)
 			for _, process := range u.Processes {
-				requireSuccess(t, process.Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+				require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
 			}
 			for blockIndex := range blockCount {
-				requireSuccess(t, victim.runCommand(newWrite(blockIndex, 1, 1)))
+				require.NoError(t, victim.runCommand(newWrite(blockIndex, 1, 1)))
 			}
-			requireSuccess(t, leader.preemptKey(1))
+			require.NoError(t, leader.preemptKey(1))
 			registerKey(t, u, 2).requireBlocks(0, blockCount, 1)
 
 			for _, process := range u.Processes {
@@ -152,7 +153,7 @@ func TestStandaloneRegistrationsPersistOnlyWithAPTPL(t *testing.T) {
 	for flags, expected := range [][]base.Key{0: nil, scsi.FlagAPTPL: {7}} {
 		cdb, parameters := scsi.NewReserveOut(scsi.Register, 0, 0, 7)
 		parameters[20] = byte(flags)
-		requireSuccess(t, logInWith(t, newLoginConfig(process, 7), 7).runCommand(&initiator.Command{CDB: cdb, Output: parameters}))
+		require.NoError(t, logInWith(t, newLoginConfig(process, 7), 7).runCommand(&initiator.Command{CDB: cdb, Output: parameters}))
 		process.Stop()
 		process.Start()
 		keys, err := logInWith(t, newLoginConfig(process, 7), 7).ReadKeys(t.Context())
@@ -167,9 +168,9 @@ func TestOpensStateFormatVersion1(t *testing.T) {
 	u := unittest.StartUnit(t, 1)
 	process := getPrimary(u)
 	process.Stop()
-	requireSuccess(t, os.RemoveAll(process.Settings.DataDirectory))
-	requireSuccess(t, os.RemoveAll(process.Settings.RuntimeDirectory))
-	requireSuccess(t, os.CopyFS(process.Settings.DataDirectory, os.DirFS("testdata/v1")))
+	require.NoError(t, os.RemoveAll(process.Settings.DataDirectory))
+	require.NoError(t, os.RemoveAll(process.Settings.RuntimeDirectory))
+	require.NoError(t, os.CopyFS(process.Settings.DataDirectory, os.DirFS("testdata/v1")))
 	process.Start()
 	u.Request.Identity.Designator = u.GetStatus(0).Designator
 	u.Converge()

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
@@ -18,14 +19,14 @@ import (
 // holdWrite returns once a write of value 9 to blockIndex is in the unit's held queue.
 func holdWrite(t *testing.T, u *unittest.Unit, host session, blockIndex int) <-chan error {
 	heldCount := u.GetStatus(0).Counters.HeldCommandCount
-	requireSuccess(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsQueueHeld: true}))
+	require.NoError(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsQueueHeld: true}))
 	result := host.startCommand(newWrite(blockIndex, 1, 9))
 	waitForCounters(t, getPrimary(u), func(c control.Counters) bool { return c.HeldCommandCount > heldCount })
 	return result
 }
 
 func clearFaults(t *testing.T, u *unittest.Unit) {
-	requireSuccess(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{}))
+	require.NoError(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{}))
 }
 
 func TestPreemptAbortsOnlyTheVictimsQueuedWrites(t *testing.T) {
@@ -34,17 +35,17 @@ func TestPreemptAbortsOnlyTheVictimsQueuedWrites(t *testing.T) {
 	victim.saveBlocks(0, 1, 1)
 	victimResult, neighborResult := holdWrite(t, u, victim, 0), holdWrite(t, u, neighbor, 100)
 
-	requireSuccess(t, leader.preemptKey(1))
+	require.NoError(t, leader.preemptKey(1))
 	requireError(t, <-victimResult, scsi.ErrTaskAborted)
 	clearFaults(t, u)
-	requireSuccess(t, <-neighborResult)
+	require.NoError(t, <-neighborResult)
 	leader.requireBlocks(0, 1, 1)
 	leader.requireBlocks(100, 1, 9)
 	requireError(t, victim.runCommand(newWrite(0, 1, 2)), scsi.ErrReservationConflict)
 	requireError(t, victim.runCommand(newRead(0, 0)), scsi.ErrReservationConflict)
 
 	page, err := getPrimary(u).Faults.GetLandings(t.Context(), 0)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var entries []string
 	for _, landing := range page.Landings {
 		entries = append(entries, string(landing.Kind)+" "+landing.Key.String())
@@ -69,11 +70,11 @@ func TestPreemptDrainsRunningWrites(t *testing.T) {
 		}
 		waitForCounters(t, getPrimary(u), func(c control.Counters) bool { return c.WriteCount > writeCount+4 })
 
-		requireSuccess(t, leader.preemptKey(key))
+		require.NoError(t, leader.preemptKey(key))
 		atPreempt, afterwards := newRead(0, blockCount), newRead(0, blockCount)
-		requireSuccess(t, leader.runCommand(atPreempt))
+		require.NoError(t, leader.runCommand(atPreempt))
 		writers.Wait()
-		requireSuccess(t, leader.runCommand(afterwards))
+		require.NoError(t, leader.runCommand(afterwards))
 		if !bytes.Equal(atPreempt.Input, afterwards.Input) {
 			t.Fatalf("a write of key %v landed after its preempt returned", key)
 		}
@@ -88,7 +89,7 @@ func TestPreemptDoesNotWaitForTheVictimsSocket(t *testing.T) {
 	config := newLoginConfig(getPrimary(u), 1)
 	config.Dial = gate.DialContext
 	victim := logInWith(t, config, 1)
-	requireSuccess(t, victim.Register(t.Context(), 1))
+	require.NoError(t, victim.Register(t.Context(), 1))
 
 	// The victim asks for more than a socket buffers, and stops reading at the first response.
 	isHeld := make(chan struct{})
@@ -98,7 +99,7 @@ func TestPreemptDoesNotWaitForTheVictimsSocket(t *testing.T) {
 	victim.startCommand(newRead(0, 8192))
 	<-isHeld
 	waitForCounters(t, getPrimary(u), func(c control.Counters) bool { return c.ReadCount == 2 })
-	requireSuccess(t, leader.preemptKey(1))
+	require.NoError(t, leader.preemptKey(1))
 }
 
 func TestPreemptedKeyNeverRegistersAgain(t *testing.T) {
@@ -106,11 +107,11 @@ func TestPreemptedKeyNeverRegistersAgain(t *testing.T) {
 	leader := reserveUnit(t, u)
 	registerKey(t, u, 1)
 	registerKey(t, u, 3)
-	requireSuccess(t, leader.preemptKey(1))
+	require.NoError(t, leader.preemptKey(1))
 	requireError(t, leader.preemptKey(2), scsi.ErrReservationConflict) // It paused before it registered.
 
 	for range 2 {
-		requireSuccess(t, u.Reconcile(0)) // A request that still lists both keys.
+		require.NoError(t, u.Reconcile(0)) // A request that still lists both keys.
 		for key := base.Key(1); key <= 2; key++ {
 			requireError(t, logIn(t, u, key).Register(t.Context(), key), scsi.ErrReservationConflict)
 		}
@@ -132,7 +133,7 @@ func TestOnlyTheNewestLeaderControlsTheUnit(t *testing.T) {
 	u.Converge()
 	requireError(t, oldLeader.preemptKey(1), scsi.ErrReservationConflict)
 	requireError(t, oldClient.Admit(t.Context(), control.Admissions{}), control.ErrStaleTerm)
-	requireSuccess(t, registerKey(t, u, base.LeaderKey(u.Term)).preemptKey(oldLeader.key))
+	require.NoError(t, registerKey(t, u, base.LeaderKey(u.Term)).preemptKey(oldLeader.key))
 	requireError(t, oldLeader.runCommand(newWrite(0, 1, 1)), scsi.ErrReservationConflict)
 	requireError(t, oldLeader.Register(t.Context(), oldLeader.key), scsi.ErrReservationConflict)
 	host.saveBlocks(0, 1, 1)
@@ -148,7 +149,7 @@ func TestLoginNeedsAnAdmittedInitiatorAndItsSecret(t *testing.T) {
 	requireError(t, host.runCommand(newRead(0, 1)), scsi.ErrReservationConflict)
 
 	u.Request.Admissions.Initiators = u.Request.Admissions.Initiators[:1]
-	requireSuccess(t, u.Reconcile(0))
+	require.NoError(t, u.Reconcile(0))
 	<-host.Done()
 	requireLoginError(t, newLoginConfig(getPrimary(u), 1), iscsi.LoginNotAuthorized)
 }
@@ -168,7 +169,7 @@ func TestStockKeyWritesThroughAndOnlyInsideItsRanges(t *testing.T) {
 	newRanges := func(blockCount uint64) []control.KeyRanges {
 		return []control.KeyRanges{{Key: key, Ranges: []base.DeviceRange{base.NewRange[base.DeviceOffset](0, blockCount*base.BlockSize)}}}
 	}
-	requireSuccess(t, u.GetClient(0).Admit(t.Context(), control.Admissions{
+	require.NoError(t, u.GetClient(0).Admit(t.Context(), control.Admissions{
 		Initiators:     []control.Initiator{{Name: name, CHAPSecret: unittest.CHAPSecret}},
 		Grants:         []control.Grant{{Key: key, InitiatorName: name, IsStock: true}},
 		WritableRanges: newRanges(4),
@@ -178,13 +179,13 @@ func TestStockKeyWritesThroughAndOnlyInsideItsRanges(t *testing.T) {
 	requireError(t, host.runCommand(newDiscard(4, 1)), scsi.ErrReservationConflict)
 
 	withdrawnResult, keptResult := holdWrite(t, u, host, 0), holdWrite(t, u, host, 2)
-	requireSuccess(t, u.GetClient(0).Withdraw(t.Context(), newRanges(2)))
+	require.NoError(t, u.GetClient(0).Withdraw(t.Context(), newRanges(2)))
 	clearFaults(t, u)
 	requireError(t, <-withdrawnResult, scsi.ErrTaskAborted)
-	requireSuccess(t, <-keptResult)
+	require.NoError(t, <-keptResult)
 
-	requireSuccess(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
-	requireSuccess(t, host.runCommand(newWrite(2, 2, 5)))
+	require.NoError(t, getPrimary(u).Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+	require.NoError(t, host.runCommand(newWrite(2, 2, 5)))
 	cyclePower(t, getPrimary(u))
 	u.Converge()
 	reader := registerKey(t, u, 1)

@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -19,13 +20,6 @@ import (
 )
 
 const sectorsPerBlock = base.BlockSize / base.SectorSize
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireError(t testing.TB, err, expected error) {
 	t.Helper()
@@ -55,7 +49,7 @@ func newLoginConfig(process *unittest.Process, key base.Key) initiator.Config {
 func logInWith(t testing.TB, config initiator.Config, key base.Key) session {
 	t.Helper()
 	opened, err := initiator.Login(t.Context(), config)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	return session{opened, t, key}
 }
@@ -76,14 +70,14 @@ func logIn(t testing.TB, u *unittest.Unit, key base.Key) session {
 func registerKey(t testing.TB, u *unittest.Unit, key base.Key) session {
 	t.Helper()
 	s := logIn(t, u, key)
-	requireSuccess(t, s.Register(t.Context(), key))
+	require.NoError(t, s.Register(t.Context(), key))
 	return s
 }
 
 func reserveUnit(t testing.TB, u *unittest.Unit) session {
 	t.Helper()
 	leader := registerKey(t, u, base.LeaderKey(u.Term))
-	requireSuccess(t, leader.Reserve(t.Context(), leader.key))
+	require.NoError(t, leader.Reserve(t.Context(), leader.key))
 	return leader
 }
 
@@ -132,14 +126,14 @@ func (s session) runCommand(command *initiator.Command) error {
 
 func (s session) saveBlocks(blockIndex, blockCount int, value byte) {
 	s.t.Helper()
-	requireSuccess(s.t, s.runCommand(newWrite(blockIndex, blockCount, value)))
-	requireSuccess(s.t, s.runCommand(newFlush()))
+	require.NoError(s.t, s.runCommand(newWrite(blockIndex, blockCount, value)))
+	require.NoError(s.t, s.runCommand(newFlush()))
 }
 
 func (s session) requireBlocks(blockIndex, blockCount int, expected byte) {
 	s.t.Helper()
 	read := newRead(blockIndex, blockCount)
-	requireSuccess(s.t, s.runCommand(read))
+	require.NoError(s.t, s.runCommand(read))
 	if count := bytes.Count(read.Input, []byte{expected}); count != len(read.Input) {
 		s.t.Fatalf("%d of %d bytes from block %d have the expected value %d", count, len(read.Input), blockIndex, expected)
 	}
@@ -149,7 +143,7 @@ func waitForCounters(t testing.TB, process *unittest.Process, condition func(con
 	t.Helper()
 	testcluster.WaitUntil(t, "the counters reach the expected values", func() bool {
 		counters, err := process.Faults.GetCounters(t.Context())
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		return condition(counters)
 	})
 }
@@ -158,14 +152,14 @@ func waitForCounters(t testing.TB, process *unittest.Process, condition func(con
 func backUpDisk(t testing.TB, process *unittest.Process) (restore func(hasRebooted bool)) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	process.Stop()
-	requireSuccess(t, exec.Command("cp", "-a", process.Settings.DataDirectory, backup).Run())
+	require.NoError(t, exec.Command("cp", "-a", process.Settings.DataDirectory, backup).Run())
 	process.Start()
 	return func(hasRebooted bool) {
 		process.Stop()
-		requireSuccess(t, os.RemoveAll(process.Settings.DataDirectory))
-		requireSuccess(t, os.Rename(backup, process.Settings.DataDirectory))
+		require.NoError(t, os.RemoveAll(process.Settings.DataDirectory))
+		require.NoError(t, os.Rename(backup, process.Settings.DataDirectory))
 		if hasRebooted {
-			requireSuccess(t, os.RemoveAll(process.Settings.RuntimeDirectory))
+			require.NoError(t, os.RemoveAll(process.Settings.RuntimeDirectory))
 		}
 		process.Start()
 	}
@@ -173,6 +167,6 @@ func backUpDisk(t testing.TB, process *unittest.Process) (restore func(hasReboot
 
 func wipeDisk(t testing.TB, process *unittest.Process) {
 	process.Stop()
-	requireSuccess(t, os.RemoveAll(process.Settings.DataDirectory))
+	require.NoError(t, os.RemoveAll(process.Settings.DataDirectory))
 	process.Start()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -21,7 +22,7 @@ import (
 )
 
 func setMirrorPartition(t *testing.T, process *unittest.Process, isHeld bool) {
-	requireSuccess(t, netfault.SetHeld(t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, isHeld))
+	require.NoError(t, netfault.SetHeld(t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, isHeld))
 }
 
 func waitUntilBlocked(t *testing.T, u *unittest.Unit) {
@@ -41,9 +42,9 @@ func TestDataAndFencesSurvivePromotion(t *testing.T) {
 	leader, host := reserveUnit(t, u), registerKey(t, u, 1)
 	registerKey(t, u, 2)
 	host.saveBlocks(0, 300, 1)
-	requireSuccess(t, host.runCommand(newDiscard(0, 100)))
-	requireSuccess(t, host.runCommand(newFlush()))
-	requireSuccess(t, leader.preemptKey(1))
+	require.NoError(t, host.runCommand(newDiscard(0, 100)))
+	require.NoError(t, host.runCommand(newFlush()))
+	require.NoError(t, leader.preemptKey(1))
 
 	failOver(u)
 	fenced := logIn(t, u, 1)
@@ -59,7 +60,7 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 	leader, stale := reserveUnit(t, u), registerKey(t, u, 1)
 	stale.saveBlocks(0, 2, 1)
 	u.Record = u.Record.PlanNext(u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
-	requireSuccess(t, u.Reconcile(1))
+	require.NoError(t, u.Reconcile(1))
 	registerKey(t, u, 2).saveBlocks(0, 1, 2)
 
 	stale.startCommand(newWrite(1, 2, 3))
@@ -85,7 +86,7 @@ func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	setMirrorPartition(t, u.Processes[0], true)
 	u.Record = u.Record.PlanNext(u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
-	requireSuccess(t, u.Reconcile(1))
+	require.NoError(t, u.Reconcile(1))
 
 	result := make(chan error, 1)
 	go func() {
@@ -93,7 +94,7 @@ func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 		result <- err
 	}()
 	waitUntilBlocked(t, u)
-	requireSuccess(t, u.Reconcile(0))
+	require.NoError(t, u.Reconcile(0))
 	if <-result == nil {
 		t.Error("a deposed primary accepted a login")
 	}
@@ -103,7 +104,7 @@ func TestPrimaryContinuesAloneOnlyInANewEpoch(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)
 	setMirrorPartition(t, u.Processes[1], true)
-	requireSuccess(t, host.runCommand(newWrite(0, 1, 1)))
+	require.NoError(t, host.runCommand(newWrite(0, 1, 1)))
 	result := host.startCommand(newFlush())
 	waitUntilBlocked(t, u)
 	if len(result) > 0 && host.Err() == nil {
@@ -154,7 +155,7 @@ func TestEitherReplicaRecoversFromAnOldDisk(t *testing.T) {
 		}
 		u.Converge()
 		host := logIn(t, u, 1)
-		requireSuccess(t, host.runCommand(newDiscard(300, 300)))
+		require.NoError(t, host.runCommand(newDiscard(300, 300)))
 		host.saveBlocks(0, 300, 2)
 
 		restore(true)

@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -48,13 +49,6 @@ func runTool(t *testing.T, name string, arguments ...string) []byte {
 	return output
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // qemuIO is an interactive qemu-io process: QEMU's block layer without a guest.
 type qemuIO struct {
 	t       *testing.T
@@ -67,11 +61,11 @@ func startQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
 	command := newToolCommand(t, "qemu-io", "--cache=writeback", "--discard=unmap", "--image-opts",
 		"driver=nbd,server.type=unix,reconnect-delay=90,export="+imageName+",server.path="+agent.NBDSocket)
 	input, err := command.StdinPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command.Stderr = command.Stdout
-	requireNoError(t, localcluster.StartChild(command))
+	require.NoError(t, localcluster.StartChild(command))
 	q := &qemuIO{t, command, input, bufio.NewReader(output)}
 	t.Cleanup(q.kill)
 	q.readUntilPrompt()
@@ -97,7 +91,7 @@ func (q *qemuIO) readUntilPrompt() (text string) {
 func (q *qemuIO) tryCommand(line string) string {
 	q.t.Helper()
 	_, err := fmt.Fprintln(q.input, line)
-	requireNoError(q.t, err)
+	require.NoError(q.t, err)
 	return q.readUntilPrompt()
 }
 
@@ -125,7 +119,7 @@ func TestStockToolsReadBackThroughAnotherAgentAndAfterKillingEveryNode(t *testin
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
 	clear(content[5<<20+512 : 30<<20])
 	sourcePath := filepath.Join(t.TempDir(), "source.raw")
-	requireNoError(t, os.WriteFile(sourcePath, content, 0o600))
+	require.NoError(t, os.WriteFile(sourcePath, content, 0o600))
 	runFio := func(agent *localcluster.Node, mode string) {
 		runTool(t, "fio", "--name=verify", "--ioengine=nbd", "--uri="+formatURL(agent, "fio"), "--rw=randwrite",
 			"--bs=4k", "--size=16m", "--iodepth=16", "--end_fsync=1", "--verify=crc32c", mode)
@@ -154,7 +148,7 @@ func TestTrimZeroingAndBlockStatus(t *testing.T) {
 		Start, Length int64
 		Data          bool
 	}
-	requireNoError(t, json.Unmarshal(runTool(t, "qemu-img", "map", "-f", "raw", "--output=json", formatURL(cluster.Agents[0], imageName)), &regions))
+	require.NoError(t, json.Unmarshal(runTool(t, "qemu-img", "map", "-f", "raw", "--output=json", formatURL(cluster.Agents[0], imageName)), &regions))
 	for offset, expected := range map[int64]bool{0: true, 16 << 20: false, 256 << 20: false, 512 << 20: true, 1000 << 20: false} {
 		for _, region := range regions {
 			if region.Start <= offset && offset < region.Start+region.Length && region.Data != expected {
@@ -211,10 +205,10 @@ func TestPausedAgentCannotWriteAnImageThatMoved(t *testing.T) {
 	cluster := startCluster(t, config.GiB)
 	source := startQEMUIO(t, cluster.Agents[0])
 	source.runCommands("write -f -P 1 0 4k", "write -P 2 0 4k")
-	requireNoError(t, cluster.Agents[0].Pause())
+	require.NoError(t, cluster.Agents[0].Pause())
 	destination := startQEMUIO(t, cluster.Agents[1])
 	destination.runCommands("write -f -P 3 0 4k")
-	requireNoError(t, cluster.Agents[0].Resume())
+	require.NoError(t, cluster.Agents[0].Resume())
 	source.expectFailure("write -f -P 4 0 4k")
 	destination.runCommands("read -P 3 0 4k")
 	startQEMUIO(t, cluster.Agents[0]).runCommands("read -P 3 0 4k", "write -f -P 5 0 4k")
@@ -224,13 +218,13 @@ func TestInterruptedDetachIsFinishedByTheNextAgent(t *testing.T) {
 	cluster := startCluster(t, config.GiB)
 	agent := cluster.Agents[0]
 	guest, err := nbd.Dial(t.Context(), nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, server := range cluster.Servers {
 		server.Kill()
 	}
-	requireNoError(t, guest.Close(t.Context()))
+	require.NoError(t, guest.Close(t.Context()))
 	paths, err := filepath.Glob(filepath.Join(agent.DataDirectory, "attachments", "*.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	testcluster.WaitUntil(t, "the agent has recorded the close", func() bool {
 		record, _ := os.ReadFile(paths[0])
 		return bytes.Contains(record, []byte("is_ending"))
@@ -270,7 +264,7 @@ func TestProcessCannotReconnectToAnotherImageOfTheSameName(t *testing.T) {
 	agent := cluster.Agents[0]
 	export := nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName}
 	_, err := nbd.Dial(t.Context(), export)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireRefusal := func(expected string) {
 		t.Helper()
 		if _, err := nbd.Dial(t.Context(), export); err == nil || !strings.Contains(err.Error(), expected) {

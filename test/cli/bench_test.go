@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -15,7 +16,7 @@ const smallWorkload = `{"name": "small", "duration_s": 3, "warmup_s": 0, "hosts"
 // requireFields decodes a JSON object that must have each of the space-separated names.
 func requireFields(t *testing.T, text []byte, names string) (fields map[string]json.RawMessage) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal(text, &fields))
+	require.NoError(t, json.Unmarshal(text, &fields))
 	for name := range strings.FieldsSeq(names) {
 		if fields[name] == nil {
 			t.Fatalf("expected the field %q in %s", name, text)
@@ -34,7 +35,7 @@ func TestBenchReportsEveryFieldAndRemovesItsFiles(t *testing.T) {
 				"--unit-dir", unitDirectory, "--unit-replicas", replicaCount, "--interface", hostInterface, "--json", resultPath)
 
 			text, err := os.ReadFile(resultPath)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			result := requireFields(t, text, `saved_writes_per_s ops_per_s device_write_bytes_per_s mediated_bytes_fraction
 				allocations_per_minute fence_count aborted_command_count latency_ms cpu_us_per_op unit_filesystem verified_sector_count`)
 			requireFields(t, result["cpu_us_per_op"], "hosts units servers")
@@ -46,7 +47,7 @@ func TestBenchReportsEveryFieldAndRemovesItsFiles(t *testing.T) {
 				t.Error("verified_sector_count is 0")
 			}
 			for _, directory := range []string{serverDirectory, unitDirectory} {
-				requireNoError(t, os.Remove(directory)) // It fails unless the directory is empty.
+				require.NoError(t, os.Remove(directory)) // It fails unless the directory is empty.
 			}
 		})
 	}

@@ -13,17 +13,11 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 const mebibyte = 1 << 20
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireText(t *testing.T, text string, expected ...string) {
 	t.Helper()
@@ -50,7 +44,7 @@ func requireFailure(t *testing.T, cli testcluster.CLI, expected string, argument
 
 func queryJSON[Result any](t *testing.T, cli testcluster.CLI, arguments ...string) (result Result) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal([]byte(cli.RunCLI(append(arguments, "--json")...)), &result))
+	require.NoError(t, json.Unmarshal([]byte(cli.RunCLI(append(arguments, "--json")...)), &result))
 	return result
 }
 
@@ -63,7 +57,7 @@ func generateData(seed byte, size int) []byte {
 func writeTemporaryFile(t *testing.T, data []byte) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "input")
-	requireNoError(t, os.WriteFile(path, data, 0o600))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
 	return path
 }
 
@@ -72,7 +66,7 @@ func requireImageContents(t *testing.T, cli testcluster.CLI, name string, expect
 	path := filepath.Join(t.TempDir(), "exported")
 	cli.RunCLI("image", "export", name, path)
 	actual, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Fatalf("image %s (%d bytes) differs from the expected %d bytes", name, len(actual), len(expected))
 	}
@@ -89,10 +83,10 @@ func attachImage(t *testing.T, cluster *testcluster.Cluster, host, name string) 
 	t.Helper()
 	ctx := newTimeoutContext(t)
 	connection, err := client.Dial(ctx, client.Config{Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(host)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close(t.Context()) })
 	file, err := connection.Open(ctx, name, client.OpenOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return file
 }
 
@@ -129,7 +123,7 @@ func startGuest(t *testing.T, cluster *testcluster.Cluster) (stopAndVerify func(
 		t.Helper()
 		stop()
 		testcluster.WaitUntil(t, "the last sync of "+name+" returns", func() bool { return len(result) > 0 })
-		requireNoError(t, <-result)
+		require.NoError(t, <-result)
 		requireImageContents(t, cluster.CLI, name, expected)
 	}
 }

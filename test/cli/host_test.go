@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -38,7 +39,7 @@ func TestEvacuateSpreadsImages(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, AgentCount: 2})
 	for _, name := range []string{"vm0", "vm1"} {
 		cluster.RunCLI("image", "create", name, "--size", "1GiB", "--pinned")
-		requireNoError(t, saveData(newTimeoutContext(t), attachImage(t, cluster, "alpha", name), []byte(name), 0))
+		require.NoError(t, saveData(newTimeoutContext(t), attachImage(t, cluster, "alpha", name), []byte(name), 0))
 	}
 	requireFailure(t, cluster.CLI, `host "host9" does not exist`, "host", "evacuate", "alpha", "--to", "host0,host9")
 	requireText(t, cluster.RunCLI("host", "evacuate", "alpha", "--to", "host0,host1"), "vm0 host0 vm1 host1")
@@ -51,7 +52,7 @@ func TestRemovedHostIsRefused(t *testing.T) {
 	ctx, data := newTimeoutContext(t), generateData(1, 4096)
 	cluster.RunCLI("image", "create", "vm1", "--size", "4KiB")
 	file := attachImage(t, cluster, "alpha", "vm1")
-	requireNoError(t, saveData(ctx, file, data, 0))
+	require.NoError(t, saveData(ctx, file, data, 0))
 
 	cluster.RunCLI("host", "remove", "alpha")
 	requireFailure(t, cluster.CLI, "does not exist", "host", "remove", "beta")
@@ -93,7 +94,7 @@ func TestHostCredentialsCannotAdminister(t *testing.T) {
 	settings := cluster.AdminConfig
 	settings.CredentialsFile = cluster.Directory.CredentialsPath("host0")
 	path := filepath.Join(t.TempDir(), "admin.toml")
-	requireNoError(t, config.Save(path, &settings))
+	require.NoError(t, config.Save(path, &settings))
 	requireFailure(t, cluster.CLI, "bad certificate", "host", "remove", "host1", "--config", path)
 	requireText(t, cluster.RunCLI("host", "list"), "host1 fencefs active")
 }

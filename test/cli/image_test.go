@@ -7,6 +7,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -40,7 +41,7 @@ func TestAttachedImageCanOnlyGrow(t *testing.T) {
 	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
 	file := attachImage(t, cluster, "alpha", "vm1")
 	data := generateData(1, 4096)
-	requireNoError(t, saveData(newTimeoutContext(t), file, data, 0))
+	require.NoError(t, saveData(newTimeoutContext(t), file, data, 0))
 	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Holder: alpha", "alpha writes the whole file", "Waiting for: -")
 
 	for _, arguments := range [][]string{
@@ -54,7 +55,7 @@ func TestAttachedImageCanOnlyGrow(t *testing.T) {
 	}
 
 	cluster.RunCLI("image", "resize", "vm1", "--size", "16TiB")
-	requireNoError(t, saveData(newTimeoutContext(t), file, data, 16<<40-4096))
+	require.NoError(t, saveData(newTimeoutContext(t), file, data, 16<<40-4096))
 }
 
 func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
@@ -67,13 +68,13 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 	cluster.RunCLI("image", "pin", "vm1") // To the first host that writes.
 	source := attachImage(t, cluster, "alpha", "vm1")
 	_, err := source.WriteAt(data[:4096], 0) // The move must save it.
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	if saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 0) == nil {
 		t.Fatal("another host wrote a pinned image")
 	}
 	cluster.RunCLI("image", "move", "vm1", "--to", "beta")
-	requireNoError(t, saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 4096))
+	require.NoError(t, saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 4096))
 	if err := saveData(ctx, source, data[:4096], 4096); !errors.Is(err, client.ErrOwnershipLost) {
 		t.Fatalf("the previous holder's write returned %v", err)
 	}
@@ -83,7 +84,7 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 
 	requireFailure(t, cluster.CLI, `host "gamma" does not exist`, "image", "move", "vm1", "--to", "gamma")
 	cluster.RunCLI("image", "unpin", "vm1")
-	requireNoError(t, saveData(ctx, attachImage(t, cluster, "gamma", "vm1"), data, 0))
+	require.NoError(t, saveData(ctx, attachImage(t, cluster, "gamma", "vm1"), data, 0))
 }
 
 func TestImageInfoNamesTheUnitThatItWaitsFor(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -22,13 +23,13 @@ import (
 func capMemory(t *testing.T, pid int, headroomBytes uint64) {
 	t.Helper()
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, field, _ := strings.Cut(string(status), "VmData:")
 	var kibibytes uint64
 	_, err = fmt.Sscan(field, &kibibytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	limit := kibibytes<<10 + headroomBytes
-	requireNoError(t, unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
 }
 
 // sendUntilClosed sends message and waits for the peer to close the connection.
@@ -86,7 +87,7 @@ func openExport(t *testing.T, socketPath, name string) (net.Conn, error) {
 	t.Helper()
 	const flagsAndOption, greetingSize, exportReplySize = "\x00\x00\x00\x03IHAVEOPT\x00\x00\x00\x01", 18, 10
 	connection, err := net.Dial("unix", socketPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
 	if _, err = connection.Write(append(binary.BigEndian.AppendUint32([]byte(flagsAndOption), uint32(len(name))), name...)); err == nil {
@@ -116,7 +117,7 @@ func TestAgentRefusesConnectionsOverItsLimitUnderAMemoryCap(t *testing.T) {
 	if _, err := openExport(t, agent.NBDSocket, "vm0"); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("connection %d: got error %v, expected a closed connection", connectionLimit, err)
 	}
-	requireNoError(t, connection.Close())
+	require.NoError(t, connection.Close())
 	testcluster.WaitUntil(t, "the agent accepts a connection again", func() bool {
 		_, err := openExport(t, agent.NBDSocket, "vm0")
 		return err == nil

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -17,8 +18,8 @@ import (
 func startUnitReplica(t *testing.T, cluster *testcluster.Cluster, unitName, name string) {
 	t.Helper()
 	node, err := cluster.AddUnitReplica(unitName, name)
-	requireNoError(t, err)
-	requireNoError(t, node.Start())
+	require.NoError(t, err)
+	require.NoError(t, node.Start())
 	waitUntilListening(t, node)
 }
 
@@ -121,7 +122,7 @@ func TestFullPoolRecoversAfterTrimAndAfterAnAddedUnit(t *testing.T) {
 	fillPool := func() {
 		t.Helper()
 		err := saveData(ctx, file, []byte("data"), offset)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for err == nil {
 			offset += 1 << 30
 			err = saveData(ctx, file, []byte("data"), offset)
@@ -132,7 +133,7 @@ func TestFullPoolRecoversAfterTrimAndAfterAnAddedUnit(t *testing.T) {
 		requireText(t, cluster.RunCLI("status"), "% full; add a unit")
 	}
 	fillPool()
-	requireNoError(t, file.Discard(ctx, 0, 2<<30))
+	require.NoError(t, file.Discard(ctx, 0, 2<<30))
 	fillPool()
 	startUnitReplica(t, cluster, "unit1", "unit1")
 	cluster.RunCLI("unit", "add", "unit1")
@@ -150,14 +151,14 @@ func TestClientsFollowALeaderThatWasAddedLater(t *testing.T) {
 	original.Stop()
 	cluster.GetLeader()
 	cluster.StartNode(original)
-	requireNoError(t, saveData(newTimeoutContext(t), file, []byte("needs an allocation"), 0))
+	require.NoError(t, saveData(newTimeoutContext(t), file, []byte("needs an allocation"), 0))
 }
 
 func addServer(t *testing.T, cluster *testcluster.Cluster, name string) {
 	t.Helper()
 	node, err := cluster.AddServer(name)
-	requireNoError(t, err)
-	requireNoError(t, node.Start())
+	require.NoError(t, err)
+	require.NoError(t, node.Start())
 	cluster.RunCLI("server", "add", name)
 	cluster.RequireHealthy()
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/top"
 )
@@ -40,11 +41,11 @@ func TestPackagedBinaryRunsACluster(t *testing.T) {
 
 	binary := filepath.Join(root, "usr/bin/fencefs")
 	executable, err := elf.Open(binary)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if executable.Section(".interp") != nil {
 		t.Error("the packaged binary is dynamically linked")
 	}
-	requireNoError(t, executable.Close())
+	require.NoError(t, executable.Close())
 
 	cli, data := testcluster.Start(t, testcluster.Options{Binary: binary}).CLI, generateData(1, mebibyte)
 	cli.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
@@ -58,7 +59,7 @@ func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {
 	paths, _ := filepath.Glob("../../packaging/monitoring/*")
 	for _, path := range append(paths, "../../docs/operations.md") {
 		text, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`fencefs_[a-z_]*[a-z]\b`).FindAllString(string(text), -1) {
 			testcluster.WaitUntil(t, "a node exports "+name, func() bool {
 				return slices.ContainsFunc(cluster.AdminConfig.MetricsTargets, func(address string) bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -35,11 +36,11 @@ func TestRestoreNeverExposesReusedBlocks(t *testing.T) {
 	first := cluster.Servers[0]
 	requireFailure(t, cluster.CLI, "is not empty", "server", "restore", backupPath, "--config", first.ConfigPath)
 	for _, node := range cluster.Servers {
-		requireNoError(t, node.Wipe())
+		require.NoError(t, node.Wipe())
 	}
 	requireText(t, cluster.RunCLI("server", "restore", backupPath, "--config", first.ConfigPath), `deleted" has blocks that now read as zeros`)
 	for _, node := range cluster.Servers[1:] {
-		requireNoError(t, os.CopyFS(node.DataDirectory, os.DirFS(first.DataDirectory)))
+		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(first.DataDirectory)))
 	}
 	cluster.StartAll()
 
@@ -54,11 +55,11 @@ func TestTrustDiskRestoresAQuorumAfterReboots(t *testing.T) {
 	cluster.RunCLI("image", "create", "vm1", "--size", "1GiB")
 	for _, node := range cluster.Servers {
 		node.Kill()
-		requireNoError(t, node.ClearRuntimeDirectory())
+		require.NoError(t, node.ClearRuntimeDirectory())
 	}
 	survivors := cluster.Servers[:2]
 	for _, node := range survivors {
-		requireNoError(t, node.Start())
+		require.NoError(t, node.Start())
 	}
 	testcluster.WaitUntil(t, "status reports both servers as recovering", func() bool {
 		_, err := cluster.TryCLI("status")
@@ -80,14 +81,14 @@ func TestQuarantineEndsOnlyOnTheRightDisk(t *testing.T) {
 
 	unit.Kill()
 	savedDirectory := filepath.Join(t.TempDir(), "data")
-	requireNoError(t, errors.Join(os.Rename(unit.DataDirectory, savedDirectory), unit.Wipe(), unit.Start()))
+	require.NoError(t, errors.Join(os.Rename(unit.DataDirectory, savedDirectory), unit.Wipe(), unit.Start()))
 	testcluster.WaitUntil(t, "the empty unit is quarantined", isQuarantined)
 	cluster.RunCLI("unit", "recheck", "unit0")
 	testcluster.WaitUntil(t, "the empty unit is quarantined again", isQuarantined)
 	requireFailure(t, cluster.CLI, "vm1", "image", "export", "vm1", filepath.Join(t.TempDir(), "exported"))
 
 	unit.Kill()
-	requireNoError(t, errors.Join(unit.Wipe(), os.Rename(savedDirectory, unit.DataDirectory), unit.Start()))
+	require.NoError(t, errors.Join(unit.Wipe(), os.Rename(savedDirectory, unit.DataDirectory), unit.Start()))
 	waitUntilListening(t, unit)
 	cluster.RunCLI("unit", "recheck", "unit0")
 	cluster.RequireHealthy()

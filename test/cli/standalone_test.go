@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -28,5 +29,5 @@ func TestStandaloneUnitKeepsFlushedDataAcrossSIGKILL(t *testing.T) {
 	}
 
 	_ = startUnitAndRunIO("write -P 7 1023M 1M").Stop(os.Kill)
-	requireNoError(t, startUnitAndRunIO("read -P 7 1023M 1M").Stop(syscall.SIGTERM))
+	require.NoError(t, startUnitAndRunIO("read -P 7 1023M 1M").Stop(syscall.SIGTERM))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/top"
 )
@@ -16,7 +17,7 @@ func startAgentLoad(t *testing.T, cluster *testcluster.Cluster) {
 	cluster.RunCLI("image", "create", "vm1", "--size", "16MiB")
 	load := exec.CommandContext(t.Context(), qemuImg, "bench", "-w", "-f", "raw", "-d", "1", "-c", "100000000", "--flush-interval", "1",
 		"nbd+unix:///vm1?socket="+cluster.Agents[0].NBDSocket)
-	requireNoError(t, localcluster.StartChild(load))
+	require.NoError(t, localcluster.StartChild(load))
 	t.Cleanup(func() { _ = load.Wait() })
 }
 

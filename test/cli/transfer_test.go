@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -19,14 +20,14 @@ func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	dataOffsets := []int64{0, 300<<30 + 1, size - int64(len(data))}
 
 	source, err := os.Create(filepath.Join(t.TempDir(), "sparse.raw"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = source.WriteAt(make([]byte, 64*mebibyte), 1<<30) // Zeros that are not a hole.
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, offset := range dataOffsets {
 		_, err = source.WriteAt(data, offset)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, source.Close())
+	require.NoError(t, source.Close())
 	cli.RunCLI("image", "import", source.Name(), "vm1")
 	if image := queryJSON[admin.Image](t, cli, "image", "info", "vm1"); image.SizeBytes != size || image.AllocatedBytes > 48*mebibyte {
 		t.Errorf("the imported image is %+v", image)
@@ -36,19 +37,19 @@ func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	path := writeTemporaryFile(t, []byte("old contents"))
 	cli.RunCLI("image", "export", "vm1", path, "--overwrite")
 	var status syscall.Stat_t
-	requireNoError(t, syscall.Stat(path, &status))
+	require.NoError(t, syscall.Stat(path, &status))
 	if status.Size != size || status.Blocks*512 > 48*mebibyte {
 		t.Errorf("the exported file has %d bytes in %d sectors", status.Size, status.Blocks)
 	}
 	exported, err := os.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, offset := range dataOffsets {
 		actual := make([]byte, len(data))
 		if _, err := exported.ReadAt(actual, offset); !bytes.Equal(actual, data) {
 			t.Errorf("the exported data at offset %d differs (read error: %v)", offset, err)
 		}
 	}
-	requireNoError(t, exported.Close())
+	require.NoError(t, exported.Close())
 }
 
 func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
@@ -65,7 +66,7 @@ func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
 
 	cli.RunCLI("image", "import", "--raw", path, "vm1")
 	expected, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireImageContents(t, cli, "vm1", expected)
 }
 
@@ -81,13 +82,13 @@ func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
 			cluster.RunCLI("image", "import", writeTemporaryFile(t, oldData), "vm1")
 			requireFailure(t, cluster.CLI, "pass --overwrite", "image", "import", newPath, "vm1")
 
-			requireNoError(t, cluster.Units[0].Pause()) // The import cannot finish.
+			require.NoError(t, cluster.Units[0].Pause()) // The import cannot finish.
 			process := cluster.StartCLI("image", "import", "--overwrite", newPath, "vm1")
 			testcluster.WaitUntil(t, "the import has begun", func() bool { return len(listImages()[0].AttachedHosts) > 0 })
 			if process.Stop(signal) == nil {
 				t.Fatal("the interrupted import reported success")
 			}
-			requireNoError(t, cluster.Units[0].Resume())
+			require.NoError(t, cluster.Units[0].Resume())
 			requireImageContents(t, cluster.CLI, "vm1", oldData)
 
 			cluster.RunCLI("image", "import", "--overwrite", newPath, "vm1")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -52,7 +53,7 @@ func TestUpBringsTheSameClusterBack(t *testing.T) {
 	agent := manifest.Nodes[8]
 	requireFailure(t, cli, "in use by another fencefs process", "up")
 	requireFailure(t, cli, "in use by another fencefs process", agent.Argv[1:]...)
-	requireNoError(t, syscall.Kill(agent.PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(agent.PID, syscall.SIGKILL))
 	process.WaitForOutput("host1 exited: signal: killed")
 
 	_ = process.Stop(syscall.SIGKILL)
@@ -61,7 +62,7 @@ func TestUpBringsTheSameClusterBack(t *testing.T) {
 	process, manifest = startUp(t, cli, directory, "--dir", directory, "--units", "2")
 	process.WaitForOutput("ignoring --units 2")
 	requireImageContents(t, cli, "vm1", data)
-	requireNoError(t, process.Stop(syscall.SIGTERM))
+	require.NoError(t, process.Stop(syscall.SIGTERM))
 	if isAnyNodeRunning(manifest) {
 		t.Error("a node outlived 'fencefs up'")
 	}
@@ -71,7 +72,7 @@ func TestUsageErrorsAreOneLine(t *testing.T) {
 	t.Parallel()
 	cli := testcluster.NewCLI(t, testcluster.BuildBinary(t))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	for expected, arguments := range map[string][]string{
 		"did you mean 'fencefs status'?":          {"stats"},

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -129,7 +130,7 @@ func TestStockLayoutIsRecalledAgainAfterItsReturn(t *testing.T) {
 	expectEqual(t, "data before NFS4ERR_NOMATCHING_LAYOUT", holder.readFile(0, 3).Data, make([]byte, 3))
 
 	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
-	requireSuccess(t, <-outcome)
+	require.NoError(t, <-outcome)
 	expectEqual(t, "data after it", holder.readFile(0, 3).Data, []byte("new"))
 }
 

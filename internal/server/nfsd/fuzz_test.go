@@ -10,13 +10,14 @@ import (
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func encodeOperations(t testing.TB, requests ...nfsv4.NfsArgop4) []byte {
 	var encoder xdr.Encoder
 	for _, request := range requests {
 		_, err := request.WriteTo(&encoder)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 	}
 	return encoder
 }
@@ -49,9 +50,9 @@ func FuzzCompound(f *testing.F) {
 			peer := Peer{Host: "host0", Role: pki.RoleHost, isNative: isNative}
 			results, err := server.currentTerm.Load().runCompound(peer, &oncrpc.Request{Conn: client.conn, Arguments: append(arguments, encoded...)})
 			if !errors.Is(err, xdr.ErrMalformed) {
-				requireSuccess(t, err)
+				require.NoError(t, err)
 				reply, err = decodeReply(results)
-				requireSuccess(t, err)
+				require.NoError(t, err)
 			}
 			return reply
 		}

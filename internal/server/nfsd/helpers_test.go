@@ -18,6 +18,7 @@ import (
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/pki/pkitest"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -59,7 +60,7 @@ func newTestServer(t testing.TB) *testServer {
 	state := metadata.NewState()
 	for _, address := range []string{"127.0.0.1", "127.0.0.2"} {
 		_, err := metadata.Execute(state, metadata.Header{}, metadata.PutHost{Name: address, Stock: true, Addresses: []string{address + "/32"}})
-		requireSuccess(t, err)
+		require.NoError(t, err)
 	}
 	s := &testServer{t: t, Server: New(Config{
 		ClusterID: "test", Store: metastore.NewStore(state), Logger: slog.New(slog.DiscardHandler),
@@ -78,11 +79,11 @@ func startTestServer(t *testing.T) *testServer {
 	s.authority = pkitest.NewAuthority(t)
 	s.config.Credentials = s.authority.IssueCredentials(pki.RoleServer, "server0")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	s.address = listener.Addr().String()
 	result := make(chan error)
 	go func() { result <- s.Serve(t.Context(), listener) }()
-	t.Cleanup(func() { requireSuccess(t, <-result) })
+	t.Cleanup(func() { require.NoError(t, <-result) })
 	return s
 }
 
@@ -92,7 +93,7 @@ func (s *testServer) beginTerm() {
 	s.log.ctx, s.log.endTerm = context.WithCancel(s.t.Context())
 	settings := coordinator.Config{LeaseTime: time.Hour, MaxWait: time.Millisecond, Recaller: s, Logger: s.config.Logger, Metrics: coordinator.NewMetrics(nil)}
 	leader, err := coordinator.Begin(settings, metastore.NewLeader(s.config.Store, s.log), 0)
-	requireSuccess(s.t, err)
+	require.NoError(s.t, err)
 	s.currentTerm.Store(s.newTerm(leader))
 }
 
@@ -128,7 +129,7 @@ func mount(t testing.TB, address string) *testClient {
 func dialFrom(t testing.TB, source, address string) net.Conn {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}
 	transport, err := dialer.DialContext(t.Context(), "tcp", address)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return transport
 }
 
@@ -188,7 +189,7 @@ func decodeReply(encoded []byte) (reply nfsv4.Compound4res, err error) {
 func (c *testClient) send(expected nfsv4.Nfsstat4, requests ...nfsv4.NfsArgop4) nfsv4.Compound4res {
 	c.t.Helper()
 	reply, err := c.trySend(requests...)
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	if reply.Status != expected {
 		c.t.Fatalf("operation %d of %d: %v, expected %v", len(reply.Resarray), len(requests), nfs.Error(reply.Status), nfs.Error(expected))
 	}
@@ -221,13 +222,6 @@ func (c *testClient) openFile(deny uint32) nfsv4.Stateid4 {
 
 func getLastResult[R nfsv4.NfsResop4](reply nfsv4.Compound4res) R {
 	return reply.Resarray[len(reply.Resarray)-1].(R)
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func expectEqual[T any](t testing.TB, name string, actual, expected T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -97,9 +98,9 @@ func TestMalformedCompounds(t *testing.T) {
 		{2, c.newRequest(newCreateDirectory("LATIN")), nfsv4.NFS4ERR_INVAL},
 	} {
 		arguments, err := nfs.Marshal(&nfsv4.Compound4args{Minorversion: test.minorVersion, Argarray: test.requests})
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		reply, err := c.trySendEncoded(bytes.Replace(arguments, []byte("LATIN"), []byte("caf\xe9s"), 1))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		expectEqual(t, fmt.Sprintf("status of %+v", test), reply.Status, test.expected)
 	}
 }
@@ -135,10 +136,10 @@ func TestCertificateAloneDoesNotMakeANativeClient(t *testing.T) {
 	var c *testClient
 	for _, callsCompanion := range []bool{false, true} {
 		transport, err := oncrpc.StartTLS(t.Context(), dialFrom(t, "127.0.0.3", server.address), nfs.ProgramNumber, nfs.ProgramVersion, config)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if c = newTestClient(t, transport); callsCompanion {
 			_, err = c.conn.Call(t.Context(), oncrpc.Procedure{Program: 1, Version: 1, Number: 1}, nil)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 		}
 		c.startSession(nil)
 		client, err := server.config.Store.Clone().GetClient(base.ClientID(c.id))
@@ -148,7 +149,7 @@ func TestCertificateAloneDoesNotMakeANativeClient(t *testing.T) {
 	}
 
 	_, err := coordinator.Propose(server.currentTerm.Load().coordinator, metadata.RequestID{}, metadata.RemoveHost{Name: "host0"})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	c.expect(nfsv4.NFS4ERR_BADSESSION)
 	c.send(nfsv4.NFS4ERR_ACCESS, newExchangeID("again", 0))
 }
@@ -161,7 +162,7 @@ func TestSessionParametersKeepTheirFormat(t *testing.T) {
 	}
 	stored := []byte{1, 4, 5, 1, 2, 3, 4, 5, 5, 6, 7, 8, 9, 10, 1, 3, 11, 2, 6, 1, 12, 1, 'm', 13, 14, 1, 15}
 	decoded, err := decodeParameters(stored)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	expectEqual(t, "decoding", decoded, parameters)
 	expectEqual(t, "encoding", parameters.encode(), stored)
 }

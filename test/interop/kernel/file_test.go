@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/test/interop/kernel/fileservice"
 )
@@ -71,7 +72,7 @@ func (f guestFile) close()              { f.call("Close", fileservice.Call{}) }
 func (h *linuxHost) openNatively(name string, options client.OpenOptions) *client.File {
 	h.t.Helper()
 	file, err := h.native.Open(h.t.Context(), name, options)
-	requireSuccess(h.t, err)
+	require.NoError(h.t, err)
 	h.t.Cleanup(func() { _ = file.Close(h.t.Context()) })
 	return file
 }
@@ -81,7 +82,7 @@ func (h *linuxHost) expectSavedData(name string, offset int64, expected []byte) 
 	h.t.Helper()
 	actual := make([]byte, len(expected))
 	_, err := h.openNatively(name, client.OpenOptions{ReadOnly: true}).ReadAt(actual, offset)
-	requireSuccess(h.t, err)
+	require.NoError(h.t, err)
 	compareData(h.t, "the other host, in "+name+",", actual, expected)
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/test/interop/guest"
 	"github.com/fencefs/fencefs/test/interop/kernel/fileservice"
 )
@@ -128,7 +129,7 @@ func testRemapUnderLoad(h *linuxHost) {
 	file.call("Allocate", fileservice.Call{Length: 2 * mebibyte})
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var readers errgroup.Group
-	defer func() { cancel(); requireSuccess(h.t, readers.Wait()) }()
+	defer func() { cancel(); require.NoError(h.t, readers.Wait()) }()
 	for range readerCount {
 		readers.Go(func() (err error) {
 			for err == nil && ctx.Err() == nil {
@@ -141,17 +142,17 @@ func testRemapUnderLoad(h *linuxHost) {
 		nativeFile := h.openNatively("remapped", client.OpenOptions{})
 		file.call("Read", fileservice.Call{Length: blockSize})
 		file.write(blockSize, generateData(0, blockSize))
-		requireSuccess(h.t, nativeFile.Discard(ctx, 0, mebibyte))
+		require.NoError(h.t, nativeFile.Discard(ctx, 0, mebibyte))
 		data := generateData(round+1, 2*blockSize)
-		requireSuccess(h.t, saveData(ctx, nativeFile, data[:blockSize]))
-		requireSuccess(h.t, nativeFile.Close(ctx))
+		require.NoError(h.t, saveData(ctx, nativeFile, data[:blockSize]))
+		require.NoError(h.t, nativeFile.Close(ctx))
 		file.expectData(0, data[:blockSize])
 		file.write(blockSize, data[blockSize:])
 		file.expectData(0, data)
 		h.expectSavedData("remapped", 0, data)
 	}
 	cancel()
-	requireSuccess(h.t, readers.Wait())
+	require.NoError(h.t, readers.Wait())
 	h.expectDirectIO(blockSize, func() { file.write(0, generateData(0, blockSize)) })
 }
 
@@ -233,7 +234,7 @@ func testHandoff(h *linuxHost) {
 			})
 			h.expectSavedData(name, 0, guestData)
 			nativeFile := h.openNatively(name, client.OpenOptions{})
-			fromGuestTime += measureTime(func() { requireSuccess(h.t, saveData(h.t.Context(), nativeFile, nativeData)) })
+			fromGuestTime += measureTime(func() { require.NoError(h.t, saveData(h.t.Context(), nativeFile, nativeData)) })
 			file.expectData(0, nativeData)
 			file.close()
 		}
@@ -254,7 +255,7 @@ func testHandoff(h *linuxHost) {
 	nativeFile := h.openNatively("shared", client.OpenOptions{})
 	for round := range byte(3) {
 		data := generateData(100+round, blockSize)
-		requireSuccess(h.t, saveData(h.t.Context(), nativeFile, data))
+		require.NoError(h.t, saveData(h.t.Context(), nativeFile, data))
 		file := h.openFile("shared", 0)
 		file.expectData(0, data)
 		file.close()
@@ -278,7 +279,7 @@ func testLargeDirectory(h *linuxHost) {
 	if *isFullRun {
 		entryCount = 100_000
 	}
-	requireSuccess(h.t, h.native.CreateDirectory(h.t.Context(), "large"))
+	require.NoError(h.t, h.native.CreateDirectory(h.t.Context(), "large"))
 	var group errgroup.Group
 	group.SetLimit(128)
 	for index := range entryCount {
@@ -286,7 +287,7 @@ func testLargeDirectory(h *linuxHost) {
 			return h.native.Create(h.t.Context(), fmt.Sprintf("large/entry-%d", index), client.CreateOptions{Shared: true})
 		})
 	}
-	requireSuccess(h.t, group.Wait())
+	require.NoError(h.t, group.Wait())
 	h.t.Logf("listed %d entries in %v", entryCount, measureTime(func() {
 		h.expectOutput(fmt.Sprintf("%d %[1]d", entryCount), `cd /mnt/large; printf '%s\n' * > /tmp/names; echo $(wc -l < /tmp/names) $(uniq /tmp/names | wc -l)`)
 	}))

@@ -21,6 +21,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/test/interop/guest"
@@ -81,12 +82,12 @@ func startLinuxHost(t *testing.T, options testcluster.Options, kernel guest.Kern
 	listener, port := listen(t)
 	h.run("fileserver %s:%s &", guest.HostAddress, port)
 	conn, err := listener.Accept()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	h.files = rpc.NewClient(conn)
 	t.Cleanup(func() { conn.Close() })
 
 	h.native, err = client.Dial(t.Context(), client.Config{Servers: h.cluster.AdminConfig.NFSAddresses, TLS: h.cluster.NewHostTLSConfig("native")})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = h.native.Close(t.Context()) })
 	return h
 }
@@ -154,7 +155,7 @@ func dialAny(addresses []string, firstIndex int) net.Conn {
 
 func listen(t *testing.T) (listener net.Listener, port string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener, getPort(listener.Addr().String())
 }
@@ -174,7 +175,7 @@ func (h *linuxHost) runSubtest(name string, step func(*linuxHost)) {
 func (h *linuxHost) run(format string, arguments ...any) string {
 	h.t.Helper()
 	output, err := h.machine.Try(fmt.Sprintf(format, arguments...))
-	requireSuccess(h.t, err)
+	require.NoError(h.t, err)
 	return output
 }
 
@@ -200,10 +201,10 @@ var failureCounter = regexp.MustCompile(`fencefs_nfs_operations_total\{.*NFS4ERR
 // getStatusCounts returns how often the leader has answered with each error status.
 func (h *linuxHost) getStatusCounts() map[string]int {
 	response, err := http.Get(h.cluster.GetLeader().MetricsURL)
-	requireSuccess(h.t, err)
+	require.NoError(h.t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	requireSuccess(h.t, err)
+	require.NoError(h.t, err)
 	counts := map[string]int{}
 	for _, match := range failureCounter.FindAllStringSubmatch(string(metrics), -1) {
 		count, _ := strconv.Atoi(match[2])
@@ -216,7 +217,7 @@ func (h *linuxHost) getStatusCounts() map[string]int {
 func (h *linuxHost) sumUnitCounters(selectCounter func(control.Counters) uint64) (total uint64) {
 	for _, unit := range h.cluster.Units {
 		counters, err := control.FaultClient{MetricsURL: unit.MetricsURL}.GetCounters(h.t.Context())
-		requireSuccess(h.t, err)
+		require.NoError(h.t, err)
 		total += selectCounter(counters)
 	}
 	return total
@@ -224,7 +225,7 @@ func (h *linuxHost) sumUnitCounters(selectCounter func(control.Counters) uint64)
 
 func (h *linuxHost) setUnitFaults(faults control.Faults) {
 	for _, unit := range h.cluster.Units {
-		requireSuccess(h.t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(h.t.Context(), faults))
+		require.NoError(h.t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(h.t.Context(), faults))
 	}
 }
 
@@ -250,11 +251,4 @@ func (h *linuxHost) countFences() (count int) {
 		}
 	}
 	return count
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/test/interop/guest"
@@ -42,7 +43,7 @@ func TestPromises(t *testing.T) {
 			h.setUnitFaults(control.Faults{IsCacheVolatile: true})
 			testFaultBeforeSync(h, "power", func() {
 				unit := h.cluster.Units[0]
-				requireSuccess(h.t, control.FaultClient{MetricsURL: unit.MetricsURL}.CutPower(h.t.Context(), 1))
+				require.NoError(h.t, control.FaultClient{MetricsURL: unit.MetricsURL}.CutPower(h.t.Context(), 1))
 				unit.Kill()
 				h.cluster.StartAll()
 			})
@@ -98,7 +99,7 @@ func testRecallAfterFailover(h *linuxHost) {
 			file.sync()
 		}
 		data := generateData(round+1, blockSize)
-		requireSuccess(h.t, saveData(h.t.Context(), nativeFile, data))
+		require.NoError(h.t, saveData(h.t.Context(), nativeFile, data))
 		file.expectData(0, data)
 	}
 	if count := h.countFences(); count > 0 {
@@ -135,7 +136,7 @@ func testPauseWithQueuedWrites(h *linuxHost, waitsForExpiry bool) {
 		staleWrites.Go(func() { expectRefusal(file) })
 	}
 	h.waitForUnitCounter("the guest's writes are queued", len(files), func(c control.Counters) uint64 { return c.HeldCommandCount })
-	requireSuccess(h.t, h.machine.Execute("stop", nil, nil))
+	require.NoError(h.t, h.machine.Execute("stop", nil, nil))
 	resumeTime := time.Now().Add(pauseTime)
 
 	waitForAbort := func() {
@@ -151,11 +152,11 @@ func testPauseWithQueuedWrites(h *linuxHost, waitsForExpiry bool) {
 	}
 	waitForAbort()
 	h.setUnitFaults(control.Faults{})
-	requireSuccess(h.t, takeovers.Wait())
+	require.NoError(h.t, takeovers.Wait())
 	if *isFullRun {
 		time.Sleep(time.Until(resumeTime))
 	}
-	requireSuccess(h.t, h.machine.Execute("cont", nil, nil))
+	require.NoError(h.t, h.machine.Execute("cont", nil, nil))
 	staleWrites.Wait()
 
 	if *isFullRun {

@@ -15,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/test/interop/guest"
 )
@@ -51,7 +52,7 @@ func startLIO(t *testing.T) string {
 	machine.Runf("%s", setUpScript)
 	var output string
 	for _, command := range []string{"hostfwd_add tcp:127.0.0.1:0-10.0.2.15:3260", "info usernet"} {
-		requireSuccess(t, machine.Execute("human-monitor-command", map[string]string{"command-line": command}, &output))
+		require.NoError(t, machine.Execute("human-monitor-command", map[string]string{"command-line": command}, &output))
 	}
 	match := regexp.MustCompile(`127\.0\.0\.1 +(\d+)`).FindStringSubmatch(output)
 	if match == nil {
@@ -85,13 +86,13 @@ func TestLIOServesAsAUnit(t *testing.T) {
 			return unitGate.Load().DialContext(ctx, network, address)
 		},
 	})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = holder.Close(t.Context()) }) // One of its files has failed.
 	file := openAndWrite(t, holder, "image")
 	serverGate.Hold()
 	staleGate.Hold()
 	_, err = file.WriteAt(bytes.Repeat([]byte{2}, 8192), 0)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	runQEMUIO(t, cluster, "write -P 3 0 4k", "flush")
 
 	// The write arrives only after the holder has registered a new key on the target.
@@ -113,9 +114,9 @@ func TestLIOServesAsAUnit(t *testing.T) {
 func openAndWrite(t *testing.T, host *client.Client, name string) *client.File {
 	t.Helper()
 	file, err := host.Open(t.Context(), name, client.OpenOptions{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt(bytes.Repeat([]byte{1}, 8192), 0)
-	requireSuccess(t, errors.Join(err, file.Sync(t.Context())))
+	require.NoError(t, errors.Join(err, file.Sync(t.Context())))
 	if byteCount := host.Statistics().MediatedWriteBytes; byteCount != 0 {
 		t.Fatalf("%d bytes went through the server", byteCount)
 	}
@@ -132,12 +133,5 @@ func runQEMUIO(t *testing.T, cluster *testcluster.Cluster, commands ...string) {
 	defer cancel()
 	if output, err := exec.CommandContext(ctx, testcluster.RequireTool(t, "qemu-io"), arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("qemu-io %q: %v\n%s", commands, err, output)
-	}
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

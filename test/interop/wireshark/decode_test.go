@@ -19,6 +19,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -78,9 +79,9 @@ func (r *recorder) recordConnection(conn net.Conn, serverPort int) net.Conn {
 // in this process, under a server's certificate, so the record has their plaintext.
 func (r *recorder) dialClient(host string) *client.Client {
 	settings := config.NewServer()
-	requireSuccess(r.t, config.Load(r.cluster.Servers[0].ConfigPath, &settings))
+	require.NoError(r.t, config.Load(r.cluster.Servers[0].ConfigPath, &settings))
 	credentials, err := pki.LoadCredentials(settings.CredentialsFile)
-	requireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	hostTLS := r.cluster.NewHostTLSConfig(host)
 
 	dialServer := func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -110,7 +111,7 @@ func (r *recorder) dialClient(host string) *client.Client {
 		return r.recordConnection(unit, iscsiPort), nil
 	}
 	dialed, err := client.Dial(r.t.Context(), client.Config{Servers: r.cluster.AdminConfig.NFSAddresses, TLS: hostTLS, DialServer: dialServer, DialUnit: dialUnit})
-	requireSuccess(r.t, err)
+	require.NoError(r.t, err)
 	return dialed
 }
 
@@ -143,19 +144,19 @@ func (r *recorder) runMigration() {
 	r.cluster.CreateImage("image", 64<<20)
 	for _, host := range []string{"source", "destination"} {
 		connected := r.dialClient(host)
-		defer func() { requireSuccess(t, connected.Close(ctx)) }()
+		defer func() { require.NoError(t, connected.Close(ctx)) }()
 		file, err := connected.Open(ctx, "image", client.OpenOptions{})
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		data := bytes.Repeat([]byte(host[:4]), 16<<10)
 		for _, transfer := range []func([]byte, int64) (int, error){file.ReadAt, file.WriteAt, file.ReadAt} {
 			_, err := transfer(slices.Clone(data), 0)
-			requireSuccess(t, err)
-			requireSuccess(t, file.Sync(ctx))
+			require.NoError(t, err)
+			require.NoError(t, file.Sync(ctx))
 		}
-		requireSuccess(t, file.Discard(ctx, 1<<20, 8<<20))
-		requireSuccess(t, file.Sync(ctx))
+		require.NoError(t, file.Discard(ctx, 1<<20, 8<<20))
+		require.NoError(t, file.Sync(ctx))
 		_, err = connected.ReadDirectory(ctx, ".")
-		requireSuccess(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -191,11 +192,4 @@ func runTool(t *testing.T, input, name string, arguments ...string) string {
 		t.Fatalf("%s: %v\n%s", command, err, &messages)
 	}
 	return string(output)
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
