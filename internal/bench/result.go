@@ -64,10 +64,11 @@ func summarizeLatency(histogram *load.Histogram) Latency {
 // buildResult collects and checks the records of all hosts and units. A failure that ended the run early counts as an unexpected error.
 func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error) {
 	r.logger.Print("checking the history")
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
-	defer cancel()
 	records := make([]host.Record, r.Workload.HostCount)
 	if err := forEachIndex(len(records), 2*len(r.machines), func(index int) (err error) {
+		// A journal grows with the duration, to hundreds of megabytes in an hour of migrations.
+		ctx, cancel := context.WithTimeout(ctx, progressTimeout+r.Workload.Duration.Duration())
+		defer cancel()
 		records[index], err = r.machines[index%len(r.machines)].GetRecord(ctx, index)
 		return err
 	}); err != nil {
@@ -98,6 +99,8 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 
 // checkNodeRecords counts the fences, including those that completed after the measured period, and checks what landed on the units.
 func (r *runner) checkNodeRecords(ctx context.Context, result *Result) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
 	counters, err := r.readCounters(ctx)
 	countEvents := func(id counterID) uint64 { return uint64(max(0, counters[id]-r.meter.atStart[id])) }
 	result.FenceCount = countEvents(counterID{string(pki.RoleServer), fencesMetric})
