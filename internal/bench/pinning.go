@@ -17,9 +17,9 @@ func (r *runner) pinsHosts() bool {
 }
 
 // hasSingleThreadedUnits reports whether each unit's share is about one core,
-// and one thread can do its work because it waits for no disk and no mirror.
+// and one thread can do its work because it waits for no disk.
 func (r *runner) hasSingleThreadedUnits() bool {
-	return r.UnitReplicaCount <= 1 && store.IsMemoryBacked(r.unitDataDirectory) && r.pinsHosts() && 2*r.Workload.UnitCount >= runtime.NumCPU()
+	return store.IsMemoryBacked(r.unitDataDirectory) && r.pinsHosts() && 2*r.Workload.UnitCount >= runtime.NumCPU()
 }
 
 // pinProcesses balances the single-threaded processes over the cores during the load.
