@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -82,7 +83,7 @@ func (b imageBuilder) addProgram(program, guestDirectory string) {
 	if err != nil {
 		testcluster.RequireTool(b.t, program)
 		path, err = exec.LookPath(program)
-		requireSuccess(b.t, err)
+		require.NoError(b.t, err)
 	}
 	b.copyFile(path, guestDirectory)
 	if !b.isDynamic(path) {
@@ -98,19 +99,19 @@ func (b imageBuilder) addProgram(program, guestDirectory string) {
 
 func (b imageBuilder) isDynamic(path string) bool {
 	file, err := elf.Open(path)
-	requireSuccess(b.t, err)
-	defer func() { requireSuccess(b.t, file.Close()) }()
+	require.NoError(b.t, err)
+	defer func() { require.NoError(b.t, file.Close()) }()
 	return file.Section(".interp") != nil
 }
 
 func (b imageBuilder) copyFile(path, guestDirectory string) {
 	data, err := os.ReadFile(path)
-	requireSuccess(b.t, err)
+	require.NoError(b.t, err)
 	b.writeFile(filepath.Join(guestDirectory, filepath.Base(path)), data)
 }
 
 func (b imageBuilder) writeFile(guestPath string, data []byte) {
 	path := filepath.Join(b.root, guestPath)
-	requireSuccess(b.t, os.MkdirAll(filepath.Dir(path), 0o755))
-	requireSuccess(b.t, os.WriteFile(path, data, 0o755))
+	require.NoError(b.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(b.t, os.WriteFile(path, data, 0o755))
 }

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // HostAddress is the address at which a guest reaches 127.0.0.1 of the test machine.
@@ -58,12 +60,12 @@ func Start(t testing.TB, image Image, options Options) *Machine {
 	process := exec.Command(emulator, buildArguments(image, options)...)
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	console, err := os.Create(filepath.Join(t.TempDir(), "console"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	process.Stdout, process.Stderr = console, console
 	m := &Machine{t: t, process: process, serial: attachChannel(t, process), monitor: attachChannel(t, process)}
-	requireSuccess(t, process.Start())
+	require.NoError(t, process.Start())
 	for _, file := range append(process.ExtraFiles, console) {
-		requireSuccess(t, file.Close())
+		require.NoError(t, file.Close())
 	}
 	t.Cleanup(func() {
 		m.Kill()
@@ -72,9 +74,9 @@ func Start(t testing.TB, image Image, options Options) *Machine {
 		}
 	})
 
-	requireSuccess(t, m.Execute("qmp_capabilities", nil, nil))
+	require.NoError(t, m.Execute("qmp_capabilities", nil, nil))
 	if !options.IsIncoming {
-		requireSuccess(t, m.serial.exchange("", func(line string) bool { return line == "ready" }))
+		require.NoError(t, m.serial.exchange("", func(line string) bool { return line == "ready" }))
 	}
 	return m
 }
@@ -130,7 +132,7 @@ func (m *Machine) Try(script string) (string, error) {
 func (m *Machine) Runf(format string, arguments ...any) string {
 	m.t.Helper()
 	output, err := m.Try(fmt.Sprintf(format, arguments...))
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	return output
 }
 
@@ -169,12 +171,12 @@ type lineChannel struct {
 // attachChannel gives process one end of a socket pair as its next file descriptor.
 func attachChannel(t testing.TB, process *exec.Cmd) *lineChannel {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	process.ExtraFiles = append(process.ExtraFiles, os.NewFile(uintptr(descriptors[0]), "emulator end"))
 	file := os.NewFile(uintptr(descriptors[1]), "test end")
 	conn, err := net.FileConn(file)
-	requireSuccess(t, err)
-	requireSuccess(t, file.Close())
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
 	return &lineChannel{conn: conn, reader: bufio.NewReader(conn)}
 }
 

@@ -3,6 +3,8 @@ package guest
 import (
 	"strings"
 	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestMachineRunsScriptsAndMonitorCommands(t *testing.T) {
@@ -17,8 +19,8 @@ func TestMachineRunsScriptsAndMonitorCommands(t *testing.T) {
 		t.Errorf("failing script: output = %q, error = %v", output, err)
 	}
 	var state struct{ Status string }
-	requireSuccess(t, machine.Execute("stop", nil, nil))
-	requireSuccess(t, machine.Execute("query-status", nil, &state))
+	require.NoError(t, machine.Execute("stop", nil, nil))
+	require.NoError(t, machine.Execute("query-status", nil, &state))
 	if state.Status != "paused" {
 		t.Errorf("status = %q, expected paused", state.Status)
 	}

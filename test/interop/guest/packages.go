@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -37,27 +38,27 @@ func unpackPackages(t testing.TB, kernel Kernel) (release, directory string) {
 	}
 	release = match[1]
 	cacheDirectory, err := os.UserCacheDir()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	directory = filepath.Join(cacheDirectory, "fencefs-test", release)
 	if _, err := os.Stat(directory); err == nil {
 		return release, directory
 	}
 
-	requireSuccess(t, os.MkdirAll(filepath.Dir(directory), 0o755))
+	require.NoError(t, os.MkdirAll(filepath.Dir(directory), 0o755))
 	stagingDirectory, err := os.MkdirTemp(filepath.Dir(directory), "staging")
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, os.RemoveAll(stagingDirectory)) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, os.RemoveAll(stagingDirectory)) }()
 	downloadDirectory := t.TempDir()
 	runTool(t, downloadDirectory, "apt-get", append([]string{"download", "linux-image-" + release}, initiatorPackages...)...)
 	archives, err := os.ReadDir(downloadDirectory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, archive := range archives {
 		runTool(t, downloadDirectory, "dpkg", "--extract", archive.Name(), stagingDirectory)
 	}
 	runTool(t, "", "depmod", "--basedir", stagingDirectory, release)
 	// A concurrent test may have finished the same directory first.
 	if err := os.Rename(stagingDirectory, directory); !errors.Is(err, fs.ErrExist) {
-		requireSuccess(t, err)
+		require.NoError(t, err)
 	}
 	return release, directory
 }
@@ -72,13 +73,6 @@ func runTool(t testing.TB, directory, name string, arguments ...string) string {
 	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		t.Fatalf("%s: %v\n%s", command, err, exitError.Stderr)
 	}
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return string(output)
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
