@@ -80,7 +80,9 @@ func (s *session) importImage(ctx context.Context, source *os.File, name string,
 		defer progress.finish()
 		return transfer.Import(ctx, image, source, progress.update)
 	})
-	if err != nil {
+	if errors.Is(err, client.ErrNoSpace) {
+		return fmt.Errorf("import %q: %w; add a unit, or delete or trim images", name, client.ErrNoSpace)
+	} else if err != nil {
 		return err
 	}
 	_, err = admin.RenameImage.Call(ctx, s.client, rename)

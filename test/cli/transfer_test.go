@@ -99,3 +99,13 @@ func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
 		})
 	}
 }
+
+func TestImportIntoAFullPoolNamesTheImageAndLeavesNothing(t *testing.T) {
+	t.Parallel()
+	const poolSize = 64 * mebibyte
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitSize: poolSize})
+	requireFailure(t, cluster.CLI, `import "vm1": no space left`, "image", "import", writeTemporaryFile(t, generateData(1, poolSize+mebibyte)), "vm1")
+	if images := queryJSON[[]any](t, cluster.CLI, "image", "list"); len(images) > 0 {
+		t.Fatalf("got images %v, expected none", images)
+	}
+}
