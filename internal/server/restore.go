@@ -16,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -99,10 +100,8 @@ func (s *server) loadInitialState() (*metadata.State, error) {
 // on blocks are reused, so the file must never found a cluster again.
 func (s *server) removeRestoreFile(ctx context.Context) error {
 	for s.store.Clone().Term() == s.restoredTerm {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
 			return nil
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 	return os.Remove(s.getRestorePath())

@@ -8,6 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (c *Coordinator) runDrainPass(ctx context.Context, id base.UnitID) (hasMove
 			hasMoved, longestStall = true, max(longestStall, time.Since(startTime))
 		}
 	}
-	sleep(ctx, longestStall) // Even the writer of the only file runs half of the time.
+	wait.Sleep(ctx, longestStall) // Even the writer of the only file runs half of the time.
 	return hasMoved
 }
 

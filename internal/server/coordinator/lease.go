@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // LeaseTime returns the lease_time attribute.
@@ -36,7 +37,7 @@ func (c *Coordinator) GetSilenceTime(client base.ClientID) time.Duration {
 
 // expireClients removes the clients that have been silent for too long although nobody waits for them.
 func (c *Coordinator) expireClients(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, c.config.LeaseTime/10) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, c.config.LeaseTime/10) {
 		state := c.Clone()
 		for _, client := range state.ListClients() {
 			if _, found := c.leases.Load(client.ID); !found {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Recall asks a client to return a part of a layout.
@@ -121,7 +122,7 @@ func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
 		if err != nil {
 			interval = recallRetryInterval
 		}
-		sleep(ctx, interval)
+		wait.Sleep(ctx, interval)
 	}
 }
 
@@ -151,13 +152,5 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 		case <-time.After(timeout):
 		case <-ctx.Done():
 		}
-	}
-}
-
-// sleep returns after duration or once ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

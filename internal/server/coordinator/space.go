@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -136,7 +137,7 @@ func (c *Coordinator) reclaimFiles(ctx context.Context) {
 	var inProgress sync.Map
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReclaims)
-	for ; ctx.Err() == nil; sleep(ctx, reclaimInterval) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, reclaimInterval) {
 		var files []base.FileID
 		c.View(func(state *metadata.State) { files = state.ListDeletedFiles() })
 		for _, id := range files {
