@@ -60,11 +60,27 @@ func (l *link) planMirror(unit metadata.Unit) (next metadata.MirrorState, isKnow
 	if getMirrorRecord(unit).Epoch == 0 || !isKnown {
 		return unit.Mirror, isKnown
 	}
-	if unit.Mirror.IsSecondaryInSync && statuses[1-unit.Mirror.PrimaryIndex] != nil && l.isPortalSilent() {
+	next = chooseMirrorState(unit, l.getIdentity(unit, false), statuses, l.isPortalSilent())
+	if next.PrimaryIndex == unit.Mirror.PrimaryIndex {
+		return next, true
+	}
+	// A promotion makes the secondary the only copy, so it must have answered well after the primary last did.
+	secondary, found := l.replicas.find(unit.Replicas[next.PrimaryIndex])
+	if !found {
+		return unit.Mirror, false
+	}
+	latest, _ := secondary.observe()
+	return next, latest.status == statuses[next.PrimaryIndex] && time.Since(latest.requestTime) < failureTimeout/2
+}
+
+func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) metadata.MirrorState {
+	// A primary that has lost its secondary refuses logins too, but then it is the secondary that failed.
+	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[1-unit.Mirror.PrimaryIndex]
+	if isPortalSilent && unit.Mirror.IsSecondaryInSync && primary != nil && secondary != nil && primary.Mirror.State == control.MirrorSynchronized {
 		statuses[unit.Mirror.PrimaryIndex] = nil
 	}
-	record := getMirrorRecord(unit).PlanNext(l.getIdentity(unit, false), statuses)
-	return metadata.MirrorState{Epoch: uint64(record.Epoch), PrimaryIndex: record.PrimaryIndex, IsSecondaryInSync: record.IsSecondaryInSync}, true
+	record := getMirrorRecord(unit).PlanNext(identity, statuses)
+	return metadata.MirrorState{Epoch: uint64(record.Epoch), PrimaryIndex: record.PrimaryIndex, IsSecondaryInSync: record.IsSecondaryInSync}
 }
 
 func getMirrorRecord(unit metadata.Unit) control.MirrorRecord {
