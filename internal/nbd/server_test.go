@@ -270,6 +270,6 @@ func FuzzServe(f *testing.F) {
 			p.conn.Close()
 		}()
 		_, _ = io.Copy(io.Discard, p.conn)
-		_ = <-p.result // The device panics on a request outside its size.
+		t.Log("connection ended:", <-p.result) // The device panics on a request outside its size.
 	})
 }
