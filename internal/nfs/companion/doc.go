@@ -119,7 +119,8 @@ const (
 	FailoverTimeout = 500 * time.Millisecond
 	// MaxWait is the longest time for which the server queues a request.
 	MaxWait = 15 * time.Second
-	// MaxWaitingCalls bounds the calls that one client has waiting in the server,
-	// so that they never take all of a connection's capacity from HEARTBEAT.
-	MaxWaitingCalls = 128
+	// MaxWaitingCalls bounds the calls of this program that wait on one connection,
+	// so that they never take all of its capacity from HEARTBEAT. A further call
+	// that would have to wait gets ERR_DELAY.
+	MaxWaitingCalls = 256
 )

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/rpcv2"
 
@@ -27,7 +28,14 @@ type Leadership interface {
 // NewProgram returns the program for one connection, whose peer is the authenticated host.
 func NewProgram(leadership Leadership, host string) oncrpc.Program {
 	dispatch := companion.NewCompanionProgramService(&service{leadership, host})
+	var callCount atomic.Int32
 	handle := func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
+		defer callCount.Add(-1)
+		if callCount.Add(1) > companion.MaxWaitingCalls {
+			cancelled, cancel := context.WithCancel(ctx)
+			cancel() // The call still runs, but does not wait.
+			ctx = cancelled
+		}
 		var results bytes.Buffer
 		arguments := io.NopCloser(bytes.NewReader(request.Arguments))
 		reply, err := dispatch(ctx, companion.Version, request.Procedure, arguments, func(int) io.Writer { return &results })

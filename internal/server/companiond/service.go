@@ -94,12 +94,12 @@ func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.Cl
 	return &companion.KeyResult{Status: status, Key: uint64(key)}, nil
 }
 
-func (s *service) CompanionV1ConfirmKey(ctx context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
+func (s *service) CompanionV1ConfirmKey(_ context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) (err error) {
 		if mutation.IsDisabled(mutation.RetirePreemptedKey) {
 			return nil
 		}
-		if err := c.ReadIndex(ctx); err != nil {
+		if err := c.ConfirmRead(c.mark); err != nil {
 			return err
 		}
 		if c.client, err = c.GetClient(c.client.ID); err != nil {
@@ -109,10 +109,10 @@ func (s *service) CompanionV1ConfirmKey(ctx context.Context, arguments *companio
 	})
 }
 
-func (s *service) CompanionV1RetireKey(ctx context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
+func (s *service) CompanionV1RetireKey(_ context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
 		if c.checkKey(arguments.Key) != nil {
-			return c.ReadIndex(ctx) // The key is already dead, if this server still leads.
+			return c.ConfirmRead(c.mark) // The key is already dead, if this server still leads.
 		}
 		return c.FenceKey(c.client.Key, "key retired by its client")
 	})

@@ -112,6 +112,20 @@ func TestProgram(t *testing.T) {
 		requireError(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)), nil)
 	})
 
+	t.Run("waiting calls are bounded", func(t *testing.T) {
+		holder, waiter := dialHost(t, cluster, "holder"), dialHost(t, cluster, "waiter")
+		image := holder.createFile(t, "contended", false)
+		older, _, olderErr := holder.attachImage(t, image)
+		newer, _, newerErr := waiter.attachImage(t, image)
+		requireError(t, errors.Join(olderErr, newerErr, holder.Companion.TakeImage(ctx, holder.ClientID, holder.key, image, older)), nil)
+		results := make(chan error, companion.MaxWaitingCalls+1)
+		for range cap(results) {
+			go func() { results <- waiter.Companion.TakeImage(t.Context(), waiter.ClientID, waiter.key, image, newer) }()
+		}
+		requireError(t, <-results, companion.ERR_DELAY) // The holder ignores the recall, so the others wait.
+		requireError(t, waiter.Companion.SendHeartbeat(ctx, waiter.ClientID, waiter.key, nil), nil)
+	})
+
 	t.Run("bad requests get their status", func(t *testing.T) {
 		h := dialHost(t, cluster, "mistaken")
 		file := h.createFile(t, "shared", true)

@@ -1,0 +1,21 @@
+# Deciding a promotion from cached statuses
+
+## Problem
+
+The leader polls each replica every 200 ms and keeps the last answer for 1.2 s. The first version assumed that a
+compare-and-swap on the mirror record made any age of those answers safe. It keeps two primaries from serving, but a
+decision that shrinks the in-sync set also discards a copy, and an old answer can pick the wrong one.
+
+## Failures
+
+| Case | Found by | Fix |
+|---|---|---|
+| A restarted primary is compared with a status of its secondary from before the restart, and wins with an old disk | Review, after a random-fault run lost data by another path | Only a status requested after the restart counts |
+| A reconciliation decided for one process reaches its restarted successor | The same review | The request names the process |
+| The secondary is killed and rolled back. The primary blocks and refuses logins, which looks like a silent portal, and the dead secondary is promoted. The unit is quarantined | An hour of random faults; diagnosed from the logs, not reproduced | A silent portal deposes only a primary that reports itself synchronized, and a promotion needs a status of the secondary under 0.6 s old |
+
+## What remains
+
+If the primary really is down, and the secondary's disk is rolled back just after its promotion, the unit is quarantined
+although the old primary may return with everything. That gives errors, never old data. Promoting the old primary back
+would need proof that the new epoch acknowledged nothing, and the rolled-back disk cannot give it.
