@@ -60,6 +60,9 @@ func (c *Cluster) buildEnvironment(role Role) []string {
 	if role != RoleAgent {
 		processorCount = max(4, processorCount)
 	}
+	if role == RoleServer { // The leader alone carries all mediated I/O.
+		processorCount = max(processorCount, runtime.GOMAXPROCS(0)/4)
+	}
 	if role == RoleUnit && c.options.UnitProcessorCount > 0 {
 		processorCount = c.options.UnitProcessorCount
 	}
