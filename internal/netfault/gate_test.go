@@ -9,42 +9,37 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // connectThrough returns the two ends of a TCP connection; the first passes through gate.
 func connectThrough(t *testing.T, gate *Gate) (gated, peer net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	gated, err = gate.DialContext(t.Context(), "tcp", listener.Addr().String())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	peer, err = listener.Accept()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { gated.Close(); peer.Close() })
 	return gated, peer
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func writeText(t *testing.T, conn net.Conn, text string) {
 	t.Helper()
 	_, err := io.WriteString(conn, text)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 }
 
 func requireReadTimeout(t *testing.T, conn net.Conn) {
 	t.Helper()
-	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
 	if count, err := conn.Read(make([]byte, 16)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Read returned %d, %v; expected a timeout", count, err)
 	}
-	requireSuccess(t, conn.SetReadDeadline(time.Time{}))
+	require.NoError(t, conn.SetReadDeadline(time.Time{}))
 }
 
 func requireRemainingText(t *testing.T, conn net.Conn, expected string) {
@@ -60,7 +55,7 @@ func TestBytesAndCloseArriveAfterRelease(t *testing.T) {
 	gate.Hold()
 	writeText(t, gated, "first ")
 	writeText(t, gated, "second")
-	requireSuccess(t, gated.Close())
+	require.NoError(t, gated.Close())
 	if _, err := gated.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Fatalf("Read after Close returned %v, expected net.ErrClosed", err)
 	}
@@ -87,7 +82,7 @@ func TestWriteBlocksWhenSendBufferIsFull(t *testing.T) {
 	gate.Hold()
 	defer gate.Release()
 	writeText(t, gated, string(make([]byte, sendBufferSize)))
-	requireSuccess(t, gated.SetWriteDeadline(time.Now().Add(20*time.Millisecond)))
+	require.NoError(t, gated.SetWriteDeadline(time.Now().Add(20*time.Millisecond)))
 	if _, err := gated.Write([]byte{1}); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Write returned %v, expected a timeout", err)
 	}
@@ -97,13 +92,13 @@ func TestRemoteHoldBlocksDial(t *testing.T) {
 	var gate Gate
 	server := httptest.NewServer(&gate)
 	defer server.Close()
-	requireSuccess(t, SetHeld(t.Context(), server.URL, true))
+	require.NoError(t, SetHeld(t.Context(), server.URL, true))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	if _, err := gate.DialContext(ctx, "tcp", server.Listener.Addr().String()); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("DialContext returned %v, expected a timeout", err)
 	}
-	requireSuccess(t, SetHeld(t.Context(), server.URL, false))
+	require.NoError(t, SetHeld(t.Context(), server.URL, false))
 	if gate.IsHeld() {
 		t.Fatal("the gate is still held after DELETE")
 	}

@@ -5,16 +5,15 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const retryInterval = 50 * time.Millisecond
 
 // UntilTime sleeps until deadline. It fails if ctx ends first.
 func UntilTime(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, time.Until(deadline))
 	return context.Cause(ctx)
 }
 

@@ -39,7 +39,7 @@ func Load(source string, overrides ...string) (*Workload, error) {
 	}
 	workload := New()
 	if err := decodeStrictly(data, workload); err != nil {
-		return nil, fmt.Errorf("workload %s: %w", source, err)
+		return nil, fmt.Errorf("workload %s: %w", source, explainDecodeError(data, err))
 	}
 	for _, override := range overrides {
 		if err := workload.applyOverride(override); err != nil {
@@ -73,4 +73,15 @@ func decodeStrictly(data []byte, value any) error {
 		return fmt.Errorf("unexpected data at offset %d", decoder.InputOffset())
 	}
 	return nil
+}
+
+// explainDecodeError adds what encoding/json omits from its errors about data.
+func explainDecodeError(data []byte, err error) error {
+	if invalid, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:min(int(invalid.Offset), len(data))], []byte("\n")), err)
+	}
+	if errors.Is(err, io.EOF) {
+		return errors.New("the file is empty, expected a JSON object")
+	}
+	return err
 }
