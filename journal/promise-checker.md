@@ -35,6 +35,7 @@ only the servers' iSCSI traffic. All eight mutations are caught, six by the clie
 | Finding | How |
 |---|---|
 | **Saved writes were lost on a mirrored unit.** A primary came back on an old disk during a leader change, evicted its in-sync secondary and served old data. The compared flush counters also rose by themselves, so the old disk did not look old | `--random-faults 0.7 --unit-replicas 2 --interface nbd`, seed 7506: 3,906 stale sectors. Seed 7510 also lost writes on that build; seed 5510 failed too, but its output was deleted unread. The scripted rollback tests had passed |
+| **One old disk quarantined a healthy pair.** A partitioned leader took the primary's portal for silent and proposed promoting the secondary on a cached status, just as that secondary was rolled back. The proposal committed in its next term. Guests got errors, not wrong data | The first one-hour run with `--unit-replicas 2 --interface nbd`, seed 5505, after 10 minutes. Eight scripted attempts did not reproduce it, so the fix has only a unit test |
 | A fence of a key that was not registered retried forever | `TestNextLeaderFinishesFence`, `TestWholeClusterLosesPower` |
 | After a short stall of the leader, two healthy hosts answered no further recall and were fenced | `host-death-in-storm` on an overloaded machine |
 | An image stayed in use after its agent was killed around an orderly close | `--interface nbd`, seed 7511 |
@@ -56,6 +57,8 @@ Each false alarm was traced to its cause before a check changed.
   journal. It showed as 10^19 unexpected errors.
 - The injector wiped a primary 24 ms before a new leader logged that the secondary had fallen out of sync: two failures of one
   pair, correctly quarantined. A wipe now waits until neither the pair nor a server has had a fault for 3 s.
+- The first one-hour run through the client ended without a verdict: after 2,585 faults, the read-back and the leak check, the
+  runner gave up collecting the journals at its fixed 90 s timeout. That timeout now grows with the duration.
 
 ## Pauses, one event at a time
 
