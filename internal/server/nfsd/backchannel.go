@@ -3,6 +3,8 @@ package nfsd
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +29,11 @@ type backChannel struct {
 	freeSlots   chan *callbackSlot
 
 	target atomic.Pointer[callbackTarget]
-	conn   atomic.Pointer[oncrpc.Conn] // The connection bound last.
+
+	mutex sync.Mutex
+	// conns is in order of binding. The last need not be the live one, because a
+	// request from a connection that the client has abandoned can run late.
+	conns []*oncrpc.Conn
 }
 
 // callbackSlot belongs to the callback that took it from freeSlots.
@@ -51,12 +57,25 @@ func newBackChannel(id metadata.SessionID, parameters sessionParameters) *backCh
 	return channel
 }
 
-func (b *backChannel) bind(conn *oncrpc.Conn) { b.conn.Store(conn) }
-
-func (b *backChannel) isConnected() bool {
-	conn := b.conn.Load()
-	return conn != nil && conn.Err() == nil
+func (b *backChannel) bind(conn *oncrpc.Conn) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.conns = append(slices.DeleteFunc(b.conns, func(bound *oncrpc.Conn) bool { return bound == conn || bound.Err() != nil }), conn)
 }
+
+// findConnection returns the open connection that was bound last, or nil.
+func (b *backChannel) findConnection() *oncrpc.Conn {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, conn := range slices.Backward(b.conns) {
+		if conn.Err() == nil {
+			return conn
+		}
+	}
+	return nil
+}
+
+func (b *backChannel) isConnected() bool { return b.findConnection() != nil }
 
 // call sends CB_SEQUENCE and an idempotent operation, and returns the client's status as an error.
 func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.ReferringCallList4, callback nfsv4.NfsCbArgop4) error {
@@ -90,6 +109,10 @@ func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.Referring
 
 // send runs a CB_COMPOUND. Its status is that of its last result, so the results are not decoded.
 func (b *backChannel) send(ctx context.Context, callbacks ...nfsv4.NfsCbArgop4) (status nfsv4.Nfsstat4, resultCount uint32, err error) {
+	conn := b.findConnection()
+	if conn == nil {
+		return 0, 0, errNoBackChannel
+	}
 	target := b.target.Load()
 	arguments, err := nfs.Marshal(&nfsv4.CbCompound4args{Minorversion: target.MinorVersion, Argarray: callbacks})
 	if err != nil {
@@ -98,7 +121,7 @@ func (b *backChannel) send(ctx context.Context, callbacks ...nfsv4.NfsCbArgop4) 
 	procedure := oncrpc.Procedure{Program: target.Program, Version: nfs.CallbackProgramVersion, Number: nfs.CompoundProcedure}
 	ctx, cancel := context.WithTimeout(ctx, callbackTimeout)
 	defer cancel()
-	reply, err := b.conn.Load().CallAs(ctx, target.Credential, procedure, arguments)
+	reply, err := conn.CallAs(ctx, target.Credential, procedure, arguments)
 	if err != nil {
 		return 0, 0, err
 	}
