@@ -18,8 +18,10 @@ import (
 const (
 	// probeTimeout bounds one attempt to connect to a server and ask whether it leads.
 	probeTimeout = 5 * time.Second
-	// probeInterval is the time between attempts on one server.
-	probeInterval = 50 * time.Millisecond
+	// The time between attempts on one server doubles from minProbeInterval to
+	// maxProbeInterval. Otherwise a thousand searching clients delay the election.
+	minProbeInterval = 100 * time.Millisecond
+	maxProbeInterval = companion.HeartbeatInterval
 )
 
 // searchResult is how the polling of one server ended.
@@ -75,7 +77,7 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 
 // waitForLeadership returns a transport to address once that server leads.
 func (c *Connection) waitForLeadership(ctx context.Context, address string) (transport *oncrpc.Conn, err error) {
-	for {
+	for probeInterval := minProbeInterval; ; probeInterval = min(2*probeInterval, maxProbeInterval) {
 		if transport, err = c.probeServer(ctx, address, transport); err == nil {
 			return transport, nil
 		}
