@@ -107,11 +107,17 @@ func (e *epoch) getNexus(id base.UnitID) *nexus {
 }
 
 // connectAllUnits logs in ahead of need, which keeps registration out of the first write to an image.
+// It takes one unit at a time, or hosts that start together would send the leader hosts × units requests at once.
 func (e *epoch) connectAllUnits() {
 	units, err := e.session.Companion.GetUnits(e.lifetime, e.session.ClientID, e.key, 0)
 	e.checkRevocation(err)
 	for _, parameters := range units {
-		e.getNexus(base.UnitID(parameters.Unit)).startLogin(&parameters)
+		select {
+		case <-e.getNexus(base.UnitID(parameters.Unit)).startLogin(&parameters).done:
+		case <-time.After(unitSilenceTimeout):
+		case <-e.lifetime.Done():
+			return
+		}
 	}
 }
 
