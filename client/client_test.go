@@ -13,6 +13,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -56,19 +57,19 @@ func testUntrustedServer(t *testing.T, cluster *testcluster.Cluster) {
 
 func testNamespace(t *testing.T, cluster *testcluster.Cluster) {
 	host, ctx := startHost(t, cluster, client.Config{}), newContext(t)
-	requireNoError(t, host.CreateDirectory(ctx, "outer"))
-	requireNoError(t, host.CreateDirectory(ctx, "outer/inner"))
-	requireNoError(t, host.Create(ctx, "outer/file", client.CreateOptions{Size: 5, Shared: true}))
+	require.NoError(t, host.CreateDirectory(ctx, "outer"))
+	require.NoError(t, host.CreateDirectory(ctx, "outer/inner"))
+	require.NoError(t, host.Create(ctx, "outer/file", client.CreateOptions{Size: 5, Shared: true}))
 	requireError(t, host.Create(ctx, "outer/file", client.CreateOptions{Shared: true}), fs.ErrExist)
 	requireError(t, host.Create(ctx, "outer/image", client.CreateOptions{Size: mebibyte}), fs.ErrInvalid)
 	requireError(t, host.Create(ctx, host.createFile(client.CreateOptions{Size: mebibyte}), client.CreateOptions{Size: mebibyte}), fs.ErrExist)
 
 	entries, err := host.ReadDirectory(ctx, "/outer/")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(entries) != 2 || entries[0] != (client.FileInfo{Name: "file", Size: 5}) || !entries[1].IsDirectory {
 		t.Errorf("ReadDirectory = %+v", entries)
 	}
-	requireNoError(t, host.Remove(ctx, "outer/file"))
+	require.NoError(t, host.Remove(ctx, "outer/file"))
 	_, err = host.Stat(ctx, "outer/file")
 	requireError(t, err, fs.ErrNotExist)
 	if _, err := host.Open(ctx, "outer", client.OpenOptions{}); err == nil {
@@ -88,11 +89,11 @@ func testInvalidRequests(t *testing.T, cluster *testcluster.Cluster) {
 	requireError(t, shared.tryWrite(math.MaxInt64-blockSize, data), client.ErrOutOfRange)
 
 	readOnly, err := host.Open(ctx, image.Name(), client.OpenOptions{ReadOnly: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireError(t, testFile{readOnly, t}.tryWrite(0, data), fs.ErrPermission)
 
 	image.save(0, data)
-	requireNoError(t, image.Close(ctx))
+	require.NoError(t, image.Close(ctx))
 	requireError(t, image.tryWrite(0, data), fs.ErrClosed)
 	requireError(t, image.Close(ctx), fs.ErrClosed)
 	testFile{readOnly, t}.requireData(0, data)
@@ -108,7 +109,7 @@ func testEndOfFile(t *testing.T, cluster *testcluster.Cluster) {
 	writer.sync()
 	for _, file := range []testFile{writer, reader} {
 		contents, err := io.ReadAll(io.NewSectionReader(file, 0, mebibyte))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualBytes(t, 0, contents, []byte("\x00\x00\x00data"))
 	}
 }
@@ -121,7 +122,7 @@ func testListRegions(t *testing.T, cluster *testcluster.Cluster) {
 	listData := func(file testFile) (dataRegions []client.Region) {
 		for offset := int64(0); offset < size; {
 			regions, err := file.ListRegions(newContext(t), offset, size-offset)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			last := regions[len(regions)-1]
 			offset = last.Offset + last.Length
 			dataRegions = append(dataRegions, slices.DeleteFunc(regions, func(region client.Region) bool { return region.IsHole })...)
@@ -135,7 +136,7 @@ func testListRegions(t *testing.T, cluster *testcluster.Cluster) {
 		}
 		writer.sync()
 	}
-	requireNoError(t, writer.Discard(newContext(t), 0, size))
+	require.NoError(t, writer.Discard(newContext(t), 0, size))
 	if regions := listData(writer); len(regions) > 0 {
 		t.Errorf("data regions after a discard are %+v", regions)
 	}
@@ -148,9 +149,9 @@ func testSequentialRuns(t *testing.T, cluster *testcluster.Cluster) {
 	requireAllocationAfter := func(operation client.Operation, maxAllocatedBytes uint64) {
 		file := host.openFile(name)
 		for offset := int64(0); offset < writtenSize; offset += requestSize {
-			requireNoError(t, file.start(client.Request{Operation: operation, Offset: offset, Data: data, Length: requestSize})())
+			require.NoError(t, file.start(client.Request{Operation: operation, Offset: offset, Data: data, Length: requestSize})())
 		}
-		requireNoError(t, file.Close(newContext(t)))
+		require.NoError(t, file.Close(newContext(t)))
 		if image := testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name}); image.AllocatedBytes > maxAllocatedBytes {
 			t.Errorf("%d bytes are allocated after %v, expected at most %d", image.AllocatedBytes, operation, maxAllocatedBytes)
 		}
@@ -165,7 +166,7 @@ func testFragmentedFile(t *testing.T, cluster *testcluster.Cluster) {
 	file := host.openFile(host.createFile(sharedOptions))
 	file.save(0, contents)
 	for offset := 0; offset < len(contents); offset += 2 * blockSize {
-		requireNoError(t, file.Discard(newContext(t), int64(offset), blockSize))
+		require.NoError(t, file.Discard(newContext(t), int64(offset), blockSize))
 		clear(contents[offset:][:blockSize])
 	}
 	direct := startHost(t, cluster, client.Config{}).openFile(file.Name())
@@ -211,7 +212,7 @@ func testCloseSaves(t *testing.T, cluster *testcluster.Cluster) {
 	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, blockSize)
 	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
 	file.write(0, data)
-	requireNoError(t, host.Close(newContext(t)))
+	require.NoError(t, host.Close(newContext(t)))
 	requireError(t, file.tryWrite(0, data), fs.ErrClosed)
 	_, err := host.Stat(newContext(t), file.Name())
 	requireError(t, err, fs.ErrClosed)
@@ -231,24 +232,24 @@ func TestFullPoolLosesNothing(t *testing.T) {
 			chunkCount++
 		}
 		requireError(t, writeChunk(chunkCount), client.ErrNoSpace)
-		requireNoError(t, writeChunk(0))
+		require.NoError(t, writeChunk(0))
 		file.sync()
 
-		requireNoError(t, file.Discard(newContext(t), 0, stride))
-		requireNoError(t, writeChunk(chunkCount))
+		require.NoError(t, file.Discard(newContext(t), 0, stride))
+		require.NoError(t, writeChunk(chunkCount))
 		file.requireData(0, make([]byte, blockSize))
 		for index := int64(1); index <= chunkCount; index++ {
 			file.requireData(index*stride, append(newRandomBytes(byte(index), mebibyte), make([]byte, blockSize)...))
 		}
-		requireNoError(t, file.Close(newContext(t)))
-		requireNoError(t, host.Remove(newContext(t), file.Name()))
+		require.NoError(t, file.Close(newContext(t)))
+		require.NoError(t, host.Remove(newContext(t), file.Name()))
 	}
 }
 
 // TestWritePathDoesNotAllocate is not parallel, because it counts the allocations of the whole process.
 func TestWritePathDoesNotAllocate(t *testing.T) {
 	host := startHost(t, testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), client.Config{})
-	requireNoError(t, host.Close(newContext(t)))
+	require.NoError(t, host.Close(newContext(t)))
 	host.config.DialUnit = nil // A gated connection copies what it sends.
 	host.connect()
 	file := host.openFile(host.createFile(imageOptions))

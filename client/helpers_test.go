@@ -16,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -28,13 +29,6 @@ const (
 var lastNameIndex atomic.Int64
 
 func newName(prefix string) string { return fmt.Sprint(prefix, lastNameIndex.Add(1)) }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireError(t testing.TB, err, expected error) {
 	t.Helper()
@@ -75,7 +69,7 @@ func runOnCluster(t *testing.T, configureServer func(*config.Server), tests map[
 func setUnitFaults(t testing.TB, cluster *testcluster.Cluster, faults control.Faults) {
 	t.Helper()
 	for _, unit := range cluster.Units {
-		requireNoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), faults))
+		require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), faults))
 	}
 }
 
@@ -107,7 +101,7 @@ func (h *testHost) connect() {
 	h.t.Helper()
 	var err error
 	h.Client, err = client.Dial(newContext(h.t), h.config)
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 }
 
 func (h *testHost) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -157,7 +151,7 @@ func (h *testHost) fence() {
 func (h *testHost) createFile(options client.CreateOptions) string {
 	h.t.Helper()
 	name := newName("file")
-	requireNoError(h.t, h.Create(newContext(h.t), name, options))
+	require.NoError(h.t, h.Create(newContext(h.t), name, options))
 	return name
 }
 
@@ -169,7 +163,7 @@ func (h *testHost) openFile(name string) testFile {
 func (h *testHost) openFileAs(name, owner string) testFile {
 	h.t.Helper()
 	file, err := h.Open(newContext(h.t), name, client.OpenOptions{Owner: owner})
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	return testFile{file, h.t}
 }
 
@@ -186,12 +180,12 @@ func (f testFile) tryWrite(offset int64, data []byte) error {
 
 func (f testFile) write(offset int64, data []byte) {
 	f.t.Helper()
-	requireNoError(f.t, f.tryWrite(offset, data))
+	require.NoError(f.t, f.tryWrite(offset, data))
 }
 
 func (f testFile) sync() {
 	f.t.Helper()
-	requireNoError(f.t, f.Sync(newContext(f.t)))
+	require.NoError(f.t, f.Sync(newContext(f.t)))
 }
 
 func (f testFile) save(offset int64, data []byte) {
@@ -218,7 +212,7 @@ func (f testFile) start(request client.Request) (wait func() error) {
 func (f testFile) requireData(offset int64, expected []byte) {
 	f.t.Helper()
 	actual := bytes.Repeat([]byte{0xee}, len(expected))
-	requireNoError(f.t, f.start(client.Request{Operation: client.OperationRead, Offset: offset, Data: actual})())
+	require.NoError(f.t, f.start(client.Request{Operation: client.OperationRead, Offset: offset, Data: actual})())
 	requireEqualBytes(f.t, offset, actual, expected)
 }
 

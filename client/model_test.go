@@ -10,6 +10,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -60,7 +61,7 @@ func (m *fileModel) startRequest(file testFile, operations ...client.Operation) 
 	wait := file.start(request)
 	return func() {
 		if err := wait(); request.Operation != client.OperationRead || len(expected) == len(request.Data) {
-			requireNoError(m.t, err)
+			require.NoError(m.t, err)
 		} else if !errors.Is(err, io.EOF) {
 			m.t.Fatalf("read past the end of the file returned %v", err)
 		}
@@ -92,7 +93,7 @@ func (m *fileModel) runRound(file testFile, injectFault func()) {
 
 // verify closes file, and compares its contents with the model through both I/O paths of other hosts.
 func (m *fileModel) verify(cluster *testcluster.Cluster, file testFile) {
-	requireNoError(m.t, file.Close(newContext(m.t)))
+	require.NoError(m.t, file.Close(newContext(m.t)))
 	for _, isMediated := range []bool{false, true} {
 		host := startHost(m.t, cluster, client.Config{DisableDirectIO: isMediated})
 		reader := host.openFile(file.Name())
@@ -101,7 +102,7 @@ func (m *fileModel) verify(cluster *testcluster.Cluster, file testFile) {
 		}
 		reader.requireData(0, m.contents)
 		requireSinglePath(m.t, host.Statistics(), isMediated)
-		requireNoError(m.t, host.Close(newContext(m.t)))
+		require.NoError(m.t, host.Close(newContext(m.t)))
 	}
 }
 
@@ -136,7 +137,7 @@ func testSinglePath(t *testing.T, cluster *testcluster.Cluster, isShared, isMedi
 	for round := range 100 {
 		if model.runRound(file, nil); isShared && round%16 == 5 {
 			size, _ := model.drawRange()
-			requireNoError(t, file.Truncate(newContext(t), int64(size)))
+			require.NoError(t, file.Truncate(newContext(t), int64(size)))
 			model.resize(size)
 		}
 	}
@@ -157,7 +158,7 @@ func testAlternatingHosts(t *testing.T, cluster *testcluster.Cluster) {
 		}
 	}
 	for _, other := range others {
-		requireNoError(t, other.Close(newContext(t)))
+		require.NoError(t, other.Close(newContext(t)))
 	}
 	model.verify(cluster, file)
 }
@@ -187,7 +188,7 @@ func TestModelWithNodeFaults(t *testing.T) {
 	}
 	powerCycleUnit := func() {
 		unit := cluster.Units[0]
-		requireNoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.CutPower(newContext(t), model.random.Uint64()))
+		require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.CutPower(newContext(t), model.random.Uint64()))
 		unit.Kill()
 		cluster.StartNode(unit)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -79,7 +80,7 @@ func writeConcurrently(t *testing.T, hosts []*testHost, contents []byte, chunkSi
 			return errors.Join(err, file.Sync(newContext(t)))
 		})
 	}
-	requireNoError(t, writers.Wait())
+	require.NoError(t, writers.Wait())
 	startHost(t, hosts[0].cluster, client.Config{}).openFile(name).requireData(0, contents)
 }
 
@@ -183,7 +184,7 @@ func testFencedHostReadsNoStaleHole(t *testing.T, cluster *testcluster.Cluster) 
 
 	waitForRead := file.start(client.Request{Operation: client.OperationRead, Data: data})
 	paused.reconnect()
-	requireNoError(t, waitForRead())
+	require.NoError(t, waitForRead())
 	requireEqualBytes(t, 0, data, firstData)
 }
 
@@ -193,14 +194,14 @@ func testNamedOwnerStaysBarred(t *testing.T, cluster *testcluster.Cluster) {
 	if again := host.openFileAs(file.Name(), "vm"); again.File != file.File {
 		t.Error("a second Open by the same owner returned another File")
 	}
-	requireNoError(t, file.Close(ctx))
+	require.NoError(t, file.Close(ctx))
 	file.save(0, firstData)
-	requireNoError(t, file.Close(ctx))
+	require.NoError(t, file.Close(ctx))
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).save(0, secondData)
 
 	_, err := host.Open(ctx, file.Name(), client.OpenOptions{Owner: "vm"})
 	requireError(t, err, client.ErrOwnershipLost)
-	requireNoError(t, host.Detach(ctx, file.Name(), "vm"))
+	require.NoError(t, host.Detach(ctx, file.Name(), "vm"))
 	host.openFileAs(file.Name(), "vm").save(0, thirdData)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -58,7 +59,7 @@ func testRestartReplaysWrites(t *testing.T, cluster *testcluster.Cluster) {
 	image := host.openFileAs(host.createFile(imageOptions), "vm")
 	image.save(0, slices.Concat(firstData, firstData))
 	image.write(0, secondData)
-	requireNoError(t, image.WriteZeroes(newContext(t), blockSize, blockSize))
+	require.NoError(t, image.WriteZeroes(newContext(t), blockSize, blockSize))
 	image.write(512*mebibyte, thirdData)
 	shared := host.openFileAs(host.createFile(client.CreateOptions{Shared: true}), "vm")
 	shared.write(0, firstData[:700])
@@ -89,7 +90,7 @@ func testRestartAfterOtherWriter(t *testing.T, cluster *testcluster.Cluster) {
 			host.connect()
 			_, err := host.Open(newContext(t), name, client.OpenOptions{Owner: "vm"})
 			requireError(t, err, expected)
-			requireNoError(t, host.Close(newContext(t)))
+			require.NoError(t, host.Close(newContext(t)))
 		}
 		successor.requireData(0, secondData)
 	}
@@ -110,7 +111,7 @@ func (c observedConn) Write(data []byte) (int, error) {
 
 func testFenceDuringReplay(t *testing.T, cluster *testcluster.Cluster) {
 	host := startHost(t, cluster, client.Config{})
-	requireNoError(t, host.Close(newContext(t)))
+	require.NoError(t, host.Close(newContext(t)))
 	dial, isolateOnce := host.config.DialServer, sync.OnceFunc(host.isolate)
 	host.config.DialServer = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
@@ -141,7 +142,7 @@ func testDuplicateInstance(t *testing.T, cluster *testcluster.Cluster) {
 	duplicate.connect()
 	t.Cleanup(duplicate.crash)
 	duplicate.openFile(file.Name()).save(0, secondData)
-	requireNoError(t, duplicate.Close(newContext(t)))
+	require.NoError(t, duplicate.Close(newContext(t)))
 
 	paused.reconnect()
 	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
@@ -186,14 +187,14 @@ func TestUnitErrors(t *testing.T) {
 	waitForSync := file.start(client.Request{Operation: client.OperationSync})
 	testcluster.WaitUntil(t, "the failed write is replayed", func() bool { return host.Statistics().ReplayCount > 1 })
 	setUnitFaults(t, cluster, control.Faults{})
-	requireNoError(t, waitForSync())
+	require.NoError(t, waitForSync())
 	file.requireData(0, secondData)
 
 	// A unit that comes back empty must give an error, never zeros.
 	unit := cluster.Units[0]
 	unit.Kill()
-	requireNoError(t, unit.Wipe())
-	requireNoError(t, unit.Start())
+	require.NoError(t, unit.Wipe())
+	require.NoError(t, unit.Start())
 	requireError(t, file.start(client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)})(), client.ErrDataLost)
 }
 

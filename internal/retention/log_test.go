@@ -13,16 +13,10 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const testCapacity = 4 * segmentSize
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireRecords(t *testing.T, log *Log, expected []Record) {
 	t.Helper()
@@ -35,7 +29,7 @@ func requireRecords(t *testing.T, log *Log, expected []Record) {
 func recoverLog(t *testing.T, directory string) Log {
 	t.Helper()
 	logs, err := Recover(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(logs) != 1 || string(logs[0].Label()) != "label" {
 		t.Fatalf("recovered %d logs, expected 1 with its label", len(logs))
 	}
@@ -46,7 +40,7 @@ func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 	for _, directory := range []string{"", t.TempDir()} {
 		random := rand.New(rand.NewPCG(3, 4))
 		log, err := Create(directory, testCapacity, []byte("label"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var model []Record
 		for index := range 3000 {
 			switch choice := random.IntN(20); {
@@ -63,16 +57,16 @@ func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 			case choice < 19:
 				count := random.IntN(len(model) + 1)
 				log.Release(log.Start() + Sequence(count))
-				requireNoError(t, log.Shrink())
+				require.NoError(t, log.Shrink())
 				model = model[count:]
 			case directory != "" && len(model) > 0:
-				requireNoError(t, log.unmap()) // As the death of the process would.
+				require.NoError(t, log.unmap()) // As the death of the process would.
 				log = recoverLog(t, directory)
 			}
 			requireRecords(t, &log, model)
 		}
 		log.Release(log.End())
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			t.Errorf("an empty log left %v", entries)
 		}
@@ -81,10 +75,10 @@ func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 
 func TestFindOverlapAndRecordLimit(t *testing.T) {
 	log, err := Create("", testCapacity, nil)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, log.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
 	for index := range MaxRecordCount {
-		requireNoError(t, log.Append(Record{Range: base.NewRange(base.FileOffset(index%100*512), 512)}))
+		require.NoError(t, log.Append(Record{Range: base.NewRange(base.FileOffset(index%100*512), 512)}))
 	}
 	if err := log.Append(Record{}); !errors.Is(err, ErrFull) {
 		t.Errorf("Append past MaxRecordCount = %v, expected ErrFull", err)
@@ -99,17 +93,17 @@ func TestFindOverlapAndRecordLimit(t *testing.T) {
 
 func readVersion1File(t *testing.T) []byte {
 	compressed, err := os.ReadFile("testdata/version1.retained.gz")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	contents, err := io.ReadAll(reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return contents
 }
 
 func writeLogDirectory(t *testing.T, contents []byte) string {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "1.retained"), contents, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "1.retained"), contents, 0o600))
 	return directory
 }
 
@@ -119,7 +113,7 @@ func TestRecoverReadsVersion1(t *testing.T) {
 		{Range: base.FileRange{Start: 8192, End: 8704}, Data: bytes.Repeat([]byte{'b'}, 512), PaddingSize: 12},
 		{Range: base.FileRange{Start: 1 << 30, End: 2 << 30}},
 	})
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 }
 
 func TestRecoverRefusesDamagedFiles(t *testing.T) {

@@ -177,10 +177,6 @@ func (l *Log) rebuildSegments() error {
 	return nil
 }
 
-// IsOpen reports whether l came from Create or Recover and has not been closed.
-// Any other Log is empty, and supports everything but Append and Label.
-func (l *Log) IsOpen() bool { return l.mapping != nil }
-
 // Label returns the label given to Create. It is valid until Close.
 func (l *Log) Label() []byte { return l.header.label[:l.header.labelSize] }
 
