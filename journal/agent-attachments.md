@@ -1,0 +1,20 @@
+# How long an attachment lasts
+
+NBD has no message for a migration's switchover, and QEMU reconnects by name after an agent restart. The agent must let a guest
+resume, yet never let a guest that lost its image take it back by reconnecting. These options were reasoned through, not measured.
+
+| An attachment is | Fails when |
+|---|---|
+| A connection | A barred QEMU reconnects, is now the newest attachment, and takes the image from the running guest |
+| A host | A guest migrates away and back, or two QEMUs on one host hand over |
+| A process, until it exits | A hot-unplugged disk cannot be deleted while its guest runs |
+| A process, until it exits or closes in order without having been refused | Chosen |
+
+Three mistakes followed, none found by the agent's own tests.
+
+- We assumed that closing a file detaches it. It must not, or an agent's shutdown would forget who is barred. Detaching is now a
+  separate call, and a record on disk lets the next agent make it for a process that has exited meanwhile.
+- Random fault runs killed an agent between an orderly close and its detach, once in about 150 runs. The next agent resumed the
+  attachment, and the image stayed in use. The record now says that it is ending.
+- A review found that resuming by name could give an old guest a *new* image of the same name, after a delete and a create
+  while the agent was down. The record now holds the file id.
