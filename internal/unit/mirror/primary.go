@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -63,23 +64,13 @@ func (v *Volume) runEpoch(ctx context.Context, assignment control.MirrorAssignme
 		if v.requiredLink.Load() != nil {
 			logger.Warn("lost the secondary; flushes and reads wait for a new epoch", "error", err)
 			v.setPrimaryState(ctx, control.MirrorBlocked)
-			if waitInterval(ctx, blockedSessionTimeout) {
+			if wait.Sleep(ctx, blockedSessionTimeout) {
 				v.options.Owner.DisconnectHosts()
 			}
 			return
 		}
 		failureLog.Do(func() { logger.Info("cannot resynchronize the secondary; retrying", "error", err) })
-		waitInterval(ctx, reconnectInterval)
-	}
-}
-
-// waitInterval reports whether interval passed before ctx ended.
-func waitInterval(ctx context.Context, interval time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(interval):
-		return true
+		wait.Sleep(ctx, reconnectInterval)
 	}
 }
 

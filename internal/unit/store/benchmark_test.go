@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // The benchmarks store their files under TMPDIR.
@@ -44,10 +45,10 @@ func newRandomData(size int) []byte {
 
 func openFilledStore(b *testing.B, options Options) Store {
 	store, err := Open(options)
-	checkError(b, err)
+	require.NoError(b, err)
 	data := newRandomData(1 << 20)
 	for offset := base.DeviceOffset(0); uint64(offset) < options.Size; offset += 1 << 20 {
-		checkError(b, store.Write(data, offset))
+		require.NoError(b, store.Write(data, offset))
 	}
 	syncStore(b, store)
 	return store
@@ -75,9 +76,9 @@ func evictPages(b *testing.B, directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		cached, err := openFile(filepath.Join(directory, entry.Name()), 0)
-		checkError(b, err)
-		checkError(b, unix.Fadvise(cached.descriptor, 0, 0, unix.FADV_DONTNEED))
-		checkError(b, cached.close())
+		require.NoError(b, err)
+		require.NoError(b, unix.Fadvise(cached.descriptor, 0, 0, unix.FADV_DONTNEED))
+		require.NoError(b, cached.close())
 	}
 }
 
@@ -119,7 +120,7 @@ func measureSteadyState(b *testing.B, engine Engine) {
 		return float64(count*len(stores)) / measureSeconds(func(index int) {
 			buffer := make([]byte, requestSize)
 			for range count {
-				checkError(b, stores[index].Read(buffer, base.DeviceOffset(rand.IntN(int(size)/requestSize)*requestSize)))
+				require.NoError(b, stores[index].Read(buffer, base.DeviceOffset(rand.IntN(int(size)/requestSize)*requestSize)))
 			}
 		})
 	}
@@ -132,17 +133,17 @@ func measureSteadyState(b *testing.B, engine Engine) {
 	b.ReportMetric((relocatedBytes-earlyRelocatedBytes)/blockSize/blockCount / *passCount, "copies/write")
 	b.ReportMetric(usedBytes/blockSize/blockCount, "used/live")
 	measureSeconds(func(index int) {
-		checkError(b, stores[index].Close())
+		require.NoError(b, stores[index].Close())
 		evictPages(b, getOptions(index).Directory)
 	})
 	b.ReportMetric(measureSeconds(func(index int) {
 		var err error
 		stores[index], err = Open(getOptions(index))
-		checkError(b, err)
+		require.NoError(b, err)
 	}), "open-s")
 	b.ReportMetric(measureReadRate(2000, blockSize), "4KiB-reads/s")
 	b.ReportMetric(measureReadRate(32, 1<<20), "1MiB-reads/s")
-	measureSeconds(func(index int) { checkError(b, stores[index].Close()) })
+	measureSeconds(func(index int) { require.NoError(b, stores[index].Close()) })
 }
 
 // BenchmarkOverwrite compares Store.Write with its parts and their alternatives.
@@ -151,7 +152,7 @@ func BenchmarkOverwrite(b *testing.B) {
 	store := openFilledStore(b, Options{Directory: b.TempDir(), Size: size, Engine: EngineInPlace}).(*inPlaceStore)
 	log := openFilledStore(b, Options{Directory: b.TempDir(), Size: size, Engine: EngineLog})
 	mapping, err := unix.Mmap(store.data.descriptor, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
-	checkError(b, err)
+	require.NoError(b, err)
 	measure := func(name string, write func([]byte, base.DeviceOffset) error) {
 		b.Run(name, func(b *testing.B) {
 			b.RunParallel(func(iterations *testing.PB) {
@@ -171,5 +172,5 @@ func BenchmarkOverwrite(b *testing.B) {
 	measure("checksum", func(block []byte, _ base.DeviceOffset) error { computeChecksum(block); return nil })
 	measure("pwrite", func(block []byte, offset base.DeviceOffset) error { return store.data.writeAt(block, int64(offset)) })
 	measure("mmap", func(block []byte, offset base.DeviceOffset) error { copy(mapping[offset:], block); return nil })
-	checkError(b, errors.Join(unix.Munmap(mapping), store.Close(), log.Close()))
+	require.NoError(b, errors.Join(unix.Munmap(mapping), store.Close(), log.Close()))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
@@ -22,7 +23,7 @@ func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
 				m.applyChanges(injector, 10)
 				result := make(chan error, 1)
 				injector.Flush(FlushWaiterFunc(func(_ base.FlushCounter, err error) { result <- err }))
-				checkError(t, injector.CutPower(seed))
+				require.NoError(t, injector.CutPower(seed))
 				if err := <-result; !errors.Is(err, ErrFailed) || !errors.Is(injector.Write(zeroBlock[:], 0), ErrFailed) {
 					t.Errorf("the held flush returned %v; expected it and a later Write to give ErrFailed", err)
 				}

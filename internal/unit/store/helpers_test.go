@@ -9,19 +9,13 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func createMemoryDirectory(t testing.TB) string {
 	directory, err := os.MkdirTemp("/dev/shm", "fencefs-store-test-")
-	checkError(t, err)
-	t.Cleanup(func() { checkError(t, os.RemoveAll(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	return directory
 }
 
@@ -41,15 +35,15 @@ func runOnEachEngine(t *testing.T, size uint64, test func(*testing.T, Options)) 
 func withStore(t testing.TB, options Options, use func(Store)) {
 	t.Helper()
 	store, err := Open(options)
-	checkError(t, err)
+	require.NoError(t, err)
 	use(store)
-	checkError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func syncStore(t testing.TB, store Store) base.FlushCounter {
 	t.Helper()
 	counter, err := Sync(store)
-	checkError(t, err)
+	require.NoError(t, err)
 	return counter
 }
 
@@ -117,7 +111,7 @@ func (m *model) applyChange(store Store) error {
 func (m *model) applyChanges(store Store, count int) {
 	m.t.Helper()
 	for range count {
-		checkError(m.t, m.applyChange(store))
+		require.NoError(m.t, m.applyChange(store))
 	}
 }
 
@@ -140,7 +134,7 @@ func (m *model) verifyAfterCrash(store Store) (lostCount int) {
 	if store.FlushCounter() < m.counter {
 		m.t.Fatalf("flush counter fell from %d to %d", m.counter, store.FlushCounter())
 	}
-	checkError(m.t, store.Read(m.buffer, m.extent.Start))
+	require.NoError(m.t, store.Read(m.buffer, m.extent.Start))
 	expected := make([]byte, base.SectorSize)
 	for index, versions := range m.versions {
 		sector, offset := m.buffer[index*base.SectorSize:][:base.SectorSize], m.extent.Start+base.LBA(index).Offset()

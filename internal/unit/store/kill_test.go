@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const (
@@ -21,13 +22,13 @@ var killedRange = base.DeviceRange{End: 4 << 20}
 // runWriterProcess changes the store until it is killed, and writes one byte to a pipe after each sync.
 func runWriterProcess(t *testing.T, encodedOptions string) {
 	var options Options
-	checkError(t, json.Unmarshal([]byte(encodedOptions), &options))
+	require.NoError(t, json.Unmarshal([]byte(encodedOptions), &options))
 	withStore(t, options, func(store Store) {
 		for m, pipe := newModel(t, 1, killedRange), os.NewFile(3, "pipe"); ; {
 			m.applyChanges(store, changesPerSync)
 			m.syncChanges(store)
 			_, err := pipe.Write([]byte{0})
-			checkError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }
@@ -39,20 +40,20 @@ func TestKilledProcessLosesNoSavedWrite(t *testing.T) {
 	runFlag := "-test.run=^" + t.Name() + "$"
 	runOnEachEngine(t, killedRange.Length(), func(t *testing.T, options Options) {
 		for _, minSyncCount := range []int64{1, 7, 20, 70} {
-			checkError(t, os.RemoveAll(options.Directory))
+			require.NoError(t, os.RemoveAll(options.Directory))
 			encodedOptions, _ := json.Marshal(options)
 			reader, writer, err := os.Pipe()
-			checkError(t, err)
+			require.NoError(t, err)
 			process := exec.CommandContext(t.Context(), os.Args[0], runFlag)
 			process.Env, process.ExtraFiles = append(os.Environ(), writerOptionsVariable+"="+string(encodedOptions)), []*os.File{writer}
-			checkError(t, process.Start())
-			checkError(t, writer.Close())
+			require.NoError(t, process.Start())
+			require.NoError(t, writer.Close())
 			_, err = io.CopyN(io.Discard, reader, minSyncCount)
-			checkError(t, err)
-			checkError(t, process.Process.Kill())
+			require.NoError(t, err)
+			require.NoError(t, process.Process.Kill())
 			_ = process.Wait()
 			extraSyncCount, _ := io.Copy(io.Discard, reader)
-			checkError(t, reader.Close())
+			require.NoError(t, reader.Close())
 
 			m := newModel(t, 1, killedRange)
 			for range minSyncCount + extraSyncCount + 1 {
@@ -74,14 +75,14 @@ func TestInPlaceStoreAcceptsTornBlocksAfterPowerLoss(t *testing.T) {
 	options := Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineInPlace}
 	m := newModel(t, 1, base.DeviceRange{End: regionSize})
 	opened, err := Open(options)
-	checkError(t, err)
+	require.NoError(t, err)
 	store := opened.(*inPlaceStore)
 	m.applyChanges(store, 20)
 	m.syncChanges(store)
 	for range 20 { // These reach the disk without their checksums.
 		extent, version := m.drawChange()
-		checkError(t, store.data.writeAt(fillSectors(m.buffer[:base.SectorSize], extent.Start, version), int64(extent.Start)))
+		require.NoError(t, store.data.writeAt(fillSectors(m.buffer[:base.SectorSize], extent.Start, version), int64(extent.Start)))
 	}
-	checkError(t, errors.Join(store.recordBootID(bootID{1}), store.closeFiles()))
+	require.NoError(t, errors.Join(store.recordBootID(bootID{1}), store.closeFiles()))
 	withStore(t, options, func(store Store) { m.verifyAfterCrash(store) })
 }

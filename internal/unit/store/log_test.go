@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 var crashCount = flag.Int("crashes", 25, "number of power losses in TestLogSurvivesPowerLoss")
@@ -70,13 +71,13 @@ func (d *crashingDisk) sync(target file) error {
 func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
 	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}, "bitmap": {{data: d.syncedBitmap}}} {
 		target, err := openFile(filepath.Join(directory, name), 0)
-		checkError(d.t, err)
+		require.NoError(d.t, err)
 		for _, record := range slices.Backward(records) {
-			checkError(d.t, record.revertSectors(random, func(sector []byte, offset base.DeviceOffset) error {
+			require.NoError(d.t, record.revertSectors(random, func(sector []byte, offset base.DeviceOffset) error {
 				return target.writeAt(sector, int64(offset))
 			}))
 		}
-		checkError(d.t, target.close())
+		require.NoError(d.t, target.close())
 	}
 }
 
@@ -129,7 +130,7 @@ func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 		return target.allocate(mode, offset, length)
 	}
 	store, err := openLogStore(options, size, writer)
-	checkError(t, err)
+	require.NoError(t, err)
 	var end base.DeviceOffset
 	for chunk := make([]byte, chunkSize); err == nil; end += chunkSize {
 		err = store.Write(chunk, end)
@@ -144,12 +145,12 @@ func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 	}
 	// This empties no segment, so only cleaning can make room.
 	for offset := base.DeviceOffset(0); offset < end; offset += 4 * chunkSize {
-		checkError(t, store.Deallocate(base.NewRange(offset, 3*chunkSize)))
+		require.NoError(t, store.Deallocate(base.NewRange(offset, 3*chunkSize)))
 	}
 	m := newModel(t, 1, base.NewRange(end, 8<<20))
 	m.applyChanges(store, 2000)
 	m.verifyLatest(store)
-	checkError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestCleanerSurvivesCorruptHeaders(t *testing.T) {
@@ -158,12 +159,12 @@ func TestCleanerSurvivesCorruptHeaders(t *testing.T) {
 	options, coldModel := createLogStore(t, size), newModel(t, 1, base.DeviceRange{End: size / 2})
 	withStore(t, options, func(store Store) { coldModel.applyChanges(store, 500) })
 	log, err := openFile(filepath.Join(options.Directory, "log"), 0)
-	checkError(t, err)
+	require.NoError(t, err)
 	logSize, _ := log.seek(0, io.SeekEnd)
 	for offset := int64(segmentSize); offset < logSize; offset += segmentSize {
-		checkError(t, log.writeAt(zeroBlock[:], offset))
+		require.NoError(t, log.writeAt(zeroBlock[:], offset))
 	}
-	checkError(t, log.close())
+	require.NoError(t, log.close())
 	withStore(t, options, func(store Store) {
 		cleaner := &store.(*logStore).cleaner
 		cleaner.store.stopMaintenance()
@@ -180,11 +181,11 @@ func TestCorruptSavedRecordIsNotTakenForTorn(t *testing.T) {
 	for corruptSlot, expected := range []string{"the log is corrupt", "checksum mismatch"} {
 		options, checkpoint := createLogStore(t, regionSize), make([]byte, blockSize)
 		log, err := openFile(filepath.Join(options.Directory, "log"), 0)
-		checkError(t, err)
+		require.NoError(t, err)
 		withStore(t, options, func(store Store) {
-			checkError(t, errors.Join(log.readAt(checkpoint, 0), store.Write(zeroBlock[:], 0)))
+			require.NoError(t, errors.Join(log.readAt(checkpoint, 0), store.Write(zeroBlock[:], 0)))
 		})
-		checkError(t, errors.Join(log.writeAt(checkpoint, 0), log.writeAt([]byte("corrupt"), slot(slotsPerSegment+corruptSlot).offset()), log.close()))
+		require.NoError(t, errors.Join(log.writeAt(checkpoint, 0), log.writeAt([]byte("corrupt"), slot(slotsPerSegment+corruptSlot).offset()), log.close()))
 		store, err := Open(options)
 		if err == nil {
 			err = errors.Join(store.Read(checkpoint, 0), store.Close())
@@ -199,19 +200,19 @@ func TestChangesKeepTheirOrderAcrossStreams(t *testing.T) {
 	t.Parallel()
 	withStore(t, createLogStore(t, segmentSize), func(opened Store) {
 		store, block := opened.(*logStore), make([]byte, blockSize)
-		checkError(t, store.Write(make([]byte, segmentSize), 0))
+		require.NoError(t, store.Write(make([]byte, segmentSize), 0))
 		syncStore(t, store)
 		const hotLifetime, coldLifetime = 0.001, 1000
 		writeVersion := func(offset base.DeviceOffset, version uint32, lifetime float32) {
-			checkError(t, store.accessIndex(func() error {
+			require.NoError(t, store.accessIndex(func() error {
 				store.lastCommitSize, store.lifetimes[0] = minSeparatedCommitSize, lifetime
 				return nil
 			}))
-			checkError(t, store.Write(fillSectors(block, offset, version), offset))
+			require.NoError(t, store.Write(fillSectors(block, offset, version), offset))
 		}
 		for name, applyEarlierChange := range map[string]func(){
 			"write":      func() { writeVersion(0, 1, coldLifetime) },
-			"deallocate": func() { checkError(t, store.Deallocate(base.DeviceRange{End: blockSize})) },
+			"deallocate": func() { require.NoError(t, store.Deallocate(base.DeviceRange{End: blockSize})) },
 		} {
 			applyEarlierChange()
 			// A record of the hot stream would fill, and be sealed, before that of the earlier change.
@@ -219,7 +220,7 @@ func TestChangesKeepTheirOrderAcrossStreams(t *testing.T) {
 				writeVersion(number.offset(), 2, hotLifetime)
 			}
 			syncStore(t, store)
-			if checkError(t, store.Read(block, 0)); block[0] != 2 {
+			if require.NoError(t, store.Read(block, 0)); block[0] != 2 {
 				t.Errorf("an earlier %s replaced a later write", name)
 			}
 		}
@@ -249,9 +250,9 @@ func TestCopiesAreDurableBeforeTheirRelocation(t *testing.T) {
 		return nil
 	}
 	store, err := openLogStore(createLogStore(t, size), size, writer)
-	checkError(t, err)
+	require.NoError(t, err)
 	for m := newModel(t, 1, base.DeviceRange{End: size}); store.Statistics().RelocatedBytes < 8<<20; {
 		m.applyChanges(store, 100)
 	}
-	checkError(t, store.Close())
+	require.NoError(t, store.Close())
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestConcurrentChangesSurviveReopening(t *testing.T) {
@@ -45,7 +46,7 @@ func TestConcurrentChangesSurviveReopening(t *testing.T) {
 func listAllocatedRanges(t *testing.T, store Store) (allocated []base.DeviceRange) {
 	for extent := base.NewRange[base.DeviceOffset](0, store.Size()); !extent.IsEmpty(); {
 		allocation, err := store.AllocationStatus(extent)
-		checkError(t, err)
+		require.NoError(t, err)
 		run := base.NewRange(extent.Start, allocation.Length)
 		if last := len(allocated) - 1; allocation.IsAllocated && last >= 0 && allocated[last].End == run.Start {
 			allocated[last].End = run.End
@@ -63,14 +64,14 @@ func TestDeallocationReleasesSpace(t *testing.T) {
 		expected := []base.DeviceRange{{Start: blockSize, End: dataSize}, {Start: size - blockSize, End: size}}
 		withStore(t, options, func(store Store) {
 			for _, extent := range expected {
-				checkError(t, store.Write(fillSectors(make([]byte, extent.Length()), extent.Start, 1), extent.Start))
+				require.NoError(t, store.Write(fillSectors(make([]byte, extent.Length()), extent.Start, 1), extent.Start))
 			}
 			if actual := listAllocatedRanges(t, store); !slices.Equal(actual, expected) {
 				t.Errorf("allocated ranges are %v, expected %v", actual, expected)
 			}
 		})
 		withStore(t, options, func(store Store) {
-			checkError(t, store.Deallocate(base.DeviceRange{End: size}))
+			require.NoError(t, store.Deallocate(base.DeviceRange{End: size}))
 			if actual := listAllocatedRanges(t, store); len(actual) > 0 {
 				t.Errorf("ranges %v are still allocated", actual)
 			}
@@ -90,7 +91,7 @@ func TestFlushCounter(t *testing.T) {
 		withStore(t, options, func(store Store) {
 			store.RaiseFlushCounter(minimum)
 			raised := syncStore(t, store)
-			checkError(t, store.Write(zeroBlock[:], 0))
+			require.NoError(t, store.Write(zeroBlock[:], 0))
 			store.RaiseFlushCounter(1)
 			if counter = syncStore(t, store); raised != minimum || counter != minimum {
 				t.Errorf("counters are %d and %d, expected both to be %d", raised, counter, minimum)
@@ -109,8 +110,8 @@ func TestCorruptBlockIsAnErrorUntilOverwritten(t *testing.T) {
 		buffer := make([]byte, 3*blockSize)
 		for _, damage := range []func(*FaultInjector, base.DeviceOffset) error{(*FaultInjector).CorruptBlock, (*FaultInjector).InvalidateBlock} {
 			withStore(t, options, func(store Store) {
-				checkError(t, store.Write(fillSectors(buffer, 0, 1), 0))
-				checkError(t, damage(NewFaultInjector(store), blockSize))
+				require.NoError(t, store.Write(fillSectors(buffer, 0, 1), 0))
+				require.NoError(t, damage(NewFaultInjector(store), blockSize))
 			})
 			withStore(t, options, func(store Store) {
 				for _, err := range []error{store.Read(buffer, 0), store.Write(buffer[:base.SectorSize], blockSize)} {
@@ -118,8 +119,8 @@ func TestCorruptBlockIsAnErrorUntilOverwritten(t *testing.T) {
 						t.Errorf("got %v, expected a ChecksumError at offset %d", err, blockSize)
 					}
 				}
-				checkError(t, store.Write(zeroBlock[:], blockSize))
-				checkError(t, store.Read(buffer, 0))
+				require.NoError(t, store.Write(zeroBlock[:], blockSize))
+				require.NoError(t, store.Read(buffer, 0))
 			})
 		}
 	})
@@ -159,14 +160,14 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 		requireError(Options{Directory: options.Directory, Size: regionSize + 1}, "multiple of")
 		requireError(Options{Directory: options.Directory, Size: regionSize, Engine: "other"}, "cannot change")
 		for _, name := range []string{"index", "checksums"} {
-			checkError(t, os.WriteFile(filepath.Join(options.Directory, name), nil, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(options.Directory, name), nil, 0o600))
 		}
 		requireError(options, "truncated")
 		for _, name := range []string{"log", "data"} {
-			checkError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
+			require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
 		}
 		requireError(options, "no such file")
-		checkError(t, os.WriteFile(filepath.Join(options.Directory, manifestFileName), []byte(`{"version":2}`), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(options.Directory, manifestFileName), []byte(`{"version":2}`), 0o600))
 		requireError(options, "format version is 2")
 	})
 }
@@ -174,7 +175,7 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 // Truncation stands in for a full or failing file system: all raise SIGBUS.
 func TestInaccessibleMappingIsAnError(t *testing.T) {
 	withStore(t, Options{Directory: createMemoryDirectory(t), Size: regionSize}, func(store Store) {
-		checkError(t, store.(*inPlaceStore).checksums.file.truncate(blockSize))
+		require.NoError(t, store.(*inPlaceStore).checksums.file.truncate(blockSize))
 		if err := store.Write(zeroBlock[:], 0); !strings.Contains(fmt.Sprint(err), "access mapping") {
 			t.Errorf("Write returned %v, expected a mapping error", err)
 		}

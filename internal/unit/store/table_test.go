@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // corruptedBlock is in the second page of the log engine's bitmap.
@@ -31,23 +32,23 @@ func TestCorruptTableEntryGivesChecksumError(t *testing.T) {
 		tableName := map[Engine]string{EngineLog: "index", EngineInPlace: "checksums"}[options.Engine]
 		for name, corruptTable := range tableCorruptions {
 			t.Run(name, func(t *testing.T) {
-				checkError(t, os.RemoveAll(options.Directory))
+				require.NoError(t, os.RemoveAll(options.Directory))
 				offset := corruptedBlock.offset()
 				expected, actual := fillSectors(make([]byte, blockSize), offset, 1), make([]byte, blockSize)
 				withStore(t, options, func(store Store) {
-					checkError(t, errors.Join(store.Write(zeroBlock[:], 0), store.Write(expected, offset)))
+					require.NoError(t, errors.Join(store.Write(zeroBlock[:], 0), store.Write(expected, offset)))
 				})
 				withStore(t, options, func(store Store) {
 					table, err := openFile(filepath.Join(options.Directory, tableName), 0)
-					checkError(t, errors.Join(err, corruptTable(table), table.close()))
+					require.NoError(t, errors.Join(err, corruptTable(table), table.close()))
 					checkBlockIsCorrupt(t, store, offset)
 				})
 				withStore(t, options, func(store Store) {
 					checkBlockIsCorrupt(t, store, offset)
-					checkError(t, store.Read(actual, offset+blockSize)) // A hole in the same page.
-					checkError(t, store.Write(expected, offset))
+					require.NoError(t, store.Read(actual, offset+blockSize)) // A hole in the same page.
+					require.NoError(t, store.Write(expected, offset))
 					syncStore(t, store)
-					if checkError(t, store.Read(actual, offset)); !bytes.Equal(actual, expected) {
+					if require.NoError(t, store.Read(actual, offset)); !bytes.Equal(actual, expected) {
 						t.Errorf("the block at offset %d differs from its overwrite", offset)
 					}
 				})
