@@ -62,3 +62,22 @@ Curlew peak (375,000/s) was not held on these 8 cores; 125,000/s was, with a syn
 
 A wrong guess: the copies are slow because megabytes of backlog leave the cache, so a small stream buffer should help. In one run each, a limit of 8 MiB
 gave 288,000 writes/s, 512 KiB gave 258,000, and 256 KiB with 200 KiB socket buffers gave 227,000.
+
+### Threads, copies and congestion control
+
+`fencefs bench --workload curlew-saturation --unit-dir /dev/shm --unit-replicas 2` with 55 hosts, 4 units, 1,000 images, 2,500 allocations a minute,
+a 1 MiB working set and 5 s after 2 s of warm-up, on an idle 8-core AMD EPYC virtual machine. Runs alternated within each row.
+One binary varied from 319,000 to 445,000 writes/s, so small differences are not significant.
+
+| Change (the later rows include the first) | Thousand writes/s without | With | Kept |
+|---|---|---|---|
+| The benchmark pins each replica with GOMAXPROCS=1, as it did unmirrored units | 258, 254, 264 | 321, 360, 347 | yes |
+| The sender yields before it takes a batch | 355, 361 | 355, 355 | no |
+| Stream buffers of 64 KiB instead of 256 KiB | 355, 361 | 378, 330 | no |
+| TLS reads from the socket without a buffer | 355, 361, 363, 329, 332 | 387, 388, 366, 354, 348 | no: possibly 5%, not confirmed |
+| Reno instead of the machine's BBR, set after connecting | 355, 361 | 427, 395 | no: 332-389 in six later runs together with unbuffered reads |
+| Reno, set before connecting | 363, 329, 332 | 482, 364, 340 | no: within the variation |
+
+Pinning reduced unit CPU from 18.0-18.4 to 12.9-14.3 µs a write. Unmirrored runs in that series gave 814, 778 and 786 thousand, so the ratio rose from 33%
+to 43%, and the goal is still missed. A profile divides the 13.6 µs into 3.3 for AES-GCM, 1.7 for copies in user space, about 1.9 for the two stores without
+their copies, and 0.8 for the kernel's copy on receive. The rest is spread over many functions, the largest of them in loopback TCP.
