@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	reservationFileName = "reservation.json"
+	reservationFileName = "reservation.v1.json"
 
 	portRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 	minPort       = 5000

@@ -4,7 +4,7 @@
 // Package net treats every read and write as a call that may block: it wakes
 // the runtime's monitor thread, which hands the processor to another thread if
 // the call lasts about 20 µs. A loopback write of one batch lasts that long,
-// and those wake-ups cost more than the write. The sockets are non-blocking, so
+// and those wake-ups lengthen the latency tail. The sockets are non-blocking, so
 // raw system calls are safe; waiting still goes through the network poller.
 package rawsocket
 

@@ -28,7 +28,7 @@ import (
 // counters, and remembers the gap.
 
 const (
-	witnessFileName = "flush-counter"
+	witnessFileName = "flush-counter.v1"
 	minGapLength    = 1 << 40
 	maxGapCount     = 64
 )
