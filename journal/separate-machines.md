@@ -72,3 +72,4 @@ pauses and partitions of the leader under `smoke`, the slowest sync took 1.03 s 
 a late BIND_CONN_TO_SESSION from an abandoned connection replaces the live back channel, so that recalls are lost. The server
 now keeps every bound connection. We did not reproduce the race, and no later handoff took over 0.3 s.
 One fence in the third 16-unit run is unexplained, because its log was not kept.
+The last peak run counted 660 fences: the idle timeout of keys, with no layouts, left by the hosts of an earlier run.
