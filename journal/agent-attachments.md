@@ -18,3 +18,9 @@ Three mistakes followed, none found by the agent's own tests.
   attachment, and the image stayed in use. The record now says that it is ending.
 - A review found that resuming by name could give an old guest a *new* image of the same name, after a delete and a create
   while the agent was down. The record now holds the file id.
+
+## One failure of the migration test
+
+In about 370 emulated migrations, one ended with a segmentation fault of a guest shell command. That program runs from guest memory,
+not from the disk, so we attribute it to QEMU 7.2's dirty page tracking under emulation, and gave the guest a memory size that avoids
+its fast path. This is not proven: 180 further migrations passed with that change, and 180 without.

@@ -84,10 +84,13 @@ func (s *scenario) startMachine(agentIndex int, isIncoming bool) *guest.Machine 
 	arguments := []string{"-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report", "-blockdev", fmt.Sprintf(
 		"driver=%s,node-name=disk,discard=unmap,cache.direct=on,file.driver=nbd,file.export=disk,file.reconnect-delay=90,file.server.type=unix,file.server.path=%s",
 		s.format, s.cluster.Agents[agentIndex].NBDSocket)}
+	// Under emulation, QEMU 7.2 can miss stores to guest memory during a migration.
+	// A size that is no multiple of 256 KiB makes it track dirty pages one by one.
+	arguments = append(arguments, "-m", "393224k")
 	if isIncoming {
 		arguments = append(arguments, "-S") // As libvirt does.
 	}
-	return guest.Start(s.t, s.image, guest.Options{MemoryMiB: 384, Arguments: arguments, IsIncoming: isIncoming})
+	return guest.Start(s.t, s.image, guest.Options{Arguments: arguments, IsIncoming: isIncoming})
 }
 
 func (s *scenario) bootGuest() {

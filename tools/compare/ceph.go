@@ -70,6 +70,13 @@ func startCeph(t *trial) {
 		t.runCommand("ceph-osd", "-i", id, "--mkfs", "--osd-uuid", uuid)
 		t.startServer("ceph-osd", "-f", "-i", id)
 	}
+	// A pool that is created before the last OSD is up can be left with inactive placement groups.
+	t.waitUntil(func() error {
+		if status := string(t.runCommand("ceph", "osd", "stat")); !strings.Contains(status, fmt.Sprint(cephOSDCount, " up")) {
+			return fmt.Errorf("expected %d OSDs up: %s", cephOSDCount, status)
+		}
+		return nil
+	})
 	t.runCommand("ceph", "osd", "pool", "create", "rbd", "256", "256")
 	t.runCommand("rbd", "pool", "init", "rbd")
 	for index := range t.imageCount {
