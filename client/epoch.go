@@ -168,7 +168,8 @@ func (s serverEvents) DescribeKey() (key base.Key, witnesses []companion.FlushWi
 		key = current.key
 	}
 	for id, unit := range s.client.units {
-		witnesses = append(witnesses, companion.FlushWitness{Unit: uint32(id), FlushCounter: uint64(unit.getFlushCounter())})
+		receipt := unit.getFlushReceipt()
+		witnesses = append(witnesses, companion.FlushWitness{Unit: uint32(id), FlushCounter: uint64(receipt.Counter), FlushSignature: receipt.Signature})
 	}
 	return key, witnesses
 }

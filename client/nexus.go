@@ -50,12 +50,12 @@ type unit struct {
 	isUnreachable atomic.Bool
 }
 
-// getFlushCounter returns the highest flush counter seen, which proves a later rollback (safety rule 13).
-func (u *unit) getFlushCounter() base.FlushCounter {
+// getFlushReceipt returns the latest flush receipt, which proves a later rollback (safety rule 13).
+func (u *unit) getFlushReceipt() base.FlushReceipt {
 	if session := u.lastSession.Load(); session != nil {
-		return session.FlushCounter()
+		return session.FlushReceipt()
 	}
-	return 0
+	return base.FlushReceipt{}
 }
 
 func (c *Client) getUnit(id base.UnitID) *unit {
@@ -225,7 +225,7 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		LUN:            uint16(x.parameters.Lun),
 		ISID:           iscsi.NewISID(x.epoch.key),
 		CHAP:           initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
-		FlushCounter:   max(x.unit.getFlushCounter(), base.FlushCounter(x.parameters.FlushCounter)),
+		FlushReceipt:   x.unit.getFlushReceipt().Latest(base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}),
 		SilenceTimeout: unitSilenceTimeout,
 		Dial:           x.epoch.client.config.DialUnit,
 	})

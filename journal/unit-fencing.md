@@ -19,6 +19,13 @@ Comparing "the host saw a higher counter than mine" fails if a rolled-back unit 
 a second it passes the slow host's value. A unit therefore skips a random range of at least 2^40 counters whenever it starts to
 serve, and keeps its last 64 gaps. A counter inside a gap proves a rollback at any later time.
 
+## A counter that a host cannot forge
+
+A unit cannot tell a counter of a lost future from an invented one, so at first any host could quarantine any unit, and a
+setting let the operator dismiss that. Refusing only the host that reports it would have served old data to all others. A
+signature inside the 64 bits does not fit, because each gap takes 41 of them. The counter now travels with a 64-bit MAC, one AES
+block under a key derived from the cluster secret and the designator. The key is not on the disk, so a rollback cannot lose it.
+
 ## Mistakes
 
 - The state file was first replaced through a temporary file. On a full disk that fails, so a fence would have stopped the unit. It now

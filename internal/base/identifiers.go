@@ -23,6 +23,20 @@ type (
 	FlushCounter uint64
 )
 
+// FlushReceipt is a flush counter with the signature that proves that its unit issued it.
+type FlushReceipt struct {
+	Counter   FlushCounter
+	Signature uint64
+}
+
+// Latest returns the receipt with the higher counter.
+func (r FlushReceipt) Latest(other FlushReceipt) FlushReceipt {
+	if other.Counter > r.Counter {
+		return other
+	}
+	return r
+}
+
 // Key is a persistent reservation key. It names one incarnation of one host,
 // or one leader term, and is never reused. Host keys ascend from 1; the zero
 // Key means unregistered.

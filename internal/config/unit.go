@@ -31,9 +31,6 @@ type Unit struct {
 	ScrubInterval Duration `toml:"scrub_interval"`
 	// ScrubRate is the data per second that a scrub reads.
 	ScrubRate Size `toml:"scrub_rate"`
-	// DismissedQuarantine is the exact reason of a quarantine that the unit forgets when it
-	// starts. A witness that presents the same flush counter again quarantines it again.
-	DismissedQuarantine string `toml:"dismissed_quarantine,omitempty"`
 	// FaultResidueSize simulates a used disk if FaultInjection is set: a new
 	// unit starts with recognizable data in every MiB below this offset.
 	FaultResidueSize Size `toml:"fault_residue_size,omitempty"`

@@ -122,22 +122,25 @@ func (h *Header) LUN() uint64 { return binary.BigEndian.Uint64(h[8:]) }
 // SetLUN stores a logical unit number in its 8-byte SAM encoding.
 func (h *Header) SetLUN(lun uint64) { binary.BigEndian.PutUint64(h[8:], lun) }
 
-// A session that negotiated KeyFlushCounter carries it in two fields of a SCSI
-// Response that it has no other use for. Protocol analyzers accept any value there.
+// A session that negotiated KeyFlushReceipt carries it in fields of a SCSI Response that
+// it has no other use for. Protocol analyzers accept any value there. The signature is
+// in the reserved bytes that hold the LUN of other PDUs.
 const (
 	fieldFlushCounterHigh Field = 20 // SNACK tag.
 	fieldFlushCounterLow  Field = 40 // Bidirectional read residual count.
 )
 
-// FlushCounter returns the flush counter of a SCSI Response.
-func (h *Header) FlushCounter() base.FlushCounter {
-	return base.FlushCounter(h.Get(fieldFlushCounterHigh))<<32 | base.FlushCounter(h.Get(fieldFlushCounterLow))
+// FlushReceipt returns the flush receipt of a SCSI Response.
+func (h *Header) FlushReceipt() base.FlushReceipt {
+	counter := base.FlushCounter(h.Get(fieldFlushCounterHigh))<<32 | base.FlushCounter(h.Get(fieldFlushCounterLow))
+	return base.FlushReceipt{Counter: counter, Signature: h.LUN()}
 }
 
-// SetFlushCounter stores the value that FlushCounter returns.
-func (h *Header) SetFlushCounter(counter base.FlushCounter) {
-	h.Set(fieldFlushCounterHigh, uint32(counter>>32))
-	h.Set(fieldFlushCounterLow, uint32(counter))
+// SetFlushReceipt stores the value that FlushReceipt returns.
+func (h *Header) SetFlushReceipt(receipt base.FlushReceipt) {
+	h.Set(fieldFlushCounterHigh, uint32(receipt.Counter>>32))
+	h.Set(fieldFlushCounterLow, uint32(receipt.Counter))
+	h.SetLUN(receipt.Signature)
 }
 
 // CDB returns the command descriptor block of a SCSI Command, aliasing h.

@@ -7,12 +7,27 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
-// KeyFlushCounter is a private login key. The initiator sends the highest
-// flush counter that it has seen from the unit. A unit that answers with its
-// own counter also puts it in every SCSI Response of the session.
-const KeyFlushCounter = "X-io.fencefs.FlushCounter"
+// KeyFlushReceipt is a private login key. The initiator sends the latest flush
+// receipt that it has from the unit. A unit that answers with its own also puts
+// one in every SCSI Response of the session.
+const KeyFlushReceipt = "X-io.fencefs.FlushReceipt"
+
+const flushReceiptFormat = "%d.%x"
+
+// FormatFlushReceipt encodes the value of KeyFlushReceipt.
+func FormatFlushReceipt(receipt base.FlushReceipt) string {
+	return fmt.Sprintf(flushReceiptFormat, receipt.Counter, receipt.Signature)
+}
+
+// ParseFlushReceipt decodes the value of KeyFlushReceipt.
+func ParseFlushReceipt(value string) (receipt base.FlushReceipt, err error) {
+	_, err = fmt.Sscanf(value, flushReceiptFormat, &receipt.Counter, &receipt.Signature)
+	return receipt, err
+}
 
 // Pair is one key=value item of a login or text PDU (§6.1).
 type Pair struct{ Key, Value string }

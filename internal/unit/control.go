@@ -111,7 +111,7 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	}
 	err := u.applyInOrder(request.Stamp, func() error {
 		u.replaceAdmissionsLocked(request.Admissions, request.HighestKey)
-		u.isServing = true
+		u.receiptKey, u.isServing = request.ReceiptKey, true
 		return nil
 	})
 	if err != nil {

@@ -69,12 +69,12 @@ func TestOldDiskIsQuarantined(t *testing.T) {
 			host := logIn(t, u, 1)
 			host.saveBlocks(0, 1, 2)
 			config := newLoginConfig(process, 1)
-			config.FlushCounter = host.FlushCounter()
+			config.FlushReceipt = host.FlushReceipt()
 
 			restore(witness != "runtime directory")
 			switch witness {
 			case "leader":
-				u.Request.Identity.MinimumFlushCounter = config.FlushCounter
+				u.Request.Identity.MinimumFlushCounter = config.FlushReceipt.Counter
 			case "host":
 				u.Converge()
 				neighbor := registerKey(t, u, 2)
@@ -94,27 +94,21 @@ func TestOldDiskIsQuarantined(t *testing.T) {
 	}
 }
 
-func TestOperatorDismissesAWrongFlushCounter(t *testing.T) {
+func TestForgedReceiptCausesNoQuarantine(t *testing.T) {
 	u := unittest.StartUnit(t, 1)
-	process, host := getPrimary(u), registerKey(t, u, 1)
+	host := registerKey(t, u, 1)
 	host.saveBlocks(0, 1, 1)
-	config := newLoginConfig(process, 2)
-	config.FlushCounter = host.FlushCounter() + 1000
-	requireLoginError(t, config, iscsi.LoginServiceUnavailable)
-	restartDismissing := func(reason string) {
-		process.Stop()
-		process.Settings.DismissedQuarantine = reason
-		process.Start()
+	issued := host.FlushReceipt()
+	for _, forged := range []base.FlushReceipt{
+		{Counter: issued.Counter + 1000, Signature: issued.Signature},
+		{Counter: 1, Signature: issued.Signature}, // In the gap of the first start.
+		control.ReceiptKey{}.NewSigner().SignCounter(issued.Counter + 1000),
+	} {
+		config := newLoginConfig(getPrimary(u), 2)
+		config.FlushReceipt = forged
+		logInWith(t, config, 2)
+		host.requireBlocks(0, 1, 1)
 	}
-
-	restartDismissing("another reason")
-	requireError(t, u.Reconcile(0), control.ErrQuarantined)
-	restartDismissing(u.GetStatus(0).QuarantineReason)
-	require.NoError(t, u.Reconcile(0))
-	logIn(t, u, 1).requireBlocks(0, 1, 1)
-
-	// The setting does not disable the check.
-	requireLoginError(t, config, iscsi.LoginServiceUnavailable)
 }
 
 func TestPreemptMakesTheVictimsWritesDurable(t *testing.T) {

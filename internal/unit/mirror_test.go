@@ -176,8 +176,8 @@ func TestFlushCountersOfBothReplicasEqualTheHosts(t *testing.T) {
 	host := registerKey(t, u, 1)
 	host.saveBlocks(0, 4096, 1)
 	for index := range u.Replicas {
-		if counter := u.GetStatus(index).Mirror.LocalFlushCounter; counter != host.FlushCounter() {
-			t.Errorf("replica %d has flush counter %d, expected %d", index, counter, host.FlushCounter())
+		if counter := u.GetStatus(index).Mirror.LocalFlushCounter; counter != host.FlushReceipt().Counter {
+			t.Errorf("replica %d has flush counter %d, expected %d", index, counter, host.FlushReceipt().Counter)
 		}
 	}
 }
@@ -270,7 +270,7 @@ func (h *replayingHost) executeOnOneSession(ctx context.Context, commands ...*in
 		for _, command := range commands {
 			err = errors.Join(err, h.session.Execute(ctx, command))
 		}
-		if h.config.FlushCounter = h.session.FlushCounter(); !errors.Is(err, initiator.ErrSessionLost) {
+		if h.config.FlushReceipt = h.session.FlushReceipt(); !errors.Is(err, initiator.ErrSessionLost) {
 			return err
 		}
 		h.session = nil

@@ -23,11 +23,12 @@ type nexus struct {
 	disk    disk.Disk
 	closed  chan struct{}
 
-	permission   atomic.Pointer[permission] // Stored under unit.mutex.
-	hasAttention atomic.Bool
-	attentions   []scsi.Sense // Guarded by unit.mutex.
-	reads        sync.WaitGroup
-	backlog      backlog
+	receiptSigner *control.ReceiptSigner     // Used only by GetFlushReceipt.
+	permission    atomic.Pointer[permission] // Stored under unit.mutex.
+	hasAttention  atomic.Bool
+	attentions    []scsi.Sense // Guarded by unit.mutex.
+	reads         sync.WaitGroup
+	backlog       backlog
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
 	mutex           sync.Mutex
@@ -159,8 +160,8 @@ func (n *nexus) ResetLogicalUnit() {
 	}
 }
 
-func (n *nexus) GetFlushCounter() base.FlushCounter {
-	return base.FlushCounter(n.unit.acknowledgedCounter.Load())
+func (n *nexus) GetFlushReceipt() base.FlushReceipt {
+	return n.receiptSigner.SignCounter(base.FlushCounter(n.unit.acknowledgedCounter.Load()))
 }
 
 func (n *nexus) Close() {

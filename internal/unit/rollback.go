@@ -71,10 +71,6 @@ func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
 	if isNew {
 		u.acknowledgedCounter.Store(0) // The designator exposes an empty disk.
 	}
-	if reason := u.state.RollbackEvidence; reason != "" && reason == u.settings.DismissedQuarantine {
-		u.node.Logger.Warn("dismissed_quarantine ends the quarantine", "reason", reason)
-		u.state.RollbackEvidence = ""
-	}
 	evidence := u.findRollbackLocked("the previous process", base.FlushCounter(u.acknowledgedCounter.Load()))
 	if u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence); u.state.RollbackEvidence == "" {
 		return nil
@@ -105,12 +101,12 @@ func mapCounter(path string) (counter *atomic.Uint64, err error) {
 	return (*atomic.Uint64)(unsafe.Pointer(&memory[0])), nil
 }
 
-// checkInitiatorWitness quarantines the unit if the counter in a login proves a rollback.
+// checkInitiatorWitness quarantines the unit if an authentic receipt in a login proves a rollback.
 func (u *unit) checkInitiatorWitness(session *target.Session) error {
 	u.mutex.Lock()
 	var evidence string
-	if u.isServing && !u.settings.Standalone {
-		evidence = u.findRollbackLocked(session.InitiatorName, session.WitnessedFlushCounter)
+	if receipt := session.WitnessedReceipt; u.isServing && !u.settings.Standalone && u.receiptKey.NewSigner().IsAuthentic(receipt) {
+		evidence = u.findRollbackLocked(session.InitiatorName, receipt.Counter)
 		u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence)
 	}
 	u.mutex.Unlock()

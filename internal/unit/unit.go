@@ -64,6 +64,7 @@ type unit struct {
 	identityError  string // Why the latest Reconcile found another unit's data.
 	lastStamp      control.Stamp
 	reconciledTerm base.Term
+	receiptKey     control.ReceiptKey
 	initiators     map[string]control.Initiator
 	writableRanges map[base.Key]rangeSet
 }
@@ -205,6 +206,7 @@ func (u *unit) OpenNexus(session *target.Session) (target.Nexus, error) {
 		return nil, iscsi.LoginServiceUnavailable
 	}
 	n := newNexus(u, session, u.state.Shared.Designator)
+	n.receiptSigner = u.receiptKey.NewSigner()
 	n.permission.Store(u.computePermissionLocked(n.id))
 	u.nexuses[n.id] = n
 	return n, nil

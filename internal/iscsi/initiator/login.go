@@ -32,8 +32,8 @@ type Config struct {
 	LUN     uint16
 	ISID    iscsi.ISID
 	CHAP    CHAP
-	// FlushCounter is the highest value seen from this unit on earlier sessions.
-	FlushCounter base.FlushCounter
+	// FlushReceipt is the latest one received from this unit on earlier sessions.
+	FlushReceipt base.FlushReceipt
 	// SilenceTimeout ends a session whose target answers neither commands nor
 	// pings, and bounds the login at each portal. With 0, a session waits
 	// indefinitely and a login for 10 s.

@@ -21,7 +21,7 @@ const (
 type limits struct {
 	segmentLength   int // Largest data segment that the target accepts.
 	immediateLength int // Most data that may accompany a command.
-	hasFlushCounter bool
+	hasFlushReceipt bool
 }
 
 // negotiator runs the login phase (§6.3).
@@ -51,7 +51,7 @@ func (n *negotiator) negotiate() error {
 	offer.Add("MaxRecvDataSegmentLength", strconv.Itoa(maxSegmentLength))
 	offer.Add("MaxBurstLength", strconv.Itoa(maxBurstLength))
 	offer.Add("FirstBurstLength", strconv.Itoa(maxSegmentLength))
-	offer.Add(iscsi.KeyFlushCounter, strconv.FormatUint(uint64(n.config.FlushCounter), 10))
+	offer.Add(iscsi.KeyFlushReceipt, iscsi.FormatFlushReceipt(n.config.FlushReceipt))
 	answer, err := n.advanceStage(iscsi.StageFullFeature, offer)
 	if err != nil {
 		return err
@@ -61,9 +61,9 @@ func (n *negotiator) negotiate() error {
 	if answer.Get("ImmediateData") != "No" {
 		n.limits.immediateLength = min(n.limits.segmentLength, getLength(answer, "FirstBurstLength", 64<<10))
 	}
-	flushCounter, err := iscsi.ParseNumber(answer.Get(iscsi.KeyFlushCounter))
-	n.limits.hasFlushCounter = err == nil // Other targets answer NotUnderstood.
-	n.flushCounter.Store(max(flushCounter, uint64(n.config.FlushCounter)))
+	receipt, err := iscsi.ParseFlushReceipt(answer.Get(iscsi.KeyFlushReceipt))
+	n.limits.hasFlushReceipt = err == nil // Other targets answer NotUnderstood.
+	n.flushReceipt = n.config.FlushReceipt.Latest(receipt)
 	return nil
 }
 

@@ -107,6 +107,9 @@ func (r *receiver) findTask(hasStatus bool) (*Command, error) {
 		return nil, fmt.Errorf("PDU with opcode %02Xh names unknown task tag %#x", byte(r.header.Opcode()), tag)
 	}
 	r.updateWindowLocked(hasStatus)
+	if r.limits.hasFlushReceipt && r.header.Opcode() == iscsi.OpResponse {
+		r.flushReceipt = r.flushReceipt.Latest(r.header.FlushReceipt())
+	}
 	command := r.tasks[tag]
 	if hasStatus {
 		r.tasks[tag] = nil
@@ -118,9 +121,6 @@ func (r *receiver) findTask(hasStatus bool) (*Command, error) {
 func (r *receiver) handleResponse() error {
 	if response := r.header[2]; response != 0 {
 		return fmt.Errorf("target failure, iSCSI response %02Xh", response)
-	}
-	if counter := r.header.FlushCounter(); r.limits.hasFlushCounter && counter > r.FlushCounter() {
-		r.flushCounter.Store(uint64(counter))
 	}
 	const senseLengthSize = 2 // §11.4.7
 	return r.completeTask(scsi.ParseSense(r.data[min(senseLengthSize, len(r.data)):]))

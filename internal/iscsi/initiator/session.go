@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -63,23 +62,23 @@ type Session struct {
 	silenceTimeout time.Duration
 	done           chan struct{}
 
-	flushCounter atomic.Uint64
-	batch        batch // Owned by the goroutine that set isSending.
+	batch batch // Owned by the goroutine that set isSending.
 
-	mutex       sync.Mutex
-	senderIdle  sync.Cond
-	isSending   bool
-	waiting     commandQueue // Enqueued, without a CmdSN yet.
-	replies     []pdu        // Data-Out and NOP-Out PDUs to send.
-	tasks       []*Command   // Sent and unanswered, indexed by task tag.
-	freeTags    []uint32
-	cmdSN       uint32
-	maxCmdSN    uint32
-	expStatSN   uint32
-	isWatched   bool // A silence check is scheduled.
-	silentTicks int
-	err         error // The first failure.
-	hasEnded    bool  // The receiver has taken the remaining commands.
+	mutex        sync.Mutex
+	senderIdle   sync.Cond
+	isSending    bool
+	waiting      commandQueue // Enqueued, without a CmdSN yet.
+	replies      []pdu        // Data-Out and NOP-Out PDUs to send.
+	tasks        []*Command   // Sent and unanswered, indexed by task tag.
+	freeTags     []uint32
+	cmdSN        uint32
+	maxCmdSN     uint32
+	expStatSN    uint32
+	flushReceipt base.FlushReceipt
+	isWatched    bool // A silence check is scheduled.
+	silentTicks  int
+	err          error // The first failure.
+	hasEnded     bool  // The receiver has taken the remaining commands.
 }
 
 // pdu is a request other than a SCSI Command. It owns its data.
@@ -162,9 +161,13 @@ func (s *Session) Err() error {
 // Portal returns the address that accepted the login.
 func (s *Session) Portal() string { return s.portal }
 
-// FlushCounter returns the highest flush counter seen from the unit. It is
+// FlushReceipt returns the latest flush receipt from the unit. It is
 // updated before the completion of the command that carried it.
-func (s *Session) FlushCounter() base.FlushCounter { return base.FlushCounter(s.flushCounter.Load()) }
+func (s *Session) FlushReceipt() base.FlushReceipt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.flushReceipt
+}
 
 func (s *Session) fail(cause error) {
 	s.mutex.Lock()

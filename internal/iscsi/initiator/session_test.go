@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/scsi"
 )
@@ -61,7 +62,7 @@ func (s *scriptedTarget) readRequests() {
 			s.requests <- pdu{header, data[:header.DataLength()]}
 			continue
 		}
-		answer := iscsi.Text{{Key: "MaxRecvDataSegmentLength", Value: "512"}, {Key: iscsi.KeyFlushCounter, Value: "5"}}.Encode()
+		answer := iscsi.Text{{Key: "MaxRecvDataSegmentLength", Value: "512"}, {Key: iscsi.KeyFlushReceipt, Value: "5.ab"}}.Encode()
 		s.sendPDU(iscsi.NewHeader(iscsi.OpLoginResponse, header.Flags(), len(answer)), 0, answer)
 	}
 }
@@ -100,11 +101,11 @@ func TestCommandsWaitForTheWindow(t *testing.T) {
 		}
 		target.maxCmdSN++
 		response := goodResponse
-		response.SetFlushCounter(9)
+		response.SetFlushReceipt(base.FlushReceipt{Counter: 9})
 		target.sendPDU(response, 0, nil)
 		target.expectResult(nil)
-		if synctest.Wait(); len(target.requests) != 3 || session.FlushCounter() != 9 {
-			t.Fatalf("sent %d commands, flush counter %d; expected 3 and 9", len(target.requests), session.FlushCounter())
+		if synctest.Wait(); len(target.requests) != 3 || session.FlushReceipt().Counter != 9 {
+			t.Fatalf("sent %d commands, flush counter %d; expected 3 and 9", len(target.requests), session.FlushReceipt().Counter)
 		}
 
 		target.conn.Close()

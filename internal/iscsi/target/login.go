@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
 )
 
@@ -126,12 +125,12 @@ func (l *login) negotiateKeys(text iscsi.Text, answer *iscsi.Text) error {
 			if err := l.authenticator.handleKey(pair.Key, pair.Value, answer); err != nil {
 				return err
 			}
-		case pair.Key == iscsi.KeyFlushCounter:
-			counter, err := iscsi.ParseNumber(pair.Value)
+		case pair.Key == iscsi.KeyFlushReceipt:
+			receipt, err := iscsi.ParseFlushReceipt(pair.Value)
 			if err != nil {
-				return fmt.Errorf("%w: %s is not a number", errInvalidLogin, pair.Key)
+				return fmt.Errorf("%w: %s is malformed", errInvalidLogin, pair.Key)
 			}
-			l.WitnessedFlushCounter, l.negotiated.hasFlushCounter = base.FlushCounter(counter), true
+			l.WitnessedReceipt, l.negotiated.hasFlushReceipt = receipt, true
 		default:
 			if value := l.negotiated.negotiate(pair.Key, pair.Value); value != "" {
 				answer.Add(pair.Key, value)
@@ -152,8 +151,8 @@ func (l *login) openNexus(answer *iscsi.Text) (err error) {
 	if secret, err := l.server.Device.GetCHAPSecret(l.InitiatorName); err != nil || secret != l.authenticator.secret {
 		return iscsi.LoginNotAuthorized
 	}
-	if l.negotiated.hasFlushCounter {
-		answer.Add(iscsi.KeyFlushCounter, strconv.FormatUint(uint64(l.nexus.GetFlushCounter()), 10))
+	if l.negotiated.hasFlushReceipt {
+		answer.Add(iscsi.KeyFlushReceipt, iscsi.FormatFlushReceipt(l.nexus.GetFlushReceipt()))
 	}
 	return nil
 }

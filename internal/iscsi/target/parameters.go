@@ -20,7 +20,7 @@ type parameters struct {
 	maxSendLength   int // The initiator's MaxRecvDataSegmentLength.
 	maxBurstLength  int
 	digestSizes     digestSizes
-	hasFlushCounter bool
+	hasFlushReceipt bool
 }
 
 var defaultParameters = parameters{maxSendLength: iscsi.MaxLoginDataLength, maxBurstLength: 256 << 10}

@@ -75,8 +75,8 @@ func (s *Session) Complete(task *Task, result Result) {
 	header := iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal, len(sense))
 	header[3] = byte(outcome.Status)
 	header.Set(iscsi.FieldTaskTag, task.tag)
-	if s.parameters.hasFlushCounter {
-		header.SetFlushCounter(s.nexus.GetFlushCounter())
+	if s.parameters.hasFlushReceipt {
+		header.SetFlushReceipt(s.nexus.GetFlushReceipt())
 	}
 	setResidual(&header, length, task.expectedLength)
 	s.appendPDULocked(&header, sense)

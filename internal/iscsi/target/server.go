@@ -42,7 +42,7 @@ type Device interface {
 	OpenNexus(session *Session) (Nexus, error)
 }
 
-// Nexus runs the commands of one session. Except for GetFlushCounter, its
+// Nexus runs the commands of one session. Except for GetFlushReceipt, its
 // methods are called by the session's goroutine only.
 type Nexus interface {
 	// Execute starts tasks in order. Each gets one call of Session.Complete or
@@ -53,8 +53,8 @@ type Nexus interface {
 	AbortTasks(matches func(*Task) bool) bool
 	// ResetLogicalUnit applies a reset to the other nexuses.
 	ResetLogicalUnit()
-	// GetFlushCounter returns the value for iscsi.KeyFlushCounter.
-	GetFlushCounter() base.FlushCounter
+	// GetFlushReceipt returns the value for iscsi.KeyFlushReceipt. Its calls do not overlap.
+	GetFlushReceipt() base.FlushReceipt
 	// Close returns once no task can reach the medium.
 	Close()
 }

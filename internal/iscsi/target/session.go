@@ -26,15 +26,15 @@ const (
 type Session struct {
 	// Constant after login.
 	InitiatorPort
-	// WitnessedFlushCounter is the initiator's value of iscsi.KeyFlushCounter, or 0.
-	WitnessedFlushCounter base.FlushCounter
-	server                *Server
-	conn                  *rawsocket.Conn
-	parameters            parameters
-	nexus                 Nexus // Nil in a discovery session.
-	cancel                context.CancelFunc
-	closed                <-chan struct{}
-	ended                 chan struct{} // Closed after the Nexus.
+	// WitnessedReceipt is the initiator's value of iscsi.KeyFlushReceipt, if any.
+	WitnessedReceipt base.FlushReceipt
+	server           *Server
+	conn             *rawsocket.Conn
+	parameters       parameters
+	nexus            Nexus // Nil in a discovery session.
+	cancel           context.CancelFunc
+	closed           <-chan struct{}
+	ended            chan struct{} // Closed after the Nexus.
 
 	// Owned by the session's goroutine.
 	receiver receiver

@@ -40,7 +40,7 @@ func (d *echoDevice) Execute(tasks []Task) bool {
 
 func (*echoDevice) AbortTasks(func(*Task) bool) bool   { return false }
 func (*echoDevice) ResetLogicalUnit()                  {}
-func (*echoDevice) GetFlushCounter() base.FlushCounter { return 0 }
+func (*echoDevice) GetFlushReceipt() base.FlushReceipt { return base.FlushReceipt{} }
 func (*echoDevice) Close()                             {}
 
 // scriptedConn delivers its input in short reads, and collects the output.

@@ -68,8 +68,9 @@ struct key_result {
 
 struct flush_witness {
     unsigned int unit;
-    /* The highest flush counter that the client has received from the unit. */
+    /* The highest flush counter that the client has received from the unit, and its signature. */
     unsigned hyper flush_counter;
+    unsigned hyper flush_signature;
 };
 
 struct heartbeat_arguments {
@@ -95,8 +96,9 @@ struct unit_login {
     /* Both empty if the target needs no authentication. */
     string chap_name<MAX_NAME_LENGTH>;
     opaque chap_secret<MAX_NAME_LENGTH>;
-    /* The highest flush counter that the leader knows of. */
+    /* The highest flush counter that the leader knows of, and its signature. */
     unsigned hyper flush_counter;
+    unsigned hyper flush_signature;
 };
 
 struct units_result {

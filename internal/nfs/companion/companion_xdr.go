@@ -438,8 +438,9 @@ const KeyResultEncodedSizeBytes = 12
 // Type definition "flush_witness".
 
 type FlushWitness struct {
-	Unit         uint32
-	FlushCounter uint64
+	Unit           uint32
+	FlushCounter   uint64
+	FlushSignature uint64
 }
 
 func (m *FlushWitness) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -456,6 +457,16 @@ func (m *FlushWitness) ReadFrom(r io.Reader) (nTotal int64, err error) {
 	}
 	{
 		mSave := &m.FlushCounter
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.FlushSignature
 		var m uint64
 		m, nField, err = runtime.ReadUnsignedHyper(r)
 		nTotal += nField
@@ -486,11 +497,19 @@ func (m *FlushWitness) WriteTo(w io.Writer) (nTotal int64, err error) {
 			goto done
 		}
 	}
+	{
+		m := m.FlushSignature
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
 done:
 	return
 }
 
-const FlushWitnessEncodedSizeBytes = 12
+const FlushWitnessEncodedSizeBytes = 20
 
 // Type definition "heartbeat_arguments".
 
@@ -597,7 +616,7 @@ func (m *HeartbeatArguments) GetEncodedSizeBytes() (nTotal int) {
 	nTotal += 8
 	{
 		m := m.Witnesses
-		nTotal += 4 + 12*len(m)
+		nTotal += 4 + 20*len(m)
 	}
 	return
 }
@@ -681,14 +700,15 @@ const UnitsArgumentsEncodedSizeBytes = 20
 // Type definition "unit_login".
 
 type UnitLogin struct {
-	Unit          uint32
-	InitiatorName string
-	TargetName    string
-	Portals       []string
-	Lun           uint32
-	ChapName      string
-	ChapSecret    []byte
-	FlushCounter  uint64
+	Unit           uint32
+	InitiatorName  string
+	TargetName     string
+	Portals        []string
+	Lun            uint32
+	ChapName       string
+	ChapSecret     []byte
+	FlushCounter   uint64
+	FlushSignature uint64
 }
 
 func (m *UnitLogin) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -789,6 +809,16 @@ func (m *UnitLogin) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		}
 		*mSave = m
 	}
+	{
+		mSave := &m.FlushSignature
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
 done:
 	return
 }
@@ -870,6 +900,14 @@ func (m *UnitLogin) WriteTo(w io.Writer) (nTotal int64, err error) {
 			goto done
 		}
 	}
+	{
+		m := m.FlushSignature
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
 done:
 	return
 }
@@ -900,6 +938,7 @@ func (m *UnitLogin) GetEncodedSizeBytes() (nTotal int) {
 		m := m.ChapSecret
 		nTotal += (len(m) + 7) &^ 3
 	}
+	nTotal += 8
 	nTotal += 8
 	return
 }

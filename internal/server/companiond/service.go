@@ -76,7 +76,7 @@ func (s *service) CompanionV1GetLeader(context.Context) (*companion.LeaderResult
 func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.HeartbeatArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
 		for _, witness := range arguments.Witnesses {
-			c.Units.RecordWitness(base.UnitID(witness.Unit), base.FlushCounter(witness.FlushCounter))
+			c.Units.RecordWitness(base.UnitID(witness.Unit), base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature})
 		}
 		if arguments.Key == 0 {
 			return nil
@@ -154,7 +154,8 @@ func (c caller) appendLogin(ctx context.Context, logins *[]companion.UnitLogin, 
 	login := c.Units.GetUnitLogin(unit, host, c.client.Key)
 	*logins = append(*logins, companion.UnitLogin{
 		Unit: uint32(id), InitiatorName: login.InitiatorName, TargetName: login.TargetName, Portals: login.Portals, Lun: uint32(login.LUN),
-		ChapName: login.CHAP.Name, ChapSecret: []byte(login.CHAP.Secret), FlushCounter: uint64(login.FlushCounter),
+		ChapName: login.CHAP.Name, ChapSecret: []byte(login.CHAP.Secret),
+		FlushCounter: uint64(login.FlushReceipt.Counter), FlushSignature: login.FlushReceipt.Signature,
 	})
 	return nil
 }

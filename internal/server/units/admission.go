@@ -54,6 +54,7 @@ func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, processID u
 	request := control.ReconcileRequest{
 		ProcessID:  processID,
 		Identity:   l.getIdentity(unit, hasRestarted),
+		ReceiptKey: l.config.deriveReceiptKey(unit),
 		Admissions: l.listAdmissions(state),
 		HighestKey: state.HighestKey(),
 		Mirror:     getAssignment(unit, r.address),

@@ -21,11 +21,19 @@ const (
 	dataInitiatorName  = initiatorPrefix + "server.data"
 )
 
-// deriveSecret returns a CHAP secret of 128 bits. Deriving it keeps secrets out of the Raft log and its backups.
-func (c Config) deriveSecret(role, name string, generation uint64) string {
+// deriveKey returns 128 bits for one purpose. Deriving them keeps secrets out of the Raft log and its backups.
+func (c Config) deriveKey(purpose string) []byte {
 	mac := hmac.New(sha256.New, c.Secret)
-	fmt.Fprintf(mac, "chap %s %q %d", role, name, generation)
-	return hex.EncodeToString(mac.Sum(nil)[:16])
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)[:16]
+}
+
+func (c Config) deriveSecret(role, name string, generation uint64) string {
+	return hex.EncodeToString(c.deriveKey(fmt.Sprintf("chap %s %q %d", role, name, generation)))
+}
+
+func (c Config) deriveReceiptKey(unit metadata.Unit) control.ReceiptKey {
+	return control.ReceiptKey(c.deriveKey(fmt.Sprintf("flush receipt %x", unit.Designator)))
 }
 
 func (c Config) newServerInitiator(name string) control.Initiator {
@@ -44,13 +52,14 @@ func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 
 // GetUnitLogin returns the parameters with which host logs in to unit in order to use key.
 func (m *Manager) GetUnitLogin(unit metadata.Unit, host metadata.Host, key base.Key) initiator.Config {
-	return newLoginConfig(unit, m.GetHostLogin(host), key)
+	return m.config.newLoginConfig(unit, m.GetHostLogin(host), key)
 }
 
-func newLoginConfig(unit metadata.Unit, identity control.Initiator, key base.Key) initiator.Config {
+func (c Config) newLoginConfig(unit metadata.Unit, identity control.Initiator, key base.Key) initiator.Config {
 	login := initiator.Config{
 		InitiatorName: identity.Name, ISID: iscsi.NewISID(key), TargetName: unit.TargetName, Portals: unit.ListPortals(), LUN: uint16(unit.LUN),
-		CHAP: initiator.CHAP{Name: identity.Name, Secret: identity.CHAPSecret}, FlushCounter: unit.FlushCounter,
+		CHAP:         initiator.CHAP{Name: identity.Name, Secret: identity.CHAPSecret},
+		FlushReceipt: c.deriveReceiptKey(unit).NewSigner().SignCounter(unit.FlushCounter),
 	}
 	if unit.ThirdParty {
 		// Linux LIO admits I/O by initiator name, whatever the ISID. Under one name,

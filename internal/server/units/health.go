@@ -6,14 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
-
-// flushRecordInterval is the time between the log entries that record the units' flush counters.
-const flushRecordInterval = time.Second
 
 // superviseUnit logs what the leader observes of the unit: mirror changes, data loss and silence.
 func (l *link) superviseUnit(ctx context.Context) {
@@ -109,65 +105,4 @@ func describeMirrorChange(unit metadata.Unit, next metadata.MirrorState) string 
 	default:
 		return "primary continues alone"
 	}
-}
-
-// getIdentity returns what the unit's data must match (safety rule 13).
-func (l *link) getIdentity(unit metadata.Unit, includeWitnesses bool) (identity control.Identity) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	copy(identity.Designator[:], unit.Designator)
-	identity.MinimumFlushCounter = max(unit.FlushCounter, l.flushCounter)
-	if includeWitnesses {
-		identity.MinimumFlushCounter = max(identity.MinimumFlushCounter, l.witnessedCounter)
-	}
-	return identity
-}
-
-func (l *link) raiseFlushCounter(counter base.FlushCounter) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.flushCounter = max(l.flushCounter, counter)
-}
-
-// RecordWitness notes a flush counter that a host has seen on a unit. It counts
-// only against a restarted process, and only until a serving one shows its own
-// counter, so that a host's wrong report does not outlive the next status.
-func (m *Manager) RecordWitness(id base.UnitID, counter base.FlushCounter) {
-	if l, found := m.links.find(id); found {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.witnessedCounter = max(l.witnessedCounter, counter)
-	}
-}
-
-func (l *link) getWitnessedCounter() base.FlushCounter {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.witnessedCounter
-}
-
-// discardWitnessedCounter forgets counter, unless a higher one has been reported since.
-func (l *link) discardWitnessedCounter(counter base.FlushCounter) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.witnessedCounter == counter {
-		l.witnessedCounter = 0
-	}
-}
-
-// recordFlushCounters replicates the flush counters, so that later leaders are witnesses too.
-func (m *Manager) recordFlushCounters(units []metadata.Unit) error {
-	var command metadata.RecordFlushCounters
-	for _, unit := range units {
-		if l, found := m.links.find(unit.ID); found {
-			if counter := l.getIdentity(unit, false).MinimumFlushCounter; counter > unit.FlushCounter {
-				command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: counter})
-			}
-		}
-	}
-	if len(command.Counters) == 0 {
-		return nil
-	}
-	_, err := metastore.Propose(m.leader, command)
-	return err
 }

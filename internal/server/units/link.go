@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // link is the leader's connection to one logical unit.
@@ -28,15 +29,19 @@ type link struct {
 	mutex sync.Mutex
 	// flushCounter is the highest counter that the unit has shown this leader.
 	flushCounter base.FlushCounter
-	// witnessedCounter is the highest that hosts have reported since the unit last showed its own.
+	// witnessedCounter is the highest that a host has presented a receipt of.
 	witnessedCounter base.FlushCounter
+	receiptSigner    *control.ReceiptSigner
 	// portalRequestTime is since when the portal of a serving primary has left a login or a probe unanswered, or zero.
 	portalRequestTime time.Time
 }
 
 func (m *Manager) newLink(id base.UnitID) *link {
 	unit, _, _ := m.getUnit(id)
-	return &link{Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second}}
+	return &link{
+		Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
+		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
+	}
 }
 
 func (l *link) run(ctx context.Context) {

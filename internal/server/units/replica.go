@@ -66,15 +66,13 @@ func (r *replica) run(ctx context.Context) {
 }
 
 func (r *replica) pollStatus(ctx context.Context) {
-	requestTime, witnessed := time.Now(), r.link.getWitnessedCounter()
+	requestTime := time.Now()
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
 		return
 	}
-	if r.recordStatus(status, requestTime); status.IsServing {
-		r.link.discardWitnessedCounter(witnessed)
-	}
+	r.recordStatus(status, requestTime)
 }
 
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.

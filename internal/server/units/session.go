@@ -17,7 +17,7 @@ import (
 
 // logIn opens a session to the primary of unit under one of the servers' initiator names.
 func (c Config) logIn(ctx context.Context, term base.Term, unit metadata.Unit, initiatorName string) (*initiator.Session, error) {
-	login := newLoginConfig(unit, c.newServerInitiator(initiatorName), base.LeaderKey(term))
+	login := c.newLoginConfig(unit, c.newServerInitiator(initiatorName), base.LeaderKey(term))
 	login.Portals, login.Dial = login.Portals[:1], c.Dial
 	login.SilenceTimeout = requestTimeout
 	if len(unit.Replicas) > 1 {
@@ -43,7 +43,7 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 		cancel()
 	}()
 	use(ctx, session)
-	l.raiseFlushCounter(session.FlushCounter())
+	l.raiseFlushCounter(session.FlushReceipt().Counter)
 }
 
 // keepFenceSession takes the unit over and performs its fences.

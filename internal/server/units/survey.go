@@ -128,6 +128,7 @@ func (s *survey) reconcilePrimary(ctx context.Context, unit metadata.Unit) error
 	status, err = client.Reconcile(ctx, control.ReconcileRequest{
 		ProcessID:  status.ProcessID,
 		Identity:   control.Identity{Designator: control.Designator(unit.Designator), MinimumFlushCounter: unit.FlushCounter},
+		ReceiptKey: s.deriveReceiptKey(unit),
 		Admissions: control.Admissions{Initiators: []control.Initiator{s.newServerInitiator(fenceInitiatorName)}},
 		HighestKey: s.highestKey,
 		Mirror:     getAssignment(unit, unit.GetPrimary()),

@@ -128,8 +128,9 @@ type Identity struct {
 
 // ReconcileRequest gives a unit process its complete configuration.
 type ReconcileRequest struct {
-	Stamp    Stamp    `json:"stamp"`
-	Identity Identity `json:"identity"`
+	Stamp      Stamp      `json:"stamp"`
+	Identity   Identity   `json:"identity"`
+	ReceiptKey ReceiptKey `json:"receipt_key"`
 	// ProcessID is that of the Status that the leader judged. Any other process refuses the request.
 	ProcessID uint64 `json:"process_id"`
 	// Admissions replaces the previous admissions. The sessions of an

@@ -141,6 +141,7 @@ func StartUnit(t testing.TB, replicaCount int) *Unit {
 	}
 	u.Record.Epoch = control.Epoch(replicaCount - 1)
 
+	u.Request.ReceiptKey = control.ReceiptKey{1}
 	admissions := &u.Request.Admissions
 	admissions.Initiators = []control.Initiator{{Name: GetInitiatorName(base.LeaderKey(1)), CHAPSecret: CHAPSecret, IsServer: true}}
 	for key := base.Key(1); key <= HostCount; key++ {

@@ -1,0 +1,23 @@
+package units
+
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+func TestOnlyAuthenticReceiptsRaiseTheExpectedCounter(t *testing.T) {
+	m := NewManager(Config{Secret: []byte("secret")}, nil)
+	unit, other := metadata.Unit{UnitSpec: metadata.UnitSpec{Designator: []byte{1}}}, metadata.Unit{UnitSpec: metadata.UnitSpec{Designator: []byte{2}}}
+	l := &link{Manager: m, receiptSigner: m.config.deriveReceiptKey(unit).NewSigner()}
+	m.links.workers = map[base.UnitID]runningWorker[*link]{1: {worker: l}}
+
+	authentic := m.config.deriveReceiptKey(unit).NewSigner().SignCounter(7)
+	m.RecordWitness(1, base.FlushReceipt{Counter: 9, Signature: authentic.Signature})
+	m.RecordWitness(1, m.config.deriveReceiptKey(other).NewSigner().SignCounter(8))
+	m.RecordWitness(1, authentic)
+	if counter := l.getIdentity(unit, true).MinimumFlushCounter; counter != authentic.Counter {
+		t.Errorf("minimum flush counter = %d, expected %d", counter, authentic.Counter)
+	}
+}
