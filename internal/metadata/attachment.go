@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -55,7 +57,7 @@ func (c AttachImage) apply(s *State) (Attachment, error) {
 		return Attachment{}, newBarredError(file)
 	}
 	if !found {
-		if attachment, err = s.createAttachment(c.File, client.Host, c.Owner); err != nil {
+		if attachment, err = s.createAttachment(file, client.Host, c.Owner); err != nil {
 			return Attachment{}, err
 		}
 	}
@@ -83,49 +85,66 @@ func (s *State) findOwnedAttachment(file base.FileID, host, owner string) (Attac
 	return Attachment{}, false
 }
 
-// createAttachment numbers a new attachment. At the limit it evicts the oldest detached one.
-func (s *State) createAttachment(file base.FileID, host, owner string) (Attachment, error) {
-	if existing := s.attachments.Values(file); len(existing) >= MaxAttachmentsPerImage {
-		index := slices.IndexFunc(existing, func(attachment Attachment) bool { return attachment.Client == 0 })
+// ownerDigest is all that remains of an evicted attachment. It keeps the owner barred.
+type ownerDigest uint64
+
+func newOwnerDigest(host, owner string) ownerDigest {
+	sum := sha256.Sum256([]byte(host + "\x00" + owner))
+	return ownerDigest(binary.BigEndian.Uint64(sum[:]))
+}
+
+// createAttachment numbers a new attachment. At the limit it evicts the oldest
+// detached one other than the writer, whose unsynced writes may await a replay.
+func (s *State) createAttachment(file File, host, owner string) (Attachment, error) {
+	if _, isEvicted := s.evictedOwners.Get(file.ID, newOwnerDigest(host, owner)); isEvicted {
+		return Attachment{}, newBarredError(file)
+	}
+	if existing := s.attachments.Values(file.ID); len(existing) >= MaxAttachmentsPerImage {
+		index := slices.IndexFunc(existing, func(other Attachment) bool { return other.Client == 0 && other.ID != file.Image.Writer })
 		if index < 0 {
 			return Attachment{}, fmt.Errorf("%w: %d attachments per image", ErrLimit, MaxAttachmentsPerImage)
 		}
-		s.detach(existing[index], true)
+		s.deleteAttachment(existing[index])
+		s.evictedOwners.Set(file.ID, newOwnerDigest(existing[index].Host, existing[index].Owner), None{})
 	}
 	s.last.Attachment++
-	return Attachment{ID: s.last.Attachment, File: file, Host: host, Owner: owner, AttachTime: s.now}, checkOwnerLength(owner)
+	return Attachment{ID: s.last.Attachment, File: file.ID, Host: host, Owner: owner, AttachTime: s.now}, checkOwnerLength(owner)
 }
 
-// DetachImage ends a client's use of an attachment. It is idempotent.
-type DetachImage struct {
-	Client     base.ClientID
-	File       base.FileID
-	Attachment base.AttachmentID
-	Owner      string // Selects the attachment if Attachment is 0.
-	// Forget deletes the record, because its owner can never reconnect.
-	Forget bool
+// ForgetAttachment deletes the attachment of an Owner that can never reconnect.
+// It is idempotent. It fails while the Owner has the image open, so a delayed
+// duplicate cannot delete a later attachment of the same Owner.
+type ForgetAttachment struct {
+	Client base.ClientID
+	File   base.FileID
+	Owner  string
 }
 
-func (c DetachImage) apply(s *State) (None, error) {
+func (c ForgetAttachment) apply(s *State) (None, error) {
 	client, err := s.GetClient(c.Client)
-	attachment, found := s.attachments.Get(c.File, c.Attachment)
-	if c.Attachment == 0 {
-		attachment, found = s.findOwnedAttachment(c.File, client.Host, c.Owner)
+	if err != nil {
+		return None{}, err
 	}
-	if found && attachment.Host == client.Host && (attachment.Client == c.Client || attachment.Client == 0) {
-		s.detach(attachment, c.Forget)
+	attachment, _ := s.findOwnedAttachment(c.File, client.Host, c.Owner)
+	if attachment.Client != 0 {
+		return None{}, fmt.Errorf("attachment %d is %w by client %d", attachment.ID, ErrInUse, attachment.Client)
 	}
-	return None{}, err
+	s.deleteAttachment(attachment)
+	s.evictedOwners.Delete(c.File, newOwnerDigest(client.Host, c.Owner))
+	return None{}, nil
 }
 
-func (s *State) detach(attachment Attachment, forget bool) {
-	s.attachedClients.Delete(attachment.Client, attachment.ID)
-	if forget || attachment.Owner == "" {
-		s.attachments.Delete(attachment.File, attachment.ID)
-		return
+// detach separates attachment from its client. Its owner, if it has one, can resume it.
+func (s *State) detach(attachment Attachment) {
+	if s.deleteAttachment(attachment); attachment.Owner != "" {
+		attachment.Client = 0
+		s.attachments.Set(attachment.File, attachment.ID, attachment)
 	}
-	attachment.Client = 0
-	s.attachments.Set(attachment.File, attachment.ID, attachment)
+}
+
+func (s *State) deleteAttachment(attachment Attachment) {
+	s.attachedClients.Delete(attachment.Client, attachment.ID)
+	s.attachments.Delete(attachment.File, attachment.ID)
 }
 
 // checkAttachment decides whether the requester's attachment may write the image.

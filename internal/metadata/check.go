@@ -63,12 +63,19 @@ func (c *checker) checkNamespace() {
 }
 
 func (c *checker) checkClients() {
+	clientCounts := map[string]int{}
 	for id, client := range c.clients.All() {
+		clientCounts[client.Host]++
 		if holder, _ := c.clientsByKey.Get(client.Key); client.Key != 0 && holder != id {
 			c.report("key %s of client %d is not live", client.Key, id)
 		}
 		if count := len(c.stateIDs.Keys(id)); count != client.StateIDCount {
 			c.report("client %d counts %d stateids, expected %d", id, client.StateIDCount, count)
+		}
+	}
+	for name, host := range c.hosts.All() {
+		if host.ClientCount != clientCounts[name] {
+			c.report("host %q counts %d clients, expected %d", name, host.ClientCount, clientCounts[name])
 		}
 	}
 	for key := range c.clientsByKey.All() {

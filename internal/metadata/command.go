@@ -49,11 +49,11 @@ var commandTypes = [...]commandType{
 
 	40: describe[GetLayout]().withoutReplay(), 41: describe[CommitLayout](), 42: describe[ReturnLayout](),
 	44: describe[RecallLayout]().withoutReplay(),
-	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite]().withoutReplay(),
+	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite](),
 	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
 
 	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
-	53: describe[DetachImage](), 54: describe[PinImage](), 55: describe[MoveImage](),
+	53: describe[ForgetAttachment](), 54: describe[PinImage](), 55: describe[MoveImage](),
 
 	60: describe[BeginFence](), 61: describe[ConfirmFence](), 62: describe[RenewKey](),
 	63: describe[PutHost](), 64: describe[FenceHost](), 65: describe[RemoveHost](),

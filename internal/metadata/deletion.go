@@ -11,8 +11,9 @@ func (s *State) deleteIfUnreferenced(id base.FileID) {
 	}
 	s.files.Delete(id)
 	for _, attachment := range s.attachments.Values(id) {
-		s.detach(attachment, true)
+		s.deleteAttachment(attachment)
 	}
+	s.evictedOwners.DeleteGroup(id)
 	for _, owner := range s.claims.Keys(id) {
 		s.deleteClaim(id, owner)
 	}

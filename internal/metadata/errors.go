@@ -52,6 +52,9 @@ var (
 	ErrZeroingPending  = errors.New("free space has not been zeroed yet")
 	ErrRelocating      = errors.New("file's extents are being relocated")
 
+	// ErrShrinkRefused rejects a ResizeImage that would discard data without AllowShrink.
+	ErrShrinkRefused = errors.New("shrinking was not allowed")
+
 	// ErrStaleEpoch rejects a mirror change that was decided on an outdated configuration.
 	ErrStaleEpoch = errors.New("mirror state has changed")
 	// ErrUnknownFormat reports an entry or snapshot that this release cannot

@@ -71,14 +71,14 @@ type RemoveHost struct {
 }
 
 func (c RemoveHost) apply(s *State) (None, error) {
-	host, err := s.GetHost(c.Name)
-	if err != nil {
-		return None{}, err
-	}
 	for _, client := range s.ListClients() {
 		if client.Host == c.Name {
 			s.deleteClient(client.ID, "host removed")
 		}
+	}
+	host, err := s.GetHost(c.Name)
+	if err != nil {
+		return None{}, err
 	}
 	host.Removed = true
 	host.SecretGeneration++

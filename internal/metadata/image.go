@@ -63,8 +63,9 @@ func (c CreateImage) apply(s *State) (File, error) {
 // and bars the detached attachments, whose retained writes are then obsolete.
 // It frees a bounded number of extents: repeat it until the result has Size.
 type ResizeImage struct {
-	File base.FileID
-	Size uint64
+	File        base.FileID
+	Size        uint64
+	AllowShrink bool
 }
 
 func (c ResizeImage) apply(s *State) (File, error) {
@@ -78,6 +79,9 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		}
 		if err := s.CheckNotInUse(file); err != nil {
 			return file, err
+		}
+		if !c.AllowShrink {
+			return file, fmt.Errorf("%w: the size is %d bytes, more than %d", ErrShrinkRefused, file.Size, c.Size)
 		}
 		if err := s.checkAvailable(file); err != nil {
 			return file, err

@@ -68,16 +68,18 @@ func TestAttachedImageIsNotShrunkDeletedRenamedOrReplaced(t *testing.T) {
 	attach := AttachImage{Client: client.ID, File: image, Owner: "vm", Open: open}
 	mustApply(f, attach)
 
-	requireError(f, ResizeImage{image, mebibyte}, ErrInUse)
+	requireError(f, ResizeImage{image, mebibyte, true}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
 	requireError(f, Rename{RootID, "other", RootID, "image", false}, ErrInUse)
 	requireError(f, Rename{RootID, "image", RootID, "renamed", false}, ErrInUse)
-	mustApply(f, ResizeImage{image, 16 << 40})
+	requireError(f, ForgetAttachment{client.ID, image, "vm"}, ErrInUse)
+	mustApply(f, ResizeImage{image, 16 << 40, false})
 
 	mustApply(f, CloseFile{client.ID, image, open})
-	mustApply(f, ResizeImage{image, mebibyte})
+	requireError(f, ResizeImage{image, mebibyte, false}, ErrShrinkRefused)
+	mustApply(f, ResizeImage{image, mebibyte, true})
 	requireError(f, attach, ErrOwnershipLost)
-	mustApply(f, DetachImage{Client: client.ID, File: image, Owner: "vm", Forget: true})
+	mustApply(f, ForgetAttachment{client.ID, image, "vm"})
 	requireEqual(f, "attachments", f.ListAttachments(image), nil)
 	mustApply(f, Remove{Directory: RootID, Name: "image"})
 }

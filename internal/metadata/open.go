@@ -239,7 +239,7 @@ func (s *State) deleteOpen(open Open) {
 	attachment, isAttached := s.attachments.Get(open.File, open.Attachment)
 	sharesAttachment := func(other Open) bool { return other.Attachment == open.Attachment && other.Client == open.Client }
 	if isAttached && attachment.Client == open.Client && !slices.ContainsFunc(s.opens.Values(open.File), sharesAttachment) {
-		s.detach(attachment, false)
+		s.detach(attachment)
 	}
 	s.deleteIfUnreferenced(open.File)
 }

@@ -148,7 +148,8 @@ func (f *scaleFixture) moveImage(index int, destination Client) {
 	request := newWriteLayout(f.writers[index], image, 0, 1)
 	request.Range, request.MaxExtents = base.WholeFile(), 1024
 	mustApply(f.fixture, request)
-	mustApply(f.fixture, DetachImage{Client: source.Client, File: image, Attachment: source.Attachment, Forget: true})
+	f.deleteAttachment(Attachment{ID: source.Attachment, File: image, Client: source.Client})
+	f.undo.Commit()
 }
 
 func (f *scaleFixture) benchmarkFence(b *testing.B) {

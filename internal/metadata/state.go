@@ -53,6 +53,7 @@ type State struct {
 	deletedFiles    table.Map[base.FileID, File] // Unreachable, but not yet reclaimed.
 	attachments     table.Grouped[base.FileID, base.AttachmentID, Attachment]
 	attachedClients table.Grouped[base.ClientID, base.AttachmentID, base.FileID]
+	evictedOwners   table.Grouped[base.FileID, ownerDigest, None]
 
 	committed   extentMap
 	provisional extentMap                                       // Each lies inside the Write ranges of one layout.
@@ -92,6 +93,7 @@ func (s *State) listTables() []table.Table {
 		&s.zeroed.runs, &s.zeroed.runsBySize, &s.zeroed.totals, &s.dirty.runs, &s.dirty.runsBySize, &s.dirty.totals,
 		&s.units, &s.hosts, &s.clients, &s.clientOwners, &s.sessions, &s.slots, &s.stateIDs, &s.opens, &s.locks,
 		&s.layouts, &s.layoutsByKey, &s.claims, &s.claimsByOwner, &s.clientsByKey, &s.fences, &s.events,
+		&s.evictedOwners,
 	}
 }
 

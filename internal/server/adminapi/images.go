@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -96,12 +95,12 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 		return err
 	}
 	return l.retryWhileInUse(file.ID, func() error {
-		if request.SizeBytes < file.Size && !request.AllowShrink {
-			return cmp.Or(l.checkNotInUse(request.Name), fmt.Errorf("image %q has %v, more than %v; pass --allow-shrink to discard its end",
-				request.Name, config.Size(file.Size), config.Size(request.SizeBytes)))
-		}
+		command := metadata.ResizeImage{File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink}
 		for { // One command frees a bounded number of extents.
-			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, metadata.ResizeImage{File: file.ID, Size: request.SizeBytes})
+			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)
+			if errors.Is(err, metadata.ErrShrinkRefused) {
+				return fmt.Errorf("image %q has more than %v; pass --allow-shrink to discard its end", request.Name, config.Size(request.SizeBytes))
+			}
 			if err != nil || resized.Size == request.SizeBytes {
 				return err
 			}

@@ -196,9 +196,7 @@ func (s *service) CompanionV1AttachImage(_ context.Context, arguments *companion
 
 func (s *service) CompanionV1DetachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
-		_, err := metastore.Propose(c.Leader, metadata.DetachImage{
-			Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner), Forget: true,
-		})
+		_, err := metastore.Propose(c.Leader, metadata.ForgetAttachment{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner)})
 		return err
 	})
 }

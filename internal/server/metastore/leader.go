@@ -129,7 +129,7 @@ func isClusterChange(command any) bool {
 		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
-		metadata.CreateImage, metadata.AttachImage, metadata.DetachImage, metadata.RecordFlushCounters:
+		metadata.CreateImage, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters:
 		return false
 	default:
 		return true
