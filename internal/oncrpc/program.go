@@ -16,6 +16,9 @@ const (
 	minRequestCost     = requestBudgetSize / MaxConcurrentCalls
 )
 
+// GetRequestCost returns how much of the receiver's budget a call of recordSize bytes takes while it runs.
+func GetRequestCost(recordSize int) int64 { return int64(max(recordSize, minRequestCost)) }
+
 // At most maxLargeReplies calls of a connection hold results above minRequestCost bytes.
 const maxLargeReplies = 64
 
@@ -64,7 +67,7 @@ func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error
 	if err := decoder.Err(); err != nil {
 		return err
 	}
-	cost := int64(max(recordSize, minRequestCost))
+	cost := GetRequestCost(recordSize)
 	if err := c.requestBudget.Acquire(c.lifetime, cost); err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type compound struct {
 	xdr.Encoder
 	// isCached asks the server to keep the reply, for a request that must not run twice.
 	isCached bool
+	// mayWait means that the server can queue the request behind a recall, a fence or a unit.
+	mayWait bool
 }
 
 // newCompound returns a compound whose first operation is opcode.
@@ -65,6 +67,10 @@ func (c *compound) addOperation(opcode nfsv4.NfsOpnum4) {
 	count := c.Encoder[operationCountOffset:]
 	binary.BigEndian.PutUint32(count, binary.BigEndian.Uint32(count)+1)
 	c.PutUint32(uint32(opcode))
+	switch opcode {
+	case nfsv4.OP_LAYOUTGET, nfsv4.OP_GETDEVICEINFO, nfsv4.OP_READ, nfsv4.OP_WRITE, nfsv4.OP_SETATTR, nfsv4.OP_ALLOCATE, nfsv4.OP_DEALLOCATE:
+		c.mayWait = true
+	}
 }
 
 func (c *compound) putRange(fileRange base.FileRange) {

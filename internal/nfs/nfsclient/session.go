@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	foreSlotCount     = 128
 	backSlotCount     = 64
 	maxOperationCount = 64
 	maxCachedSize     = 2 << 10
@@ -41,13 +40,10 @@ type Session struct {
 	connection        *Connection
 	id                []byte
 	maxOperationCount int
-	freeSlots         chan slot
+	slots             *slotTable
 	boundTransport    atomic.Pointer[oncrpc.Conn]
 	isExpired         atomic.Bool
 }
-
-// slot is a slot id and the sequence id of its next request (RFC 8881 §2.10.6.1).
-type slot struct{ id, sequence uint32 }
 
 // GetSession returns the current session. If there is none or it has expired,
 // GetSession starts a new incarnation of the client owner, whereupon the server
@@ -106,10 +102,7 @@ func (s *Session) create(ctx context.Context, sequence uint32) error {
 	s.id = reply.Fixed(nfsv4.NFS4_SESSIONID_SIZE)
 	reply.Fixed(6 * 4) // Sequence, flags, and the fore channel's four sizes.
 	s.maxOperationCount = int(reply.Uint32())
-	s.freeSlots = make(chan slot, min(reply.Uint32(), foreSlotCount))
-	for id := range uint32(cap(s.freeSlots)) {
-		s.freeSlots <- slot{id, 1}
-	}
+	s.slots = newSlotTable(min(reply.Uint32(), foreSlotCount))
 	return reply.Err()
 }
 
@@ -168,12 +161,11 @@ func (s *Session) Destroy(ctx context.Context) error {
 // execute runs a session compound. The results start after those of SEQUENCE
 // and of the second operation, which must have no body.
 func (s *Session) execute(ctx context.Context, request *compound) (results, error) {
-	select {
-	case slot := <-s.freeSlots:
-		return s.executeOnSlot(ctx, slot, request)
-	case <-ctx.Done():
-		return results{}, context.Cause(ctx)
+	slot, err := s.slots.acquire(ctx, request)
+	if err != nil {
+		return results{}, err
 	}
+	return s.executeOnSlot(ctx, slot, request)
 }
 
 func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compound) (results, error) {
@@ -198,7 +190,7 @@ func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compoun
 			s.expire()
 			err = fmt.Errorf("%w: %w", ErrSessionExpired, err)
 		}
-		s.freeSlots <- slot
+		s.slots.release(slot)
 		return reply, err
 	}
 }
@@ -209,12 +201,16 @@ func (s *Session) fillSequence(slot slot, request *compound) {
 	arguments.PutFixed(s.id)
 	arguments.PutUint32(slot.sequence)
 	arguments.PutUint32(slot.id)
-	arguments.PutUint32(uint32(cap(s.freeSlots) - 1))
+	arguments.PutUint32(s.slots.count - 1)
 	arguments.PutBool(request.isCached)
 }
 
 // clone copies a request that a failed transport may still be reading.
-func (c *compound) clone() *compound { return &compound{slices.Clone(c.Encoder), c.isCached} }
+func (c *compound) clone() *compound {
+	copied := *c
+	copied.Encoder = slices.Clone(c.Encoder)
+	return &copied
+}
 
 // HasStatus reports whether err is one of the given NFS statuses.
 func HasStatus(err error, statuses ...nfsv4.Nfsstat4) bool {
