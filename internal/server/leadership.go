@@ -85,7 +85,12 @@ func (s *server) resign() {
 }
 
 // GetCoordinator returns nil unless this server leads.
-func (s *server) GetCoordinator() *coordinator.Coordinator { return s.coordinator.Load() }
+func (s *server) GetCoordinator() *coordinator.Coordinator {
+	if c := s.coordinator.Load(); c != nil && c.Context().Err() == nil {
+		return c
+	}
+	return nil
+}
 
 // GetRaftStatus returns this server's view of the leader and the members.
 func (s *server) GetRaftStatus() replication.Status { return s.raft.Status() }

@@ -29,7 +29,7 @@
 // Neither takes anything from another host. An attachment is identified by host,
 // file and owner, and lasts until DETACH_IMAGE, across fences and client ids.
 // DETACH_IMAGE forgets that an attachment is barred, so it is sent only when the
-// owner cannot return.
+// owner cannot return. It is refused before CLOSE.
 //
 // # First write
 //
@@ -104,7 +104,8 @@
 // old connection until it finds a different leader. It then sends
 // BIND_CONN_TO_SESSION for both channels and retransmits its unanswered requests
 // with their slots and sequence ids. Keys, layouts and iSCSI sessions stay valid,
-// and direct I/O continues throughout.
+// and direct I/O continues throughout. A server closes every connection when its
+// term ends, so this also follows its own re-election.
 package companion
 
 import "time"

@@ -76,6 +76,13 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	}
 	a := c.newAccess(requester, accessModify, "mediated write", id, span)
 	a.attempt = func() error {
+		var isApplied bool
+		// Writing again for a repeated request could destroy what was written since.
+		if c.View(func(state *metadata.State) {
+			_, isApplied = metadata.FindResult(state, a.Request, metadata.FinishWrite{})
+		}); isApplied {
+			return nil
+		}
 		extents := make([]extentio.Map, len(segments))
 		for index, segment := range segments {
 			var err error
@@ -159,11 +166,16 @@ func executeDurably(ctx context.Context, sessions extentio.Sessions, list *exten
 	return sessions.Execute(ctx, list.Commands())
 }
 
-// finishWrite records a write that ended at end. Only stock clients validate a
-// cache by the change attribute, so without them an overwrite needs no log entry.
+// finishWrite records a write that ended at end. An overwrite needs a log entry
+// only for stock clients: they validate a cache by the change attribute, and
+// their delayed requests can reach a later term through a follower.
 func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
-	file, err := c.getFile(a.file)
-	if err == nil && (uint64(end) > file.Size || c.Units.HasStockHosts()) {
+	needsEntry, err := Query(c, func(state *metadata.State) (bool, error) {
+		client, _ := state.GetClient(a.Client)
+		file, err := state.GetFile(a.file)
+		return uint64(end) > file.Size || client.Stock || c.Units.HasStockHosts(), err
+	})
+	if err == nil && needsEntry {
 		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end)})
 	}
 	return err

@@ -97,6 +97,17 @@ func TestRepeatedDeallocationIsAppliedOnce(t *testing.T) {
 	f.requireContents(file, 0, newBlock(1))
 }
 
+func TestDelayedCopyOfAStockWriteIsNotWrittenAgain(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, writer := f.createFile("file"), f.addStockHost("writer")
+	requester := Requester{writer.Requester, metadata.RequestID{Session: writer.session, Sequence: 1}}
+	f.check(f.WriteFile(t.Context(), requester, file, []Segment{{0, newBlock(1)}}))
+	f.check(writer.writeMediated(file, Segment{0, newBlock(2)}))
+	f.failOver()
+	f.check(f.WriteFile(t.Context(), requester, file, []Segment{{0, newBlock(1)}}))
+	f.requireContents(file, 0, newBlock(2))
+}
+
 func TestFullPoolRecoversAfterDeletionAndShowsOnlyZeros(t *testing.T) {
 	f := newDefaultFixture(t)
 	first, second, writer := f.createFile("first"), f.createFile("second"), f.addHost("writer")

@@ -16,7 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 )
 
-// callbackTimeout ends a callback on a silent connection, so that the next attempt can use a newer one.
+// callbackTimeout ends a callback on a silent connection, so that the next attempt can use another.
 const callbackTimeout = time.Second
 
 var errNoBackChannel = errors.New("client has no usable back channel")
@@ -31,8 +31,8 @@ type backChannel struct {
 	target atomic.Pointer[callbackTarget]
 
 	mutex sync.Mutex
-	// conns is in order of binding. The last need not be the live one, because a
-	// request from a connection that the client has abandoned can run late.
+	// conns is in ascending order of preference. The one bound last need not be
+	// live, because a request from a connection that the client has abandoned can run late.
 	conns []*oncrpc.Conn
 }
 
@@ -63,7 +63,16 @@ func (b *backChannel) bind(conn *oncrpc.Conn) {
 	b.conns = append(slices.DeleteFunc(b.conns, func(bound *oncrpc.Conn) bool { return bound == conn || bound.Err() != nil }), conn)
 }
 
-// findConnection returns the open connection that was bound last, or nil.
+// demote gives the next callback to another connection than conn, if there is one.
+func (b *backChannel) demote(conn *oncrpc.Conn) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if index := slices.Index(b.conns, conn); index > 0 {
+		b.conns = slices.Insert(slices.Delete(b.conns, index, index+1), 0, conn)
+	}
+}
+
+// findConnection returns the preferred open connection, or nil.
 func (b *backChannel) findConnection() *oncrpc.Conn {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -123,6 +132,9 @@ func (b *backChannel) send(ctx context.Context, callbacks ...nfsv4.NfsCbArgop4) 
 	defer cancel()
 	reply, err := conn.CallAs(ctx, target.Credential, procedure, arguments)
 	if err != nil {
+		if errors.Is(err, context.DeadlineExceeded) {
+			b.demote(conn)
+		}
 		return 0, 0, err
 	}
 	decoder := xdr.NewDecoder(reply)

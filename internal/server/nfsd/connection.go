@@ -15,16 +15,20 @@ import (
 
 func (s *Server) handleConnection(ctx context.Context, transport net.Conn) {
 	defer transport.Close()
+	scope := s.scope.Load()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(scope.lifetime, cancel)()
 	defer context.AfterFunc(ctx, func() { transport.Close() })()
 	// A load balancer's health check connects and closes.
-	if err := s.serveConnection(ctx, transport); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
+	if err := s.serveConnection(ctx, scope, transport); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		s.refusalCount.Inc()
 		s.warn("NFS connection refused", "address", transport.RemoteAddr().String(), "error", err)
 	}
 }
 
 // serveConnection returns an error if it refuses the connection, and nil when an admitted one ends.
-func (s *Server) serveConnection(ctx context.Context, transport net.Conn) error {
+func (s *Server) serveConnection(ctx context.Context, scope *termScope, transport net.Conn) error {
 	stream, peer, err := s.identifyPeer(ctx, transport)
 	if err != nil {
 		return err
@@ -39,20 +43,20 @@ func (s *Server) serveConnection(ctx context.Context, transport net.Conn) error 
 	if !peer.hasCertificate() && !peer.isRelayed && s.relayIfFollowing(ctx, stream) {
 		return nil
 	}
-	err = oncrpc.NewConn(stream, s.newPrograms(peer)...).Wait()
+	err = oncrpc.NewConn(stream, s.newPrograms(scope, peer)...).Wait()
 	s.config.Logger.Debug("NFS connection ended", "host", peer.Host, "error", err)
 	return nil
 }
 
 // newPrograms returns the RPC programs of one connection.
-func (s *Server) newPrograms(peer Peer) []oncrpc.Program {
+func (s *Server) newPrograms(scope *termScope, peer Peer) []oncrpc.Program {
 	var isNative atomic.Bool
 	programs := []oncrpc.Program{{
 		Number: nfs.ProgramNumber, Version: nfs.ProgramVersion,
 		Handle: func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
 			sender := peer
 			sender.isNative = isNative.Load()
-			return s.handleCall(ctx, sender, request)
+			return s.handleCall(ctx, scope, sender, request)
 		},
 	}}
 	if !peer.hasCertificate() {
@@ -70,12 +74,12 @@ func (s *Server) newPrograms(peer Peer) []oncrpc.Program {
 
 // handleCall runs a COMPOUND. If this server cannot answer it as the leader, it
 // closes the connection, which makes the client retransmit.
-func (s *Server) handleCall(ctx context.Context, peer Peer, request *oncrpc.Request) (reply []byte, err error) {
+func (s *Server) handleCall(ctx context.Context, scope *termScope, peer Peer, request *oncrpc.Request) (reply []byte, err error) {
 	if request.Procedure != nfs.CompoundProcedure {
 		return nil, oncrpc.ErrProcedureUnavailable
 	}
 	err = coordinator.ErrTermEnded
-	if t := s.waitForTerm(ctx); t != nil {
+	if t := s.waitForTerm(ctx, scope); t != nil {
 		reply, err = t.runCompound(peer, request)
 	}
 	if errors.Is(err, coordinator.ErrTermEnded) {

@@ -48,7 +48,7 @@ func FuzzCompound(f *testing.F) {
 			arguments.PutUint32(2)
 			arguments.PutUint32(uint32(count))
 			peer := Peer{Host: "host0", Role: pki.RoleHost, isNative: isNative}
-			results, err := server.currentTerm.Load().runCompound(peer, &oncrpc.Request{Conn: client.conn, Arguments: append(arguments, encoded...)})
+			results, err := server.getTerm().runCompound(peer, &oncrpc.Request{Conn: client.conn, Arguments: append(arguments, encoded...)})
 			if !errors.Is(err, xdr.ErrMalformed) {
 				require.NoError(t, err)
 				reply, err = decodeReply(results)

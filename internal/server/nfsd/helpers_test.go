@@ -44,6 +44,9 @@ func (l *localLog) ReadIndex(context.Context) error {
 }
 
 func (l *localLog) Propose(ctx context.Context, command []byte) (any, error) {
+	if err := l.ctx.Err(); err != nil {
+		return nil, err
+	}
 	return l.store.Apply(command), l.ReadIndex(ctx)
 }
 
@@ -69,7 +72,7 @@ func newTestServer(t testing.TB) *testServer {
 			return oncrpc.Program{Number: 1, Version: 1, Handle: func(context.Context, *oncrpc.Request) ([]byte, error) { return nil, nil }}
 		},
 	})}
-	s.beginTerm()
+	s.failOver()
 	return s
 }
 
@@ -87,14 +90,18 @@ func startTestServer(t *testing.T) *testServer {
 	return s
 }
 
-// beginTerm discards everything that a failover would.
-func (s *testServer) beginTerm() {
+// failOver ends the current term and begins the next.
+func (s *testServer) failOver() {
+	if s.log != nil {
+		s.log.endTerm()
+		s.endTerm()
+	}
 	s.log = &localLog{store: s.config.Store, term: s.config.Store.Clone().Term() + 1}
 	s.log.ctx, s.log.endTerm = context.WithCancel(s.t.Context())
 	settings := coordinator.Config{LeaseTime: time.Hour, MaxWait: time.Millisecond, Recaller: s, Logger: s.config.Logger, Metrics: coordinator.NewMetrics(nil)}
 	leader, err := coordinator.Begin(settings, metastore.NewLeader(s.config.Store, s.log), 0)
 	require.NoError(s.t, err)
-	s.currentTerm.Store(s.newTerm(leader))
+	s.beginTerm(leader)
 }
 
 // testClient is an NFS client that sends exactly the operations that a test gives it.

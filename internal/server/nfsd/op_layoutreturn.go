@@ -88,9 +88,6 @@ func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.
 	if result.IsPresent {
 		c.returnStateID(result.StateID)
 	}
-	if c.client.Stock {
-		return err // A deferred return may log nothing.
-	}
 	return err
 }
 

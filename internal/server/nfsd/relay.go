@@ -27,12 +27,12 @@ const (
 	electionTimeout = 10 * time.Second
 )
 
-// waitForTerm returns this server's term, or nil if another server leads or none is elected in time.
-func (s *Server) waitForTerm(ctx context.Context) *term {
-	if s.currentTerm.Load() == nil {
+// waitForTerm returns the term of scope, or nil if another server leads or none is elected in time.
+func (s *Server) waitForTerm(ctx context.Context, scope *termScope) *term {
+	if scope.term.Load() == nil {
 		s.waitForRoute(ctx, func(string) bool { return true })
 	}
-	return s.currentTerm.Load()
+	return scope.term.Load()
 }
 
 // waitForRoute returns once this server leads, tryLeader accepts the address of
@@ -42,7 +42,7 @@ func (s *Server) waitForRoute(ctx context.Context, tryLeader func(address string
 	defer cancel()
 	pollUntil(ctx.Done(), routePollInterval, func() bool {
 		address := s.config.GetLeaderAddress()
-		return s.currentTerm.Load() != nil || address != "" && tryLeader(address)
+		return s.getTerm() != nil || address != "" && tryLeader(address)
 	})
 }
 

@@ -46,8 +46,8 @@ type Config struct {
 
 // Server serves NFS while its node leads, and relays stock clients to the leader otherwise.
 type Server struct {
-	config      Config
-	currentTerm atomic.Pointer[term] // nil unless this server leads.
+	config Config
+	scope  atomic.Pointer[termScope]
 
 	handshakes  *quota // Connections that are not yet identified, by source address.
 	connections *quota // By host.
@@ -61,7 +61,7 @@ type Server struct {
 // New returns a server that does not lead.
 func New(config Config) *Server {
 	metrics := promauto.With(config.Registerer)
-	return &Server{
+	s := &Server{
 		config:      config,
 		handshakes:  newQuota(maxHandshakes, maxHandshakesPerAddress),
 		connections: newQuota(maxConnections, maxConnectionsPerHost),
@@ -76,6 +76,8 @@ func New(config Config) *Server {
 			Name: "fencefs_nfs_refused_connections_total", Help: "NFS connections refused for their identity or a limit.",
 		}),
 	}
+	s.scope.Store(newTermScope())
+	return s
 }
 
 // Serve accepts connections until ctx ends. It then closes listener, and returns once every connection has ended.
@@ -103,9 +105,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // Lead runs NFS requests on leader, and returns when its term ends.
 func (s *Server) Lead(leader *coordinator.Coordinator) {
-	t := s.newTerm(leader)
-	s.currentTerm.Store(t)
-	defer s.currentTerm.CompareAndSwap(t, nil)
+	t := s.beginTerm(leader)
+	defer s.endTerm()
 	pollUntil(leader.Context().Done(), leader.LeaseTime(), func() bool {
 		t.unloadDeletedSessions()
 		return false
@@ -114,7 +115,7 @@ func (s *Server) Lead(leader *coordinator.Coordinator) {
 
 // RecallLayout implements coordinator.Recaller.
 func (s *Server) RecallLayout(ctx context.Context, recall coordinator.Recall) error {
-	t := s.currentTerm.Load()
+	t := s.getTerm()
 	if t == nil {
 		return coordinator.ErrTermEnded
 	}

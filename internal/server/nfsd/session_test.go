@@ -43,12 +43,22 @@ func TestRequestWithUnknownOutcomeIsAppliedOnce(t *testing.T) {
 		if reply, err := c.trySend(request...); !errors.Is(err, oncrpc.ErrClosed) {
 			t.Fatalf("%T at a deposed leader: status %d, error %v; expected a closed connection", operation, reply.Status, err)
 		}
-		server.beginTerm()
+		server.failOver()
 		c.attach(dialFrom(t, "127.0.0.1", server.address))
 		c.send(nfsv4.NFS4ERR_SEQ_MISORDERED, earlier...)
 		sequence := c.send(nfsv4.NFS4_OK, request...).Resarray[0].(*nfsv4.NfsResop4_OP_SEQUENCE).Opsequence.(*nfsv4.Sequence4res_NFS4_OK)
 		expectEqual(t, "status flags", sequence.SrResok4.SrStatusFlags, nfsv4.SEQ4_STATUS_BACKCHANNEL_FAULT)
 	}
+}
+
+func TestConnectionDoesNotOutliveItsTerm(t *testing.T) {
+	server := startTestServer(t)
+	c := mount(t, server.address)
+	server.failOver()
+	if reply, err := c.trySend(c.newRequest(newCreateDirectory("late"))...); !errors.Is(err, oncrpc.ErrClosed) {
+		t.Fatalf("request on a connection of the previous term: status %d, error %v; expected a closed connection", reply.Status, err)
+	}
+	mount(t, server.address).expect(nfsv4.NFS4ERR_NOENT, newLookup("late"))
 }
 
 func TestSessionLimitsAreEnforced(t *testing.T) {
@@ -148,7 +158,7 @@ func TestCertificateAloneDoesNotMakeANativeClient(t *testing.T) {
 		}
 	}
 
-	_, err := coordinator.Propose(server.currentTerm.Load().coordinator, metadata.RequestID{}, metadata.RemoveHost{Name: "host0"})
+	_, err := coordinator.Propose(server.getTerm().coordinator, metadata.RequestID{}, metadata.RemoveHost{Name: "host0"})
 	require.NoError(t, err)
 	c.expect(nfsv4.NFS4ERR_BADSESSION)
 	c.send(nfsv4.NFS4ERR_ACCESS, newExchangeID("again", 0))

@@ -5,10 +5,28 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
+
+// termScope limits connections to one term of this server: the current one, or
+// on a follower the next. Its end closes them, for two reasons. Sequence numbers
+// are not logged for every request, so a later term could not recognize a delayed
+// WRITE that its client has long since repeated elsewhere (safety rule 6). And
+// a client binds its back channel only when it connects.
+type termScope struct {
+	lifetime context.Context
+	cancel   context.CancelFunc
+	term     atomic.Pointer[term] // nil until the term begins.
+}
+
+func newTermScope() *termScope {
+	scope := &termScope{}
+	scope.lifetime, scope.cancel = context.WithCancel(context.Background())
+	return scope
+}
 
 // term is the NFS server's state during one term of leadership.
 type term struct {
@@ -19,9 +37,16 @@ type term struct {
 	sessionsByID map[metadata.SessionID]*session // The sessions used in this term.
 }
 
-func (s *Server) newTerm(leader *coordinator.Coordinator) *term {
-	return &term{Server: s, coordinator: leader, sessionsByID: map[metadata.SessionID]*session{}}
+func (s *Server) beginTerm(leader *coordinator.Coordinator) *term {
+	t := &term{Server: s, coordinator: leader, sessionsByID: map[metadata.SessionID]*session{}}
+	s.scope.Load().term.Store(t)
+	return t
 }
+
+func (s *Server) endTerm() { s.scope.Swap(newTermScope()).cancel() }
+
+// getTerm returns nil unless this server leads.
+func (s *Server) getTerm() *term { return s.scope.Load().term.Load() }
 
 // view runs inspect on the leader's state. inspect must not block.
 func (t *term) view(inspect func(*metadata.State) error) (err error) {
