@@ -92,7 +92,8 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 	s.advanceFence(fence)
 }
 
-// ConfirmFence records that Unit, read back after a preempt, has none of Keys.
+// ConfirmFence records that Unit, read back after a preempt, has none of Keys,
+// or that it is out of service and they have no layout, so that its takeover removes them.
 type ConfirmFence struct {
 	Unit base.UnitID
 	Keys []base.Key

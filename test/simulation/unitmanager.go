@@ -48,6 +48,11 @@ func startUnitManager(l *leader, u *unit) *unitManager {
 }
 
 func (m *unitManager) runRound(driver *fence.Driver) error {
+	if deferral, found := fence.PlanDeferral(m.leader.state, m.unit.id); found {
+		if err := m.Propose(context.Background(), deferral); err != nil {
+			return err
+		}
+	}
 	if m.unit.kind != thirdPartyUnit {
 		if err := m.reconcile(); err != nil {
 			return err
@@ -150,6 +155,11 @@ func (m *unitManager) PreemptAndAbort(_ context.Context, victim base.Key) error 
 
 func (m *unitManager) ReadKeys(context.Context) ([]base.Key, error) {
 	return m.initiator.readKeys(m.task)
+}
+
+func (m *unitManager) Flush(context.Context) error {
+	_, err := loginAndExecute(m.initiator, m.task, func(c command) (struct{}, error) { return struct{}{}, c.flush() })
+	return err
 }
 
 func (m *unitManager) ReadIndex(context.Context) error { return m.leader.readIndex(m.task) }

@@ -89,6 +89,21 @@ func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
 	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
 }
 
+func TestFencesDoNotAccumulateOnASilentUnit(t *testing.T) {
+	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.Units.SuspendTimeout = shortTimeout })
+	file, departed := f.createFile("file"), f.addHost("departed")
+	writeDirect := departed.register(base.Extent{Unit: f.getHomeUnit(file).ID})
+	node := f.getPrimaryNode(file)
+	f.check(node.Pause())
+	f.waitForUnitStatus(f.getHomeUnit(file).ID, metadata.UnitOutOfService)
+	f.check(f.FenceHost(t.Context(), departed.name, "test"))
+	f.waitUntil("no fence is pending", func(state *metadata.State) bool { return len(state.ListFences()) == 0 })
+
+	f.check(node.Resume())
+	f.waitForUnitStatus(f.getHomeUnit(file).ID, metadata.UnitInService)
+	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
+}
+
 func TestOldOrEmptyUnitIsQuarantined(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {

@@ -33,6 +33,8 @@ type Device interface {
 	Reserve(ctx context.Context) error
 	PreemptAndAbort(ctx context.Context, victim base.Key) error
 	ReadKeys(ctx context.Context) ([]base.Key, error)
+	// Flush is SYNCHRONIZE CACHE.
+	Flush(ctx context.Context) error
 }
 
 // Log is the Raft log as the leader of one term sees it.
@@ -75,6 +77,9 @@ type Task struct {
 	// Keys are host keys whose fence is pending on the unit.
 	Keys []base.Key
 
+	// needsFlush is set for a third-party unit, whose preempt leaves the victim's writes in
+	// a volatile cache. Nobody replays them, so the next owner could read one that then disappears.
+	needsFlush bool
 	// A takeover also removes every host key up to highestKey that is not in the sorted liveKeys.
 	highestKey base.Key
 	liveKeys   []base.Key
@@ -105,18 +110,34 @@ func (d *Driver) Plan(state *metadata.State) (Task, bool) {
 			idleKeys = append(idleKeys, pending.Key)
 		}
 	}
+	task := Task{IsTakeover: !state.IsUnitReady(unit), Keys: blockingKeys, needsFlush: unit.ThirdParty}
 	switch {
-	case !state.IsUnitReady(unit):
-		task := Task{IsTakeover: true, Keys: append(blockingKeys, idleKeys...), highestKey: state.HighestKey()}
+	case task.IsTakeover:
+		task.Keys, task.highestKey = append(blockingKeys, idleKeys...), state.HighestKey()
 		for _, holder := range state.ListKeyHolders() {
 			task.liveKeys = append(task.liveKeys, holder.Key)
 		}
-		return task, true
-	case len(blockingKeys) > 0:
-		return Task{Keys: blockingKeys}, true
-	default:
-		return Task{Keys: idleKeys[:min(len(idleKeys), maxIdleKeysPerTask)]}, len(idleKeys) > 0
+	case len(blockingKeys) == 0:
+		task.Keys = idleKeys[:min(len(idleKeys), maxIdleKeysPerTask)]
 	}
+	return task, task.IsTakeover || len(task.Keys) > 0
+}
+
+// PlanDeferral returns a command that leaves to the next takeover the fences that are
+// pending on a unit out of service and block no file. Otherwise they would accumulate
+// for as long as the unit is away. A takeover removes every key that was dead when it
+// was planned, so the caller must not have a Task of the unit in progress.
+func PlanDeferral(state *metadata.State, id base.UnitID) (command metadata.ConfirmFence, found bool) {
+	if unit, err := state.GetUnit(id); err != nil || unit.Status == metadata.UnitInService {
+		return command, false
+	}
+	command.Unit = id
+	for _, pending := range state.ListFences() {
+		if slices.Contains(pending.PendingUnits, id) && len(state.ListKeyLayouts(pending.Key)) == 0 {
+			command.Keys = append(command.Keys, pending.Key)
+		}
+	}
+	return command, len(command.Keys) > 0
 }
 
 // Execute performs task on the unit, verifies it by reading the keys back, and
@@ -130,6 +151,11 @@ func (d *Driver) Execute(ctx context.Context, task Task) error {
 	// A key is named even if it is not registered, which makes a cluster unit ban it.
 	if err := d.preemptKeys(ctx, task.Keys); err != nil {
 		return fmt.Errorf("fence on unit %d: %w", d.unit, err)
+	}
+	if task.needsFlush {
+		if err := d.device.Flush(ctx); err != nil {
+			return fmt.Errorf("flush unit %d: %w", d.unit, err)
+		}
 	}
 	if task.IsTakeover {
 		return d.log.Propose(ctx, metadata.ActivateUnit{Unit: d.unit, FencedKeys: task.Keys})

@@ -26,13 +26,15 @@ type fakeCluster struct {
 	driver       *Driver
 	// The call that brings callsUntilFailure to zero takes effect, but returns errReplyLost.
 	callsUntilFailure int
+	// hasUnflushedWrites is set by each preempt, whose victim may have written until then.
+	hasUnflushedWrites bool
 }
 
 // newFakeCluster returns a cluster whose previous leader began to fence fencedKey.
 func newFakeCluster(t *testing.T) *fakeCluster {
 	c := &fakeCluster{state: metadata.NewState()}
 	c.driver = NewDriver(testTerm, 1, c, c)
-	mustApply(t, c, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit", Size: 1 << 20}, Replicas: []metadata.Replica{{}}})
+	mustApply(t, c, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit", Size: 1 << 20, ThirdParty: true}, Replicas: []metadata.Replica{{}}})
 	for _, host := range []string{"fenced", "live"} {
 		client := mustApply(t, c, metadata.ExchangeID{ClientIdentity: metadata.ClientIdentity{Host: host}})
 		mustApply(t, c, metadata.CreateSession{Client: client.ID, Host: host, Sequence: 1, SlotCount: 1})
@@ -79,7 +81,13 @@ func (c *fakeCluster) Register(context.Context) error { return c.registerKey(c.d
 func (c *fakeCluster) Reserve(context.Context) error { return c.send(c.driver.key, scsi.Reserve, 0) }
 
 func (c *fakeCluster) PreemptAndAbort(_ context.Context, victim base.Key) error {
+	c.hasUnflushedWrites = true
 	return c.send(c.driver.key, scsi.PreemptAndAbort, victim)
+}
+
+func (c *fakeCluster) Flush(context.Context) error {
+	c.hasUnflushedWrites = false
+	return c.finishCall(nil)
 }
 
 func (c *fakeCluster) ReadKeys(context.Context) ([]base.Key, error) {
@@ -108,6 +116,9 @@ func TestTakeoverSurvivesLossOfAnyReply(t *testing.T) {
 		if c.reservations.Type == 0 {
 			t.Fatalf("the unit is unreserved after call %d", callCount)
 		}
+		if _, isPending := c.state.FindFence(fencedKey); !isPending && c.hasUnflushedWrites {
+			t.Fatalf("the fence was confirmed before a flush, after call %d", callCount)
+		}
 		if err := c.runNextTask(t.Context()); err != nil {
 			t.Fatalf("retry after call %d: %v", callCount, err)
 		}
@@ -132,5 +143,20 @@ func TestDeposedLeaderNeitherConfirmsFenceNorRegistersAgain(t *testing.T) {
 	}
 	if _, isPending := c.state.FindFence(liveKey); !isPending || c.reservations.HasKey(c.driver.key) {
 		t.Errorf("fence pending: %t, registered keys: %v", isPending, c.reservations.ListKeys())
+	}
+}
+
+func TestTakeoverRemovesKeysOfDeferredFences(t *testing.T) {
+	c := newFakeCluster(t)
+	command, _ := PlanDeferral(c.state, 1)
+	if mustApply(t, c, command); len(c.state.ListFences()) > 0 {
+		t.Fatalf("fences %+v are pending on a unit that is out of service", c.state.ListFences())
+	}
+	if err := c.runNextTask(t.Context()); err != nil || c.reservations.HasKey(fencedKey) {
+		t.Errorf("the takeover returned %v and left keys %v", err, c.reservations.ListKeys())
+	}
+	mustApply(t, c, metadata.BeginFence{Key: liveKey})
+	if command, found := PlanDeferral(c.state, 1); found {
+		t.Errorf("%+v defers a fence on a unit in service", command)
 	}
 }

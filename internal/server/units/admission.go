@@ -14,17 +14,17 @@ import (
 // keepConfigured reconciles the process when it needs it, and admits new keys in between.
 func (r *replica) keepConfigured(ctx context.Context) {
 	l := r.link
-	var reconciledHostsVersion uint64
+	var reconciledVersion uint64
 	hasReconciled := false
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
 		status := r.getStatus()
-		hostsVersion := l.hostsVersion.Load()
+		version := l.hostsVersion.Load() + l.deferralCount.Load()
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
-		case !hasReconciled || hostsVersion != reconciledHostsVersion || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch):
+		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch):
 			if hasRestarted := status.ReconciledTerm == 0; !hasRestarted || r.mayResume(unit) {
 				err := r.reconcile(ctx, unit, status.ProcessID, hasRestarted)
-				hasReconciled, reconciledHostsVersion = err == nil, hostsVersion
+				hasReconciled, reconciledVersion = err == nil, version
 				l.logFailure(ctx, "cannot reconcile replica "+r.address.Name, err)
 			}
 		case l.findServingPrimary(unit) == r:

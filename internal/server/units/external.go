@@ -168,6 +168,9 @@ func (m *Manager) tryFencing(ctx context.Context, session *initiator.Session, un
 	if err := session.PreemptAndAbort(ctx, key, probeKey); err != nil {
 		return fmt.Errorf("it does not support PREEMPT AND ABORT: %w", err)
 	}
+	if err := (fenceDevice{Session: session}).Flush(ctx); err != nil {
+		return fmt.Errorf("it does not support SYNCHRONIZE CACHE: %w", err)
+	}
 	write := initiator.Command{CDB: scsi.NewWrite(0, 1), Output: slices.Repeat([]byte{0xff}, base.SectorSize)}
 	if err := victim.ExecuteRetrying(ctx, &write); !scsi.HasStatus(err, scsi.StatusReservationConflict) {
 		return errors.Join(errors.New("it gave no RESERVATION CONFLICT to a preempted writer"), err)

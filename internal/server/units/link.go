@@ -25,6 +25,8 @@ type link struct {
 	// A fence has a session of its own, so that it never waits behind data
 	// commands (safety rule 2). Each is nil while there is none.
 	fenceSession, dataSession atomic.Pointer[initiator.Session]
+	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
+	deferralCount atomic.Uint64
 
 	mutex sync.Mutex
 	// flushCounter is the highest counter that the unit has shown this leader.

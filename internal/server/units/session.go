@@ -49,11 +49,22 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 // keepFenceSession takes the unit over and performs its fences.
 func (l *link) keepFenceSession(ctx context.Context) {
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
+		l.deferFences(ctx)
 		isServing := unit.ThirdParty || l.findServingPrimary(unit) != nil
 		if l.setPortalPending(isServing); isServing {
 			l.useSession(ctx, unit, fenceInitiatorName, l.runFenceDriver)
 		}
 	})
+}
+
+func (l *link) deferFences(ctx context.Context) {
+	var command metadata.ConfirmFence
+	var found bool
+	if l.leader.View(func(state *metadata.State) { command, found = fence.PlanDeferral(state, l.id) }); found {
+		l.deferralCount.Add(1)
+		_, err := metastore.Propose(l.leader, command)
+		l.logFailure(ctx, "cannot defer fences", err)
+	}
 }
 
 func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
@@ -153,6 +164,10 @@ func (d fenceDevice) Reserve(ctx context.Context) error { return d.Session.Reser
 
 func (d fenceDevice) PreemptAndAbort(ctx context.Context, victim base.Key) error {
 	return d.Session.PreemptAndAbort(ctx, d.key, victim)
+}
+
+func (d fenceDevice) Flush(ctx context.Context) error {
+	return d.ExecuteRetrying(ctx, &initiator.Command{CDB: scsi.NewSynchronizeCache()})
 }
 
 // fenceLog implements fence.Log.
