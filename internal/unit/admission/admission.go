@@ -100,7 +100,7 @@ func (s *State) Reconcile(grants []Grant, highestKey base.Key) reservation.Effec
 
 	maps.DeleteFunc(s.Live, func(key base.Key, _ Grant) bool { return isRetired(key) })
 	s.Watermark = max(s.Watermark, highestKey)
-	s.Retired = slices.DeleteFunc(s.Retired, func(key base.Key) bool { return key <= s.Watermark })
+	s.advanceWatermark()
 	return s.Reservations.Revoke(func(r reservation.Registration) bool { return isRetired(r.Key) })
 }
 
@@ -161,4 +161,16 @@ func (s *State) retireKey(key base.Key) {
 	if key > s.Watermark && !slices.Contains(s.Retired, key) {
 		s.Retired = append(s.Retired, key)
 	}
+	s.advanceWatermark()
+}
+
+// advanceWatermark passes the keys that are live or retired, so that Retired stays short.
+func (s *State) advanceWatermark() {
+	for {
+		if _, isLive := s.Live[s.Watermark+1]; !isLive && !slices.Contains(s.Retired, s.Watermark+1) {
+			break
+		}
+		s.Watermark++
+	}
+	s.Retired = slices.DeleteFunc(s.Retired, func(key base.Key) bool { return key <= s.Watermark })
 }

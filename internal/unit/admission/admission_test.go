@@ -66,3 +66,17 @@ func TestOneHostCannotUseUpTheRegistrations(t *testing.T) {
 		t.Error("the leader cannot register")
 	}
 }
+
+func TestRetiredKeysDoNotAccumulate(t *testing.T) {
+	state, leaderKey := &State{Term: 1}, base.LeaderKey(1)
+	registerKey(state, leaderKey, true)
+	state.Admit([]Grant{{Key: 1, InitiatorName: base.Key(1).String()}}) // This host stays.
+	for key := base.Key(2); key < 100; key++ {
+		state.Admit([]Grant{{Key: key}})
+		nexus := reservation.Nexus{InitiatorName: leaderKey.String()}
+		_, _ = state.Apply(reservation.Command{Nexus: nexus, Action: scsi.PreemptAndAbort, Key: leaderKey, ActionKey: key}, true)
+	}
+	if len(state.Retired) > 0 || len(state.Live) != 1 || !registerKey(state, 1, false) {
+		t.Errorf("retired keys are %v and live keys %v, expected none and key 1", state.Retired, state.Live)
+	}
+}
