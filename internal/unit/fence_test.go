@@ -192,3 +192,15 @@ func TestStockKeyWritesThroughAndOnlyInsideItsRanges(t *testing.T) {
 	reader.requireBlocks(0, 2, 0)
 	reader.requireBlocks(2, 2, 5)
 }
+
+func TestRequestSenseReportsAndClearsAUnitAttention(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	leader, victim := reserveUnit(t, u), registerKey(t, u, 1)
+	require.NoError(t, leader.preemptKey(1))
+	for _, expected := range []scsi.Sense{scsi.SenseRegistrationsPreempted, {}} {
+		data, err := victim.Query(t.Context(), scsi.CDB{byte(scsi.OpRequestSense), 4: scsi.FixedSenseSize}, scsi.FixedSenseSize, scsi.FixedSenseSize)
+		if require.NoError(t, err); scsi.ParseSense(data) != expected {
+			t.Errorf("sense = %v, expected %v", scsi.ParseSense(data), expected)
+		}
+	}
+}

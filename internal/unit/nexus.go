@@ -89,7 +89,9 @@ func (n *nexus) startTask(task *target.Task) error {
 	}
 	opcode := task.CDB.Opcode()
 	switch {
-	case n.hasAttention.Load() && opcode != scsi.OpInquiry && opcode != scsi.OpReportLUNs && opcode != scsi.OpRequestSense:
+	case opcode == scsi.OpRequestSense: // It reports and clears a unit attention (SAM-5 §5.14).
+		return n.completeWith(task, func(cdb *scsi.CDB) ([]byte, error) { return disk.ReportSense(cdb, n.takeAttention) })
+	case n.hasAttention.Load() && opcode != scsi.OpInquiry && opcode != scsi.OpReportLUNs:
 		return n.takeAttention().Err()
 	case opcode == scsi.OpPersistentReserveIn || opcode == scsi.OpPersistentReserveOut:
 		return n.startReservationCommand(task)
@@ -139,11 +141,13 @@ func (n *nexus) addAttentionLocked(sense scsi.Sense) {
 	}
 }
 
-func (n *nexus) takeAttention() scsi.Sense {
+// takeAttention removes the oldest unit attention. Without one it returns NO SENSE.
+func (n *nexus) takeAttention() (sense scsi.Sense) {
 	n.unit.mutex.Lock()
 	defer n.unit.mutex.Unlock()
-	sense := n.attentions[0]
-	n.attentions = n.attentions[1:]
+	if len(n.attentions) > 0 {
+		sense, n.attentions = n.attentions[0], n.attentions[1:]
+	}
 	n.hasAttention.Store(len(n.attentions) > 0)
 	return sense
 }

@@ -78,7 +78,11 @@ func (s *Session) Complete(task *Task, result Result) {
 	if s.parameters.hasFlushReceipt {
 		header.SetFlushReceipt(s.nexus.GetFlushReceipt())
 	}
-	setResidual(&header, length, task.expectedLength)
+	expectedLength := task.expectedLength
+	if len(result.Data) > 0 || result.ConsumedLength > 0 && task.flags&iscsi.FlagWrite == 0 {
+		expectedLength = 0 // The PDU allowed no transfer in the direction of the CDB.
+	}
+	setResidual(&header, length, expectedLength)
 	s.appendPDULocked(&header, sense)
 }
 

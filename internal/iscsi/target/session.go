@@ -171,6 +171,11 @@ func (s *Session) handleText(request pdu) error {
 }
 
 func (s *Session) handleLogout(request pdu) error {
+	const reasonRecovery, responseRecoveryNotSupported = 2, 2 // §11.14.1, §11.15.1
+	if request.header.Flags()&^iscsi.FlagFinal == reasonRecovery {
+		s.answerRequest(request, iscsi.OpLogoutResponse, responseRecoveryNotSupported, nil)
+		return nil
+	}
 	if s.nexus != nil {
 		s.abortTasks(matchAllTasks)
 	}
@@ -189,12 +194,18 @@ const (
 
 	responseFunctionComplete     = 0
 	responseTaskDoesNotExist     = 1
+	responseLUNDoesNotExist      = 2
 	responseFunctionNotSupported = 5
 )
 
 func (s *Session) handleTaskRequest(request pdu) {
 	var response byte = responseFunctionComplete
-	switch request.header.Flags() &^ iscsi.FlagFinal {
+	function := request.header.Flags() &^ iscsi.FlagFinal
+	if function <= functionLogicalUnitReset && request.header.LUN() != 0 {
+		s.answerRequest(request, iscsi.OpTaskResponse, responseLUNDoesNotExist, nil)
+		return
+	}
+	switch function {
 	case functionAbortTask:
 		tag := request.header.Get(iscsi.FieldReferencedTaskTag)
 		if !s.abortTasks(func(task *Task) bool { return task.tag == tag }) {

@@ -15,6 +15,8 @@ import (
 type echoDevice struct {
 	session *Session
 	data    []byte
+	// missingLength is what each write calls for beyond its data.
+	missingLength int
 }
 
 func (d *echoDevice) GetCHAPSecret(initiatorName string) (string, error) {
@@ -32,7 +34,7 @@ func (d *echoDevice) Execute(tasks []Task) bool {
 			d.session.Complete(&task, Result{Data: d.data})
 		} else {
 			d.data = slices.Clone(task.Data)
-			d.session.Complete(&task, Result{ConsumedLength: len(task.Data)})
+			d.session.Complete(&task, Result{ConsumedLength: len(task.Data) + d.missingLength})
 		}
 	}
 	return false
@@ -187,6 +189,28 @@ func TestCommandWindowBoundsWaitingTasks(t *testing.T) {
 	}
 	expected := append([]iscsi.Opcode{iscsi.OpLoginResponse, iscsi.OpR2T}, slices.Repeat([]iscsi.Opcode{iscsi.OpResponse}, commandWindowSize)...)
 	requireResponses(t, serveBytes(t, input, encodeDataOut(1, 0, testData[:4])), digestSizes{}, expected...)
+}
+
+func TestCommandWithoutDirectionReportsOverflow(t *testing.T) {
+	conn := &scriptedConn{input: bytes.NewReader(slices.Concat(encodeLogin("host", ""), encodeCommand(0, 0, 512, nil)))}
+	server := Server{TargetName: "target", Device: &echoDevice{missingLength: 512}, Logger: slog.New(slog.DiscardHandler)}
+	server.ServeConn(t.Context(), conn)
+	header := requireResponses(t, conn.output, digestSizes{}, iscsi.OpLoginResponse, iscsi.OpResponse)[1].header
+	if residual := header.Get(iscsi.FieldResidualCount); header.Flags()&iscsi.FlagOverflow == 0 || residual != 512 {
+		t.Errorf("flags, residual count = %#x, %d; expected an overflow of 512", header.Flags(), residual)
+	}
+}
+
+func TestRefusedRequestsLeaveTasksAlone(t *testing.T) {
+	reset := encodePDU(iscsi.OpTaskRequest, iscsi.FlagFinal|functionLogicalUnitReset, fields{iscsi.FieldCmdSN: 1}, nil)
+	(*iscsi.Header)(reset).SetLUN(1 << 48)
+	logoutForRecovery := encodePDU(iscsi.OpLogoutRequest, iscsi.FlagFinal|2, fields{iscsi.FieldCmdSN: 2}, nil)
+	output := serveBytes(t, encodeLogin("host", ""), encodeCommand(0, iscsi.FlagWrite, 4, nil), reset, logoutForRecovery, encodeDataOut(1, 0, testData[:4]))
+	responses := requireResponses(t, output, digestSizes{},
+		iscsi.OpLoginResponse, iscsi.OpR2T, iscsi.OpTaskResponse, iscsi.OpLogoutResponse, iscsi.OpResponse)
+	if reset, logout := responses[2].header[2], responses[3].header[2]; reset != responseLUNDoesNotExist || logout != 2 {
+		t.Errorf("responses to the reset and the logout = %d, %d; expected 2, 2", reset, logout)
+	}
 }
 
 func FuzzSession(f *testing.F) {

@@ -61,10 +61,13 @@ var commandSpecs = [256]commandSpec{
 
 // GetRequiredAccess returns what a reservation must permit for cdb to run. It fails if cdb is not supported.
 func GetRequiredAccess(cdb *scsi.CDB) (reservation.Access, error) {
+	const flagNACA = 0x04 // In the CONTROL byte, which is the last (SAM-5 §5.2).
 	spec := &commandSpecs[cdb.Opcode()]
 	switch {
 	case spec.usageMap == "":
 		return 0, scsi.SenseInvalidOpcode.Err()
+	case cdb[len(spec.usageMap)]&flagNACA != 0:
+		return 0, scsi.SenseInvalidFieldInCDB.Err()
 	case spec.serviceActions == nil:
 	case !slices.Contains(spec.serviceActions, cdb.ServiceAction()):
 		return 0, scsi.SenseInvalidFieldInCDB.Err()

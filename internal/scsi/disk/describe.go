@@ -14,18 +14,16 @@ const (
 	sectorsPerBlock         = 1 << sectorsPerBlockExponent
 )
 
-// Describe answers a supported command that involves neither the medium nor reservations.
+// Describe answers a supported command that involves neither the medium, nor reservations, nor sense data.
 func (d *Disk) Describe(cdb *scsi.CDB) (data []byte, err error) {
 	lastAddress := d.getSectorCount() - 1
 	switch cdb.Opcode() {
-	case scsi.OpRequestSense:
-		data = scsi.Sense{}.AppendFixed(nil)
 	case scsi.OpInquiry:
 		data, err = d.answerInquiry(cdb)
 	case scsi.OpModeSense6, scsi.OpModeSense10:
 		data, err = answerModeSense(cdb)
 	case scsi.OpReportLUNs:
-		data = []byte{3: 8, 15: 0} // A list of LUN 0.
+		data, err = reportLUNs(cdb)
 	case scsi.OpMaintenanceIn:
 		data, err = reportOpcodes(cdb)
 	case scsi.OpReadCapacity10:
@@ -46,7 +44,7 @@ func (d *Disk) DescribeMissingLUN(cdb *scsi.CDB) ([]byte, error) {
 	case scsi.OpReportLUNs:
 		return d.Describe(cdb)
 	case scsi.OpRequestSense:
-		return TruncateReply(cdb, scsi.SenseLUNNotSupported.AppendFixed(nil)), nil
+		return ReportSense(cdb, func() scsi.Sense { return scsi.SenseLUNNotSupported })
 	case scsi.OpInquiry:
 		const noDevice = 0x7f
 		data := encodeStandardInquiry()
@@ -54,6 +52,27 @@ func (d *Disk) DescribeMissingLUN(cdb *scsi.CDB) ([]byte, error) {
 		return TruncateReply(cdb, data), nil
 	}
 	return nil, scsi.SenseLUNNotSupported.Err()
+}
+
+// ReportSense answers REQUEST SENSE (SPC-4 §6.39). It calls takeSense only if it succeeds.
+func ReportSense(cdb *scsi.CDB, takeSense func() scsi.Sense) ([]byte, error) {
+	const flagDescriptorFormat = 0x01
+	if cdb[1]&flagDescriptorFormat != 0 {
+		return nil, scsi.SenseInvalidFieldInCDB.Err()
+	}
+	return TruncateReply(cdb, takeSense().AppendFixed(nil)), nil
+}
+
+// reportLUNs implements SPC-4 §6.33.
+func reportLUNs(cdb *scsi.CDB) ([]byte, error) {
+	const selectOrdinary, selectWellKnown, selectAll = 0, 1, 2
+	switch cdb[2] {
+	case selectOrdinary, selectAll:
+		return []byte{3: 8, 15: 0}, nil // A list of LUN 0.
+	case selectWellKnown:
+		return make([]byte, 8), nil
+	}
+	return nil, scsi.SenseInvalidFieldInCDB.Err()
 }
 
 // Vital product data pages.

@@ -35,3 +35,14 @@ func FuzzCommand(f *testing.F) {
 		}
 	})
 }
+
+func TestUnsupportedFieldsAreRefused(t *testing.T) {
+	_, nacaError := GetRequiredAccess(&scsi.CDB{byte(scsi.OpRead16), 15: 0x04})
+	_, descriptorError := ReportSense(&scsi.CDB{byte(scsi.OpRequestSense), 0x01}, nil)
+	_, selectError := new(Disk).Describe(&scsi.CDB{byte(scsi.OpReportLUNs), 2: 0x80})
+	for field, err := range map[string]error{"NACA": nacaError, "DESC": descriptorError, "SELECT REPORT": selectError} {
+		if scsi.GetSense(err) != scsi.SenseInvalidFieldInCDB {
+			t.Errorf("%s: got %v, expected INVALID FIELD IN CDB", field, err)
+		}
+	}
+}

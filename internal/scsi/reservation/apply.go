@@ -131,7 +131,9 @@ func (s *State) preempt(command Command) (Effects, error) {
 	if !s.HasKey(command.ActionKey) {
 		return Effects{}, scsi.ErrReservationConflict
 	}
-	return s.Revoke(func(r Registration) bool { return r.Key == command.ActionKey }), nil
+	effects := s.Revoke(func(r Registration) bool { return r.Key == command.ActionKey })
+	effects.Attentions = slices.DeleteFunc(effects.Attentions, func(a Attention) bool { return a.Nexus == command.Nexus })
+	return effects, nil
 }
 
 // preemptReservation makes the sender the holder, with no unreserved moment in between.

@@ -38,6 +38,7 @@ func TestApply(t *testing.T) {
 		{"PreemptHolder", registrantsOnly, newPreempt(2, 1), "keys [0x2 0x3 0x3], type 6, holder 0x2, a 2a05"},
 		{"PreemptChangesType", scsi.WriteExclusive, newPreempt(2, 1), "keys [0x2 0x3 0x3], type 6, holder 0x2, a 2a05, c 2a04, c 2a04"},
 		{"PreemptAllRegistrants", allRegistrants, newPreempt(2, 0), "keys [0x2], type 6, holder 0x2, a 2a05, c 2a05, c 2a05"},
+		{"PreemptOwnKey", registrantsOnly, newPreempt(2, 2), "keys [0x1 0x3 0x3], type 6, holder 0x1"},
 		{"PreemptZeroKey", registrantsOnly, newPreempt(2, 0), scsi.SenseInvalidFieldInParameterList.Err().Error()},
 		{"PreemptUnknownKey", registrantsOnly, newPreempt(2, 9), scsi.ErrReservationConflict.Error()},
 		{"WrongSenderKey", registrantsOnly, newPreempt(1, 3), scsi.ErrReservationConflict.Error()},
