@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/bootid"
 )
 
 // process identifies a process across pid reuse, reboots and agent restarts.
@@ -39,7 +41,7 @@ func identifyPeer(conn *net.UnixConn) (process, error) {
 }
 
 func identifyProcess(pid int) (process, error) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, err := bootid.Read()
 	if err != nil {
 		return process{}, err
 	}
@@ -49,7 +51,7 @@ func identifyProcess(pid int) (process, error) {
 	}
 	// starttime is field 22 of proc_pid_stat(5). Field 2 may contain any byte, and ends at the last ')'.
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	return process{BootID: strings.TrimSpace(string(bootID)), PID: pid, StartTime: fields[22-3]}, nil
+	return process{BootID: string(bootID[:]), PID: pid, StartTime: fields[22-3]}, nil
 }
 
 // waitForExit returns nil once p has exited.

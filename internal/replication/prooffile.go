@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/fencefs/fencefs/internal/bootid"
 )
 
 const proofFormatVersion = 1
@@ -18,7 +20,7 @@ type proofFile struct {
 
 type proofHeader struct {
 	Version uint32
-	BootID  [36]byte
+	BootID  bootid.ID
 }
 
 type proofRecord struct {
@@ -27,12 +29,11 @@ type proofRecord struct {
 }
 
 func openProofFile(runtimeDirectory string) (*proofFile, error) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, err := bootid.Read()
 	if err != nil {
 		return nil, err
 	}
-	header := proofHeader{Version: proofFormatVersion}
-	copy(header.BootID[:], bootID)
+	header := proofHeader{Version: proofFormatVersion, BootID: bootID}
 	if err := os.MkdirAll(runtimeDirectory, 0o700); err != nil {
 		return nil, err
 	}

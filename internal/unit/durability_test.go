@@ -1,8 +1,12 @@
 package unit_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -170,4 +174,36 @@ func TestOpensStateFormatVersion1(t *testing.T) {
 	u.Converge()
 	requireError(t, logIn(t, u, 1).Register(t.Context(), 1), scsi.ErrReservationConflict)
 	logIn(t, u, 2).saveBlocks(0, 1, 1)
+}
+
+// testdata/runtime-v1 has flush counter 2^62.
+func TestOpensRuntimeFormatVersion1(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	process := getPrimary(u)
+	process.Stop()
+	require.NoError(t, os.RemoveAll(process.Settings.RuntimeDirectory))
+	require.NoError(t, os.CopyFS(process.Settings.RuntimeDirectory, os.DirFS("testdata/runtime-v1")))
+	process.Start()
+	if reason := u.GetStatus(0).QuarantineReason; !strings.Contains(reason, fmt.Sprint(uint64(1<<62))) {
+		t.Errorf("quarantine reason = %q, expected it to name flush counter 2^62", reason)
+	}
+}
+
+func TestRuntimeDirectoryOfAnEarlierBootProvesNothing(t *testing.T) {
+	const bootIDOffset = 8
+	u := unittest.StartUnit(t, 1)
+	process := getPrimary(u)
+	for _, hasRebooted := range []bool{false, true} {
+		process.Stop()
+		if hasRebooted {
+			file, err := os.OpenFile(filepath.Join(process.Settings.RuntimeDirectory, "flush-counter.v1"), os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("earlier"), bootIDOffset)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+		process.Start()
+		if isProven := u.GetStatus(0).Mirror.IsProvenCurrent; isProven == hasRebooted {
+			t.Errorf("IsProvenCurrent = %t with hasRebooted = %t", isProven, hasRebooted)
+		}
+	}
 }

@@ -5,13 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
@@ -28,9 +22,8 @@ import (
 // counters, and remembers the gap.
 
 const (
-	witnessFileName = "flush-counter.v1"
-	minGapLength    = 1 << 40
-	maxGapCount     = 64
+	minGapLength = 1 << 40
+	maxGapCount  = 64
 )
 
 // counterGap is the flush counters above After, up to and including Last.
@@ -57,48 +50,6 @@ func (u *unit) checkQuarantineLocked() error {
 		return fmt.Errorf("%w: %s", control.ErrQuarantined, reason)
 	}
 	return nil
-}
-
-// checkRuntimeWitness compares the disk with the counter that the previous process left in memory.
-func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
-	if u.settings.Standalone {
-		u.acknowledgedCounter = new(atomic.Uint64)
-		return nil
-	}
-	if u.acknowledgedCounter, err = mapCounter(filepath.Join(u.settings.RuntimeDirectory, witnessFileName)); err != nil {
-		return err
-	}
-	if isNew {
-		u.acknowledgedCounter.Store(0) // The designator exposes an empty disk.
-	}
-	evidence := u.findRollbackLocked("the previous process", base.FlushCounter(u.acknowledgedCounter.Load()))
-	if u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence); u.state.RollbackEvidence == "" {
-		return nil
-	}
-	u.node.Logger.Error("unit is quarantined", "reason", u.state.RollbackEvidence)
-	if err := u.saveState(); err != nil {
-		return err
-	}
-	u.acknowledgedCounter.Store(0)
-	return nil
-}
-
-// mapCounter returns a counter that lives in the file at path, mapped until the process exits.
-func mapCounter(path string) (counter *atomic.Uint64, err error) {
-	const size = int(unsafe.Sizeof(*counter))
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
-		return nil, fmt.Errorf("allocate %s: %w", path, err)
-	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, fmt.Errorf("map %s: %w", path, err)
-	}
-	return (*atomic.Uint64)(unsafe.Pointer(&memory[0])), nil
 }
 
 // checkInitiatorWitness quarantines the unit if an authentic receipt in a login proves a rollback.

@@ -59,7 +59,8 @@ func loadState(directory string, isStandalone bool) (state durableState, isNew b
 		return state, true, nil
 	}
 	if err == nil {
-		err = decodeState(data, &state)
+		// A killed process may not have synced its exchange, and then the spare file is still the durable one.
+		err = errors.Join(decodeState(data, &state), atomicfile.SyncDirectory(directory))
 	}
 	keys := &state.Shared.Keys
 	switch {
