@@ -227,12 +227,16 @@ func TestFullPoolLosesNothing(t *testing.T) {
 		host := startHost(t, cluster, client.Config{DisableDirectIO: isMediated})
 		file := host.openFile(host.createFile(client.CreateOptions{Size: imageSize}))
 		writeChunk := func(index int64) error { return file.tryWrite(index*stride, newRandomBytes(byte(index), mebibyte)) }
+		const allocatedOffset = imageSize - stride
+		require.NoError(t, file.Allocate(newContext(t), allocatedOffset, 8*mebibyte))
 		var chunkCount int64
 		for writeChunk(chunkCount) == nil {
 			chunkCount++
 		}
 		requireError(t, writeChunk(chunkCount), client.ErrNoSpace)
 		require.NoError(t, writeChunk(0))
+		requireError(t, file.Allocate(newContext(t), allocatedOffset, stride), client.ErrNoSpace)
+		file.write(allocatedOffset, newRandomBytes(0, 8*mebibyte))
 		file.sync()
 
 		require.NoError(t, file.Discard(newContext(t), 0, stride))

@@ -179,6 +179,8 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 	case request.remaining.IsEmpty():
 		n.complete(request, nil)
 		return nil, true
+	case request.Operation == OperationAllocate:
+		return n.startAllocation(request)
 	case request.isMutation():
 		return n.startMutation(request)
 	default:

@@ -105,6 +105,11 @@ func (f *File) WriteZeroes(ctx context.Context, offset, length int64) error {
 	return f.waitFor(ctx, f.newInternalRequest(OperationWriteZeroes, offset, length))
 }
 
+// Allocate performs OperationAllocate.
+func (f *File) Allocate(ctx context.Context, offset, length int64) error {
+	return f.waitFor(ctx, f.newInternalRequest(OperationAllocate, offset, length))
+}
+
 // Truncate syncs the file and sets its size.
 func (f *File) Truncate(ctx context.Context, size int64) error {
 	return f.waitFor(ctx, f.newInternalRequest(operationTruncate, size, 0))

@@ -21,9 +21,12 @@ const maxMediatedRequestCount = 64
 func (n *inode) mutateThroughServer(head *Request) error {
 	requests := n.collectMediatedRequests(head)
 	var err error
-	if head.isZeroing() {
+	switch head.Operation {
+	case OperationAllocate:
+		err = n.epoch.session.Allocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
+	case OperationDiscard, OperationWriteZeroes:
 		err = n.epoch.session.Deallocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
-	} else {
+	default:
 		var writes []nfsclient.Write
 		for _, request := range requests {
 			offset := request.remaining.Start

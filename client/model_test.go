@@ -78,7 +78,7 @@ func (m *fileModel) runRound(file testFile, injectFault func()) {
 	var checks []func()
 	for range m.random.IntN(12) {
 		checks = append(checks, m.startRequest(file, client.OperationWrite, client.OperationWrite, client.OperationWrite,
-			client.OperationWrite, client.OperationDiscard, client.OperationWriteZeroes, client.OperationSync))
+			client.OperationWrite, client.OperationDiscard, client.OperationWriteZeroes, client.OperationAllocate, client.OperationSync))
 	}
 	for range m.random.IntN(6) {
 		checks = append(checks, m.startRequest(file, client.OperationRead))

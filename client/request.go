@@ -33,6 +33,9 @@ const (
 	// OperationWriteZeroes makes Length bytes from Offset read as zeros. It
 	// neither allocates nor frees extents.
 	OperationWriteZeroes
+	// OperationAllocate gives storage to the holes in Length bytes from Offset, so
+	// that writes there cannot fail with ErrNoSpace. It changes no data and no size.
+	OperationAllocate
 
 	// The remaining operations exist so that they are ordered with the others.
 	operationOpen
@@ -43,7 +46,7 @@ const (
 
 var operationNames = map[Operation]string{
 	OperationRead: "read", OperationWrite: "write", OperationSync: "sync",
-	OperationDiscard: "discard", OperationWriteZeroes: "write zeroes",
+	OperationDiscard: "discard", OperationWriteZeroes: "write zeroes", OperationAllocate: "allocate",
 	operationOpen: "open", operationListRegions: "list regions", operationTruncate: "truncate", operationClose: "close",
 }
 
@@ -57,7 +60,7 @@ type Request struct {
 	Offset int64
 	// Data is the source of a write or the destination of a read.
 	Data []byte
-	// Length is the byte count of a discard or a zeroing.
+	// Length is the byte count of a discard, a zeroing or an allocation.
 	Length int64
 	// OnComplete is called exactly once, possibly before Submit returns. Calls
 	// for one File never overlap. It may call Submit, and must not block.
@@ -100,7 +103,7 @@ func (r *Request) initialize(file *File) {
 	case OperationSync:
 	case OperationRead, OperationWrite:
 		r.setLength(int64(len(r.Data)))
-	case OperationDiscard, OperationWriteZeroes:
+	case OperationDiscard, OperationWriteZeroes, OperationAllocate:
 		r.setLength(r.Length)
 	default:
 		r.finish(fmt.Errorf("operation %d: %w", r.Operation, errors.ErrUnsupported))
@@ -130,7 +133,9 @@ func (r *Request) isZeroing() bool {
 	return r.Operation == OperationDiscard || r.Operation == OperationWriteZeroes
 }
 
-func (r *Request) isMutation() bool { return r.Operation == OperationWrite || r.isZeroing() }
+func (r *Request) isMutation() bool {
+	return r.Operation == OperationWrite || r.isZeroing() || r.Operation == OperationAllocate
+}
 
 // requestQueue is a FIFO linked through the requests, so that queueing does not allocate.
 type requestQueue struct{ head, tail *Request }

@@ -7,6 +7,11 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+// canModify reports whether addWriter has nothing to do for file.
+func (n *inode) canModify(file *File) bool {
+	return file.isWriter && (n.hasTakenImage || !file.isImage())
+}
+
 // addWriter prepares the log for the writes of a File, and takes the image if it is one.
 func (n *inode) addWriter(request *Request) error {
 	file := request.file

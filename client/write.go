@@ -26,7 +26,7 @@ const (
 
 // startMutation appends as much of a write, discard or zeroing to the log as it can.
 func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
-	if file := request.file; !file.isWriter || file.isImage() && !n.hasTakenImage {
+	if !n.canModify(request.file) {
 		return n.afterDrain((*inode).addWriter), false
 	}
 	if request.file.run.include(request); request.Operation == OperationDiscard && n.planDeallocation(request) {

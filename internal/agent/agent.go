@@ -39,11 +39,15 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 		return err
 	}
 	defer listener.Close()
-	cluster, err := client.Dial(ctx, newClientConfig(settings, node))
+	records, clientConfig := recordDirectory(filepath.Join(node.DataDirectory, "attachments")), newClientConfig(settings, node)
+	if err := records.markLostWrites(clientConfig.RetentionDirectory); err != nil {
+		return err
+	}
+	cluster, err := client.Dial(ctx, clientConfig)
 	if err != nil {
 		return ignoreIfDone(ctx, fmt.Errorf("connect to servers %v: %w", settings.Servers, err))
 	}
-	attachments, err := openAttachmentTable(ctx, cluster, filepath.Join(node.DataDirectory, "attachments"), node.Logger)
+	attachments, err := openAttachmentTable(ctx, cluster, records, node.Logger)
 	if err != nil {
 		return err
 	}

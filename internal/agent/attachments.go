@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fencefs/fencefs/client"
 )
 
@@ -43,23 +45,24 @@ type attachment struct {
 
 	mutex           sync.Mutex // Held across opening and closing the file.
 	imageID         uint64     // See record.ImageID.
+	hasLostWrites   bool
 	connectionCount int
 	hasPeerExited   bool
 	hasEnded        bool
 }
 
 // openAttachmentTable resumes the attachments recorded in directory.
-func openAttachmentTable(ctx context.Context, cluster *client.Client, directory string, logger *slog.Logger) (*attachmentTable, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func openAttachmentTable(ctx context.Context, cluster *client.Client, directory recordDirectory, logger *slog.Logger) (*attachmentTable, error) {
+	if err := errors.Join(os.MkdirAll(string(directory), 0o700), os.RemoveAll(directory.getSyncMarkerPath())); err != nil {
 		return nil, err
 	}
-	t := &attachmentTable{ctx: ctx, cluster: cluster, records: recordDirectory(directory), logger: logger, byKey: map[attachmentKey]*attachment{}}
+	t := &attachmentTable{ctx: ctx, cluster: cluster, records: directory, logger: logger, byKey: map[attachmentKey]*attachment{}}
 	records, err := t.records.list()
 	for _, r := range records {
 		a := t.lockAttachment(r.attachmentKey)
 		go func() {
 			defer a.mutex.Unlock()
-			a.imageID = r.ImageID
+			a.imageID, a.hasLostWrites = r.ImageID, r.HasLostWrites
 			err := a.openLocked()
 			a.logFailure("cannot resume an attachment", ignoreIfDone(ctx, err))
 			if r.IsEnding || a.imageID == 0 && errors.Is(err, fs.ErrNotExist) {
@@ -75,7 +78,7 @@ func (t *attachmentTable) addConnection(key attachmentKey) (*attachment, error) 
 	a := t.lockAttachment(key)
 	defer a.mutex.Unlock()
 	if a.file.Load() == nil {
-		err := t.records.save(key, a.imageID, false)
+		err := a.saveRecord(a.imageID, false)
 		if err == nil {
 			err = a.openLocked()
 		}
@@ -129,16 +132,33 @@ func (t *attachmentTable) suspend() {
 			t.logger.Warn("cannot close the NFS session", "error", err)
 		}
 	}
-	var syncs sync.WaitGroup
+	var syncs errgroup.Group
 	for _, a := range attachments {
-		if file := a.file.Load(); file != nil {
-			syncs.Go(func() { a.logFailure("cannot sync an image before exit", file.Sync(ctx)) })
+		syncs.Go(func() error {
+			file := a.file.Load()
+			if file == nil {
+				return fs.ErrClosed // Its replay may be unfinished.
+			}
+			err := file.Sync(ctx)
+			a.logFailure("cannot sync an image before exit", err)
+			return err
+		})
+	}
+	if syncs.Wait() == nil {
+		if err := os.WriteFile(t.records.getSyncMarkerPath(), nil, 0o600); err != nil {
+			t.logger.Warn("cannot record the final sync", "error", err)
 		}
 	}
-	syncs.Wait()
+}
+
+func (a *attachment) saveRecord(imageID uint64, isEnding bool) error {
+	return a.table.records.save(record{attachmentKey: a.key, ImageID: imageID, IsEnding: isEnding, HasLostWrites: a.hasLostWrites})
 }
 
 func (a *attachment) openLocked() error {
+	if a.hasLostWrites {
+		return fmt.Errorf("unsynced writes of pid %d to image %q were deleted with the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
+	}
 	t := a.table
 	file, err := t.cluster.Open(t.ctx, a.key.Image, client.OpenOptions{Owner: a.key.formatOwner()})
 	if err != nil {
@@ -155,7 +175,7 @@ func (a *attachment) openLocked() error {
 // bindImageLocked records the image of the first open, and refuses any other.
 func (a *attachment) bindImageLocked(imageID uint64) error {
 	if a.imageID == 0 {
-		if err := a.table.records.save(a.key, imageID, false); err != nil {
+		if err := a.saveRecord(imageID, false); err != nil {
 			return err
 		}
 		a.imageID = imageID
@@ -185,7 +205,7 @@ func (a *attachment) removeConnection(isOrderly bool) {
 	defer a.mutex.Unlock()
 	a.connectionCount--
 	if a.connectionCount == 0 && (a.hasPeerExited || isOrderly && !a.isBarred.Load()) {
-		a.logFailure("cannot update an attachment record", a.table.records.save(a.key, a.imageID, true))
+		a.logFailure("cannot update an attachment record", a.saveRecord(a.imageID, true))
 		a.endLocked()
 	}
 }

@@ -33,8 +33,8 @@ func newDevice(a *attachment) *device {
 	return &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
 }
 
-// task carries one NBD request as client requests: the operation and, for FUA,
-// a sync. Completions of one file never overlap, so it needs no lock.
+// task carries one NBD request as client requests: the operation, an allocation
+// for NO_HOLE, and a sync for FUA. Completions of one file never overlap, so it needs no lock.
 type task struct {
 	device          *device
 	source          *nbd.Request
@@ -66,6 +66,12 @@ func (d *device) Submit(requests []*nbd.Request) {
 		t.operation.Offset, t.operation.Length, t.operation.Data = source.Offset, source.Length, source.Data
 		t.startTime, t.pendingCount, t.err = now, 1, nil
 		d.batch = append(d.batch, &t.operation)
+		if source.MustAllocate() {
+			t.pendingCount++
+			d.batch = append(d.batch, &client.Request{
+				Operation: client.OperationAllocate, Offset: source.Offset, Length: source.Length, OnComplete: t.completeRequest,
+			})
+		}
 		if source.IsFUA() {
 			t.pendingCount++
 			d.batch = append(d.batch, &t.sync)
@@ -104,6 +110,8 @@ func (d *device) convertError(err error) nbd.Errno {
 		return nbd.ENOSPC
 	case errors.Is(err, client.ErrOwnershipLost):
 		d.attachment.isBarred.Store(true)
+		return nbd.EPERM
+	case errors.Is(err, client.ErrPinned):
 		return nbd.EPERM
 	case errors.Is(err, client.ErrDataLost):
 		d.attachment.isBarred.Store(true)

@@ -3,6 +3,7 @@ package agent
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -33,6 +34,8 @@ type record struct {
 	ImageID uint64 `json:"image_id,omitempty"`
 	// IsEnding means that only the detach remains to be done.
 	IsEnding bool `json:"is_ending,omitempty"`
+	// HasLostWrites means that the retention directory vanished, perhaps with unsynced writes of this attachment.
+	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 }
 
 // recordDirectory holds one file for each attachment that the servers may know,
@@ -43,12 +46,13 @@ func (d recordDirectory) getPath(key attachmentKey) string {
 	return filepath.Join(string(d), fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Image+"\x00"+key.formatOwner()))))
 }
 
-func (d recordDirectory) save(key attachmentKey, imageID uint64, isEnding bool) error {
-	data, err := json.Marshal(record{recordFormatVersion, key, imageID, isEnding})
+func (d recordDirectory) save(r record) error {
+	r.FormatVersion = recordFormatVersion
+	data, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(d.getPath(key), data, 0o600)
+	return atomicfile.Write(d.getPath(r.attachmentKey), data, 0o600)
 }
 
 func (d recordDirectory) remove(key attachmentKey) error { return os.RemoveAll(d.getPath(key)) }
@@ -75,4 +79,23 @@ func (d recordDirectory) list() ([]record, error) {
 		records = append(records, r)
 	}
 	return records, nil
+}
+
+// getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.
+func (d recordDirectory) getSyncMarkerPath() string { return filepath.Join(string(d), "synced") }
+
+// markLostWrites finds the attachments whose completed writes may have vanished with
+// retentionDirectory. Resuming one would let its next flush succeed without them
+// (safety rule 10). It runs before the client creates that directory again.
+func (d recordDirectory) markLostWrites(retentionDirectory string) error {
+	_, retentionError := os.Stat(retentionDirectory)
+	if _, err := os.Stat(d.getSyncMarkerPath()); err == nil || retentionError == nil {
+		return nil
+	}
+	records, err := d.list()
+	for _, r := range records {
+		r.HasLostWrites = r.ImageID != 0
+		err = errors.Join(err, d.save(r))
+	}
+	return err
 }

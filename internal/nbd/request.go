@@ -29,6 +29,9 @@ func (r *Request) IsFUA() bool {
 	return r.flags&flagFUA != 0 && r.Command != CommandRead && r.Command != CommandFlush
 }
 
+// MustAllocate reports whether a zeroing must leave its range with storage (NBD_CMD_FLAG_NO_HOLE).
+func (r *Request) MustAllocate() bool { return r.flags&flagNoHole != 0 }
+
 // Complete answers the request. It does not block, and any goroutine may call it.
 func (r *Request) Complete(errno Errno) {
 	r.errno = errno

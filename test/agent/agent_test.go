@@ -140,16 +140,20 @@ func TestStockToolsReadBackThroughAnotherAgentAndAfterKillingEveryNode(t *testin
 func TestTrimZeroingAndBlockStatus(t *testing.T) {
 	cluster := startCluster(t, config.GiB)
 	startQEMUIO(t, cluster.Agents[0]).runCommands(
-		"write -P 1 0 24M", "write -f -P 2 100 1000", "write -z 1M 4097", "discard 8M 16M", "write -P 3 512M 1", "flush")
+		"write -P 1 0 24M", "write -f -P 2 100 1000", "write -z 1M 4097", "discard 8M 16M", "write -P 3 512M 1",
+		"write -z 600M 8M", "write -z -u 700M 8M", "flush")
 	startQEMUIO(t, cluster.Agents[1]).runCommands(
-		"read -P 1 0 100", "read -P 2 100 1000", "read -P 0 1M 4097", "read -P 1 1052673 9", "read -P 0 8M 16M", "read -P 3 512M 1")
+		"read -P 1 0 100", "read -P 2 100 1000", "read -P 0 1M 4097", "read -P 1 1052673 9", "read -P 0 8M 16M", "read -P 3 512M 1",
+		"read -P 0 600M 8M")
 
 	var regions []struct {
 		Start, Length int64
 		Data          bool
 	}
 	require.NoError(t, json.Unmarshal(runTool(t, "qemu-img", "map", "-f", "raw", "--output=json", formatURL(cluster.Agents[0], imageName)), &regions))
-	for offset, expected := range map[int64]bool{0: true, 16 << 20: false, 256 << 20: false, 512 << 20: true, 1000 << 20: false} {
+	for offset, expected := range map[int64]bool{
+		0: true, 16 << 20: false, 256 << 20: false, 512 << 20: true, 600 << 20: true, 607 << 20: true, 700 << 20: false, 1000 << 20: false,
+	} {
 		for _, region := range regions {
 			if region.Start <= offset && offset < region.Start+region.Length && region.Data != expected {
 				t.Errorf("offset %d has data = %t, expected %t; map %v", offset, region.Data, expected, regions)
@@ -199,6 +203,31 @@ func TestAgentRestartKeepsAcknowledgedWrites(t *testing.T) {
 	for _, offset := range []int{0, 100 << 20, 200 << 20} {
 		reader.runCommands(fmt.Sprintf("read -P 8 %d 512", offset), fmt.Sprintf("read -P 7 %d 3584", offset+512))
 	}
+}
+
+func TestAgentRefusesAGuestWhoseRetainedWritesAreGone(t *testing.T) {
+	cluster := startCluster(t, config.GiB)
+	agent := cluster.Agents[0]
+	export := nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName}
+	_, err := nbd.Dial(t.Context(), export)
+	require.NoError(t, err)
+	agent.Stop()
+	require.NoError(t, agent.ClearRuntimeDirectory())
+	cluster.StartNode(agent)
+	_, err = nbd.Dial(t.Context(), export)
+	require.NoError(t, err) // The agent had synced.
+
+	agent.Kill()
+	require.NoError(t, agent.ClearRuntimeDirectory())
+	for range 2 { // A further restart must not forget the loss.
+		cluster.StartNode(agent)
+		if _, err := nbd.Dial(t.Context(), export); err == nil || !strings.Contains(err.Error(), "unsynced writes") {
+			t.Fatalf("Dial returned %v, expected a refusal for lost writes", err)
+		}
+		agent.Stop()
+	}
+	cluster.StartNode(agent)
+	startQEMUIO(t, agent).runCommands("write -f -P 1 0 4k")
 }
 
 func TestPausedAgentCannotWriteAnImageThatMoved(t *testing.T) {

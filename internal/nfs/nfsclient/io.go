@@ -103,12 +103,21 @@ func (r results) checkWrites(writes []Write) error {
 
 // Deallocate durably zeroes fileRange and frees the extents inside it.
 func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
+	return s.executeForStatus(ctx, "DEALLOCATE", newRangeCompound(nfsv4.OP_DEALLOCATE, file, stateID, fileRange))
+}
+
+// Allocate durably gives storage to the holes in fileRange.
+func (s *Session) Allocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
+	return s.executeForStatus(ctx, "ALLOCATE", newRangeCompound(nfsv4.OP_ALLOCATE, file, stateID, fileRange))
+}
+
+func newRangeCompound(opcode nfsv4.NfsOpnum4, file base.FileID, stateID StateID, fileRange base.FileRange) *compound {
 	request := newFileCompound(file)
 	request.isCached = true
-	request.addOperation(nfsv4.OP_DEALLOCATE)
+	request.addOperation(opcode)
 	request.putStateID(stateID)
 	request.putRange(fileRange)
-	return s.executeForStatus(ctx, "DEALLOCATE", request)
+	return request
 }
 
 // Seek returns the first offset from start that has content. The end of the file counts as either.

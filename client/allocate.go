@@ -1,0 +1,20 @@
+package client
+
+import "github.com/fencefs/fencefs/internal/base"
+
+// startAllocation sends an allocation through the server, unless the range is known to have storage.
+func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted bool) {
+	if !n.canModify(request.file) {
+		return n.afterDrain((*inode).addWriter), false
+	}
+	request.file.run.include(request) // It ends a run of discards, which would free this range again.
+	_, needsStorage := n.extents.FindGap(request.remaining)
+	for extent := range n.extents.Clip(request.remaining) {
+		needsStorage = needsStorage || extent.State != base.ReadWriteData
+	}
+	if needsStorage {
+		return n.afterDrain((*inode).mutateThroughServer), false
+	}
+	n.complete(request, nil)
+	return nil, true
+}
