@@ -122,25 +122,29 @@ func (h *Header) LUN() uint64 { return binary.BigEndian.Uint64(h[8:]) }
 // SetLUN stores a logical unit number in its 8-byte SAM encoding.
 func (h *Header) SetLUN(lun uint64) { binary.BigEndian.PutUint64(h[8:], lun) }
 
-// A session that negotiated KeyFlushReceipt carries it in fields of a SCSI Response that
-// it has no other use for. Protocol analyzers accept any value there. The signature is
-// in the reserved bytes that hold the LUN of other PDUs.
+// A session that negotiated KeyFlushReceipt carries it in fields of a SCSI Response that it has
+// no other use for, unless the response has a residual. Protocol analyzers accept any value there.
 const (
-	fieldFlushCounterHigh Field = 20 // SNACK tag.
-	fieldFlushCounterLow  Field = 40 // Bidirectional read residual count.
+	fieldFlushCounterHigh   Field = 20 // SNACK tag.
+	fieldFlushCounterLow    Field = 40 // Bidirectional read residual count.
+	fieldFlushSignatureHigh Field = 36 // ExpDataSN.
+	fieldFlushSignatureLow        = FieldResidualCount
 )
 
-// FlushReceipt returns the flush receipt of a SCSI Response.
+// FlushReceipt returns the flush receipt of a SCSI Response. Without one, its counter is 0.
 func (h *Header) FlushReceipt() base.FlushReceipt {
-	counter := base.FlushCounter(h.Get(fieldFlushCounterHigh))<<32 | base.FlushCounter(h.Get(fieldFlushCounterLow))
-	return base.FlushReceipt{Counter: counter, Signature: h.LUN()}
+	return base.FlushReceipt{
+		Counter:   base.FlushCounter(h.Get(fieldFlushCounterHigh))<<32 | base.FlushCounter(h.Get(fieldFlushCounterLow)),
+		Signature: uint64(h.Get(fieldFlushSignatureHigh))<<32 | uint64(h.Get(fieldFlushSignatureLow)),
+	}
 }
 
 // SetFlushReceipt stores the value that FlushReceipt returns.
 func (h *Header) SetFlushReceipt(receipt base.FlushReceipt) {
 	h.Set(fieldFlushCounterHigh, uint32(receipt.Counter>>32))
 	h.Set(fieldFlushCounterLow, uint32(receipt.Counter))
-	h.SetLUN(receipt.Signature)
+	h.Set(fieldFlushSignatureHigh, uint32(receipt.Signature>>32))
+	h.Set(fieldFlushSignatureLow, uint32(receipt.Signature))
 }
 
 // CDB returns the command descriptor block of a SCSI Command, aliasing h.

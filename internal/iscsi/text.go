@@ -13,7 +13,7 @@ import (
 
 // KeyFlushReceipt is a private login key. The initiator sends the latest flush
 // receipt that it has from the unit. A unit that answers with its own also puts
-// one in every SCSI Response of the session.
+// one in the SCSI Responses of the session.
 const KeyFlushReceipt = "X-io.fencefs.FlushReceipt"
 
 const flushReceiptFormat = "%d.%x"

@@ -75,12 +75,12 @@ func (s *Session) Complete(task *Task, result Result) {
 	header := iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal, len(sense))
 	header[3] = byte(outcome.Status)
 	header.Set(iscsi.FieldTaskTag, task.tag)
-	if s.parameters.hasFlushReceipt {
-		header.SetFlushReceipt(s.nexus.GetFlushReceipt())
-	}
 	expectedLength := task.expectedLength
 	if len(result.Data) > 0 || result.ConsumedLength > 0 && task.flags&iscsi.FlagWrite == 0 {
 		expectedLength = 0 // The PDU allowed no transfer in the direction of the CDB.
+	}
+	if s.parameters.hasFlushReceipt && length == expectedLength {
+		header.SetFlushReceipt(s.nexus.GetFlushReceipt())
 	}
 	setResidual(&header, length, expectedLength)
 	s.appendPDULocked(&header, sense)
