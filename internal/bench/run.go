@@ -125,7 +125,17 @@ func (r *runner) runPhases(parent context.Context) (result *Result, err error) {
 	if result, err = r.buildResult(parent, err); err != nil {
 		return nil, err
 	}
-	return result, result.Err()
+	if err = result.Err(); err == nil && r.cluster == nil {
+		err = r.closeClients(parent)
+	}
+	return result, err
+}
+
+// closeClients retires the hosts' keys, which a running cluster would otherwise keep until idle_fence_timeout.
+func (r *runner) closeClients(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	return r.forEachMachine(func(_ int, machine host.Remote) error { return machine.CloseClients(ctx) })
 }
 
 // reportProgress restarts the watchdog, which never expires during the load.

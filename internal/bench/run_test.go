@@ -52,6 +52,11 @@ func TestMachinesShareARunningClusterAndCleanUp(t *testing.T) {
 	if images := testcluster.CallAdmin(cluster, admin.ListImages, admin.Empty{}); len(images) > 0 {
 		t.Errorf("the run left %d images", len(images))
 	}
+	for _, host := range testcluster.CallAdmin(cluster, admin.ListHosts, admin.Empty{}) {
+		if strings.HasPrefix(host.Name, "bench-host") && len(host.Keys) > 0 {
+			t.Errorf("the run left the keys %v of %s", host.Keys, host.Name)
+		}
+	}
 	if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) > 0 {
 		t.Errorf("the run left the files %v (error: %v)", entries, err)
 	}

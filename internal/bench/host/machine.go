@@ -183,6 +183,11 @@ func (m *Machine) WriteProfiles(duration time.Duration, _ *Empty) error {
 	return m.callChildren(m.listChildren(), "WriteProfile", duration)
 }
 
+// CloseClients makes every host leave the cluster.
+func (m *Machine) CloseClients(Empty, *Empty) error {
+	return m.callChildren(m.listChildren(), "CloseClients", Empty{})
+}
+
 // GetCPUSeconds returns the processor time of all host processes so far.
 func (m *Machine) GetCPUSeconds(_ Empty, seconds *float64) error {
 	for _, c := range m.listChildren() {

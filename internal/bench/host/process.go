@@ -88,6 +88,16 @@ func (p *Process) WriteProfile(duration time.Duration, _ *Empty) error {
 	return errors.Join(err, file.Close())
 }
 
+// CloseClients makes the hosts leave the cluster, which retires their keys.
+func (p *Process) CloseClients(Empty, *Empty) (err error) {
+	for _, host := range p.hosts {
+		if host.client != nil {
+			err = errors.Join(err, host.client.Close(p.ctx))
+		}
+	}
+	return err
+}
+
 // Execute executes command.
 func (p *Process) Execute(command Command, reply *Reply) error {
 	return p.hosts[command.HostIndex].executeCommand(p.ctx, command, reply)

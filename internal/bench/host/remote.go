@@ -34,6 +34,11 @@ func (r Remote) WriteProfiles(ctx context.Context, duration time.Duration) error
 	return r.callMethod(ctx, "Machine.WriteProfiles", duration)
 }
 
+// CloseClients calls Machine.CloseClients.
+func (r Remote) CloseClients(ctx context.Context) error {
+	return r.callMethod(ctx, "Machine.CloseClients", Empty{})
+}
+
 // GetCPUSeconds calls Machine.GetCPUSeconds.
 func (r Remote) GetCPUSeconds(ctx context.Context) (float64, error) {
 	return callContext[float64](ctx, r.client, "Machine.GetCPUSeconds", Empty{})
