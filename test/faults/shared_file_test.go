@@ -86,11 +86,11 @@ func (h *registerHistory) checkRegister(ctx context.Context, file *client.File, 
 	return err
 }
 
-func (h *registerHistory) useRegisters(ctx context.Context, host *client.Client, random *rand.Rand, endTime time.Time) error {
+func (h *registerHistory) useRegisters(ctx context.Context, host *client.Client, options client.OpenOptions, random *rand.Rand, endTime time.Time) error {
 	for time.Now().Before(endTime) {
-		file, err := host.Open(ctx, sharedFileName, client.OpenOptions{})
+		file, err := host.Open(ctx, sharedFileName, options)
 		for ; err == nil && time.Now().Before(endTime); time.Sleep(time.Millisecond) {
-			if register := random.IntN(registerCount); random.IntN(3) == 0 {
+			if register := random.IntN(registerCount); !options.ReadOnly && random.IntN(3) == 0 {
 				err = h.saveRegister(ctx, file, register)
 			} else {
 				err = h.checkRegister(ctx, file, register)
@@ -104,9 +104,15 @@ func (h *registerHistory) useRegisters(ctx context.Context, host *client.Client,
 	return nil
 }
 
-func TestHostsShareAFileUnderFaults(t *testing.T) {
+func TestHostsShareAFileUnderFaults(t *testing.T) { runRegisterWorkload(t, true) }
+
+// TestOtherHostsReadSavedWritesOfAnImage covers readers that never take the image, unlike those of a workload.
+func TestOtherHostsReadSavedWritesOfAnImage(t *testing.T) { runRegisterWorkload(t, false) }
+
+// runRegisterWorkload lets every host write if isShared, and otherwise only one.
+func runRegisterWorkload(t *testing.T, isShared bool) {
 	t.Parallel()
-	const hostCount, duration = 3, 14 * time.Second
+	const hostCount, imageWriterIndex, duration = 3, 1, 14 * time.Second
 	s := startScenario(t, "", 2, 10*time.Second)
 	h := registerHistory{writes: map[uint64]registerWrite{}}
 	var hosts []*client.Client
@@ -114,7 +120,7 @@ func TestHostsShareAFileUnderFaults(t *testing.T) {
 	for index := range serverGates {
 		hosts = append(hosts, s.dialNewHost(client.Config{DialServer: serverGates[index].DialContext, DisableDirectIO: index == 0}))
 	}
-	s.requireSuccess(hosts[0].Create(t.Context(), sharedFileName, client.CreateOptions{Size: 1 << 30, Shared: true}))
+	s.requireSuccess(hosts[0].Create(t.Context(), sharedFileName, client.CreateOptions{Size: 1 << 30, Shared: isShared}))
 
 	ctx, cancel := context.WithTimeout(t.Context(), duration+2*testcluster.Timeout)
 	defer cancel()
@@ -124,7 +130,10 @@ func TestHostsShareAFileUnderFaults(t *testing.T) {
 	endTime := time.Now().Add(duration)
 	var group errgroup.Group
 	for index, host := range hosts {
-		group.Go(func() error { return h.useRegisters(ctx, host, rand.New(rand.NewPCG(1, uint64(index))), endTime) })
+		options := client.OpenOptions{ReadOnly: !isShared && index != imageWriterIndex}
+		group.Go(func() error {
+			return h.useRegisters(ctx, host, options, rand.New(rand.NewPCG(1, uint64(index))), endTime)
+		})
 		partitionTime := time.Duration(1+4*index) * time.Second
 		time.AfterFunc(partitionTime, func() {
 			serverGates[index].Hold()
