@@ -10,7 +10,9 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/nodefault"
 	"github.com/fencefs/fencefs/internal/bench/wait"
+	"github.com/fencefs/fencefs/internal/localcluster"
 )
 
 func (r *runner) setUpImages(ctx context.Context) error {
@@ -138,7 +140,8 @@ func (r *runner) readBackImages(ctx context.Context) error {
 }
 
 // removeImages deletes the images, unless they vanish with a cluster that had no
-// event. After events it checks that the metadata is consistent and no space has leaked.
+// event. After events it checks that the metadata is consistent, that mirrors
+// are identical, and that no space has leaked.
 func (r *runner) removeImages(ctx context.Context) error {
 	deleteAll := func(ctx context.Context) error {
 		r.logger.Print("deleting the images")
@@ -150,7 +153,7 @@ func (r *runner) removeImages(ctx context.Context) error {
 	case len(r.Workload.Events) == 0:
 		return nil
 	}
-	for _, step := range []func(context.Context) error{r.cluster.WaitUntilHealthy, r.checkConsistency, deleteAll, r.waitUntilPoolIsEmpty} {
+	for _, step := range []func(context.Context) error{r.cluster.WaitUntilHealthy, r.checkConsistency, r.compareReplicas, deleteAll, r.waitUntilPoolIsEmpty} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -168,6 +171,16 @@ func (r *runner) checkConsistency(ctx context.Context) error {
 		return fmt.Errorf("the cluster is inconsistent: %s", strings.Join(report.Problems, "; "))
 	}
 	return err
+}
+
+func (r *runner) compareReplicas(ctx context.Context) error {
+	if r.UnitReplicaCount < 2 {
+		return nil
+	}
+	return forEachConcurrently(slices.Collect(slices.Chunk(r.cluster.Units, r.UnitReplicaCount)), func(_ int, pair []*localcluster.Node) error {
+		defer r.reportProgress()
+		return nodefault.WaitUntilEqual(ctx, pair[0], pair[1])
+	})
 }
 
 func (r *runner) waitUntilPoolIsEmpty(ctx context.Context) error {

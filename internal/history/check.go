@@ -49,11 +49,11 @@ type imageChecker struct {
 }
 
 // sectorState is the first observation of a sector by its latest reader. The
-// attachments before reader had lost the image by then, so none of their writes
-// after newest may appear later. An older one may: an unsaved write can be lost.
+// attachments before reader had lost the image by then, so only reader and its
+// successors may change the sector: no earlier write may appear or disappear.
 type sectorState struct {
 	reader Epoch
-	newest WriteID
+	write  WriteID // Zero for zeros.
 }
 
 func (c *imageChecker) checkImage(attachments []*attachmentRecord) {
@@ -90,9 +90,11 @@ func (c *imageChecker) checkSector(reader Epoch, observed *observation, granuleI
 	granule, write := &c.granules[granuleIndex], observed.write
 	switch {
 	case write == 0 && granule.zeroed >= granule.saved:
-		write = granule.zeroed
 		if observed.mayBeSuccessors {
 			return "", nil
+		}
+		if state.write != 0 && granule.zeroed.Epoch() < state.reader {
+			return LatestRead, fmt.Errorf("read zeros after attachment %d had taken the image and read write %v", state.reader, state.write)
 		}
 	case (write == 0 || write == successorZeros) && observed.mayBeSuccessors && c.hasLaterZeroing(reader, granuleIndex):
 		return "", nil
@@ -110,8 +112,10 @@ func (c *imageChecker) checkSector(reader Epoch, observed *observation, granuleI
 			return "", nil // The reader had lost the image.
 		case write < granule.saved:
 			return Durability, fmt.Errorf("read write %v, but write %v was saved", write, granule.saved)
-		case write > state.newest && write.Epoch() < state.reader:
+		case write > state.write && write.Epoch() < state.reader:
 			return Fencing, fmt.Errorf("write %v landed after attachment %d had taken the image and read the sector", write, state.reader)
+		case write < state.write:
+			return LatestRead, fmt.Errorf("read write %v after attachment %d had taken the image and read write %v", write, state.reader, state.write)
 		}
 	}
 	if state.reader != reader {

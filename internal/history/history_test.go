@@ -64,11 +64,26 @@ func TestCheckJournals(t *testing.T) {
 			readData(next, firstSpan, writeSaved(old, firstSpan))
 			readData(next, secondSpan, zeros)
 		}},
-		"unsaved write is torn, then lost": {"", func(_ *Journal, old, next *Recorder) {
+		"unsaved write is torn": {"", func(_ *Journal, old, next *Recorder) {
 			saved := writeSaved(old, firstSpan)
 			unsaved, _ := writeUnsaved(old, firstSpan)
 			readData(next, firstSpan, slices.Concat(unsaved[:1024], saved[1024:]))
+		}},
+		"unsaved write reverts after the successor read it": {LatestRead, func(_ *Journal, old, next *Recorder) {
+			saved := writeSaved(old, firstSpan)
+			unsaved, _ := writeUnsaved(old, firstSpan)
+			readData(next, firstSpan, unsaved)
 			readData(next, firstSpan, saved)
+		}},
+		"unsaved write becomes zeros after the successor read it": {LatestRead, func(journal *Journal, old, next *Recorder) {
+			unsaved, _ := writeUnsaved(old, firstSpan)
+			readData(next, firstSpan, unsaved)
+			readData(attach(journal, testImage, 3), firstSpan, zeros)
+		}},
+		"successor zeroes what it read": {"", func(journal *Journal, old, next *Recorder) {
+			readData(next, firstSpan, writeSaved(old, firstSpan))
+			next.BeginZeroing(firstSpan)
+			readData(attach(journal, testImage, 3), firstSpan, zeros)
 		}},
 		"read overlaps a write in flight": {"", func(_ *Journal, old, _ *Recorder) {
 			before := writeSaved(old, firstSpan)
@@ -197,7 +212,7 @@ func TestCheckLandings(t *testing.T) {
 	write := func(second int64, key base.Key, data []byte) Landing {
 		return Landing{Time: time.Unix(second, 0), Key: key, DataPrefix: data[:identitySize]}
 	}
-	preempt := func(second int64) Landing { return Landing{Time: time.Unix(second, 0), Key: 1, IsPreempt: true} }
+	preempt := func(second int64) Landing { return Landing{Time: time.Unix(second, 0), Key: 1, Kind: Preempt} }
 	ordered := []Landing{write(1, 1, oldData), preempt(2), write(4, 2, newData)}
 	for name, test := range map[string]struct {
 		expected    Promise
@@ -216,6 +231,43 @@ func TestCheckLandings(t *testing.T) {
 			if test.expected == "" && report.OrderedTakeoverCount != 1 {
 				t.Fatalf("OrderedTakeoverCount is %d, expected 1", report.OrderedTakeoverCount)
 			}
+		})
+	}
+}
+
+func TestWriteOrderOnPair(t *testing.T) {
+	journal := newTestJournal()
+	oldWrite := Landing{Key: 1, DataPrefix: writeSaved(attach(journal, testImage, 1), firstSpan)}
+	newWrite := Landing{Key: 2, DataPrefix: writeSaved(attach(journal, testImage, 2), firstSpan)}
+	resynchronization := Landing{Kind: Resynchronization}
+	newPromotion := func(epoch uint64) Landing { return Landing{Kind: Promotion, MirrorEpoch: epoch} }
+	const first, second = 0, 1
+	type step struct {
+		replicaIndex int
+		landing      Landing
+	}
+	for name, test := range map[string]struct {
+		expected Promise
+		steps    []step
+	}{
+		"deposed, then resynchronized":    {"", []step{{second, newPromotion(2)}, {first, newWrite}, {first, oldWrite}, {first, resynchronization}, {first, newPromotion(3)}}},
+		"never deposed":                   {SingleWriter, []step{{first, newWrite}, {first, oldWrite}, {first, resynchronization}}},
+		"deposed only after the write":    {SingleWriter, []step{{first, newWrite}, {first, oldWrite}, {second, newPromotion(2)}, {first, resynchronization}}},
+		"next epoch has the same primary": {SingleWriter, []step{{first, newPromotion(2)}, {first, newWrite}, {first, oldWrite}, {first, resynchronization}}},
+		"never resynchronized":            {SingleWriter, []step{{second, newPromotion(2)}, {second, newWrite}, {first, oldWrite}}},
+		"resynchronized before the write": {SingleWriter, []step{{second, newPromotion(2)}, {second, newWrite}, {first, resynchronization}, {first, oldWrite}}},
+		"promoted before resynchronizing": {SingleWriter, []step{{second, newPromotion(2)}, {second, newWrite}, {first, oldWrite}, {first, newPromotion(3)}, {first, resynchronization}}},
+		"old write on the new primary":    {SingleWriter, []step{{first, newWrite}, {second, newPromotion(2)}, {second, oldWrite}, {first, resynchronization}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := make([]UnitRecord, 2)
+			for index, next := range append([]step{{first, newPromotion(1)}}, test.steps...) {
+				next.landing.Time = time.Unix(int64(index), 0)
+				pair[next.replicaIndex].Landings = append(pair[next.replicaIndex].Landings, next.landing)
+			}
+			var report Report
+			report.CheckLandings(pair, nil)
+			requirePromise(t, report, test.expected)
 		})
 	}
 }

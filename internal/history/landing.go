@@ -1,17 +1,32 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// Landing is an entry of a unit's own record: a command that changed the
-// medium under Key, or the completion of a preempt of Key.
+// LandingKind says what a Landing records.
+type LandingKind int
+
+const (
+	// Change is a command that changed the medium under Key.
+	Change LandingKind = iota
+	// Preempt is the completion of a preempt of Key.
+	Preempt
+	// Promotion precedes the replica's first command as the primary of MirrorEpoch.
+	Promotion
+	// Resynchronization means that the replica's data has been replaced by that of its mirror.
+	Resynchronization
+)
+
+// Landing is an entry of a unit replica's own record.
 type Landing struct {
-	Time      time.Time
-	Key       base.Key
-	IsPreempt bool
+	Kind        LandingKind
+	Time        time.Time
+	Key         base.Key
+	MirrorEpoch uint64
 	// DataPrefix is the start of the written data, if there is any.
 	DataPrefix []byte
 }
@@ -25,10 +40,6 @@ type UnitRecord struct {
 	Landings []Landing
 	// HadFault means that the record may have a gap, or that a fence may not have waited for the unit.
 	HadFault bool
-	// MayHaveBeenDeposed means that the replica may have run commands after its
-	// mirror was promoted. Those are not writes to the logical unit: a
-	// resynchronization must undo them, which the clients' reads then check.
-	MayHaveBeenDeposed bool
 }
 
 // Takeover is a change of writer during all of which the old one could not return its layout.
@@ -52,15 +63,19 @@ type landingIndex struct {
 // CheckLandings adds to r the outcome of the units' own records: nothing lands
 // under a preempted key, no attachment's write lands after a later attachment's,
 // and each takeover preempts the old key on every unit before its first write.
-// The last check compares times, so the units must share a clock.
-func (r *Report) CheckLandings(units []UnitRecord, takeovers []Takeover) {
+// The last two checks compare times, so the replicas must share a clock. Every
+// pair must be in sync at the end of its records.
+func (r *Report) CheckLandings(replicas []UnitRecord, takeovers []Takeover) {
 	index := landingIndex{map[attachmentID]Landing{}, map[attachmentID]Landing{}, map[string]map[base.Key]time.Time{}}
-	for _, unit := range units {
-		r.checkUnitRecord(unit, index)
+	replicasByUnit := map[string][]UnitRecord{}
+	for _, replica := range replicas {
+		r.checkPreempts(replica, index)
+		replicasByUnit[replica.Unit] = append(replicasByUnit[replica.Unit], replica)
 	}
-	for _, unit := range units {
-		if unit.HadFault {
-			delete(index.preemptTimes, unit.Unit)
+	for unit, members := range replicasByUnit {
+		r.checkWriteOrder(members)
+		if slices.ContainsFunc(members, func(member UnitRecord) bool { return member.HadFault }) {
+			delete(index.preemptTimes, unit)
 		}
 	}
 	for _, takeover := range takeovers {
@@ -68,35 +83,29 @@ func (r *Report) CheckLandings(units []UnitRecord, takeovers []Takeover) {
 	}
 }
 
-func (r *Report) checkUnitRecord(unit UnitRecord, index landingIndex) {
+// checkPreempts also adds the record of replica to index.
+func (r *Report) checkPreempts(replica UnitRecord, index landingIndex) {
 	preemptTimes := map[base.Key]time.Time{}
-	newestWriters := map[ImageID]Epoch{}
-	for _, landing := range unit.Landings {
+	for _, landing := range replica.Landings {
 		r.LandingCount++
 		preemptTime, isPreempted := preemptTimes[landing.Key]
-		if landing.IsPreempt && !isPreempted {
+		if landing.Kind == Preempt && !isPreempted {
 			preemptTimes[landing.Key] = landing.Time
 		}
-		if !landing.IsPreempt && isPreempted {
-			r.addViolation(Fencing, "%s: a write landed under key %v %v after its preempt", unit.Name, landing.Key, landing.Time.Sub(preemptTime))
+		if landing.Kind == Change && isPreempted {
+			r.addViolation(Fencing, "%s: a write landed under key %v %v after its preempt", replica.Name, landing.Key, landing.Time.Sub(preemptTime))
 		}
-		id, ok := parseIdentity(landing.DataPrefix)
-		if !ok {
-			continue
+		if id, ok := parseIdentity(landing.DataPrefix); ok {
+			index.addWrite(attachmentID{id.image, id.write.Epoch()}, landing)
 		}
-		if newest := newestWriters[id.image]; id.write.Epoch() < newest && !unit.MayHaveBeenDeposed {
-			r.addViolation(SingleWriter, "%s: write %v of image %v landed under key %v after a write of attachment %d", unit.Name, id.write, id.image, landing.Key, newest)
-		}
-		newestWriters[id.image] = max(newestWriters[id.image], id.write.Epoch())
-		index.addWrite(attachmentID{id.image, id.write.Epoch()}, landing)
 	}
 	// Only the primary of a pair records a preempt.
-	for key, mirrorTime := range index.preemptTimes[unit.Unit] {
+	for key, mirrorTime := range index.preemptTimes[replica.Unit] {
 		if ownTime, ok := preemptTimes[key]; !ok || mirrorTime.Before(ownTime) {
 			preemptTimes[key] = mirrorTime
 		}
 	}
-	index.preemptTimes[unit.Unit] = preemptTimes
+	index.preemptTimes[replica.Unit] = preemptTimes
 }
 
 func (index landingIndex) addWrite(writer attachmentID, landing Landing) {

@@ -37,6 +37,8 @@ type Report struct {
 	// OrderedTakeoverCount is the number of takeovers for which those records
 	// show the preempt of the old holder before the first write of the new one.
 	OrderedTakeoverCount uint64 `json:"ordered_takeover_count"`
+	// DeposedWriteCount is the number of out-of-order writes on a replica whose mirror had been promoted.
+	DeposedWriteCount uint64 `json:"deposed_write_count"`
 }
 
 // AddError counts an unexpected error.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
 
@@ -132,6 +133,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 		return errors.Join(errors.New("malformed state from the primary"), err)
 	}
 	u.mutex.Lock()
+	u.faults.landings.recordRole(control.LandingResynchronization, u.state.Epoch)
 	for key, grant := range u.state.Shared.Keys.Live {
 		if _, isLive := shared.Keys.Live[key]; !isLive {
 			u.faults.landings.recordPreempt(reservation.Registration{Nexus: reservation.Nexus{InitiatorName: grant.InitiatorName}, Key: key})

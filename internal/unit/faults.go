@@ -61,6 +61,14 @@ func (u *unit) mountFaultControls() {
 	mux.HandleFunc("GET "+control.CountersPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, u.statistics.getCounters())
 	})
+	mux.HandleFunc("GET "+control.DigestPath, func(writer http.ResponseWriter, _ *http.Request) {
+		digest, err := computeDigest(u.store)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		writeJSON(writer, digest)
+	})
 	mux.HandleFunc("GET "+control.LandingsPath, func(writer http.ResponseWriter, request *http.Request) {
 		firstIndex, err := strconv.Atoi(request.FormValue("first_index"))
 		if err != nil {

@@ -48,7 +48,9 @@ func TestPreemptAbortsOnlyTheVictimsQueuedWrites(t *testing.T) {
 	require.NoError(t, err)
 	var entries []string
 	for _, landing := range page.Landings {
-		entries = append(entries, string(landing.Kind)+" "+landing.Key.String())
+		if landing.Kind != control.LandingPromotion {
+			entries = append(entries, string(landing.Kind)+" "+landing.Key.String())
+		}
 	}
 	if expected := []string{"write 0x1", "preempt 0x1", "write 0x2"}; !slices.Equal(entries, expected) {
 		t.Errorf("landing record = %q, expected %q", entries, expected)

@@ -28,6 +28,7 @@ type landingRecord struct {
 	mutex      sync.Mutex
 	firstIndex int
 	landings   []control.Landing
+	lastEpoch  control.Epoch // Of the latest promotion or resynchronization.
 }
 
 func newLandingRecord(unitSize uint64) *landingRecord {
@@ -85,6 +86,23 @@ func (r *landingRecord) recordPreempt(victim reservation.Registration) {
 		}
 	}
 	r.appendLocked(victim, control.Landing{Kind: control.LandingPreempt})
+}
+
+// recordRole records the first promotion or resynchronization of epoch.
+func (r *landingRecord) recordRole(kind control.LandingKind, epoch control.Epoch) {
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if epoch == r.lastEpoch {
+		return
+	}
+	r.lastEpoch = epoch
+	for pageIndex := range r.writers {
+		r.writers[pageIndex].Store(nil) // Other keys may have written through the mirror.
+	}
+	r.appendLocked(reservation.Registration{}, control.Landing{Kind: kind, Epoch: epoch})
 }
 
 func (r *landingRecord) appendLocked(subject reservation.Registration, landing control.Landing) {

@@ -52,6 +52,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 		}
 	}
 	u.setAssignment(next)
+	u.faults.landings.recordRole(control.LandingPromotion, next.Epoch)
 	u.volume.BecomePrimary(next)
 	return nil
 }

@@ -11,6 +11,14 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
+var landingKinds = map[control.LandingKind]history.LandingKind{
+	control.LandingWrite:             history.Change,
+	control.LandingZero:              history.Change,
+	control.LandingPreempt:           history.Preempt,
+	control.LandingPromotion:         history.Promotion,
+	control.LandingResynchronization: history.Resynchronization,
+}
+
 // landingRecord accumulates the records of the successive processes of one unit
 // replica. It belongs to whoever has claimed the replica.
 type landingRecord struct {
@@ -32,7 +40,8 @@ func (r *landingRecord) fetchLandings(ctx context.Context, unit *node) error {
 		nextIndex = page.FirstIndex + len(page.Landings)
 		for _, landing := range page.Landings {
 			r.landings = append(r.landings, history.Landing{
-				Time: time.Unix(0, landing.UnixNanos), Key: landing.Key, IsPreempt: landing.Kind == control.LandingPreempt, DataPrefix: landing.DataPrefix,
+				Kind: landingKinds[landing.Kind], Time: time.Unix(0, landing.UnixNanos), Key: landing.Key,
+				MirrorEpoch: uint64(landing.Epoch), DataPrefix: landing.DataPrefix,
 			})
 		}
 	}
@@ -50,9 +59,7 @@ func (i *Injector) CollectLandings(ctx context.Context) ([]history.UnitRecord, e
 	var records []history.UnitRecord
 	for _, unit := range i.cluster.Units {
 		record := i.landings[unit]
-		records = append(records, history.UnitRecord{
-			Name: unit.Name, Unit: unit.Unit, Landings: record.landings, HadFault: record.hadFault, MayHaveBeenDeposed: isMirrored(unit),
-		})
+		records = append(records, history.UnitRecord{Name: unit.Name, Unit: unit.Unit, Landings: record.landings, HadFault: record.hadFault})
 	}
 	return records, nil
 }

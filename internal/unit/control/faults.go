@@ -17,6 +17,7 @@ const (
 	CorruptPath   = "/faults/corrupt"
 	LandingsPath  = "/faults/landings"
 	CountersPath  = "/faults/counters"
+	DigestPath    = "/faults/digest"
 
 	// These are netfault gates on the iSCSI, control and mirror connections.
 	HostGatePath   = "/faults/hosts"
@@ -59,6 +60,11 @@ const (
 	LandingZero LandingKind = "zero"
 	// LandingPreempt is the moment after which no command of Key may land.
 	LandingPreempt LandingKind = "preempt"
+	// LandingPromotion precedes the first command of the replica as the primary of Epoch.
+	// It makes the unit forget which regions any key wrote.
+	LandingPromotion LandingKind = "promotion"
+	// LandingResynchronization follows the resynchronization of the replica as the secondary of Epoch.
+	LandingResynchronization LandingKind = "resynchronization"
 )
 
 // Landing is one entry of a unit's own record of what reached its medium under which key.
@@ -67,6 +73,7 @@ type Landing struct {
 	UnixNanos     int64            `json:"unix_nanos"`
 	Key           base.Key         `json:"key"`
 	InitiatorName string           `json:"initiator_name,omitempty"` // Owner of Key; empty if it was not registered.
+	Epoch         Epoch            `json:"epoch,omitempty"`
 	Range         base.DeviceRange `json:"range,omitzero"`
 	DataPrefix    []byte           `json:"data_prefix,omitempty"` // The start of a write's data.
 }
@@ -106,6 +113,12 @@ func (c FaultClient) Corrupt(ctx context.Context, byteRange base.DeviceRange) er
 func (c FaultClient) GetCounters(ctx context.Context) (counters Counters, err error) {
 	err = c.call(ctx, http.MethodGet, CountersPath, nil, &counters)
 	return counters, err
+}
+
+// GetDigest returns a checksum of all stored data. It does not depend on whether zeros are allocated.
+func (c FaultClient) GetDigest(ctx context.Context) (digest uint32, err error) {
+	err = c.call(ctx, http.MethodGet, DigestPath, nil, &digest)
+	return digest, err
 }
 
 // GetLandings returns a page that starts at firstIndex. An empty page marks the end of the record.
