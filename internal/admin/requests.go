@@ -78,6 +78,12 @@ type MoveImageRequest struct {
 	Host string `json:"host"`
 }
 
+// RelocateImageRequest makes Unit the home of an image and of all its extents.
+type RelocateImageRequest struct {
+	Name string `json:"name"`
+	Unit string `json:"unit"`
+}
+
 // PinImageRequest pins or unpins an image.
 type PinImageRequest struct {
 	Name     string `json:"name"`

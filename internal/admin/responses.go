@@ -112,6 +112,17 @@ type ImageDetails struct {
 	WaitingFor  []string     `json:"waiting_for"`
 }
 
+// ImageVersion is the same in two answers of WatchImage only if the image was not written between them.
+type ImageVersion struct {
+	ID     base.FileID `json:"id"`
+	Change uint64      `json:"change"`
+}
+
+// RelocationProgress is the state of an image after one batch of its relocation.
+type RelocationProgress struct {
+	RemainingBytes uint64 `json:"remaining_bytes"`
+}
+
 // Attachment is one open of an image.
 type Attachment struct {
 	ID   base.AttachmentID `json:"id"`

@@ -53,7 +53,7 @@ var commandTypes = [...]commandType{
 	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
 
 	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
-	53: describe[ForgetAttachment](), 54: describe[PinImage](), 55: describe[MoveImage](),
+	53: describe[ForgetAttachment](), 54: describe[PinImage](), 55: describe[MoveImage](), 56: describe[WatchFile](),
 
 	60: describe[BeginFence](), 61: describe[ConfirmFence](), 62: describe[RenewKey](),
 	63: describe[PutHost](), 64: describe[FenceHost](), 65: describe[RemoveHost](),

@@ -52,6 +52,8 @@ type File struct {
 	Placement Placement
 	IsImage   bool
 	Image     Image
+	// IsWatched makes the next write advance Change, even an overwrite; see WatchFile.
+	IsWatched bool
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

@@ -97,3 +97,26 @@ func TestStockClientRegainsImageByOpeningAgain(t *testing.T) {
 		mustApply(f, CloseFile{kernel.ID, image, open})
 	}
 }
+
+func TestEveryWriteChangesAWatchedImage(t *testing.T) {
+	f := newFixture(t, 1)
+	client, image := f.connectNative("host0"), f.createImage("image")
+	writer := f.attachImage(client, image, "vm")
+	overwrite := newMediatedWrite(writer, image, 0, 1)
+	mustApply(f, overwrite)
+	for _, write := range []func(){
+		func() {
+			extents, _ := f.MapWrite(overwrite)
+			requireEqual(f, "extents without a log entry", extents, nil)
+			mustApply(f, overwrite)
+		},
+		func() { mustApply(f, Deallocate{writer, image, newBlockRange(0, 1)}) },
+		func() { mustApply(f, newWriteLayout(writer, image, 0, 1)) },
+	} {
+		change := mustApply(f, WatchFile{image}).Change
+		requireEqual(f, "change without a write", mustApply(f, WatchFile{image}).Change, change)
+		write()
+		requireEqual(f, "has changed", f.mustGetFile(image).Change != change, true)
+	}
+	requireConflict(f, WatchFile{image}, client)
+}

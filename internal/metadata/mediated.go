@@ -53,7 +53,7 @@ func (s *State) MapWrite(command PrepareWrite) ([]base.Extent, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.isTakeover() || !s.isCommitted(a.file.ID, a.blocks) || s.findClaimOwners(a.file.ID, a.blocks, a.client.getOwnerID()) != nil {
+	if a.isTakeover() || a.file.IsWatched || !s.isCommitted(a.file.ID, a.blocks) || s.findClaimOwners(a.file.ID, a.blocks, a.client.getOwnerID()) != nil {
 		return nil, nil
 	}
 	return s.MapExtents(a.file, command.Range, 0), nil

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -56,14 +57,16 @@ type Relocation struct {
 // maxMovesPerRelocation bounds the size of a Relocation.
 const maxMovesPerRelocation = 1024
 
-// BeginRelocation moves the home of a file off a draining unit, and allocates
-// zeroed targets for up to MaxBytes of its extents there. Every layout of the
-// file conflicts. The caller copies and flushes the moves, then applies
-// EndRelocation. A result without moves means that the file has left the unit.
+// BeginRelocation moves the home of a file off a draining unit, or to Destination,
+// and allocates zeroed targets for up to MaxBytes of the extents that have to
+// follow. Every layout of the file conflicts. The caller copies and flushes the
+// moves, then applies EndRelocation. A result without moves means that none remain.
 type BeginRelocation struct {
 	File     base.FileID
-	Unit     base.UnitID
+	Unit     base.UnitID // The draining unit, unless Destination is set.
 	MaxBytes uint64
+	// Destination, if not 0, receives the extents from all other units.
+	Destination base.UnitID
 }
 
 func (c BeginRelocation) apply(s *State) (Relocation, error) {
@@ -71,17 +74,12 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	if err != nil {
 		return Relocation{}, err
 	}
-	if unit, _ := s.units.Get(c.Unit); !unit.Draining {
-		return Relocation{}, fmt.Errorf("%w: unit %d is not draining", ErrInvalid, c.Unit)
-	}
-	if err := s.checkAvailable(file); err != nil {
+	if err := cmp.Or(c.checkUnits(s, file), s.checkAvailable(file), s.checkNoLayouts(c.File, base.WholeFile())); err != nil {
 		return Relocation{}, err
 	}
-	if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
-		return Relocation{}, err
-	}
-	if file.HomeUnit == c.Unit {
-		s.setHomeUnit(&file, 0)
+	if c.Destination != 0 || file.HomeUnit == c.Unit {
+		s.setHomeUnit(&file, c.Destination)
+		s.files.Set(file.ID, file)
 		if err := s.assignHomeUnit(&file); err != nil {
 			return Relocation{}, err
 		}
@@ -102,10 +100,35 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	return relocation, nil
 }
 
+func (c BeginRelocation) checkUnits(s *State, file File) error {
+	unit, err := s.GetUnit(cmp.Or(c.Destination, c.Unit))
+	required, free := s.GetBytesOutsideUnit(file.ID, unit.ID), s.GetUnitSpace(unit.ID).Free()
+	switch {
+	case err != nil || c.Destination == 0 && unit.Draining:
+		return err
+	case c.Destination == 0:
+		return fmt.Errorf("%w: unit %q is not draining", ErrInvalid, unit.Name)
+	case unit.Draining:
+		return fmt.Errorf("%w: unit %q is draining", ErrInvalid, unit.Name)
+	case file.Placement.Striped:
+		return fmt.Errorf("%w: a striped image is spread over all units", ErrInvalid)
+	case required > free:
+		return fmt.Errorf("%w: unit %q has %d bytes free and needs %d", ErrNoSpace, unit.Name, free, required)
+	default:
+		return s.checkUnitReady(unit)
+	}
+}
+
+// GetBytesOutsideUnit returns the storage that a file owns on units other than unit.
+func (s *State) GetBytesOutsideUnit(id base.FileID, unit base.UnitID) uint64 {
+	inside, _ := s.usage.Get(id, unit)
+	return s.GetAllocatedBytes(id) - inside
+}
+
 func (c BeginRelocation) selectSources(s *State) (sources []base.Extent) {
 	remainingBytes := max(c.MaxBytes-c.MaxBytes%base.BlockSize, base.BlockSize)
 	for extent := range s.committed.scan(c.File, allBlocks) {
-		if extent.Unit != c.Unit {
+		if extent.Unit == c.Destination || c.Destination == 0 && extent.Unit != c.Unit {
 			continue
 		}
 		extent = extent.Clip(base.NewRange(extent.Range.Start, remainingBytes))

@@ -76,3 +76,21 @@ func TestFragmentedFileIsFreedInBoundedSteps(t *testing.T) {
 		})
 	}
 }
+
+func TestRelocationGathersAFileOnItsDestination(t *testing.T) {
+	f := newFixture(t, 3)
+	requester, file := newRequester(f.connectNative("host0")), f.createSharedFile("file")
+	const blocksPerUnit = testUnitSize / base.BlockSize
+	mustApply(f, newMediatedWrite(requester, file, 0, blocksPerUnit+1))
+	begin := BeginRelocation{File: file, MaxBytes: testUnitSize, Destination: f.addUnit(testUnitSize)}
+	requireError(f, begin, ErrNoSpace)
+
+	begin.Destination = f.addUnit(2 * testUnitSize)
+	f.zeroDirtySpace()
+	for len(mustApply(f, begin).Moves) > 0 {
+		mustApply(f, EndRelocation{file, true})
+	}
+	requireEqual(f, "units of the file", f.ListFileUnits(f.mustGetFile(file)), []base.UnitID{begin.Destination})
+	mustApply(f, DrainUnit{1, true})
+	requireError(f, BeginRelocation{File: file, Destination: 1}, ErrInvalid)
+}

@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"errors"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/client"
@@ -98,4 +100,24 @@ func TestImageInfoNamesTheUnitThatItWaitsFor(t *testing.T) {
 	requireText(t, cluster.RunCLI("status"), "Health: degraded", "Warning: unit unit0 is")
 	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Waiting for: unit unit0 is")
 	requireFailure(t, cluster.CLI, "the check failed", "check")
+}
+
+func TestBusyImageIsRelocatedButNotExported(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1})
+	stopAndVerify := startGuest(t, cluster)
+	for _, unit := range []string{"unit0", "unit1", "unit0"} {
+		cluster.RunCLI("image", "relocate", "vm1", "--to", unit)
+		requireText(t, cluster.RunCLI("image", "info", "vm1"), "Home unit: "+unit+" Units: "+unit+" Holder:")
+	}
+	requireFailure(t, cluster.CLI, `unit "unit9" does not exist`, "image", "relocate", "vm1", "--to", "unit9")
+
+	path := filepath.Join(t.TempDir(), "exported")
+	testcluster.WaitUntil(t, "an export overlaps a write", func() bool {
+		_, err := cluster.TryCLI("image", "export", "--overwrite", "vm1", path)
+		return err != nil && strings.Contains(err.Error(), "was written during the export")
+	})
+	cluster.RunCLI("image", "export", "--overwrite", "--allow-writes", "vm1", path)
+	stopAndVerify()
+	requireText(t, cluster.RunCLI("check"), "are consistent")
 }

@@ -69,6 +69,8 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.RenameImage, leader.renameImage)
 	addChange(r, admin.MoveImage, leader.moveImage)
 	addChange(r, admin.PinImage, leader.pinImage)
+	addQuery(r, admin.RelocateImage, leader.relocateImage)
+	addQuery(r, admin.WatchImage, leader.watchImage)
 
 	addQuery(r, admin.ListHosts, leader.listHosts)
 	addQuery(r, admin.GetStockHostLogin, leader.getStockHostLogin)

@@ -155,3 +155,25 @@ func (l leader) pinImage(_ context.Context, request admin.PinImageRequest) error
 	}
 	return propose(l, metadata.PinImage{File: file.ID, Pinned: request.IsPinned})
 }
+
+func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRequest) (progress admin.RelocationProgress, err error) {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return progress, err
+	}
+	unit, err := l.state.LookupUnit(request.Unit)
+	if err != nil {
+		return progress, admin.NewNotFoundError("unit", request.Unit)
+	}
+	_, err = l.RelocateBatch(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
+	l.View(func(state *metadata.State) { progress.RemainingBytes = state.GetBytesOutsideUnit(file.ID, unit.ID) })
+	return progress, err
+}
+
+func (l leader) watchImage(ctx context.Context, request admin.NameRequest) (admin.ImageVersion, error) {
+	file, err := l.lookupImage(request.Name)
+	if err == nil {
+		file, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "export", file.ID, metadata.WatchFile{File: file.ID})
+	}
+	return admin.ImageVersion{ID: file.ID, Change: file.Change}, err
+}

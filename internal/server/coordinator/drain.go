@@ -44,7 +44,7 @@ func (c *Coordinator) runDrainPass(ctx context.Context, id base.UnitID) (hasMove
 			return false
 		}
 		startTime := time.Now()
-		moveCount, err := c.relocateBatch(ctx, file, id)
+		moveCount, err := c.RelocateBatch(ctx, metadata.BeginRelocation{File: file, Unit: id})
 		c.logFailure("cannot move a file off a draining unit", err, "file", file, "unit", id)
 		if err == nil && moveCount > 0 {
 			hasMoved, longestStall = true, max(longestStall, time.Since(startTime))
@@ -54,10 +54,13 @@ func (c *Coordinator) runDrainPass(ctx context.Context, id base.UnitID) (hasMove
 	return hasMoved
 }
 
-func (c *Coordinator) relocateBatch(ctx context.Context, file base.FileID, unit base.UnitID) (moveCount int, err error) {
+// RelocateBatch recalls the layouts of a file and moves one batch of the extents that command selects.
+func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginRelocation) (moveCount int, err error) {
+	file := command.File
+	command.MaxBytes = relocationBatchSize
 	a := c.newAccess(Requester{}, accessModify, "relocation", file, base.WholeFile())
 	a.attempt = func() error {
-		relocation, err := proposeFor(c, a, metadata.BeginRelocation{File: file, Unit: unit, MaxBytes: relocationBatchSize})
+		relocation, err := proposeFor(c, a, command)
 		if moveCount = len(relocation.Moves); moveCount == 0 {
 			return err
 		}
