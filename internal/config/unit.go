@@ -16,8 +16,6 @@ type Unit struct {
 	ControlAddress string `toml:"control_address"`
 	MirrorAddress  string `toml:"mirror_address"`
 
-	// StoreEngine is "log" or "in-place". Empty selects by the file system of the data directory.
-	StoreEngine string `toml:"store_engine,omitempty"`
 	// StoreSpareRatio is the obsolete data that the log engine keeps per byte of live data. 0 selects the default.
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
 	// MirrorCleartext, set on both replicas, uses TLS only to authenticate the mirror

@@ -19,7 +19,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
-// The benchmarks store their files under TMPDIR.
+// BenchmarkSteadyState stores its files under TMPDIR.
 var (
 	unitCount     = flag.Int("units", 16, "number of stores in BenchmarkSteadyState")
 	workingSetMiB = flag.Uint64("working-set-mib", 256, "live data of each store")
@@ -84,15 +84,9 @@ func evictPages(b *testing.B, directory string) {
 
 // BenchmarkSteadyState measures aged stores that share a disk. Run it with -benchtime=1x.
 func BenchmarkSteadyState(b *testing.B) {
-	for _, engine := range []Engine{EngineInPlace, EngineLog} {
-		b.Run(string(engine), func(b *testing.B) { measureSteadyState(b, engine) })
-	}
-}
-
-func measureSteadyState(b *testing.B, engine Engine) {
 	stores, size, directory := make([]Store, *unitCount), *workingSetMiB<<20, b.TempDir()
 	getOptions := func(index int) Options {
-		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, Engine: engine, SpareRatio: *spareRatio}
+		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, SpareRatio: *spareRatio}
 	}
 	measureSeconds := func(action func(index int)) float64 {
 		var group sync.WaitGroup
@@ -149,8 +143,8 @@ func measureSteadyState(b *testing.B, engine Engine) {
 // BenchmarkOverwrite compares Store.Write with its parts and their alternatives.
 func BenchmarkOverwrite(b *testing.B) {
 	size := *workingSetMiB << 20
-	store := openFilledStore(b, Options{Directory: b.TempDir(), Size: size, Engine: EngineInPlace}).(*inPlaceStore)
-	log := openFilledStore(b, Options{Directory: b.TempDir(), Size: size, Engine: EngineLog})
+	store := openFilledStore(b, Options{Directory: createMemoryDirectory(b), Size: size, Engine: EngineInPlace}).(*inPlaceStore)
+	log := openFilledStore(b, Options{Directory: createMemoryDirectory(b), Size: size, Engine: EngineLog})
 	mapping, err := unix.Mmap(store.data.descriptor, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
 	require.NoError(b, err)
 	measure := func(name string, write func([]byte, base.DeviceOffset) error) {

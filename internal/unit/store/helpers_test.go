@@ -19,16 +19,13 @@ func createMemoryDirectory(t testing.TB) string {
 	return directory
 }
 
-// runOnEachEngine runs test for both engines, on tmpfs and in the temporary directory.
+// runOnEachEngine runs test for both engines on tmpfs, and for the log engine in the temporary directory.
 func runOnEachEngine(t *testing.T, size uint64, test func(*testing.T, Options)) {
 	t.Parallel()
 	for _, engine := range []Engine{EngineInPlace, EngineLog} {
-		for medium, createDirectory := range map[string]func(testing.TB) string{"memory": createMemoryDirectory, "disk": testing.TB.TempDir} {
-			t.Run(string(engine)+"/"+medium, func(t *testing.T) {
-				test(t, Options{Directory: createDirectory(t), Size: size, Engine: engine})
-			})
-		}
+		t.Run(string(engine)+"/memory", func(t *testing.T) { test(t, Options{Directory: createMemoryDirectory(t), Size: size, Engine: engine}) })
 	}
+	t.Run("log/disk", func(t *testing.T) { test(t, Options{Directory: t.TempDir(), Size: size, Engine: EngineLog}) })
 }
 
 // withStore opens a store for the duration of use.

@@ -4,30 +4,26 @@ import (
 	"bytes"
 	"errors"
 	"path/filepath"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// inPlaceStore keeps each block at its own offset of a sparse data file, and
-// its checksums in a blockTable.
+// inPlaceStore keeps each block at its own offset of a sparse data file on tmpfs, and
+// its checksums in a blockTable. A write is at once as durable as it will ever be.
 //
 // A block and its checksum cannot change atomically, so a change takes three
 // steps: record the new checksum beside the old one, write the block, drop the
 // old checksum. A reader accepts either. The kernel copies a page without
-// checking for signals (for the other path see mappedData),
-// so a process that is killed at any point leaves every
-// block readable. A power loss writes pages back in no order; see recoverChecksums.
+// checking for signals (for the other path see mappedData), so a process that
+// is killed at any point leaves every block readable. A disk would write those
+// pages back in any order, and a torn write could not be told from corruption.
 type inPlaceStore struct {
-	size           uint64
-	data           file
-	checksums      *blockTable[checksumPair]
-	mapped         *mappedData
-	isMemoryBacked bool
-	flusher
-	syncCount atomic.Uint64
+	size      uint64
+	data      file
+	checksums *blockTable[checksumPair]
+	mapped    *mappedData
 	regionLocks
 }
 
@@ -69,29 +65,28 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.close(), checksums.close())
 	}
-	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums, mapped: mapped, isMemoryBacked: IsMemoryBacked(options.Directory)}
-	if err := s.recoverChecksums(options); err != nil {
-		return nil, errors.Join(err, s.closeFiles())
+	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums, mapped: mapped}
+	if err = data.truncate(int64(s.size)); err == nil {
+		err = checksums.accessMapping(func() error { return mapped.finishOverwrites(checksums.entries) })
 	}
-	s.flusher = memoryFlusher{&checksums.header.counter}
-	if !s.isMemoryBacked {
-		s.flusher = &groupFlusher{commit: s.commitFlush, durableCounter: s.FlushCounter()}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-func (s *inPlaceStore) commitFlush(counter base.FlushCounter) error {
-	s.syncCount.Add(1)
-	if err := s.data.sync(); err != nil { // The counter must not reach the disk first.
-		return err
-	}
-	return s.checksums.accessMapping(func() error {
-		s.checksums.header.counter.Store(uint64(counter))
-		return s.checksums.file.sync()
-	})
+func (s *inPlaceStore) Flush(FlushWaiter) (base.FlushCounter, bool) { return s.FlushCounter(), true }
+
+func (s *inPlaceStore) FlushCounter() base.FlushCounter {
+	return base.FlushCounter(s.checksums.header.counter.Load())
 }
 
-func (s *inPlaceStore) syncFiles() error { return errors.Join(s.data.sync(), s.checksums.file.sync()) }
+func (s *inPlaceStore) RaiseFlushCounter(minimum base.FlushCounter) {
+	counter := &s.checksums.header.counter
+	for current := counter.Load(); current < uint64(minimum) && !counter.CompareAndSwap(current, uint64(minimum)); {
+		current = counter.Load()
+	}
+}
 
 func (s *inPlaceStore) Size() uint64 { return s.size }
 
@@ -132,7 +127,7 @@ func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {
 	return s.checksums.accessMapping(func() error {
-		if s.isMemoryBacked && s.mapped.readBlock(number, block, &s.checksums.entries[number]) {
+		if s.mapped.readBlock(number, block, &s.checksums.entries[number]) {
 			return nil
 		}
 		return s.readBlocks(block, number)
@@ -141,7 +136,7 @@ func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {
 
 func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {
 	return s.checksums.accessMapping(func() error {
-		for ; s.isMemoryBacked; blocks, first = blocks[blockSize:], first+1 {
+		for ; ; blocks, first = blocks[blockSize:], first+1 {
 			isWritten, err := s.mapped.overwriteBlock(first, blocks[:blockSize], &s.checksums.entries[first])
 			if err != nil || isWritten && len(blocks) == blockSize {
 				return err
@@ -250,11 +245,7 @@ func (s *inPlaceStore) findEntryRunEnd(first blockNumber) (end blockNumber, isAl
 	return end, isAllocated, err
 }
 
-func (s *inPlaceStore) Statistics() Statistics {
-	statistics := measureSpace(s.data, s.checksums.file)
-	statistics.SyncCount = s.syncCount.Load()
-	return statistics
-}
+func (s *inPlaceStore) Statistics() Statistics { return measureSpace(s.data, s.checksums.file) }
 
 func (s *inPlaceStore) corruptBlock(number blockNumber) error {
 	defer s.lockRegion(number.offset()).Unlock()
@@ -262,13 +253,5 @@ func (s *inPlaceStore) corruptBlock(number blockNumber) error {
 }
 
 func (s *inPlaceStore) Close() error {
-	_, err := Sync(s)
-	if err == nil {
-		err = s.recordBootID(bootID{})
-	}
-	return errors.Join(err, s.closeFiles())
-}
-
-func (s *inPlaceStore) closeFiles() error {
 	return errors.Join(s.mapped.close(), s.data.close(), s.checksums.close())
 }

@@ -2,10 +2,11 @@ package store
 
 import (
 	"encoding/json"
-	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -71,18 +72,12 @@ func TestKilledProcessLosesNoSavedWrite(t *testing.T) {
 	})
 }
 
-func TestInPlaceStoreAcceptsTornBlocksAfterPowerLoss(t *testing.T) {
-	options := Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineInPlace}
-	m := newModel(t, 1, base.DeviceRange{End: regionSize})
-	opened, err := Open(options)
-	require.NoError(t, err)
-	store := opened.(*inPlaceStore)
-	m.applyChanges(store, 20)
-	m.syncChanges(store)
-	for range 20 { // These reach the disk without their checksums.
-		extent, version := m.drawChange()
-		require.NoError(t, store.data.writeAt(fillSectors(m.buffer[:base.SectorSize], extent.Start, version), int64(extent.Start)))
+// After a power loss, it could not tell a torn write from corruption.
+func TestInPlaceEngineRefusesADisk(t *testing.T) {
+	if IsMemoryBacked(t.TempDir()) {
+		t.Skip("the temporary directory is on tmpfs")
 	}
-	require.NoError(t, errors.Join(store.recordBootID(bootID{1}), store.closeFiles()))
-	withStore(t, options, func(store Store) { m.verifyAfterCrash(store) })
+	if _, err := Open(Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineInPlace}); !strings.Contains(fmt.Sprint(err), "tmpfs") {
+		t.Errorf("Open returned %v, expected it to require tmpfs", err)
+	}
 }

@@ -129,6 +129,13 @@ func (s *logStore) accessIndex(access func() error) error {
 	return s.index.accessMapping(access)
 }
 
+// runUnlocked releases mutex, which the caller holds, for the duration of action.
+func runUnlocked(mutex *sync.Mutex, action func()) {
+	mutex.Unlock()
+	defer mutex.Lock()
+	action()
+}
+
 // recordFailure fails the store if err is not nil. The caller holds s.mutex.
 func (s *logStore) recordFailure(err error) {
 	if err != nil && s.failure == nil {

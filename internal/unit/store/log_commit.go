@@ -34,7 +34,11 @@ func (s *logStore) runCommitter() {
 			s.commitRecords()
 		}
 		counter, failure := s.durable.flushCounter, s.failure
-		runUnlocked(&s.mutex, func() { completeFlushes(waiters, counter, failure) })
+		runUnlocked(&s.mutex, func() {
+			for _, waiter := range waiters {
+				waiter.CompleteFlush(counter, failure)
+			}
+		})
 	}
 }
 

@@ -21,10 +21,7 @@ const (
 	// EngineAutomatic keeps the engine of an existing store. For a new one it
 	// selects EngineInPlace on tmpfs and EngineLog elsewhere.
 	EngineAutomatic Engine = ""
-	// EngineInPlace overwrites a sparse file. On a disk it needs no index
-	// memory or spare space and keeps sequential data sequential, but it saves
-	// random writes several times slower than EngineLog; select it there for
-	// read-mostly units. See journal/unit-store.md.
+	// EngineInPlace overwrites a sparse file. It works only on tmpfs.
 	EngineInPlace Engine = "in-place"
 	// EngineLog appends to a log and cleans it in the background.
 	EngineLog Engine = "log"
@@ -109,6 +106,9 @@ func selectEngine(directory string) Engine {
 func openEngine(options Options, previousSize uint64) (Store, error) {
 	switch options.Engine {
 	case EngineInPlace:
+		if !IsMemoryBacked(options.Directory) {
+			return nil, fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit", options.Engine)
+		}
 		return openInPlaceStore(options, previousSize)
 	case EngineLog:
 		return openLogStore(options, previousSize, osFileWriter)

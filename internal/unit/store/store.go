@@ -1,8 +1,8 @@
 // Package store keeps the sectors of one logical unit in a directory.
 //
-// There are two engines. The in-place engine overwrites a sparse file, which
-// is fastest on tmpfs. The log engine turns random writes into sequential
-// O_DIRECT appends, which is fastest on a disk. Both checksum every 4 KiB
+// There are two engines. On tmpfs, the in-place engine overwrites a sparse
+// file. On a disk, the log engine turns random writes into sequential
+// O_DIRECT appends. Both checksum every 4 KiB
 // block. docs/storage.md describes their formats.
 package store
 

@@ -24,8 +24,6 @@ const (
 type tableHeader struct {
 	// counter is the in-place flush counter, or the sequence number of the last durable log record.
 	counter atomic.Uint64
-	// openBootID is the boot during which an in-place store was opened, and zero once it is closed.
-	openBootID bootID
 }
 
 // blockTable is a sparse file with a header page and one word for each block,
