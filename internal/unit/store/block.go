@@ -11,6 +11,9 @@ import (
 // blockSize is the unit of checksums and of allocation, in bytes.
 const blockSize = base.BlockSize
 
+// goldenRatio is the multiplier of Fibonacci hashing, which spreads regular values over the high bits.
+const goldenRatio = 0x9e3779b97f4a7c15
+
 // blockNumber is the index of a block in the logical unit.
 type blockNumber uint64
 
@@ -115,7 +118,6 @@ type regionLocks [256]struct {
 }
 
 func (l *regionLocks) lockRegion(offset base.DeviceOffset) *sync.Mutex {
-	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing spreads aligned extents.
 	lock := &l[uint64(offset/regionSize)*goldenRatio>>56].Mutex
 	lock.Lock()
 	return lock

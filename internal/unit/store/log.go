@@ -31,8 +31,7 @@ import (
 type logStore struct {
 	options Options
 	log     file
-	index   *blockTable[location]
-	bitmap  allocationBitmap
+	index   *logIndex
 	writer  fileWriter
 	regionLocks
 	diskReads chan struct{} // A semaphore.
@@ -43,7 +42,7 @@ type logStore struct {
 	maintenanceRequests chan struct{}
 	committer           sync.WaitGroup
 
-	// mutex guards the entries of index and bitmap, and everything below.
+	// mutex guards the entries of index, and everything below.
 	mutex sync.Mutex
 	// commitNeeded wakes the committer. spaceChanged wakes those who wait for a record or a segment.
 	commitNeeded, spaceChanged sync.Cond
@@ -77,19 +76,15 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 	if err != nil {
 		return nil, err
 	}
-	index, err := openBlockTable[location](filepath.Join(options.Directory, "index"), options.Size, previousSize)
+	index, err := openLogIndex(options, previousSize)
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
-	bitmap, err := openAllocationBitmap(filepath.Join(options.Directory, "bitmap"), options.Size, previousSize)
-	if err != nil {
-		return nil, errors.Join(err, log.close(), index.close())
-	}
-	s := &logStore{options: options, log: log, index: index, bitmap: bitmap, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
+	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads = make(chan struct{}, maxDiskReads)
-	if err = index.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
+	if err = index.locations.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
 		err = s.allocateRecords()
 	}
 	if err != nil {
@@ -112,7 +107,7 @@ func (s *logStore) FlushCounter() base.FlushCounter {
 }
 
 func (s *logStore) Statistics() Statistics {
-	statistics := measureSpace(s.log, s.index.file, s.bitmap.file)
+	statistics := measureSpace(s.log, s.index.locations.file, s.index.tagTable.file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics.SyncCount, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.RelocatedBytes
@@ -126,7 +121,7 @@ func (s *logStore) accessIndex(access func() error) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	return s.index.accessMapping(access)
+	return s.index.locations.accessMapping(access)
 }
 
 // runUnlocked releases mutex, which the caller holds, for the duration of action.
@@ -157,5 +152,5 @@ func (s *logStore) Close() error {
 }
 
 func (s *logStore) closeFiles() error {
-	return errors.Join(s.log.close(), s.index.close(), s.bitmap.close())
+	return errors.Join(s.log.close(), s.index.close())
 }

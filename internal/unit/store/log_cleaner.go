@@ -163,10 +163,10 @@ func (s *logStore) readInChunks(buffer []byte, offset int64) error {
 // if candidates miss a block, a header is corrupt and the whole index is searched.
 func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 	addIfLive := func(number blockNumber) {
-		if number >= blockNumber(len(s.index.entries)) {
+		if number >= s.index.getBlockCount() {
 			return
 		}
-		if stored := s.index.entries[number]; stored.slot().segment() == v.number {
+		if stored := s.index.getLocation(number); stored.slot().segment() == v.number {
 			data := sliceBlock(v.content, int(stored.slot()%slotsPerSegment))
 			v.liveBlocks = append(v.liveBlocks, storedBlock{number: number, source: stored, data: data})
 		}

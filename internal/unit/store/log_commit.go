@@ -100,11 +100,9 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		if err := validateRange(base.NewRange(c.block.offset(), uint64(c.blockCount)*blockSize), s.options.Size); err != nil {
 			return err
 		}
-		entries := s.index.entries[c.block:][:c.blockCount]
-		for index, previous := range entries {
-			// An equal entry is stored too: after a failed sync its page is cached as clean, and replay must dirty it.
-			entries[index] = c.location
-			s.bitmap.setAllocated(c.block+blockNumber(index), c.location != holeLocation)
+		for number := c.block; number < c.block+blockNumber(c.blockCount); number++ {
+			previous := s.index.getLocation(number)
+			s.index.setLocation(number, c.location)
 			if previous == c.location {
 				continue
 			}
@@ -116,7 +114,7 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		}
 	}
 	s.durable = recordHeader{next: header.next, sequence: header.sequence, flushCounter: header.flushCounter}
-	s.index.header.counter.Store(uint64(header.sequence))
+	s.index.locations.header.counter.Store(uint64(header.sequence))
 	s.segments.replayRecordCount++
 	return nil
 }

@@ -172,9 +172,9 @@ func (s *logStore) checkpointAll() error {
 	return nil
 }
 
-// writeCheckpoint makes the index and the bitmap durable, and then stores checkpoint as the record in slot 0.
+// writeCheckpoint makes the index durable, and then stores checkpoint as the record in slot 0.
 func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
-	if err := errors.Join(s.writer.sync(s.index.file), s.writer.sync(s.bitmap.file)); err != nil {
+	if err := errors.Join(s.writer.sync(s.index.locations.file), s.writer.sync(s.index.tagTable.file)); err != nil {
 		return err
 	}
 	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.sequence)

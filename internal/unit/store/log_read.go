@@ -131,11 +131,7 @@ func (s *logStore) findBlock(number blockNumber) (*[blockSize]byte, location) {
 			return nil, deallocation.location
 		}
 	}
-	stored := s.index.entries[number]
-	if stored == holeLocation && s.bitmap.isAllocated(number) {
-		return nil, invalidLocation
-	}
-	return nil, stored
+	return nil, s.index.getLocation(number)
 }
 
 func (s *logStore) unpinBlocks(blocks []storedBlock) {
@@ -159,7 +155,7 @@ func (s *logStore) AllocationStatus(extent base.DeviceRange) (Allocation, error)
 func (s *logStore) findRunEnd(first blockNumber) (end blockNumber, isAllocated bool) {
 	switch region := s.indexedRegions.NextValue(first.region()); {
 	case region < 0:
-		return blockNumber(len(s.index.entries)), false
+		return s.index.getBlockCount(), false
 	case region > int64(first.region()):
 		return blockNumber(region) * blocksPerRegion, false
 	}
@@ -174,6 +170,6 @@ func (s *logStore) corruptBlock(number blockNumber) error {
 		return err
 	}
 	return s.accessIndex(func() error {
-		return s.log.flipBit(newAlignedBuffer(blockSize), s.index.entries[number].slot().offset())
+		return s.log.flipBit(newAlignedBuffer(blockSize), s.index.getLocation(number).slot().offset())
 	})
 }

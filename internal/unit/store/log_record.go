@@ -42,7 +42,7 @@ type location uint64
 
 const (
 	holeLocation location = 0
-	// invalidLocation is that of a block after InvalidateBlock, or whose entry was zeroed.
+	// invalidLocation is that of a block after InvalidateBlock, or whose entry does not match its tag.
 	invalidLocation location = 1
 )
 

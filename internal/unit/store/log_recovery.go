@@ -45,7 +45,7 @@ func (s *logStore) replayLog() error {
 		return errors.New("the checkpoint of the log is corrupt")
 	}
 	last := headers[len(headers)-1]
-	durableSequence := max(last.durableSequence, sequenceNumber(s.index.header.counter.Load()))
+	durableSequence := max(last.durableSequence, sequenceNumber(s.index.locations.header.counter.Load()))
 	if last.sequence < durableSequence {
 		return fmt.Errorf("the log is corrupt: it ends at record %d, but record %d was durable", last.sequence, durableSequence)
 	}
@@ -139,12 +139,13 @@ func (s *logStore) rebuildSegments() error {
 
 // scanIndex counts the live blocks of each segment and fills indexedRegions.
 func (s *logStore) scanIndex() error {
-	if err := errors.Join(s.index.collectStoredPages(&s.indexedRegions), s.bitmap.collectAllocatedRegions(&s.indexedRegions)); err != nil {
+	if err := s.index.collectRegions(&s.indexedRegions); err != nil {
 		return err
 	}
 	t := &s.segments
-	for _, entries := range s.index.scanPages(s.indexedRegions.ToArray()) {
-		for _, stored := range entries {
+	for region := range s.index.locations.scanPages(s.indexedRegions.ToArray()) {
+		for index := range blockNumber(blocksPerRegion) {
+			stored := s.index.getLocation(blockNumber(region)*blocksPerRegion + index)
 			if number := stored.slot().segment(); number != 0 && int(number) < len(t.states) {
 				t.states[number].liveCount++
 				t.liveBlockCount++

@@ -29,7 +29,7 @@ type crashingDisk struct {
 	mutex          sync.Mutex
 	operationCount int // Until the power loss.
 	syncedIndex    []byte
-	syncedBitmap   []byte
+	syncedTags     []byte
 	overwritten    []undoRecord // Of the log file, since its last sync.
 }
 
@@ -59,8 +59,8 @@ func (d *crashingDisk) sync(target file) error {
 		switch filepath.Base(target.path) {
 		case "index":
 			d.syncedIndex, err = os.ReadFile(target.path)
-		case "bitmap":
-			d.syncedBitmap, err = os.ReadFile(target.path)
+		case "tags":
+			d.syncedTags, err = os.ReadFile(target.path)
 		default:
 			d.overwritten = nil
 		}
@@ -69,7 +69,7 @@ func (d *crashingDisk) sync(target file) error {
 }
 
 func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
-	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}, "bitmap": {{data: d.syncedBitmap}}} {
+	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}, "tags": {{data: d.syncedTags}}} {
 		target, err := openFile(filepath.Join(directory, name), 0)
 		require.NoError(d.t, err)
 		for _, record := range slices.Backward(records) {

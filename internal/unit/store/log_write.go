@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -43,7 +41,7 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 	if s.indexedRegions.Contains(number.region()) {
 		return nil
 	}
-	runUnlocked(&s.mutex, func() { err = errors.Join(s.bitmap.allocatePage(number), s.index.allocatePage(number)) })
+	runUnlocked(&s.mutex, func() { err = s.index.allocatePages(number) })
 	if err == nil {
 		s.indexedRegions.Add(number.region())
 	}

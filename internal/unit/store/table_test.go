@@ -11,7 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
-// corruptedBlock is in the second page of the log engine's bitmap.
+// corruptedBlock is not in the first page of any table.
 const corruptedBlock blockNumber = 70*blocksPerRegion + 67
 
 var tableCorruptions = map[string]func(table file) error{
@@ -55,6 +55,27 @@ func TestCorruptTableEntryGivesChecksumError(t *testing.T) {
 			})
 		}
 	})
+}
+
+// The old entry would name intact data, which may be that of a deleted file.
+func TestLostWriteOfAnIndexPageGivesChecksumError(t *testing.T) {
+	t.Parallel()
+	for _, fileName := range []string{"index", "tags"} {
+		options, block := createLogStore(t, regionSize), make([]byte, blockSize)
+		path := filepath.Join(options.Directory, fileName)
+		withStore(t, options, func(store Store) { require.NoError(t, store.Write(fillSectors(make([]byte, 3*blockSize), 0, 1), 0)) })
+		oldContent, err := os.ReadFile(path)
+		require.NoError(t, err)
+		withStore(t, options, func(store Store) {
+			require.NoError(t, errors.Join(store.Write(fillSectors(block, 0, 2), 0), store.Deallocate(base.NewRange[base.DeviceOffset](blockSize, blockSize))))
+		})
+		require.NoError(t, os.WriteFile(path, oldContent, 0o600))
+		withStore(t, options, func(store Store) {
+			checkBlockIsCorrupt(t, store, 0)
+			checkBlockIsCorrupt(t, store, blockSize)
+			require.NoError(t, store.Read(block, 2*blockSize)) // Its entry did not change.
+		})
+	}
 }
 
 // checkBlockIsCorrupt also requires the block to be allocated, because scrub and resynchronization do not read holes.
