@@ -53,7 +53,7 @@ func (p checksumPair) match(block []byte) (checksum, bool) {
 }
 
 func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
-	data, err := openFile(filepath.Join(options.Directory, "data"), creationFlags(previousSize))
+	data, err := openFile(filepath.Join(options.Directory, dataFileName), creationFlags(previousSize))
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ type logStore struct {
 	options Options
 	log     file
 	index   *logIndex
-	writer  fileWriter
+	disk    fileOperations
 	regionLocks
 	diskReads chan struct{} // A semaphore.
 	cleaner   cleaner       // Used only by runMaintenance.
@@ -57,22 +57,23 @@ type logStore struct {
 	isClosing  bool
 }
 
-// fileWriter performs the operations whose order decides what survives a
-// power loss. Crash tests replace it.
-type fileWriter struct {
+// fileOperations are those whose order decides what survives a power loss, and
+// those that a failing disk refuses. Tests replace them.
+type fileOperations struct {
+	readAt   func(source file, buffer []byte, offset int64) error
 	writeAt  func(target file, data []byte, offset int64) error
 	allocate func(target file, mode uint32, offset, length int64) error
 	sync     func(target file) error
 }
 
-var osFileWriter = fileWriter{writeAt: file.writeAt, allocate: file.allocate, sync: file.sync}
+var osFileOperations = fileOperations{readAt: file.readAt, writeAt: file.writeAt, allocate: file.allocate, sync: file.sync}
 
-func openLogStore(options Options, previousSize uint64, writer fileWriter) (Store, error) {
+func openLogStore(options Options, previousSize uint64, disk fileOperations) (Store, error) {
 	flags := creationFlags(previousSize)
 	if !IsMemoryBacked(options.Directory) {
 		flags |= unix.O_DIRECT
 	}
-	log, err := openFile(filepath.Join(options.Directory, "log"), flags)
+	log, err := openFile(filepath.Join(options.Directory, logFileName), flags)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func openLogStore(options Options, previousSize uint64, writer fileWriter) (Stor
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
-	s := &logStore{options: options, log: log, index: index, writer: writer, maintenanceRequests: make(chan struct{}, 1)}
+	s := &logStore{options: options, log: log, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads = make(chan struct{}, maxDiskReads)

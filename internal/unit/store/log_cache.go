@@ -89,9 +89,7 @@ func (s *logStore) acquireBarrierRecord(reserve int) (*record, error) {
 // acquireRecord returns an open record with room for one change. It leaves
 // reserve segments free, and may release s.mutex while it waits.
 func (s *logStore) acquireRecord(reserve int, selectStream func() streamNumber) (*record, error) {
-	// The next shortage may be that of an attempt that began before a Deallocate.
-	maxShortageCount := s.segments.shortageCount + 1
-	for s.failure == nil {
+	for startCount := s.segments.shortageCount; s.failure == nil; {
 		// A write must not fill a segment that another caller took from the reserve.
 		if reserve < writeReserve || len(s.segments.free) >= writeReserve {
 			if open := s.prepareRecord(selectStream, reserve); open != nil {
@@ -99,7 +97,7 @@ func (s *logStore) acquireRecord(reserve int, selectStream func() streamNumber) 
 			}
 		}
 		if len(s.sealedRecords) < maxCachedRecords {
-			if reserve == cleanerReserve || s.segments.shortageCount > maxShortageCount {
+			if reserve == cleanerReserve || s.segments.countSurplus(0) < 0 && s.isFullSince(startCount) {
 				return nil, s.log.wrapError("extend", ErrNoSpace)
 			}
 			s.requestMaintenance()
@@ -107,6 +105,12 @@ func (s *logStore) acquireRecord(reserve int, selectStream func() streamNumber) 
 		s.spaceChanged.Wait()
 	}
 	return nil, s.failure
+}
+
+// isFullSince reports whether maintenance has found the file system full since
+// shortageCount was startCount. The first round may have begun before a Deallocate.
+func (s *logStore) isFullSince(startCount uint64) bool {
+	return s.segments.shortageCount > startCount+1
 }
 
 // prepareRecord is acquireRecord without waiting. It returns nil if the cache is full or no segment is available.

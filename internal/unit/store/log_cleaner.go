@@ -50,11 +50,14 @@ func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
 	var group errgroup.Group
 	group.SetLimit(parallelCount)
 	for index := range victims {
-		group.Go(func() error { return c.store.loadVictim(&victims[index]) })
+		group.Go(func() error {
+			if err := c.store.loadVictim(&victims[index]); err != nil {
+				c.store.abandonVictim(&victims[index], err)
+			}
+			return nil
+		})
 	}
-	if err := group.Wait(); err != nil {
-		return false, err
-	}
+	_ = group.Wait() // No call fails.
 	var blocks []storedBlock
 	for _, loaded := range victims {
 		blocks = append(blocks, loaded.liveBlocks...)
@@ -119,6 +122,16 @@ func (s *logStore) loadVictim(v *victim) error {
 	return s.readStoredBlocks(slices.DeleteFunc(slices.Clone(v.liveBlocks), isLoaded))
 }
 
+// abandonVictim pins v until the next Open. Its blocks stay where they are, because the error may be transient.
+func (s *logStore) abandonVictim(v *victim, cause error) {
+	s.options.Logger.Error("cannot clean a segment", "segment", v.number, "error", cause)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	v.liveBlocks = nil
+	s.segments.addPins(v.number, 1)
+	s.segments.unreadableCount++
+}
+
 // readWrittenBlocks returns the blocks that the records of v wrote, up to the first invalid header.
 func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err error) {
 	v.loadedIndex = slotsPerSegment
@@ -151,7 +164,7 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 // readInChunks lets the committer's writes pass between the parts of a long read.
 func (s *logStore) readInChunks(buffer []byte, offset int64) error {
 	for chunk := range slices.Chunk(buffer, maxReadSize) {
-		if err := s.log.readAt(chunk, offset); err != nil {
+		if err := s.disk.readAt(s.log, chunk, offset); err != nil {
 			return err
 		}
 		offset += maxReadSize
@@ -182,6 +195,7 @@ func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 				addIfLive(blockNumber(region)*blocksPerRegion + index)
 			}
 		}
+		s.segments.liveBlockCount -= int64(state.liveCount) - int64(len(v.liveBlocks))
 		state.liveCount = int32(len(v.liveBlocks))
 	}
 }
@@ -203,7 +217,7 @@ func (c *cleaner) copyBlocks(blocks []storedBlock) (targets []location, err erro
 			c.head, c.pinned = 0, append(c.pinned, cold.position.segment())
 		}
 	}
-	return targets, c.store.writer.sync(c.store.log)
+	return targets, c.store.disk.sync(c.store.log)
 }
 
 func (c *cleaner) takePromisedSegment() segmentNumber {

@@ -71,12 +71,12 @@ func (s *logStore) persistRecords(records []*record, durableSequence sequenceNum
 			return err
 		}
 	}
-	return s.writer.sync(s.log)
+	return s.disk.sync(s.log)
 }
 
 func (s *logStore) writeRecord(r *record) error {
 	r.encode(r.content)
-	return s.writer.writeAt(s.log, r.content, r.position.offset())
+	return s.disk.writeAt(s.log, r.content, r.position.offset())
 }
 
 // retireRecord moves the changes of a durable record from the write cache to the index.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -36,21 +37,41 @@ func (s *logStore) runMaintenance(stop <-chan struct{}) {
 		case <-ticker.C:
 			isIdle, hasRequests = !hasRequests, false
 		}
-		err := s.maintainSpace(isIdle)
-		s.mutex.Lock()
+		s.publishResults(s.growForFirstWrites(), s.maintainSpace(isIdle))
+	}
+}
+
+// publishResults wakes those who wait for a round of maintenance.
+func (s *logStore) publishResults(results ...error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isFull := false
+	for _, err := range results {
 		if errors.Is(err, ErrNoSpace) {
-			s.segments.shortageCount++
+			isFull = true
 		} else {
 			s.recordFailure(err)
 		}
-		s.spaceChanged.Broadcast()
-		s.mutex.Unlock()
 	}
+	if isFull {
+		s.segments.shortageCount++
+	}
+	s.spaceChanged.Broadcast()
+}
+
+func (s *logStore) growForFirstWrites() error {
+	err := s.allocateSegments(s.measureDemand(false).missingCount)
+	if errors.Is(err, ErrNoSpace) {
+		_, syncErr := Sync(s) // Cached overwrites and deallocations then no longer count as live.
+		return cmp.Or(syncErr, err)
+	}
+	return err
 }
 
 // spaceDemand compares the state of the log with its targets, in segments.
 type spaceDemand struct {
 	missingFreeCount int // Negative for a surplus.
+	missingCount     int // Of allocated segments, for first writes. Negative for a surplus.
 	growthLimit      int // Negative if the log is too large.
 	isCheckpointDue  bool
 }
@@ -64,9 +85,11 @@ func (s *logStore) measureDemand(isIdle bool) spaceDemand {
 	// Spare space shrinks as the file system fills, whoever fills it.
 	spareCount := min(int(float64(liveCount)*s.options.SpareRatio), max(availableCount/2, liveCount/4))
 	spareCount = max(spareCount, minSpareSegmentCount)
+	missingCount := t.computeFreeTarget() - writeReserve - t.countSurplus(len(s.cachedBlocks))
 	return spaceDemand{
 		missingFreeCount: t.computeFreeTarget() - len(t.free),
-		growthLimit:      liveCount + spareCount + t.computeFreeTarget() - t.countAllocated(),
+		missingCount:     missingCount,
+		growthLimit:      max(liveCount+spareCount+t.computeFreeTarget()-t.countAllocated(), missingCount),
 		isCheckpointDue: len(t.replayable) > spareCount/2 || t.replayRecordCount > maxReplayRecordCount ||
 			isIdle && (t.replayRecordCount > 0 || s.hasOpenRecord()),
 	}
@@ -91,7 +114,7 @@ func (s *logStore) maintainSpace(isIdle bool) error {
 		return err
 	case isIdle:
 		s.cleaner.releaseBuffers()
-		return s.releaseSegments(-demand.missingFreeCount)
+		return s.releaseSegments(min(-demand.missingFreeCount, -demand.missingCount))
 	default:
 		return nil
 	}
@@ -127,7 +150,7 @@ func (s *logStore) allocateSegments(count int) (err error) {
 			t.unallocated, t.states = append(t.unallocated, segmentNumber(len(t.states))), append(t.states, segment{})
 		}
 		number := t.unallocated[len(t.unallocated)-1]
-		runUnlocked(&s.mutex, func() { err = s.writer.allocate(s.log, 0, number.firstSlot().offset(), segmentSize) })
+		runUnlocked(&s.mutex, func() { err = s.disk.allocate(s.log, 0, number.firstSlot().offset(), segmentSize) })
 		if err != nil {
 			return err
 		}
@@ -140,10 +163,10 @@ func (s *logStore) allocateSegments(count int) (err error) {
 func (s *logStore) releaseSegments(count int) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for t := &s.segments; count > 0 && len(t.free) > t.computeFreeTarget() && err == nil; count-- {
+	for t := &s.segments; count > 0 && len(t.free) > t.computeFreeTarget() && t.countSurplus(len(s.cachedBlocks)) > 1 && err == nil; count-- {
 		number := popLast(&t.free)
-		runUnlocked(&s.mutex, func() { err = s.writer.allocate(s.log, punchHoleMode, number.firstSlot().offset(), segmentSize) })
 		t.unallocated = append(t.unallocated, number)
+		runUnlocked(&s.mutex, func() { err = s.disk.allocate(s.log, punchHoleMode, number.firstSlot().offset(), segmentSize) })
 	}
 	return err
 }
@@ -174,7 +197,7 @@ func (s *logStore) checkpointAll() error {
 
 // writeCheckpoint makes the index durable, and then stores checkpoint as the record in slot 0.
 func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
-	if err := errors.Join(s.writer.sync(s.index.locations.file), s.writer.sync(s.index.tagTable.file)); err != nil {
+	if err := errors.Join(s.disk.sync(s.index.locations.file), s.disk.sync(s.index.tagTable.file)); err != nil {
 		return err
 	}
 	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.sequence)

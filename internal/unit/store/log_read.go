@@ -56,7 +56,22 @@ func (s *logStore) readStoredBlocks(blocks []storedBlock) error {
 	return group.Wait()
 }
 
+// readRun reports a read error as that of one block, which a mirror can then repair.
 func (s *logStore) readRun(run []storedBlock) error {
+	err := s.transferRun(run)
+	if err != nil && len(run) > 1 {
+		if err := s.readRun(run[:len(run)/2]); err != nil {
+			return err
+		}
+		return s.readRun(run[len(run)/2:])
+	}
+	if err != nil {
+		return &ChecksumError{Offset: run[0].number.offset(), ReadError: err}
+	}
+	return nil
+}
+
+func (s *logStore) transferRun(run []storedBlock) error {
 	s.diskReads <- struct{}{}
 	defer func() { <-s.diskReads }()
 	start := run[0].source.slot()
@@ -67,7 +82,7 @@ func (s *logStore) readRun(run []storedBlock) error {
 		buffer = new(newAlignedBuffer(blockSize << bits.Len(lastIndex)))
 	}
 	defer pool.Put(buffer)
-	if err := s.log.readAt((*buffer)[:(lastIndex+1)*blockSize], start.offset()); err != nil {
+	if err := s.disk.readAt(s.log, (*buffer)[:(lastIndex+1)*blockSize], start.offset()); err != nil {
 		return err
 	}
 	for _, block := range run {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,7 +16,7 @@ func (s *logStore) recoverState(previousSize uint64) (err error) {
 		for index := range s.durable.next.heads {
 			s.durable.next.heads[index] = segmentNumber(1 + index).firstSlot()
 		}
-		err = s.writer.allocate(s.log, 0, segmentSize, streamCount*segmentSize)
+		err = s.disk.allocate(s.log, 0, segmentSize, (fixedSegmentCount+1)*segmentSize)
 	} else {
 		err = s.replayLog()
 	}
@@ -34,7 +35,7 @@ func (s *logStore) recoverState(previousSize uint64) (err error) {
 
 func (s *logStore) replayLog() error {
 	// A killed process may have left records that are readable but not durable.
-	if err := s.writer.sync(s.log); err != nil {
+	if err := s.disk.sync(s.log); err != nil {
 		return err
 	}
 	headers, err := s.readHeaderChain()
@@ -77,7 +78,7 @@ func (s *logStore) readHeaderChain() (headers []recordHeader, err error) {
 
 func (s *logStore) followLink(link recordLink, block []byte) (header recordHeader, isFound bool, err error) {
 	for _, position := range link.heads {
-		if err := s.log.readAt(block, position.offset()); err != nil {
+		if err := s.disk.readAt(s.log, block, position.offset()); err != nil {
 			return header, false, err
 		}
 		if header, isValid := decodeRecordHeader(block, position); isValid && header.id == link.id {
@@ -95,7 +96,7 @@ func (s *logStore) isRecordTorn(header recordHeader) (bool, error) {
 		}
 	}
 	err := s.readVerifiedBlocks(blocks)
-	if _, isTorn := errors.AsType[*ChecksumError](err); isTorn {
+	if mismatch, isMismatch := errors.AsType[*ChecksumError](err); isMismatch && mismatch.ReadError == nil {
 		return true, nil
 	}
 	return false, err
@@ -131,7 +132,21 @@ func (s *logStore) rebuildSegments() error {
 			t.unallocated = append(t.unallocated, number)
 		}
 	}
-	if err := s.allocateSegments(1 - len(t.free)); !errors.Is(err, ErrNoSpace) {
+	return s.restoreReserve()
+}
+
+// restoreReserve allocates the segments that overwrites need. One that has space but was never
+// written looks like a hole to SEEK_DATA, so on a full file system each hole has to be tried.
+func (s *logStore) restoreReserve() error {
+	t, missingCount := &s.segments, s.measureDemand(false).missingCount
+	t.unallocated = slices.DeleteFunc(t.unallocated, func(number segmentNumber) bool {
+		if missingCount <= 0 || s.disk.allocate(s.log, 0, number.firstSlot().offset(), segmentSize) != nil {
+			return false
+		}
+		t.free, missingCount = append(t.free, number), missingCount-1
+		return true
+	})
+	if err := s.allocateSegments(missingCount); !errors.Is(err, ErrNoSpace) {
 		return err
 	}
 	return nil

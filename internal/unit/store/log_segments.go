@@ -16,6 +16,9 @@ const (
 
 const (
 	maxSegmentCount = 1<<32/slotsPerSegment - 1
+	// fixedSegmentCount segments may be impossible to clean: the reserve of a
+	// write, two for each stream, and the head of the cleaner.
+	fixedSegmentCount = writeReserve + 2*streamCount + 1
 	// maxVictimLiveCount keeps the cleaner from copying a segment for next to nothing.
 	maxVictimLiveCount = slotsPerSegment * 9 / 10
 	// victimSampleSize bounds the candidates that one round of cleaning compares.
@@ -49,7 +52,9 @@ type segmentTable struct {
 	takenCount     uint64
 	// promisedCount free segments are set aside for the round of cleaning in progress.
 	promisedCount int
-	// shortageCount counts the times that neither growing nor cleaning gave a free segment.
+	// unreadableCount segments stay pinned because the cleaner could not read them.
+	unreadableCount int
+	// shortageCount counts the rounds of maintenance that found the file system full.
 	shortageCount uint64
 }
 
@@ -93,6 +98,14 @@ func (t *segmentTable) takeFree() segmentNumber {
 
 func (t *segmentTable) countAvailable() int { return len(t.free) - t.promisedCount }
 func (t *segmentTable) countAllocated() int { return len(t.states) - 1 - len(t.unallocated) }
+
+// countSurplus returns the allocated segments beyond those that guarantee an
+// overwrite, with extraBlockCount more live blocks. The guarantee is that the
+// segments that can be cleaned are at most 8/9 live, so one of them is a victim.
+func (t *segmentTable) countSurplus(extraBlockCount int) int {
+	requiredCount := int((t.liveBlockCount+int64(extraBlockCount))*9/8/slotsPerSegment) + 1
+	return t.countAllocated() - fixedSegmentCount - t.unreadableCount - requiredCount
+}
 
 // computeFreeTarget returns enough free segments to last writers through one round of cleaning.
 func (t *segmentTable) computeFreeTarget() int {

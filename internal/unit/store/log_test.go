@@ -22,7 +22,7 @@ var crashCount = flag.Int("crashes", 25, "number of power losses in TestLogSurvi
 
 var errSimulatedCrash = errors.New("simulated power loss")
 
-// crashingDisk is a fileWriter that loses power after a number of operations,
+// crashingDisk is a fileOperations that loses power after a number of operations,
 // and can then revert any part of what was not synced.
 type crashingDisk struct {
 	t              *testing.T
@@ -95,7 +95,7 @@ func TestLogSurvivesPowerLoss(t *testing.T) {
 	random, relocatedBytes, lostCount := rand.New(rand.NewPCG(1, 1)), uint64(0), 0
 	for crashIndex := 0; crashIndex < *crashCount || relocatedBytes == 0 || lostCount == 0; crashIndex++ {
 		disk := &crashingDisk{t: t, operationCount: random.IntN(8 << random.IntN(7))}
-		if store, err := openLogStore(options, size, fileWriter{disk.writeAt, disk.allocate, disk.sync}); err == nil {
+		if store, err := openLogStore(options, size, fileOperations{file.readAt, disk.writeAt, disk.allocate, disk.sync}); err == nil {
 			disk.mutex.Lock() // The power stays on during the verification.
 			lostCount += m.verifyAfterCrash(store)
 			disk.mutex.Unlock()
@@ -117,40 +117,6 @@ func TestLogSurvivesPowerLoss(t *testing.T) {
 		}
 		disk.revertUnsynced(options.Directory, random)
 	}
-}
-
-func TestFullLogRecoversAfterDeallocation(t *testing.T) {
-	t.Parallel()
-	const size, diskSize, chunkSize = 256 << 20, 96 << 20, 64 << 10
-	options, writer := createLogStore(t, size), osFileWriter
-	writer.allocate = func(target file, mode uint32, offset, length int64) error {
-		if mode == 0 && measureSpace(target).UsedBytes >= diskSize {
-			return ErrNoSpace
-		}
-		return target.allocate(mode, offset, length)
-	}
-	store, err := openLogStore(options, size, writer)
-	require.NoError(t, err)
-	var end base.DeviceOffset
-	for chunk := make([]byte, chunkSize); err == nil; end += chunkSize {
-		err = store.Write(chunk, end)
-	}
-	if !errors.Is(err, ErrNoSpace) || end < diskSize/3 {
-		t.Fatalf("Write returned %v at offset %d, expected ErrNoSpace near %d", err, end, diskSize)
-	}
-	for range 500 { // A mirrored unit raises the counter at every flush, and its guests retry.
-		store.RaiseFlushCounter(syncStore(t, store) + 1)
-		_ = store.Write(make([]byte, chunkSize), end)
-		end += chunkSize
-	}
-	// This empties no segment, so only cleaning can make room.
-	for offset := base.DeviceOffset(0); offset < end; offset += 4 * chunkSize {
-		require.NoError(t, store.Deallocate(base.NewRange(offset, 3*chunkSize)))
-	}
-	m := newModel(t, 1, base.NewRange(end, 8<<20))
-	m.applyChanges(store, 2000)
-	m.verifyLatest(store)
-	require.NoError(t, store.Close())
 }
 
 func TestCleanerSurvivesCorruptHeaders(t *testing.T) {
@@ -232,8 +198,8 @@ func TestCopiesAreDurableBeforeTheirRelocation(t *testing.T) {
 	t.Parallel()
 	const size = 32 << 20
 	var mutex sync.Mutex
-	writer, hasUnsyncedCopies := osFileWriter, false
-	writer.writeAt = func(target file, data []byte, offset int64) error {
+	disk, hasUnsyncedCopies := osFileOperations, false
+	disk.writeAt = func(target file, data []byte, offset int64) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		header, _ := decodeRecordHeader(data, 0)
@@ -243,13 +209,13 @@ func TestCopiesAreDurableBeforeTheirRelocation(t *testing.T) {
 		}
 		return target.writeAt(data, offset)
 	}
-	writer.sync = func(file) error {
+	disk.sync = func(file) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		hasUnsyncedCopies = false
 		return nil
 	}
-	store, err := openLogStore(createLogStore(t, size), size, writer)
+	store, err := openLogStore(createLogStore(t, size), size, disk)
 	require.NoError(t, err)
 	for m := newModel(t, 1, base.DeviceRange{End: size}); store.Statistics().RelocatedBytes < 8<<20; {
 		m.applyChanges(store, 100)

@@ -23,7 +23,7 @@ func (s *logStore) writeBlocks(blocks []byte, first blockNumber) error {
 
 func (s *logStore) appendBlock(number blockNumber, block []byte, sum checksum) error {
 	return s.accessIndex(func() error {
-		if err := s.allocateIndexPage(number); err != nil {
+		if err := s.reserveSpace(number); err != nil {
 			return err
 		}
 		open, err := s.acquireRecord(writeReserve, func() streamNumber { return s.selectStream(number) })
@@ -34,6 +34,21 @@ func (s *logStore) appendBlock(number blockNumber, block []byte, sum checksum) e
 		s.cachedBlocks[number] = cachedBlock{data, open}
 		return nil
 	})
+}
+
+// reserveSpace refuses a block that is not yet allocated, unless the log is large
+// enough to overwrite every block afterwards, whoever fills the file system.
+func (s *logStore) reserveSpace(number blockNumber) error {
+	for startCount := s.segments.shortageCount; s.failure == nil && s.segments.countSurplus(len(s.cachedBlocks)) <= 0; s.spaceChanged.Wait() {
+		if data, stored := s.findBlock(number); data != nil || s.segments.contains(stored) {
+			return nil
+		}
+		if s.isFullSince(startCount) {
+			return s.log.wrapError("extend", ErrNoSpace)
+		}
+		s.requestMaintenance()
+	}
+	return s.allocateIndexPage(number)
 }
 
 // allocateIndexPage makes a full disk fail a Write instead of its commit.
@@ -85,7 +100,7 @@ func (s *logStore) RaiseFlushCounter(minimum base.FlushCounter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if minimum > s.raisedCounter {
-		_, err := s.acquireRecord(cleanerReserve, selectMainStream)
+		_, err := s.acquireRecord(deallocationReserve, selectMainStream)
 		s.recordFailure(err)
 		s.raisedCounter = minimum
 	}

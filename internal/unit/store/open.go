@@ -51,11 +51,12 @@ type Options struct {
 
 const (
 	manifestFileName = "store.json"
+	logFileName      = "log"
+	dataFileName     = "data"
 	formatVersion    = 1
 )
 
-// manifest identifies the format of a directory. It is written after the
-// engine's files, so a directory that has it also has them.
+// manifest identifies the format of a directory. Its size is 0 until the engine's files are complete.
 type manifest struct {
 	Version int    `json:"version"`
 	Engine  Engine `json:"engine"`
@@ -81,10 +82,13 @@ func openDirectory(options Options) (Store, error) {
 		return nil, err
 	}
 	existing, err := readManifest(options)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = createManifest(options)
+	}
+	if err != nil {
 		return nil, err
 	}
-	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
 	store, err := openEngine(options, existing.Size)
 	if err != nil || existing.Size == options.Size {
 		return store, err
@@ -111,7 +115,7 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 		}
 		return openInPlaceStore(options, previousSize)
 	case EngineLog:
-		return openLogStore(options, previousSize, osFileWriter)
+		return openLogStore(options, previousSize, osFileOperations)
 	default:
 		return nil, fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
 	}
@@ -134,6 +138,17 @@ func readManifest(options Options) (existing manifest, err error) {
 		err = fmt.Errorf("size cannot shrink from %d to %d bytes", existing.Size, options.Size)
 	}
 	return existing, err
+}
+
+// createManifest refuses to make a new store of the files of one that has lost its manifest.
+func createManifest(options Options) error {
+	for _, name := range []string{logFileName, dataFileName} {
+		if _, err := os.Stat(filepath.Join(options.Directory, name)); err == nil {
+			return fmt.Errorf("%s is missing, but file %s exists", manifestFileName, name)
+		}
+	}
+	options.Size = 0
+	return writeManifest(options)
 }
 
 func writeManifest(options Options) error {

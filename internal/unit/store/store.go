@@ -104,7 +104,7 @@ type Statistics struct {
 
 var (
 	// ErrNoSpace matches the error of a Write that found the file system full.
-	// The store stays usable.
+	// The store stays usable, and allocated blocks can still be overwritten.
 	ErrNoSpace error = syscall.ENOSPC
 	// ErrInvalidRange matches the error of a misaligned or out-of-bounds request.
 	ErrInvalidRange = errors.New("invalid sector range")
@@ -113,12 +113,17 @@ var (
 	ErrFailed = errors.New("store has failed")
 )
 
-// ChecksumError reports a block whose stored bytes are not those written.
+// ChecksumError reports a block whose stored bytes are not those written, or cannot be read.
 type ChecksumError struct {
 	// Offset is the start of the corrupt block of base.BlockSize bytes.
 	Offset base.DeviceOffset
+	// ReadError is the disk's error, if there was one.
+	ReadError error
 }
 
 func (e *ChecksumError) Error() string {
+	if e.ReadError != nil {
+		return fmt.Sprintf("unreadable block at offset %d: %v", e.Offset, e.ReadError)
+	}
 	return fmt.Sprintf("checksum mismatch in the block at offset %d", e.Offset)
 }

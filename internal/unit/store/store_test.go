@@ -159,6 +159,10 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 		requireError(Options{Directory: options.Directory, Size: blockSize}, "cannot shrink")
 		requireError(Options{Directory: options.Directory, Size: regionSize + 1}, "multiple of")
 		requireError(Options{Directory: options.Directory, Size: regionSize, Engine: "other"}, "cannot change")
+		manifestPath := filepath.Join(options.Directory, manifestFileName)
+		require.NoError(t, os.Rename(manifestPath, manifestPath+".saved"))
+		requireError(options, "is missing")
+		require.NoError(t, os.Rename(manifestPath+".saved", manifestPath))
 		for _, name := range []string{"index", "checksums"} {
 			require.NoError(t, os.WriteFile(filepath.Join(options.Directory, name), nil, 0o600))
 		}
@@ -167,7 +171,7 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 			require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
 		}
 		requireError(options, "no such file")
-		require.NoError(t, os.WriteFile(filepath.Join(options.Directory, manifestFileName), []byte(`{"version":2}`), 0o600))
+		require.NoError(t, os.WriteFile(manifestPath, []byte(`{"version":2}`), 0o600))
 		requireError(options, "format version is 2")
 	})
 }
