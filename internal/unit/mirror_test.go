@@ -252,6 +252,37 @@ func TestCorruptBlocksAreRepairedOnBothReplicas(t *testing.T) {
 	logIn(t, u, 1).requireBlocks(0, 64, 1)
 }
 
+// newUnalignedWrite starts one sector into blockIndex, and has the length of blockCount blocks.
+func newUnalignedWrite(blockIndex, blockCount int, value byte) *initiator.Command {
+	write := newWrite(blockIndex, blockCount, value)
+	write.CDB = scsi.NewWrite(base.LBA(blockIndex*sectorsPerBlock+1), uint32(blockCount*sectorsPerBlock))
+	return write
+}
+
+func TestPartialWriteRepairsCorruptBlocks(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	host := registerKey(t, u, 1)
+	host.saveBlocks(0, 2, 1)
+	corruptBlock(t, u.Processes[0], 0)
+	corruptBlock(t, u.Processes[0], 1)
+	require.NoError(t, host.runCommand(newUnalignedWrite(0, 1, 1)))
+	host.requireBlocks(0, 2, 1)
+}
+
+func TestReplicasAgreeAfterAPartlyFailedWrite(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	host := registerKey(t, u, 1)
+	host.saveBlocks(0, 3, 1)
+	for _, process := range u.Processes {
+		corruptBlock(t, process, 2)
+	}
+	requireError(t, host.runCommand(newUnalignedWrite(0, 2, 2)), scsi.SenseWriteError.Err())
+	require.NoError(t, host.runCommand(newFlush()))
+	host.requireBlocks(1, 1, 2)
+	failOver(u)
+	logIn(t, u, 1).requireBlocks(1, 1, 2)
+}
+
 // replayingHost changes its own blocks at random, and repeats each change on a new session until it is saved.
 type replayingHost struct {
 	config     initiator.Config

@@ -137,6 +137,13 @@ func (v *Volume) Deallocate(extent base.DeviceRange) error {
 }
 
 func (v *Volume) applyChange(change record) error {
+	if err := v.attemptChange(change); err != nil {
+		return v.recoverChange(change, err)
+	}
+	return nil
+}
+
+func (v *Volume) attemptChange(change record) error {
 	extent := change.getRange()
 	v.locks.forEach(extent, (*sync.RWMutex).RLock)
 	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
@@ -148,41 +155,4 @@ func (v *Volume) applyChange(change record) error {
 		changes.markRange(extent, v.issuedCounter.Load())
 	}
 	return err
-}
-
-// Read fills buffer from the local store, and repairs corrupt blocks from a
-// synchronized secondary. The data may be used once a later Confirm has passed.
-func (v *Volume) Read(buffer []byte, offset base.DeviceOffset) error {
-	err := v.store.Read(buffer, offset)
-	for range len(buffer)/base.BlockSize + 2 {
-		corruption, ok := errors.AsType[*store.ChecksumError](err)
-		if !ok {
-			break
-		}
-		v.Statistics.CorruptBlockCount.Add(1)
-		if repairErr := v.repairBlock(corruption.Offset); repairErr != nil {
-			return errors.Join(err, repairErr)
-		}
-		v.Statistics.RepairedBlockCount.Add(1)
-		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", corruption.Offset)
-		err = v.store.Read(buffer, offset)
-	}
-	return err
-}
-
-func (v *Volume) repairBlock(offset base.DeviceOffset) error {
-	link := v.requiredLink.Load()
-	if link == nil {
-		return errors.New("no synchronized mirror to repair it from")
-	}
-	block := base.NewRange(offset, base.BlockSize)
-	defer v.locks.excludeChanges(block)()
-	reply, err := link.call(newRangeRecord(recordFetch, block))
-	if err != nil {
-		return err
-	}
-	if len(reply.payload) != base.BlockSize {
-		return errors.New("the mirror cannot read it either")
-	}
-	return v.store.Write(reply.payload, offset)
 }
