@@ -18,4 +18,7 @@ decision that shrinks the in-sync set also discards a copy, and an old answer ca
 
 If the primary really is down, and the secondary's disk is rolled back just after its promotion, the unit is quarantined
 although the old primary may return with everything. That gives errors, never old data. Promoting the old primary back
-would need proof that the new epoch acknowledged nothing, and the rolled-back disk cannot give it.
+would need proof that the new epoch acknowledged nothing, and the rolled-back disk cannot give it. Nor can the witnesses: the only
+host that saved a write may be dead, and the leader may have failed before it logged the counter. Logging "the new primary may serve"
+as a second step would give the proof, but only for the milliseconds before that entry, and would lengthen every failover. This is two
+failures of one pair, which the fault model excludes.

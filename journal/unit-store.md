@@ -18,8 +18,10 @@ writing the data three times; small machine.
 | Cold 4 KiB reads/s, 16 in flight | 36,000 | 57,000-61,000 |
 | Cold 1 MiB reads/s of randomly written data | 3,048 | 221-373 |
 
-The log is the default. Its price is space, and large reads of data that was written at random, so the in-place engine stays
-behind `store_engine`.
+The log is the default. Its price is space, and large reads of data that was written at random, so the in-place engine
+stayed available on a disk at first (until the commit "Allow the in-place engine only on tmpfs"). It lost that option for correctness: blocks and checksums reach a disk
+independently, so after a power loss it computed all checksums again and accepted any corruption. A write-intent bitmap only
+narrows that window, and journaling the data is the log engine.
 
 Whole system, `fencefs bench --workload curlew-saturation`, 220 hosts and 16 units on the large machine, one run each, no violations:
 
@@ -41,7 +43,16 @@ entry only after the data is durable, and the kernel may then write or evict any
 
 At first an entry that corruption had zeroed read as a hole, with no error. A digest of each index page would detect that, but after a power loss a page and its
 digest differ legitimately, and computing the digest again would accept any corruption. A separate bitmap of allocated blocks is replayed like the
-index, and names the lost blocks, so a mirror repairs only those. A disk that returns an *older* version of a synced page is still not detected.
+index, and names the lost blocks, so a mirror repairs only those. It missed an *older* version of a page, which needs no lying disk:
+Linux marks a page clean when its writeback fails, and may evict it before the next checkpoint reports the error. The bit is now a 16-bit
+hash of the entry, which misses one stale entry in 65,535 and makes the table a quarter larger.
+
+### A full disk
+
+The first version kept five free segments and refused every write below that, also overwrites. A fixed reserve cannot fix that:
+uniform overwrites spread its garbage over all segments, and none becomes worth cleaning. The log now keeps 9/8 of the live data
+allocated, and refuses first writes instead. Some segment is then at most 8/9 live, at the price of up to 8 copies per write.
+Space that was allocated but never written looks like a hole to SEEK_DATA, so Open tries each hole to find its reserve again.
 
 ### Cleaning
 
