@@ -46,7 +46,8 @@ have unwritten 4 KiB extents, which cost the servers the same as large ones. The
 | Empty server until healthy | | 22.0 s |
 | `check` | | 15.5 s |
 
-A takeover from a silent host adds the 2 s recall timeout to the fence; that sum was not measured here.
+A takeover of the aged image from a silent host took 2.01, 2.04 and 2.05 s, of which 2 s is the recall timeout. That run
+had `-args -images 2000 -extents 5000000`, on 16 busy cores of a 32-core EPYC with everything on its ext4 disk.
 
 ## What went wrong
 

@@ -15,8 +15,14 @@ import (
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
-// GetVersion returns the module version that the Go toolchain recorded in the binary.
+// packageVersion is set by packaging/build-deb.
+var packageVersion string
+
+// GetVersion returns the version of the package, or else the module version that the Go toolchain recorded.
 func GetVersion() string {
+	if packageVersion != "" {
+		return packageVersion
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -58,7 +60,18 @@ func (d Directory) IssueCredentials(identity pki.Identity, lifetime time.Duratio
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return authority.IssueCredentials(path, identity, lifetime)
+	if identity.Role != pki.RoleServer {
+		return authority.IssueCredentials(path, identity, lifetime)
+	}
+	var description Description
+	if err := config.Load(d.DescriptionPath(), &description); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(description.Servers, func(server Node) bool { return server.Name == identity.Name })
+	if index < 0 {
+		return fmt.Errorf("server %q is not in %s", identity.Name, d.DescriptionPath())
+	}
+	return authority.IssueCredentials(path, identity, lifetime, description.Servers[index].Address)
 }
 
 func (d Directory) ensureCredentials(identity pki.Identity) error {

@@ -10,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
@@ -72,7 +73,9 @@ func (a *Authority) TrustAuthority(other *Authority) {
 }
 
 // IssueCredentials writes a credentials file for identity, with a new key, to path.
-func (a *Authority) IssueCredentials(path string, identity Identity, lifetime time.Duration) error {
+// addresses become subject alternative names. fencefs ignores them, but stock TLS
+// clients authenticate a server by them (RFC 9289 §5.2.1).
+func (a *Authority) IssueCredentials(path string, identity Identity, lifetime time.Duration, addresses ...string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -80,6 +83,13 @@ func (a *Authority) IssueCredentials(path string, identity Identity, lifetime ti
 	template := newTemplate(pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}}, lifetime)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	for _, address := range addresses {
+		if ip := net.ParseIP(address); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, address)
+		}
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.key)
 	if err != nil {
 		return fmt.Errorf("issue certificate for %v: %w", identity, err)

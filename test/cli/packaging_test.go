@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/top"
@@ -48,8 +49,19 @@ func TestPackagedBinaryRunsACluster(t *testing.T) {
 	require.NoError(t, executable.Close())
 
 	cli, data := testcluster.Start(t, testcluster.Options{Binary: binary}).CLI, generateData(1, mebibyte)
+	requireText(t, cli.RunCLI("--version"), "version 0.1.0")
 	cli.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
 	requireImageContents(t, cli, "vm1", data)
+}
+
+func TestStockTLSClientAuthenticatesTheAdminAPI(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1})
+	credentials := cluster.AdminConfig.CredentialsFile
+	for _, address := range cluster.AdminConfig.AdminAddresses {
+		runTool(t, testcluster.RequireTool(t, "curl"), "--noproxy", "*", "--fail", "--retry", "8", "--location",
+			"--cacert", credentials, "--cert", credentials, "--data", "{}", "https://"+address+admin.GetStatus.Path)
+	}
 }
 
 func TestAlertsAndDashboardUseExistingMetrics(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -39,6 +40,7 @@ type scaleCluster struct {
 	b      *testing.B
 	random *rand.Rand
 	writer *client.File
+	gate   netfault.Gate    // Carries all traffic of the host that falls silent.
 	saved  map[int64][]byte // By offset in the aged image.
 }
 
@@ -51,9 +53,16 @@ func BenchmarkScale(b *testing.B) {
 	c.logDuration("populate", c.populate)
 	c.logMemory()
 	c.logDuration("image list", func() { c.RunCLI("image", "list") })
-	hosts := []*client.Client{c.dialHost("host0"), c.dialHost("host1")}
-	c.measureHandoffs(hosts)
+	hosts := []*client.Client{c.dialHost("host0", nil), c.dialHost("host1", nil), c.dialHost("silent", &c.gate)}
+	c.measureHandoffs(hosts[:2])
 	for range repeatCount {
+		c.writer = c.openAgedImage(hosts[2])
+		c.saveBlock()
+		c.writer = c.openAgedImage(hosts[1])
+		c.gate.Hold()
+		c.logDuration("takeover from a silent host", c.saveBlock)
+		c.gate.Release()
+
 		c.logDuration("fence and takeover", func() {
 			c.RunCLI("host", "fence", "host1")
 			c.writer = c.openAgedImage(hosts[0])
@@ -102,8 +111,10 @@ func (c *scaleCluster) measureHandoffs(hosts []*client.Client) {
 	c.b.Logf("handoff: p50 %s, p99 %s, max %s", durations[handoffCount/2], durations[handoffCount*99/100], durations[handoffCount-1])
 }
 
-func (c *scaleCluster) dialHost(name string) *client.Client {
-	host, err := client.Dial(c.b.Context(), client.Config{Servers: c.AdminConfig.NFSAddresses, TLS: c.NewHostTLSConfig(name)})
+func (c *scaleCluster) dialHost(name string, gate *netfault.Gate) *client.Client {
+	host, err := client.Dial(c.b.Context(), client.Config{
+		Servers: c.AdminConfig.NFSAddresses, TLS: c.NewHostTLSConfig(name), DialServer: gate.DialContext, DialUnit: gate.DialContext,
+	})
 	c.require(err)
 	c.b.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), testcluster.Timeout)
