@@ -149,6 +149,9 @@ func (c *Client) stop() error {
 	return nil
 }
 
+// Err returns nil until the client has been closed or its host removed from the cluster.
+func (c *Client) Err() error { return context.Cause(c.lifetime) }
+
 // Statistics returns the current counters.
 func (c *Client) Statistics() Statistics {
 	return Statistics{

@@ -53,7 +53,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	}
 	defer attachments.suspend()
 	registerMetrics(node.Registry, cluster, attachments)
-	node.SetReadinessCheck(func(context.Context) error { return nil })
+	node.SetReadinessCheck(func(context.Context) error { return cluster.Err() })
 	node.Logger.Info("exporting images", "nbd_socket", settings.NBDSocket)
 	return ignoreIfDone(ctx, serveConnections(ctx, listener, attachments, node.Logger))
 }

@@ -55,6 +55,11 @@ func (r Range[Offset]) IsEmpty() bool { return r.End <= r.Start }
 // Overlaps reports whether r and other have a byte in common.
 func (r Range[Offset]) Overlaps(other Range[Offset]) bool { return !r.Intersect(other).IsEmpty() }
 
+// Join returns the smallest range that covers r and other.
+func (r Range[Offset]) Join(other Range[Offset]) Range[Offset] {
+	return Range[Offset]{min(r.Start, other.Start), max(r.End, other.End)}
+}
+
 // Covers reports whether other lies inside r.
 func (r Range[Offset]) Covers(other Range[Offset]) bool {
 	return r.Start <= other.Start && other.End <= r.End

@@ -39,7 +39,7 @@ func runDaemon[Settings any](command *cobra.Command, role pki.Role, common confi
 	slog.SetDefault(node.Logger)
 	ctx := command.Context()
 	err = run(ctx, settings, node)
-	if errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx)) {
+	if ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) {
 		node.Logger.Info("stopped", "cause", context.Cause(ctx))
 		err = nil
 	}

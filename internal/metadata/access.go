@@ -57,7 +57,7 @@ const (
 
 // checkAccess returns the access to the blocks that cover r, if it may proceed now.
 func (s *State) checkAccess(requester Requester, id base.FileID, r base.FileRange, kind accessKind) (a access, err error) {
-	a = access{Requester: requester, blocks: alignOutward(r, base.BlockSize), kind: kind}
+	a = access{Requester: requester, blocks: AlignToBlocks(r), kind: kind}
 	if a.file, err = s.getRegularFile(id); err != nil {
 		return a, err
 	}

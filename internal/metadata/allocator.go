@@ -57,7 +57,7 @@ func (f File) getExtentSize(end base.FileOffset) uint64 {
 func (f File) roundToExtents(blocks base.FileRange) base.FileRange {
 	rounded := alignOutward(blocks, f.getExtentSize(blocks.End))
 	if f.IsImage {
-		rounded.End = min(rounded.End, max(blocks.End, alignInward(rangeFrom(base.FileOffset(f.Size))).Start))
+		rounded.End = min(rounded.End, max(blocks.End, GetWholeBlocks(rangeFrom(base.FileOffset(f.Size))).Start))
 	}
 	return rounded
 }

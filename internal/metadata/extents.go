@@ -52,16 +52,6 @@ func (s *State) MapExtents(file File, r base.FileRange, maxExtents int) []base.E
 	return collectExtents(s.scanFile(file, r, false), r, maxExtents)
 }
 
-// MapHeldExtents is MapExtents for the holder of a write layout, who also sees
-// its provisional extents as InvalidData. It lets an image's writer fetch a
-// window without a log entry. It returns false unless client holds all of r.
-func (s *State) MapHeldExtents(client base.ClientID, file File, r base.FileRange, maxExtents int) ([]base.Extent, bool) {
-	if layout, _ := s.FindLayout(client, file.ID); !layout.Write.Covers(r) {
-		return nil, false
-	}
-	return collectExtents(s.scanFile(file, r, true), r, maxExtents), true
-}
-
 // Seek returns the first offset from start that holds data, or else that lies
 // in a hole; it returns the file's size if there is none (RFC 7862 §15.11).
 // Provisional extents count as data.

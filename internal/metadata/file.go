@@ -58,7 +58,7 @@ type File struct {
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.
 func (f File) getWholeBlocks() base.FileRange {
-	return alignInward(base.FileRange{End: base.FileOffset(f.Size)})
+	return GetWholeBlocks(base.FileRange{End: base.FileOffset(f.Size)})
 }
 
 func (f File) wasCreatedWith(verifier Verifier) bool {

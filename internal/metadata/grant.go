@@ -57,7 +57,7 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	holdsWholeFile := isWrite && a.file.IsImage && !a.client.Stock
 	window := s.findGrantWindow(a, c.Range)
 	if holdsWholeFile {
-		window = join(window, a.file.roundToExtents(a.blocks))
+		window = window.Join(a.file.roundToExtents(a.blocks))
 	}
 	if isWrite && !c.SkipAllocation {
 		destination := &s.provisional
@@ -73,11 +73,11 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	}
 
 	grant := Grant{Key: a.client.Key, Size: a.file.Size, Extents: s.listGrantExtents(c, a, window)}
-	grant.Range = join(grant.Extents[0].Range, grant.Extents[len(grant.Extents)-1].Range)
+	grant.Range = grant.Extents[0].Range.Join(grant.Extents[len(grant.Extents)-1].Range)
 	if !grant.Range.Covers(a.blocks) && !c.SkipAllocation {
 		return Grant{}, fmt.Errorf("%w of %d", ErrTooManyExtents, len(grant.Extents))
 	}
-	if grant.Held = join(grant.Range, a.blocks); holdsWholeFile {
+	if grant.Held = grant.Range.Join(a.blocks); holdsWholeFile {
 		grant.Held = allBlocks
 	}
 	grant.StateID, err = s.extendLayout(a, grant.Held)
@@ -96,6 +96,27 @@ func (c GetLayout) getExtentLimit() int {
 func (s *State) CheckGetLayout(command GetLayout) error {
 	_, err := s.checkGetLayout(command)
 	return err
+}
+
+// FetchHeldExtents answers command without a log entry if its sender already holds
+// the whole window for writing and nothing has to be allocated. Otherwise it
+// returns the zero Grant.
+func (s *State) FetchHeldExtents(command GetLayout) Grant {
+	file, _ := s.files.Get(command.File)
+	layout, _ := s.FindLayout(command.Client, command.File)
+	required := AlignToBlocks(command.Required)
+	window := base.FileRange{Start: required.Start, End: max(required.End, AlignToBlocks(command.Range).End)}
+	if !layout.Write.Covers(window) || file.IsImage && file.Image.Writer != command.Attachment {
+		return Grant{}
+	}
+	extents := collectExtents(s.scanFile(file, window, true), window, command.getExtentLimit())
+	needsAllocation := func(extent base.Extent) bool {
+		return extent.State == base.NoneData && !command.SkipAllocation && extent.Range.Overlaps(required)
+	}
+	if window.End = extents[len(extents)-1].Range.End; !window.Covers(required) || slices.ContainsFunc(extents, needsAllocation) {
+		return Grant{}
+	}
+	return Grant{StateID: layout.StateID, Key: layout.Key, Range: window, Extents: extents, Held: window, Size: file.Size}
 }
 
 func (s *State) checkGetLayout(c GetLayout) (access, error) {
@@ -142,7 +163,7 @@ func (s *State) checkStockGrant(c GetLayout) error {
 func (s *State) findGrantWindow(a access, desired base.FileRange) base.FileRange {
 	window := a.blocks
 	if !desired.IsEmpty() {
-		window = join(window, alignOutward(desired, base.BlockSize))
+		window = window.Join(AlignToBlocks(desired))
 	}
 	isWrite := a.kind == accessWriteLayout
 	for key, other := range s.layouts.Scan(a.file.ID) {
@@ -200,9 +221,4 @@ func (s *State) extendLayout(a access, held base.FileRange) (_ StateID, err erro
 		layout.Read = layout.Read.Add(held)
 	}
 	return s.advanceLayout(layout), checkRangeCount(layout.Read, layout.Write)
-}
-
-// join returns the smallest range that covers a and b.
-func join(a, b base.FileRange) base.FileRange {
-	return base.FileRange{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
 }

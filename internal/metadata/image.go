@@ -90,7 +90,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 			return file, err
 		}
 		s.barAttachments(c.File, func(Attachment) bool { return true })
-		tail := s.findFreeStep(c.File, alignInward(rangeFrom(base.FileOffset(c.Size))))
+		tail := s.findFreeStep(c.File, GetWholeBlocks(rangeFrom(base.FileOffset(c.Size))))
 		s.breakClaims(c.File, tail, "")
 		s.freeExtents(c.File, tail)
 		c.Size = min(file.Size, uint64(tail.Start))

@@ -136,7 +136,7 @@ func (c ReturnLayout) apply(s *State) (ReturnResult, error) {
 	if !found || c.StateID.Number != 0 && c.StateID.Number != layout.StateID.Number {
 		return ReturnResult{}, nil
 	}
-	blocks := alignInward(c.Range)
+	blocks := GetWholeBlocks(c.Range)
 	if c.Mode != base.IOModeReadWrite {
 		layout.Read = layout.Read.Subtract(blocks)
 	}

@@ -114,7 +114,7 @@ func (c Deallocate) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	s.recordWriter(&a, a.blocks)
-	s.freeExtents(c.File, alignInward(c.Range))
+	s.freeExtents(c.File, GetWholeBlocks(c.Range))
 	s.storeModified(&a.file)
 	return None{}, nil
 }
@@ -127,7 +127,7 @@ func (c DeallocateStep) apply(s *State) (None, error) { return Deallocate(c).app
 
 // FindDeallocateStep returns a step to apply while command has too many extents to free at once.
 func (s *State) FindDeallocateStep(command Deallocate) (step DeallocateStep, found bool) {
-	blocks := alignInward(command.Range)
+	blocks := GetWholeBlocks(command.Range)
 	command.Range = s.findFreeStep(command.File, blocks)
 	return DeallocateStep(command), command.Range != blocks
 }

@@ -82,8 +82,12 @@ func alignOutward(r base.FileRange, alignment uint64) base.FileRange {
 	return base.FileRange{Start: min(r.Start, MaxFileSize) &^ mask, End: (min(r.End, MaxFileSize) + mask) &^ mask}
 }
 
-// alignInward returns the whole blocks of r below MaxFileSize.
-func alignInward(r base.FileRange) base.FileRange {
+// AlignToBlocks returns the blocks that cover the part of r below MaxFileSize.
+func AlignToBlocks(r base.FileRange) base.FileRange { return alignOutward(r, base.BlockSize) }
+
+// GetWholeBlocks returns the blocks below MaxFileSize that lie entirely inside r. If
+// there are none, the result is empty and starts at the first block boundary from r.Start.
+func GetWholeBlocks(r base.FileRange) base.FileRange {
 	const mask = base.BlockSize - 1
 	start := (min(r.Start, MaxFileSize) + mask) &^ mask
 	return base.FileRange{Start: start, End: max(start, min(r.End, MaxFileSize)&^mask)}

@@ -93,7 +93,7 @@ func (s *State) unmapStorage(rangesByUnit map[base.UnitID][]base.DeviceRange) ma
 		for ; index < len(ranges) && ranges[index].Start < storage.End; index++ {
 			overlap := storage.Intersect(ranges[index])
 			blocks := base.NewRange(row.Key+base.FileOffset(overlap.Start-storage.Start), overlap.Length())
-			unmapped[row.Group] = append(unmapped[row.Group], alignOutward(blocks, base.BlockSize))
+			unmapped[row.Group] = append(unmapped[row.Group], AlignToBlocks(blocks))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(unmapped)) {

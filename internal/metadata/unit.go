@@ -34,6 +34,8 @@ type UnitSpec struct {
 	ThirdParty bool
 	// CHAPUser and CHAPSecret are the credentials of a third-party target, if it has any.
 	CHAPUser, CHAPSecret string
+	// HasEUI64Designator means that Designator is an EUI-64 instead.
+	HasEUI64Designator bool
 }
 
 // Unit is a logical unit.

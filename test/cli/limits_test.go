@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"sync"
@@ -15,6 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -122,4 +126,71 @@ func TestAgentRefusesConnectionsOverItsLimitUnderAMemoryCap(t *testing.T) {
 		_, err := openExport(t, agent.NBDSocket, "vm0")
 		return err == nil
 	})
+}
+
+// startExchange connects from source, sends request and reads the first byte of the reply.
+// The connection is closed when the test ends.
+func startExchange(t *testing.T, source, address, request string) (net.Conn, error) {
+	t.Helper()
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}
+	connection, err := dialer.DialContext(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	_ = connection.SetDeadline(time.Now().Add(testcluster.Timeout))
+	if _, err = io.WriteString(connection, request); err == nil {
+		_, err = connection.Read(make([]byte, 1))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the connection from %s was neither answered nor closed", source)
+	}
+	return connection, err
+}
+
+// The connections map less than 1 GiB. The cap leaves room for the race detector.
+func TestServerRefusesConnectionsOverItsLimitsUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
+	const connectionsPerHost, hostCount, headroomBytes = 128, 65, 8 << 30
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	server := cluster.Servers[0]
+	formatSource := func(hostIndex int) string { return fmt.Sprint("127.0.1.", hostIndex+1) }
+	for index := range hostCount {
+		testcluster.CallAdmin(cluster, admin.AddStockHost, config.StockHost{
+			Name: fmt.Sprint("stock", index), Networks: []netip.Prefix{netip.MustParsePrefix(formatSource(index) + "/32")},
+		})
+	}
+	capMemory(t, server.PID(), headroomBytes)
+
+	var nullCall xdr.Encoder
+	for _, word := range []uint32{1<<31 | 40, 1, 0, 2, nfs.ProgramNumber, nfs.ProgramVersion, 0, 0, 0, 0, 0} {
+		nullCall.PutUint32(word)
+	}
+	for name, test := range map[string]struct {
+		address, request string
+		limit            int
+	}{
+		"NFS":  {server.NFSAddress, string(nullCall), 8192},
+		"HTTP": {cluster.AdminConfig.MetricsTargets[0], "GET /healthz HTTP/1.1\r\nHost: server\r\n\r\n", 1024},
+	} {
+		connect := func(index int) (net.Conn, error) {
+			return startExchange(t, formatSource(index/connectionsPerHost), test.address, test.request)
+		}
+		var connection net.Conn
+		for index := range test.limit {
+			// The readiness probe's own connection may not have been counted out yet.
+			testcluster.WaitUntil(t, fmt.Sprintf("%s connection %d is accepted", name, index), func() (isAccepted bool) {
+				var err error
+				connection, err = connect(index)
+				return err == nil
+			})
+		}
+		if _, err := connect(test.limit); err == nil {
+			t.Fatalf("%s connection %d was accepted", name, test.limit)
+		}
+		require.NoError(t, connection.Close())
+		testcluster.WaitUntil(t, name+" connections are accepted again", func() bool {
+			_, err := connect(test.limit)
+			return err == nil
+		})
+	}
+	cluster.RequireHealthy()
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -73,11 +72,11 @@ const retryInterval = 250 * time.Millisecond
 
 // newAccess returns an access to fileRange. Taking an image affects all of it.
 func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation string, id base.FileID, fileRange base.FileRange) *access {
-	a := &access{Requester: requester, kind: kind, operation: operation, file: id, required: alignToBlocks(fileRange)}
+	a := &access{Requester: requester, kind: kind, operation: operation, file: id, required: metadata.AlignToBlocks(fileRange)}
 	if kind >= accessWriteLayout {
 		file, _ := c.getFile(id)
 		if file.IsImage && file.Image.Writer != requester.Attachment {
-			a.required = alignToBlocks(base.WholeFile())
+			a.required = metadata.AlignToBlocks(base.WholeFile())
 		}
 	}
 	a.held = a.required
@@ -262,22 +261,4 @@ func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation stri
 	}
 	err = c.runAccess(ctx, a)
 	return result, err
-}
-
-// alignToBlocks returns the blocks that cover the part of r that a file can have.
-func alignToBlocks(r base.FileRange) base.FileRange {
-	r = base.FileRange{Start: min(r.Start, metadata.MaxFileSize), End: min(r.End, metadata.MaxFileSize)}
-	return extentio.AlignOutward(r, base.BlockSize)
-}
-
-// getWholeBlocks returns the blocks that lie entirely inside r. If there are none,
-// the result is empty and starts at the first block boundary from r.Start.
-func getWholeBlocks(r base.FileRange) base.FileRange {
-	start := alignToBlocks(base.FileRange{End: r.Start}).End
-	return base.FileRange{Start: start, End: max(start, alignToBlocks(base.FileRange{Start: r.End}).Start)}
-}
-
-// joinRanges returns the smallest range that covers a and b.
-func joinRanges(a, b base.FileRange) base.FileRange {
-	return base.FileRange{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
 }

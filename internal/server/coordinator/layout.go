@@ -23,7 +23,7 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 		command.Range = command.Required // A generous grant would take what others are queued for.
 	}
 	a := c.newAccess(Requester{command.Requester, request}, kind, "layout request", command.File, command.Required)
-	a.held = joinRanges(a.held, alignToBlocks(command.Range))
+	a.held = a.held.Join(metadata.AlignToBlocks(command.Range))
 	if kind == accessWriteLayout && command.Attachment != 0 {
 		a.held = base.WholeFile() // The writer of an image is granted all of it.
 	}
@@ -47,7 +47,7 @@ func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metad
 		if err := state.CheckGetLayout(command); err != nil || !isFetch {
 			return metadata.Grant{}, err
 		}
-		return fetchHeldExtents(state, command), nil
+		return state.FetchHeldExtents(command), nil
 	})
 	if err != nil || grant.Extents != nil {
 		return grant, err
@@ -60,31 +60,6 @@ func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metad
 		err = c.Units.AdmitRanges(grant.Key, grant.Extents)
 	}
 	return grant, err
-}
-
-// fetchHeldExtents answers command without a log entry if its sender already
-// holds the whole window for writing and nothing has to be allocated. Otherwise it
-// returns the zero Grant.
-func fetchHeldExtents(state *metadata.State, command metadata.GetLayout) metadata.Grant {
-	file, _ := state.GetFile(command.File)
-	layout, _ := state.FindLayout(command.Client, command.File)
-	required := alignToBlocks(command.Required)
-	window := base.FileRange{Start: required.Start, End: max(required.End, alignToBlocks(command.Range).End)}
-	maxExtents := metadata.MaxExtentsPerGrant
-	if command.MaxExtents > 0 {
-		maxExtents = min(maxExtents, command.MaxExtents)
-	}
-	extents, isHeld := state.MapHeldExtents(command.Client, file, window, maxExtents)
-	if !isHeld || file.IsImage && file.Image.Writer != command.Attachment {
-		return metadata.Grant{}
-	}
-	needsAllocation := func(extent base.Extent) bool {
-		return extent.State == base.NoneData && !command.SkipAllocation && extent.Range.Overlaps(required)
-	}
-	if window.End = extents[len(extents)-1].Range.End; !window.Covers(required) || slices.ContainsFunc(extents, needsAllocation) {
-		return metadata.Grant{}
-	}
-	return metadata.Grant{StateID: layout.StateID, Key: layout.Key, Range: window, Extents: extents, Held: window, Size: file.Size}
 }
 
 // CommitLayout commits extents and records a write. It flushes no unit: a native
@@ -102,13 +77,13 @@ func (c *Coordinator) ReturnLayout(ctx context.Context, request metadata.Request
 	// A stock client may still have writes in flight, so the range stays held until
 	// the units refuse them (safety rule 14). The return is logged first: any later
 	// reconciliation, by this leader or the next, then withdraws the blocks too.
-	a := &access{kind: accessModify, operation: "layout return", file: command.File, held: alignToBlocks(command.Range)}
+	a := &access{kind: accessModify, operation: "layout return", file: command.File, held: metadata.AlignToBlocks(command.Range)}
 	a.attempt = func() (err error) {
 		var layout metadata.Layout
 		var extents []base.Extent
 		c.View(func(state *metadata.State) {
 			layout, _ = state.FindLayout(command.Client, command.File)
-			extents = state.ListWritableExtents(layout, getWholeBlocks(command.Range))
+			extents = state.ListWritableExtents(layout, metadata.GetWholeBlocks(command.Range))
 		})
 		if result, err = Propose(c, request, command); err != nil {
 			return err

@@ -69,7 +69,7 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	}
 	span, byteCount := segments[0].getRange(), 0
 	for _, segment := range segments {
-		span, byteCount = joinRanges(span, segment.getRange()), byteCount+len(segment.Data)
+		span, byteCount = span.Join(segment.getRange()), byteCount+len(segment.Data)
 	}
 	if err := checkFileEnd(span.End); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (c *Coordinator) TakeImage(ctx context.Context, requester metadata.Requeste
 // prepareWrite returns the extents of the blocks that cover fileRange, which a
 // may then write. Overwriting committed extents needs no log entry.
 func (c *Coordinator) prepareWrite(a *access, fileRange base.FileRange, skipAllocation bool) (extentio.Map, error) {
-	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: alignToBlocks(fileRange), SkipAllocation: skipAllocation}
+	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: metadata.AlignToBlocks(fileRange), SkipAllocation: skipAllocation}
 	extents, err := Query(c, func(state *metadata.State) ([]base.Extent, error) { return state.MapWrite(command) })
 	if err != nil || extents != nil {
 		return extents, err

@@ -17,7 +17,7 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 	f := newDefaultFixture(t)
 	file := f.createFile("file")
 	hosts := []*host{f.addHost("holder"), f.addHost("first"), f.addHost("second"), f.addHost("third")}
-	hosts[0].getWriteLayout(file, joinRanges(firstBlock, secondBlock))
+	hosts[0].getWriteLayout(file, firstBlock.Join(secondBlock))
 	var results []<-chan error
 	for index, waiter := range hosts[1:] {
 		results = append(results, waiter.startLayoutRequest(file, firstBlock))

@@ -44,7 +44,7 @@ func (c *Coordinator) deferReturn(request metadata.RequestID, command metadata.R
 	if command.Mode != base.IOModeRead {
 		var extents []base.Extent
 		c.View(func(state *metadata.State) {
-			extents = state.ListWritableExtents(layout, getWholeBlocks(command.Range))
+			extents = state.ListWritableExtents(layout, metadata.GetWholeBlocks(command.Range))
 		})
 		err = c.Units.WithdrawRanges(layout.Key, extents)
 	}

@@ -48,7 +48,11 @@ func (c *compound) getDeviceInfo(arguments *nfsv4.Getdeviceinfo4args) error {
 	if err != nil {
 		return err
 	}
-	address := nfs.EncodeDeviceAddress(nfs.BaseVolume{DesignatorType: nfs.DesignatorNAA, Designator: unit.Designator, Key: device.Key()})
+	volume := nfs.BaseVolume{DesignatorType: nfs.DesignatorNAA, Designator: unit.Designator, Key: device.Key()}
+	if unit.HasEUI64Designator {
+		volume.DesignatorType = nfs.DesignatorEUI64
+	}
+	address := nfs.EncodeDeviceAddress(volume)
 	if size := uint32(2*wordSize + len(address)); arguments.GdiaMaxcount == 0 {
 		address = nil // The client only updates its notifications.
 	} else if size > arguments.GdiaMaxcount {

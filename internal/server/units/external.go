@@ -64,7 +64,7 @@ func parseUnitURL(url string) (metadata.Unit, error) {
 
 // probeUnit fills in the size and designator of unit, or says why it is unfit.
 func (m *Manager) probeUnit(ctx context.Context, session *initiator.Session, unit *metadata.Unit, overwrite bool) (err error) {
-	if unit.Designator, err = readDesignator(ctx, session); err != nil {
+	if unit.Designator, unit.HasEUI64Designator, err = readDesignator(ctx, session); err != nil {
 		return err
 	}
 	// The trials below must not run on a unit that is in use. The size is not known yet.
@@ -95,20 +95,20 @@ func (m *Manager) probeUnit(ctx context.Context, session *initiator.Session, uni
 }
 
 // readDesignator returns the NAA or EUI-64 designator of the logical unit (SPC-4 §7.8.6).
-func readDesignator(ctx context.Context, session *initiator.Session) ([]byte, error) {
+func readDesignator(ctx context.Context, session *initiator.Session) (designator []byte, isEUI64 bool, err error) {
 	const pageCode, headerSize, maxSize, typeEUI64, typeNAA = 0x83, 4, 1024, 2, 3
 	page, err := session.Query(ctx, scsi.NewInquiryVPD(pageCode, maxSize), headerSize, maxSize)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for rest := page[headerSize:]; len(rest) >= headerSize && len(rest) >= headerSize+int(rest[3]); {
 		end := headerSize + int(rest[3])
 		if associationAndType := rest[1] & 0x3f; associationAndType == typeNAA || associationAndType == typeEUI64 {
-			return rest[headerSize:end], nil
+			return rest[headerSize:end], associationAndType == typeEUI64, nil
 		}
 		rest = rest[end:]
 	}
-	return nil, errors.New("it has no NAA or EUI-64 designator")
+	return nil, false, errors.New("it has no NAA or EUI-64 designator")
 }
 
 // checkPersistence requires the PTPL_C bit of REPORT CAPABILITIES (SPC-4 §6.15.4).
