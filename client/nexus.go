@@ -28,7 +28,7 @@ const (
 	portalLookupTimeout = 2 * time.Second
 	// fallbackTimeout is how long logins must fail, at a unit that the server
 	// reaches, before its data goes through the server.
-	fallbackTimeout = 3 * time.Second
+	fallbackTimeout = time.Second
 	// urgentLoginTimeout replaces fallbackTimeout while another host waits for a layout.
 	urgentLoginTimeout = 500 * time.Millisecond
 	// promotionPollInterval is the time between portal lookups during a login at a mirrored unit.
@@ -294,18 +294,29 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 
 // recordLoginFailure falls back to the server once only this host has failed to reach the unit for fallbackTimeout.
 func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, cause error) {
-	switch {
-	case !isReachedByServer || x.epoch.lifetime.Err() != nil:
+	if !isReachedByServer || x.epoch.lifetime.Err() != nil {
 		x.unreachableSince = time.Time{}
-	case x.unreachableSince.IsZero():
+		return
+	}
+	if x.unreachableSince.IsZero() {
 		x.unreachableSince = startTime
-	case startTime.Sub(x.unreachableSince) >= fallbackTimeout:
-		if x.isKeyConfirmed {
-			// Without a new login, only a preempt settles the last session's commands.
-			x.epoch.revoke(errUnreachable)
-		}
-		if !x.unit.isUnreachable.Swap(true) {
-			x.epoch.client.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
-		}
+	}
+	failureDuration := time.Since(x.unreachableSince)
+	if failureDuration < fallbackTimeout {
+		return
+	}
+	// The server may have lost the unit since the login began. A lookup then waits
+	// for the unit's return or a promotion, so only a prompt answer counts.
+	ctx, cancel := context.WithTimeout(x.epoch.lifetime, failureDuration/4)
+	defer cancel()
+	if current, err := x.fetchParameters(ctx); err != nil || !slices.Equal(current.Portals, x.parameters.Portals) {
+		return
+	}
+	if x.isKeyConfirmed {
+		// Without a new login, only a preempt settles the last session's commands.
+		x.epoch.revoke(errUnreachable)
+	}
+	if !x.unit.isUnreachable.Swap(true) {
+		x.epoch.client.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
 	}
 }
