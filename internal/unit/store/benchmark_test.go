@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -138,6 +139,39 @@ func BenchmarkSteadyState(b *testing.B) {
 	b.ReportMetric(measureReadRate(2000, blockSize), "4KiB-reads/s")
 	b.ReportMetric(measureReadRate(32, 1<<20), "1MiB-reads/s")
 	measureSeconds(func(index int) { require.NoError(b, stores[index].Close()) })
+}
+
+// BenchmarkColdIndex measures the limit of a working set whose index does not fit in
+// memory: each request needs a page of it from the disk. Run it with -benchtime=1x.
+func BenchmarkColdIndex(b *testing.B) {
+	const regionCount, readerCount = 1 << 14, 16
+	options, block := Options{Directory: b.TempDir(), Size: regionCount * regionSize, Engine: EngineLog}, newRandomData(blockSize)
+	withStore(b, options, func(store Store) {
+		index := store.(*logStore).index
+		measureRate := func(workerCount int, access func(offset base.DeviceOffset)) float64 {
+			require.NoError(b, store.(*logStore).checkpointAll())
+			require.NoError(b, errors.Join(unix.Madvise(index.locations.mapping, unix.MADV_DONTNEED), unix.Madvise(index.tagTable.mapping, unix.MADV_DONTNEED)))
+			evictPages(b, options.Directory)
+			var workers sync.WaitGroup
+			start := time.Now()
+			for regions := range slices.Chunk(rand.Perm(regionCount), regionCount/workerCount) {
+				workers.Go(func() {
+					for _, region := range regions {
+						access(base.DeviceOffset(region) * regionSize)
+					}
+				})
+			}
+			workers.Wait()
+			require.NoError(b, store.(*logStore).checkpointAll())
+			return regionCount / time.Since(start).Seconds()
+		}
+		writeBlock := func(offset base.DeviceOffset) { require.NoError(b, store.Write(block, offset)) }
+		b.ReportMetric(measureRate(1, writeBlock), "first-writes/s")
+		b.ReportMetric(measureRate(1, writeBlock), "overwrites/s")
+		b.ReportMetric(measureRate(readerCount, func(offset base.DeviceOffset) {
+			require.NoError(b, store.Read(make([]byte, blockSize), offset))
+		}), "reads/s")
+	})
 }
 
 // BenchmarkOverwrite compares Store.Write with its parts and their alternatives.
