@@ -31,8 +31,10 @@ import (
 type logStore struct {
 	options Options
 	log     file
-	index   *logIndex
-	disk    fileOperations
+	// cachedLog is the log without O_DIRECT, for small reads.
+	cachedLog file
+	index     *logIndex
+	disk      fileOperations
 	regionLocks
 	diskReads chan struct{} // A semaphore.
 	cleaner   cleaner       // Used only by runMaintenance.
@@ -77,16 +79,20 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	if err != nil {
 		return nil, err
 	}
-	index, err := openLogIndex(options, previousSize)
+	cachedLog, err := openFile(log.path, 0)
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
-	s := &logStore{options: options, log: log, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
+	index, err := openLogIndex(options, previousSize)
+	if err != nil {
+		return nil, errors.Join(err, log.close(), cachedLog.close())
+	}
+	s := &logStore{options: options, log: log, cachedLog: cachedLog, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads = make(chan struct{}, maxDiskReads)
 	if err = index.locations.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
-		err = s.allocateRecords()
+		err = errors.Join(cachedLog.disableReadahead(), s.allocateRecords())
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.closeFiles())
@@ -153,5 +159,5 @@ func (s *logStore) Close() error {
 }
 
 func (s *logStore) closeFiles() error {
-	return errors.Join(s.log.close(), s.index.close())
+	return errors.Join(s.log.close(), s.cachedLog.close(), s.index.close())
 }

@@ -119,7 +119,7 @@ func (s *logStore) loadVictim(v *victim) error {
 		return err
 	}
 	isLoaded := func(block storedBlock) bool { return int(block.source.slot()%slotsPerSegment) >= v.loadedIndex }
-	return s.readStoredBlocks(slices.DeleteFunc(slices.Clone(v.liveBlocks), isLoaded))
+	return s.readStoredBlocks(s.log, slices.DeleteFunc(slices.Clone(v.liveBlocks), isLoaded))
 }
 
 // abandonVictim pins v until the next Open. Its blocks stay where they are, because the error may be transient.

@@ -13,6 +13,9 @@ import (
 
 const (
 	maxReadSize = 1 << 20
+	// Reads below minDirectReadSize use the page cache. Larger ones bypass it, so
+	// that a scan evicts nothing and a scrub verifies the disk.
+	minDirectReadSize = 64 << 10
 	// maxReadGap unneeded blocks cost about as much to read as one more request.
 	maxReadGap = 3
 	// maxParallelReads bounds the disk reads of one fragmented request.
@@ -32,23 +35,27 @@ type storedBlock struct {
 }
 
 // readStoredBlocks fills the data of blocks, which it reorders, with one disk read for each group of neighbours.
-func (s *logStore) readStoredBlocks(blocks []storedBlock) error {
+func (s *logStore) readStoredBlocks(source file, blocks []storedBlock) error {
+	maxGap := slot(maxReadGap)
+	if source == s.cachedLog {
+		maxGap = 0 // A direct write evicts the pages that it replaces, but not reliably while they are being read.
+	}
 	slices.SortFunc(blocks, func(first, second storedBlock) int { return cmp.Compare(first.source, second.source) })
 	var runs [][]storedBlock
 	for start, end := 0, 1; start < len(blocks); end++ {
-		if end == len(blocks) || blocks[end].source.slot() > blocks[end-1].source.slot()+1+maxReadGap ||
+		if end == len(blocks) || blocks[end].source.slot() > blocks[end-1].source.slot()+1+maxGap ||
 			blocks[end].source.slot()-blocks[start].source.slot() >= maxReadSize/blockSize {
 			runs, start = append(runs, blocks[start:end]), end
 		}
 	}
 	if len(runs) == 1 {
-		return s.readRun(runs[0])
+		return s.readRun(source, runs[0])
 	}
 	var group errgroup.Group
 	for first := range min(len(runs), maxParallelReads) {
 		group.Go(func() (err error) {
 			for index := first; index < len(runs) && err == nil; index += maxParallelReads {
-				err = s.readRun(runs[index])
+				err = s.readRun(source, runs[index])
 			}
 			return err
 		})
@@ -57,13 +64,13 @@ func (s *logStore) readStoredBlocks(blocks []storedBlock) error {
 }
 
 // readRun reports a read error as that of one block, which a mirror can then repair.
-func (s *logStore) readRun(run []storedBlock) error {
-	err := s.transferRun(run)
+func (s *logStore) readRun(source file, run []storedBlock) error {
+	err := s.transferRun(source, run)
 	if err != nil && len(run) > 1 {
-		if err := s.readRun(run[:len(run)/2]); err != nil {
+		if err := s.readRun(source, run[:len(run)/2]); err != nil {
 			return err
 		}
-		return s.readRun(run[len(run)/2:])
+		return s.readRun(source, run[len(run)/2:])
 	}
 	if err != nil {
 		return &ChecksumError{Offset: run[0].number.offset(), ReadError: err}
@@ -71,7 +78,7 @@ func (s *logStore) readRun(run []storedBlock) error {
 	return nil
 }
 
-func (s *logStore) transferRun(run []storedBlock) error {
+func (s *logStore) transferRun(source file, run []storedBlock) error {
 	s.diskReads <- struct{}{}
 	defer func() { <-s.diskReads }()
 	start := run[0].source.slot()
@@ -82,7 +89,7 @@ func (s *logStore) transferRun(run []storedBlock) error {
 		buffer = new(newAlignedBuffer(blockSize << bits.Len(lastIndex)))
 	}
 	defer pool.Put(buffer)
-	if err := s.disk.readAt(s.log, (*buffer)[:(lastIndex+1)*blockSize], start.offset()); err != nil {
+	if err := s.disk.readAt(source, (*buffer)[:(lastIndex+1)*blockSize], start.offset()); err != nil {
 		return err
 	}
 	for _, block := range run {
@@ -92,8 +99,8 @@ func (s *logStore) transferRun(run []storedBlock) error {
 }
 
 // readVerifiedBlocks is readStoredBlocks with a check of each checksum.
-func (s *logStore) readVerifiedBlocks(blocks []storedBlock) error {
-	if err := s.readStoredBlocks(slices.Clone(blocks)); err != nil {
+func (s *logStore) readVerifiedBlocks(source file, blocks []storedBlock) error {
+	if err := s.readStoredBlocks(source, slices.Clone(blocks)); err != nil {
 		return err
 	}
 	for _, block := range blocks {
@@ -133,7 +140,10 @@ func (s *logStore) readBlocks(buffer []byte, first blockNumber) error {
 	if err != nil {
 		return err
 	}
-	return s.readVerifiedBlocks(pinned)
+	if len(buffer) < minDirectReadSize && s.readVerifiedBlocks(s.cachedLog, pinned) == nil {
+		return nil
+	}
+	return s.readVerifiedBlocks(s.log, pinned)
 }
 
 // findBlock returns a block's cached data or its location, or neither for a hole.

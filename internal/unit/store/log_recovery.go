@@ -95,7 +95,7 @@ func (s *logStore) isRecordTorn(header recordHeader) (bool, error) {
 			blocks = append(blocks, storedBlock{c.block, c.location, make([]byte, blockSize)})
 		}
 	}
-	err := s.readVerifiedBlocks(blocks)
+	err := s.readVerifiedBlocks(s.log, blocks)
 	if mismatch, isMismatch := errors.AsType[*ChecksumError](err); isMismatch && mismatch.ReadError == nil {
 		return true, nil
 	}
