@@ -152,6 +152,7 @@ func BenchmarkColdIndex(b *testing.B) {
 			require.NoError(b, store.(*logStore).checkpointAll())
 			require.NoError(b, errors.Join(unix.Madvise(index.locations.mapping, unix.MADV_DONTNEED), unix.Madvise(index.tagTable.mapping, unix.MADV_DONTNEED)))
 			evictPages(b, options.Directory)
+			index.recent.reset()
 			var workers sync.WaitGroup
 			start := time.Now()
 			for regions := range slices.Chunk(rand.Perm(regionCount), regionCount/workerCount) {

@@ -115,6 +115,7 @@ func (s *logStore) loadVictim(v *victim) error {
 	if err != nil {
 		return err
 	}
+	s.index.loadEntries(candidates...)
 	if err := s.accessIndex(func() error { s.findLiveBlocks(v, candidates); return nil }); err != nil {
 		return err
 	}

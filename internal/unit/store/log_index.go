@@ -35,6 +35,7 @@ type logIndex struct {
 	// tagTable has the layout of a store that is tagsPerWord times smaller. tags aliases its entries.
 	tagTable *blockTable[uint64]
 	tags     []tag
+	recent   recentRegions
 }
 
 func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
@@ -46,7 +47,8 @@ func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
 	if err != nil {
 		return nil, errors.Join(err, locations.close())
 	}
-	return &logIndex{locations, tagTable, unsafe.Slice((*tag)(unsafe.Pointer(&tagTable.entries[0])), len(locations.entries))}, nil
+	tags := unsafe.Slice((*tag)(unsafe.Pointer(&tagTable.entries[0])), len(locations.entries))
+	return &logIndex{locations: locations, tagTable: tagTable, tags: tags}, nil
 }
 
 func (x *logIndex) getBlockCount() blockNumber { return blockNumber(len(x.tags)) }

@@ -36,6 +36,7 @@ func (s *logStore) runMaintenance(stop <-chan struct{}) {
 			hasRequests = true
 		case <-ticker.C:
 			isIdle, hasRequests = !hasRequests, false
+			s.index.recent.reset()
 		}
 		s.publishResults(s.growForFirstWrites(), s.maintainSpace(isIdle))
 	}

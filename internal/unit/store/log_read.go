@@ -118,6 +118,7 @@ func (s *logStore) Read(buffer []byte, offset base.DeviceOffset) error {
 }
 
 func (s *logStore) readBlocks(buffer []byte, first blockNumber) error {
+	s.index.loadEntries(first)
 	var pinned []storedBlock
 	defer func() { s.unpinBlocks(pinned) }()
 	err := s.accessIndex(func() error {
@@ -169,6 +170,7 @@ func (s *logStore) unpinBlocks(blocks []storedBlock) {
 
 func (s *logStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
 	return describeAllocation(extent, s.options.Size, func(first blockNumber) (end blockNumber, isAllocated bool, err error) {
+		s.index.loadEntries(first)
 		err = s.accessIndex(func() error {
 			end, isAllocated = s.findRunEnd(first)
 			return nil

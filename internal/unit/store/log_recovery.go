@@ -51,6 +51,9 @@ func (s *logStore) replayLog() error {
 		return fmt.Errorf("the log is corrupt: it ends at record %d, but record %d was durable", last.sequence, durableSequence)
 	}
 	for _, header := range headers {
+		for _, c := range header.changes {
+			s.index.prefetchEntry(c.block)
+		}
 		// In a record that was durable, a bad block is corruption, which Read reports.
 		if header.sequence > durableSequence {
 			if isTorn, err := s.isRecordTorn(header); isTorn || err != nil {

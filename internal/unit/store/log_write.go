@@ -12,6 +12,7 @@ func (s *logStore) Write(data []byte, offset base.DeviceOffset) error {
 }
 
 func (s *logStore) writeBlocks(blocks []byte, first blockNumber) error {
+	s.index.prefetchEntry(first) // For the commit.
 	for index := range len(blocks) / blockSize {
 		number, block := first+blockNumber(index), sliceBlock(blocks, index)
 		if err := s.appendBlock(number, block, computeAddressedChecksum(number, block)); err != nil {
