@@ -86,25 +86,26 @@ func (n *nexus) startRead(task *target.Task) {
 	n.statistics[readBytes] += extent.Length()
 	reply := n.newReply(task, int(extent.Length()))
 	reply.needsFlush = n.request.IsFUA
-	if !n.unit.hasBlockingReads || task.IsOrdered() || extent.IsEmpty() {
+	reply.buffer = readBuffers.Get().(*[]byte)
+	*reply.buffer = slices.Grow((*reply.buffer)[:0], int(extent.Length()))
+	reply.result.Data = (*reply.buffer)[:extent.Length()]
+	switch {
+	case n.unit.store.TryRead(reply.result.Data, extent.Start):
+		n.finishReply(reply)
+	case task.IsOrdered():
 		reply.readData(extent)
 		n.finishReply(reply)
-		return
+	default: // Reads that wait for the disk run concurrently.
+		n.reads.Go(func() {
+			reply.readData(extent)
+			if reply.startBarrier() {
+				reply.sendLater()
+			}
+		})
 	}
-	n.reads.Go(func() {
-		reply.readData(extent)
-		if reply.startBarrier() {
-			reply.sendLater()
-		}
-	})
 }
 
 func (r *reply) readData(extent base.DeviceRange) {
-	r.buffer = readBuffers.Get().(*[]byte)
-	*r.buffer = slices.Grow((*r.buffer)[:0], int(extent.Length()))
-	if r.result.Data = (*r.buffer)[:extent.Length()]; extent.IsEmpty() {
-		return
-	}
 	if err := r.nexus.unit.volume.Read(r.result.Data, extent.Start); err != nil {
 		r.result.Err = r.nexus.unit.convertStoreError(err, scsi.SenseUnrecoveredReadError)
 	}

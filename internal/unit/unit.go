@@ -36,8 +36,6 @@ type unit struct {
 	volume    *mirror.Volume
 	faults    *faultState
 	stop      context.CancelCauseFunc
-	// hasBlockingReads says that reads wait for a disk, and so should run concurrently.
-	hasBlockingReads bool
 
 	// acknowledgedCounter is the highest flush counter reported to anyone.
 	acknowledgedCounter *atomic.Uint64
@@ -75,15 +73,14 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		return nil, err
 	}
 	u := &unit{
-		processID:        rand.Uint64(),
-		settings:         settings,
-		node:             node,
-		stop:             stop,
-		faults:           new(faultState),
-		errorLog:         rate.Sometimes{Interval: time.Minute},
-		hasBlockingReads: !store.IsMemoryBacked(settings.DataDirectory),
-		state:            state,
-		nexuses:          make(map[reservation.Nexus]*nexus),
+		processID: rand.Uint64(),
+		settings:  settings,
+		node:      node,
+		stop:      stop,
+		faults:    new(faultState),
+		errorLog:  rate.Sometimes{Interval: time.Minute},
+		state:     state,
+		nexuses:   make(map[reservation.Nexus]*nexus),
 	}
 	u.store, err = store.Open(store.Options{
 		Directory:  filepath.Join(settings.DataDirectory, "store"),

@@ -149,6 +149,13 @@ func (f *FaultInjector) Read(buffer []byte, offset base.DeviceOffset) error {
 	return f.Store.Read(buffer, offset)
 }
 
+// TryRead implements Store.
+func (f *FaultInjector) TryRead(buffer []byte, offset base.DeviceOffset) bool {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	return f.selectError(f.faults.FailReads) == nil && f.Store.TryRead(buffer, offset)
+}
+
 // Write implements Store.
 func (f *FaultInjector) Write(data []byte, offset base.DeviceOffset) error {
 	return f.applyChange(bufferRange(data, offset), func() error {

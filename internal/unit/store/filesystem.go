@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,6 +50,15 @@ func (f file) readAt(buffer []byte, offset int64) error {
 		buffer, offset = buffer[count:], offset+int64(count)
 	}
 	return nil
+}
+
+// tryReadAt reports whether it filled buffer from the page cache. The call
+// does not wait for the disk, so it need not notify the Go scheduler.
+func (f file) tryReadAt(buffer []byte, offset int64) bool {
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	return errno == 0 && int(count) == len(buffer)
 }
 
 func (f file) writeAt(data []byte, offset int64) error {

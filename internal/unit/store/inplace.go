@@ -94,6 +94,10 @@ func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {
 	return transferPieces(buffer, offset, s.size, regionSize, s.readPiece)
 }
 
+func (s *inPlaceStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
+	return s.Read(buffer, offset) == nil
+}
+
 func (s *inPlaceStore) readPiece(buffer []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
 	return readPiece(buffer, offset, s.readBlocks)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -221,4 +222,27 @@ func TestCopiesAreDurableBeforeTheirRelocation(t *testing.T) {
 		m.applyChanges(store, 100)
 	}
 	require.NoError(t, store.Close())
+}
+
+// Cleaning and overwrites reuse segments, whose old content must not be served from the page cache.
+func TestCachedReadsFollowReusedSegments(t *testing.T) {
+	t.Parallel()
+	const size = 4 << 20
+	withStore(t, Options{Directory: t.TempDir(), Size: size, Engine: EngineLog}, func(store Store) {
+		content, block := make([]byte, size), make([]byte, blockSize)
+		for version := uint32(1); version <= 30; version++ {
+			require.NoError(t, store.Write(fillSectors(content, 0, version), 0))
+			syncStore(t, store)
+			for offset := base.DeviceOffset(0); offset < size; offset += 16 * blockSize {
+				for range 2 {
+					if !store.TryRead(block, offset) {
+						require.NoError(t, store.Read(block, offset))
+					}
+					if !bytes.Equal(block, content[offset:][:blockSize]) {
+						t.Fatalf("the block at offset %d does not have version %d", offset, version)
+					}
+				}
+			}
+		}
+	})
 }

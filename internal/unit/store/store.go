@@ -27,6 +27,8 @@ type Store interface {
 	// Read fills buffer from offset. Unallocated sectors read as zeros. A
 	// block that fails its checksum gives a *ChecksumError.
 	Read(buffer []byte, offset base.DeviceOffset) error
+	// TryRead is Read without waiting for a disk. If it returns false, buffer is undefined and Read has to be used.
+	TryRead(buffer []byte, offset base.DeviceOffset) bool
 	// Write stores data at offset. It blocks only while the write cache is
 	// full, or to read the rest of a partly written block. Writing a whole
 	// block repairs a corrupt one. After an error each sector is old or new.
