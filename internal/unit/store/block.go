@@ -97,28 +97,18 @@ func readPiece(buffer []byte, offset base.DeviceOffset, read blockTransfer) erro
 	return err
 }
 
-// writePiece writes whole blocks or part of one. The caller has locked the region.
-func writePiece(data []byte, offset base.DeviceOffset, read, write blockTransfer) error {
-	if len(data) >= blockSize {
-		return write(data, blockAt(offset))
-	}
-	block := blockPool.Get().(*[blockSize]byte)
-	defer blockPool.Put(block)
-	if err := read(block[:], blockAt(offset)); err != nil {
-		return err
-	}
-	copy(block[offset%blockSize:], data)
-	return write(block[:], blockAt(offset))
-}
-
 // regionLocks serializes changes to the regions that hash to the same lock.
 type regionLocks [256]struct {
 	sync.Mutex
 	_ [56]byte // Pads to a cache line.
 }
 
+func computeLockIndex(offset base.DeviceOffset) uint8 {
+	return uint8(uint64(offset/regionSize) * goldenRatio >> 56)
+}
+
 func (l *regionLocks) lockRegion(offset base.DeviceOffset) *sync.Mutex {
-	lock := &l[uint64(offset/regionSize)*goldenRatio>>56].Mutex
+	lock := &l[computeLockIndex(offset)].Mutex
 	lock.Lock()
 	return lock
 }

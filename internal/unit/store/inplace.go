@@ -126,7 +126,16 @@ func (s *inPlaceStore) Write(data []byte, offset base.DeviceOffset) error {
 
 func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
-	return writePiece(data, offset, s.readForUpdate, s.writeBlocks)
+	if len(data) >= blockSize {
+		return s.writeBlocks(data, blockAt(offset))
+	}
+	block := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(block)
+	if err := s.readForUpdate(block[:], blockAt(offset)); err != nil {
+		return err
+	}
+	copy(block[offset%blockSize:], data)
+	return s.writeBlocks(block[:], blockAt(offset))
 }
 
 func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {

@@ -36,8 +36,9 @@ type logStore struct {
 	index     *logIndex
 	disk      fileOperations
 	regionLocks
-	diskReads chan struct{} // A semaphore.
-	cleaner   cleaner       // Used only by runMaintenance.
+	partialBlocks [len(regionLocks{})]partialBlock // Each is guarded by the lock with its index.
+	diskReads     chan struct{}                    // A semaphore.
+	cleaner       cleaner                          // Used only by runMaintenance.
 
 	// stopMaintenance returns once runMaintenance has.
 	stopMaintenance     func()

@@ -4,11 +4,42 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+// partialBlock is the current content of the block that was last written in part.
+// A sequence of unaligned writes, such as a journal's, then needs no read.
+type partialBlock struct {
+	number  blockNumber
+	isValid bool
+	content [blockSize]byte
+}
+
+// discardPartialBlock precedes any other change to the blocks of one locked region.
+func (s *logStore) discardPartialBlock(first, end blockNumber) {
+	if partial := &s.partialBlocks[computeLockIndex(first.offset())]; first <= partial.number && partial.number < end {
+		partial.isValid = false
+	}
+}
+
 func (s *logStore) Write(data []byte, offset base.DeviceOffset) error {
-	return transferPieces(data, offset, s.options.Size, regionSize, func(piece []byte, offset base.DeviceOffset) error {
-		defer s.lockRegion(offset).Unlock()
-		return writePiece(piece, offset, s.readBlocks, s.writeBlocks)
-	})
+	return transferPieces(data, offset, s.options.Size, regionSize, s.writePiece)
+}
+
+func (s *logStore) writePiece(data []byte, offset base.DeviceOffset) (err error) {
+	defer s.lockRegion(offset).Unlock()
+	number := blockAt(offset)
+	if len(data) >= blockSize {
+		s.discardPartialBlock(number, number+blockNumber(len(data)/blockSize))
+		return s.writeBlocks(data, number)
+	}
+	partial := &s.partialBlocks[computeLockIndex(offset)]
+	if !partial.isValid || partial.number != number {
+		err = s.readBlocks(partial.content[:], number)
+	}
+	if err == nil {
+		copy(partial.content[offset%blockSize:], data)
+		err = s.writeBlocks(partial.content[:], number)
+	}
+	partial.number, partial.isValid = number, err == nil
+	return err
 }
 
 func (s *logStore) writeBlocks(blocks []byte, first blockNumber) error {
@@ -79,6 +110,7 @@ func (s *logStore) InvalidateBlock(offset base.DeviceOffset) error {
 
 func (s *logStore) appendDeallocation(first, end blockNumber, replacement location) error {
 	defer s.lockRegion(first.offset()).Unlock()
+	s.discardPartialBlock(first, end)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.allocateIndexPage(first); err != nil {
