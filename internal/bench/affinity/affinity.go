@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -30,19 +31,30 @@ func BalanceChildren(ctx context.Context, isSelected func(pid int) bool) error {
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return os.NewSyscallError("sched_getaffinity", err)
 	}
-	var cores []unix.CPUSet
+	var cores []core
 	for number := 0; len(cores) < allowed.Count(); number++ {
 		if allowed.IsSet(number) {
-			cores = append(cores, unix.CPUSet{})
-			cores[len(cores)-1].Set(number)
+			cores = append(cores, core{number: int64(number)})
+			cores[len(cores)-1].set.Set(number)
 		}
 	}
 
 	var processes map[int]*process
 	for ticks := time.Tick(balanceInterval); ; {
 		processes = measureChildren(processes, isSelected)
-		for _, moved := range assignCores(slices.Collect(maps.Values(processes)), len(cores)) {
-			setAffinity(moved.pid, &cores[moved.coreIndex])
+		loads, err := measureCores(cores)
+		if err != nil {
+			return err
+		}
+		list := slices.Collect(maps.Values(processes))
+		if !slices.ContainsFunc(list, func(p *process) bool { return p.coreIndex != unassigned }) {
+			clear(loads) // They consist of the processes that are about to be assigned.
+		}
+		for _, moved := range assignCores(list, loads) {
+			setAffinity(moved.pid, &cores[moved.coreIndex].set)
+		}
+		for _, p := range list {
+			p.updatePriority()
 		}
 		select {
 		case <-ticks:
@@ -53,6 +65,27 @@ func BalanceChildren(ctx context.Context, isSelected func(pid int) bool) error {
 			return nil
 		}
 	}
+}
+
+type core struct {
+	number   int64
+	set      unix.CPUSet
+	idleTime time.Duration // Since boot.
+}
+
+// measureCores returns the busy time of each core since the previous call.
+func measureCores(cores []core) (loads []time.Duration, err error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	stat, err := proc.Stat()
+	for index := range cores {
+		c := &cores[index]
+		idleTime := time.Duration((stat.CPU[c.number].Idle + stat.CPU[c.number].Iowait) * float64(time.Second))
+		loads, c.idleTime = append(loads, balanceInterval-(idleTime-c.idleTime)), idleTime
+	}
+	return loads, err
 }
 
 // measureChildren returns the selected children, with their load since previous was measured.
@@ -75,7 +108,7 @@ func measureChildren(previous map[int]*process, isSelected func(pid int) bool) m
 	return current
 }
 
-// listChildren and setAffinity ignore errors: a process or thread may exit at any time.
+// listChildren and the functions below ignore errors: a process or thread may exit at any time.
 func listChildren() (pids []int) {
 	paths, _ := filepath.Glob("/proc/self/task/*/children")
 	for _, path := range paths {
@@ -88,16 +121,35 @@ func listChildren() (pids []int) {
 	return pids
 }
 
+func listThreads(pid int) (threadIDs []int) {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, entry := range entries {
+		threadID, _ := strconv.Atoi(entry.Name())
+		threadIDs = append(threadIDs, threadID)
+	}
+	return threadIDs
+}
+
 // setAffinity also selects SCHED_BATCH, so that a process finishes its batch
 // before the one that it has just woken takes the core.
 func setAffinity(pid int, cores *unix.CPUSet) {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name())
+	for _, threadID := range listThreads(pid) {
 		_ = unix.SchedSetaffinity(threadID, cores)
 		if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
 			attributes.Policy = unix.SCHED_BATCH
 			_ = unix.SchedSetAttr(threadID, attributes, 0)
 		}
+	}
+}
+
+// updatePriority follows a clear change of load. Without privileges a priority can only fall.
+func (p *process) updatePriority() {
+	niceValue := computeNiceValue(p.load)
+	if p.load == 0 || max(niceValue-p.niceValue, p.niceValue-niceValue) < 2 {
+		return
+	}
+	p.niceValue = niceValue
+	for _, threadID := range listThreads(p.pid) {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, niceValue)
 	}
 }

@@ -15,17 +15,31 @@ func TestAssignmentBecomesEvenAndStable(t *testing.T) {
 		for range 220 {
 			processes = append(processes, &process{coreIndex: initialIndex, load: 1 + time.Duration(random.Int64N(int64(maxLoad)))})
 		}
-		for roundCount := 0; len(assignCores(processes, coreCount)) > 0; roundCount++ {
-			if roundCount == 5 {
+		measureLoads := func() []time.Duration {
+			loads := make([]time.Duration, coreCount)
+			loads[1] = 2 * maxLoad // An unpinned process.
+			for _, p := range processes {
+				if p.coreIndex != unassigned {
+					loads[p.coreIndex] += p.load
+				}
+			}
+			return loads
+		}
+		for roundCount := 0; len(assignCores(processes, measureLoads())) > 0; roundCount++ {
+			if roundCount == 10 {
 				t.Fatalf("from core index %d, processes still move after %d rounds", initialIndex, roundCount)
 			}
 		}
-		loads := make([]time.Duration, coreCount)
-		for _, p := range processes {
-			loads[p.coreIndex] += p.load
+		if loads := measureLoads(); slices.Max(loads)-slices.Min(loads) > 2*tolerance {
+			t.Errorf("from core index %d, loads are %v, expected them within %v", initialIndex, loads, 2*tolerance)
 		}
-		if gap := slices.Max(loads) - slices.Min(loads); gap > maxLoad {
-			t.Errorf("from core index %d, loads differ by %v, expected at most %v", initialIndex, gap, maxLoad)
+	}
+}
+
+func TestPriorityRisesWithLoad(t *testing.T) {
+	for load, expected := range map[time.Duration]int{0: 19, balanceInterval / 10: 15, balanceInterval: 5} {
+		if niceValue := computeNiceValue(load); niceValue != expected {
+			t.Errorf("load %v has nice value %d, expected %d", load, niceValue, expected)
 		}
 	}
 }
