@@ -64,6 +64,8 @@ type Core struct {
 	output           Output
 	recoveryRequests []Message
 	failure          error
+	// isProbing is set by a reply to which raft may answer with an empty append; see isCommitNotice.
+	isProbing bool
 
 	// raft is nil until recovery has finished.
 	raft     *raft.RawNode
@@ -189,6 +191,7 @@ func (c *Core) stepRaft(message *pb.Message) {
 		// leader's term shows that this log is the one the leader has matched.
 		message = &pb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Context: message.Context}
 	}
+	c.isProbing = c.isProbing || message.GetType() == pb.MsgHeartbeatResp || message.GetReject()
 	// Raft rejects only messages that have no effect, such as a reply from a removed member.
 	_ = c.raft.Step(message)
 	c.observeMessage(message)
@@ -204,7 +207,7 @@ func (c *Core) Advance() (Output, error) {
 	}
 	c.startSnapshotIfDue()
 	output := c.output
-	c.output, c.recoveryRequests = Output{}, nil
+	c.output, c.recoveryRequests, c.isProbing = Output{}, nil, false
 	return output, c.failure
 }
 
@@ -243,10 +246,16 @@ func (c *Core) routeMessages(messages ...*pb.Message) {
 		case message.GetType() == pb.MsgSnap && !isSnapshotMember(message.GetSnapshot(), recipient):
 			c.isSnapshotRequired = true
 			c.ReportSnapshotSent(recipient, false)
-		default:
+		case !c.isCommitNotice(message):
 			c.sendMessage(Message{To: recipient, Raft: message})
 		}
 	}
+}
+
+// isCommitNotice reports whether message only advances a follower's commit index.
+// Dropping those halves the traffic. The next append or heartbeat has the index too.
+func (c *Core) isCommitNotice(message *pb.Message) bool {
+	return message.GetType() == pb.MsgApp && len(message.GetEntries()) == 0 && !c.isProbing
 }
 
 func (c *Core) sendMessage(message Message) {

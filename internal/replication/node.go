@@ -82,10 +82,12 @@ type Node struct {
 	metrics   *metrics
 
 	events  chan func() error
-	writes  chan *Write
+	writes  chan []*Write
 	stopped chan struct{}
 	tasks   *errgroup.Group
 
+	// heldWrites wait for the next awaited Write or tick, which saves the writer a wake-up per commit.
+	heldWrites []*Write
 	// lastLeaderTime is when this server last led or heard a leader, or was opened.
 	lastLeaderTime time.Time
 
@@ -102,7 +104,7 @@ func Open(config Config) (*Node, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{
-		events: make(chan func() error, eventQueueLength), writes: make(chan *Write, writeQueueLength),
+		events: make(chan func() error, eventQueueLength), writes: make(chan []*Write, writeQueueLength),
 		stopped: make(chan struct{}), lastLeaderTime: time.Now(),
 	}
 	var err error
@@ -161,6 +163,7 @@ func (n *Node) runCore(ctx context.Context) (err error) {
 			return nil
 		case <-ticker.C:
 			n.core.Tick()
+			n.releaseWrites(ctx)
 			n.publishStatus()
 		case event := <-n.events:
 			err = event()
@@ -190,12 +193,8 @@ func (n *Node) advanceCore(ctx context.Context) error {
 			n.transport.sendMessage(ctx, message)
 		}
 	}
-	for _, write := range output.Writes {
-		select {
-		case n.writes <- write:
-		case <-ctx.Done():
-			return nil // No later Write may be stored without this one.
-		}
+	if n.heldWrites = append(n.heldWrites, output.Writes...); slices.ContainsFunc(output.Writes, (*Write).isAwaited) {
+		n.releaseWrites(ctx)
 	}
 	if output.Snapshot != nil {
 		n.tasks.Go(func() error { return n.saveSnapshot(output.Snapshot) })
@@ -203,16 +202,26 @@ func (n *Node) advanceCore(ctx context.Context) error {
 	return nil
 }
 
+func (n *Node) releaseWrites(ctx context.Context) {
+	if len(n.heldWrites) == 0 {
+		return
+	}
+	select {
+	case n.writes <- n.heldWrites:
+		n.heldWrites = nil
+	case <-ctx.Done():
+	}
+}
+
 func (n *Node) runWriter(ctx context.Context) error {
 	for {
 		var writes []*Write
 		select {
 		case <-ctx.Done():
-		case write := <-n.writes:
-			writes = append(writes, write)
+		case writes = <-n.writes:
 		}
 		for range len(n.writes) {
-			writes = append(writes, <-n.writes)
+			writes = append(writes, <-n.writes...)
 		}
 		if isCanceled(ctx) {
 			return nil

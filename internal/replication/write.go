@@ -65,6 +65,11 @@ type Write struct {
 	endsRecovery bool
 }
 
+// isAwaited is false for a Write that only advances the commit index.
+func (w *Write) isAwaited() bool {
+	return w.MustSync || w.Snapshot != nil || len(w.responses) > 0 || w.endsRecovery
+}
+
 // Proof summarizes what a server has promised to others. It is kept in memory
 // that outlives the process, apart from the disk, so that a restarted server
 // can tell a current disk from an old copy (safety rule 13).
