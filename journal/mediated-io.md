@@ -36,3 +36,23 @@ map, so it stays at its default.
 The workload's own shape (220 hosts, 16 requests in flight over 18 images each) gave 39 k/s at 92 µs per write, in one run
 with 4 processors on an overloaded machine. A mediated write completes only when it is durable, so at that depth an
 image rarely has a second write to add to a batch. That shape misses the target.
+
+## Three changes to the leader
+
+These runs add `--set warmup_s=2` on 16 of the cores, which other work kept busy, so the leader has its default of 4
+processors. Each row adds one change; every run is listed, and each verified its data. *Ganesha's shape* is that of its
+158 k/s, which it reached on 26 cores without flushes: `--set hosts=16 --set images=16 --set units=4 --set
+queue_depth_per_host=32`, uniform and uncapped, with no allocation or migration.
+
+| Change | Ganesha's shape: k/s | Server µs per write | Workload's shape: k/s | Server µs per write |
+|---|---|---|---|---|
+| None | 98, 118 | 38, 36 | 25 | 146 |
+| One access check per batch of overwrites | 92, 117 | 36, 37 | | |
+| A 64 MiB heap ballast | 163, 182 | 27, 25 | 25, 25 | 146, 137 |
+| The call's stack grown once | 146, 178 | 24, 26 | 31, 29 | 118, 122 |
+
+Wrong guess: the access check was 11% of the profile, but sharing it gained nothing measurable. It stays because it
+replaced two scans of the extent map by one. The ballast matters while the heap is small; with 220 connections it is not.
+
+The workload's shape still misses the target, because each RPC carries about one write. Completing a mediated write once
+it is retained, as a direct one does, would batch eight. That needs a layout for the recall, and was not built.

@@ -38,3 +38,20 @@ and closes it when the leader changes. Referrals (NFS4ERR_MOVED) were not tried.
 | pynfs, first run | 171 of 184. Two faults of ours: a back channel too small for any message was accepted, and an NFSv4.2 EXCHANGE_ID flag was accepted in 4.1 |
 | tshark | No malformed packet, but no SCSI Response either. Units carried their flush counter in reserved bytes 8-15, and tshark does not take such a PDU for iSCSI. The test noticed only because it also lists what must appear. The counter moved to two other unused fields |
 | `FuzzCompound`, 60 s, 302,540 inputs | Nothing |
+
+## Three faults found by reading the code against RFC 8881 §2.10
+
+**A delayed WRITE could land after it had completed.** An overwrite logs nothing, so a new term accepts any sequence number
+on a slot. A request held up on an abandoned connection could therefore run in a later term of the same server, after the
+client had repeated it elsewhere and saved newer data. Logging every write would cost a Raft round each. Instead a
+connection now ends with its term. A stock client's connection can reach any term through a follower, but its writes are
+logged anyway, and now their results are too.
+
+A write that has *not* completed still runs again at the next leader. No log entry can be atomic with a unit's write, and
+the write is concurrent with other hosts' writes until it completes, so no promise is affected.
+
+**A re-election lost the back channel.** A client binds it once per connection, and the connection survived. Closing it fixes that too.
+
+**Session slots deadlocked two live hosts.** Each filled its 128 slots with LAYOUTGETs that waited for the other's
+LAYOUTRETURNs, which then had no slot. With 520 images moving each way and 512 slots, both were fenced after a lease
+(12.8 s in all); with an eighth of the slots reserved, the same test took 2.6 s and fenced nobody.

@@ -51,7 +51,8 @@ The untested explanation is that a host's 16 slots collect at its slowest unit, 
 
 Some images fall behind for the whole run, and a deeper queue does not cure it. The likely cause is that placement ignores load:
 an image at its cap sends 82 MB/s, so three on one unit exceed what a unit carried at saturation. In the first run at depth 512 the
-units wrote between 51 and 281 MB/s to their disks. Moving images between units by load was not built.
+units wrote between 51 and 281 MB/s to their disks. `image relocate` now moves an image by
+hand. Moving by load was not built: the servers do not see direct I/O.
 
 ## What 880 hosts broke
 

@@ -106,7 +106,7 @@ func TestEveryWriteChangesAWatchedImage(t *testing.T) {
 	mustApply(f, overwrite)
 	for _, write := range []func(){
 		func() {
-			extents, _ := f.MapWrite(overwrite)
+			extents, _ := f.MapOverwrites(overwrite, overwrite.Range)
 			requireEqual(f, "extents without a log entry", extents, nil)
 			mustApply(f, overwrite)
 		},

@@ -91,14 +91,14 @@ func TestImagesSpreadEvenlyAndSequentialExtentsMerge(t *testing.T) {
 	requireEqual(f, "extent count", f.GetStatistics().ExtentCount, 4)
 }
 
-func TestMapWriteNeedsLogEntryOnlyForChanges(t *testing.T) {
+func TestMediatedWriteNeedsLogEntryOnlyForChanges(t *testing.T) {
 	f := newFixture(t, 1)
 	command := newMediatedWrite(newRequester(f.connectNative("host0")), f.createSharedFile("file"), 3, 4)
-	extents, _ := f.MapWrite(command)
+	extents, _ := f.MapOverwrites(command, command.Range)
 	requireEqual(f, "extents of a hole", extents, nil)
 	expected := mustApply(f, command)
-	extents, _ = f.MapWrite(command)
-	requireEqual(f, "extents of an overwrite", extents, expected)
+	extents, _ = f.MapOverwrites(command, command.Range)
+	requireEqual(f, "extents of an overwrite", extents, [][]base.Extent{expected})
 }
 
 func TestStockClientGetsOnlyCommittedBlocksBelowSize(t *testing.T) {

@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"slices"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -46,17 +48,25 @@ func (s *State) checkPrepareWrite(c PrepareWrite) (access, error) {
 	return s.checkAccess(c.Requester, c.File, c.Range, accessMediatedWrite)
 }
 
-// MapWrite returns the outcome of command without a log entry. It returns no
-// extents and no error if command would change the state and must be applied.
-func (s *State) MapWrite(command PrepareWrite) ([]base.Extent, error) {
+// MapOverwrites returns the extents of each of parts, which lie inside the range of
+// command, without a log entry. It returns no extents and no error if writing
+// them would change the state, so that PrepareWrite must be applied.
+func (s *State) MapOverwrites(command PrepareWrite, parts ...base.FileRange) ([][]base.Extent, error) {
 	a, err := s.checkPrepareWrite(command)
 	if err != nil {
 		return nil, err
 	}
-	if a.isTakeover() || a.file.IsWatched || !s.isCommitted(a.file.ID, a.blocks) || s.findClaimOwners(a.file.ID, a.blocks, a.client.getOwnerID()) != nil {
+	if a.isTakeover() || a.file.IsWatched || s.findClaimOwners(a.file.ID, a.blocks, a.client.getOwnerID()) != nil {
 		return nil, nil
 	}
-	return s.MapExtents(a.file, command.Range, 0), nil
+	extents := make([][]base.Extent, len(parts))
+	for index, part := range parts {
+		extents[index] = s.MapExtents(a.file, AlignToBlocks(part), 0)
+		if slices.ContainsFunc(extents[index], func(extent base.Extent) bool { return extent.State == base.NoneData }) {
+			return nil, nil
+		}
+	}
+	return extents, nil
 }
 
 // FinishWrite records a write: it advances the change attribute and the

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net"
+	"runtime"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,11 @@ import (
 	"github.com/fencefs/fencefs/internal/server/nfsd"
 	"github.com/fencefs/fencefs/internal/server/units"
 )
+
+// heapBallastSize bytes count as live, so a server with little metadata collects
+// garbage only after that much mediated I/O. They are never touched, and so never
+// resident. A higher GOGC would instead multiply the memory of a large extent map.
+const heapBallastSize = 64 << 20
 
 type server struct {
 	settings config.Server
@@ -52,6 +58,7 @@ func newServer(settings config.Server, node *daemon.Node) (*server, error) {
 
 // Run serves until ctx ends, and then returns nil, or until the server fails.
 func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
+	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 	s, err := newServer(settings, node)
 	if err != nil {
 		return err

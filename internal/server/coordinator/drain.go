@@ -82,7 +82,7 @@ func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginR
 // zeroed, so skipping zeros keeps a thin unit thin.
 func (c *Coordinator) copyMoves(moves []metadata.Move) error {
 	var segments []Segment
-	var targets []extentio.Map
+	var targets [][]base.Extent
 	zeros := make([]byte, sparseCopySize)
 	for _, move := range moves {
 		data := make([]byte, move.Source.Range.Length())

@@ -67,9 +67,9 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	if len(segments) == 0 {
 		return nil
 	}
-	span, byteCount := segments[0].getRange(), 0
-	for _, segment := range segments {
-		span, byteCount = span.Join(segment.getRange()), byteCount+len(segment.Data)
+	ranges, span, byteCount := make([]base.FileRange, len(segments)), segments[0].getRange(), 0
+	for index, segment := range segments {
+		ranges[index], span, byteCount = segment.getRange(), span.Join(segment.getRange()), byteCount+len(segment.Data)
 	}
 	if err := checkFileEnd(span.End); err != nil {
 		return err
@@ -77,18 +77,22 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	a := c.newAccess(requester, accessModify, "mediated write", id, span)
 	a.attempt = func() error {
 		var isApplied bool
-		// Writing again for a repeated request could destroy what was written since.
-		if c.View(func(state *metadata.State) {
+		var extents [][]base.Extent
+		c.View(func(state *metadata.State) {
+			// Writing again for a repeated request could destroy what was written since.
 			_, isApplied = metadata.FindResult(state, a.Request, metadata.FinishWrite{})
-		}); isApplied {
+			// One check covers a batch of overwrites. Its error may concern only the gaps between them.
+			extents, _ = state.MapOverwrites(metadata.PrepareWrite{Requester: requester.Requester, File: id, Range: span}, ranges...)
+		})
+		if isApplied {
 			return nil
 		}
-		extents := make([]extentio.Map, len(segments))
-		for index, segment := range segments {
-			var err error
-			if extents[index], err = c.prepareWrite(a, segment.getRange(), false); err != nil {
+		for _, unmapped := range ranges[len(extents):] {
+			prepared, err := c.prepareWrite(a, unmapped, false)
+			if err != nil {
 				return err
 			}
+			extents = append(extents, prepared)
 		}
 		if err := c.writeSegments(segments, extents); err != nil {
 			return err
@@ -124,15 +128,19 @@ func (c *Coordinator) TakeImage(ctx context.Context, requester metadata.Requeste
 // may then write. Overwriting committed extents needs no log entry.
 func (c *Coordinator) prepareWrite(a *access, fileRange base.FileRange, skipAllocation bool) (extentio.Map, error) {
 	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: metadata.AlignToBlocks(fileRange), SkipAllocation: skipAllocation}
-	extents, err := Query(c, func(state *metadata.State) ([]base.Extent, error) { return state.MapWrite(command) })
-	if err != nil || extents != nil {
-		return extents, err
+	extents, err := Query(c, func(state *metadata.State) ([][]base.Extent, error) { return state.MapOverwrites(command, fileRange) })
+	switch {
+	case err != nil:
+		return nil, err
+	case extents == nil:
+		return proposeFor(c, a, command)
+	default:
+		return extents[0], nil
 	}
-	return proposeFor(c, a, command)
 }
 
 // writeSegments durably writes each segment to the extents with the same index.
-func (c *Coordinator) writeSegments(segments []Segment, extents []extentio.Map) error {
+func (c *Coordinator) writeSegments(segments []Segment, extents [][]base.Extent) error {
 	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		batchStart := 0

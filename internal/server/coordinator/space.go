@@ -114,7 +114,7 @@ func proposeFree[R any](c *Coordinator, a *access, fileRange base.FileRange, com
 
 func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) error {
 	var segments []Segment
-	var segmentExtents []extentio.Map
+	var segmentExtents [][]base.Extent
 	whole := metadata.GetWholeBlocks(fileRange)
 	for _, edge := range [...]base.FileRange{{End: whole.Start}, {Start: whole.End, End: fileRange.End}} {
 		if edge = edge.Intersect(fileRange); edge.IsEmpty() {
