@@ -34,3 +34,9 @@ backup its position in the ring without a clock.
 
 The ring takes 0.4% of a unit, at most 4 GiB. A backup older than the ring is refused. Extents allocated after the backup
 are lost, because nothing on a unit says whose they were.
+
+## Empty servers must not adopt used units
+
+The restore procedure empties every server's disk. Starting them before the restore file was in place formed a new cluster,
+which added the configured units and zeroed them: the stale-term check did not help, because both clusters had reached term 2.
+A unit that any leader has used is now refused.

@@ -94,3 +94,24 @@ func TestQuarantineEndsOnlyOnTheRightDisk(t *testing.T) {
 	cluster.RequireHealthy()
 	requireImageContents(t, cluster.CLI, "vm1", data)
 }
+
+func TestServersWithEmptyDisksLeaveUsedUnitsAlone(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	data, backupPath := generateData(1, mebibyte), filepath.Join(t.TempDir(), "backup")
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	cluster.RunCLI("backup", backupPath)
+	server := cluster.Servers[0]
+	server.Kill()
+	require.NoError(t, errors.Join(server.Wipe(), server.Start()))
+	testcluster.WaitUntil(t, "the new cluster refuses the unit", func() bool {
+		return strings.Contains(string(server.ReadLogTail(4096)), "holds the data of a cluster")
+	})
+	requireFailure(t, cluster.CLI, "server restore", "unit", "add", "unit0")
+
+	server.Kill()
+	require.NoError(t, server.Wipe())
+	cluster.RunCLI("server", "restore", backupPath, "--config", server.ConfigPath)
+	cluster.StartAll()
+	requireImageContents(t, cluster.CLI, "vm1", data)
+}

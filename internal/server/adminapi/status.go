@@ -44,7 +44,7 @@ func (l leader) summarizeCluster() admin.Status {
 	})
 	status.Warnings = listHealthProblems(status)
 	if !status.IsBootstrapped {
-		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones")
+		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
 	status.IsHealthy = len(status.Warnings) == 0
 	if status.UsedPercent() >= poolWarningPercent {

@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // NewReplica converts the configuration of a replica to its replicated form.
@@ -28,18 +29,39 @@ func (m *Manager) AddUnit(ctx context.Context, settings config.LogicalUnit) erro
 	if len(replicas) == 0 {
 		return fmt.Errorf("%w: unit %q has no replica", metadata.ErrInvalid, settings.Name)
 	}
-	client := m.config.newControlClient(m.leader.Term(), replicas[0])
-	defer client.HTTP.CloseIdleConnections()
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return fmt.Errorf("replica %q does not answer at %s: %w", replicas[0].Name, client.Address, err)
+	if _, err := m.leader.Clone().LookupUnit(settings.Name); err == nil {
+		return fmt.Errorf("unit %q %w", settings.Name, metadata.ErrExists)
 	}
-	if status.TargetName != settings.TargetName {
-		return fmt.Errorf("%w: replica %q serves target %q, not %q", metadata.ErrInvalid, replicas[0].Name, status.TargetName, settings.TargetName)
+	status, err := m.inspectNewReplica(ctx, replicas[0], settings.TargetName)
+	if err != nil {
+		return err
+	}
+	for _, secondary := range replicas[1:] { // It may join later.
+		if _, err := m.inspectNewReplica(ctx, secondary, settings.TargetName); errors.Is(err, metadata.ErrInvalid) {
+			return err
+		}
 	}
 	spec := metadata.UnitSpec{Name: settings.Name, Size: getAllocatableSize(status.SizeBytes), TargetName: status.TargetName, Designator: status.Designator[:]}
 	_, err = metastore.Propose(m.leader, metadata.AddUnit{UnitSpec: spec, Replicas: replicas})
 	return err
+}
+
+// inspectNewReplica refuses a replica that any leader has used. Adding a unit zeroes
+// it, so servers that start with empty disks would otherwise destroy every image.
+func (m *Manager) inspectNewReplica(ctx context.Context, replica metadata.Replica, targetName string) (control.Status, error) {
+	client := m.config.newControlClient(m.leader.Term(), replica)
+	defer client.HTTP.CloseIdleConnections()
+	status, err := client.GetStatus(ctx)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("replica %q does not answer at %s: %w", replica.Name, client.Address, err)
+	case status.TargetName != targetName:
+		err = fmt.Errorf("%w: replica %q serves target %q, not %q", metadata.ErrInvalid, replica.Name, status.TargetName, targetName)
+	case status.NewestTerm != 0:
+		err = fmt.Errorf("%w: replica %q holds the data of a cluster; keep it with 'fencefs server restore', or empty its data and runtime directories",
+			metadata.ErrInvalid, replica.Name)
+	}
+	return status, err
 }
 
 // AddInitialUnits adds those of units that are missing, and waits for each to answer.
