@@ -72,6 +72,7 @@ func TestLoadErrorsNameCauseAndFix(t *testing.T) {
 		{`"20s"`, `20`, `invalid duration "20"`, `"10s"`},
 		{`"20s"`, `20s`, "line 9", "quotes"},
 		{`"20s"`, `"1s"`, "out of order", "recall_timeout (2s) <= lease_time (1s)"},
+		{`lease_time = "20s"`, `recall_timeout = "100ms"`, "would fence live hosts", "at least 800ms"},
 		{`":2049"`, `"2049"`, `nfs_address = "2049"`, "HOST:PORT"},
 		{`":2049"`, `2049`, "line 6", "quotes"},
 		{`data_directory = "data"`, ``, "data_directory is missing", "set it"},

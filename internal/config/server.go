@@ -3,7 +3,11 @@ package config
 import (
 	"net/netip"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
+
+const minRecallTimeout = 2 * companion.HeartbeatInterval
 
 // Server is the configuration of a metadata server.
 type Server struct {
@@ -77,8 +81,10 @@ func (s *Server) Validate(v *Validator) {
 	v.CheckAddress("raft_address", s.RaftAddress)
 	v.CheckAddress("admin_address", s.AdminAddress)
 	v.ResolvePath("secret_file", &s.SecretFile)
-	v.Require(0 < s.RecallTimeout.Duration && s.RecallTimeout.Duration <= s.LeaseTime.Duration && s.LeaseTime.Duration <= s.IdleFenceTimeout.Duration,
-		"the timeouts are out of order; keep 0 < recall_timeout (%v) <= lease_time (%v) <= idle_fence_timeout (%v)",
+	v.Require(s.RecallTimeout.Duration >= minRecallTimeout,
+		"recall_timeout = %v would fence live hosts between two heartbeats; use at least %v", s.RecallTimeout, minRecallTimeout)
+	v.Require(s.RecallTimeout.Duration <= s.LeaseTime.Duration && s.LeaseTime.Duration <= s.IdleFenceTimeout.Duration,
+		"the timeouts are out of order; keep recall_timeout (%v) <= lease_time (%v) <= idle_fence_timeout (%v)",
 		s.RecallTimeout, s.LeaseTime, s.IdleFenceTimeout)
 
 	isPeer := map[string]bool{}

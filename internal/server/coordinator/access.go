@@ -3,8 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -50,21 +48,6 @@ type access struct {
 	attempt func() error
 
 	waitTime time.Duration // How long it has been blocked.
-}
-
-// contention is the waiters and recalls of one file. Coordinator.mutex guards it.
-type contention struct {
-	waiters []*waiter
-	recalls []*recall
-}
-
-type waiter struct {
-	*access
-	wake   chan struct{} // Signalled when a layout of the file has been returned.
-	cancel context.CancelCauseFunc
-	// yieldsToRecall marks a request whose sender answers no recall before it has the reply.
-	yieldsToRecall bool
-	reason         error // Why the last attempt was blocked. Coordinator.mutex guards it.
 }
 
 // retryInterval bounds the wait for a condition that no notification announces.
@@ -148,12 +131,6 @@ func (c *Coordinator) mayPassQueue(a *access) bool {
 	return a.kind == accessRead || !c.hasContention(a.file) || c.isInsideOwnLayout(a)
 }
 
-func (c *Coordinator) hasContention(id base.FileID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.contended[id] != nil
-}
-
 func (c *Coordinator) isInsideOwnLayout(a *access) bool {
 	layout, found := c.findLayout(a.Client, a.file)
 	return found && layout.Write.Covers(a.required)
@@ -162,87 +139,6 @@ func (c *Coordinator) isInsideOwnLayout(a *access) bool {
 func (c *Coordinator) findLayout(client base.ClientID, file base.FileID) (layout metadata.Layout, found bool) {
 	c.View(func(state *metadata.State) { layout, found = state.FindLayout(client, file) })
 	return layout, found
-}
-
-// addWaiter registers a as waiting. The returned context ends if a has to yield to a recall.
-func (c *Coordinator) addWaiter(ctx context.Context, a *access) (context.Context, *waiter) {
-	client, _ := c.GetClient(a.Client)
-	isLayoutRequest := a.kind == accessReadLayout || a.kind == accessWriteLayout
-	w := &waiter{access: a, wake: make(chan struct{}, 1), yieldsToRecall: isLayoutRequest || !client.Stock}
-	ctx, w.cancel = context.WithCancelCause(ctx)
-	c.updateContention(a.file, func(file *contention) {
-		file.waiters = append(file.waiters, w)
-		file.cancelRecalledWaiters()
-	})
-	return ctx, w
-}
-
-func (c *Coordinator) removeWaiter(w *waiter) {
-	w.cancel(nil)
-	c.updateContention(w.file, func(file *contention) {
-		file.waiters = slices.DeleteFunc(file.waiters, func(other *waiter) bool { return other == w })
-	})
-}
-
-// cancelRecalledWaiters breaks the cycle in which a client waits for a reply
-// before it returns a layout, while its request queues behind that layout's waiter.
-func (file *contention) cancelRecalledWaiters() {
-	for _, w := range file.waiters {
-		if w.yieldsToRecall && slices.ContainsFunc(file.recalls, func(r *recall) bool { return r.Client == w.Client }) {
-			w.cancel(ErrRecallConflict)
-		}
-	}
-}
-
-// recordBlocker notes why w is blocked, and recalls the layouts that block it.
-func (c *Coordinator) recordBlocker(w *waiter, reason error) {
-	c.updateContention(w.file, func(file *contention) {
-		w.reason = reason
-		if conflictError, isConflict := errors.AsType[*metadata.ConflictError](reason); isConflict {
-			for _, conflict := range conflictError.Conflicts {
-				c.startRecall(file, conflict)
-			}
-			file.cancelRecalledWaiters()
-		}
-	})
-}
-
-// updateContention runs update on the contention of a file, under the mutex.
-func (c *Coordinator) updateContention(id base.FileID, update func(*contention)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	file := c.contended[id]
-	if file == nil {
-		file = &contention{}
-	}
-	if update(file); len(file.waiters)+len(file.recalls) == 0 {
-		delete(c.contended, id)
-	} else {
-		c.contended[id] = file
-	}
-}
-
-// ListWaitReasons describes the queued requests, outstanding recalls and range holds of a file.
-func (c *Coordinator) ListWaitReasons(id base.FileID) (reasons []string) {
-	c.updateContention(id, func(file *contention) {
-		for _, w := range file.waiters {
-			sender, reason := "the server", "an earlier request is waiting"
-			if client, err := c.GetClient(w.Client); err == nil {
-				sender = "host " + client.Host
-			}
-			if w.reason != nil {
-				reason = w.reason.Error()
-			}
-			reasons = append(reasons, fmt.Sprintf("%s by %s is blocked: %s", w.operation, sender, reason))
-		}
-		for _, r := range file.recalls {
-			reasons = append(reasons, fmt.Sprintf("host %s has not returned a layout recalled %v ago", r.host, time.Since(r.startTime).Round(time.Millisecond)))
-		}
-	})
-	for _, operation := range c.holds.List(id) {
-		reasons = append(reasons, operation+" is in progress")
-	}
-	return reasons
 }
 
 // proposeFor replicates a command on behalf of a.
