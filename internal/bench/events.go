@@ -27,6 +27,8 @@ func (r *runner) runEvent(ctx context.Context, index int) (err error) {
 		}
 	case event.Action == workload.MigrationStorm:
 		err = r.runStorm(ctx, event)
+	case event.Action == workload.RelocateImages:
+		err = r.relocateImages(ctx, index)
 	default:
 		err = r.recreateImages(ctx, event)
 	}

@@ -72,8 +72,8 @@ func (r *runner) deleteImage(ctx context.Context, deleted *image) error {
 }
 
 // callUntilApplied repeats a call across failovers. A refusal with
-// appliedStatusCode means that an earlier attempt took effect.
-func callUntilApplied[Request any](ctx context.Context, client *admin.Client, endpoint admin.Endpoint[Request, admin.Empty], request Request, appliedStatusCode int) error {
+// appliedStatusCode means that nothing remains to be done.
+func callUntilApplied[Request, Response any](ctx context.Context, client *admin.Client, endpoint admin.Endpoint[Request, Response], request Request, appliedStatusCode int) error {
 	return wait.UntilSuccess(ctx, func() error {
 		_, err := endpoint.Call(ctx, client, request)
 		if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.StatusCode == appliedStatusCode {

@@ -25,6 +25,7 @@ type placement struct {
 
 	handoffLatency, takeoverLatency load.Histogram
 	forcedTakeovers                 []history.Takeover
+	relocations                     []history.Relocation
 }
 
 type hostState struct {

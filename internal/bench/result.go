@@ -109,7 +109,7 @@ func (r *runner) checkNodeRecords(ctx context.Context, result *Result) error {
 		return err
 	}
 	units, err := r.injector.CollectLandings(ctx)
-	result.CheckLandings(units, r.placement.forcedTakeovers)
+	result.CheckLandings(units, r.placement.forcedTakeovers, r.placement.relocations...)
 	return err
 }
 

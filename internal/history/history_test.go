@@ -218,15 +218,18 @@ func TestCheckLandings(t *testing.T) {
 		expected    Promise
 		home, other []Landing
 	}{
-		"preempts precede the reissue":   {"", ordered, []Landing{preempt(3)}},
-		"another unit preempts late":     {Fencing, ordered, []Landing{preempt(5)}},
-		"another unit never preempts":    {Fencing, ordered, nil},
-		"write under the preempted key":  {Fencing, ordered, []Landing{preempt(2), write(3, 1, oldData)}},
-		"old holder writes by a new key": {SingleWriter, append(ordered, write(5, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
+		"preempts precede the reissue":      {"", ordered, []Landing{preempt(3)}},
+		"another unit preempts late":        {Fencing, ordered, []Landing{preempt(5)}},
+		"another unit never preempts":       {Fencing, ordered, nil},
+		"write under the preempted key":     {Fencing, ordered, []Landing{preempt(2), write(3, 1, oldData)}},
+		"leader copies during a relocation": {"", append(ordered, write(8, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
+		"host writes during a relocation":   {SingleWriter, append(ordered, write(8, 3, oldData)), []Landing{preempt(3)}},
+		"old holder writes by a new key":    {SingleWriter, append(ordered, write(5, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var report Report
-			report.CheckLandings([]UnitRecord{{Unit: "home", Landings: test.home}, {Unit: "home"}, {Unit: "other", Landings: test.other}, {Unit: "silent", HadFault: true}}, []Takeover{{testImage, 1, 2}})
+			report.CheckLandings([]UnitRecord{{Unit: "home", Landings: test.home}, {Unit: "home"}, {Unit: "other", Landings: test.other}, {Unit: "silent", HadFault: true}},
+				[]Takeover{{testImage, 1, 2}}, Relocation{testImage, time.Unix(7, 0), time.Unix(9, 0)})
 			requirePromise(t, report, test.expected)
 			if test.expected == "" && report.OrderedTakeoverCount != 1 {
 				t.Fatalf("OrderedTakeoverCount is %d, expected 1", report.OrderedTakeoverCount)

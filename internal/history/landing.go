@@ -48,6 +48,12 @@ type Takeover struct {
 	OldEpoch, NewEpoch Epoch
 }
 
+// Relocation is a period in which the servers may copy the data of an image, whichever attachment wrote it.
+type Relocation struct {
+	Image              ImageID
+	StartTime, EndTime time.Time
+}
+
 type attachmentID struct {
 	image ImageID
 	epoch Epoch
@@ -65,7 +71,7 @@ type landingIndex struct {
 // and each takeover preempts the old key on every unit before its first write.
 // The last two checks compare times, so the replicas must share a clock. Every
 // pair must be in sync at the end of its records.
-func (r *Report) CheckLandings(replicas []UnitRecord, takeovers []Takeover) {
+func (r *Report) CheckLandings(replicas []UnitRecord, takeovers []Takeover, relocations ...Relocation) {
 	index := landingIndex{map[attachmentID]Landing{}, map[attachmentID]Landing{}, map[string]map[base.Key]time.Time{}}
 	replicasByUnit := map[string][]UnitRecord{}
 	for _, replica := range replicas {
@@ -73,7 +79,7 @@ func (r *Report) CheckLandings(replicas []UnitRecord, takeovers []Takeover) {
 		replicasByUnit[replica.Unit] = append(replicasByUnit[replica.Unit], replica)
 	}
 	for unit, members := range replicasByUnit {
-		r.checkWriteOrder(members)
+		r.checkWriteOrder(members, relocations)
 		if slices.ContainsFunc(members, func(member UnitRecord) bool { return member.HadFault }) {
 			delete(index.preemptTimes, unit)
 		}

@@ -16,7 +16,7 @@ type replicaState struct {
 // A paused primary may resume after its mirror's promotion, and run the commands
 // in its sockets in any order. Such a write is not a write to the logical unit,
 // provided that the replica is resynchronized before it is the primary again.
-func (r *Report) checkWriteOrder(replicas []UnitRecord) {
+func (r *Report) checkWriteOrder(replicas []UnitRecord, relocations []Relocation) {
 	type entry struct {
 		*Landing
 		replica *replicaState
@@ -44,6 +44,7 @@ func (r *Report) checkWriteOrder(replicas []UnitRecord) {
 		case !hasIdentity:
 		case id.write.Epoch() >= newestWriters[id.image]:
 			newestWriters[id.image] = id.write.Epoch()
+		case landing.mayBeCopy(id.image, relocations):
 		case replica.primaryEpoch < newestMirrorEpoch:
 			r.DeposedWriteCount++
 			replica.staleWrite = id
@@ -55,6 +56,14 @@ func (r *Report) checkWriteOrder(replicas []UnitRecord) {
 	for index := range states {
 		r.requireNoStaleWrite(&states[index])
 	}
+}
+
+// mayBeCopy reports whether a leader wrote l during a relocation of image.
+func (l *Landing) mayBeCopy(image ImageID, relocations []Relocation) bool {
+	_, isLeader := l.Key.LeaderTerm()
+	return isLeader && slices.ContainsFunc(relocations, func(relocation Relocation) bool {
+		return relocation.Image == image && !l.Time.Before(relocation.StartTime) && !l.Time.After(relocation.EndTime)
+	})
 }
 
 func (r *Report) requireNoStaleWrite(replica *replicaState) {

@@ -40,6 +40,7 @@ const (
 const (
 	MigrationStorm        Action = "migration_storm"
 	DeleteAndCreateImages Action = "delete_and_create_images"
+	RelocateImages        Action = "relocate_images"
 )
 
 var (
@@ -47,7 +48,7 @@ var (
 	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers, PowerCycleAllServers}
 	unitActions   = []Action{KillUnit, PowerCycleUnit, PauseUnit, StallUnitQueue, PartitionUnitFromHosts, PartitionUnitFromServers}
 	mirrorActions = []Action{PartitionUnitFromMirror, WipeUnitReplica, RollBackUnitReplica}
-	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages}
+	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages}
 	allActions    = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
 )
 
@@ -112,7 +113,7 @@ const ServerCount = 3
 func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents bool) {
 	random := w.NewRandom("faults")
 	actions := slices.DeleteFunc(slices.Concat(hostActions, allActions), func(action Action) bool {
-		return action.NeedsMirrors() && !hasMirrors || action == KillAgent && !hasAgents
+		return action == RelocateImages || action.NeedsMirrors() && !hasMirrors || action == KillAgent && !hasAgents
 	})
 	drawInterval := func() Seconds { return Seconds(random.ExpFloat64()) * meanInterval }
 	maxDurations := []Seconds{0.5, 3, 3, 6, 15}
@@ -126,6 +127,11 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 			event.HostCount = random.IntN(min(w.HostCount, 4))
 		}
 		w.Events = append(w.Events, event)
+	}
+	// A relocation is brief, so it needs a higher rate than its share to coincide with a fault.
+	const faultsPerRelocation = 3
+	for at := drawInterval(); at < w.Duration; at += faultsPerRelocation * drawInterval() {
+		w.Events = append(w.Events, Event{At: at, Action: RelocateImages, VictimCount: 1, ImageCount: new(min(2, w.ImageCount))})
 	}
 }
 
