@@ -362,3 +362,28 @@ func TestNoSavedWriteIsLostWhileReplicasFail(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkResynchronize measures a unit of which 4,096 blocks, each in its own chunk, were written in random order.
+func BenchmarkResynchronize(b *testing.B) {
+	for name, restartReplica := range map[string]func(*testing.B, *unittest.Process){
+		"current": func(_ *testing.B, process *unittest.Process) { process.Start() },
+		"empty":   func(b *testing.B, process *unittest.Process) { wipeDisk(b, process) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			u := unittest.StartUnit(b, 2)
+			host := registerKey(b, u, 1)
+			for _, chunkIndex := range rand.Perm(4096) {
+				host.startCommand(newWrite(chunkIndex*16, 1, 1))
+			}
+			require.NoError(b, host.runCommand(newFlush()))
+			for b.Loop() {
+				b.StopTimer()
+				deposed := getPrimary(u)
+				failOver(u)
+				restartReplica(b, deposed)
+				b.StartTimer()
+				u.Converge()
+			}
+		})
+	}
+}

@@ -114,13 +114,18 @@ func (v *Volume) releaseStream() {
 // applier is the secondary's end of one stream.
 type applier struct {
 	*Volume
-	outbox *outbox
-	buffer [chunkSize]byte
+	outbox      *outbox
+	comparisons errgroup.Group
 }
 
 // run applies records in order. Any error ends the stream, so that the secondary
 // never acknowledges anything after a change that it failed to make.
 func (a *applier) run() error {
+	a.comparisons.SetLimit(2 * concurrentChunkCount) // Of a resynchronization and a scrub.
+	defer func() {
+		_ = a.outbox.socket.Close()
+		_ = a.comparisons.Wait()
+	}()
 	var message record
 	for {
 		if err := message.readFrom(a.outbox.conn); err != nil {
@@ -146,17 +151,28 @@ func (a *applier) applyRecord(message *record) error {
 	case recordConfirm:
 		a.sendReply(record{id: message.id})
 	case recordCompare:
-		reply := record{id: message.id}
-		if digest := sha256.Sum256(a.readRange(message.getRange())); bytes.Equal(digest[:], message.payload) {
-			reply.value = 1
-		}
-		a.sendReply(reply)
+		a.startComparison(message.id, message.getRange(), bytes.Clone(message.payload))
 	case recordFetch:
-		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange())})
+		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange(), new([chunkSize]byte))})
 	default:
 		return fmt.Errorf("unknown mirror record type %d", message.recordType)
 	}
 	return nil
+}
+
+// startComparison reads while later records are applied, which cannot hide a
+// stale byte (see resynchronize). In order, each read would stall all writes.
+func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected []byte) {
+	a.comparisons.Go(func() error {
+		buffer := chunkBuffers.Get().(*[chunkSize]byte)
+		defer chunkBuffers.Put(buffer)
+		reply := record{id: id}
+		if digest := sha256.Sum256(a.readRange(extent, buffer)); bytes.Equal(digest[:], expected) {
+			reply.value = 1
+		}
+		a.sendReply(reply)
+		return nil
+	})
 }
 
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
@@ -176,8 +192,8 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 }
 
 // readRange returns at most one chunk, or nil if extent is unreadable.
-func (a *applier) readRange(extent base.DeviceRange) []byte {
-	data := a.buffer[:min(extent.Length(), chunkSize)]
+func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte) []byte {
+	data := buffer[:min(extent.Length(), chunkSize)]
 	if err := a.Read(data, extent.Start); err != nil {
 		a.options.Logger.Warn("cannot read a range for the primary", "offset", extent.Start, "error", err)
 		return nil
