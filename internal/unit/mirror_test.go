@@ -371,6 +371,12 @@ func BenchmarkResynchronize(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			u := unittest.StartUnit(b, 2)
+			for _, process := range u.Processes {
+				process.Stop()
+				process.Settings.ResyncRate *= 100
+				process.Start()
+				u.Converge()
+			}
 			host := registerKey(b, u, 1)
 			for _, chunkIndex := range rand.Perm(4096) {
 				host.startCommand(newWrite(chunkIndex*16, 1, 1))

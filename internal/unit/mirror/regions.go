@@ -74,6 +74,16 @@ func (m *changeMap) markRange(extent base.DeviceRange, counter uint64) {
 	}
 }
 
+// hasChangedSince reports whether a change to extent may have returned since the issued flush counter was counter.
+func (m *changeMap) hasChangedSince(extent base.DeviceRange, counter uint64) bool {
+	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
+		if m.counters[index].Load() >= counter {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

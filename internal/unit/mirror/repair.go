@@ -23,7 +23,7 @@ func (v *Volume) recoverChange(change record, err error) error {
 		// a host has read. What cannot be read here has not been read by a host either.
 		extent, buffer := change.getRange(), make([]byte, base.BlockSize)
 		for offset := extent.Start - extent.Start%base.BlockSize; offset < extent.End; offset += base.BlockSize {
-			_ = v.copyChunk(link, base.NewRange(offset, base.BlockSize), buffer)
+			_ = v.copyRange(link, base.NewRange(offset, base.BlockSize), buffer)
 		}
 	}
 	return err

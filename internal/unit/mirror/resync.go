@@ -3,15 +3,12 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const (
@@ -44,10 +41,11 @@ func (v *Volume) resynchronize(ctx context.Context, link *link, peerCounter uint
 		visitHole:      func(hole base.DeviceRange) { link.enqueue(newRangeRecord(recordDeallocate, hole)) },
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
 			raiseCounter(&v.resyncOffset, uint64(chunk.Start))
-			if v.Read(buffer, chunk.Start) != nil {
-				return v.copyChunk(link, chunk, buffer)
+			read, err := v.readChunk(chunk, buffer)
+			if err != nil {
+				return v.copyRange(link, chunk, buffer)
 			}
-			return v.copyChunkIfDifferent(link, chunk, buffer)
+			return v.copyChunkIfDifferent(link, read)
 		},
 	}
 	if err := walk.run(ctx, changes.listStaleRanges(v.getBounds(), link.peerName, peerCounter)...); err != nil {
@@ -67,9 +65,9 @@ func (v *Volume) Scrub(ctx context.Context, bytesPerSecond uint64) error {
 		bytesPerSecond: bytesPerSecond,
 		visitHole:      func(base.DeviceRange) {},
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
-			err := v.Read(buffer, chunk.Start)
+			read, err := v.readChunk(chunk, buffer)
 			if link := v.requiredLink.Load(); link != nil && err == nil {
-				err = v.copyChunkIfDifferent(link, chunk, buffer)
+				err = v.copyChunkIfDifferent(link, read)
 			}
 			if err != nil {
 				v.options.Logger.Error("scrub cannot verify a range", "offset", chunk.Start, "length", chunk.Length(), "error", err)
@@ -79,49 +77,6 @@ func (v *Volume) Scrub(ctx context.Context, bytesPerSecond uint64) error {
 		},
 	}
 	return walk.run(ctx, v.getBounds())
-}
-
-// copyChunkIfDifferent compares data, which was read from chunk, with the secondary's. It overwrites data.
-func (v *Volume) copyChunkIfDifferent(link *link, chunk base.DeviceRange, data []byte) error {
-	digest := sha256.Sum256(data)
-	comparison := newRangeRecord(recordCompare, chunk)
-	comparison.payload = digest[:]
-	if reply, err := link.call(comparison); err != nil || reply.value == 1 {
-		return err
-	}
-	return v.copyChunk(link, chunk, data)
-}
-
-func (v *Volume) copyChunk(link *link, chunk base.DeviceRange, buffer []byte) error {
-	defer v.locks.excludeChanges(chunk)()
-	for !chunk.IsEmpty() {
-		change, err := v.readPrefixAsChange(chunk, buffer)
-		if err != nil {
-			return err
-		}
-		link.enqueue(change)
-		v.copiedBytes.Add(uint64(len(change.payload)))
-		chunk.Start = change.getRange().End
-	}
-	return nil
-}
-
-// readPrefixAsChange returns a change that reproduces a non-empty prefix of extent.
-func (v *Volume) readPrefixAsChange(extent base.DeviceRange, buffer []byte) (record, error) {
-	run, err := v.store.AllocationStatus(extent)
-	if err != nil || !run.IsAllocated {
-		return newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length)), err
-	}
-	err = v.store.Read(buffer[:run.Length], extent.Start)
-	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
-	switch {
-	case !isCorrupt || v.requiredLink.Load() != nil:
-		return newWriteRecord(buffer[:run.Length], extent.Start), err
-	case corruption.Offset > extent.Start:
-		return v.readPrefixAsChange(base.DeviceRange{Start: extent.Start, End: corruption.Offset}, buffer)
-	}
-	// The secondary's copy may be stale, so it must give an error too.
-	return newRangeRecord(recordInvalidate, base.NewRange(extent.Start, base.BlockSize)), nil
 }
 
 // chunkWalk visits the chunks that hold data, several at a time and at a limited rate.
