@@ -112,8 +112,7 @@ func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutReques
 }
 
 // planOtherLayouts returns the LAYOUTGETs that an image's writer sends along with
-// headPlan: for the writes behind head that need space too, so that they share a
-// Raft commit, and after a takeover for the extents before head.
+// headPlan, for the writes behind head that need space too, so that they share a Raft commit.
 func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest) []nfsclient.LayoutRequest {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -130,9 +129,6 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 		}) && !preallocated.Overlaps(request.remaining) {
 			plans = append(plans, plan)
 		}
-	}
-	if n.hasTakenImage && len(n.extents) == 0 && headPlan.Range.Start > 0 {
-		plans = append(plans, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.FileRange{End: headPlan.Range.Start}})
 	}
 	return plans[1:]
 }

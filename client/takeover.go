@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
 // canModify reports whether addWriter has nothing to do for file.
@@ -17,7 +18,7 @@ func (n *inode) addWriter(request *Request) error {
 	file := request.file
 	writers := append(slices.Clip(n.writers), file)
 	if file.isImage() {
-		if err := n.takeImageForWrite(request); err != nil {
+		if err := n.takeImageForWrite(file); err != nil {
 			return err
 		}
 		writers = []*File{file}
@@ -30,18 +31,17 @@ func (n *inode) addWriter(request *Request) error {
 	return n.setWriters(writers)
 }
 
-// takeImageForWrite saves a handoff one round trip where it can: a read-write
-// LAYOUTGET under the attachment's open stateid takes the image too. If that is
-// refused, takeImage tells why.
-func (n *inode) takeImageForWrite(request *Request) error {
+// takeImageForWrite makes a handoff one request where it can: a read-write
+// LAYOUTGET under the attachment's open stateid takes the image and lists its
+// extents. If that is refused, takeImage tells why.
+func (n *inode) takeImageForWrite(file *File) error {
 	if !n.hasTakenImage && n.layoutStateID.IsZero() && !n.mustMediate(n.mediateWritesUntil) {
-		n.hasTakenImage = true
-		err := n.fetchMissingLayouts(request)
+		err := n.fetchLayout(file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.FileRange{End: unlimitedGrantSize}})
 		if n.hasTakenImage = err == nil; err == nil || isTransient(err) {
 			return err
 		}
 	}
-	return n.takeImage(request.file)
+	return n.takeImage(file)
 }
 
 // takeImage makes file the writing attachment, which bars all older ones (safety rule 8).

@@ -5,13 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
-// contention is the waiters and recalls of one file. Coordinator.mutex guards it.
+// contentionShardCount keeps the files of a migration storm off each other's
+// mutex. Its holder may wait in View, so a single one forms a convoy.
+const contentionShardCount = 1024
+
+type contentionShard struct {
+	mutex sync.Mutex
+	files map[base.FileID]*contention // Only those with a waiter or a recall.
+}
+
+// contention is the waiters and recalls of one file. Its shard's mutex guards it.
 type contention struct {
 	waiters []*waiter
 	recalls []*recall
@@ -23,13 +33,33 @@ type waiter struct {
 	cancel context.CancelCauseFunc
 	// yieldsToRecall marks a request whose sender answers no recall before it has the reply.
 	yieldsToRecall bool
-	reason         error // Why the last attempt was blocked. Coordinator.mutex guards it.
+	reason         error // Why the last attempt was blocked. Guarded like the contention.
 }
 
-func (c *Coordinator) hasContention(id base.FileID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.contended[id] != nil
+// updateContention runs update on the contention of a file, under its mutex.
+func (c *Coordinator) updateContention(id base.FileID, update func(*contention)) {
+	shard := &c.contentionShards[id%contentionShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	file := shard.files[id]
+	if file == nil {
+		file = &contention{}
+	}
+	switch update(file); {
+	case file.isEmpty():
+		delete(shard.files, id)
+	case shard.files == nil:
+		shard.files = map[base.FileID]*contention{id: file}
+	default:
+		shard.files[id] = file
+	}
+}
+
+func (file *contention) isEmpty() bool { return len(file.waiters)+len(file.recalls) == 0 }
+
+func (c *Coordinator) hasContention(id base.FileID) (isContended bool) {
+	c.updateContention(id, func(file *contention) { isContended = !file.isEmpty() })
+	return isContended
 }
 
 // addWaiter registers a as waiting. The returned context ends if a has to yield to a recall.
@@ -73,21 +103,6 @@ func (c *Coordinator) recordBlocker(w *waiter, reason error) {
 			file.cancelRecalledWaiters()
 		}
 	})
-}
-
-// updateContention runs update on the contention of a file, under the mutex.
-func (c *Coordinator) updateContention(id base.FileID, update func(*contention)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	file := c.contended[id]
-	if file == nil {
-		file = &contention{}
-	}
-	if update(file); len(file.waiters)+len(file.recalls) == 0 {
-		delete(c.contended, id)
-	} else {
-		c.contended[id] = file
-	}
 }
 
 // ListWaitReasons describes the queued requests, outstanding recalls and range holds of a file.

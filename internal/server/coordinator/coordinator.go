@@ -78,8 +78,7 @@ type Coordinator struct {
 	holds      rangelock.Table[string]
 	fenceCalls singleflight.Group
 
-	mutex     sync.Mutex
-	contended map[base.FileID]*contention // Only files with a waiter or a recall.
+	contentionShards [contentionShardCount]contentionShard
 }
 
 // Begin logs the start of the term of leader. leaderlessTime is how long this
@@ -87,7 +86,7 @@ type Coordinator struct {
 func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
 	c := &Coordinator{
 		Leader: leader, Units: units.NewManager(config.Units, leader),
-		config: config, startTime: time.Now(), contended: map[base.FileID]*contention{},
+		config: config, startTime: time.Now(),
 	}
 	if events := c.Clone().ListEvents(0); len(events) > 0 {
 		c.lastInheritedEvent = events[len(events)-1].Sequence

@@ -49,7 +49,7 @@ type recall struct {
 	finish    context.CancelFunc
 }
 
-// startRecall recalls the layout of conflict, unless that is under way. The caller holds the mutex.
+// startRecall recalls the layout of conflict, unless that is under way. The caller holds the mutex of file.
 func (c *Coordinator) startRecall(file *contention, conflict metadata.Conflict) {
 	layout := conflict.Layout
 	r := &recall{
@@ -101,13 +101,11 @@ func (c *Coordinator) finishRecalls(id base.FileID) {
 }
 
 // hasRecall reports whether a recall to client overlaps fileRange.
-func (c *Coordinator) hasRecall(client base.ClientID, id base.FileID, fileRange base.FileRange) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	file := c.contended[id]
-	return file != nil && slices.ContainsFunc(file.recalls, func(r *recall) bool {
-		return r.Client == client && r.Range.Overlaps(fileRange)
+func (c *Coordinator) hasRecall(client base.ClientID, id base.FileID, fileRange base.FileRange) (isRecalled bool) {
+	c.updateContention(id, func(file *contention) {
+		isRecalled = slices.ContainsFunc(file.recalls, func(r *recall) bool { return r.Client == client && r.Range.Overlaps(fileRange) })
 	})
+	return isRecalled
 }
 
 // deliverRecall sends r until ctx ends.
