@@ -90,7 +90,7 @@ func (n *nexus) startRead(task *target.Task) {
 	*reply.buffer = slices.Grow((*reply.buffer)[:0], int(extent.Length()))
 	reply.result.Data = (*reply.buffer)[:extent.Length()]
 	switch {
-	case n.unit.store.TryRead(reply.result.Data, extent.Start):
+	case extent.IsEmpty() || n.unit.store.TryRead(reply.result.Data, extent.Start): // A key check must not touch the medium.
 		n.finishReply(reply)
 	case task.IsOrdered():
 		reply.readData(extent)
