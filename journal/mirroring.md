@@ -81,3 +81,16 @@ One binary varied from 319,000 to 445,000 writes/s, so small differences are not
 Pinning reduced unit CPU from 18.0-18.4 to 12.9-14.3 µs a write. Unmirrored runs in that series gave 814, 778 and 786 thousand, so the ratio rose from 33%
 to 43%, and the goal is still missed. A profile divides the 13.6 µs into 3.3 for AES-GCM, 1.7 for copies in user space, about 1.9 for the two stores without
 their copies, and 0.8 for the kernel's copy on receive. The rest is spread over many functions, the largest of them in loopback TCP.
+
+## Resynchronizing scattered data on a disk
+
+Comparing 70 MB of randomly written data took 24-29 s between two 2-core machines. Two reads were serial: the secondary compared inside the stream,
+and the primary read each differing chunk again under its range lock. `go test ./internal/unit -run - -bench Resync -benchtime 3x -cpu 4`,
+32-core VM under other load, ext4, seconds, alternating:
+
+| Secondary | Before | Concurrent comparisons | And no second read of an unchanged chunk |
+|---|---|---|---|
+| Current | 0.87, 1.17, 0.94 | 0.60, 0.59, 0.66 | 0.69, 0.68, 0.76 |
+| Empty | 0.73, 0.59, 0.73 | 0.71, 0.75, 0.92 | 0.53, 0.53, 0.53 |
+
+The gain should grow with the disk's latency; the two machines were not measured again. At the default `resync_rate` every variant takes 1.05 s.

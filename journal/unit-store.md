@@ -86,6 +86,52 @@ Spare space matters most (same flags with 3 passes, one run each):
 
 We did not build an io_uring path: writing records was 6% of a unit's CPU profile.
 
+### Deep queues
+
+One comparison had given 131,000-144,000 saved writes/s for 32 images with deep queues, and we suspected small commits. Wrong guess: a
+disk write averages 250-370 KiB there, and the disk is saturated. `tools/compare`'s deep-queue shape with `working_set_mib=128`, 10 s,
+on 16 shared cores of the large machine, gave 356,000-385,000 before the changes below and 374,000-427,000 after; qemu-nbd gave
+59,000-65,000 on whole images in between. The disk wrote 1.7-2.0 GB/s until cleaning began, and 1.4-1.6 GB/s beside the cleaner's
+22,000 reads a second. The low figure did not recur. It equals the 460-590 MB/s of the disk's slow periods, which is our best explanation.
+
+### Reads and partial writes
+
+`fencefs bench --workload curlew-saturation` with 32 hosts, 256 images, `working_set_mib=2`, `queue_depth_per_host=32` and no rate limit,
+allocation or migration; 16 shared cores of the large machine, ext4, 4 s runs, alternating. Each change is added to the previous one.
+
+| Workload | Change | Thousand operations/s | Units' CPU, µs each |
+|---|---|---|--:|
+| 4 KiB reads | none: O_DIRECT | 59, 34, 40 | 193-307 |
+| | reads below 64 KiB through the page cache | 215, 175, 186 | 51-64 |
+| | hits answered within their batch (`RWF_NOWAIT`) | 321, 327, 314 | 28-30 |
+| 70% reads, 30% writes | none | 79, 86, 78 | 135-149 |
+| | both changes | 141, 148, 145 | 77-81 |
+| Sequential 512-byte writes, waiting for a sync of every two | both changes | 61, 63, 66 | 148-160 |
+| | the last partly written block stays in memory | 82, 87, 88 | 104-114 |
+
+The working set fits in memory here. Where it does not, reads stay at the disk's limit, about 87,000 a second. So do random partial
+writes, each of which needs a read, and large reads of scattered data: 256 disk reads for 1 MiB. Logging sectors without reading their
+block, and rewriting scattered ranges in order, would lift those two; we built neither.
+
+### An index larger than memory
+
+`-bench ColdIndex -benchtime 1x -cpu 2` evicts the index and touches each of its pages once, which is the limit of a large working set.
+It was not run under a memory cap. One store, large machine, alternating:
+
+| Thousand requests/s | Page faults under the mutex | Pages requested beforehand |
+|---|---|---|
+| Overwrites, with their checkpoint | 6.0, 7.4, 6.6 | 19.7, 19.4, 19.7 |
+| Reads, 16 in flight | 4.0, 4.0, 4.1 | 6.5, 6.5, 5.7 |
+| First writes | 11.5, 15.4, 11.8 | 13.0, 11.6, 11.5 |
+
+Reads are then bound by how fast the Go runtime hands on the processor of a blocked thread: `-cpu 16` gave 15.5.
+
+### First writes and discards
+
+Not improved in the store. With the same 32 hosts, random first writes into 256 images of 1 GiB reach 29,000-52,000 a second, and a mix with 10% 1 MiB
+discards 27,000-45,000. Both wait for the servers, which grant and commit an extent for many of those writes, and use about as much CPU as the units.
+A quarter of a unit's share of the first is writing back scattered index pages; the tags doubled their number.
+
 ## On tmpfs: in place, through a mapping
 
 `-bench Overwrite -cpu 1,4 -working-set-mib 1024`, large machine, wall-clock µs per random 4 KiB overwrite:
