@@ -39,17 +39,17 @@ image rarely has a second write to add to a batch. That shape misses the target.
 
 ## Three changes to the leader
 
-These runs add `--set warmup_s=2` on 16 of the cores, which other work kept busy, so the leader has its default of 4
+These runs add `--set warmup_s=2`, drop the other shape overrides, and ran on 16 of the cores, which other work kept busy, so the leader has its default of 4
 processors. Each row adds one change; every run is listed, and each verified its data. *Ganesha's shape* is that of its
 158 k/s, which it reached on 26 cores without flushes: `--set hosts=16 --set images=16 --set units=4 --set
 queue_depth_per_host=32`, uniform and uncapped, with no allocation or migration.
 
 | Change | Ganesha's shape: k/s | Server µs per write | Workload's shape: k/s | Server µs per write |
 |---|---|---|---|---|
-| None | 98, 118 | 38, 36 | 25 | 146 |
+| None | 98, 118, 104 | 38, 36, 32 | 25, 28 | 146, 132 |
 | One access check per batch of overwrites | 92, 117 | 36, 37 | | |
 | A 64 MiB heap ballast | 163, 182 | 27, 25 | 25, 25 | 146, 137 |
-| The call's stack grown once | 146, 178 | 24, 26 | 31, 29 | 118, 122 |
+| The call's stack grown once | 146, 178, 199 | 24, 26, 23 | 31, 29, 31 | 118, 122, 116 |
 
 Wrong guess: the access check was 11% of the profile, but sharing it gained nothing measurable. It stays because it
 replaced two scans of the extent map by one. The ballast matters while the heap is small; with 220 connections it is not.
