@@ -53,6 +53,8 @@ The first version kept five free segments and refused every write below that, al
 uniform overwrites spread its garbage over all segments, and none becomes worth cleaning. The log now keeps 9/8 of the live data
 allocated, and refuses first writes instead. Some segment is then at most 8/9 live, at the price of up to 8 copies per write.
 Space that was allocated but never written looks like a hole to SEEK_DATA, so Open tries each hole to find its reserve again.
+A trial on a real, full ext4 found what the tests had missed: after a discard, a first write still failed, because the log kept the
+freed space and the write needed a new index page. The log now gives up a segment for it.
 
 ### Cleaning
 

@@ -43,6 +43,7 @@ type logStore struct {
 	// stopMaintenance returns once runMaintenance has.
 	stopMaintenance     func()
 	maintenanceRequests chan struct{}
+	indexPageRequests   chan indexPageRequest
 	committer           sync.WaitGroup
 
 	// mutex guards the entries of index, and everything below.
@@ -91,7 +92,7 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	s := &logStore{options: options, log: log, cachedLog: cachedLog, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
-	s.diskReads = make(chan struct{}, maxDiskReads)
+	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
 	if err = index.locations.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
 		err = errors.Join(cachedLog.disableReadahead(), s.allocateRecords())
 	}

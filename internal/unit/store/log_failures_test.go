@@ -101,6 +101,29 @@ func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+func TestIndexTakesTheSpaceOfDeallocatedData(t *testing.T) {
+	t.Parallel()
+	const size, dataSize = 256 << 20, 64 << 20
+	var freeBytes atomic.Int64
+	freeBytes.Store(size)
+	disk := osFileOperations
+	disk.allocate = func(target file, mode uint32, offset, length int64) error {
+		if mode == punchHoleMode {
+			freeBytes.Add(length)
+		} else if freeBytes.Add(-length) < 0 {
+			freeBytes.Add(length)
+			return ErrNoSpace
+		}
+		return target.allocate(mode, offset, length)
+	}
+	store, err := openLogStore(createLogStore(t, size), size, disk)
+	require.NoError(t, err)
+	require.NoError(t, store.Write(make([]byte, dataSize), 0))
+	freeBytes.Store(0)
+	require.NoError(t, store.Deallocate(base.DeviceRange{End: dataSize}))
+	require.NoError(t, errors.Join(store.Write(zeroBlock[:], size-blockSize), store.Close()))
+}
+
 func TestUnreadableSectorFailsOnlyItsBlock(t *testing.T) {
 	t.Parallel()
 	const size, badBlock blockNumber = 4 * slotsPerSegment, 7

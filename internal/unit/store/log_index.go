@@ -67,8 +67,11 @@ func (x *logIndex) setLocation(number blockNumber, stored location) {
 }
 
 // allocatePages reserves disk space for the entries of the region of number.
-func (x *logIndex) allocatePages(number blockNumber) error {
-	return errors.Join(x.tagTable.allocatePage(number/tagsPerWord), x.locations.allocatePage(number))
+func (x *logIndex) allocatePages(disk fileOperations, number blockNumber) error {
+	if err := disk.allocate(x.tagTable.file, 0, computePageOffset(number/tagsPerWord), blockSize); err != nil {
+		return err
+	}
+	return disk.allocate(x.locations.file, 0, computePageOffset(number), blockSize)
 }
 
 // collectRegions adds each region that has an entry in either file to regions.

@@ -34,6 +34,10 @@ func (s *logStore) runMaintenance(stop <-chan struct{}) {
 			return
 		case <-s.maintenanceRequests:
 			hasRequests = true
+		case request := <-s.indexPageRequests:
+			err := s.exchangeSegmentForIndexPages(request.number)
+			s.publishResults(err)
+			request.result <- err
 		case <-ticker.C:
 			isIdle, hasRequests = !hasRequests, false
 			s.index.recent.reset()
@@ -69,8 +73,37 @@ func (s *logStore) growForFirstWrites() error {
 	return err
 }
 
+// indexPageRequest asks for the index pages of a block, which the file system has refused.
+type indexPageRequest struct {
+	number blockNumber
+	result chan error
+}
+
+// exchangeSegmentForIndexPages lets a first write use the space that a Deallocate has freed
+// inside the log. It runs as maintenance, so that the log cannot take the segment back in between.
+func (s *logStore) exchangeSegmentForIndexPages(number blockNumber) error {
+	err := s.checkpointAll()
+	for hasCleaned := true; err == nil && hasCleaned; {
+		if err = s.index.allocatePages(s.disk, number); !errors.Is(err, ErrNoSpace) {
+			return err
+		}
+		s.mutex.Lock()
+		hasSurplus, hasFree := s.segments.countSurplus(len(s.cachedBlocks)) > 1, len(s.segments.free) > writeReserve
+		s.mutex.Unlock()
+		switch {
+		case !hasSurplus:
+			return err
+		case hasFree:
+			return cmp.Or(s.releaseSegments(1, writeReserve), s.index.allocatePages(s.disk, number))
+		}
+		hasCleaned, err = s.cleaner.cleanSegments()
+	}
+	return cmp.Or(err, s.log.wrapError("shrink", ErrNoSpace))
+}
+
 // spaceDemand compares the state of the log with its targets, in segments.
 type spaceDemand struct {
+	freeTarget       int
 	missingFreeCount int // Negative for a surplus.
 	missingCount     int // Of allocated segments, for first writes. Negative for a surplus.
 	growthLimit      int // Negative if the log is too large.
@@ -88,6 +121,7 @@ func (s *logStore) measureDemand(isIdle bool) spaceDemand {
 	spareCount = max(spareCount, minSpareSegmentCount)
 	missingCount := t.computeFreeTarget() - writeReserve - t.countSurplus(len(s.cachedBlocks))
 	return spaceDemand{
+		freeTarget:       t.computeFreeTarget(),
 		missingFreeCount: t.computeFreeTarget() - len(t.free),
 		missingCount:     missingCount,
 		growthLimit:      max(liveCount+spareCount+t.computeFreeTarget()-t.countAllocated(), missingCount),
@@ -108,14 +142,14 @@ func (s *logStore) maintainSpace(isIdle bool) error {
 	case demand.missingFreeCount > 0:
 		return s.supplySegments(demand)
 	case demand.growthLimit < -shrinkTolerance:
-		if err := s.releaseSegments(min(-demand.missingFreeCount, -demand.growthLimit)); err != nil {
+		if err := s.releaseSegments(min(-demand.missingFreeCount, -demand.growthLimit), demand.freeTarget); err != nil {
 			return err
 		}
 		_, err := s.cleaner.cleanSegments()
 		return err
 	case isIdle:
 		s.cleaner.releaseBuffers()
-		return s.releaseSegments(min(-demand.missingFreeCount, -demand.missingCount))
+		return s.releaseSegments(min(-demand.missingFreeCount, -demand.missingCount), demand.freeTarget)
 	default:
 		return nil
 	}
@@ -161,10 +195,11 @@ func (s *logStore) allocateSegments(count int) (err error) {
 	return nil
 }
 
-func (s *logStore) releaseSegments(count int) (err error) {
+// releaseSegments returns up to count free segments to the file system, while more than minFreeCount remain.
+func (s *logStore) releaseSegments(count, minFreeCount int) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for t := &s.segments; count > 0 && len(t.free) > t.computeFreeTarget() && t.countSurplus(len(s.cachedBlocks)) > 1 && err == nil; count-- {
+	for t := &s.segments; count > 0 && len(t.free) > minFreeCount && t.countSurplus(len(s.cachedBlocks)) > 1 && err == nil; count-- {
 		number := popLast(&t.free)
 		t.unallocated = append(t.unallocated, number)
 		runUnlocked(&s.mutex, func() { err = s.disk.allocate(s.log, punchHoleMode, number.firstSlot().offset(), segmentSize) })

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -88,7 +90,13 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 	if s.indexedRegions.Contains(number.region()) {
 		return nil
 	}
-	runUnlocked(&s.mutex, func() { err = s.index.allocatePages(number) })
+	runUnlocked(&s.mutex, func() {
+		if err = s.index.allocatePages(s.disk, number); errors.Is(err, ErrNoSpace) {
+			request := indexPageRequest{number, make(chan error)}
+			s.indexPageRequests <- request
+			err = <-request.result
+		}
+	})
 	if err == nil {
 		s.indexedRegions.Add(number.region())
 	}

@@ -98,9 +98,9 @@ func (t *blockTable[Entry]) seekEntry(first blockNumber, whence int) (blockNumbe
 	return min(blockNumber((offset-blockSize)/tableEntrySize), blockNumber(len(t.entries))), err
 }
 
-// allocatePage reserves disk space for the page that has the entry of number.
-func (t *blockTable[Entry]) allocatePage(number blockNumber) error {
-	return t.file.allocate(0, computeEntryOffset(number-number%blocksPerRegion), blockSize)
+// computePageOffset returns the offset of the page that has the entry of number.
+func computePageOffset(number blockNumber) int64 {
+	return computeEntryOffset(number - number%blocksPerRegion)
 }
 
 // collectStoredPages adds each region whose page is in the file to regions.
