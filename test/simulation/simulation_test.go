@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -31,6 +32,7 @@ var requiredSituations = []string{
 }
 
 func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is so small that the default runs 6 times slower.
 	var mutex sync.Mutex
 	totals := make(map[string]int)
 	var workers errgroup.Group
