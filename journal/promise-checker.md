@@ -40,6 +40,8 @@ only the servers' iSCSI traffic. All eight mutations are caught, six by the clie
 | After a short stall of the leader, two healthy hosts answered no further recall and were fenced | `host-death-in-storm` on an overloaded machine |
 | An image stayed in use after its agent was killed around an orderly close | `--interface nbd`, seed 7511 |
 | With a silent primary portal, hosts resumed 1.9 s after the promotion | One event at a time, below |
+| A primary that only the hosts could not reach paused them for 5.6 s, the time of four failed logins. They now fall back after one, if the server promptly confirms that it reaches the same portal: 2.1-2.2 s in three runs | A real partition on separate machines. The injector's event cuts the servers' iSCSI too, and so causes a promotion instead |
+| Resynchronizing 70 MB took 24-29 s under load; the secondary read each chunk to compare in its one stream | The same runs, on 2-core machines |
 
 ## Where the checker was wrong
 
@@ -49,9 +51,7 @@ Each false alarm was traced to its cause before a check changed.
   now excuses zeros only for a reader that was already deposed; before, it had also excused an *owner's* zeros over its own write
   by any later zeroing, so the fix made it stricter as well.
 - A paused primary wakes after its mirror was promoted, and runs the commands left in its sockets, in any order. Those are not
-  writes to the logical unit. The rule "no write of an older attachment after a newer one's" therefore no longer applies to the
-  record of a mirror replica. The clients' reads after later promotions check that a resynchronization undid them; the rule about
-  preempted keys still applies. This is the one check that became weaker.
+  writes to the logical unit. The first correction switched the order rule off for every mirror replica, which was too much: see below.
 - A secondary did not record preempts. They are now looked up per logical unit.
 - The runner superseded an attachment whose process had died before `Open` returned, and so wrote over the first record of the
   journal. It showed as 10^19 unexpected errors.
@@ -59,6 +59,23 @@ Each false alarm was traced to its cause before a check changed.
   pair, correctly quarantined. A wipe now waits until neither the pair nor a server has had a fault for 3 s.
 - The first one-hour run through the client ended without a verdict: after 2,585 faults, the read-back and the leak check, the
   runner gave up collecting the journals at its fixed 90 s timeout. That timeout now grows with the duration.
+
+## A second review
+
+A model that had written neither the product nor the checker compared both with the documents again.
+
+| Gap | Change |
+|---|---|
+| No order rule on mirrored units | Replicas record promotions and resynchronizations. The rule applies to a pair's merged record, so it also sees an old write on one replica after a new one on the other. It excuses only a write after the mirror's promotion that a resynchronization follows: 0 to 14 in a five-minute run |
+| A secondary's data was read only if it was promoted | Both replicas' digests must agree at the end |
+| The guarantees say that a sector, once read by the new owner, does not revert. The checker allowed it, and one of its tests expected that | The first observation now fixes the sector's content |
+| Every reader of an image was its owner or a deposed one | `TestOtherHostsReadSavedWritesOfAnImage` |
+| Relocation never met a takeover, a deletion or a promotion | The event `relocate_images`. A copy carries an older attachment's identity, so the order rule skips the leader's writes to that image while it runs |
+| No test moved a clock, slowed a disk or filled one under load | Runs on separate machines do |
+
+None of the stricter checks found a violation. Wrong guesses: the keys left after a run were no leak in the product, only hosts
+that the runner killed instead of closing. And 65 s with almost no saved write in a one-hour run was no hang: the injector's
+queued server faults had followed each other with gaps of about 2 s or less.
 
 ## Pauses, one event at a time
 
@@ -71,13 +88,16 @@ event of 6 s; 8-core VM, units on tmpfs; commit da96022.
 | paused | 11 ms | 951 ms |
 | partitioned | 16 ms | 1,005 ms |
 
-| Mirror replica | Primary | Secondary |
+The same shape mirrored, with 1,250 allocations a minute; three runs on three VMs, commit 7955425. At da96022, a primary that was
+cut off from iSCSI had paused I/O for the whole 6 s.
+
+| Mirror replica | Primary, ms | Secondary, ms |
 |---|---|---|
-| killed | 874 ms | 286 ms |
-| paused | 1,512 ms | 1,272 ms |
-| power-cycled | 765 ms | 199 ms |
-| wiped | 892 ms | 142 ms |
-| rolled back | 1,510 ms | 1,231 ms |
-| cut off from iSCSI | 6,611 ms; at commit 2f8f6c7, on the shared 32-core machine, 2,168, 1,750 and 1,878 ms | 27 ms |
-| cut off from the control API | 647 ms | 27 ms |
-| cut off from its mirror | 1,040 ms | 1,279 ms |
+| killed | 1,266, 1,484, 1,338 | 98, 146, 132 |
+| paused | 1,288, 1,372, 1,383 | 1,325, 1,249, 1,272 |
+| power-cycled | 1,511, 1,526, 1,548 | 304, 293, 175 |
+| wiped | 1,112, 1,473, 1,304 | 116, 166, 152 |
+| rolled back | 1,250, 1,501, 1,467 | 1,399, 1,276, 1,298 |
+| cut off from iSCSI | 1,737, 1,855, 2,067 | 10, 61, 27 |
+| cut off from the control API | 627, 687, 637 | 11, 67, 22 |
+| cut off from its mirror | 1,247, 1,365, 1,289 | 1,252, 1,252, 1,294 |
