@@ -41,7 +41,7 @@ only the servers' iSCSI traffic. All eight mutations are caught, six by the clie
 | An image stayed in use after its agent was killed around an orderly close | `--interface nbd`, seed 7511 |
 | With a silent primary portal, hosts resumed 1.9 s after the promotion | One event at a time, below |
 | A primary that only the hosts could not reach paused them for 5.6 s, the time of four failed logins. They now fall back after one, if the server promptly confirms that it reaches the same portal: 2.1-2.2 s in three runs | A real partition on separate machines. The injector's event cuts the servers' iSCSI too, and so causes a promotion instead |
-| Resynchronizing 70 MB took 24-29 s under load; the secondary read each chunk to compare in its one stream | The same runs, on 2-core machines |
+| Resynchronizing 70 MB took 24-29 s under load; the secondary read each chunk to compare in its one stream. After it did that concurrently, one such resynchronization, on a less loaded pair, took 1.0 s | The same runs, on 2-core machines |
 
 ## Where the checker was wrong
 
@@ -76,6 +76,10 @@ A model that had written neither the product nor the checker compared both with 
 None of the stricter checks found a violation. Wrong guesses: the keys left after a run were no leak in the product, only hosts
 that the runner killed instead of closing. And 65 s with almost no saved write in a one-hour run was no hang: the injector's
 queued server faults had followed each other with gaps of about 2 s or less.
+
+Seven one-hour runs on 02502dd, with the checker before these changes, were the first to reach a verdict: seeds 81000-81006,
+16,846 events, 1,397 million sectors, no violation. [guarantees.md](../docs/guarantees.md#long-runs) has the later runs. One VM
+vanished during seed 86001 or 86003; both passed on other VMs, and 86003 used about 1 GiB early on, so we blame the VM, without proof.
 
 ## Pauses, one event at a time
 
