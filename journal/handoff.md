@@ -49,7 +49,15 @@ state lock. Unlocking a Go `RWMutex` admits all blocked readers, and the next `L
 On an 8-core VM, at a quarter of the hosts, the choice of lock hardly mattered (p50 of three runs each: per entry 214-226,
 per batch 193-203, a plain mutex 222-285, readers that yield instead of blocking 250-266).
 
-What remains is spread evenly over the RPCs of a migration, the old holder's refused write, close and detach included.
+We then believed that the rest was spread evenly, but there was a second convoy. Half the shape on 16 shared cores, three storms at 50,000 writes/s:
+
+| Change | Before | After | Outcome |
+|---|---|---|---|
+| 8 processors for the leader; the checker's probes delayed | 178 / 252 | 151 / 237; 149 / 224 | Little, so not CPU |
+| The contention mutex is sharded by file. Its holder waits for the state lock, and requests had waited 135 s in total for it | 189 / 256 | 153 / 210, 136 / 187 | Kept |
+| One LAYOUTGET from offset 0 takes the image and lists its extents, instead of two that queue for the file | 153 / 210, 136 / 187 | 104 / 134, 111 / 155 | Kept |
+
+The block profile now shows no lock. The leader is bound by CPU, about a fifth of it in socket writes.
 Not tried: one Raft entry for the return and the grant, and one recall message for many files.
 
 ## Server CPU
@@ -58,3 +66,6 @@ On the 8-core VM the three servers together use 0.2 cores when nothing is alloca
 allocations a second. At that rate each Raft round carries about one entry, and pays for three `fdatasync` calls and their
 thread wake-ups. Raw sockets under TLS changed 1.72, 1.64 and 1.69 cores to 1.46, 1.56 and 1.66, and did nothing for the
 storm. Delaying proposals to batch them would save more, at the cost of handoff latency, and was not built.
+
+Half of all Raft messages only advanced a follower's commit index. Dropping those, and holding the log writes that only record that index,
+took the servers from 1.49 and 1.47 to 1.30 and 1.34 µs per write at half the peak. The first pair includes a debugging counter; without it the figure was about 1.4.

@@ -52,3 +52,18 @@ to 13.6 ms, and pinning to pairs of cores gave 44 ms.
 
 None of this makes fencefs itself faster. It removes a queue that exists only because 239 machines are played by one. At the peak
 that machine is still about 90% busy, and the tail follows its steal time: 8 ms in a run with none, 51 ms in one with 5%.
+
+## Fairness between hosts
+
+Half the shape on 16 cores, beside other work, 4 s runs. Logging each slow sync showed them on the cores without a unit, and on those cores'
+busiest hosts. The servers run where the weight is lowest, which the balancer did not see. With equal weights, light hosts spend a full core's
+slack on short wake-ups, and the busiest takes all the delay.
+
+| Change | Sync p99 without, ms | With |
+|---|---|---|
+| Servers on a core of their own | 77, 8 | 42, 54 |
+| SCHED_FIFO: hosts below units below servers; hosts equal to units | 70, 68 | 197, 138; 26, 16 |
+| Weight proportional to load | 70, 68 | 27, 29 |
+| That, and balancing by each core's busy time (chosen) | 79, 62 | 23, 29 |
+
+SCHED_FIFO needs privileges, and took single handoffs to 40-215 ms.

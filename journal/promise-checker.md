@@ -105,3 +105,10 @@ cut off from iSCSI had paused I/O for the whole 6 s.
 | cut off from iSCSI | 1,737, 1,855, 2,067 | 10, 61, 27 |
 | cut off from the control API | 627, 687, 637 | 11, 67, 22 |
 | cut off from its mirror | 1,247, 1,365, 1,289 | 1,252, 1,252, 1,294 |
+
+## Review of the exemptions
+
+A reader who wrote neither found the mirror rule stricter than the blanket exemption that it replaced, and one gap in the other. A host's
+mediated write lands under the leader's key too, so while an image is relocated, the order rule would excuse a late one as a copy. Reads still
+catch it, unless it is overwritten first. Runs without `relocate_images`, such as the first seven one-hour runs, have no such exemption.
+Closing the gap needs the destination ranges of the copy. Also, a unit records only changes of key per region, so the second of two writes by one leader is not recorded.
