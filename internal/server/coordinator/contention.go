@@ -36,17 +36,22 @@ type waiter struct {
 	reason         error // Why the last attempt was blocked. Guarded like the contention.
 }
 
-// updateContention runs update on the contention of a file, under its mutex.
-func (c *Coordinator) updateContention(id base.FileID, update func(*contention)) {
+func (c *Coordinator) lockShard(id base.FileID) *contentionShard {
 	shard := &c.contentionShards[id%contentionShardCount]
 	shard.mutex.Lock()
+	return shard
+}
+
+// updateContention runs update on the contention of a file, under its mutex.
+func (c *Coordinator) updateContention(id base.FileID, update func(*contention)) {
+	shard := c.lockShard(id)
 	defer shard.mutex.Unlock()
 	file := shard.files[id]
 	if file == nil {
 		file = &contention{}
 	}
 	switch update(file); {
-	case file.isEmpty():
+	case len(file.waiters)+len(file.recalls) == 0:
 		delete(shard.files, id)
 	case shard.files == nil:
 		shard.files = map[base.FileID]*contention{id: file}
@@ -55,11 +60,10 @@ func (c *Coordinator) updateContention(id base.FileID, update func(*contention))
 	}
 }
 
-func (file *contention) isEmpty() bool { return len(file.waiters)+len(file.recalls) == 0 }
-
-func (c *Coordinator) hasContention(id base.FileID) (isContended bool) {
-	c.updateContention(id, func(file *contention) { isContended = !file.isEmpty() })
-	return isContended
+func (c *Coordinator) hasContention(id base.FileID) bool {
+	shard := c.lockShard(id)
+	defer shard.mutex.Unlock()
+	return shard.files[id] != nil
 }
 
 // addWaiter registers a as waiting. The returned context ends if a has to yield to a recall.

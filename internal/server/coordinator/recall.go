@@ -101,11 +101,13 @@ func (c *Coordinator) finishRecalls(id base.FileID) {
 }
 
 // hasRecall reports whether a recall to client overlaps fileRange.
-func (c *Coordinator) hasRecall(client base.ClientID, id base.FileID, fileRange base.FileRange) (isRecalled bool) {
-	c.updateContention(id, func(file *contention) {
-		isRecalled = slices.ContainsFunc(file.recalls, func(r *recall) bool { return r.Client == client && r.Range.Overlaps(fileRange) })
+func (c *Coordinator) hasRecall(client base.ClientID, id base.FileID, fileRange base.FileRange) bool {
+	shard := c.lockShard(id)
+	defer shard.mutex.Unlock()
+	file := shard.files[id]
+	return file != nil && slices.ContainsFunc(file.recalls, func(r *recall) bool {
+		return r.Client == client && r.Range.Overlaps(fileRange)
 	})
-	return isRecalled
 }
 
 // deliverRecall sends r until ctx ends.
