@@ -56,7 +56,7 @@ func (l *Leader) ReadIndex(ctx context.Context) error {
 	round := l.startedRound.Add(1)
 	switch err := l.log.ReadIndex(ctx); {
 	case err == nil:
-		l.recordConfirmation(round)
+		base.RaiseCounter(&l.confirmedRound, round)
 		return nil
 	case ctx.Err() != nil && l.Context().Err() == nil:
 		return err
@@ -81,14 +81,6 @@ func (l *Leader) ConfirmRead(mark ReadMark) error {
 	return l.ReadIndex(l.Context())
 }
 
-func (l *Leader) recordConfirmation(round uint64) {
-	for {
-		if confirmed := l.confirmedRound.Load(); confirmed >= round || l.confirmedRound.CompareAndSwap(confirmed, round) {
-			return
-		}
-	}
-}
-
 // Propose replicates command and returns its result. It cannot be cancelled: a
 // caller that holds a range must keep it until the outcome is known, or the term is over.
 func Propose[R any](l *Leader, command metadata.Command[R]) (R, error) {
@@ -103,7 +95,7 @@ func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadat
 	if err != nil {
 		return result, convertLogError(err)
 	}
-	l.recordConfirmation(round)
+	base.RaiseCounter(&l.confirmedRound, round)
 	applied := untyped.(outcome)
 	if applied.err != nil {
 		return result, applied.err

@@ -39,7 +39,7 @@ func (v *Volume) Flush(barrier *Barrier) bool {
 		barrier.OnComplete(barrier.remoteErr)
 		return false
 	}
-	raiseCounter(v.options.AcknowledgedCounter, counter)
+	base.RaiseCounter(v.options.AcknowledgedCounter, counter)
 	return true
 }
 
@@ -81,13 +81,7 @@ func (b *Barrier) completePart() {
 	}
 	err := cmp.Or(b.localErr, b.remoteErr)
 	if err == nil {
-		raiseCounter(b.volume.options.AcknowledgedCounter, b.counter)
+		base.RaiseCounter(b.volume.options.AcknowledgedCounter, b.counter)
 	}
 	b.OnComplete(err)
-}
-
-func raiseCounter(counter *atomic.Uint64, minimum uint64) {
-	for value := counter.Load(); value < minimum && !counter.CompareAndSwap(value, minimum); {
-		value = counter.Load()
-	}
 }

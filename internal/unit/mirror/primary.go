@@ -33,7 +33,7 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 	v.endRole(errEpochSuperseded, control.MirrorAlone)
 	v.requiredLink.Store(nil)
 	v.resyncOffset.Store(0)
-	raiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
+	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
 
 	ctx, cancel := context.WithCancelCause(context.Background())
 	v.mutex.Lock()
@@ -118,7 +118,7 @@ func (v *Volume) greetSecondary(link *link, epoch control.Epoch) (peerCounter ui
 	if len(reply.payload) > 0 {
 		return 0, fmt.Errorf("secondary refused the stream: %s", reply.payload)
 	}
-	raiseCounter(&v.issuedCounter, reply.value) // A former primary may be ahead.
+	base.RaiseCounter(&v.issuedCounter, reply.value) // A former primary may be ahead.
 	return reply.value, err
 }
 

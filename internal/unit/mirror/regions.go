@@ -70,7 +70,7 @@ func newChangeMap(size uint64) *changeMap {
 
 func (m *changeMap) markRange(extent base.DeviceRange, counter uint64) {
 	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
-		raiseCounter(&m.counters[index], counter)
+		base.RaiseCounter(&m.counters[index], counter)
 	}
 }
 

@@ -40,7 +40,7 @@ func (v *Volume) resynchronize(ctx context.Context, link *link, peerCounter uint
 		bytesPerSecond: v.options.ResyncBytesPerSecond,
 		visitHole:      func(hole base.DeviceRange) { link.enqueue(newRangeRecord(recordDeallocate, hole)) },
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
-			raiseCounter(&v.resyncOffset, uint64(chunk.Start))
+			base.RaiseCounter(&v.resyncOffset, uint64(chunk.Start))
 			read, err := v.readChunk(chunk, buffer)
 			if err != nil {
 				return v.copyRange(link, chunk, buffer)

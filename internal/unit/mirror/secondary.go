@@ -182,7 +182,7 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 			_ = a.outbox.socket.Close()
 			return
 		}
-		raiseCounter(a.options.AcknowledgedCounter, uint64(minimumCounter))
+		base.RaiseCounter(a.options.AcknowledgedCounter, uint64(minimumCounter))
 		a.sendReply(record{id: id})
 	}
 	a.store.RaiseFlushCounter(minimumCounter)

@@ -82,10 +82,7 @@ func (s *inPlaceStore) FlushCounter() base.FlushCounter {
 }
 
 func (s *inPlaceStore) RaiseFlushCounter(minimum base.FlushCounter) {
-	counter := &s.checksums.header.counter
-	for current := counter.Load(); current < uint64(minimum) && !counter.CompareAndSwap(current, uint64(minimum)); {
-		current = counter.Load()
-	}
+	base.RaiseCounter(&s.checksums.header.counter, uint64(minimum))
 }
 
 func (s *inPlaceStore) Size() uint64 { return s.size }
