@@ -2,6 +2,7 @@ package unit
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -12,6 +13,17 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
+
+// prefetchTasks announces the first block of each WRITE (16) to the store.
+func (n *nexus) prefetchTasks(tasks []target.Task) {
+	offsets := n.prefetchOffsets[:0]
+	for index := range tasks {
+		if cdb := &tasks[index].CDB; cdb.Opcode() == scsi.OpWrite16 {
+			offsets = append(offsets, base.DeviceOffset(binary.BigEndian.Uint64(cdb[2:])*base.SectorSize))
+		}
+	}
+	n.unit.store.Prefetch(offsets)
+}
 
 // accessMedium runs n.request, the decoded form of task.
 func (n *nexus) accessMedium(task *target.Task, permission *permission) error {

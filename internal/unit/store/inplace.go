@@ -95,6 +95,15 @@ func (s *inPlaceStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	return s.Read(buffer, offset) == nil
 }
 
+// Prefetch overlaps the page walks of a batch, which otherwise take a sixth of a write.
+func (s *inPlaceStore) Prefetch(offsets []base.DeviceOffset) {
+	for _, offset := range offsets {
+		if number := blockAt(offset); uint64(offset) < s.size {
+			_, _ = s.mapped.prefetchBlock(number, &s.checksums.entries[number], 1) // The access reports any error.
+		}
+	}
+}
+
 func (s *inPlaceStore) readPiece(buffer []byte, offset base.DeviceOffset) error {
 	defer s.lockRegion(offset).Unlock()
 	return readPiece(buffer, offset, s.readBlocks)

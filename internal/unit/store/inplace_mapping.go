@@ -79,9 +79,9 @@ func (m *mappedData) finishOverwrites(pairs []checksumPair) (err error) {
 	return err
 }
 
-// prefetchBlock returns the mapping of a block. It and pair both miss the TLB
-// and the cache, and prefetching overlaps the misses with the caller's work.
-func (m *mappedData) prefetchBlock(number blockNumber, pair *checksumPair) (*[blockSize]byte, error) {
+// prefetchBlock returns the mapping of a block, and prefetches pair and length of its
+// bytes. Both miss the TLB and the cache, and prefetching overlaps the misses with the caller's work.
+func (m *mappedData) prefetchBlock(number blockNumber, pair *checksumPair, length int) (*[blockSize]byte, error) {
 	offset := int64(number.offset())
 	window := &m.windows[offset/windowSize]
 	window.once.Do(func() { window.mapping, window.err = m.data.mapShared(offset-offset%windowSize, windowSize) })
@@ -90,13 +90,13 @@ func (m *mappedData) prefetchBlock(number blockNumber, pair *checksumPair) (*[bl
 	}
 	block := (*[blockSize]byte)(window.mapping[offset%windowSize:])
 	prefetchMemory(unsafe.Pointer(pair), tableEntrySize)
-	prefetchMemory(unsafe.Pointer(block), blockSize)
+	prefetchMemory(unsafe.Pointer(block), length)
 	return block, nil
 }
 
 // readBlock reports whether it filled block with an allocated block that has its current checksum.
 func (m *mappedData) readBlock(number blockNumber, block []byte, pair *checksumPair) bool {
-	source, err := m.prefetchBlock(number, pair)
+	source, err := m.prefetchBlock(number, pair, blockSize)
 	if err != nil || !pair.isSettled() || pair.current() == holeChecksum {
 		return false
 	}
@@ -106,7 +106,7 @@ func (m *mappedData) readBlock(number blockNumber, block []byte, pair *checksumP
 
 // overwriteBlock replaces a block, unless it is a hole or its pair is not settled.
 func (m *mappedData) overwriteBlock(number blockNumber, block []byte, pair *checksumPair) (isWritten bool, err error) {
-	target, err := m.prefetchBlock(number, pair)
+	target, err := m.prefetchBlock(number, pair, blockSize)
 	if err != nil {
 		return false, err
 	}

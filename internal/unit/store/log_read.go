@@ -129,3 +129,6 @@ func (s *logStore) corruptBlock(number blockNumber) error {
 		return s.log.flipBit(newAlignedBuffer(blockSize), s.index.getLocation(number).slot().offset())
 	})
 }
+
+// Prefetch does nothing, because a change only appends.
+func (s *logStore) Prefetch([]base.DeviceOffset) {}
