@@ -212,6 +212,9 @@ func TestCheckLandings(t *testing.T) {
 	write := func(second int64, key base.Key, data []byte) Landing {
 		return Landing{Time: time.Unix(second, 0), Key: key, DataPrefix: data[:identitySize]}
 	}
+	copyData := func(second int64, key base.Key) Landing {
+		return Landing{Time: time.Unix(second, 0), Key: key, IsCopy: true, DataPrefix: oldData[:identitySize]}
+	}
 	preempt := func(second int64) Landing { return Landing{Time: time.Unix(second, 0), Key: 1, Kind: Preempt} }
 	ordered := []Landing{write(1, 1, oldData), preempt(2), write(4, 2, newData)}
 	for name, test := range map[string]struct {
@@ -222,8 +225,12 @@ func TestCheckLandings(t *testing.T) {
 		"another unit preempts late":        {Fencing, ordered, []Landing{preempt(5)}},
 		"another unit never preempts":       {Fencing, ordered, nil},
 		"write under the preempted key":     {Fencing, ordered, []Landing{preempt(2), write(3, 1, oldData)}},
-		"leader copies during a relocation": {"", append(ordered, write(8, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
+		"leader copies during a relocation": {"", append(ordered, copyData(8, base.LeaderKey(1))), []Landing{preempt(3)}},
+		"leader copies after a relocation":  {SingleWriter, append(ordered, copyData(10, base.LeaderKey(1))), []Landing{preempt(3)}},
+		"leader writes during a relocation": {SingleWriter, append(ordered, write(8, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
+		"host copies during a relocation":   {SingleWriter, append(ordered, copyData(8, 3)), []Landing{preempt(3)}},
 		"host writes during a relocation":   {SingleWriter, append(ordered, write(8, 3, oldData)), []Landing{preempt(3)}},
+		"old holder writes to another unit": {SingleWriter, ordered, []Landing{preempt(3), write(5, 3, oldData)}},
 		"old holder writes by a new key":    {SingleWriter, append(ordered, write(5, base.LeaderKey(1), oldData)), []Landing{preempt(3)}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -27,13 +26,15 @@ type Landing struct {
 	Time        time.Time
 	Key         base.Key
 	MirrorEpoch uint64
+	// IsCopy means that a leader marked the Change as part of a relocation. It marks no write of a host.
+	IsCopy bool
 	// DataPrefix is the start of the written data, if there is any.
 	DataPrefix []byte
 }
 
 // UnitRecord is what one unit replica recorded, in order, over all its restarts.
-// It must include each write that follows another key's on the same blocks, and
-// the first write under a key after each of its preempts.
+// It must include each write that follows a copy or a write of another key or
+// attachment on the same blocks, and the first write under a key after each of its preempts.
 type UnitRecord struct {
 	Name     string
 	Unit     string // The logical unit, which the replicas of a pair share.
@@ -73,15 +74,13 @@ type landingIndex struct {
 // pair must be in sync at the end of its records.
 func (r *Report) CheckLandings(replicas []UnitRecord, takeovers []Takeover, relocations ...Relocation) {
 	index := landingIndex{map[attachmentID]Landing{}, map[attachmentID]Landing{}, map[string]map[base.Key]time.Time{}}
-	replicasByUnit := map[string][]UnitRecord{}
 	for _, replica := range replicas {
 		r.checkPreempts(replica, index)
-		replicasByUnit[replica.Unit] = append(replicasByUnit[replica.Unit], replica)
 	}
-	for unit, members := range replicasByUnit {
-		r.checkWriteOrder(members, relocations)
-		if slices.ContainsFunc(members, func(member UnitRecord) bool { return member.HadFault }) {
-			delete(index.preemptTimes, unit)
+	r.checkWriteOrder(replicas, relocations)
+	for _, replica := range replicas {
+		if replica.HadFault {
+			delete(index.preemptTimes, replica.Unit)
 		}
 	}
 	for _, takeover := range takeovers {

@@ -100,6 +100,15 @@ func parseIdentity(prefix []byte) (identity, bool) {
 	return id, id.computeHash() == hash
 }
 
+// HashAttachment returns a hash of the attachment that wrote the first sector of data, or 0 for other data.
+func HashAttachment(data []byte) uint64 {
+	id, ok := parseIdentity(data)
+	if !ok {
+		return 0
+	}
+	return identity{image: id.image, write: id.write.Epoch().firstWrite()}.computeHash()
+}
+
 // identifyWrite returns the write that produced data, or zero if data is all
 // zeros. It fails unless data is an intact sector of image at offset.
 func identifyWrite(data *sector, image ImageID, offset base.FileOffset) (WriteID, error) {

@@ -59,6 +59,18 @@ func (c *CDB) Opcode() Opcode { return Opcode(c[0]) }
 // ServiceAction returns the service action field, for the opcodes that have one.
 func (c *CDB) ServiceAction() byte { return c[1] & 0x1f }
 
+// GroupNumber returns the GROUP NUMBER field of a WRITE (16), with which an
+// initiator classifies its commands, and 0 for any other command.
+func (c *CDB) GroupNumber() byte {
+	if c.Opcode() != OpWrite16 {
+		return 0
+	}
+	return c[14] & 0x1f
+}
+
+// SetGroupNumber sets the GROUP NUMBER field of a WRITE (16).
+func (c *CDB) SetGroupNumber(number byte) { c[14] = number }
+
 func newBlockCDB(opcode Opcode, flags byte, address base.LBA, sectorCount uint32) CDB {
 	cdb := CDB{byte(opcode), flags}
 	binary.BigEndian.PutUint64(cdb[2:], uint64(address))

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // resignTimeout bounds how long a stopping leader tries to hand over.
@@ -21,6 +22,9 @@ func (s *server) leadTerms(ctx context.Context) {
 		Name: s.settings.Name, LeaseTime: s.settings.LeaseTime.Duration, RecallTimeout: s.settings.RecallTimeout.Duration,
 		IdleFenceTimeout: s.settings.IdleFenceTimeout.Duration, MaxWait: companion.MaxWait,
 		Recaller: s.nfs, Units: s.newUnitsConfig(), Logger: s.node.Logger, Metrics: coordinator.NewMetrics(s.node.Registry),
+	}
+	if s.settings.FaultInjection {
+		settings.CopyGroupNumber = control.CopyGroupNumber
 	}
 	for ctx.Err() == nil {
 		leader, err := s.raft.WaitForLeadership(ctx)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -17,8 +18,11 @@ const (
 	regionsPerPage  = 1 << 12
 )
 
-// writerPage holds the latest writing key of consecutive regions, plus one. 0 means none.
-type writerPage [regionsPerPage]atomic.Uint64
+// writerPage holds the latest writers of consecutive regions.
+type writerPage [regionsPerPage]struct {
+	key            atomic.Uint64 // Plus one; 0 means none.
+	attachmentHash atomic.Uint64 // Tells apart the attachments for which a leader or a host writes.
+}
 
 // landingRecord keeps the entries that control.Landing describes. A nil record keeps nothing.
 type landingRecord struct {
@@ -36,8 +40,14 @@ func newLandingRecord(unitSize uint64) *landingRecord {
 }
 
 // recordChange records a write of data, or a deallocation if data is nil.
-func (r *landingRecord) recordChange(writer reservation.Registration, extent base.DeviceRange, data []byte) {
-	if r == nil || data != nil && r.isLatestWriter(writer.Key, extent) {
+func (r *landingRecord) recordChange(writer reservation.Registration, extent base.DeviceRange, data []byte, groupNumber byte) {
+	if r == nil {
+		return
+	}
+	kind, storedKey, attachmentHash := control.LandingWrite, uint64(writer.Key)+1, history.HashAttachment(data)
+	if groupNumber == control.CopyGroupNumber {
+		kind, storedKey = control.LandingCopy, 0
+	} else if data != nil && r.isLatestWriter(writer.Key, attachmentHash, extent) {
 		return
 	}
 	r.mutex.Lock()
@@ -51,15 +61,21 @@ func (r *landingRecord) recordChange(writer reservation.Registration, extent bas
 		if page.Load() == nil {
 			page.Store(new(writerPage))
 		}
-		page.Load()[region%regionsPerPage].Store(uint64(writer.Key) + 1)
+		latest := &page.Load()[region%regionsPerPage]
+		latest.key.Store(storedKey)
+		latest.attachmentHash.Store(attachmentHash)
 	}
 	prefix := slices.Clone(data[:control.LandingPrefixSize])
-	r.appendLocked(writer, control.Landing{Kind: control.LandingWrite, Range: extent, DataPrefix: prefix})
+	r.appendLocked(writer, control.Landing{Kind: kind, Range: extent, DataPrefix: prefix})
 }
 
-func (r *landingRecord) isLatestWriter(key base.Key, extent base.DeviceRange) bool {
+func (r *landingRecord) isLatestWriter(key base.Key, attachmentHash uint64, extent base.DeviceRange) bool {
 	for region, end := getRegionSpan(extent); region < end; region++ {
-		if page := r.writers[region/regionsPerPage].Load(); page == nil || page[region%regionsPerPage].Load() != uint64(key)+1 {
+		page := r.writers[region/regionsPerPage].Load()
+		if page == nil {
+			return false
+		}
+		if latest := &page[region%regionsPerPage]; latest.key.Load() != uint64(key)+1 || latest.attachmentHash.Load() != attachmentHash {
 			return false
 		}
 	}
@@ -79,8 +95,8 @@ func (r *landingRecord) recordPreempt(victim reservation.Registration) {
 	for pageIndex := range r.writers {
 		if page := r.writers[pageIndex].Load(); page != nil {
 			for index := range page {
-				if page[index].Load() == uint64(victim.Key)+1 {
-					page[index].Store(0)
+				if page[index].key.Load() == uint64(victim.Key)+1 {
+					page[index].key.Store(0)
 				}
 			}
 		}

@@ -72,7 +72,7 @@ func (n *nexus) applyChange(task *target.Task, key base.Key) (err error) {
 		if err != nil {
 			return err
 		}
-		n.unit.faults.landings.recordChange(reservation.Registration{Nexus: n.id, Key: key}, extent, request.Data)
+		n.unit.faults.landings.recordChange(reservation.Registration{Nexus: n.id, Key: key}, extent, request.Data, task.CDB.GroupNumber())
 	}
 	return nil
 }

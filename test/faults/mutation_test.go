@@ -3,8 +3,10 @@ package faults
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/mutation"
@@ -44,6 +46,40 @@ func TestProtections(t *testing.T) {
 				t.Fatalf("expected a violation of %s, got %+v", test.brokenPromise, report)
 			}
 			t.Log(report.Violations[0])
+		})
+	}
+}
+
+// TestLateMediatedWriteIsNotTakenForACopy overwrites the late write before any
+// read, so that only the landing record shows it, among the copies of a relocation.
+func TestLateMediatedWriteIsNotTakenForACopy(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		disabledProtection     mutation.Protection
+		expectedViolationCount uint64
+	}{"enabled": {"", 0}, "disabled": {mutation.HoldMediatedRange, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, test.disabledProtection, 2, testcluster.Timeout)
+			relocateImage := func(unitIndex int) {
+				request := admin.RelocateImageRequest{Name: testImage.String(), Unit: s.Units[unitIndex].Unit}
+				testcluster.CallAdmin(s.Cluster, admin.RelocateImage, request)
+			}
+			startTime := time.Now()
+			relocateImage(0)
+			successor := takeImageDuringMediatedWrite(s)
+			s.waitFor(successor.startSave(nextBlocks))
+			relocateImage(1)
+			s.waitFor(successor.startRead(firstBlock))
+			s.waitFor(successor.startRead(nextBlocks))
+
+			if report := s.checkPromises(); report.ViolationCount != test.expectedViolationCount+1 {
+				t.Fatalf("without a declared relocation, expected the copy of firstBlock as one more violation, got %+v", report)
+			}
+			s.relocations = []history.Relocation{{Image: testImage, StartTime: startTime, EndTime: time.Now()}}
+			if report := s.checkPromises(); report.ViolationCount != test.expectedViolationCount || report.UnexpectedErrorCount != 0 {
+				t.Fatalf("expected %d violations and no error, got %+v", test.expectedViolationCount, report)
+			}
 		})
 	}
 }
@@ -109,6 +145,11 @@ func interruptFence(s *scenario, interrupt func(takeover completion)) {
 }
 
 func delayMediatedWrite(s *scenario) {
+	s.waitFor(takeImageDuringMediatedWrite(s).startRead(nextBlocks))
+}
+
+// takeImageDuringMediatedWrite has a successor save nextBlocks while the server's write of them for the holder is delayed.
+func takeImageDuringMediatedWrite(s *scenario) attachment {
 	holder := s.openOnNewHost(testImage, client.Config{DisableDirectIO: true})
 	s.waitFor(holder.startSave(firstBlock, nextBlocks))
 	successor := s.openOnNewHost(testImage, client.Config{})
@@ -121,7 +162,7 @@ func delayMediatedWrite(s *scenario) {
 	s.waitUnlessBlocked(takeover)
 	s.proxyGate.Release()
 	s.waitFor(takeover, delayed)
-	s.waitFor(successor.startRead(nextBlocks))
+	return successor
 }
 
 func writeAfterHandoff(s *scenario) {

@@ -53,10 +53,11 @@ type scenario struct {
 	proxyGate    netfault.Gate
 	proxiedBytes atomic.Int64 // Received for the unit.
 
-	journal   *history.Journal
-	lastEpoch history.Epoch
-	hostCount int
-	takeovers []history.Takeover
+	journal     *history.Journal
+	lastEpoch   history.Epoch
+	hostCount   int
+	takeovers   []history.Takeover
+	relocations []history.Relocation
 }
 
 // startScenario starts a cluster with testImage, from a build without disabledProtection if that is set.
@@ -244,7 +245,7 @@ func (s *scenario) waitForPendingFence() {
 func (s *scenario) checkPromises() (report history.Report) {
 	units, err := s.injector.CollectLandings(s.t.Context())
 	s.requireSuccess(errors.Join(err, report.CheckJournals(s.journal.Bytes())))
-	report.CheckLandings(units, s.takeovers)
+	report.CheckLandings(units, s.takeovers, s.relocations...)
 	return report
 }
 

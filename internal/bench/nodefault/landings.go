@@ -3,6 +3,7 @@ package nodefault
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 
 var landingKinds = map[control.LandingKind]history.LandingKind{
 	control.LandingWrite:             history.Change,
+	control.LandingCopy:              history.Change,
 	control.LandingZero:              history.Change,
 	control.LandingPreempt:           history.Preempt,
 	control.LandingPromotion:         history.Promotion,
@@ -41,25 +43,26 @@ func (r *landingRecord) fetchLandings(ctx context.Context, unit *node) error {
 		for _, landing := range page.Landings {
 			r.landings = append(r.landings, history.Landing{
 				Kind: landingKinds[landing.Kind], Time: time.Unix(0, landing.UnixNanos), Key: landing.Key,
-				MirrorEpoch: uint64(landing.Epoch), DataPrefix: landing.DataPrefix,
+				MirrorEpoch: uint64(landing.Epoch), IsCopy: landing.Kind == control.LandingCopy, DataPrefix: landing.DataPrefix,
 			})
 		}
 	}
 }
 
-// CollectLandings returns the record of every unit replica. Call it once, after every fault is healed.
+// CollectLandings returns the record of every unit replica. Call it after every fault is healed.
 func (i *Injector) CollectLandings(ctx context.Context) ([]history.UnitRecord, error) {
 	var group errgroup.Group
-	for unit, record := range i.landings {
-		group.Go(func() error { return record.fetchLandings(ctx, unit) })
+	records := make([]history.UnitRecord, len(i.cluster.Units))
+	for index, unit := range i.cluster.Units {
+		group.Go(func() error {
+			record := landingRecord{slices.Clip(i.landings[unit].landings), i.landings[unit].hadFault}
+			err := record.fetchLandings(ctx, unit)
+			records[index] = history.UnitRecord{Name: unit.Name, Unit: unit.Unit, Landings: record.landings, HadFault: record.hadFault}
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
-	}
-	var records []history.UnitRecord
-	for _, unit := range i.cluster.Units {
-		record := i.landings[unit]
-		records = append(records, history.UnitRecord{Name: unit.Name, Unit: unit.Unit, Landings: record.landings, HadFault: record.hadFault})
 	}
 	return records, nil
 }

@@ -53,6 +53,8 @@ type Config struct {
 	Units    units.Config
 	Logger   *slog.Logger
 	Metrics  *Metrics
+	// CopyGroupNumber is the SCSI group of the writes of a relocation. Only fault injection sets it.
+	CopyGroupNumber byte
 }
 
 // Requester identifies the sender of a request and, on an NFS session, the request.

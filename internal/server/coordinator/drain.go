@@ -99,5 +99,13 @@ func (c *Coordinator) copyMoves(moves []metadata.Move) error {
 		}
 		c.config.Metrics.relocatedBytes.Add(float64(len(data)))
 	}
-	return c.writeSegments(segments, targets)
+	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+		var list extentio.CommandList
+		for index, segment := range segments {
+			for _, command := range list.AddWrite(targets[index], segment.Offset, segment.Data) {
+				command.CDB.SetGroupNumber(c.config.CopyGroupNumber)
+			}
+		}
+		return executeDurably(ctx, sessions, &list)
+	})
 }

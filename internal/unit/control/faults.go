@@ -42,10 +42,12 @@ type Faults struct {
 }
 
 const (
-	// LandingRegionSize is the granularity, in bytes, at which the landing record tracks the writing key.
+	// LandingRegionSize is the granularity, in bytes, at which the landing record tracks the writer.
 	LandingRegionSize = 64 << 10
 	// LandingPrefixSize is the number of data bytes that a Landing keeps.
 	LandingPrefixSize = 64
+	// CopyGroupNumber is the SCSI group of the writes by which a server with fault injection relocates data.
+	CopyGroupNumber = 1
 )
 
 // LandingKind says what a Landing records.
@@ -53,9 +55,11 @@ type LandingKind string
 
 const (
 	// LandingWrite is a write that touched a region whose previous writer was
-	// another key or none. A preempt makes the unit forget which regions the key
-	// wrote, so any later write under that key is recorded.
+	// another key, another attachment of a workload, or none. A preempt makes the
+	// unit forget which regions the key wrote, so any later write under that key is recorded.
 	LandingWrite LandingKind = "write"
+	// LandingCopy is a write in CopyGroupNumber. All are recorded, and so is the next write to their regions.
+	LandingCopy LandingKind = "copy"
 	// LandingZero is an UNMAP or a zeroing WRITE SAME. All are recorded.
 	LandingZero LandingKind = "zero"
 	// LandingPreempt is the moment after which no command of Key may land.
