@@ -221,10 +221,15 @@ func (c *Core) drainRaft() {
 }
 
 func (c *Core) handleReady(ready raft.Ready) {
+	var voteRequests []*pb.Message
 	for _, message := range ready.Messages {
 		switch message.GetType() {
-		case pb.MsgStorageAppend:
-			c.submitWrite(newWrite(ready, message.GetResponses()))
+		case pb.MsgVote:
+			// Raft allows sending these at once, but the others' votes could then elect this server before
+			// its term is durable. After a crash it could win that term again, with a different log.
+			voteRequests = append(voteRequests, message)
+		case pb.MsgStorageAppend: // It follows the messages to other servers, and every campaign causes one.
+			c.submitWrite(newWrite(ready, append(voteRequests, message.GetResponses()...)))
 		case pb.MsgStorageApply:
 			c.failure = cmp.Or(c.failure, c.applyEntries(message.GetEntries()))
 			c.routeMessages(message.GetResponses()...)
@@ -253,9 +258,11 @@ func (c *Core) routeMessages(messages ...*pb.Message) {
 }
 
 // isCommitNotice reports whether message only advances a follower's commit index.
-// Dropping those halves the traffic. The next append or heartbeat has the index too.
+// Dropping those halves the traffic. The next append or heartbeat has the index too,
+// except after a membership change that removes the sender or the recipient.
 func (c *Core) isCommitNotice(message *pb.Message) bool {
-	return message.GetType() == pb.MsgApp && len(message.GetEntries()) == 0 && !c.isProbing
+	return message.GetType() == pb.MsgApp && len(message.GetEntries()) == 0 && !c.isProbing &&
+		c.leadership != nil && c.leadership.completeMembershipChange == nil
 }
 
 func (c *Core) sendMessage(message Message) {

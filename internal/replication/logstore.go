@@ -95,7 +95,8 @@ func (s *logStore) loadEntries() (entries []*pb.Entry, err error) {
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		entry := new(pb.Entry)
-		if err := proto.Unmarshal(iterator.Value(), entry); err != nil {
+		value, err := iterator.ValueAndErr()
+		if err := errors.Join(err, proto.Unmarshal(value, entry)); err != nil {
 			return nil, err
 		}
 		if s.lastIndex++; entry.GetIndex() != s.lastIndex {

@@ -159,7 +159,7 @@ func (c *Core) proposeMembership(changeType pb.ConfChangeType, id MemberID, memb
 	}
 }
 
-// ignoreResult completes a change that is proposed again for as long as it is needed.
+// ignoreResult completes a request that no caller waits for.
 func ignoreResult(error) {}
 
 func (c *Core) applyMembershipChange(entry *pb.Entry) error {
@@ -180,6 +180,9 @@ func (c *Core) applyMembershipChange(entry *pb.Entry) error {
 			c.config.Logger.Info("membership changed", "server", cmp.Or(current.Name, previous.Name), "change", change.GetType())
 		} else {
 			c.resetProgress(current)
+		}
+		if len(l.readBatches) > 0 {
+			c.ReadIndex(ignoreResult) // Raft confirms a read only at a heartbeat response, which a sole voter never gets.
 		}
 		complete := l.completeMembershipChange
 		l.completeMembershipChange = nil

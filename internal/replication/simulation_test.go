@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/replication/replicationtest"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 var seedCount = flag.Uint64("seeds", 120, "number of seeds for TestRandomFaults")
@@ -23,6 +26,9 @@ type simulation struct {
 	states   map[string]*commandList
 	network  []replicationtest.Packet
 	isolated map[string]bool
+	// These two are optional, and apply to exchangePackets.
+	stalledReplica *replicationtest.Replica // Its disk completes no write.
+	isDropped      func(replicationtest.Packet) bool
 
 	proposalCount int
 	acknowledged  []string // The longest prefix that a proposer saw committed.
@@ -54,13 +60,22 @@ func (s *simulation) runTicks(count int) {
 		for _, replica := range s.replicas {
 			s.tick(replica)
 		}
-		for range 4 {
-			for _, replica := range s.replicas {
+		s.exchangePackets(4)
+	}
+}
+
+// exchangePackets runs roundCount rounds of disk work and deliveries, without advancing any clock.
+func (s *simulation) exchangePackets(roundCount int) {
+	for range roundCount {
+		for _, replica := range s.replicas {
+			if replica != s.stalledReplica {
 				replica.SyncDisk()
-				s.advance(replica)
 			}
-			for len(s.network) > 0 {
-				s.deliverPacket(s.takePacket(0))
+			s.advance(replica)
+		}
+		for len(s.network) > 0 {
+			if packet := s.takePacket(0); s.isDropped == nil || !s.isDropped(packet) {
+				s.deliverPacket(packet)
 			}
 		}
 	}
@@ -279,5 +294,71 @@ func TestSlowCommandsTriggerSnapshot(t *testing.T) {
 	s.runTicks(1)
 	if status := core.Status(); status.SnapshotIndex != status.AppliedIndex {
 		t.Errorf("snapshot index is %d, expected the applied index %d", status.SnapshotIndex, status.AppliedIndex)
+	}
+}
+
+// runCampaign advances only the clock of candidate, after every server has lost its connection to the leader.
+func (s *simulation) runCampaign(candidate *replicationtest.Replica) {
+	for _, replica := range s.replicas {
+		replica.Core().ReportDisconnected(replication.NewMemberID(replica.Core().Status().Leader.Name))
+	}
+	for range 12 {
+		s.tick(candidate)
+		s.exchangePackets(4)
+	}
+}
+
+// A server that won a term before storing it could win that term again after
+// a crash, and give two different entries the same term and index.
+func TestCandidateWithStalledDiskWinsNoTermTwice(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3)
+	oldLeader, followers := s.findReplicas(replication.RoleLeader)[0], s.findReplicas(replication.RoleFollower)
+	candidate, voter := followers[0], followers[1]
+	s.stalledReplica = candidate
+	s.isDropped = func(packet replicationtest.Packet) bool {
+		return packet.To == voter.Name() && packet.Message.Raft.GetType() == pb.MsgApp
+	}
+	s.submitRequests(oldLeader)
+	s.exchangePackets(4)
+	oldLeader.Start()
+	s.runCampaign(candidate)
+
+	candidate.ReplaceDisk(candidate.CopyDisk()) // A crash that loses every pending write.
+	candidate.Start()
+	s.stalledReplica, s.isDropped, s.isolated[oldLeader.Name()] = nil, nil, true
+	s.runCampaign(candidate)
+	s.submitRequests(candidate)
+	s.exchangePackets(8)
+
+	s.isolated = map[string]bool{candidate.Name(): true}
+	s.runCampaign(oldLeader)
+	s.requireConvergence()
+}
+
+// The remaining server cannot be elected alone until it knows that the removal is committed.
+func TestLeaderThatRemovesItselfAnnouncesTheCommit(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 2)
+	leader, follower := s.findReplicas(replication.RoleLeader)[0], s.findReplicas(replication.RoleFollower)[0]
+	leader.Core().RemoveMember(leader.Name(), func(err error) { require.NoError(t, err) })
+	s.exchangePackets(8)
+	leader.Kill()
+	s.runTicks(100)
+	if role := follower.Core().Status().Role; role != replication.RoleLeader {
+		t.Errorf("the remaining server is a %s, expected a leader", role)
+	}
+}
+
+func TestReadCompletesWhenTheOnlyFollowerIsRemoved(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 2)
+	leader, follower := s.findReplicas(replication.RoleLeader)[0], s.findReplicas(replication.RoleFollower)[0]
+	s.isDropped = func(packet replicationtest.Packet) bool { return packet.Message.Raft.GetType() == pb.MsgHeartbeatResp }
+	isComplete := false
+	leader.Core().ReadIndex(func(err error) { isComplete = err == nil })
+	leader.Core().RemoveMember(follower.Name(), func(err error) { require.NoError(t, err) })
+	if s.runTicks(100); !isComplete {
+		t.Error("the read did not complete")
 	}
 }
