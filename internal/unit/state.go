@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/admission"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -37,6 +38,9 @@ type sharedState struct {
 
 // durableState is the content of the state file.
 type durableState struct {
+	// TargetName names the cluster and unit whose data this is. Release 0.1.0 did not write it.
+	TargetName string `json:"target_name,omitempty"`
+
 	Shared      sharedState   `json:"shared"`
 	Epoch       control.Epoch `json:"epoch"`
 	IsSecondary bool          `json:"is_secondary,omitempty"` // In Epoch.
@@ -51,7 +55,9 @@ type stateFile struct {
 	State         json.RawMessage `json:"state"`
 }
 
-func loadState(directory string, isStandalone bool) (state durableState, isNew bool, err error) {
+func loadState(settings config.Unit) (state durableState, isNew bool, err error) {
+	directory, isStandalone := settings.DataDirectory, settings.Standalone
+	state.TargetName = settings.TargetName
 	path := filepath.Join(directory, stateFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,9 +74,14 @@ func loadState(directory string, isStandalone bool) (state durableState, isNew b
 		return state, false, fmt.Errorf("read %s: %w", path, err)
 	case isStandalone && keys.Term != 0:
 		return state, false, fmt.Errorf("%s belongs to a cluster; start the unit with --config", directory)
+	case state.TargetName != settings.TargetName && keys.Term != 0:
+		// A resynchronization would overwrite the other unit's data, and a witness would mark it as old.
+		return state, false, fmt.Errorf("data_directory %s holds the data of %s, not of %s; mount the disk of this unit, or empty the directory to reuse it",
+			directory, state.TargetName, settings.TargetName)
 	case !keys.Reservations.IsPersistent || !isStandalone && keys.Term == 0:
 		keys.Reservations = reservation.State{}
 	}
+	state.TargetName = settings.TargetName
 	return state, false, nil
 }
 

@@ -68,7 +68,7 @@ type unit struct {
 }
 
 func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseFunc) (*unit, error) {
-	state, isNew, err := loadState(settings.DataDirectory, settings.Standalone)
+	state, isNew, err := loadState(settings)
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -114,4 +117,31 @@ func TestServersWithEmptyDisksLeaveUsedUnitsAlone(t *testing.T) {
 	cluster.RunCLI("server", "restore", backupPath, "--config", server.ConfigPath)
 	cluster.StartAll()
 	requireImageContents(t, cluster.CLI, "vm1", data)
+}
+
+func TestUnitRefusesTheDiskOfAnotherUnit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	data := generateData(1, mebibyte)
+	for _, unit := range cluster.Units {
+		cluster.RunCLI("image", "import", writeTemporaryFile(t, data), unit.Name)
+		cluster.RunCLI("image", "relocate", unit.Name, "--to", unit.Name)
+	}
+	first, second := cluster.Units[0], cluster.Units[1]
+	swapDisks := func() {
+		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, first.DataDirectory, unix.AT_FDCWD, second.DataDirectory, unix.RENAME_EXCHANGE))
+	}
+	first.Kill()
+	second.Kill()
+	swapDisks()
+	for node, owner := range map[*localcluster.Node]*localcluster.Node{first: second, second: first} {
+		_, err := cluster.TryCLI(node.Argv[1:]...)
+		requireText(t, fmt.Sprint(err), "holds the data of "+owner.TargetName)
+	}
+
+	swapDisks()
+	cluster.StartAll()
+	for _, unit := range cluster.Units {
+		requireImageContents(t, cluster.CLI, unit.Name, data)
+	}
 }
