@@ -101,7 +101,7 @@ func startLocalCluster(command *cobra.Command, cluster *localcluster.Cluster) er
 		command.PrintErrln("warning:", err)
 		status, err := admin.GetStatus.Call(command.Context(), cluster.Admin, admin.Empty{})
 		if err == nil && status.IsBootstrapped && !slices.ContainsFunc(status.Units, isStarting) {
-			return localcluster.WaitUntilAllReady(command.Context(), cluster.Agents)
+			return cluster.StartAgents(command.Context())
 		}
 	}
 }
@@ -127,11 +127,11 @@ func printNextSteps(output io.Writer, cluster *localcluster.Cluster) {
 		fmt.Fprintf(output, "  export %s=%q\n", configEnvironmentVariable, cluster.Directory.AdminConfigPath())
 	}
 	fmt.Fprintf(output, "  %[1]s status\n  %[1]s image create vm1 --size 40GiB\n", options.Binary)
-	if len(cluster.Agents) > 0 {
+	if index := slices.IndexFunc(cluster.Agents, func(agent *localcluster.Node) bool { return agent.PID() != 0 }); index >= 0 {
 		fmt.Fprintf(output, `  qemu-img info 'nbd+unix:///vm1?socket=%[1]s'
   qemu-img convert -n -O raw DISK.qcow2 'nbd+unix:///vm1?socket=%[1]s'
   qemu-system-x86_64 -m 2G -device virtio-blk,drive=disk0 \
     -blockdev driver=nbd,node-name=disk0,export=vm1,server.type=unix,server.path=%[1]s,reconnect-delay=600,discard=unmap
-`, cluster.Agents[0].NBDSocket)
+`, cluster.Agents[index].NBDSocket)
 	}
 }

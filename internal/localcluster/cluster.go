@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,8 +18,6 @@ import (
 	"github.com/fencefs/fencefs/internal/deployment"
 	"github.com/fencefs/fencefs/internal/pki"
 )
-
-const manifestFileName = "cluster.json"
 
 // Cluster is a set of nodes. They are named server0, unit0 (unit0a and unit0b
 // if mirrored) and host0, and so on. The Add methods and Close must not run
@@ -115,16 +112,48 @@ func (c *Cluster) IssueHostCredentials(name string) (string, error) {
 }
 
 // Start starts every node that is not running and waits until the cluster accepts I/O.
+// It does not wait for a node that an administration command has removed.
 func (c *Cluster) Start(ctx context.Context) error {
-	for _, node := range c.Nodes() {
+	nodes := slices.Concat(c.Units, c.Servers)
+	if err := startNodes(nodes); err != nil {
+		return err
+	}
+	status, err := c.waitForHealthyStatus(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	if err := c.StartAgents(ctx); err != nil {
+		return err
+	}
+	return WaitUntilAllReady(ctx, slices.DeleteFunc(nodes, func(node *Node) bool { return !isMember(status, node.Name) }))
+}
+
+// StartAgents starts the agents and waits until they are ready. It skips those
+// of removed hosts, which would exit.
+func (c *Cluster) StartAgents(ctx context.Context) error {
+	var hosts []admin.Host
+	if err := waitUntil(ctx, c.Servers, func(ctx context.Context) (err error) {
+		hosts, err = admin.ListHosts.Call(ctx, c.Admin, admin.Empty{})
+		return err
+	}); err != nil {
+		return err
+	}
+	agents := slices.DeleteFunc(slices.Clone(c.Agents), func(agent *Node) bool {
+		return slices.ContainsFunc(hosts, func(host admin.Host) bool { return host.Name == agent.Name && host.State == admin.HostRemoved })
+	})
+	if err := startNodes(agents); err != nil {
+		return err
+	}
+	return WaitUntilAllReady(ctx, agents)
+}
+
+func startNodes(nodes []*Node) error {
+	for _, node := range nodes {
 		if err := node.Start(); err != nil {
 			return err
 		}
 	}
-	if err := c.WaitUntilHealthy(ctx); err != nil {
-		return err
-	}
-	return WaitUntilAllReady(ctx, c.Nodes())
+	return nil
 }
 
 // Stop shuts down the agents, then the servers, then the units, so that each can finish its I/O.
@@ -168,32 +197,4 @@ func (c *Cluster) releaseLocks() (err error) {
 	}
 	c.locks = nil
 	return err
-}
-
-// Manifest is the contents of cluster.json.
-type Manifest struct {
-	AdminConfigPath string         `json:"admin_config"`
-	Nodes           []ManifestNode `json:"nodes"`
-}
-
-// ManifestNode is a node and its process.
-type ManifestNode struct {
-	*Node
-	PID int `json:"pid"`
-}
-
-// WriteManifest writes cluster.json to the cluster's directory.
-func (c *Cluster) WriteManifest() error {
-	manifest := Manifest{AdminConfigPath: c.Directory.AdminConfigPath()}
-	for _, node := range slices.Concat(c.Servers, c.Units, c.Agents) {
-		manifest.Nodes = append(manifest.Nodes, ManifestNode{node, node.PID()})
-	}
-	return writeJSON(filepath.Join(c.options.Directory, manifestFileName), manifest)
-}
-
-func (c *Cluster) removeManifest() error {
-	if err := os.Remove(filepath.Join(c.options.Directory, manifestFileName)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,13 +19,27 @@ const (
 
 // WaitUntilHealthy waits until the leader reports every server and unit replica up and caught up.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
-	return waitUntil(ctx, c.Nodes(), func(ctx context.Context) error {
-		status, err := admin.GetStatus.Call(ctx, c.Admin, admin.Empty{})
-		if err == nil && !status.IsHealthy {
+	_, err := c.waitForHealthyStatus(ctx, c.Nodes())
+	return err
+}
+
+// waitForHealthyStatus fails at once if one of nodes exits.
+func (c *Cluster) waitForHealthyStatus(ctx context.Context, nodes []*Node) (status admin.Status, err error) {
+	err = waitUntil(ctx, nodes, func(ctx context.Context) (err error) {
+		if status, err = admin.GetStatus.Call(ctx, c.Admin, admin.Empty{}); err == nil && !status.IsHealthy {
 			return fmt.Errorf("the cluster is not healthy: %s", strings.Join(status.Warnings, "; "))
 		}
 		return err
 	})
+	return status, err
+}
+
+// isMember reports whether status lists name as a server or a unit replica.
+func isMember(status admin.Status, name string) bool {
+	return slices.ContainsFunc(status.Servers, func(server admin.Server) bool { return server.Name == name }) ||
+		slices.ContainsFunc(status.Units, func(unit admin.Unit) bool {
+			return slices.ContainsFunc(unit.Replicas, func(replica admin.UnitReplica) bool { return replica.Name == name })
+		})
 }
 
 // WaitUntilAllReady is Node.WaitUntilReady for each of nodes.

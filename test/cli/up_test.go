@@ -68,6 +68,22 @@ func TestUpBringsTheSameClusterBack(t *testing.T) {
 	}
 }
 
+func TestUpBringsBackAClusterWithRemovedNodes(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	cli := testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+filepath.Join(directory, "admin.toml"))
+	process, _ := startUp(t, cli, directory, "--dir", directory, "--servers", "1", "--units", "2")
+	cli.RunCLI("host", "remove", "host0")
+	cli.RunCLI("unit", "remove", "unit1")
+	require.NoError(t, process.Stop(syscall.SIGTERM))
+
+	process, manifest := startUp(t, cli, directory, "--dir", directory)
+	process.WaitForOutput("host1.sock")
+	if slices.ContainsFunc(manifest.Nodes, func(node localcluster.ManifestNode) bool { return node.Name == "host0" }) {
+		t.Error("cluster.json lists the removed host")
+	}
+}
+
 func TestUsageErrorsAreOneLine(t *testing.T) {
 	t.Parallel()
 	cli := testcluster.NewCLI(t, testcluster.BuildBinary(t))
