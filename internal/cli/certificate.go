@@ -37,7 +37,7 @@ func listCertificates(_ context.Context, s *session) (certificates []certificate
 	identities, err := s.selectIdentities(nil)
 	for _, identity := range identities {
 		path := s.directory.CredentialsPath(identity.Name)
-		expiryTime, err := pki.ReadExpiryTime(path)
+		_, expiryTime, err := pki.ReadCertificate(path)
 		if err != nil {
 			return nil, err
 		}

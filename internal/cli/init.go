@@ -28,8 +28,15 @@ you added to a node's configuration, are kept.`,
 			return err
 		}
 		directory := deployment.Directory(*outputDirectory)
+		var previous deployment.Description
+		hasPrevious := config.Load(directory.DescriptionPath(), &previous) == nil
 		if err := directory.Generate(description, deployment.Hooks{}); err != nil {
 			return err
+		}
+		if hasPrevious {
+			for _, change := range description.ListUnsupportedChanges(&previous) {
+				command.PrintErrln("warning: if the cluster has been started:", change)
+			}
 		}
 		return writeResult(command.OutOrStdout(), description.ListNodes(), *useJSON, func(t *table, nodes []deployment.NodeSummary) {
 			t.addRow("NODE", "ROLE", "ADDRESS", "CONFIGURATION")

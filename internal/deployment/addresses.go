@@ -51,23 +51,25 @@ type NodeSummary struct {
 	pki.Identity
 	Address        string `json:"address"`
 	MetricsAddress string `json:"metrics_address"`
+
+	unit, dataDirectory string
 }
 
 // ListNodes returns the servers, the unit replicas and the hosts.
 func (d *Description) ListNodes() (nodes []NodeSummary) {
-	appendNode := func(node Node, role pki.Role, metrics service) {
-		nodes = append(nodes, NodeSummary{pki.Identity{Name: node.Name, Role: role}, node.Address, node.getDialAddress(metrics)})
+	appendNode := func(node Node, role pki.Role, metrics service, unit string) {
+		nodes = append(nodes, NodeSummary{pki.Identity{Name: node.Name, Role: role}, node.Address, node.getDialAddress(metrics), unit, node.getDataDirectory()})
 	}
 	for _, server := range d.Servers {
-		appendNode(server, pki.RoleServer, serverMetrics)
+		appendNode(server, pki.RoleServer, serverMetrics, "")
 	}
 	for _, unit := range d.Units {
 		for _, replica := range unit.Replicas {
-			appendNode(replica, pki.RoleUnit, unitMetrics)
+			appendNode(replica, pki.RoleUnit, unitMetrics, unit.Name)
 		}
 	}
 	for _, host := range d.Hosts {
-		appendNode(host.Node, pki.RoleHost, hostMetrics)
+		appendNode(host.Node, pki.RoleHost, hostMetrics, "")
 	}
 	return nodes
 }

@@ -4,14 +4,12 @@ package deployment
 
 import (
 	"cmp"
-	"math"
 	"net"
 	"net/netip"
 	"path/filepath"
 	"strconv"
 
 	"github.com/fencefs/fencefs/internal/config"
-	"github.com/fencefs/fencefs/internal/pki"
 )
 
 // Description is the input of 'fencefs init'.
@@ -94,57 +92,10 @@ func (n Node) getListenAddress(s service) string {
 	return n.getDialAddress(s)
 }
 
-// Validate implements config.File.
-func (d *Description) Validate(v *config.Validator) {
-	v.CheckName("name", d.Name)
-	v.Require(len(d.Servers) > 0, "there is no [[server]]; add three or five")
-	nodes := nodeValidator{v, map[string]bool{}, map[string]string{}}
-	for _, server := range d.Servers {
-		nodes.checkNode("server", server, serverServices)
-	}
-	isUnitName := map[string]bool{}
-	for _, unit := range d.Units {
-		v.CheckName("unit.name", unit.Name)
-		v.Require(!isUnitName[unit.Name], "two units are named %q; rename one", unit.Name)
-		isUnitName[unit.Name] = true
-		v.CheckUnitSize("size of unit "+unit.Name, unit.Size)
-		v.Require(len(unit.Replicas) == 2 || len(unit.Replicas) == 1 && unit.IsUnmirrored,
-			"unit %q has %d [[unit.replica]]; give it two, or one and unmirrored = true to accept losing its data with its disk",
-			unit.Name, len(unit.Replicas))
-		for _, replica := range unit.Replicas {
-			nodes.checkNode("unit.replica", replica, unitServices)
-		}
-	}
-	for _, host := range d.Hosts {
-		nodes.checkNode("host", host.Node, hostServices)
-	}
+func (n Node) getDataDirectory() string {
+	return cmp.Or(n.DataDirectory, filepath.Join(defaultDataRoot, n.Name))
 }
 
-// nodeValidator checks nodes against each other.
-type nodeValidator struct {
-	*config.Validator
-	isNodeName     map[string]bool
-	namesByAddress map[string]string
-}
-
-func (v nodeValidator) checkNode(table string, node Node, services []service) {
-	v.CheckName(table+".name", node.Name)
-	v.Require(!v.isNodeName[node.Name], "two nodes are named %q; rename one", node.Name)
-	v.Require(node.Name != pki.AdminIdentity.Name, "the node name %q is reserved; choose another", node.Name)
-	v.isNodeName[node.Name] = true
-
-	_, _, err := net.SplitHostPort(node.Address)
-	v.Require(node.Address != "" && err != nil,
-		"node %q has address = %q; give an IP address or DNS name without a port, and use first_port to change ports", node.Name, node.Address)
-	v.Require(node.FirstPort >= 0 && node.FirstPort <= math.MaxUint16+1-len(services),
-		"node %q has first_port = %d; choose %d consecutive ports from 1 to 65535", node.Name, node.FirstPort, len(services))
-	for _, directory := range []string{node.DataDirectory, node.RuntimeDirectory} {
-		v.Require(filepath.IsAbs(cmp.Or(directory, "/")), "node %q has the relative directory %q; give an absolute path on its machine", node.Name, directory)
-	}
-	for _, service := range services {
-		address := node.getDialAddress(service)
-		v.Require(v.namesByAddress[address] == "",
-			"nodes %q and %q both use %s; set another first_port on one", v.namesByAddress[address], node.Name, address)
-		v.namesByAddress[address] = node.Name
-	}
+func (n Node) getRuntimeDirectory() string {
+	return cmp.Or(n.RuntimeDirectory, filepath.Join(defaultRuntimeRoot, n.Name))
 }

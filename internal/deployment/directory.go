@@ -74,6 +74,14 @@ func (d Directory) IssueCredentials(identity pki.Identity, lifetime time.Duratio
 	return authority.IssueCredentials(path, identity, lifetime, description.Servers[index].Address)
 }
 
+// checkRole fails if the name of identity has credentials for another role.
+func (d Directory) checkRole(identity pki.Identity) error {
+	if existing, _, err := pki.ReadCertificate(d.CredentialsPath(identity.Name)); err == nil && existing != identity {
+		return fmt.Errorf("%s holds the files of %v; give the new %s another name", d.joinPath(identity.Name), existing, identity.Role)
+	}
+	return nil
+}
+
 func (d Directory) ensureCredentials(identity pki.Identity) error {
 	if isPresent(d.CredentialsPath(identity.Name)) {
 		return nil

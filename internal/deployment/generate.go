@@ -2,7 +2,6 @@ package deployment
 
 import (
 	"cmp"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +43,11 @@ func (d Directory) Generate(description Description, hooks Hooks) error {
 			return err
 		}
 	}
+	for _, node := range description.ListNodes() {
+		if err := d.checkRole(node.Identity); err != nil {
+			return err
+		}
+	}
 	if err := config.Save(d.DescriptionPath(), &description); err != nil {
 		return err
 	}
@@ -78,8 +82,7 @@ func (g *generator) loadNode(node Node, role pki.Role, metrics service, file con
 		}
 	}
 	common.Name = node.Name
-	common.DataDirectory = cmp.Or(node.DataDirectory, filepath.Join(defaultDataRoot, node.Name))
-	common.RuntimeDirectory = cmp.Or(node.RuntimeDirectory, filepath.Join(defaultRuntimeRoot, node.Name))
+	common.DataDirectory, common.RuntimeDirectory = node.getDataDirectory(), node.getRuntimeDirectory()
 	common.CredentialsFile = credentialsFileName
 	common.MetricsAddress = node.getListenAddress(metrics)
 	if g.ConfigureNode != nil {

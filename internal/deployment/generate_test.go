@@ -69,6 +69,39 @@ func TestRegenerationKeepsCredentialsAndEditedKeys(t *testing.T) {
 	}
 }
 
+func TestNameOfAnotherRoleChangesNoFile(t *testing.T) {
+	directory, description := Directory(t.TempDir()), loadExample(t)
+	require.NoError(t, directory.Generate(description, Hooks{}))
+	description.Servers[0].Name, description.Hosts = "host0", nil
+	if err := directory.Generate(description, Hooks{}); err == nil || !strings.Contains(err.Error(), `the files of host "host0"`) {
+		t.Errorf("Generate returned %v, expected an error about host0", err)
+	}
+	var deployed Description
+	require.NoError(t, config.Load(directory.DescriptionPath(), &deployed))
+	if name := deployed.Servers[0].Name; name != "server0" {
+		t.Errorf("the deployed description now has server %q", name)
+	}
+}
+
+func TestUnsupportedChanges(t *testing.T) {
+	for expected, change := range map[string]func(*Description){
+		"":                                   func(d *Description) { d.Servers[2].Name, d.Hosts[0].Address = "server3", "host0.example" },
+		`was named "example"`:                func(d *Description) { d.Name = "other" },
+		`"unit1" had size 2TiB`:              func(d *Description) { d.Units[1].Size *= 2 },
+		`"unit0a" belonged to unit "unit0"`:  func(d *Description) { d.Units[0].Name = "unit2" },
+		`"server0" had another address`:      func(d *Description) { d.Servers[0].Address = "192.0.2.13" },
+		`"unit1a" had another address`:       func(d *Description) { d.Units[1].Replicas[0].FirstPort++ },
+		"its data in /var/lib/fencefs/host0": func(d *Description) { d.Hosts[0].DataDirectory = "/srv/host0" },
+	} {
+		previous, description := loadExample(t), loadExample(t)
+		change(&description)
+		actual := strings.Join(description.ListUnsupportedChanges(&previous), "\n")
+		if !strings.Contains(actual, expected) || expected == "" && actual != "" {
+			t.Errorf("the changes are %q, expected %q", actual, expected)
+		}
+	}
+}
+
 func TestLostAuthorityIsNeverReplaced(t *testing.T) {
 	directory, description := Directory(t.TempDir()), loadExample(t)
 	require.NoError(t, directory.Generate(description, Hooks{}))
@@ -88,6 +121,9 @@ func TestInvalidDescriptions(t *testing.T) {
 		"unmirrored = true":             func(d *Description) { d.Units[0].Replicas = d.Units[0].Replicas[:1] },
 		"multiple of 4KiB":              func(d *Description) { d.Units[0].Size++ },
 		"without a port":                func(d *Description) { d.Servers[0].Address = "192.0.2.10:2049" },
+		`address = "192.0.2.300"`:       func(d *Description) { d.Servers[0].Address = "192.0.2.300" },
+		`address = "192.0.2.10/24"`:     func(d *Description) { d.Servers[0].Address += "/24" },
+		"equals its data_directory":     func(d *Description) { d.Servers[0].DataDirectory = "/run/fencefs/server0" },
 		"first_port = 65534":            func(d *Description) { d.Servers[0].FirstPort = 65534 },
 		"absolute path":                 func(d *Description) { d.Servers[0].DataDirectory = "data" },
 		"is reserved":                   func(d *Description) { d.Hosts[0].Name = "admin" },

@@ -47,13 +47,13 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return &Credentials{path: path, identity: getIdentity(loaded.certificate.Leaf), current: loaded}, nil
 }
 
-// ReadExpiryTime returns the end of the validity of the certificate in path, which may have passed.
-func ReadExpiryTime(path string) (time.Time, error) {
+// ReadCertificate describes the certificate in path, even one that has expired.
+func ReadCertificate(path string) (identity Identity, expiryTime time.Time, err error) {
 	pair, err := loadKeyPair(path)
 	if err != nil {
-		return time.Time{}, err
+		return identity, expiryTime, err
 	}
-	return pair.Leaf.NotAfter, nil
+	return getIdentity(pair.Leaf), pair.Leaf.NotAfter, nil
 }
 
 func loadBundle(path string) (*bundle, error) {

@@ -1,0 +1,39 @@
+package deployment
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/pki"
+)
+
+// ListUnsupportedChanges describes each difference from previous that a cluster
+// which has been started cannot follow, and what to do instead.
+func (d *Description) ListUnsupportedChanges(previous *Description) (changes []string) {
+	reportIf := func(condition bool, format string, arguments ...any) {
+		if condition {
+			changes = append(changes, fmt.Sprintf(format, arguments...))
+		}
+	}
+	reportIf(d.Name != previous.Name, "the cluster was named %q, and its units will not start under another name; change it back", previous.Name)
+	for _, unit := range d.Units {
+		if index := slices.IndexFunc(previous.Units, func(old Unit) bool { return old.Name == unit.Name }); index >= 0 {
+			oldSize := previous.Units[index].Size
+			reportIf(unit.Size != oldSize, "unit %q had size %v, which the pool keeps; change it back, and add a unit for more space", unit.Name, oldSize)
+		}
+	}
+	previousNodes := previous.ListNodes()
+	for _, node := range d.ListNodes() {
+		index := slices.IndexFunc(previousNodes, func(old NodeSummary) bool { return old.Identity == node.Identity })
+		if index < 0 {
+			continue
+		}
+		old := previousNodes[index]
+		reportIf(node.unit != old.unit, "replica %q belonged to unit %q, and will not start with that unit's data; use a new name", node.Name, old.unit)
+		reportIf(node.Role != pki.RoleHost && node.MetricsAddress != old.MetricsAddress,
+			"%v had another address or first_port, which the other nodes keep using; add a node with a new name, then remove this one", node.Identity)
+		reportIf(node.dataDirectory != old.dataDirectory,
+			"%v had its data in %s; move it to %s before the node restarts", node.Identity, old.dataDirectory, node.dataDirectory)
+	}
+	return changes
+}
