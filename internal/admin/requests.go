@@ -7,7 +7,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
-	"github.com/fencefs/fencefs/internal/pki"
 )
 
 const maxImageNameBytes = 255
@@ -78,6 +77,9 @@ type MoveImageRequest struct {
 	Host string `json:"host"`
 }
 
+// Validate implements config.File.
+func (r MoveImageRequest) Validate(v *config.Validator) { v.CheckNotAdministrator(r.Host) }
+
 // RelocateImageRequest makes Unit the home of an image and of all its extents.
 type RelocateImageRequest struct {
 	Name string `json:"name"`
@@ -98,9 +100,7 @@ type RemoveHostRequest struct {
 }
 
 // Validate implements config.File.
-func (r RemoveHostRequest) Validate(v *config.Validator) {
-	v.Require(r.Name != pki.AdminIdentity.Name, "%q is the administrator, not a host", r.Name)
-}
+func (r RemoveHostRequest) Validate(v *config.Validator) { v.CheckNotAdministrator(r.Name) }
 
 // AddExternalUnitRequest adds a logical unit of a third-party iSCSI target.
 type AddExternalUnitRequest struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +16,9 @@ import (
 )
 
 const maxConcurrentMoves = 32
+
+// iscsiNamePattern has the three name types of RFC 7143.
+var iscsiNamePattern = regexp.MustCompile(`^(?i:iqn|eui|naa)\.\S+$`)
 
 func newHostCommand() *cobra.Command {
 	return newParentCommand("host", "List, fence, evacuate and remove hosts",
@@ -52,6 +56,9 @@ A host that runs the agent is not added this way: its certificate admits it.`,
 	requireFlag(command, "address")
 	return newQueryCommand(command, func(ctx context.Context, s *session) (credentials admin.CHAPCredentials, err error) {
 		host.Name = s.arguments[0]
+		if host.InitiatorName != "" && !iscsiNamePattern.MatchString(host.InitiatorName) {
+			return credentials, fmt.Errorf("--initiator-name %q is not an iSCSI name; give the text after InitiatorName= in /etc/iscsi/initiatorname.iscsi", host.InitiatorName)
+		}
 		if host.Networks, err = parseNetworks(*addresses); err != nil {
 			return credentials, err
 		}
@@ -65,7 +72,7 @@ A host that runs the agent is not added this way: its certificate admits it.`,
 func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
 	for _, text := range texts {
 		if address, err := netip.ParseAddr(text); err == nil {
-			text = fmt.Sprintf("%v/%d", address, address.BitLen())
+			text = fmt.Sprintf("%v/%d", address.Unmap(), address.Unmap().BitLen())
 		}
 		network, err := netip.ParsePrefix(text)
 		if err != nil {
@@ -102,7 +109,7 @@ func newHostRemoveCommand() *cobra.Command {
 		Use:               "remove NAME",
 		Aliases:           []string{"rm"},
 		Short:             "Fence a host and revoke its credentials",
-		Long:              "Every certificate and CHAP secret of NAME is refused from then on. The name cannot be used again.",
+		Long:              "Every certificate and CHAP secret of NAME is refused from then on. The name of an agent's host cannot be used again.",
 		ValidArgsFunction: completeHostName,
 	}
 	allowUnknown := command.Flags().Bool("allow-unknown", false, "also accept the name of a host that has never connected")

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"sync"
@@ -27,7 +28,7 @@ import (
 // cleanupTimeout bounds the work that follows an interrupt.
 const cleanupTimeout = 10 * time.Second
 
-// changePollInterval bounds how long an export continues after a write has spoiled it.
+// changePollInterval bounds how long an export continues after a write has invalidated it.
 const changePollInterval = time.Second
 
 type importOptions struct{ isRaw, overwrite bool }
@@ -37,7 +38,8 @@ func newImageImportCommand() *cobra.Command {
 		Use:   "import FILE NAME",
 		Short: "Create an image from a raw file or block device",
 		Long: `Holes and zeros take no space. The image gets its name only when all of it is
-saved, so an interrupted import leaves any existing image as it was.
+saved, so an interrupted import leaves any existing image as it was. So does an
+import whose FILE is written meanwhile.
 
 A qcow2, VMDK or compressed file is refused, with the command that converts it.`,
 		Example: "  fencefs image import debian.raw vm1",
@@ -57,7 +59,11 @@ A qcow2, VMDK or compressed file is refused, with the command that converts it.`
 // importImage fills a temporary image and renames it.
 func (s *session) importImage(ctx context.Context, source *os.File, name string, options importOptions) (err error) {
 	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite}
-	size, err := inspectSource(source, name, options.isRaw)
+	initial, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	size, err := inspectSource(source, initial.Mode(), name, options.isRaw)
 	if err = cmp.Or(err, config.Validate(rename, "")); err != nil {
 		return err
 	}
@@ -90,20 +96,32 @@ func (s *session) importImage(ctx context.Context, source *os.File, name string,
 	} else if err != nil {
 		return err
 	}
+	if err := checkUnmodified(source, initial); err != nil {
+		return err
+	}
 	_, err = admin.RenameImage.Call(ctx, s.client, rename)
 	return err
 }
 
-func inspectSource(source *os.File, name string, isRaw bool) (size int64, err error) {
-	if _, err := source.ReadAt(make([]byte, 1), 0); errors.Is(err, io.EOF) {
-		return 0, fmt.Errorf("%s is empty; use 'fencefs image create' for an empty image", source.Name())
-	} else if err != nil {
-		return 0, fmt.Errorf("%w; give a regular file or a block device", err)
+// checkUnmodified fails if a running guest or an unfinished download has written source since initial.
+func checkUnmodified(source *os.File, initial fs.FileInfo) error {
+	current, err := source.Stat()
+	if err == nil && (current.Size() != initial.Size() || !current.ModTime().Equal(initial.ModTime())) {
+		return fmt.Errorf("%s was written during the import; stop its writer, or import a copy", source.Name())
+	}
+	return err
+}
+
+func inspectSource(source *os.File, mode fs.FileMode, name string, isRaw bool) (size int64, err error) {
+	if isBlockDevice := mode.Type() == fs.ModeDevice; !mode.IsRegular() && !isBlockDevice {
+		return 0, fmt.Errorf("%s is neither a regular file nor a block device", source.Name())
 	}
 	if size, err = source.Seek(0, io.SeekEnd); err != nil {
 		return 0, err
 	}
 	switch format, isWrapped := transfer.DetectFormat(source, size); {
+	case size == 0:
+		return 0, fmt.Errorf("%s is empty; use 'fencefs image create' for an empty image", source.Name())
 	case isRaw || !isWrapped:
 		return size, nil
 	case format.IsCompression:

@@ -22,16 +22,25 @@ import (
 // table aligns the columns of consecutive rows.
 type table struct{ *tabwriter.Writer }
 
+// blankCell prints as nothing, whereas an empty string prints as a hyphen.
+type blankCell struct{}
+
 func (t *table) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		texts[index] = cmp.Or(fmt.Sprint(cell), "-")
-		// Hosts choose file names, which must not reach a terminal as escape sequences.
-		if strings.ContainsFunc(texts[index], unicode.IsControl) {
-			texts[index] = strconv.Quote(texts[index])
+		if cell != (blankCell{}) {
+			texts[index] = cmp.Or(quoteIfAmbiguous(fmt.Sprint(cell)), "-")
 		}
 	}
 	fmt.Fprintln(t, strings.Join(texts, "\t"))
+}
+
+// quoteIfAmbiguous keeps a name from reaching a terminal as an escape sequence, or from looking like another name.
+func quoteIfAmbiguous(text string) string {
+	if text != strings.TrimSpace(text) || strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }) {
+		return strconv.Quote(text)
+	}
+	return text
 }
 
 // startSection separates the following rows from earlier ones and adds their header.
@@ -84,6 +93,9 @@ func formatSeconds(seconds float64) string {
 
 // createOutputFile starts a file that appears at path only when it is complete.
 func createOutputFile(path string, overwrite bool) (*atomicfile.File, error) {
+	if path == "-" {
+		return nil, errors.New("standard output is not supported; give the path of a file")
+	}
 	if info, err := os.Lstat(path); err == nil {
 		switch {
 		case !info.Mode().IsRegular():

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,7 @@ func checkArguments(command *cobra.Command, arguments []string) error {
 	case len(arguments) < len(expected):
 		return newUsageError(command, fmt.Errorf("missing argument %s", expected[len(arguments)]))
 	case len(arguments) == len(expected):
-		return nil
+		return checkNameEncoding(expected, arguments)
 	case !command.HasSubCommands():
 		return newUsageError(command, fmt.Errorf("unexpected argument %q", arguments[len(expected)]))
 	}
@@ -82,6 +83,16 @@ func checkArguments(command *cobra.Command, arguments []string) error {
 		return fmt.Errorf("unknown command %q; did you mean '%s %s'?", arguments[0], command.CommandPath(), suggestions[0])
 	}
 	return newUsageError(command, fmt.Errorf("unknown command %q", arguments[0]))
+}
+
+// checkNameEncoding refuses the names that JSON would change into another name.
+func checkNameEncoding(placeholders, arguments []string) error {
+	for index, argument := range arguments {
+		if strings.HasSuffix(placeholders[index], "NAME") && !utf8.ValidString(argument) {
+			return fmt.Errorf("%s %q is not valid UTF-8", placeholders[index], argument)
+		}
+	}
+	return nil
 }
 
 func newUsageError(command *cobra.Command, cause error) error {

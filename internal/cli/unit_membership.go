@@ -33,7 +33,7 @@ func printUnits(t *table, units []admin.Unit) {
 		cells := []any{unit.Name, unit.State, formatSpace(unit.Space)}
 		for _, replica := range unit.Replicas {
 			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress)...)
-			cells = []any{" ", " ", " "}
+			cells = []any{blankCell{}, blankCell{}, blankCell{}}
 		}
 	}
 }

@@ -131,5 +131,6 @@ func (r UnitReplica) Validate(v *Validator) {
 // Validate implements File.
 func (h StockHost) Validate(v *Validator) {
 	v.CheckName("stock_host.name", h.Name)
+	v.CheckNotAdministrator(h.Name)
 	v.Require(len(h.Networks) > 0, `stock host %q has no networks; list its addresses, such as ["192.0.2.7/32"]`, h.Name)
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/pki"
 )
 
 // maxSocketPathBytes is the size of sun_path on Linux, less its terminator.
@@ -41,6 +42,11 @@ func (v *Validator) CheckName(key, name string) {
 	v.Require(name != "", "%s is missing; add it", key)
 	v.Require(namePattern.MatchString(name),
 		"%s = %q is invalid; use at most 63 lowercase letters, digits, dots and hyphens, starting with a letter or digit", key, name)
+}
+
+// CheckNotAdministrator refuses, as a host name, the name under which imports and exports connect.
+func (v *Validator) CheckNotAdministrator(name string) {
+	v.Require(name != pki.AdminIdentity.Name, "%q is the administrator, not a host; choose another name", name)
 }
 
 // CheckAddress requires an address of the form host:port.

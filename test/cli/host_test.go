@@ -81,6 +81,8 @@ func TestStockHostIsAdmittedByAddress(t *testing.T) {
 	requireText(t, cluster.RunCLI("host", "list"), "kernel0 stock 127.0.0.1/32 offline")
 	requireFailure(t, cluster.CLI, `overlap 127.0.0.1/32 of host "kernel0"`, "host", "add", "kernel1", "--address", "127.0.0.0/8")
 	requireFailure(t, cluster.CLI, "is invalid", "host", "add", "kernel1", "--address", "kernel1.example")
+	requireFailure(t, cluster.CLI, "not an iSCSI name", "host", "add", "kernel1", "--address", "127.0.0.2", "--initiator-name", "InitiatorName=iqn.2027-01.test:kernel1")
+	requireFailure(t, cluster.CLI, "the administrator, not a host", "host", "add", "admin", "--address", "127.0.0.2")
 	for _, node := range cluster.Nodes() {
 		if strings.Contains(string(node.ReadLogTail(mebibyte)), login.Secret) {
 			t.Errorf("the log of %s contains the CHAP secret", node.Name)

@@ -25,6 +25,8 @@ func TestImageLifecycle(t *testing.T) {
 	requireFailure(t, cli, "already exists", "image", "create", "vm1", "--size", "1GiB")
 	requireFailure(t, cli, "multiple of 512", "image", "create", "vm2", "--size", "40")
 	requireFailure(t, cli, "without slashes", "image", "create", "pool/vm2", "--size", "1GiB")
+	requireFailure(t, cli, "not valid UTF-8", "image", "delete", "vm\xff")
+	requireFailure(t, cli, `image "scratch" is shared`, "image", "pin", "scratch")
 	requireFailure(t, cli, "--allow-shrink", "image", "resize", "vm1", "--size", "1GiB")
 	requireFailure(t, cli, "already exists", "image", "rename", "vm1", "scratch")
 
@@ -35,6 +37,15 @@ func TestImageLifecycle(t *testing.T) {
 	requireFailure(t, cli, `image "vm1" does not exist`, "image", "info", "vm1")
 	requireFailure(t, cli, `image "vm2" does not exist`, "image", "delete", "vm2")
 	requireText(t, cli.RunCLI("check"), "are consistent")
+}
+
+func TestListingQuotesNamesThatLookLikeOthers(t *testing.T) {
+	t.Parallel()
+	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1}).CLI
+	for _, name := range []string{"vm ", "vm\u200b", "vm\u202e1", "données"} {
+		cli.RunCLI("image", "create", name, "--size", "1MiB")
+	}
+	requireText(t, cli.RunCLI("image", "list"), `"vm " 1MiB`, `"vm\u200b" 1MiB`, `"vm\u202e1" 1MiB`, " données 1MiB")
 }
 
 func TestAttachedImageCanOnlyGrow(t *testing.T) {
@@ -85,6 +96,7 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 	requireImageContents(t, cluster.CLI, "vm1", data)
 
 	requireFailure(t, cluster.CLI, `host "gamma" does not exist`, "image", "move", "vm1", "--to", "gamma")
+	requireFailure(t, cluster.CLI, "the administrator, not a host", "image", "move", "vm1", "--to", "admin")
 	cluster.RunCLI("image", "unpin", "vm1")
 	require.NoError(t, saveData(ctx, attachImage(t, cluster, "gamma", "vm1"), data, 0))
 }

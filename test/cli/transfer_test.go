@@ -34,6 +34,7 @@ func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	}
 
 	requireFailure(t, cli, "--overwrite", "image", "export", "vm1", source.Name())
+	requireFailure(t, cli, "standard output is not supported", "image", "export", "vm1", "-")
 	path := writeTemporaryFile(t, []byte("old contents"))
 	cli.RunCLI("image", "export", "vm1", path, "--overwrite")
 	var status syscall.Stat_t
@@ -61,7 +62,9 @@ func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
 		runTool(t, qemuImg, "create", "-f", format, path, "64M")
 		requireFailure(t, cli, "qemu-img convert -f "+format, "image", "import", path, "vm1")
 	}
-	requireFailure(t, cli, "is a directory", "image", "import", t.TempDir(), "vm1")
+	for _, path := range []string{t.TempDir(), "/dev/zero"} {
+		requireFailure(t, cli, "neither a regular file nor a block device", "image", "import", path, "vm1")
+	}
 	requireFailure(t, cli, "is empty", "image", "import", writeTemporaryFile(t, nil), "vm1")
 
 	cli.RunCLI("image", "import", "--raw", path, "vm1")
@@ -98,6 +101,19 @@ func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestImportFailsIfItsSourceIsWritten(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	path := writeTemporaryFile(t, generateData(1, mebibyte))
+	require.NoError(t, cluster.Units[0].Pause()) // The import cannot finish.
+	process := cluster.StartCLI("image", "import", path, "vm1")
+	testcluster.WaitUntil(t, "the import has begun", func() bool { return len(queryJSON[[]any](t, cluster.CLI, "image", "list")) > 0 })
+	require.NoError(t, os.Truncate(path, 2*mebibyte))
+	require.NoError(t, cluster.Units[0].Resume())
+	process.WaitForOutput("was written during the import")
+	requireFailure(t, cluster.CLI, "does not exist", "image", "info", "vm1")
 }
 
 func TestImportIntoAFullPoolNamesTheImageAndLeavesNothing(t *testing.T) {

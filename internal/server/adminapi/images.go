@@ -30,6 +30,14 @@ func (l leader) lookupImage(name string) (metadata.File, error) {
 	return file, err
 }
 
+func (l leader) lookupUnsharedImage(name string) (metadata.File, error) {
+	file, err := l.lookupImage(name)
+	if err == nil && !file.IsImage {
+		return file, fmt.Errorf("image %q is shared, so no single host holds it", name)
+	}
+	return file, err
+}
+
 // retryWhileInUse repeats, for at most detachTimeout, a change that the users of file refuse.
 func (l leader) retryWhileInUse(file base.FileID, change func() error) error {
 	for deadline := time.Now().Add(detachTimeout); ; time.Sleep(detachRetryInterval) {
@@ -137,7 +145,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 }
 
 func (l leader) moveImage(ctx context.Context, request admin.MoveImageRequest) error {
-	file, err := l.lookupImage(request.Name)
+	file, err := l.lookupUnsharedImage(request.Name)
 	if err != nil {
 		return err
 	}
@@ -149,7 +157,7 @@ func (l leader) moveImage(ctx context.Context, request admin.MoveImageRequest) e
 }
 
 func (l leader) pinImage(_ context.Context, request admin.PinImageRequest) error {
-	file, err := l.lookupImage(request.Name)
+	file, err := l.lookupUnsharedImage(request.Name)
 	if err != nil {
 		return err
 	}
