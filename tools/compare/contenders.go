@@ -13,13 +13,15 @@ import (
 )
 
 var contendersByName = map[string]func(*trial){
-	"fencefs":       func(t *trial) { t.stopSignal = syscall.SIGTERM },
-	"fencefs-nbd":   func(t *trial) { t.stopSignal, t.benchFlags = syscall.SIGTERM, []string{"--interface", "nbd"} },
-	"fencefs-agent": startFencefsAgents,
-	"nbdkit":        startNbdkit,
-	"qemu-nbd":      startQEMUNBD,
-	"tgt":           startTgt,
-	"ceph-rbd":      startCeph,
+	"fencefs":             func(t *trial) { t.stopSignal = syscall.SIGTERM },
+	"fencefs-nbd":         func(t *trial) { t.stopSignal, t.benchFlags = syscall.SIGTERM, []string{"--interface", "nbd"} },
+	"fencefs-agent":       startFencefsAgents,
+	"nbdkit":              startNbdkit,
+	"qemu-nbd":            startQEMUNBD,
+	"qemu-storage-daemon": startQEMUStorageDaemons,
+	"tgt":                 startBufferedTgt,
+	"tgt-direct":          func(t *trial) { startTgt(t, "16", "--bstype", "rdwr", "--bsoflags", "direct") },
+	"ceph-rbd":            startCeph,
 }
 
 func startFencefsAgents(t *trial) {
@@ -66,19 +68,43 @@ func startQEMUNBD(t *trial) {
 	}
 }
 
-// startTgt uses the aio backing store only on tmpfs: it is the fastest, but never flushes.
-func startTgt(t *trial) {
-	const targetName, firstControlPort = "iqn.2027-01.test:compare", 7100
+// startQEMUStorageDaemons runs qemu-nbd's server with many exports per process.
+// It uses Unix sockets, because over TCP that server delays replies by 40 ms.
+func startQEMUStorageDaemons(t *trial) {
+	for serverIndex := range serverCount {
+		socketPath, pidPath := t.getPath(fmt.Sprint(serverIndex, ".sock")), t.getPath(fmt.Sprint(serverIndex, ".pid"))
+		arguments := []string{"--pidfile", pidPath, "--nbd-server", "addr.type=unix,addr.path=" + socketPath}
+		for index := serverIndex; index < t.imageCount; index += serverCount {
+			arguments = append(arguments,
+				"--blockdev", fmt.Sprintf("driver=file,node-name=n%d,cache.direct=on,aio=native,filename=%s", index, t.createSparseFile(index, t.imageSizeMiB)),
+				"--export", fmt.Sprintf("type=nbd,id=e%[1]d,node-name=n%[1]d,name=%[1]d,writable=on", index))
+		}
+		t.startServer("qemu-storage-daemon", arguments...)
+		t.waitUntil(func() error { // The PID file is written after the last export.
+			_, err := os.Stat(pidPath)
+			return err
+		})
+		t.urls = append(t.urls, "nbd+unix:///{image}?socket="+socketPath)
+	}
+}
+
+// startBufferedTgt uses the aio backing store only on tmpfs: it is the fastest, but never flushes.
+func startBufferedTgt(t *trial) {
 	var filesystem unix.Statfs_t
 	t.recordError(unix.Statfs(t.directory, &filesystem))
 	backingStore := "rdwr"
 	if filesystem.Type == unix.TMPFS_MAGIC {
 		backingStore = "aio"
 	}
+	startTgt(t, "1", "--bstype", backingStore)
+}
+
+func startTgt(t *trial, threadCount string, backingStoreFlags ...string) {
+	const targetName, firstControlPort = "iqn.2027-01.test:compare", 7100
 	t.environment = []string{"TGT_IPC_SOCKET=" + t.getPath("control")}
 	for index := range serverCount {
 		port, controlPort := t.findFreePort(), strconv.Itoa(firstControlPort+index)
-		t.startServer("tgtd", "--foreground", "--control-port", controlPort, "--nr_iothreads", "1", "--iscsi", "portal=127.0.0.1:"+port)
+		t.startServer("tgtd", "--foreground", "--control-port", controlPort, "--nr_iothreads", threadCount, "--iscsi", "portal=127.0.0.1:"+port)
 		t.waitUntil(func() error {
 			return t.newCommand("tgtadm", []string{"-C", controlPort, "--mode", "system", "--op", "show"}).Run()
 		})
@@ -86,8 +112,8 @@ func startTgt(t *trial) {
 			t.runCommand("tgtadm", append([]string{"-C", controlPort, "--lld", "iscsi", "--tid", "1"}, arguments...)...)
 		}
 		configure("--mode", "target", "--op", "new", "--targetname", targetName)
-		configure("--mode", "logicalunit", "--op", "new", "--lun", "1", "--bstype", backingStore,
-			"--backing-store", t.createSparseFile(index, t.imageCount/serverCount*t.imageSizeMiB))
+		configure(append([]string{"--mode", "logicalunit", "--op", "new", "--lun", "1",
+			"--backing-store", t.createSparseFile(index, t.imageCount/serverCount*t.imageSizeMiB)}, backingStoreFlags...)...)
 		configure("--mode", "target", "--op", "bind", "--initiator-address", "127.0.0.1")
 		t.urls = append(t.urls, "iscsi://127.0.0.1:"+port+"/"+targetName+"/1")
 	}

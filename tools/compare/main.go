@@ -48,7 +48,7 @@ var wholeImageOverrides = []string{"working_set_mib=256", "working_set_regions=1
 
 var suitesByName = map[string]suite{
 	// The main job, without migrations, which no peer has.
-	"curlew": {4000, 40960, []string{"fencefs", "nbdkit", "tgt"}, newBenchGenerator()},
+	"curlew": {4000, 40960, []string{"fencefs", "nbdkit", "qemu-storage-daemon", "tgt", "tgt-direct"}, newBenchGenerator()},
 	// Few connections with deep queues: the shape at which the peers are fastest.
 	"deep-queue": {32, 256, []string{"fencefs", "nbdkit", "qemu-nbd", "tgt"}, newBenchGenerator(slices.Concat(
 		wholeImageOverrides, []string{"hosts=32", "queue_depth_per_host=64"})...)},
@@ -87,7 +87,8 @@ func runSuite(ctx context.Context, suiteName string) error {
 			if err != nil {
 				return fmt.Errorf("suite %s, contender %s: %w", suiteName, name, err)
 			}
-			log.Printf("%s, %s: %.0f writes/s", suiteName, name, result.writesPerSecond)
+			log.Printf("%s, %s: %.0f writes/s, %.1f µs of CPU each, sync p99 %.1f ms",
+				suiteName, name, result.writesPerSecond, result.cpuMicroseconds, result.syncP99Milliseconds)
 			runsByName[name] = append(runsByName[name], result)
 		}
 	}
