@@ -63,6 +63,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	}
 	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
 		r.meter.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
+		r.markImagesInvolved(ctx, r.imagesByUnit[node.Unit]...)
 	})
 	return r.cluster.Start(ctx)
 }

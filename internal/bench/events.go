@@ -102,7 +102,7 @@ func (r *runner) prepareMoves(ctx context.Context, images []*image, destinations
 		for index, claimed := range images {
 			r.startTask(func() error {
 				defer r.placement.releaseImage(claimed)
-				return r.switchOwner(ctx, claimed, attachments[index], kind)
+				return r.switchOwner(ctx, claimed, attachments[index], kind, minRetirementDelay+time.Duration(index)*retirementInterval)
 			})
 		}
 	}, err

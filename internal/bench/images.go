@@ -91,6 +91,7 @@ func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
 	if err := r.deleteImage(ctx, claimed); err != nil {
 		return err
 	}
+	r.markImagesInvolved(ctx, claimed.Index) // It may get any home unit.
 	claimed.Image, claimed.lastEpoch = newImageIdentity(claimed.Index), 0
 	return r.createImage(ctx, claimed, claimed.owner.HostIndex, host.Start)
 }

@@ -9,8 +9,14 @@ import (
 	"github.com/fencefs/fencefs/internal/history"
 )
 
-// staleWriterPeriod is how long a healed host keeps using the images that it has lost.
-const staleWriterPeriod = 500 * time.Millisecond
+const (
+	// staleWriterPeriod is how long a healed host keeps using the images that it has lost.
+	staleWriterPeriod = 500 * time.Millisecond
+	// The sources of a storm stay open for minRetirementDelay, and then retire one per retirementInterval.
+	// Probing and closing one costs more than its handoff, and is the checker's work, not the workload's.
+	minRetirementDelay = 500 * time.Millisecond
+	retirementInterval = 5 * time.Millisecond
+)
 
 // runMigrations moves random images to random hosts, evenly spaced in time so that a run has a predictable number.
 func (r *runner) runMigrations(ctx context.Context) error {
@@ -56,7 +62,7 @@ func (r *runner) moveImage(ctx context.Context, claimed *image, destination int,
 	if err != nil {
 		return err
 	}
-	return r.switchOwner(ctx, claimed, next, kind)
+	return r.switchOwner(ctx, claimed, next, kind, 0)
 }
 
 // openImage opens the next attachment. If its host is killed, later commands report that.
@@ -71,7 +77,7 @@ func (r *runner) openImage(ctx context.Context, claimed *image, hostIndex int, v
 }
 
 // switchOwner makes next take the image. If its host is killed meanwhile, another host does.
-func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Attachment, kind moveKind) error {
+func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Attachment, kind moveKind, retirementDelay time.Duration) error {
 	previous := claimed.owner
 	if kind != takeover {
 		reply, err := r.executeVerbs(ctx, previous, host.Stop)
@@ -96,7 +102,7 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Atta
 		return r.moveImage(ctx, claimed, destinations[0], takeover)
 	}
 	r.recordMove(previous, next, kind, reply.Latency)
-	return r.supersedePredecessors(ctx, claimed)
+	return r.supersedePredecessors(ctx, claimed, time.Now().Add(retirementDelay))
 }
 
 func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, latency time.Duration) {
@@ -115,8 +121,8 @@ func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, laten
 }
 
 // supersedePredecessors tells the checker that the owner has saved its first
-// write. Each earlier owner then tries to use the image, as soon as it can run.
-func (r *runner) supersedePredecessors(ctx context.Context, claimed *image) error {
+// write. Each earlier owner then tries to use the image, as soon as it can run after retirementTime.
+func (r *runner) supersedePredecessors(ctx context.Context, claimed *image, retirementTime time.Time) error {
 	span := r.Workload.NewGeometry(claimed.Index).GetFirstWrite(claimed.owner.Epoch)
 	for _, predecessor := range claimed.predecessors {
 		if _, err := r.executeCommand(ctx, host.Command{Verb: host.Supersede, Attachment: predecessor, Span: span}); err != nil {
@@ -125,22 +131,23 @@ func (r *runner) supersedePredecessors(ctx context.Context, claimed *image) erro
 		r.placement.update(func() { claimed.retiringCount++ })
 		r.startTask(func() error {
 			defer r.placement.update(func() { claimed.retiringCount-- })
-			return r.retireAttachment(ctx, predecessor, span)
+			return r.retireAttachment(ctx, predecessor, span, retirementTime)
 		})
 	}
 	claimed.predecessors = nil
 	return nil
 }
 
-func (r *runner) retireAttachment(ctx context.Context, attachment host.Attachment, span history.Span) error {
+func (r *runner) retireAttachment(ctx context.Context, attachment host.Attachment, span history.Span, retirementTime time.Time) error {
 	if healed := r.placement.getHost(attachment.HostIndex).healed; healed != nil {
 		select {
 		case <-healed:
 		case <-ctx.Done():
 		}
-		if err := wait.UntilTime(ctx, time.Now().Add(staleWriterPeriod)); err != nil {
-			return err
-		}
+		retirementTime = time.Now().Add(staleWriterPeriod)
+	}
+	if err := wait.UntilTime(ctx, retirementTime); err != nil {
+		return err
 	}
 	for _, verb := range []host.Verb{host.Stop, host.Probe, host.Close} {
 		if _, err := r.executeCommand(ctx, host.Command{Verb: verb, Attachment: attachment, Span: span}); err != nil {

@@ -28,7 +28,8 @@ type Result struct {
 		Save     Latency `json:"save"`
 		Handoff  Latency `json:"handoff"`
 		Takeover Latency `json:"takeover"`
-		// UninvolvedSync covers the hosts that no event disabled or moved images to.
+		// UninvolvedSync covers the hosts that no event disabled or moved images to,
+		// and there the images whose unit has had no fault and that were not recreated.
 		UninvolvedSync Latency `json:"uninvolved_sync"`
 	} `json:"latency_ms"`
 	CPUMicrosecondsPerOp struct {
@@ -75,12 +76,13 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 		return nil, errors.Join(failure, err)
 	}
 	result := &Result{Workload: r.Workload, UnitFilesystem: getFilesystemType(r.unitDataDirectory)}
-	var all, uninvolved load.Statistics
+	var all load.Statistics
+	var uninvolvedSync load.Histogram
 	var journals [][]byte
 	for index, record := range records {
 		journals = append(journals, record.Journal)
 		if all.Add(record.Statistics); !r.placement.getHost(index).isInvolved {
-			uninvolved.Add(record.Statistics)
+			uninvolvedSync.Add(&record.Statistics.Sync)
 		}
 	}
 	if failure == nil {
@@ -90,9 +92,10 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 		result.AddError(failure)
 	}
 	r.addRates(result, &all)
+	all.Sync.Add(&all.InvolvedSync)
 	latency := &result.Latency
 	latency.Write, latency.Read = summarizeLatency(&all.Write), summarizeLatency(&all.Read)
-	latency.Sync, latency.Save, latency.UninvolvedSync = summarizeLatency(&all.Sync), summarizeLatency(&all.Save), summarizeLatency(&uninvolved.Sync)
+	latency.Sync, latency.Save, latency.UninvolvedSync = summarizeLatency(&all.Sync), summarizeLatency(&all.Save), summarizeLatency(&uninvolvedSync)
 	latency.Handoff, latency.Takeover = summarizeLatency(&r.placement.handoffLatency), summarizeLatency(&r.placement.takeoverLatency)
 	return result, result.CheckJournals(journals...)
 }

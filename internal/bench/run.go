@@ -51,6 +51,7 @@ type runner struct {
 	localMachine      sync.WaitGroup
 	meter             meter
 	placement         *placement
+	imagesByUnit      map[string][]int // Image indexes by the name of the first home unit.
 	// origin is the end of the warm-up, and endTime the end of the load.
 	origin, endTime time.Time
 	// tasks holds the goroutines of the load phase.
@@ -112,7 +113,7 @@ func (r *runner) runPhases(parent context.Context) (result *Result, err error) {
 			result, err = nil, parent.Err()
 		}
 	}()
-	for _, setUp := range []func(context.Context) error{r.openCluster, r.startHosts, r.setUpImages} {
+	for _, setUp := range []func(context.Context) error{r.openCluster, r.startHosts, r.setUpImages, r.loadHomeUnits} {
 		if err := setUp(ctx); err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ type loadHost struct {
 	name                 string
 	config               *ProcessConfig
 	logger               *slog.Logger
-	journal              *history.Journal
+	memory               *sharedMemory
 	engine               *load.Engine
 	imageRates           []float64
 	client               *client.Client // Nil if the host uses an agent or a peer.
@@ -40,9 +40,9 @@ type openImage struct {
 
 func newLoadHost(ctx context.Context, config *ProcessConfig, identity Identity, memory *sharedMemory, imageRates []float64) (*loadHost, error) {
 	h := &loadHost{
-		name: identity.Name, config: config, journal: memory.journal, imageRates: imageRates,
+		name: identity.Name, config: config, memory: memory, imageRates: imageRates,
 		logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("host", identity.Name),
-		engine: load.NewEngine(config.Settings.Workload, identity.Index, memory.statistics),
+		engine: load.NewEngine(config.Settings.Workload, identity.Index, &memory.statistics),
 	}
 	if config.Machine.BypassesClient() {
 		return h, nil
@@ -125,7 +125,10 @@ func (h *loadHost) openImage(ctx context.Context, command Command) (history.Hand
 	if command.Verb != OpenReadOnly {
 		description.WritableGranuleCount = geometry.WritableGranuleCount()
 	}
-	image := &openImage{load.NewAttachment(device, h.journal, description), geometry}
+	image := &openImage{load.NewAttachment(device, h.memory.journal, description), geometry}
+	if len(h.config.Settings.Workload.Events) > 0 {
+		image.IsInvolved = &h.memory.isImageInvolved[command.Image.Index]
+	}
 	h.imagesByHandle.Store(image.Handle(), image)
 	return image.Handle(), nil
 }

@@ -196,6 +196,18 @@ func (m *Machine) GetCPUSeconds(_ Empty, seconds *float64) error {
 	return nil
 }
 
+// MarkImagesInvolved makes every host, paused or not, record the later syncs of some images as Statistics.InvolvedSync.
+func (m *Machine) MarkImagesInvolved(imageIndexes []int, _ *Empty) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, memory := range m.memories {
+		for _, index := range imageIndexes {
+			memory.isImageInvolved[index].Store(true)
+		}
+	}
+	return nil
+}
+
 // Execute executes command.
 func (m *Machine) Execute(command Command, reply *Reply) (err error) {
 	command.DueTime = time.Now()
@@ -229,7 +241,7 @@ func (m *Machine) Execute(command Command, reply *Reply) (err error) {
 // GetRecord returns the record of the host with index.
 func (m *Machine) GetRecord(index int, record *Record) error {
 	_, memory := m.findHost(index)
-	*record = Record{memory.statistics, memory.journal.Bytes()}
+	*record = Record{&memory.statistics, memory.journal.Bytes()}
 	return nil
 }
 

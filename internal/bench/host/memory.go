@@ -4,23 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/bench/load"
+	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/history"
 )
 
 // sharedMemorySize is address space only: a page is allocated when it is first used.
 const sharedMemorySize = 32 << 30
 
-// sharedMemory holds a host's statistics, followed by its journal.
+// sharedMemory holds a sharedHeader, followed by the host's journal.
 type sharedMemory struct {
-	file       *os.File
-	data       []byte
-	statistics *load.Statistics
-	journal    *history.Journal
+	*sharedHeader
+	file    *os.File
+	data    []byte
+	journal *history.Journal
+}
+
+type sharedHeader struct {
+	statistics      load.Statistics
+	isImageInvolved [workload.MaxImageCount]atomic.Bool
 }
 
 func createSharedMemory(name string) (*sharedMemory, error) {
@@ -39,8 +46,8 @@ func mapSharedMemory(file *os.File) (*sharedMemory, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("map the shared memory of %s: %w", file.Name(), err), file.Close())
 	}
-	statistics := (*load.Statistics)(unsafe.Pointer(&data[0]))
-	return &sharedMemory{file, data, statistics, history.OpenJournal(data[unsafe.Sizeof(*statistics):])}, nil
+	header := (*sharedHeader)(unsafe.Pointer(&data[0]))
+	return &sharedMemory{header, file, data, history.OpenJournal(data[unsafe.Sizeof(*header):])}, nil
 }
 
 func (m *sharedMemory) close() error { return errors.Join(unix.Munmap(m.data), m.file.Close()) }

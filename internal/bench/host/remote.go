@@ -39,6 +39,11 @@ func (r Remote) CloseClients(ctx context.Context) error {
 	return r.callMethod(ctx, "Machine.CloseClients", Empty{})
 }
 
+// MarkImagesInvolved calls Machine.MarkImagesInvolved.
+func (r Remote) MarkImagesInvolved(ctx context.Context, imageIndexes []int) error {
+	return r.callMethod(ctx, "Machine.MarkImagesInvolved", imageIndexes)
+}
+
 // GetCPUSeconds calls Machine.GetCPUSeconds.
 func (r Remote) GetCPUSeconds(ctx context.Context) (float64, error) {
 	return callContext[float64](ctx, r.client, "Machine.GetCPUSeconds", Empty{})

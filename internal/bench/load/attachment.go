@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/client"
@@ -16,6 +17,9 @@ import (
 // Attachment is an open image whose every request is recorded. It is not safe
 // for concurrent use. Its methods block; an Engine drives it asynchronously.
 type Attachment struct {
+	// IsInvolved, unless it is nil, tells whether an event has affected the image.
+	IsInvolved *atomic.Bool
+
 	device      Device
 	recorder    *history.Recorder
 	granuleSize int64

@@ -248,6 +248,9 @@ func (e *Engine) measureRequest(r *request) {
 		histogram = &e.statistics.Read
 	case client.OperationSync:
 		histogram = &e.statistics.Sync
+		if isInvolved := r.stream.IsInvolved; isInvolved != nil && isInvolved.Load() {
+			histogram = &e.statistics.InvolvedSync
+		}
 		e.measureSavedWrites(r.covered)
 	}
 	if r.dueTime < e.duration {

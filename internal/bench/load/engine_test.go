@@ -3,7 +3,9 @@ package load
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +34,7 @@ type memoryDevice struct {
 	// stalledUntil delays every completion until then.
 	stalledUntil time.Time
 	dropsWrites  bool
+	isInvolved   *atomic.Bool
 
 	requestCounts                               map[client.Operation]int
 	outstandingSyncCount, writesDuringSyncCount int
@@ -99,10 +102,13 @@ func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statist
 		attachments = append(attachments, NewAttachment(devices[index], journal, history.Attachment{
 			Image: history.ImageID(index), Epoch: 1, GranuleSize: int(geometry.GranuleSize), WritableGranuleCount: geometry.WritableGranuleCount(),
 		}))
+		if device, isSimulated := any(devices[index]).(*memoryDevice); isSimulated {
+			attachments[index].IsInvolved = device.isInvolved
+		}
 		engine.StartImage(attachments[index], geometry, rate)
 	}
 	go engine.Run(t.Context(), time.Now())
-	time.Sleep(w.Duration.Duration())
+	time.Sleep(w.Duration.Duration() + 10*serviceTime) // The sync of StopImage does not wait for a queue slot.
 	for _, attachment := range attachments {
 		<-engine.StopImage(attachment)
 	}
@@ -147,6 +153,24 @@ func TestStallIsMeasuredFromDueTimesAndSparesOtherImages(t *testing.T) {
 		// An eighth of all requests arrive at the stalled image, evenly over its stall.
 		requireNear(t, "latency of the other images", h.statistics.Read.GetQuantile(0.8), serviceTime)
 		requireNear(t, "latency of an early stalled request", h.statistics.Read.GetQuantile(0.99), 920*time.Millisecond)
+	})
+}
+
+func TestSeveralStalledImagesLeaveSlotsAndAreMeasuredApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newSimulatedHost(t, "image_zipf=2", "images=8", "queue_depth_per_host=16", "rate_ops_per_s=8000")
+		rates := h.workload.ComputeImageRates()
+		for index, device := range h.devices {
+			if rates[index] == slices.Min(rates) {
+				continue
+			}
+			device.stalledUntil, device.isInvolved = time.Now().Add(time.Second), new(atomic.Bool)
+			device.isInvolved.Store(true)
+		}
+		h.runWithoutViolation(t)
+		if uninvolved, involved := h.statistics.Sync.GetQuantile(0.9), h.statistics.InvolvedSync.Max; uninvolved > 20*serviceTime || involved < time.Second/2 {
+			t.Fatalf("p90 of the uninvolved syncs is %v, and the longest involved one took %v", uninvolved, involved)
+		}
 	})
 }
 

@@ -164,9 +164,11 @@ func (e *Engine) admitStream(s *stream) bool {
 	case !s.isActive():
 		return false
 	case e.workload.IsOpenLoop():
-		// The backlog of a stalled image would take every slot and stall the host's
-		// other images too, so an image gets no more slots than remain free.
-		return len(e.streams) == 1 || s.outstandingCount < e.workload.QueueDepthPerHost-e.outstandingCount
+		// The backlogs of stalled images would take every slot and stall the host's other
+		// images too. So a quarter of the slots is kept for images that have none, and
+		// an image gets no more of the rest than remain free.
+		depth := e.workload.QueueDepthPerHost
+		return len(e.streams) == 1 || s.outstandingCount == 0 || s.outstandingCount < depth-depth/4-e.outstandingCount
 	case s.nextAllowedTime > e.now:
 		e.nextScanTime = min(e.nextScanTime, s.nextAllowedTime)
 		return false

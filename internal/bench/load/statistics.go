@@ -24,8 +24,10 @@ const (
 type Statistics struct {
 	OperationCount, SavedWriteCount, AllocationCount uint64
 	// PayloadBytes is the number of bytes read and written.
-	PayloadBytes            uint64
-	Write, Read, Sync, Save Histogram
+	PayloadBytes      uint64
+	Write, Read, Save Histogram
+	// InvolvedSync takes the syncs for which Attachment.IsInvolved holds, and Sync the others.
+	Sync, InvolvedSync Histogram
 	// Timeline splits SavedWriteCount into periods of GetTimelineInterval.
 	Timeline [timelineLength]uint64
 }
@@ -41,10 +43,11 @@ func (s *Statistics) Add(other *Statistics) {
 	s.SavedWriteCount += other.SavedWriteCount
 	s.AllocationCount += other.AllocationCount
 	s.PayloadBytes += other.PayloadBytes
-	s.Write.add(&other.Write)
-	s.Read.add(&other.Read)
-	s.Sync.add(&other.Sync)
-	s.Save.add(&other.Save)
+	s.Write.Add(&other.Write)
+	s.Read.Add(&other.Read)
+	s.Sync.Add(&other.Sync)
+	s.InvolvedSync.Add(&other.InvolvedSync)
+	s.Save.Add(&other.Save)
 	addCounts(s.Timeline[:], other.Timeline[:])
 }
 
@@ -84,7 +87,8 @@ func (h *Histogram) GetQuantile(fraction float64) time.Duration {
 	return h.Max
 }
 
-func (h *Histogram) add(other *Histogram) {
+// Add adds the samples of other to h.
+func (h *Histogram) Add(other *Histogram) {
 	h.Count += other.Count
 	h.Max = max(h.Max, other.Max)
 	addCounts(h.Buckets[:], other.Buckets[:])

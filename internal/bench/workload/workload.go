@@ -26,6 +26,9 @@ type Seconds float64
 // Duration converts s.
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
+// MaxImageCount is the limit of Workload.ImageCount.
+const MaxImageCount = 1_000_000
+
 // Workload is a workload file. docs/benchmarking.md describes the fields.
 type Workload struct {
 	Name     string  `json:"name"`
@@ -136,7 +139,7 @@ func (w *Workload) Validate() error {
 	checkRange(v, "warmup_s", w.Warmup, 0, day)
 	checkRange(v, "hosts", w.HostCount, 1, 10_000)
 	checkRange(v, "units", w.UnitCount, 1, 1000)
-	checkRange(v, "images", w.ImageCount, 1, 1_000_000)
+	checkRange(v, "images", w.ImageCount, 1, MaxImageCount)
 	checkRange(v, "image_size_mib", w.ImageSizeMiB, 1, 1<<30)
 	checkRange(v, "working_set_mib", w.WorkingSetMiB, 0, min(w.ImageSizeMiB, 256<<10))
 	checkRange(v, "working_set_regions", w.RegionCount, 1, int64(w.WorkingSetMiB*mebibyte/base.BlockSize))
