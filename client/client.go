@@ -28,7 +28,8 @@ type Client struct {
 	cancel           context.CancelCauseFunc
 	background       sync.WaitGroup
 
-	counters counters
+	counters       counters
+	busyInodeCount atomic.Int32 // Inodes with commands in flight.
 
 	// mutex is never held together with an inode's.
 	mutex         sync.Mutex

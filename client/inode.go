@@ -44,6 +44,7 @@ type inode struct {
 	mustRecover bool
 	// inFlightCount counts SCSI commands and layout commits.
 	inFlightCount int
+	isBusy        bool // Counted in Client.busyInodeCount.
 	recalls       []nfsclient.Recall
 
 	// Layouts and sessions, all of which belong to epoch.

@@ -8,6 +8,9 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 )
 
+// maxScheduledSendSize is the amount of data up to which a socket write costs more than its copies.
+const maxScheduledSendSize = 16 << 10
+
 // link is the session on which an inode reaches one unit. A flush covers only
 // the writes of its own session (safety rule 10), so the inode keeps to this
 // session, even a lost one, until a recovery replays the log on the next.
@@ -16,6 +19,7 @@ type link struct {
 	session    *initiator.Session
 	needsFlush bool
 	needsSend  bool
+	unsentSize int // Bytes that the enqueued commands transfer.
 }
 
 func (n *inode) findLink(unit base.UnitID) *link {
@@ -59,17 +63,29 @@ func (n *inode) enqueueCommands(commands []*extentio.Command, completer initiato
 		link := n.findLink(command.Unit)
 		link.session.Enqueue(&command.Command)
 		link.needsSend = true
+		link.unsentSize += len(command.Output) + len(command.Input)
 	}
 	n.inFlightCount += len(commands)
 	return len(commands)
 }
 
-// sendEnqueuedCommands makes one socket write per unit.
+// sendEnqueuedCommands makes at most one socket write per unit. While the client
+// has other commands in flight, more are likely to follow, so a small write waits for them.
 func (n *inode) sendEnqueuedCommands() {
 	for index := range n.links {
-		if link := &n.links[index]; link.needsSend {
-			link.needsSend = false
+		switch link := &n.links[index]; {
+		case !link.needsSend:
+		case link.unsentSize <= maxScheduledSendSize && n.client.busyInodeCount.Load() > 0:
+			link.session.ScheduleSend()
+		default:
 			link.session.Send()
 		}
+		n.links[index].needsSend, n.links[index].unsentSize = false, 0
 	}
+	if isBusy := n.inFlightCount > 0; isBusy && !n.isBusy {
+		n.client.busyInodeCount.Add(1)
+	} else if !isBusy && n.isBusy {
+		n.client.busyInodeCount.Add(-1)
+	}
+	n.isBusy = n.inFlightCount > 0
 }

@@ -6,6 +6,8 @@ const (
 	// maxBatchPDUCount and maxBatchLength bound one socket write.
 	maxBatchPDUCount = 256
 	maxBatchLength   = 1 << 20
+
+	minScheduledBatchCount = 8
 )
 
 var padding [3]byte
@@ -40,13 +42,30 @@ func (b *batch) add(data []byte) *iscsi.Header {
 // background goroutine, so it neither blocks nor runs a completion.
 func (s *Session) Send() {
 	s.mutex.Lock()
-	if s.isSending {
+	if s.isScheduled = false; s.isSending {
 		s.mutex.Unlock()
 		return
 	}
 	buffers := s.buildBatchLocked()
 	s.mutex.Unlock()
 	s.sender.Send(buffers)
+}
+
+// ScheduleSend leaves Send to a new goroutine, which runs when the caller's
+// processor is free, so that the commands enqueued until then share a socket
+// write. It sends at once when the target would otherwise run out of work: when
+// at least minScheduledBatchCount commands wait, and more than it has.
+func (s *Session) ScheduleSend() {
+	s.mutex.Lock()
+	mustSend := s.waiting.count >= max(minScheduledBatchCount, len(s.tasks)-len(s.freeTags))
+	if !mustSend && !s.isScheduled {
+		s.isScheduled = true
+		go s.Send()
+	}
+	s.mutex.Unlock()
+	if mustSend {
+		s.Send()
+	}
 }
 
 func (s *Session) buildBatch() [][]byte {

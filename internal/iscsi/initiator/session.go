@@ -67,6 +67,7 @@ type Session struct {
 	mutex        sync.Mutex
 	senderIdle   sync.Cond
 	isSending    bool
+	isScheduled  bool         // A goroutine is about to call Send.
 	waiting      commandQueue // Enqueued, without a CmdSN yet.
 	replies      []pdu        // Data-Out and NOP-Out PDUs to send.
 	tasks        []*Command   // Sent and unanswered, indexed by task tag.
@@ -88,7 +89,10 @@ type pdu struct {
 }
 
 // commandQueue is a FIFO linked through Command.next.
-type commandQueue struct{ head, tail *Command }
+type commandQueue struct {
+	head, tail *Command
+	count      int
+}
 
 func (q *commandQueue) push(command *Command) {
 	command.next = nil
@@ -98,11 +102,13 @@ func (q *commandQueue) push(command *Command) {
 		q.tail.next = command
 	}
 	q.tail = command
+	q.count++
 }
 
 func (q *commandQueue) pop() *Command {
 	command := q.head
 	q.head = command.next
+	q.count--
 	return command
 }
 
