@@ -14,15 +14,16 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// prefetchTasks announces the first block of each WRITE (16) to the store.
+// prefetchTasks announces each READ (16) and WRITE (16) to the store.
 func (n *nexus) prefetchTasks(tasks []target.Task) {
-	offsets := n.prefetchOffsets[:0]
+	extents := n.prefetchExtents[:0]
 	for index := range tasks {
-		if cdb := &tasks[index].CDB; cdb.Opcode() == scsi.OpWrite16 {
-			offsets = append(offsets, base.DeviceOffset(binary.BigEndian.Uint64(cdb[2:])*base.SectorSize))
+		if cdb := &tasks[index].CDB; cdb.Opcode() == scsi.OpWrite16 || cdb.Opcode() == scsi.OpRead16 {
+			address, sectorCount := binary.BigEndian.Uint64(cdb[2:]), uint64(binary.BigEndian.Uint32(cdb[10:]))
+			extents = append(extents, base.NewRange(base.DeviceOffset(address*base.SectorSize), sectorCount*base.SectorSize))
 		}
 	}
-	n.unit.store.Prefetch(offsets)
+	n.unit.store.Prefetch(extents)
 }
 
 // accessMedium runs n.request, the decoded form of task.

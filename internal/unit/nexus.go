@@ -37,7 +37,7 @@ type nexus struct {
 	statistics      statistics // Of the current batch.
 	hasPendingFlush bool       // In the current batch.
 	heldTasks       []heldTask
-	prefetchOffsets [16]base.DeviceOffset
+	prefetchExtents [16]base.DeviceRange
 }
 
 func newNexus(u *unit, session *target.Session, designator control.Designator) *nexus {
@@ -56,8 +56,8 @@ func (n *nexus) Execute(tasks []target.Task) (hasPendingFlush bool) {
 	n.runBatch(func() {
 		n.hasPendingFlush = false
 		for index := range tasks {
-			if index%len(n.prefetchOffsets) == 0 {
-				n.prefetchTasks(tasks[index:min(index+len(n.prefetchOffsets), len(tasks))])
+			if index%len(n.prefetchExtents) == 0 {
+				n.prefetchTasks(tasks[index:min(index+len(n.prefetchExtents), len(tasks))])
 			}
 			if err := n.startTask(&tasks[index]); err != nil {
 				n.session.Complete(&tasks[index], target.Result{Err: err})

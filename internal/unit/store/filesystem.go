@@ -104,6 +104,11 @@ func (f file) disableReadahead() error {
 	return f.wrapError("fadvise", unix.Fadvise(f.descriptor, 0, 0, unix.FADV_RANDOM))
 }
 
+// startReadahead requests a range for the page cache, without waiting for it.
+func (f file) startReadahead(offset, length int64) {
+	_ = unix.Fadvise(f.descriptor, offset, length, unix.FADV_WILLNEED) // Only a hint.
+}
+
 func (f file) mapShared(offset, length int64) ([]byte, error) {
 	mapping, err := unix.Mmap(f.descriptor, offset, int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return mapping, f.wrapError("mmap", err)

@@ -24,6 +24,8 @@ type inPlaceStore struct {
 	data      file
 	checksums *blockTable[checksumPair]
 	mapped    *mappedData
+	// tabledRegions had a page of checksums when they were last read. A load from any other could allocate one.
+	tabledRegions recentRegions
 	regionLocks
 }
 
@@ -92,13 +94,31 @@ func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {
 }
 
 func (s *inPlaceStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
-	return s.Read(buffer, offset) == nil
+	return transferPieces(buffer, offset, s.size, regionSize, func(piece []byte, offset base.DeviceOffset) error {
+		defer s.lockRegion(offset).Unlock()
+		return readPiece(piece, offset, s.readMappedBlocks)
+	}) == nil
+}
+
+// readMappedBlocks is readBlocks without a system call for the leading blocks that are allocated.
+func (s *inPlaceStore) readMappedBlocks(buffer []byte, first blockNumber) error {
+	if !s.tabledRegions.contains(first.region()) {
+		return s.readBlocks(buffer, first)
+	}
+	return s.checksums.accessMapping(func() error {
+		for ; len(buffer) > 0; buffer, first = buffer[blockSize:], first+1 {
+			if !s.mapped.readBlock(first, buffer[:blockSize], &s.checksums.entries[first]) {
+				return s.readBlocks(buffer, first)
+			}
+		}
+		return nil
+	})
 }
 
 // Prefetch overlaps the page walks of a batch, which otherwise take a sixth of a write.
-func (s *inPlaceStore) Prefetch(offsets []base.DeviceOffset) {
-	for _, offset := range offsets {
-		if number := blockAt(offset); uint64(offset) < s.size {
+func (s *inPlaceStore) Prefetch(extents []base.DeviceRange) {
+	for _, extent := range extents {
+		if number := blockAt(extent.Start); uint64(extent.Start) < s.size {
 			_, _ = s.mapped.prefetchBlock(number, &s.checksums.entries[number], 1) // The access reports any error.
 		}
 	}
@@ -114,6 +134,9 @@ func (s *inPlaceStore) readBlocks(buffer []byte, first blockNumber) error {
 	pairs := storage[:len(buffer)/blockSize]
 	if err := s.checksums.readEntries(pairs, first); err != nil {
 		return err
+	}
+	if pairs[0] != 0 {
+		s.tabledRegions.add(first.region())
 	}
 	if err := s.data.readAt(buffer, int64(first.offset())); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sys/unix"
@@ -32,9 +33,10 @@ type logStore struct {
 	options Options
 	log     file
 	// cachedLog is the log without O_DIRECT, for small reads.
-	cachedLog file
-	index     *logIndex
-	disk      fileOperations
+	cachedLog      file
+	readbackCredit atomic.Int64 // In bytes.
+	index          *logIndex
+	disk           fileOperations
 	regionLocks
 	partialBlocks [len(regionLocks{})]partialBlock // Each is guarded by the lock with its index.
 	diskReads     chan struct{}                    // A semaphore.

@@ -50,6 +50,7 @@ func (s *logStore) commitRecords() {
 			err = s.persistRecords(records, durableSequence)
 		}
 		for index := 0; index < len(records) && err == nil; index++ {
+			s.startReadback(records[index])
 			err = s.accessIndex(func() error { return s.retireRecord(records[index]) })
 		}
 	})

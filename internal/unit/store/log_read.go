@@ -41,7 +41,7 @@ func (s *logStore) readCachedBlocks(buffer []byte, first blockNumber) error {
 	}
 	return s.resolveBlocks(buffer, first, func(stored []storedBlock) error {
 		for _, block := range stored {
-			if !s.cachedLog.tryReadAt(block.data, block.source.slot().offset()) || !block.isIntact() {
+			if !s.tryReadSlot(block.data, block.source.slot()) || !block.isIntact() {
 				return errNotCached
 			}
 		}
@@ -129,6 +129,3 @@ func (s *logStore) corruptBlock(number blockNumber) error {
 		return s.log.flipBit(newAlignedBuffer(blockSize), s.index.getLocation(number).slot().offset())
 	})
 }
-
-// Prefetch does nothing, because a change only appends.
-func (s *logStore) Prefetch([]base.DeviceOffset) {}

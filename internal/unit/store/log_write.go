@@ -33,7 +33,7 @@ func (s *logStore) writePiece(data []byte, offset base.DeviceOffset) (err error)
 		return s.writeBlocks(data, number)
 	}
 	partial := &s.partialBlocks[computeLockIndex(offset)]
-	if !partial.isValid || partial.number != number {
+	if (!partial.isValid || partial.number != number) && s.readCachedBlocks(partial.content[:], number) != nil {
 		err = s.readBlocks(partial.content[:], number)
 	}
 	if err == nil {

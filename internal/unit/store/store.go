@@ -29,8 +29,8 @@ type Store interface {
 	Read(buffer []byte, offset base.DeviceOffset) error
 	// TryRead is Read without waiting for a disk. If it returns false, buffer is undefined and Read has to be used.
 	TryRead(buffer []byte, offset base.DeviceOffset) bool
-	// Prefetch announces accesses at offsets, which need not be valid. It has no other effect than on speed.
-	Prefetch(offsets []base.DeviceOffset)
+	// Prefetch announces accesses to extents, which need not be valid. It has no other effect than on speed.
+	Prefetch(extents []base.DeviceRange)
 	// Write stores data at offset. It blocks only while the write cache is
 	// full, or to read the rest of a partly written block. Writing a whole
 	// block repairs a corrupt one. After an error each sector is old or new.

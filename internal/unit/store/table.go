@@ -140,7 +140,7 @@ func (t *blockTable[Entry]) prefetchRegions(regions []uint32) {
 			count++
 		}
 		offset := computeEntryOffset(blockNumber(regions[0]) * blocksPerRegion)
-		_ = unix.Fadvise(t.file.descriptor, offset, int64(count)*blockSize, unix.FADV_WILLNEED) // Only a hint.
+		t.file.startReadahead(offset, int64(count)*blockSize)
 		regions = regions[count:]
 	}
 }
