@@ -8,6 +8,7 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 		return n.afterDrain((*inode).addWriter), false
 	}
 	request.file.run.include(request) // It ends a run of discards, which would free this range again.
+	n.discards.recordUse(request.remaining)
 	_, needsStorage := n.extents.FindGap(request.remaining)
 	for extent := range n.extents.Clip(request.remaining) {
 		needsStorage = needsStorage || extent.State != base.ReadWriteData

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -24,6 +25,7 @@ func TestAPI(t *testing.T) {
 		"EndOfFile":       testEndOfFile,
 		"ListRegions":     testListRegions,
 		"SequentialRuns":  testSequentialRuns,
+		"ReusedDiscards":  testReusedDiscards,
 		"FragmentedFile":  testFragmentedFile,
 		"HoldTimeout":     testHoldTimeout,
 		"Cancellation":    testCancellation,
@@ -158,6 +160,31 @@ func testSequentialRuns(t *testing.T, cluster *testcluster.Cluster) {
 	}
 	requireAllocationAfter(client.OperationWrite, writtenSize*5/4)
 	requireAllocationAfter(client.OperationDiscard, writtenSize/4)
+}
+
+// testReusedDiscards checks that an image keeps the extents that it keeps rewriting, and frees the unwritten ones in the end.
+func testReusedDiscards(t *testing.T, cluster *testcluster.Cluster) {
+	const size = 8 * mebibyte
+	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, size)
+	requireAllocation := func(name string, expectedBytes uint64) {
+		testcluster.WaitUntil(t, fmt.Sprint(expectedBytes, " bytes are allocated"), func() bool {
+			return testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name}).AllocatedBytes == expectedBytes
+		})
+	}
+	closed, idle := host.openFile(host.createFile(client.CreateOptions{Size: size})), host.openFile(host.createFile(client.CreateOptions{Size: size}))
+	for _, file := range []testFile{idle, closed} {
+		for _, allocatedBytes := range []uint64{0, 0, size} {
+			file.save(0, data)
+			require.NoError(t, file.Discard(newContext(t), 0, size))
+			requireAllocation(file.Name(), allocatedBytes)
+		}
+		file.write(mebibyte, data[:blockSize])
+	}
+	require.NoError(t, closed.Close(newContext(t)))
+	for _, file := range []testFile{closed, idle} {
+		requireAllocation(file.Name(), mebibyte)
+		host.openFile(file.Name()).requireData(0, slices.Concat(make([]byte, mebibyte), data[:blockSize], make([]byte, size-mebibyte-blockSize)))
+	}
 }
 
 // testFragmentedFile reads and writes more extents than one layout can list.

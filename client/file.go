@@ -235,6 +235,9 @@ func (n *inode) closeFile(request *Request) error {
 	file.isClosed = true
 	// The layouts stay only for another File's writes.
 	if len(n.writers) == 0 || slices.Contains(n.writers, file) {
+		for len(n.discards.deferred) > 0 {
+			_ = n.freeDeferredRanges(nil)
+		}
 		if err := n.returnAllLayouts(); err != nil {
 			return err
 		}

@@ -79,6 +79,7 @@ type inode struct {
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
 	grant                                 grantPolicy
+	discards                              discardPolicy
 	stepDelay, recoveryDelay              backoff
 	logEndAtLastTick                      retention.Sequence
 	lastActiveTick, lastRecoveryTime      time.Time
@@ -135,6 +136,8 @@ func (n *inode) advance() {
 		}
 	case len(n.recalls) > 0:
 		n.startStep(n.afterDrain((*inode).returnRecalledLayout), nil)
+	case n.discards.isDue:
+		n.startStep(n.afterDrain((*inode).freeDeferredRanges), nil)
 	default:
 		n.startStep(n.startWaitingRequests())
 	}
@@ -192,6 +195,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 // complete queues the callback of a request that is in no queue.
 func (n *inode) complete(request *Request, err error) {
 	if err != nil {
+		request.file.run = sequentialRun{} // A later discard must not be widened to a failed one.
 		err = newPathError(request.Operation.String(), request.file.name, err)
 	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {
 		err = io.EOF

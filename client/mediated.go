@@ -74,6 +74,9 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	}
 	for _, request := range requests {
 		n.extents.Remove(extentio.AlignOutward(request.remaining, base.BlockSize))
+		if request.Operation == OperationWrite {
+			n.discards.recordUse(request.remaining)
+		}
 	}
 	return requests
 }

@@ -12,7 +12,7 @@ func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.extents.Remove(fileRange)
-	n.hasTakenImage = false
+	n.hasTakenImage, n.discards = false, discardPolicy{}
 }
 
 func (n *inode) returnRecalledLayout(*Request) error {

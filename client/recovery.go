@@ -64,6 +64,7 @@ func (n *inode) adoptCurrentEpoch() error {
 	if n.epoch != current {
 		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
 		n.extents, n.hasTakenImage, n.layoutStateID, n.unnamedGrant = nil, false, nfsclient.StateID{}, nil
+		n.discards = discardPolicy{}
 	}
 	return nil
 }

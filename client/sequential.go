@@ -3,10 +3,6 @@ package client
 import "github.com/fencefs/fencefs/internal/base"
 
 const (
-	// minDeallocationSize is the shortest run of discards that goes to the server
-	// to free extents. A shorter one is a zeroing, which releases space only inside the unit.
-	minDeallocationSize = 1 << 20
-
 	// A run of writes gets space ahead of it: a fraction of its length, in whole steps.
 	preallocationDivisor  = 4
 	preallocationStepSize = 4 << 20
@@ -33,19 +29,4 @@ func (r *sequentialRun) include(request *Request) {
 func (r *sequentialRun) getPreallocationSize() base.FileOffset {
 	size := min(r.fileRange.Length()/preallocationDivisor, maxPreallocationSize)
 	return base.FileOffset(size / preallocationStepSize * preallocationStepSize)
-}
-
-// planDeallocation reports whether a discard should free extents. On an image it
-// widens the request to its run, which no other writer can have touched since.
-func (n *inode) planDeallocation(request *Request) bool {
-	discarded := request.remaining
-	if request.file.isImage() {
-		discarded = request.file.run.fileRange
-	}
-	extent, isCached := n.extents.Find(discarded.Start)
-	if discarded.Length() < minDeallocationSize || isCached && extent.State == base.NoneData && extent.Range.Covers(discarded) {
-		return false
-	}
-	request.remaining, request.file.run = discarded, sequentialRun{}
-	return true
 }

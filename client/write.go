@@ -31,6 +31,8 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	}
 	if request.file.run.include(request); request.Operation == OperationDiscard && n.planDeallocation(request) {
 		return n.afterDrain((*inode).mutateThroughServer), false
+	} else if request.Operation == OperationWrite {
+		n.discards.recordUse(request.remaining)
 	}
 	for !request.remaining.IsEmpty() {
 		extent, isCached := n.extents.Find(request.remaining.Start)
@@ -51,6 +53,9 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 			return nil, true
 		}
 		request.remaining.Start = sectors.End
+	}
+	if request.Operation == OperationDiscard {
+		n.deferDeallocation(request.file)
 	}
 	n.complete(request, nil)
 	return nil, true
@@ -155,10 +160,9 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 	}).Execute(n.client.lifetime, commands)
 }
 
-// handleTick sends the records that were already held at the previous tick, and shrinks an idle log.
+// handleTick sends the records that were already held at the previous tick, shrinks an idle log, and frees deferred discards.
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
 		n.sendHeldRecords()
 		n.sendEnqueuedCommands()
@@ -169,5 +173,10 @@ func (n *inode) handleTick(now time.Time) {
 		if err := n.log.Shrink(); err != nil {
 			n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
 		}
+	}
+	if n.discards.checkTimeout(now) {
+		n.advanceAndUnlock()
+	} else {
+		n.mutex.Unlock()
 	}
 }

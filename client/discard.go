@@ -1,0 +1,120 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+)
+
+const (
+	// minDeallocationSize is the shortest run of discards that goes to the server
+	// to free extents. A shorter one is a zeroing, which releases space only inside the unit.
+	minDeallocationSize = 1 << 20
+
+	// Deallocations are deferred once minReuseCount writes have gone to discarded
+	// ranges, and until none has for reuseTimeout.
+	minReuseCount = 2
+	reuseTimeout  = 10 * time.Second
+	// maxDeferredSize bounds the space that one image keeps from the pool.
+	maxDeferredSize = 256 << 20
+	// maxConcurrentDeallocations bounds the deferred ranges that one step frees.
+	maxConcurrentDeallocations = 32
+)
+
+// discardPolicy keeps the extents of an image that writes again what it discards,
+// since freeing and allocating them takes three Raft commits. Such a discard is a
+// zeroing, and its range is freed later unless it has been written by then.
+//
+// The deferred ranges read as zeros only while no other attachment can have
+// written them, so the policy is reset whenever hasTakenImage is cleared.
+type discardPolicy struct {
+	deferred      extentio.Map
+	lastFreed     base.FileRange
+	reuseCount    int
+	lastReuseTime time.Time
+	isDue         bool // The next step frees deferred ranges.
+}
+
+// recordUse precedes a write or an allocation of fileRange.
+func (p *discardPolicy) recordUse(fileRange base.FileRange) {
+	isReuse := p.lastFreed.Overlaps(fileRange)
+	for range p.deferred.Clip(fileRange) {
+		isReuse = true
+	}
+	if isReuse {
+		p.deferred.Remove(extentio.AlignOutward(fileRange, minDeallocationSize))
+		p.lastFreed, p.reuseCount, p.lastReuseTime = base.FileRange{}, p.reuseCount+1, time.Now()
+	}
+}
+
+func (p *discardPolicy) canDefer(discarded base.FileRange) bool {
+	size := discarded.Length()
+	for _, extent := range p.deferred {
+		size += extent.Range.Length()
+	}
+	return p.reuseCount >= minReuseCount && size <= maxDeferredSize
+}
+
+// checkTimeout reports whether deferred ranges have become due.
+func (p *discardPolicy) checkTimeout(now time.Time) bool {
+	if p.reuseCount > 0 && now.Sub(p.lastReuseTime) > reuseTimeout {
+		p.reuseCount = 0
+	}
+	p.isDue = p.reuseCount == 0 && len(p.deferred) > 0
+	return p.isDue
+}
+
+// planDeallocation reports whether a discard should free extents. On an image it
+// widens the request to its run, which no other writer can have touched since.
+func (n *inode) planDeallocation(request *Request) bool {
+	discarded := request.remaining
+	if request.file.isImage() {
+		discarded = request.file.run.fileRange
+	}
+	if !n.isWorthFreeing(discarded) || n.discards.canDefer(discarded) && !n.mustMediate(n.mediateWritesUntil) {
+		return false
+	}
+	if request.file.isImage() {
+		n.discards.deferred.Remove(discarded)
+		n.discards.lastFreed = discarded
+	}
+	request.remaining, request.file.run = discarded, sequentialRun{}
+	return true
+}
+
+func (n *inode) isWorthFreeing(discarded base.FileRange) bool {
+	extent, isCached := n.extents.Find(discarded.Start)
+	isHole := isCached && extent.State == base.NoneData && extent.Range.Covers(discarded)
+	return discarded.Length() >= minDeallocationSize && !isHole
+}
+
+// deferDeallocation follows a discard that has been retained as a zeroing.
+func (n *inode) deferDeallocation(file *File) {
+	if n.hasTakenImage && n.isWorthFreeing(file.run.fileRange) {
+		n.discards.deferred.Insert(base.Extent{Range: file.run.fileRange, State: base.NoneData})
+	}
+}
+
+// freeDeferredRanges is a step for a drained inode. A range that the server refuses to free stays zeroed.
+func (n *inode) freeDeferredRanges(*Request) error {
+	n.mutex.Lock()
+	count := min(len(n.discards.deferred), maxConcurrentDeallocations)
+	extents := slices.Clone(n.discards.deferred[:count])
+	for _, extent := range extents {
+		n.extents.Remove(extentio.AlignOutward(extent.Range, base.BlockSize))
+	}
+	n.discards.deferred, n.discards.isDue = n.discards.deferred[count:], false
+	n.mutex.Unlock()
+	var group errgroup.Group
+	for _, extent := range extents {
+		group.Go(func() error {
+			return n.epoch.session.Deallocate(n.client.lifetime, n.id, n.writers[0].stateID, extent.Range)
+		})
+	}
+	n.epoch.checkRevocation(group.Wait())
+	return nil
+}
