@@ -76,6 +76,7 @@ const (
 	FieldExpStatSN         Field = 28
 	FieldExpCmdSN          Field = 28
 	FieldMaxCmdSN          Field = 32
+	FieldRefCmdSN          Field = 32 // Task Management Request.
 	FieldDataSN            Field = 36 // Also R2TSN and ExpDataSN.
 	FieldBufferOffset      Field = 40
 	FieldResidualCount     Field = 44

@@ -46,6 +46,12 @@ func (h *Header) Stages() (current, next Stage) { return Stage(h[1] >> 2 & 3), S
 // MaxLoginDataLength is the data segment limit until login ends (§13.12).
 const MaxLoginDataLength = 8192
 
+// DefaultFirstBurstLength and DefaultMaxBurstLength apply unless they are negotiated (§13.13, §13.14).
+const (
+	DefaultFirstBurstLength = 64 << 10
+	DefaultMaxBurstLength   = 256 << 10
+)
+
 // LoginStatus is the status class and detail of a Login Response (§11.13.5).
 // Every value but LoginSuccess is an error.
 type LoginStatus uint16
@@ -60,7 +66,10 @@ const (
 	LoginNotAuthorized        LoginStatus = 0x0202
 	LoginTargetNotFound       LoginStatus = 0x0203
 	LoginUnsupportedVersion   LoginStatus = 0x0205
+	LoginMissingParameter     LoginStatus = 0x0207
+	LoginUnsupportedSession   LoginStatus = 0x0209
 	LoginSessionNotFound      LoginStatus = 0x020a
+	LoginInvalidRequest       LoginStatus = 0x020b
 	LoginServiceUnavailable   LoginStatus = 0x0301
 	LoginOutOfResources       LoginStatus = 0x0302
 )
@@ -73,7 +82,10 @@ var loginStatusNames = map[LoginStatus]string{
 	LoginNotAuthorized:        " (initiator not authorized)",
 	LoginTargetNotFound:       " (target not found)",
 	LoginUnsupportedVersion:   " (unsupported version)",
+	LoginMissingParameter:     " (missing parameter)",
+	LoginUnsupportedSession:   " (session type not supported)",
 	LoginSessionNotFound:      " (session does not exist)",
+	LoginInvalidRequest:       " (invalid request during login)",
 	LoginServiceUnavailable:   " (service unavailable)",
 	LoginOutOfResources:       " (out of resources)",
 }

@@ -29,6 +29,9 @@ func ParseFlushReceipt(value string) (receipt base.FlushReceipt, err error) {
 	return receipt, err
 }
 
+// MaxTextLength bounds the text that one request or response continues over several PDUs (§6.1).
+const MaxTextLength = 64 << 10
+
 // Pair is one key=value item of a login or text PDU (§6.1).
 type Pair struct{ Key, Value string }
 

@@ -1,5 +1,7 @@
 // Package scsi encodes and decodes the SPC-4 and SBC-3 commands, status codes
 // and sense data that hosts and units exchange.
+//
+// Section numbers are those of SPC-4 revision 36f and SBC-4 revision 22.
 package scsi
 
 import (
@@ -14,7 +16,7 @@ type CDB [16]byte
 // Opcode is the first byte of a CDB.
 type Opcode byte
 
-// Operation codes (SPC-4 annex E).
+// Operation codes (SPC-4 §E.3.1).
 const (
 	OpTestUnitReady        Opcode = 0x00
 	OpRequestSense         Opcode = 0x03

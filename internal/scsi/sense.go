@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// SenseKey is the class of a CHECK CONDITION (SPC-4 §4.5.6).
+// SenseKey is the class of a CHECK CONDITION.
 type SenseKey byte
 
 // Sense keys.
@@ -26,7 +26,7 @@ type Sense struct {
 	Code uint16 // Additional sense code in the high byte, its qualifier in the low byte.
 }
 
-// Sense codes (SPC-4 annex D).
+// Sense codes (SPC-4 §E.2).
 var (
 	SenseWriteError                        = Sense{MediumError, 0x0c00}
 	SenseUnrecoveredReadError              = Sense{MediumError, 0x1100}
@@ -49,6 +49,9 @@ var (
 
 // Err returns the outcome of a command that ends with CHECK CONDITION and s.
 func (s Sense) Err() error { return &StatusError{StatusCheckCondition, s} }
+
+// IsReset reports a unit attention for a power-on, a reset or a lost nexus.
+func (s Sense) IsReset() bool { return s.Key == UnitAttention && s.Code>>8 == 0x29 }
 
 // FixedSenseSize is the length of fixed-format sense data (SPC-4 §4.5.3).
 const FixedSenseSize = 18
@@ -79,4 +82,10 @@ func ParseSense(data []byte) Sense {
 		return Sense{SenseKey(data[1] & 0x0f), binary.BigEndian.Uint16(data[2:])}
 	}
 	return Sense{}
+}
+
+// IsDeferredError reports whether sense data describes the failure of an earlier command that returned GOOD.
+func IsDeferredError(data []byte) bool {
+	const formatMask, deferredFormats = 0x7d, 0x71 // Response codes 71h and 73h.
+	return len(data) > 0 && data[0]&formatMask == deferredFormats
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Status is a SCSI status code (SAM-5 §5.3).
+// Status is a SCSI status code (RFC 7143 §11.4.2).
 type Status byte
 
 // Status codes.

@@ -97,7 +97,7 @@ func (s *Session) readReservationList(ctx context.Context, action scsi.ReserveIn
 
 // ReadCapacity returns the size of the logical unit in bytes.
 func (s *Session) ReadCapacity(ctx context.Context) (uint64, error) {
-	const replySize = 32 // SBC-3 §5.16.2
+	const replySize = 32 // SBC-4 §5.21.2
 	data, err := s.Query(ctx, scsi.NewReadCapacity(replySize), 12, replySize)
 	if err != nil {
 		return 0, err

@@ -93,7 +93,7 @@ func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session
 	return session, nil
 }
 
-// encodeLUN uses peripheral addressing below 256 and flat addressing above (SAM-5 §4.7).
+// encodeLUN uses peripheral addressing below 256 and flat addressing above (SAM-5).
 func encodeLUN(lun uint16) uint64 {
 	const flatAddressing = 0x4000
 	if lun > 0xff {

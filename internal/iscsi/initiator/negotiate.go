@@ -3,6 +3,7 @@ package initiator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/fencefs/fencefs/internal/iscsi"
@@ -29,6 +30,22 @@ type negotiator struct {
 	*receiver
 	config *Config
 	stage  iscsi.Stage
+	// sentKeys holds the keys of every request so far. Any other key from the target is its own proposal.
+	sentKeys iscsi.Text
+	// pendingAnswers go in the next request.
+	pendingAnswers iscsi.Text
+}
+
+// proposalAnswers holds the answers to the known keys that this initiator does not offer. An empty one is not sent.
+var proposalAnswers = map[string]string{
+	"TargetAlias": "", "TargetAddress": "", "TargetPortalGroupTag": "", "X#NodeArchitecture": "", "CHAP_I": "", "CHAP_C": "",
+	"MaxRecvDataSegmentLength": "",
+	"TaskReporting":            "RFC3720",
+	"iSCSIProtocolLevel":       "1",
+	"IFMarker":                 "No",
+	"OFMarker":                 "No",
+	"IFMarkInt":                "Reject",
+	"OFMarkInt":                "Reject",
 }
 
 func (n *negotiator) negotiate() error {
@@ -56,10 +73,16 @@ func (n *negotiator) negotiate() error {
 	if err != nil {
 		return err
 	}
+	for _, key := range []string{"HeaderDigest", "DataDigest"} {
+		if answer.Get(key) == "CRC32C" { // §6.2.1
+			return fmt.Errorf("target selected %s=CRC32C, which was not offered", key)
+		}
+	}
 
 	n.limits.segmentLength = getLength(answer, "MaxRecvDataSegmentLength", iscsi.MaxLoginDataLength)
 	if answer.Get("ImmediateData") != "No" {
-		n.limits.immediateLength = min(n.limits.segmentLength, getLength(answer, "FirstBurstLength", 64<<10))
+		n.limits.immediateLength = min(n.limits.segmentLength, getLength(answer, "FirstBurstLength", iscsi.DefaultFirstBurstLength),
+			getLength(answer, "MaxBurstLength", iscsi.DefaultMaxBurstLength))
 	}
 	receipt, err := iscsi.ParseFlushReceipt(answer.Get(iscsi.KeyFlushReceipt))
 	n.limits.hasFlushReceipt = err == nil // Other targets answer NotUnderstood.
@@ -132,8 +155,43 @@ func (n *negotiator) advanceStage(next iscsi.Stage, request iscsi.Text) (iscsi.T
 	return answers, nil
 }
 
-// exchange makes one login round trip, offering to move to stage next.
+// exchange sends request, offering to move to stage next, and returns the target's text, which may span several PDUs (§6.2).
 func (n *negotiator) exchange(next iscsi.Stage, request iscsi.Text) (iscsi.Text, error) {
+	request = append(n.pendingAnswers, request...)
+	n.sentKeys, n.pendingAnswers = append(n.sentKeys, request...), nil
+	err := n.exchangePDUs(next, request)
+	data := slices.Clone(n.data)
+	for err == nil && n.header.Flags()&iscsi.FlagContinue != 0 {
+		if len(data) > iscsi.MaxTextLength {
+			return nil, fmt.Errorf("login text exceeds %d bytes", iscsi.MaxTextLength)
+		}
+		err = n.exchangePDUs(next, nil)
+		data = append(data, n.data...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	answer, err := iscsi.ParseText(data)
+	if n.header.Flags()&iscsi.FlagTransit == 0 { // The last response of a stage needs no answer (§11.13.6).
+		n.answerProposals(answer)
+	}
+	return answer, err
+}
+
+func (n *negotiator) answerProposals(text iscsi.Text) {
+	for _, pair := range text {
+		switch answer, isKnown := proposalAnswers[pair.Key]; {
+		case n.sentKeys.Get(pair.Key) != "":
+		case !isKnown:
+			n.pendingAnswers.Add(pair.Key, "NotUnderstood")
+		case answer != "":
+			n.pendingAnswers.Add(pair.Key, answer)
+		}
+	}
+}
+
+// exchangePDUs makes one round trip, and leaves the Login Response in n.header and n.data.
+func (n *negotiator) exchangePDUs(next iscsi.Stage, request iscsi.Text) error {
 	flags := iscsi.EncodeStages(n.stage, 0)
 	if next != n.stage {
 		flags = iscsi.FlagTransit | iscsi.EncodeStages(n.stage, next)
@@ -145,25 +203,25 @@ func (n *negotiator) exchange(next iscsi.Stage, request iscsi.Text) (iscsi.Text,
 	header.Set(iscsi.FieldCmdSN, n.cmdSN)
 	header.Set(iscsi.FieldExpStatSN, n.expStatSN)
 	if err := n.conn.WriteBuffers([][]byte{header[:], data, padding[:iscsi.PaddingLength(len(data))]}); err != nil {
-		return nil, err
+		return err
 	}
 
 	if err := n.readHeader(); err != nil {
-		return nil, err
+		return err
 	}
 	if opcode := n.header.Opcode(); opcode != iscsi.OpLoginResponse {
-		return nil, fmt.Errorf("received opcode %02Xh instead of a Login Response", byte(opcode))
+		return fmt.Errorf("received opcode %02Xh instead of a Login Response", byte(opcode))
 	}
 	if status := n.header.LoginStatus(); status != iscsi.LoginSuccess {
-		return nil, status
+		return status
 	}
 	if err := n.readData(); err != nil {
-		return nil, err
+		return err
 	}
 	if n.header.Flags()&iscsi.FlagTransit != 0 {
 		_, n.stage = n.header.Stages()
 	}
 	n.expStatSN = n.header.Get(iscsi.FieldStatSN) + 1
 	n.maxCmdSN = n.header.Get(iscsi.FieldMaxCmdSN)
-	return iscsi.ParseText(n.data)
+	return nil
 }

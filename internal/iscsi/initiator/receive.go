@@ -21,6 +21,8 @@ type receiver struct {
 	data   []byte // Data segment of the current PDU, unless it is a Data-In.
 	// mustSend is set when a PDU solicited a reply or opened the command window.
 	mustSend bool
+	// hasWritten is set once a command with output data has returned GOOD.
+	hasWritten bool
 }
 
 func (r *receiver) run() {
@@ -91,7 +93,8 @@ func (r *receiver) updateWindowLocked(hasStatus bool) {
 	if hasStatus {
 		r.expStatSN = r.header.Get(iscsi.FieldStatSN) + 1
 	}
-	if maxCmdSN := r.header.Get(iscsi.FieldMaxCmdSN); iscsi.IsSerialLess(r.maxCmdSN, maxCmdSN) {
+	maxCmdSN := r.header.Get(iscsi.FieldMaxCmdSN)
+	if isValid := !iscsi.IsSerialLess(maxCmdSN+1, r.header.Get(iscsi.FieldExpCmdSN)); isValid && iscsi.IsSerialLess(r.maxCmdSN, maxCmdSN) {
 		r.mustSend = r.mustSend || iscsi.IsSerialLess(r.maxCmdSN, r.cmdSN)
 		r.maxCmdSN = maxCmdSN
 	}
@@ -123,7 +126,13 @@ func (r *receiver) handleResponse() error {
 		return fmt.Errorf("target failure, iSCSI response %02Xh", response)
 	}
 	const senseLengthSize = 2 // §11.4.7
-	return r.completeTask(scsi.ParseSense(r.data[min(senseLengthSize, len(r.data)):]))
+	senseData := r.data[min(senseLengthSize, len(r.data)):]
+	sense := scsi.ParseSense(senseData)
+	// Only one command gets this report, but every user of the session has to replay its unsynced writes (safety rule 10).
+	if scsi.IsDeferredError(senseData) || sense.IsReset() && r.hasWritten {
+		return fmt.Errorf("the target may have lost writes that returned GOOD: %v", sense)
+	}
+	return r.completeTask(sense)
 }
 
 func (r *receiver) completeTask(sense scsi.Sense) error {
@@ -138,6 +147,8 @@ func (r *receiver) completeTask(sense scsi.Sense) error {
 		err = fmt.Errorf("command %02Xh returned GOOD without transferring all its data", byte(command.CDB.Opcode()))
 		r.fail(err)
 		result = r.Err()
+	} else if len(command.Output) > 0 {
+		r.hasWritten = true
 	}
 	command.Completer.Complete(command, result)
 	return err
@@ -184,7 +195,7 @@ func (r *receiver) handleR2T() error {
 	}
 	offset := int(r.header.Get(iscsi.FieldBufferOffset))
 	end := offset + int(r.header.Get(iscsi.FieldDesiredLength))
-	if end > len(command.Output) {
+	if end == offset || end > len(command.Output) {
 		return fmt.Errorf("R2T for bytes %d to %d of a command with %d", offset, end, len(command.Output))
 	}
 	var burst []pdu

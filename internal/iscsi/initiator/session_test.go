@@ -13,6 +13,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 )
 
@@ -72,6 +73,8 @@ func (s *scriptedTarget) sendPDU(header iscsi.Header, taskTag uint32, data []byt
 	header.Set(iscsi.FieldMaxCmdSN, s.maxCmdSN)
 	_, _ = s.conn.Write(slices.Concat(header[:], data, padding[:iscsi.PaddingLength(len(data))])) // The session may close first.
 }
+
+func (p pdu) getTaskTag() uint32 { return p.header.Get(iscsi.FieldTaskTag) }
 
 func (s *scriptedTarget) Complete(_ *Command, err error) { s.results <- err }
 
@@ -157,6 +160,60 @@ func TestMalformedReplyNeverCompletesAReadAsGood(t *testing.T) {
 			target.expectResult(ErrSessionLost)
 		})
 	}
+}
+
+func TestPossibleLossOfCachedWritesEndsTheSession(t *testing.T) {
+	powerOn, deferredError := scsi.Sense{Key: scsi.UnitAttention, Code: 0x2901}.AppendFixed(nil), scsi.SenseWriteError.AppendFixed(nil)
+	deferredError[0] |= 1
+	for name, senseData := range map[string][]byte{"power on": powerOn, "deferred error": deferredError} {
+		t.Run(name, func(t *testing.T) {
+			session, target := startSession(t, 0)
+			target.maxCmdSN = 9
+			runCommand := func(command Command, senseData []byte) error {
+				target.startCommand(session, command)
+				tag, response := (<-target.requests).getTaskTag(), goodResponse
+				if senseData != nil {
+					senseData = append([]byte{0, scsi.FixedSenseSize}, senseData...)
+					response = iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal, len(senseData))
+					response[3] = byte(scsi.StatusCheckCondition)
+				}
+				target.sendPDU(response, tag, senseData)
+				return <-target.results
+			}
+			write := Command{CDB: scsi.NewWrite(0, 1), Output: make([]byte, 512)}
+			if err := runCommand(write, powerOn); !scsi.GetSense(err).IsReset() {
+				t.Fatalf("first command: %v, expected the unit attention", err)
+			}
+			require.NoError(t, runCommand(write, nil))
+			if err := runCommand(Command{CDB: scsi.NewRead(0, 0)}, senseData); !errors.Is(err, ErrSessionLost) {
+				t.Errorf("read: %v, expected %v", err, ErrSessionLost)
+			}
+		})
+	}
+}
+
+func TestEmptyR2TEndsTheSession(t *testing.T) {
+	session, target := startSession(t, 0)
+	target.startCommand(session, Command{CDB: scsi.NewWrite(0, 2), Output: make([]byte, 1024)})
+	target.sendPDU(iscsi.NewHeader(iscsi.OpR2T, iscsi.FlagFinal, 0), (<-target.requests).getTaskTag(), nil)
+	target.expectResult(ErrSessionLost)
+}
+
+func TestInvalidWindowIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, target := startSession(t, 0)
+		for range 3 {
+			target.startCommand(session, Command{CDB: scsi.NewSynchronizeCache()})
+		}
+		synctest.Wait()
+		response := goodResponse
+		response.Set(iscsi.FieldExpCmdSN, 9)
+		target.maxCmdSN = 7
+		target.sendPDU(response, 0, nil)
+		if synctest.Wait(); len(target.requests) != 2 {
+			t.Errorf("sent %d commands, expected 2", len(target.requests))
+		}
+	})
 }
 
 func TestOnlyASilentTargetTimesOut(t *testing.T) {

@@ -1,10 +1,12 @@
 package target
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 
@@ -68,4 +70,27 @@ func TestSessionLimitOfOneInitiator(t *testing.T) {
 	server.requireLogin("host", MaxSessionCountPerInitiator, iscsi.LoginOutOfResources)
 	server.requireLogin("host", 0, iscsi.LoginSuccess) // A reinstatement needs no new session.
 	server.requireLogin("other", 0, iscsi.LoginSuccess)
+}
+
+func TestWaitingTasksKeepBoundedData(t *testing.T) {
+	const keptCount = maxWaitingDataLength / maxReceiveLength
+	data := bytes.Repeat([]byte{1}, maxReceiveLength)
+	input := [][]byte{encodeLogin("host", "FirstBurstLength=262144\x00"), encodeCommand(0, iscsi.FlagWrite, 4, nil)}
+	for cmdSN := range uint32(keptCount + 1) {
+		input = append(input, encodeCommand(1+cmdSN, iscsi.FlagWrite, maxReceiveLength, data))
+	}
+	repeatedData := encodeDataOut(2, 0, data)
+	(*iscsi.Header)(repeatedData).Set(iscsi.FieldTaskTag, keptCount+1)
+	output := serveBytes(t, append(input, encodeDataOut(1, 0, data[:4]), repeatedData)...)
+
+	expected := slices.Concat([]iscsi.Opcode{iscsi.OpLoginResponse, iscsi.OpR2T, iscsi.OpR2T}, slices.Repeat([]iscsi.Opcode{iscsi.OpResponse}, keptCount+2))
+	r2t := requireResponses(t, output, digestSizes{}, expected...)[2].header
+	if offset, length := r2t.Get(iscsi.FieldBufferOffset), r2t.Get(iscsi.FieldDesiredLength); offset != 0 || length != maxReceiveLength {
+		t.Errorf("R2T for %d bytes at offset %d, expected the whole last command", length, offset)
+	}
+}
+
+func TestSolicitedDataIsBounded(t *testing.T) {
+	output := serveBytes(t, encodeLogin("host", ""), encodeCommand(0, iscsi.FlagWrite, MaxTransferLength, nil), encodeCommand(1, iscsi.FlagWrite, 512, nil))
+	requireResponses(t, output, digestSizes{}, iscsi.OpLoginResponse, iscsi.OpR2T)
 }

@@ -1,9 +1,11 @@
 package target
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,17 +13,21 @@ import (
 )
 
 const (
-	maxLoginTextLength = 64 << 10 // §6.1
-	maxNameLength      = 223      // §4.2.7.1
+	maxNameLength = 223 // §4.2.7.1
+	// maxAnswerLength leaves room for iscsi.KeyFlushReceipt in one Login Response.
+	maxAnswerLength = iscsi.MaxLoginDataLength - 128
 )
 
-var errInvalidLogin = fmt.Errorf("%w: %w", errProtocol, iscsi.LoginInitiatorError)
+var (
+	errInvalidLogin = fmt.Errorf("%w: %w", errProtocol, iscsi.LoginInitiatorError)
+	errMissingKey   = fmt.Errorf("%w: %w", errProtocol, iscsi.LoginMissingParameter)
+)
 
 // login is the state of the login phase (§6.3).
 type login struct {
 	*Session
 	stage         iscsi.Stage
-	continuedText []byte
+	receivedKeys  iscsi.Text
 	isDiscovery   bool
 	authenticator authenticator
 	// These take effect after the last Login Response.
@@ -31,12 +37,15 @@ type login struct {
 
 func (s *Session) logIn() error {
 	l := login{Session: s, negotiated: defaultParameters, declaredLength: iscsi.MaxLoginDataLength}
-	for l.stage != iscsi.StageFullFeature {
+	for isFirst := true; l.stage != iscsi.StageFullFeature; isFirst = false {
 		request, err := s.receivePDU()
 		if err != nil {
 			return err
 		}
 		if opcode := request.header.Opcode(); opcode != iscsi.OpLoginRequest {
+			if !isFirst { // §4.2.4
+				l.sendResponse(request.header, nil, iscsi.LoginInvalidRequest)
+			}
 			return fmt.Errorf("%w: opcode %02Xh before the end of login", errProtocol, byte(opcode))
 		}
 		answer, err := l.handleLoginRequest(request)
@@ -53,7 +62,6 @@ func (s *Session) logIn() error {
 func (l *login) handleLoginRequest(request pdu) (answer iscsi.Text, err error) {
 	stage, nextStage := request.header.Stages()
 	isTransit := request.header.Flags()&iscsi.FlagTransit != 0
-	l.continuedText = append(l.continuedText, request.data...)
 	switch {
 	case request.header[3] != 0:
 		return nil, iscsi.LoginUnsupportedVersion
@@ -61,27 +69,29 @@ func (l *login) handleLoginRequest(request pdu) (answer iscsi.Text, err error) {
 		return nil, iscsi.LoginSessionNotFound // A session never outlives its one connection.
 	case stage < l.stage || stage > iscsi.StageOperational || isTransit && (nextStage <= stage || nextStage == 2):
 		return nil, fmt.Errorf("%w: transition from stage %d to stage %d", errInvalidLogin, stage, nextStage)
-	case len(l.continuedText) > maxLoginTextLength:
-		return nil, fmt.Errorf("%w: text exceeds %d bytes", errInvalidLogin, maxLoginTextLength)
 	}
 	l.stage = stage
-	if request.header.Flags()&iscsi.FlagContinue != 0 {
-		return nil, nil
-	}
-
-	text, err := iscsi.ParseText(l.continuedText)
+	text, isComplete, err := l.assembleText(request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidLogin, err)
 	}
-	l.continuedText = nil
+	if !isComplete {
+		return nil, nil
+	}
 	if l.InitiatorName == "" {
 		if err := l.identifySession(request.header, text); err != nil {
 			return nil, err
 		}
 		answer.Add("TargetPortalGroupTag", portalGroupTag)
 	}
-	if err := l.negotiateKeys(text, &answer); err != nil || !isTransit || !l.authenticator.isComplete() {
+	if err := l.negotiateKeys(text, &answer); err != nil || !isTransit {
 		return answer, err
+	}
+	if !l.authenticator.isComplete() {
+		if !l.authenticator.isSelected {
+			return nil, fmt.Errorf("%w: the initiator ended the security stage without CHAP", iscsi.LoginAuthenticationFailed)
+		}
+		return answer, nil
 	}
 	if nextStage == iscsi.StageFullFeature && !l.isDiscovery {
 		if err := l.openNexus(&answer); err != nil {
@@ -94,12 +104,17 @@ func (l *login) handleLoginRequest(request pdu) (answer iscsi.Text, err error) {
 
 // identifySession applies the declarations of the first request.
 func (l *login) identifySession(header *iscsi.Header, text iscsi.Text) (err error) {
-	name := text.Get("InitiatorName")
-	if name == "" || len(name) > maxNameLength {
-		return fmt.Errorf("%w: InitiatorName has %d bytes, expected 1 to %d", errInvalidLogin, len(name), maxNameLength)
+	name, sessionType := text.Get("InitiatorName"), cmp.Or(text.Get("SessionType"), "Normal")
+	switch {
+	case sessionType != "Normal" && sessionType != "Discovery":
+		return iscsi.LoginUnsupportedSession
+	case name == "" || sessionType == "Normal" && text.Get("TargetName") == "":
+		return fmt.Errorf("%w: InitiatorName or TargetName", errMissingKey)
+	case len(name) > maxNameLength:
+		return fmt.Errorf("%w: InitiatorName has %d bytes, expected at most %d", errInvalidLogin, len(name), maxNameLength)
 	}
 	l.InitiatorPort = InitiatorPort{name, *header.ISID()}
-	if l.isDiscovery = text.Get("SessionType") == "Discovery"; l.isDiscovery {
+	if l.isDiscovery = sessionType == "Discovery"; l.isDiscovery {
 		return nil
 	}
 	if !strings.EqualFold(text.Get("TargetName"), l.server.TargetName) {
@@ -119,12 +134,12 @@ func (l *login) negotiateKeys(text iscsi.Text, answer *iscsi.Text) error {
 			answer.Add("MaxRecvDataSegmentLength", strconv.Itoa(maxReceiveLength))
 		}
 	}
+	if err := cmp.Or(l.recordKeys(text), l.authenticator.handleStep(text, answer)); err != nil {
+		return err
+	}
 	for _, pair := range text {
 		switch {
 		case pair.Key == "AuthMethod" || strings.HasPrefix(pair.Key, "CHAP_"):
-			if err := l.authenticator.handleKey(pair.Key, pair.Value, answer); err != nil {
-				return err
-			}
 		case pair.Key == iscsi.KeyFlushReceipt:
 			receipt, err := iscsi.ParseFlushReceipt(pair.Value)
 			if err != nil {
@@ -135,6 +150,25 @@ func (l *login) negotiateKeys(text iscsi.Text, answer *iscsi.Text) error {
 			if value := l.negotiated.negotiate(pair.Key, pair.Value); value != "" {
 				answer.Add(pair.Key, value)
 			}
+		}
+	}
+	if length := len(answer.Encode()); length > maxAnswerLength {
+		return fmt.Errorf("%w: the keys need an answer of %d bytes", iscsi.LoginOutOfResources, length)
+	}
+	if l.receivedKeys.Get("FirstBurstLength") != "" && l.negotiated.firstBurstLength > l.negotiated.maxBurstLength { // §13.14
+		return fmt.Errorf("%w: FirstBurstLength exceeds MaxBurstLength", errInvalidLogin)
+	}
+	return nil
+}
+
+// recordKeys refuses a renegotiation (§6.3). It accepts a repeated value, because libiscsi declares its names in both stages.
+func (l *login) recordKeys(text iscsi.Text) error {
+	for _, pair := range text {
+		switch index := slices.IndexFunc(l.receivedKeys, func(other iscsi.Pair) bool { return other.Key == pair.Key }); {
+		case index >= 0 && l.receivedKeys[index] != pair:
+			return fmt.Errorf("%w: key %.64q has two values", errInvalidLogin, pair.Key)
+		case index < 0 && isKnownKey(pair.Key):
+			l.receivedKeys = append(l.receivedKeys, pair)
 		}
 	}
 	return nil
@@ -163,12 +197,15 @@ func (l *login) sendResponse(request *iscsi.Header, answer iscsi.Text, failure e
 		answer, status = nil, iscsi.LoginServiceUnavailable
 		errors.As(failure, &status)
 		if redirect, ok := errors.AsType[Redirect](failure); ok {
-			answer.Add("TargetAddress", formatTargetAddress(redirect.Portal))
+			answer.Add("TargetAddress", redirect.Portal) // Without a portal group tag (§13.8).
 		}
 	}
-	stage, _ := request.Stages()
-	flags := iscsi.EncodeStages(stage, 0)
-	if failure == nil && l.stage != stage {
+	var flags byte
+	switch stage, _ := request.Stages(); {
+	case failure != nil: // The stages are reserved (§6.3.1).
+	case l.stage == stage:
+		flags = iscsi.EncodeStages(stage, 0)
+	default:
 		flags = iscsi.FlagTransit | iscsi.EncodeStages(stage, l.stage)
 	}
 

@@ -10,6 +10,8 @@ import (
 
 const (
 	portalGroupTag = "1"
+	maxTime2Wait   = 3600 // §13.15
+	protocolLevel  = 1    // §13.24
 	// The range of every negotiated length (§13.12 to §13.14).
 	minNegotiatedLength = 512
 	maxNegotiatedLength = 1<<24 - 1
@@ -17,18 +19,31 @@ const (
 
 // parameters is the outcome of operational negotiation.
 type parameters struct {
-	maxSendLength   int // The initiator's MaxRecvDataSegmentLength.
-	maxBurstLength  int
-	digestSizes     digestSizes
-	hasFlushReceipt bool
+	maxSendLength  int // The initiator's MaxRecvDataSegmentLength.
+	maxBurstLength int
+	// firstBurstLength bounds a command's immediate data, if that is allowed.
+	firstBurstLength int
+	hasImmediateData bool
+	digestSizes      digestSizes
+	hasFlushReceipt  bool
 }
 
-var defaultParameters = parameters{maxSendLength: iscsi.MaxLoginDataLength, maxBurstLength: 256 << 10}
+var defaultParameters = parameters{
+	maxSendLength: iscsi.MaxLoginDataLength, maxBurstLength: iscsi.DefaultMaxBurstLength,
+	firstBurstLength: iscsi.DefaultFirstBurstLength, hasImmediateData: true,
+}
+
+func (p *parameters) getImmediateLength() int {
+	if !p.hasImmediateData {
+		return 0
+	}
+	return p.firstBurstLength
+}
 
 // fixedAnswers holds the keys for which this target's value decides the outcome
 // whatever is offered. An empty value marks a key that needs no answer.
 var fixedAnswers = map[string]string{
-	"InitiatorName": "", "InitiatorAlias": "", "TargetName": "", "SessionType": "",
+	"InitiatorName": "", "InitiatorAlias": "", "TargetName": "", "SessionType": "", "X#NodeArchitecture": "",
 	"MaxConnections":      "1",
 	"MaxOutstandingR2T":   "1",
 	"InitialR2T":          "Yes",
@@ -53,12 +68,20 @@ func (p *parameters) negotiate(key, offer string) string {
 	case "MaxBurstLength":
 		return selectLength(offer, maxNegotiatedLength, &p.maxBurstLength)
 	case "FirstBurstLength":
-		return selectLength(offer, maxReceiveLength, new(int))
+		return selectLength(offer, maxReceiveLength, &p.firstBurstLength)
 	case "MaxRecvDataSegmentLength":
 		selectLength(offer, maxNegotiatedLength, &p.maxSendLength)
 		return ""
-	case "ImmediateData", "DefaultTime2Wait":
+	case "ImmediateData":
+		if offer != "Yes" && offer != "No" {
+			return "Reject"
+		}
+		p.hasImmediateData = offer == "Yes"
 		return offer
+	case "DefaultTime2Wait":
+		return selectMinimum(offer, maxTime2Wait)
+	case "iSCSIProtocolLevel":
+		return selectMinimum(offer, protocolLevel)
 	}
 	if answer, isKnown := fixedAnswers[key]; isKnown {
 		return answer
@@ -88,4 +111,12 @@ func selectLength(offer string, limit int, length *int) string {
 	return strconv.Itoa(*length)
 }
 
-func formatTargetAddress(portal string) string { return portal + "," + portalGroupTag }
+func selectMinimum(offer string, limit uint64) string {
+	number, err := iscsi.ParseNumber(offer)
+	if err != nil {
+		return "Reject"
+	}
+	return strconv.FormatUint(min(number, limit), 10)
+}
+
+func isKnownKey(key string) bool { return new(parameters).negotiate(key, "") != "NotUnderstood" }

@@ -212,3 +212,16 @@ func (s *Session) acceptCommandNumber(request pdu) bool {
 	}
 	return isAccepted
 }
+
+// skipUnsentCommand takes the command that an ABORT TASK names as received, if the
+// initiator numbered it but it has not arrived (§11.6.1). Later ones would wait for it forever.
+func (s *Session) skipUnsentCommand(request *iscsi.Header) (isSkipped bool) {
+	sender, number := &s.sender, request.Get(iscsi.FieldRefCmdSN)
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	isInWindow := !iscsi.IsSerialLess(number, sender.expCmdSN) && !iscsi.IsSerialLess(sender.maxCmdSN, number)
+	if isSkipped = isInWindow && iscsi.IsSerialLess(number, request.Get(iscsi.FieldCmdSN)); isSkipped {
+		sender.expCmdSN = number + 1
+	}
+	return isSkipped
+}

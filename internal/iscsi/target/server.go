@@ -118,8 +118,11 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 	defer s.endSession(session)
 
 	timer := time.AfterFunc(loginTimeout, session.Close)
+	defer timer.Stop()
 	err := session.logIn()
-	timer.Stop()
+	if session.nexus != nil { // A discovery session needs no secret, so it may not keep its connection.
+		timer.Stop()
+	}
 	if err == nil {
 		err = session.serveRequests()
 	}

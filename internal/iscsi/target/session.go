@@ -24,7 +24,7 @@ const (
 
 // Session is one iSCSI session and its connection.
 type Session struct {
-	// Constant after login.
+	// Constant after login, except for parameters.maxSendLength, which sender.mutex then guards.
 	InitiatorPort
 	// WitnessedReceipt is the initiator's value of iscsi.KeyFlushReceipt, if any.
 	WitnessedReceipt base.FlushReceipt
@@ -37,8 +37,9 @@ type Session struct {
 	ended            chan struct{} // Closed after the Nexus.
 
 	// Owned by the session's goroutine.
-	receiver receiver
-	queue    taskQueue
+	receiver      receiver
+	queue         taskQueue
+	continuedText []byte
 
 	sender sender
 }
@@ -109,16 +110,16 @@ func (s *Session) handleRequest(request pdu) error {
 	case opcode > iscsi.OpLogoutRequest || opcode == iscsi.OpLoginRequest:
 		s.rejectRequest(request, rejectNotSupported)
 	case !s.acceptCommandNumber(request):
-	case opcode == iscsi.OpNOPOut:
-		s.handleNOPOut(request)
 	case opcode == iscsi.OpTextRequest:
 		return s.handleText(request)
 	case opcode == iscsi.OpLogoutRequest:
 		return s.handleLogout(request)
-	case s.nexus == nil:
+	case s.nexus == nil: // §4.3
 		return fmt.Errorf("%w: opcode %02Xh in a discovery session", errProtocol, byte(opcode))
 	case opcode == iscsi.OpCommand:
 		return s.handleCommand(request)
+	case opcode == iscsi.OpNOPOut:
+		s.handleNOPOut(request)
 	default:
 		s.handleTaskRequest(request)
 	}
@@ -132,13 +133,19 @@ func (s *Session) rejectRequest(request pdu, reason byte) {
 	s.queuePDU(&header, request.header[:])
 }
 
-// answerRequest queues the response to a request that is not a SCSI command.
-func (s *Session) answerRequest(request pdu, opcode iscsi.Opcode, responseCode byte, data []byte) {
-	data = data[:min(len(data), s.parameters.maxSendLength)]
-	header := iscsi.NewHeader(opcode, iscsi.FlagFinal, len(data))
+// answerRequest queues the response to a task management request or a logout.
+func (s *Session) answerRequest(request pdu, opcode iscsi.Opcode, responseCode byte) {
+	header := iscsi.NewHeader(opcode, iscsi.FlagFinal, 0)
 	header[2] = responseCode
 	header.Set(iscsi.FieldTaskTag, request.header.Get(iscsi.FieldTaskTag))
-	if opcode == iscsi.OpNOPIn || opcode == iscsi.OpTextResponse {
+	s.queuePDU(&header, nil)
+}
+
+// answerWithData queues a NOP-In or a Text Response. One that is not final needs a transfer tag (§11.11.1).
+func (s *Session) answerWithData(request pdu, opcode iscsi.Opcode, flags byte, data []byte) {
+	header := iscsi.NewHeader(opcode, flags, len(data))
+	header.Set(iscsi.FieldTaskTag, request.header.Get(iscsi.FieldTaskTag))
+	if flags&iscsi.FlagFinal != 0 {
 		header.Set(iscsi.FieldTransferTag, iscsi.ReservedTag)
 	}
 	s.queuePDU(&header, data)
@@ -146,40 +153,20 @@ func (s *Session) answerRequest(request pdu, opcode iscsi.Opcode, responseCode b
 
 func (s *Session) handleNOPOut(request pdu) {
 	if request.header.Get(iscsi.FieldTaskTag) != iscsi.ReservedTag {
-		s.answerRequest(request, iscsi.OpNOPIn, 0, request.data)
+		s.answerWithData(request, iscsi.OpNOPIn, iscsi.FlagFinal, request.data[:min(len(request.data), s.parameters.maxSendLength)])
 	}
-}
-
-// handleText answers SendTargets (appendix C). No key can be renegotiated.
-func (s *Session) handleText(request pdu) error {
-	text, err := iscsi.ParseText(request.data)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errProtocol, err)
-	}
-	var answer iscsi.Text
-	for _, pair := range text {
-		switch {
-		case pair.Key != "SendTargets":
-			answer.Add(pair.Key, "Reject")
-		case pair.Value == "All" || pair.Value == "" || pair.Value == s.server.TargetName:
-			answer.Add("TargetName", s.server.TargetName)
-			answer.Add("TargetAddress", formatTargetAddress(s.conn.LocalAddr().String()))
-		}
-	}
-	s.answerRequest(request, iscsi.OpTextResponse, 0, answer.Encode())
-	return nil
 }
 
 func (s *Session) handleLogout(request pdu) error {
 	const reasonRecovery, responseRecoveryNotSupported = 2, 2 // §11.14.1, §11.15.1
 	if request.header.Flags()&^iscsi.FlagFinal == reasonRecovery {
-		s.answerRequest(request, iscsi.OpLogoutResponse, responseRecoveryNotSupported, nil)
+		s.answerRequest(request, iscsi.OpLogoutResponse, responseRecoveryNotSupported)
 		return nil
 	}
 	if s.nexus != nil {
 		s.abortTasks(matchAllTasks)
 	}
-	s.answerRequest(request, iscsi.OpLogoutResponse, 0, nil)
+	s.answerRequest(request, iscsi.OpLogoutResponse, 0)
 	s.sendResponses()
 	return io.EOF
 }
@@ -191,10 +178,12 @@ const (
 	functionClearTaskSet     = 4 // Each nexus has its own task set.
 	functionLogicalUnitReset = 5
 	functionTargetWarmReset  = 6
+	functionTaskReassign     = 8
 
 	responseFunctionComplete     = 0
 	responseTaskDoesNotExist     = 1
 	responseLUNDoesNotExist      = 2
+	responseReassignNotSupported = 4
 	responseFunctionNotSupported = 5
 )
 
@@ -202,13 +191,13 @@ func (s *Session) handleTaskRequest(request pdu) {
 	var response byte = responseFunctionComplete
 	function := request.header.Flags() &^ iscsi.FlagFinal
 	if function <= functionLogicalUnitReset && request.header.LUN() != 0 {
-		s.answerRequest(request, iscsi.OpTaskResponse, responseLUNDoesNotExist, nil)
+		s.answerRequest(request, iscsi.OpTaskResponse, responseLUNDoesNotExist)
 		return
 	}
 	switch function {
 	case functionAbortTask:
 		tag := request.header.Get(iscsi.FieldReferencedTaskTag)
-		if !s.abortTasks(func(task *Task) bool { return task.tag == tag }) {
+		if !s.abortTasks(func(task *Task) bool { return task.tag == tag }) && !s.skipUnsentCommand(request.header) {
 			response = responseTaskDoesNotExist
 		}
 	case functionAbortTaskSet, functionClearTaskSet:
@@ -216,10 +205,12 @@ func (s *Session) handleTaskRequest(request pdu) {
 	case functionLogicalUnitReset, functionTargetWarmReset:
 		s.abortTasks(matchAllTasks)
 		s.nexus.ResetLogicalUnit()
+	case functionTaskReassign:
+		response = responseReassignNotSupported
 	default:
 		response = responseFunctionNotSupported
 	}
-	s.answerRequest(request, iscsi.OpTaskResponse, response, nil)
+	s.answerRequest(request, iscsi.OpTaskResponse, response)
 }
 
 func matchAllTasks(*Task) bool { return true }

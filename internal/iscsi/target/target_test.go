@@ -20,6 +20,9 @@ type echoDevice struct {
 }
 
 func (d *echoDevice) GetCHAPSecret(initiatorName string) (string, error) {
+	if initiatorName == "redirected" {
+		return "", Redirect{"portal:3260"}
+	}
 	return map[string]string{"protected": "secret"}[initiatorName], nil
 }
 
@@ -173,6 +176,9 @@ func TestBadInputEndsTheSession(t *testing.T) {
 		"MissingInitiatorName":  encodeLogin("", ""),
 		"MalformedText":         encodeLogin("host", "key without value\x00"),
 		"OversizedSegment":      slices.Concat(encodeLogin("host", ""), oversized[:]),
+		"BeyondFirstBurst":      slices.Concat(encodeLogin("host", "FirstBurstLength=512\x00"), encodeCommand(0, iscsi.FlagWrite, 1536, testData)),
+		"DisabledImmediateData": slices.Concat(encodeLogin("host", "ImmediateData=No\x00"), encodeCommand(0, iscsi.FlagWrite, 1536, testData)),
+		"PingDuringDiscovery":   slices.Concat(encodeLogin("host", "SessionType=Discovery\x00"), encodePDU(iscsi.OpNOPOut, iscsi.FlagFinal, nil, nil)),
 		"ExcessImmediateData":   slices.Concat(encodeLogin("host", ""), encodeCommand(0, iscsi.FlagWrite, 4, testData)),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -210,6 +216,28 @@ func TestRefusedRequestsLeaveTasksAlone(t *testing.T) {
 		iscsi.OpLoginResponse, iscsi.OpR2T, iscsi.OpTaskResponse, iscsi.OpLogoutResponse, iscsi.OpResponse)
 	if reset, logout := responses[2].header[2], responses[3].header[2]; reset != responseLUNDoesNotExist || logout != 2 {
 		t.Errorf("responses to the reset and the logout = %d, %d; expected 2, 2", reset, logout)
+	}
+}
+
+func TestShortBurstEndsTheSession(t *testing.T) {
+	output := serveBytes(t, encodeLogin("host", ""), encodeCommand(0, iscsi.FlagWrite, 1024, nil), encodeDataOut(1, 0, testData[:512]), encodeDataOut(1, 512, testData[:512]))
+	requireResponses(t, output, digestSizes{}, iscsi.OpLoginResponse, iscsi.OpR2T)
+}
+
+func TestAbortOfAnUnsentCommandFillsItsGap(t *testing.T) {
+	encodeTaskRequest := func(function byte, refCmdSN uint32) []byte {
+		request := encodePDU(iscsi.OpTaskRequest, iscsi.FlagFinal|function, fields{iscsi.FieldCmdSN: 1, iscsi.FieldRefCmdSN: refCmdSN}, nil)
+		(*iscsi.Header)(request).SetImmediate()
+		return request
+	}
+	abort := encodeTaskRequest(functionAbortTask, 0)
+	output := serveBytes(t, encodeLogin("host", ""), abort, abort, encodeTaskRequest(functionTaskReassign, 0), encodeCommand(1, 0, 0, nil))
+	responses := requireResponses(t, output, digestSizes{},
+		iscsi.OpLoginResponse, iscsi.OpTaskResponse, iscsi.OpTaskResponse, iscsi.OpTaskResponse, iscsi.OpResponse)
+	for index, expected := range []byte{responseFunctionComplete, responseTaskDoesNotExist, responseReassignNotSupported} {
+		if code := responses[1+index].header[2]; code != expected {
+			t.Errorf("response to request %d = %d, expected %d", index, code, expected)
+		}
 	}
 }
 

@@ -11,8 +11,10 @@ import (
 const (
 	// maxBatchInputLength ends a batch early, to bound the buffered Data-In.
 	maxBatchInputLength = 256 << 10
-	// maxSolicitedTaskCount bounds the tasks that receive Data-Out at one time.
+	// maxSolicitedTaskCount bounds the tasks that receive Data-Out at one time. MaxTransferLength bounds their sum.
 	maxSolicitedTaskCount = 4
+	// maxWaitingDataLength bounds the immediate data that is kept for waiting tasks.
+	maxWaitingDataLength = 16 << 20
 )
 
 // Task is a SCSI command with all of its output data. A Nexus may copy it to complete it later.
@@ -75,6 +77,8 @@ func (s *Session) handleCommand(request pdu) error {
 		expectedLength: int(header.Get(iscsi.FieldExpectedLength)),
 	}
 	switch missingLength := task.getMissingLength(); {
+	case len(task.Data) > s.parameters.getImmediateLength(): // §13.11, §13.14
+		return fmt.Errorf("%w: %d bytes of immediate data exceed the negotiated length", errProtocol, len(task.Data))
 	case missingLength == 0 && len(s.queue.waiting) == 0:
 		s.addToBatch(task)
 	case missingLength < 0:
@@ -82,11 +86,24 @@ func (s *Session) handleCommand(request pdu) error {
 	case missingLength > 0 && task.expectedLength > MaxTransferLength:
 		s.Complete(&task, Result{Err: scsi.SenseInvalidFieldInCDB.Err()})
 	default:
+		if s.queue.countWaitingBytes()+len(task.Data) > maxWaitingDataLength {
+			task.Data = nil // An initiator must honor an R2T for any part of a command (§4.2.5.2).
+		}
 		task.Data = slices.Clone(task.Data)
 		s.queue.waiting = append(s.queue.waiting, &waitingTask{Task: task})
 		s.advanceWaitingTasks()
 	}
 	return nil
+}
+
+// countWaitingBytes returns the data that is kept for the tasks that have had no R2T.
+func (q *taskQueue) countWaitingBytes() (length int) {
+	for _, task := range q.waiting {
+		if task.nextR2TSN == 0 {
+			length += len(task.Data)
+		}
+	}
+	return length
 }
 
 func (s *Session) addToBatch(task Task) {
@@ -97,14 +114,15 @@ func (s *Session) addToBatch(task Task) {
 }
 
 func (s *Session) executeBatch() {
-	hasPendingFlush := false
+	// After a large read it waits for any write in progress, so that an initiator that reads nothing stops the session.
+	hasPendingFlush, isLargeRead := false, s.queue.batchInputLength >= maxBatchInputLength
 	if len(s.queue.batch) > 0 {
 		hasPendingFlush = s.nexus.Execute(s.queue.batch)
 		clear(s.queue.batch)
 		s.queue.batch, s.queue.batchInputLength = s.queue.batch[:0], 0
 	}
 	s.sender.mutex.Lock()
-	mustSend := s.sender.isUrgent || s.sender.unsent != nil && !hasPendingFlush
+	mustSend := isLargeRead || s.sender.isUrgent || s.sender.unsent != nil && !hasPendingFlush
 	s.sender.mutex.Unlock()
 	if mustSend {
 		s.sendResponses()
@@ -119,7 +137,14 @@ func (s *Session) advanceWaitingTasks() {
 		queue.waiting[0] = nil
 		queue.waiting = queue.waiting[1:]
 	}
+	solicitedLength := 0
 	for _, task := range queue.waiting[:min(len(queue.waiting), maxSolicitedTaskCount)] {
+		if task.flags&iscsi.FlagWrite == 0 {
+			continue
+		}
+		if solicitedLength += task.expectedLength; solicitedLength > MaxTransferLength {
+			break
+		}
 		if task.getMissingLength() > 0 && len(task.Data) >= task.burstEnd {
 			s.solicitBurst(task)
 		}
@@ -154,6 +179,9 @@ func (s *Session) handleDataOut(request pdu) error {
 	offset := int(header.Get(iscsi.FieldBufferOffset))
 	if header.Get(iscsi.FieldTransferTag) != task.transferTag || offset != len(task.Data) || offset+len(request.data) > task.burstEnd {
 		return fmt.Errorf("%w: Data-Out of %d bytes at offset %d answers no R2T", errProtocol, len(request.data), offset)
+	}
+	if header.Flags()&iscsi.FlagFinal != 0 && offset+len(request.data) < task.burstEnd { // §11.8
+		return fmt.Errorf("%w: the final Data-Out ends at offset %d, expected %d", errProtocol, offset+len(request.data), task.burstEnd)
 	}
 	task.Data = append(task.Data, request.data...)
 	task.hasSequenceError = task.hasSequenceError || header.Get(iscsi.FieldDataSN) != task.nextDataSN

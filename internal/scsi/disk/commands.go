@@ -61,7 +61,7 @@ var commandSpecs = [256]commandSpec{
 
 // GetRequiredAccess returns what a reservation must permit for cdb to run. It fails if cdb is not supported.
 func GetRequiredAccess(cdb *scsi.CDB) (reservation.Access, error) {
-	const flagNACA = 0x04 // In the CONTROL byte, which is the last (SAM-5 §5.2).
+	const flagNACA = 0x04 // In the CONTROL byte, which is the last.
 	spec := &commandSpecs[cdb.Opcode()]
 	switch {
 	case spec.usageMap == "":
@@ -99,7 +99,7 @@ func reportOpcodes(cdb *scsi.CDB) ([]byte, error) {
 		return listCommands(timeouts), nil
 	case option > reportEither, option == reportOpcode && hasActions, option == reportServiceAction && !hasActions && spec.usageMap != "":
 		return nil, scsi.SenseInvalidFieldInCDB.Err()
-	case spec.usageMap == "", hasActions && !slices.Contains(spec.serviceActions, serviceAction):
+	case spec.usageMap == "", hasActions && (cdb[4] != 0 || !slices.Contains(spec.serviceActions, serviceAction)):
 		return []byte{0, notSupported, 0, 0}, nil
 	}
 	data := slices.Concat([]byte{0, supported, 0, byte(len(spec.usageMap) + 1), opcode}, []byte(spec.usageMap), timeouts)

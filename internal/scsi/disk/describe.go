@@ -38,7 +38,7 @@ func (d *Disk) Describe(cdb *scsi.CDB) (data []byte, err error) {
 	return TruncateReply(cdb, data), err
 }
 
-// DescribeMissingLUN answers any command for a LUN other than 0 (SAM-5 §5.11).
+// DescribeMissingLUN answers any command for a LUN other than 0.
 func (d *Disk) DescribeMissingLUN(cdb *scsi.CDB) ([]byte, error) {
 	switch cdb.Opcode() {
 	case scsi.OpReportLUNs:
@@ -46,6 +46,9 @@ func (d *Disk) DescribeMissingLUN(cdb *scsi.CDB) ([]byte, error) {
 	case scsi.OpRequestSense:
 		return ReportSense(cdb, func() scsi.Sense { return scsi.SenseLUNNotSupported })
 	case scsi.OpInquiry:
+		if cdb[1] != 0 { // There is no vital product data to return.
+			break
+		}
 		const noDevice = 0x7f
 		data := encodeStandardInquiry()
 		data[0] = noDevice
@@ -129,7 +132,7 @@ func (d *Disk) encodeVPDPage(pageCode byte) []byte {
 	return nil
 }
 
-// encodeBlockLimits implements SBC-3 §6.6.3.
+// encodeBlockLimits implements SBC-4 §6.6.4.
 func (d *Disk) encodeBlockLimits() []byte {
 	const flagWSNZ, flagAlignmentValid = 0x01, 0x80
 	page := []byte{4: flagWSNZ, 7: sectorsPerBlock, 31: sectorsPerBlock, 32: flagAlignmentValid, 63: 0}
@@ -142,7 +145,7 @@ func (d *Disk) encodeBlockLimits() []byte {
 
 // modePages holds the mode pages, none of which is changeable.
 var modePages = [][]byte{
-	// Caching (SBC-3 §6.5.5): the write cache is enabled.
+	// Caching (SBC-4 §6.5.6): the write cache is enabled.
 	{0x08, 18, 0x04, 19: 0},
 	// Control (SPC-4 §7.5.8): a task set per nexus, unrestricted reordering of SIMPLE
 	// tasks, TASK ABORTED status for commands that another nexus aborts, no busy timeout.

@@ -46,3 +46,16 @@ func TestUnsupportedFieldsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestServiceActionIsMatchedInAllItsBits(t *testing.T) {
+	data, err := reportOpcodes(&scsi.CDB{2: reportServiceAction, byte(scsi.OpPersistentReserveIn), 1, byte(scsi.ReadKeys)})
+	if err != nil || data[1] != 1 {
+		t.Errorf("service action 0100h: data %x, error %v; expected SUPPORT 001b", data, err)
+	}
+}
+
+func TestMissingLUNHasNoVitalProductData(t *testing.T) {
+	if _, err := new(Disk).DescribeMissingLUN(new(scsi.NewInquiryVPD(pageIdentification, 255))); scsi.GetSense(err) != scsi.SenseLUNNotSupported {
+		t.Errorf("got %v, expected LOGICAL UNIT NOT SUPPORTED", err)
+	}
+}

@@ -99,7 +99,7 @@ func (d *Disk) decodeTransfer(request *Request, cdb *scsi.CDB) error {
 	return d.addRange(request, address, sectorCount)
 }
 
-// decodeWriteSame implements SBC-3 §5.41 and §5.42.
+// decodeWriteSame implements SBC-4 §5.52 and §5.53.
 func (d *Disk) decodeWriteSame(request *Request, cdb *scsi.CDB, data []byte) error {
 	const flagNoDataOutBuffer = 0x01
 	address, sectorCount := getAddressAndLength(cdb)
@@ -121,7 +121,7 @@ func (d *Disk) decodeWriteSame(request *Request, cdb *scsi.CDB, data []byte) err
 	return nil
 }
 
-// decodeUnmap implements SBC-3 §5.28.
+// decodeUnmap implements SBC-4 §5.35.
 func (d *Disk) decodeUnmap(request *Request, cdb *scsi.CDB, data []byte) error {
 	const headerSize, descriptorSize = 8, 16
 	_, listLength := getAddressAndLength(cdb)
@@ -146,7 +146,7 @@ func (d *Disk) decodeUnmap(request *Request, cdb *scsi.CDB, data []byte) error {
 	return nil
 }
 
-// EncodeLBAStatus returns a GET LBA STATUS reply with one descriptor (SBC-3 §5.6.2).
+// EncodeLBAStatus returns a GET LBA STATUS reply with one descriptor (SBC-4 §5.6.2).
 func EncodeLBAStatus(extent base.DeviceRange, isMapped bool) []byte {
 	const replySize, deallocated = 24, 1
 	data := [replySize]byte{3: replySize - 4}

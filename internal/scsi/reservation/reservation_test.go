@@ -65,6 +65,13 @@ func TestApply(t *testing.T) {
 	}
 }
 
+func TestUnregisteringAnUnregisteredNexusChangesNothing(t *testing.T) {
+	var state State
+	if _, err := state.Apply(Command{Action: scsi.Register, APTPL: true}); err != nil || !cmp.Equal(state, State{}) {
+		t.Errorf("state %+v, error %v; expected the zero State", state, err)
+	}
+}
+
 // FuzzCommandSequence runs commands of five bytes each: sender, action, type and both keys.
 func FuzzCommandSequence(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 1, 1, 6, 0, 0, 2, 0, 1, 6, 1, 0, 1, 5, 8, 2, 1, 1, 4, 8, 2, 2})
