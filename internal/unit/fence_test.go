@@ -2,6 +2,8 @@ package unit_test
 
 import (
 	"bytes"
+	"context"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -205,4 +207,27 @@ func TestRequestSenseReportsAndClearsAUnitAttention(t *testing.T) {
 			t.Errorf("sense = %v, expected %v", scsi.ParseSense(data), expected)
 		}
 	}
+}
+
+func TestResetAbortsTheQueuedCommandsOfAnotherNexus(t *testing.T) {
+	const functionLogicalUnitReset = 5
+	process := unittest.StartStandalone(t)
+	writer := logInWith(t, newLoginConfig(process, 1), 1)
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{IsQueueHeld: true}))
+	result := writer.startCommand(newWrite(0, 1, 9))
+	waitForCounters(t, process, func(c control.Counters) bool { return c.HeldCommandCount == 1 })
+
+	// The initiator has no task management, so the request goes straight to its connection.
+	conn, err := net.Dial("tcp", process.Settings.ISCSIAddress)
+	require.NoError(t, err)
+	config := newLoginConfig(process, 2)
+	config.Dial = func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+	resetter := logInWith(t, config, 2)
+	request := iscsi.NewHeader(iscsi.OpTaskRequest, iscsi.FlagFinal|functionLogicalUnitReset, 0)
+	_, err = conn.Write(request[:])
+	require.NoError(t, err)
+	<-resetter.Done() // It does not expect the response.
+
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{}))
+	requireError(t, <-result, scsi.ErrTaskAborted)
 }

@@ -55,10 +55,17 @@ func (n *nexus) abortAndDrain() {
 	if mutation.IsDisabled(mutation.AbortOnPreempt) {
 		return
 	}
-	n.removeHeldTasks(func(held *heldTask) bool {
+	n.abortHeldTasks(func(held *heldTask) bool {
 		current := n.permission.Load()
 		hasLostKey := held.permission.key != 0 && held.permission.key != current.key
-		if !hasLostKey && n.checkTask(&held.Task, current) == nil {
+		return hasLostKey || n.checkTask(&held.Task, current) != nil
+	})
+}
+
+// abortHeldTasks waits for the running batch, and ends the matching held tasks with TASK ABORTED.
+func (n *nexus) abortHeldTasks(matches func(*heldTask) bool) {
+	n.removeHeldTasks(func(held *heldTask) bool {
+		if !matches(held) {
 			return false
 		}
 		n.statistics[abortedCount]++

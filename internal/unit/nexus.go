@@ -36,6 +36,7 @@ type nexus struct {
 	spareReply      *reply
 	statistics      statistics // Of the current batch.
 	hasPendingFlush bool       // In the current batch.
+	replySize       int        // Of the current batch, in bytes.
 	heldTasks       []heldTask
 	prefetchExtents [16]base.DeviceRange
 }
@@ -52,21 +53,31 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 	return n
 }
 
+// Execute waits for the backlog outside the mutex, so that a fence does not wait for the disk or the mirror.
 func (n *nexus) Execute(tasks []target.Task) (hasPendingFlush bool) {
-	n.runBatch(func() {
-		n.hasPendingFlush = false
-		for index := range tasks {
-			if index%len(n.prefetchExtents) == 0 {
-				n.prefetchTasks(tasks[index:min(index+len(n.prefetchExtents), len(tasks))])
-			}
-			if err := n.startTask(&tasks[index]); err != nil {
-				n.session.Complete(&tasks[index], target.Result{Err: err})
-			}
-		}
-		hasPendingFlush = n.hasPendingFlush
-	})
-	n.backlog.waitUntilAtMost(maxBacklogSize)
+	for len(tasks) > 0 {
+		n.runBatch(func() {
+			tasks = tasks[n.startTasks(tasks):]
+			hasPendingFlush = hasPendingFlush || n.hasPendingFlush
+		})
+		n.backlog.waitUntilAtMost(maxBacklogSize)
+	}
 	return hasPendingFlush
+}
+
+// startTasks stops early once its replies have reached maxBacklogSize. Their size
+// follows from the CDBs, whatever transfer length the initiator announced.
+func (n *nexus) startTasks(tasks []target.Task) (count int) {
+	n.hasPendingFlush, n.replySize = false, 0
+	for ; count < len(tasks) && n.replySize < maxBacklogSize; count++ {
+		if count%len(n.prefetchExtents) == 0 {
+			n.prefetchTasks(tasks[count:min(count+len(n.prefetchExtents), len(tasks))])
+		}
+		if err := n.startTask(&tasks[count]); err != nil {
+			n.session.Complete(&tasks[count], target.Result{Err: err})
+		}
+	}
+	return count
 }
 
 // runBatch calls run under the mutex, and adds its statistics to the unit's.
@@ -156,15 +167,17 @@ func (n *nexus) takeAttention() (sense scsi.Sense) {
 	return sense
 }
 
-// ResetLogicalUnit has no effect in a cluster, where no host may disturb another.
+// ResetLogicalUnit ends the commands of every nexus (RFC 7143 §4.2.3.2). It has
+// no effect in a cluster, where no host may disturb another.
 func (n *nexus) ResetLogicalUnit() {
 	if !n.unit.settings.Standalone {
 		return
 	}
-	n.unit.mutex.Lock()
-	defer n.unit.mutex.Unlock()
-	for _, other := range n.unit.nexuses {
+	for _, other := range n.unit.listNexuses() {
+		n.unit.mutex.Lock()
 		other.addAttentionLocked(scsi.SenseLogicalUnitReset)
+		n.unit.mutex.Unlock()
+		other.abortHeldTasks(func(*heldTask) bool { return true })
 	}
 }
 

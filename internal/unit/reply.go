@@ -35,6 +35,7 @@ func (n *nexus) newReply(task *target.Task, dataLength int) *reply {
 	}
 	r.task, r.result, r.needsFlush, r.size, r.startTime = *task, target.Result{}, false, 1+dataLength, time.Now()
 	r.task.Data = nil
+	n.replySize += r.size
 	n.backlog.add(r.size)
 	return r
 }

@@ -1,6 +1,8 @@
 package unit
 
 import (
+	"bytes"
+
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/disk"
@@ -15,7 +17,8 @@ func (n *nexus) startReservationCommand(task *target.Task) error {
 	var result target.Result
 	needsFlush := false
 	if task.CDB.Opcode() == scsi.OpPersistentReserveIn {
-		result.Data = disk.TruncateReply(&task.CDB, n.unit.reportReservations(scsi.ReserveInAction(task.CDB.ServiceAction())))
+		report := n.unit.reportReservations(scsi.ReserveInAction(task.CDB.ServiceAction()))
+		result.Data = bytes.Clone(disk.TruncateReply(&task.CDB, report)) // The backlog counts only this part.
 	} else {
 		command, err := reservation.DecodeCommand(n.id, &task.CDB, task.Data)
 		if err != nil {

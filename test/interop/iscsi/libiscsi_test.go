@@ -49,7 +49,7 @@ var expectedSkips = []string{
 }
 
 // incorrectTest asks for the status of LBA n+1 and expects a first descriptor that starts at
-// the next physical block, n+8. In SBC-3 the first descriptor contains the requested LBA.
+// the next physical block, n+8. In SBC the first descriptor contains the requested LBA.
 const incorrectTest = "GetLBAStatus.UnmapSingle"
 
 var testResultPattern = regexp.MustCompile(`(?ms)^  Test: (\S+) \.\.\.(|.*?\n)(passed|FAILED)`)
@@ -80,6 +80,13 @@ func TestQEMUDriver(t *testing.T) {
 		"-c", "write -P 1 0 40M", "-c", "write -f -P 2 1000 3000", "-c", "write -z 1M 1M", "-c", "discard 4M 4M", "-c", "flush",
 		"-c", "read -P 2 1000 3000", "-c", "read -P 0 1M 1M", "-c", "read -P 0 4M 4M", "-c", "read -P 1 8M 32M")
 	requireOutput(t, `"start": 4194304, "length": 4194304`, "qemu-img", "map", "--output=json", "-f", "raw", buildURL(process, ""))
+}
+
+// With 160 writes of 1 MiB in flight, the unit drops immediate data and asks for it again.
+func TestQEMUWithADeepQueueOfLargeWrites(t *testing.T) {
+	url := buildURL(unittest.StartStandalone(t), "")
+	requireOutput(t, "Run completed", "qemu-img", "bench", "-f", "raw", "-w", "--pattern=7", "-d", "160", "-c", "320", "-s", "1M", url)
+	requireOutput(t, "", "qemu-io", "-f", "raw", url, "-c", "read -P 7 0 320M")
 }
 
 func TestDiscovery(t *testing.T) {
