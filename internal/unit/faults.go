@@ -61,8 +61,8 @@ func (u *unit) mountFaultControls() {
 	mux.HandleFunc("GET "+control.CountersPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, u.statistics.getCounters())
 	})
-	mux.HandleFunc("GET "+control.DigestPath, func(writer http.ResponseWriter, _ *http.Request) {
-		digest, err := computeDigest(u.store)
+	mux.HandleFunc("GET "+control.DigestPath, func(writer http.ResponseWriter, request *http.Request) {
+		digest, err := u.volume.ComputeDigest(request.Context())
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return

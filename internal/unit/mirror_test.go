@@ -393,3 +393,33 @@ func BenchmarkResynchronize(b *testing.B) {
 		})
 	}
 }
+
+func TestRepliesThatWaitForTheMirrorAreBounded(t *testing.T) {
+	const blockCount = 16 << 20 / base.BlockSize
+	u := unittest.StartUnit(t, 2)
+	host := registerKey(t, u, 1)
+	setMirrorPartition(t, u.Processes[1], true)
+	for range 4 { // These announce a transfer length of 0.
+		host.Enqueue(&initiator.Command{CDB: newRead(0, blockCount).CDB, Completer: initiator.CompleterFunc(func(*initiator.Command, error) {})})
+	}
+	host.Send()
+	waitUntilBlocked(t, u)
+	if count := u.GetStatus(0).Counters.ReadCount; count > 1 {
+		t.Errorf("%d reads of 16 MiB have started, expected at most 1", count)
+	}
+}
+
+func TestDigestCoversOnlyNonzeroSectorsAndTheirOffsets(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	host := registerKey(t, u, 1)
+	computeDigest := func(firstValue, secondValue byte) uint32 {
+		host.saveBlocks(0, 1, firstValue)
+		host.saveBlocks(1000, 1, secondValue)
+		digest, err := u.Processes[0].Faults.GetDigest(t.Context())
+		require.NoError(t, err)
+		return digest
+	}
+	if zeros, first, swapped := computeDigest(0, 0), computeDigest(1, 2), computeDigest(2, 1); zeros != 0 || first == 0 || first == swapped {
+		t.Errorf("digests of zeros, two blocks and the swapped blocks = %x, %x, %x; expected 0 and two other values", zeros, first, swapped)
+	}
+}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 
@@ -31,49 +32,53 @@ func (v *Volume) copyChunkIfDifferent(link *link, content chunkContent) error {
 	}
 	defer v.locks.excludeChanges(content.extent)()
 	if changes := v.changes.Load(); changes == nil || changes.hasChangedSince(content.extent, content.startCounter) {
-		return v.sendRange(link, content.extent, content.data, v.store.Read)
+		return v.readAndSendRange(link, content.extent, content.data)
 	}
 	// Reading again would hold the lock, which hosts and neighboring chunks wait for, across disk reads.
-	return v.sendRange(link, content.extent, content.data, func([]byte, base.DeviceOffset) error { return nil })
+	return v.sendContent(link, content.extent, content.data)
 }
 
 // copyRange sends the content of extent to the secondary. buffer has the length of extent.
 func (v *Volume) copyRange(link *link, extent base.DeviceRange, buffer []byte) error {
 	defer v.locks.excludeChanges(extent)()
-	return v.sendRange(link, extent, buffer, v.store.Read)
+	return v.readAndSendRange(link, extent, buffer)
 }
 
-// readFunc fills buffer with the content at offset.
-type readFunc func(buffer []byte, offset base.DeviceOffset) error
+// readAndSendRange is copyRange for a caller that excludes changes.
+func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []byte) error {
+	if extent.IsEmpty() {
+		return nil
+	}
+	err := v.store.Read(buffer[:extent.Length()], extent.Start)
+	if err == nil {
+		return v.sendContent(link, extent, buffer)
+	}
+	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
+	if !isCorrupt || v.requiredLink.Load() != nil {
+		return err
+	}
+	// The secondary's copy may be stale, so it must give an error too.
+	block := base.NewRange(corruption.Offset, base.BlockSize)
+	link.enqueue(newRangeRecord(recordInvalidate, block))
+	return cmp.Or(
+		v.readAndSendRange(link, base.DeviceRange{Start: extent.Start, End: block.Start}, buffer),
+		v.readAndSendRange(link, base.DeviceRange{Start: block.End, End: extent.End}, buffer))
+}
 
-// sendRange is copyRange for a caller that excludes changes. It calls read with the matching parts of buffer.
-func (v *Volume) sendRange(link *link, extent base.DeviceRange, buffer []byte, read readFunc) error {
-	for remaining := extent; !remaining.IsEmpty(); {
-		change, err := v.readPrefixAsChange(remaining, buffer[remaining.Start-extent.Start:], read)
+// sendContent sends data, the content of extent, with its holes as deallocations. The caller excludes changes.
+func (v *Volume) sendContent(link *link, extent base.DeviceRange, data []byte) error {
+	for !extent.IsEmpty() {
+		run, err := v.store.AllocationStatus(extent)
 		if err != nil {
 			return err
 		}
+		change := newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length))
+		if run.IsAllocated {
+			change = newWriteRecord(data[:run.Length], extent.Start)
+		}
 		link.enqueue(change)
 		v.copiedBytes.Add(uint64(len(change.payload)))
-		remaining.Start = change.getRange().End
+		extent.Start, data = change.getRange().End, data[run.Length:]
 	}
 	return nil
-}
-
-// readPrefixAsChange returns a change that reproduces a non-empty prefix of extent.
-func (v *Volume) readPrefixAsChange(extent base.DeviceRange, buffer []byte, read readFunc) (record, error) {
-	run, err := v.store.AllocationStatus(extent)
-	if err != nil || !run.IsAllocated {
-		return newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length)), err
-	}
-	err = read(buffer[:run.Length], extent.Start)
-	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
-	switch {
-	case !isCorrupt || v.requiredLink.Load() != nil:
-		return newWriteRecord(buffer[:run.Length], extent.Start), err
-	case corruption.Offset > extent.Start:
-		return v.readPrefixAsChange(base.DeviceRange{Start: extent.Start, End: corruption.Offset}, buffer, read)
-	}
-	// The secondary's copy may be stale, so it must give an error too.
-	return newRangeRecord(recordInvalidate, base.NewRange(extent.Start, base.BlockSize)), nil
 }

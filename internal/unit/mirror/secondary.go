@@ -153,7 +153,9 @@ func (a *applier) applyRecord(message *record) error {
 	case recordCompare:
 		a.startComparison(message.id, message.getRange(), bytes.Clone(message.payload))
 	case recordFetch:
-		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange(), new([chunkSize]byte))})
+		buffer := chunkBuffers.Get().(*[chunkSize]byte)
+		defer chunkBuffers.Put(buffer)
+		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange(), buffer)})
 	default:
 		return fmt.Errorf("unknown mirror record type %d", message.recordType)
 	}
