@@ -37,6 +37,17 @@ func TestCommittedExtentsNeedNoServer(t *testing.T) {
 	s.requirePromisesKept()
 }
 
+// TestTakeoverWaitsForEveryUnit delays the preempt on a healthy unit that holds nothing of the image.
+func TestTakeoverWaitsForEveryUnit(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, "", 2, testcluster.Timeout)
+	testcluster.CallAdmin(s.Cluster, admin.RelocateImage, admin.RelocateImageRequest{Name: testImage.String(), Unit: s.Units[1].Unit})
+	delayPreempt(s)
+	if report := s.checkPromises(); report.Err() != nil || report.OrderedTakeoverCount != 1 {
+		t.Fatalf("expected one ordered takeover, got %+v", report)
+	}
+}
+
 func TestSilentUnitStallsOnlyItsOwnImages(t *testing.T) {
 	t.Parallel()
 	const otherImage = testImage + 1

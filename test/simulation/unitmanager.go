@@ -162,6 +162,9 @@ func (m *unitManager) Flush(context.Context) error {
 	return err
 }
 
+// WaitForOtherUnits times out at once, because safety must not depend on the length of a lease.
+func (m *unitManager) WaitForOtherUnits(context.Context, []base.Key) error { return nil }
+
 func (m *unitManager) ReadIndex(context.Context) error { return m.leader.readIndex(m.task) }
 
 func (m *unitManager) Propose(_ context.Context, command metadata.Command[metadata.None]) error {

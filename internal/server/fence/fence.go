@@ -41,6 +41,9 @@ type Device interface {
 type Log interface {
 	// ReadIndex succeeds only if the term was still current after the call began.
 	ReadIndex(ctx context.Context) error
+	// WaitForOtherUnits announces that this unit has preempted keys. It returns once
+	// every other unit in service has preempted those that had layouts, or after a lease.
+	WaitForOtherUnits(ctx context.Context, keys []base.Key) error
 	// Propose returns once command has been applied.
 	Propose(ctx context.Context, command metadata.Command[metadata.None]) error
 }
@@ -113,7 +116,8 @@ func (d *Driver) Plan(state *metadata.State) (Task, bool) {
 	task := Task{IsTakeover: !state.IsUnitReady(unit), Keys: blockingKeys, needsFlush: unit.ThirdParty}
 	switch {
 	case task.IsTakeover:
-		task.Keys, task.highestKey = append(blockingKeys, idleKeys...), state.HighestKey()
+		// A takeover waits for no other unit, so the next task confirms blockingKeys.
+		task.Keys, task.highestKey = idleKeys, state.HighestKey()
 		for _, holder := range state.ListKeyHolders() {
 			task.liveKeys = append(task.liveKeys, holder.Key)
 		}
@@ -159,6 +163,10 @@ func (d *Driver) Execute(ctx context.Context, task Task) error {
 	}
 	if task.IsTakeover {
 		return d.log.Propose(ctx, metadata.ActivateUnit{Unit: d.unit, FencedKeys: task.Keys})
+	}
+	// A confirmation releases the files on this unit, so it waits for all preempts (safety rule 4).
+	if err := d.log.WaitForOtherUnits(ctx, task.Keys); err != nil {
+		return err
 	}
 	return d.log.Propose(ctx, metadata.ConfirmFence{Unit: d.unit, Keys: task.Keys})
 }

@@ -96,6 +96,8 @@ func (c *fakeCluster) ReadKeys(context.Context) ([]base.Key, error) {
 
 func (c *fakeCluster) ReadIndex(context.Context) error { return c.finishCall(nil) }
 
+func (c *fakeCluster) WaitForOtherUnits(context.Context, []base.Key) error { return c.finishCall(nil) }
+
 func (c *fakeCluster) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
 	_, err := metadata.Execute(c.state, metadata.Header{}, command)
 	return c.finishCall(err)

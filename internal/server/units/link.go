@@ -25,6 +25,8 @@ type link struct {
 	// A fence has a session of its own, so that it never waits behind data
 	// commands (safety rule 2). Each is nil while there is none.
 	fenceSession, dataSession atomic.Pointer[initiator.Session]
+	// preemptedKeys are the keys of the latest fence task that the unit has carried out.
+	preemptedKeys atomic.Pointer[[]base.Key]
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
 

@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -72,7 +73,7 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 	l.fenceSession.Store(session)
 	defer l.fenceSession.Store(nil)
 	term := l.leader.Term()
-	driver := fence.NewDriver(term, l.id, fenceDevice{session, base.LeaderKey(term)}, fenceLog{l.leader})
+	driver := fence.NewDriver(term, l.id, fenceDevice{session, base.LeaderKey(term)}, fenceLog{l.leader, l})
 	prober := rate.Sometimes{Interval: pollInterval}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
 		var task fence.Task
@@ -152,6 +153,27 @@ func (m *Manager) IsReachable(id base.UnitID) bool {
 	return found && l.fenceSession.Load() != nil
 }
 
+// awaitsPreempt reports whether key had layouts, and a unit in service has yet to preempt it.
+func (m *Manager) awaitsPreempt(key base.Key) bool {
+	var pendingUnits []base.UnitID
+	m.leader.View(func(state *metadata.State) {
+		if pending, _ := state.FindFence(key); pending.LayoutCount > 0 {
+			pendingUnits = slices.DeleteFunc(slices.Clone(pending.PendingUnits), func(id base.UnitID) bool {
+				unit, _ := state.GetUnit(id)
+				return unit.Status != metadata.UnitInService
+			})
+		}
+	})
+	return slices.ContainsFunc(pendingUnits, func(id base.UnitID) bool {
+		l, found := m.links.find(id)
+		if !found {
+			return true
+		}
+		preemptedKeys := l.preemptedKeys.Load()
+		return preemptedKeys == nil || !slices.Contains(*preemptedKeys, key)
+	})
+}
+
 // fenceDevice implements fence.Device.
 type fenceDevice struct {
 	*initiator.Session
@@ -171,7 +193,19 @@ func (d fenceDevice) Flush(ctx context.Context) error {
 }
 
 // fenceLog implements fence.Log.
-type fenceLog struct{ *metastore.Leader }
+type fenceLog struct {
+	*metastore.Leader
+	link *link
+}
+
+func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error {
+	l.link.preemptedKeys.Store(&keys)
+	l.NotifyChange()
+	deadline := time.Now().Add(l.link.config.SuspendTimeout)
+	return l.WaitUntil(ctx, pollInterval, func() bool {
+		return time.Now().After(deadline) || !slices.ContainsFunc(keys, l.link.awaitsPreempt)
+	})
+}
 
 func (l fenceLog) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
 	_, err := metastore.Propose(l.Leader, command)
