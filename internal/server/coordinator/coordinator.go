@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -79,6 +80,8 @@ type Coordinator struct {
 	queue      rangelock.Table[string]
 	holds      rangelock.Table[string]
 	fenceCalls singleflight.Group
+	// relocationSlots bounds the memory of concurrent copies.
+	relocationSlots *semaphore.Weighted
 
 	contentionShards [contentionShardCount]contentionShard
 }
@@ -88,7 +91,7 @@ type Coordinator struct {
 func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
 	c := &Coordinator{
 		Leader: leader, Units: units.NewManager(config.Units, leader),
-		config: config, startTime: time.Now(),
+		config: config, startTime: time.Now(), relocationSlots: semaphore.NewWeighted(maxRelocationCount),
 	}
 	if events := c.Clone().ListEvents(0); len(events) > 0 {
 		c.lastInheritedEvent = events[len(events)-1].Sequence

@@ -14,6 +14,8 @@ import (
 const (
 	// relocationBatchSize bounds the copy during which a file has no layout, and so a guest's stall.
 	relocationBatchSize = 32 << 20
+	// maxRelocationCount bounds the batches that are in memory at a time.
+	maxRelocationCount = 4
 	// sparseCopySize is the granularity at which a copy skips zeros.
 	sparseCopySize = 64 << 10
 )
@@ -56,6 +58,11 @@ func (c *Coordinator) runDrainPass(ctx context.Context, id base.UnitID) (hasMove
 
 // RelocateBatch recalls the layouts of a file and moves one batch of the extents that command selects.
 func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginRelocation) (moveCount int, err error) {
+	// It waits before the recall, so that the file's writer does not.
+	if err := c.relocationSlots.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer c.relocationSlots.Release(1)
 	file := command.File
 	command.MaxBytes = relocationBatchSize
 	a := c.newAccess(Requester{}, accessModify, "relocation", file, base.WholeFile())

@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -157,6 +159,31 @@ func TestPromotedMirrorKeepsDataAndFences(t *testing.T) {
 		f.check(errors.Join(node.Wipe(), node.Start()))
 	}
 	testcluster.WaitUntil(t, "the unit has no stray key", func() bool { return len(f.Units.CheckUnits(t.Context())) == 0 })
+}
+
+func TestConcurrentRelocationsAreBounded(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	relocate := func(ctx context.Context, file base.FileID) error {
+		_, err := f.RelocateBatch(ctx, metadata.BeginRelocation{File: file, Destination: 1})
+		return err
+	}
+	var holders []*host
+	var results []<-chan error
+	for index := range maxRelocationCount {
+		file, holder := f.createFile(fmt.Sprint("file", index)), f.addHost(fmt.Sprint("holder", index))
+		holder.getWriteLayout(file, firstBlock)
+		holders, results = append(holders, holder), append(results, startAsync(func() error { return relocate(t.Context(), file) }))
+		holder.waitForRecall()
+	}
+	excess := f.createFile("excess")
+	ctx, cancel := context.WithTimeout(t.Context(), shortTimeout)
+	defer cancel()
+	f.requireError(relocate(ctx, excess), context.DeadlineExceeded)
+	for index, holder := range holders {
+		holder.answerRecall()
+		f.check(<-results[index])
+	}
+	f.check(relocate(t.Context(), excess))
 }
 
 func TestDrainRecallsWriterAndMovesData(t *testing.T) {
