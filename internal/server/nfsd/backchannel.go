@@ -48,10 +48,10 @@ type callbackSlot struct {
 func newBackChannel(id metadata.SessionID, parameters sessionParameters) *backChannel {
 	channel := &backChannel{
 		sessionID: id, limits: parameters.Back, isRequested: parameters.HasBackChannel,
-		freeSlots: make(chan *callbackSlot, parameters.Back.SlotCount),
+		freeSlots: make(chan *callbackSlot, min(parameters.Back.SlotCount, maxSlotCount)),
 	}
 	channel.target.Store(&parameters.Callback)
-	for index := range parameters.Back.SlotCount {
+	for index := range uint32(cap(channel.freeSlots)) {
 		channel.freeSlots <- &callbackSlot{index: index, nextSequence: 1}
 	}
 	return channel
@@ -61,6 +61,12 @@ func (b *backChannel) bind(conn *oncrpc.Conn) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.conns = append(slices.DeleteFunc(b.conns, func(bound *oncrpc.Conn) bool { return bound == conn || bound.Err() != nil }), conn)
+}
+
+func (b *backChannel) isBound(conn *oncrpc.Conn) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Contains(b.conns, conn)
 }
 
 // demote gives the next callback to another connection than conn, if there is one.
@@ -98,7 +104,7 @@ func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.Referring
 	for {
 		sequence := &nfsv4.NfsCbArgop4_OP_CB_SEQUENCE{Opcbsequence: nfsv4.CbSequence4args{
 			CsaSessionid: b.sessionID, CsaSequenceid: taken.nextSequence, CsaSlotid: taken.index,
-			CsaHighestSlotid: b.limits.SlotCount - 1, CsaReferringCallLists: referringCalls,
+			CsaHighestSlotid: uint32(cap(b.freeSlots) - 1), CsaReferringCallLists: referringCalls,
 		}}
 		status, resultCount, err := b.send(ctx, sequence, callback)
 		if err != nil {

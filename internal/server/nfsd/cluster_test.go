@@ -3,6 +3,7 @@ package nfsd
 import (
 	"errors"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -45,12 +46,7 @@ func (c *testClient) acquireLayout() (nfsv4.Stateid4, nfsv4.Layoutget4resok) {
 
 // startWrite sends a WRITE to "file" and returns a channel for its outcome.
 func (c *testClient) startWrite(data string) <-chan error {
-	request, outcome := c.newRequest(newLookup("file"), newWrite(anonymousStateID, 0, data)), make(chan error, 1)
-	go func() {
-		reply, err := c.trySend(request...)
-		outcome <- errors.Join(err, nfs.CheckStatus(reply.Status))
-	}()
-	return outcome
+	return c.startRequest(newLookup("file"), newWrite(anonymousStateID, 0, data))
 }
 
 func (c *testClient) readFile(offset uint64, count uint32) nfsv4.Read4resok {
@@ -69,6 +65,88 @@ func TestWritesOfOneCompoundApplyInOrder(t *testing.T) {
 	c.expect(nfsv4.NFS4ERR_FBIG, newLookup("file"), newWrite(open, nfsv4.NFS4_UINT64_MAX-1, "xyz"))
 }
 
+func TestLargeAndBatchedWrites(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := newTestClient(t, dialFrom(t, "127.0.0.1", address)), newLookup("file")
+	c.startSession(func(a *nfsv4.CreateSession4args) { a.CsaForeChanAttrs.CaMaxresponsesizeCached = 150 })
+	open := c.openFile(0)
+
+	// The cache has room for the results of two writes, so the third must not run.
+	c.sequence.SaCachethis = true
+	reply := c.expect(nfsv4.NFS4ERR_REP_TOO_BIG_TO_CACHE, file, newWrite(open, 0, "a"), newWrite(open, 1, "b"), newWrite(open, 2, "c"))
+	expectEqual(t, "result count", len(reply.Resarray), 6)
+	c.sequence.SaCachethis = false
+	expectEqual(t, "data", c.readFile(0, 3).Data, []byte("ab"))
+
+	c.run(file, newWrite(open, 0, strings.Repeat("x", nfs.MaxIOSize)+"y"))
+	expectEqual(t, "data beyond maxwrite", c.readFile(nfs.MaxIOSize, 1).Data, []byte("y"))
+}
+
+func TestRequestWithUncachedReplyDoesNotRunAgain(t *testing.T) {
+	_, address := startCluster(t)
+	c, other := mount(t, address), mount(t, address)
+	open := c.openFile(0)
+	request := c.newRequest(newLookup("file"), newWrite(open, 0, strings.Repeat("a", 2*maxCachedReplySize)), newRead(open, 0, 2*maxCachedReplySize))
+	c.send(nfsv4.NFS4_OK, request...)
+	require.NoError(t, <-other.startWrite("b"))
+	expectEqual(t, "result count", len(c.send(nfsv4.NFS4ERR_RETRY_UNCACHED_REP, request...).Resarray), 2)
+	expectEqual(t, "data", c.readFile(0, 2).Data, []byte("ba"))
+}
+
+func TestLayoutOperationsValidateTheirStateID(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	open, ended := c.acquireLayout()
+	c.run(file, newLayoutReturn(ended.LogrStateid))
+	_, held := c.acquireLayout()
+	withoutSequence := nfsv4.Stateid4{Other: held.LogrStateid.Other}
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(withoutSequence, nil))
+	for _, id := range []nfsv4.Stateid4{withoutSequence, ended.LogrStateid, open} {
+		c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutReturn(id))
+	}
+	c.expect(nfsv4.NFS4ERR_INVAL, newBulkReturn(nfsv4.LAYOUTRETURN4_ALL, true))
+	c.send(nfsv4.NFS4ERR_NOFILEHANDLE, c.newRequest()[0], newBulkReturn(nfsv4.LAYOUTRETURN4_FSID, false))
+
+	// The return of the last range leaves no current stateid.
+	reply := c.expect(nfsv4.NFS4ERR_BAD_STATEID,
+		newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}), newLayoutReturn(held.LogrStateid), newRead(currentStateID, 0, 1))
+	expectEqual(t, "result count", len(reply.Resarray), 5)
+
+	reader := mount(t, address)
+	readOnly := reader.openFileWith(shareRead, 0).Stateid
+	reply = reader.expect(nfsv4.NFS4ERR_BADLAYOUT,
+		file, newLayoutGet(readOnly, func(a *nfsv4.Layoutget4args) { a.LogaIomode = nfsv4.LAYOUTIOMODE4_READ }), newLayoutCommit(currentStateID))
+	expectEqual(t, "result count", len(reply.Resarray), 5)
+}
+
+func TestLayoutReturnIsRetransmittedAfterAFailover(t *testing.T) {
+	cluster, address := startCluster(t)
+	c := mount(t, address)
+	_, grant := c.acquireLayout()
+	request := c.newRequest(newLookup("file"), newLayoutReturn(grant.LogrStateid))
+	c.send(nfsv4.NFS4_OK, request...)
+	cluster.GetLeader().Kill()
+	testcluster.WaitUntil(t, "a new leader answers", func() bool {
+		c.attach(dialFrom(t, "127.0.0.1", address))
+		_, err := c.trySend()
+		return err == nil
+	})
+	c.send(nfsv4.NFS4_OK, request...)
+}
+
+func TestQueuedLayoutRequestRespectsALaterDenyMode(t *testing.T) {
+	_, address := startCluster(t)
+	holder, requester, file := mount(t, address), mount(t, address), newLookup("file")
+	holder.acquireLayout()
+	outcome := requester.startRequest(file, newLayoutGet(requester.openFileWith(shareWrite, 0).Stateid, nil))
+	<-holder.callbacks
+	holder.openFile(shareRead)
+	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	if err := <-outcome; !errors.Is(err, nfs.Error(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE)) {
+		t.Errorf("queued LAYOUTGET: error = %v, expected NFS4ERR_LAYOUTUNAVAILABLE", err)
+	}
+}
+
 func TestLayoutOfAStockClient(t *testing.T) {
 	cluster, address := startCluster(t)
 	c, file := mount(t, address), newLookup("file")
@@ -79,7 +157,9 @@ func TestLayoutOfAStockClient(t *testing.T) {
 	}
 	device := base.NewDeviceID(extents[0].Unit, key)
 	tooSmall := getLastResult[*nfsv4.NfsResop4_OP_GETDEVICEINFO](c.expect(nfsv4.NFS4ERR_TOOSMALL, newGetDeviceInfo(device, 8)))
-	c.run(newGetDeviceInfo(device, tooSmall.Opgetdeviceinfo.(*nfsv4.Getdeviceinfo4res_NFS4ERR_TOOSMALL).GdirMincount))
+	minCount := tooSmall.Opgetdeviceinfo.(*nfsv4.Getdeviceinfo4res_NFS4ERR_TOOSMALL).GdirMincount
+	info := getLastResult[*nfsv4.NfsResop4_OP_GETDEVICEINFO](c.run(newGetDeviceInfo(device, minCount))).Opgetdeviceinfo.(*nfsv4.Getdeviceinfo4res_NFS4_OK)
+	expectEqual(t, "size of GETDEVICEINFO4resok", info.GdirResok4.GetEncodedSizeBytes(), int(minCount))
 	mount(t, address).expect(nfsv4.NFS4ERR_NOENT, newGetDeviceInfo(device, 4096))
 
 	for expected, configure := range map[nfsv4.Nfsstat4]func(*nfsv4.Layoutget4args){

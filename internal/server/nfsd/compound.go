@@ -3,6 +3,7 @@ package nfsd
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -18,6 +19,8 @@ import (
 const (
 	wordSize           = 4
 	rpcReplyHeaderSize = 6 * wordSize
+	resultHeaderSize   = 2 * wordSize // The opcode and the status.
+	sequenceResultSize = nfsv4.NFS4_SESSIONID_SIZE + 5*wordSize
 )
 
 // compound is the execution of one COMPOUND procedure (RFC 8881 §16.2).
@@ -43,6 +46,7 @@ type compound struct {
 	minorVersion   uint32
 	operationCount uint32
 	resultCount    uint32 // Includes the operation that is running.
+	countOffset    int    // Of resultCount in results.
 
 	// Set by SEQUENCE.
 	session     *session
@@ -75,9 +79,27 @@ func (t *term) runCompound(peer Peer, request *oncrpc.Request) ([]byte, error) {
 		}
 	}
 	if c.slot != nil {
-		c.session.releaseSlot(c.slot, reply)
+		if c.slot.holdsLease {
+			c.coordinator.RenewLease(c.client.ID)
+		}
+		c.session.releaseSlot(c.slot, c.buildCacheEntry(reply))
 	}
 	return reply, err
+}
+
+// buildCacheEntry returns the answer to a retransmission: a copy of reply or, if
+// that is too large, NFS4ERR_RETRY_UNCACHED_REP from the operation after
+// SEQUENCE. Running the request again could repeat a write (RFC 8881 §2.10.6.1.3).
+func (c *compound) buildCacheEntry(reply []byte) []byte {
+	if len(reply) <= maxCachedReplySize || c.sequence.SaCachethis {
+		return slices.Clone(reply) // Its capacity may be that of a large READ.
+	}
+	secondResultOffset := c.countOffset + wordSize + resultHeaderSize + sequenceResultSize
+	entry := xdr.Encoder(slices.Clone(reply[:secondResultOffset+wordSize]))
+	entry.PutUint32(uint32(nfsv4.NFS4ERR_RETRY_UNCACHED_REP))
+	binary.BigEndian.PutUint32(entry, uint32(nfsv4.NFS4ERR_RETRY_UNCACHED_REP))
+	binary.BigEndian.PutUint32(entry[c.countOffset:], 2)
+	return entry
 }
 
 func (c *compound) run() ([]byte, error) {
@@ -88,7 +110,7 @@ func (c *compound) run() ([]byte, error) {
 	}
 	statusOffset := c.reserveWord()
 	c.results.PutOpaque(tag)
-	countOffset := c.reserveWord()
+	c.countOffset = c.reserveWord()
 
 	status := nfsv4.NFS4_OK
 	if c.minorVersion != 1 && c.minorVersion != 2 {
@@ -103,22 +125,19 @@ func (c *compound) run() ([]byte, error) {
 		}
 	}
 	c.fillWord(statusOffset, uint32(status))
-	c.fillWord(countOffset, c.resultCount)
+	c.fillWord(c.countOffset, c.resultCount)
 	return c.results, nil
 }
 
 func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 	opcode := nfsv4.NfsOpnum4(c.arguments.Uint32())
-	if err := c.arguments.Err(); err != nil {
-		return 0, err
-	}
 	if !isDefined(opcode, c.minorVersion) {
 		opcode = nfsv4.OP_ILLEGAL
 	}
 	statusOffset := c.beginResult(opcode)
 	err := c.dispatch(opcode)
-	if err == nil {
-		err = c.checkReplySize()
+	if err == nil && c.slot != nil {
+		err = c.checkReplySize(0)
 	}
 	if err != nil && (errors.Is(err, coordinator.ErrTermEnded) || c.coordinator.Context().Err() != nil) {
 		return 0, coordinator.ErrTermEnded
@@ -156,11 +175,9 @@ func (c *compound) encodeFailure(opcode nfsv4.NfsOpnum4, status nfsv4.Nfsstat4, 
 	}
 }
 
-// checkReplySize enforces the session's limits (RFC 8881 §2.10.6.4).
-func (c *compound) checkReplySize() error {
-	switch size := uint32(rpcReplyHeaderSize + len(c.results)); {
-	case c.slot == nil:
-		return nil
+// checkReplySize fails if the results and extraSize more bytes exceed the session's limits (RFC 8881 §2.10.6.4).
+func (c *compound) checkReplySize(extraSize int) error {
+	switch size := uint32(rpcReplyHeaderSize + len(c.results) + extraSize); {
 	case size > c.session.fore.MaxResponseSize:
 		return nfs.Error(nfsv4.NFS4ERR_REP_TOO_BIG)
 	case c.sequence.SaCachethis && size > c.session.fore.MaxCachedSize:

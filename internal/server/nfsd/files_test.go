@@ -63,7 +63,7 @@ func TestPermissionsAreEnforcedByTheServer(t *testing.T) {
 		c.expect(nfsv4.NFS4ERR_ACCESS, newLookup("file"), operation)
 	}
 	c.expect(nfsv4.NFS4ERR_ACCESS, newOpen("file", shareRead, 0, unchecked))
-	c.expect(nfsv4.NFS4ERR_EXIST, newOpen("file", shareRead, 0, &nfsv4.Createhow4_EXCLUSIVE4{}))
+	c.expect(nfsv4.NFS4ERR_EXIST, newOpen("file", shareRead, 0, newExclusiveCreation(0, nfsv4.Fattr4{})))
 	c.expect(nfsv4.NFS4ERR_PERM, newLookup("file"), newSetAttribute(nfsv4.FATTR4_MODE, 0o666))
 	c.expect(nfsv4.NFS4ERR_PERM, newRemove("file")) // The root directory is sticky.
 
@@ -75,10 +75,12 @@ func TestPermissionsAreEnforcedByTheServer(t *testing.T) {
 
 func TestCreateModes(t *testing.T) {
 	c := mount(t, startTestServer(t).address)
-	exclusive := &nfsv4.Createhow4_EXCLUSIVE4{Createverf: [8]byte{1}}
+	exclusive := newExclusiveCreation(1, nfsv4.Fattr4{})
 	c.run(newOpen("file", shareBoth, 0, exclusive), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 4096))
 	c.run(newOpen("file", shareBoth, 0, exclusive), newVerify(nfsv4.FATTR4_SIZE, 0, 4096))
-	c.expect(nfsv4.NFS4ERR_EXIST, newOpen("file", shareBoth, 0, &nfsv4.Createhow4_EXCLUSIVE4{}))
+	c.expect(nfsv4.NFS4ERR_EXIST, newOpen("file", shareBoth, 0, newExclusiveCreation(2, nfsv4.Fattr4{})))
+	c.expect(nfsv4.NFS4ERR_INVAL, newOpen("other", shareBoth, 0, newExclusiveCreation(1, newAttribute(nfsv4.FATTR4_ACL, 0))))
+	c.expect(nfsv4.NFS4ERR_INVAL, newOpen("other", shareBoth, 0, &nfsv4.Createhow4_EXCLUSIVE4{}))
 	c.expect(nfsv4.NFS4ERR_EXIST, newOpen("file", shareBoth, 0, &nfsv4.Createhow4_GUARDED4{}))
 	truncating := &nfsv4.Createhow4_UNCHECKED4{Createattrs: newAttribute(nfsv4.FATTR4_SIZE, 0, 0)}
 	c.run(newOpen("file", shareBoth, 0, truncating), newVerify(nfsv4.FATTR4_SIZE, 0, 0))
@@ -101,4 +103,71 @@ func TestSharesAndLocksExcludeOtherClients(t *testing.T) {
 	expectEqual(t, "conflicting lock", []uint64{denied.Offset, denied.Length, denied.Owner.Clientid}, []uint64{10, nfsv4.NFS4_UINT64_MAX, holder.id})
 	holder.run(file, newClose(holderOpen))
 	other.run(file, newWriteLock(otherOpen, 0, 11))
+}
+
+func TestWriteOnlyOpenDoesNotBypassDenyRead(t *testing.T) {
+	server := startTestServer(t)
+	holder, writer, file := mount(t, server.address), mount(t, server.address), newLookup("file")
+	denying, writeOnly := holder.openFile(shareRead), writer.openFileWith(shareWrite, 0).Stateid
+	writer.expect(nfsv4.NFS4ERR_LOCKED, file, newRead(writeOnly, 0, 1))
+	for _, mode := range []nfsv4.Layoutiomode4{nfsv4.LAYOUTIOMODE4_READ, nfsv4.LAYOUTIOMODE4_RW} {
+		writer.expect(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, file, newLayoutGet(writeOnly, func(a *nfsv4.Layoutget4args) { a.LogaIomode = mode }))
+	}
+	holder.run(file, newClose(denying))
+	writer.expect(nfsv4.NFS4ERR_NXIO, file, &nfsv4.NfsArgop4_OP_SEEK{Opseek: nfsv4.Seek4args{SaStateid: writeOnly}})
+}
+
+func TestCurrentStateIDStandsForTheLatestVersionExceptInClose(t *testing.T) {
+	c, open := mount(t, startTestServer(t).address), newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{})
+	withOldStateID := func(operation nfsv4.NfsArgop4) []nfsv4.NfsArgop4 {
+		return []nfsv4.NfsArgop4{open, &nfsv4.NfsArgop4_OP_SAVEFH{}, &nfsv4.NfsArgop4_OP_PUTROOTFH{}, open, &nfsv4.NfsArgop4_OP_RESTOREFH{}, operation}
+	}
+	c.run(withOldStateID(newWriteLock(currentStateID, 0, 1))...)
+	c.expect(nfsv4.NFS4ERR_OLD_STATEID, withOldStateID(newClose(currentStateID))...)
+}
+
+func TestLockNeedsTheKindOfStateIDThatItsLockerNames(t *testing.T) {
+	c, file := mount(t, startTestServer(t).address), newLookup("file")
+	open := c.openFile(0)
+	newExistingOwnerLock := func(id nfsv4.Stateid4) nfsv4.NfsArgop4 {
+		return &nfsv4.NfsArgop4_OP_LOCK{Oplock: nfsv4.Lock4args{
+			Locktype: nfsv4.READ_LT, Length: 1, Locker: &nfsv4.Locker4_FALSE{LockOwner: nfsv4.ExistLockOwner4{LockStateid: id}},
+		}}
+	}
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newExistingOwnerLock(open))
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newWriteLock(open, 0, 1), newWriteLock(currentStateID, 0, 1))
+	c.run(file, newWriteLock(open, 0, 1), newExistingOwnerLock(currentStateID))
+}
+
+func TestEveryDelegationRequestGetsAReason(t *testing.T) {
+	c := mount(t, startTestServer(t).address)
+	for bits, expected := range map[uint32]nfsv4.OpenDelegationType4{
+		0:                                        nfsv4.OPEN_DELEGATE_NONE,
+		nfsv4.OPEN4_SHARE_ACCESS_WANT_READ_DELEG: nfsv4.OPEN_DELEGATE_NONE_EXT,
+		nfsv4.OPEN4_SHARE_ACCESS_WANT_PUSH_DELEG_WHEN_UNCONTENDED: nfsv4.OPEN_DELEGATE_NONE_EXT,
+	} {
+		expectEqual(t, fmt.Sprintf("delegation type for %#x", bits), c.openFileWith(shareRead|bits, 0).Delegation.GetDelegationType(), expected)
+	}
+}
+
+func TestSeekReportsTheEndOfTheFile(t *testing.T) {
+	c := mount(t, startTestServer(t).address)
+	c.openFile(0)
+	reply := c.run(newLookup("file"), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 100), &nfsv4.NfsArgop4_OP_SEEK{Opseek: nfsv4.Seek4args{SaWhat: nfsv4.NFS4_CONTENT_DATA}})
+	expectEqual(t, "search for data in a hole", getLastResult[*nfsv4.NfsResop4_OP_SEEK](reply).Opseek.(*nfsv4.Seek4res_NFS4_OK).Resok4, nfsv4.SeekRes4{SrEof: true, SrOffset: 100})
+}
+
+func TestOperationsOnTheWrongFileGiveTheSpecifiedStatus(t *testing.T) {
+	c := mount(t, startTestServer(t).address)
+	c.run(newCreateSymlink("link", "target"))
+	c.run(newCreateDirectory("empty"))
+	c.run(newCreateDirectory("full"), newCreateDirectory("entry"))
+	for _, name := range []string{"link", "empty"} {
+		c.expect(nfsv4.NFS4ERR_WRONG_TYPE, newLookup(name), newLayoutGet(anonymousStateID, nil))
+		c.expect(nfsv4.NFS4ERR_WRONG_TYPE, newLookup(name), &nfsv4.NfsArgop4_OP_ALLOCATE{Opallocate: nfsv4.Allocate4args{AaLength: 1}})
+		c.expect(nfsv4.NFS4ERR_WRONG_TYPE, newLookup(name), &nfsv4.NfsArgop4_OP_DEALLOCATE{Opdeallocate: nfsv4.Deallocate4args{DaLength: 1}})
+	}
+	c.expect(nfsv4.NFS4ERR_NOTDIR, newLookup("link"), &nfsv4.NfsArgop4_OP_SECINFO{Opsecinfo: nfsv4.Secinfo4args{Name: "a"}})
+	c.expect(nfsv4.NFS4ERR_EXIST, &nfsv4.NfsArgop4_OP_SAVEFH{}, &nfsv4.NfsArgop4_OP_RENAME{Oprename: nfsv4.Rename4args{Oldname: "empty", Newname: "full"}})
+	c.expect(nfsv4.NFS4ERR_INVAL, newCreateSymlink("latin", "caf\xe9"))
 }

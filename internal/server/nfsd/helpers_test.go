@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -220,11 +221,30 @@ func (c *testClient) run(requests ...nfsv4.NfsArgop4) nfsv4.Compound4res {
 	return c.expect(nfsv4.NFS4_OK, requests...)
 }
 
+// startRequest runs operations in the root directory, and returns a channel for the outcome.
+func (c *testClient) startRequest(operations ...nfsv4.NfsArgop4) <-chan error {
+	request, outcome := c.newRequest(operations...), make(chan error, 1)
+	go func() {
+		reply, err := c.trySend(request...)
+		outcome <- errors.Join(err, nfs.CheckStatus(reply.Status))
+	}()
+	return outcome
+}
+
 // openFile opens or creates "file" in the root directory.
 func (c *testClient) openFile(deny uint32) nfsv4.Stateid4 {
 	c.t.Helper()
-	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(newOpen("file", shareBoth, deny, &nfsv4.Createhow4_UNCHECKED4{}))).
-		Opopen.(*nfsv4.Open4res_NFS4_OK).Resok4.Stateid
+	return c.openFileWith(shareBoth, deny).Stateid
+}
+
+func (c *testClient) openFileWith(access, deny uint32) nfsv4.Open4resok {
+	c.t.Helper()
+	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(newOpen("file", access, deny, &nfsv4.Createhow4_UNCHECKED4{}))).
+		Opopen.(*nfsv4.Open4res_NFS4_OK).Resok4
+}
+
+func getStatusFlags(reply nfsv4.Compound4res) uint32 {
+	return reply.Resarray[0].(*nfsv4.NfsResop4_OP_SEQUENCE).Opsequence.(*nfsv4.Sequence4res_NFS4_OK).SrResok4.SrStatusFlags
 }
 
 func getLastResult[R nfsv4.NfsResop4](reply nfsv4.Compound4res) R {

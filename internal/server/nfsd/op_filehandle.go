@@ -79,7 +79,7 @@ func (c *compound) lookUpParent() error {
 func (c *compound) getSecurityByName(arguments *nfsv4.Secinfo4args) error {
 	err := c.lookUpName(&nfsv4.Lookup4args{Objname: arguments.Name})
 	c.listFlavors()
-	return err
+	return statusTable{{metadata.ErrIsSymlink, nfsv4.NFS4ERR_NOTDIR}}.translate(err)
 }
 
 // getSecurity is SECINFO_NO_NAME (RFC 8881 §18.45).

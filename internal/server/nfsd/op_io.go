@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
@@ -22,8 +23,8 @@ func (c *compound) newRequester(attachment base.AttachmentID) coordinator.Reques
 }
 
 // authorizeIO checks that an open, lock or special stateid permits access to
-// the current file (RFC 8881 §9.1.2). Any open permits reading, because a
-// client reads a page to change a part of it.
+// the current file (RFC 8881 §9.1.2). Any open permits reading unless another
+// denies it, because a client reads a page to change a part of it.
 func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode) (coordinator.Requester, error) {
 	return c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (base.AttachmentID, error) {
 		if stateID == anonymousStateID || stateID == bypassStateID {
@@ -36,9 +37,18 @@ func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode
 			return 0, metadata.ErrBadStateID
 		case access&^info.Access == metadata.ShareWrite:
 			return 0, metadata.ErrOpenMode
+		case access&^info.Access == metadata.ShareRead && c.isDenied(state, metadata.ShareRead):
+			return 0, metadata.ErrLocked
 		default:
 			return info.Attachment, nil
 		}
+	})
+}
+
+// isDenied reports whether another client has the current file open with a deny mode that includes any of access.
+func (c *compound) isDenied(state *metadata.State, access metadata.ShareMode) bool {
+	return slices.ContainsFunc(state.ListOpens(c.current.file), func(open metadata.Open) bool {
+		return open.Client != c.client.ID && open.Deny&access != 0
 	})
 }
 
@@ -83,8 +93,9 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 // follow with the same stateid, so that they share one flush of the unit. If
 // that fails, the first one fails, and any of them may have been written.
 func (c *compound) writeFile() error {
+	const writeResultSize = 4 * wordSize
 	stateID, first := decodeWrite(c.arguments)
-	if err := c.arguments.Err(); err != nil {
+	if err := cmp.Or(c.arguments.Err(), c.checkReplySize(writeResultSize)); err != nil {
 		return err
 	}
 	segments := []coordinator.Segment{first}
@@ -94,7 +105,7 @@ func (c *compound) writeFile() error {
 			break
 		}
 		nextStateID, next := decodeWrite(&lookahead)
-		if lookahead.Err() != nil || nextStateID != stateID {
+		if lookahead.Err() != nil || nextStateID != stateID || c.checkReplySize(writeResultSize+len(segments)*(resultHeaderSize+writeResultSize)) != nil {
 			break
 		}
 		segments, *c.arguments = append(segments, next), lookahead
@@ -123,7 +134,7 @@ func (c *compound) writeFile() error {
 func decodeWrite(decoder *xdr.Decoder) (nfsv4.Stateid4, coordinator.Segment) {
 	stateID, offset := decodeStateID(decoder), base.FileOffset(decoder.Uint64())
 	decoder.Uint32() // The requested stability.
-	return stateID, coordinator.Segment{Offset: offset, Data: decoder.Opaque(nfs.MaxIOSize)}
+	return stateID, coordinator.Segment{Offset: offset, Data: decoder.Opaque(oncrpc.MaxRecordSize)}
 }
 
 // commitWrites is COMMIT (RFC 8881 §18.3).
@@ -152,7 +163,7 @@ func (c *compound) changeAllocation(
 	}
 	requester, err := c.authorizeIO(stateID, metadata.ShareWrite)
 	if err != nil {
-		return err
+		return wrongTypeStatuses.translate(err)
 	}
 	return change(c.session.lifetime, requester, c.current.file, fileRange)
 }
@@ -167,11 +178,10 @@ func (c *compound) seekContent(arguments *nfsv4.Seek4args) error {
 		return err
 	}
 	return c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
-		found := uint64(state.Seek(file, base.FileOffset(min(arguments.SaOffset, file.Size)), findsData))
-		// Linux ignores sr_eof, so the absence of data has to be an error, as in lseek(2).
-		if arguments.SaOffset >= file.Size || findsData && found >= file.Size {
+		if arguments.SaOffset >= file.Size {
 			return nfs.Error(nfsv4.NFS4ERR_NXIO)
 		}
+		found := uint64(state.Seek(file, base.FileOffset(arguments.SaOffset), findsData))
 		c.results.PutBool(found >= file.Size)
 		c.results.PutUint64(found)
 		return nil

@@ -53,14 +53,16 @@ func (c *compound) getDeviceInfo(arguments *nfsv4.Getdeviceinfo4args) error {
 		volume.DesignatorType = nfs.DesignatorEUI64
 	}
 	address := nfs.EncodeDeviceAddress(volume)
-	if size := uint32(2*wordSize + len(address)); arguments.GdiaMaxcount == 0 {
+	notifications := deviceNotifications.Intersect(arguments.GdiaNotifyTypes)
+	// gdia_maxcount limits the whole result: the layout type and two counted arrays.
+	if size := uint32(3*wordSize + len(address) + len(notifications)*wordSize); arguments.GdiaMaxcount == 0 {
 		address = nil // The client only updates its notifications.
 	} else if size > arguments.GdiaMaxcount {
 		return deviceBufferError{size}
 	}
 	c.results.PutUint32(uint32(nfs.LayoutTypeSCSI))
 	c.results.PutOpaque(address)
-	c.results.PutUint32s(deviceNotifications.Intersect(arguments.GdiaNotifyTypes))
+	c.results.PutUint32s(notifications)
 	return nil
 }
 
@@ -72,12 +74,16 @@ func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
 	}
 	presented, err := c.authorizeLayoutRequest(arguments.LogaStateid, &command)
 	if err != nil {
-		return err
+		return wrongTypeStatuses.translate(err)
 	}
 	c.noteLayoutRequest()
 	grant, err := c.coordinator.GetLayout(c.session.lifetime, c.getRequestID(), command)
 	if err != nil {
 		return layoutStatuses.translate(err)
+	}
+	// A deny mode that is logged after the grant recalls it. One that was logged while the request waited did not.
+	if err := c.view(func(state *metadata.State) error { return c.checkDenyModes(state, command.Mode) }); err != nil {
+		return err
 	}
 	if c.client.Stock && presented.Kind == metadata.KindLayout && presented.Current.Number != grant.StateID.Number {
 		// The layout ended while the request waited. Linux would cache the extents
@@ -100,11 +106,14 @@ func (c *compound) authorizeLayoutRequest(wire nfsv4.Stateid4, command *metadata
 	if command.Mode == base.IOModeReadWrite {
 		access = metadata.ShareWrite
 	}
-	// The sequence number is ignored. The coordinator orders requests against recalls.
-	latest := formatStateID(metadata.StateID{Number: c.getStateID(wire).Number})
+	// Any sequence number but a layout's 0 is accepted. The coordinator orders requests against recalls.
+	id := c.getExactStateID(wire)
 	requester, err := c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (_ base.AttachmentID, err error) {
-		presented, err = c.resolveStateID(state, latest)
-		return presented.Attachment, cmp.Or(err, c.checkOpen(state, file.ID, access), c.adjustStockRequest(state, file, command))
+		if presented, err = c.resolveStateID(state, formatStateID(metadata.StateID{Number: id.Number})); presented.Kind == metadata.KindLayout {
+			err = cmp.Or(err, checkLayoutStateID(id))
+		}
+		return presented.Attachment, cmp.Or(
+			err, c.checkOpen(state, file.ID, access), c.checkDenyModes(state, command.Mode), c.adjustStockRequest(state, file, command))
 	})
 	command.Requester = requester.Requester
 	return presented, err
@@ -166,6 +175,19 @@ func (c *compound) checkOpen(state *metadata.State, file base.FileID, access met
 	default:
 		return nil
 	}
+}
+
+// checkDenyModes refuses a layout that contradicts another client's share
+// reservation (RFC 8154 §2.4.6). Every layout permits reading.
+func (c *compound) checkDenyModes(state *metadata.State, mode base.IOMode) error {
+	access := metadata.ShareRead
+	if mode == base.IOModeReadWrite {
+		access = metadata.ShareBoth
+	}
+	if c.isDenied(state, access) {
+		return nfs.Error(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE)
+	}
+	return nil
 }
 
 // noteLayoutRequest makes this request a referring call of later recalls on the

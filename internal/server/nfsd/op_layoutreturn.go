@@ -22,7 +22,7 @@ func (c *compound) commitLayout() error {
 	// A stock client's commit only sets the modification time, and must not fail
 	// an fsync whose data is safe. It is accepted even after a fence (safety rule 14).
 	if err := c.view(func(state *metadata.State) error {
-		if _, hasLayout := state.FindLayout(c.client.ID, command.File); hasLayout || !c.client.Stock {
+		if layout, _ := state.FindLayout(c.client.ID, command.File); len(layout.Write) > 0 || !c.client.Stock {
 			return nil
 		}
 		if c.checkOpen(state, command.File, metadata.ShareWrite) != nil {
@@ -45,7 +45,7 @@ func (c *compound) decodeLayoutCommit() (command metadata.CommitLayout, err erro
 	decoder := c.arguments
 	decoder.Fixed(rangeSize) // The ranges in the body supersede the outer one.
 	isReclaim := decoder.Bool()
-	command = metadata.CommitLayout{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(decodeStateID(decoder))}
+	command = metadata.CommitLayout{Client: c.client.ID, File: c.current.file, StateID: c.getExactStateID(decodeStateID(decoder))}
 	if decoder.Bool() {
 		command.MinSize = min(decoder.Uint64(), math.MaxUint64-1) + 1
 	}
@@ -53,7 +53,7 @@ func (c *compound) decodeLayoutCommit() (command metadata.CommitLayout, err erro
 		decoder.Fixed(timeSize) // The server's clock sets the modification time.
 	}
 	layoutType, body := nfsv4.Layouttype4(decoder.Uint32()), decoder.Opaque(oncrpc.MaxRecordSize)
-	if err := cmp.Or(decoder.Err(), checkLayoutType(layoutType), c.checkReclaim(isReclaim), checkOrdinary(command.StateID)); err != nil {
+	if err := cmp.Or(decoder.Err(), checkLayoutType(layoutType), c.checkReclaim(isReclaim), checkLayoutStateID(command.StateID)); err != nil {
 		return command, err
 	}
 	command.Ranges, err = nfs.DecodeLayoutUpdate(body)
@@ -66,10 +66,17 @@ func (c *compound) returnLayout(arguments *nfsv4.Layoutreturn4args) error {
 	if mode < base.IOModeRead || mode > base.IOModeAny {
 		return fmt.Errorf("%w: I/O mode %d", metadata.ErrInvalid, mode)
 	}
+	scope, isFile := arguments.LoraLayoutreturn.(*nfsv4.Layoutreturn4_LAYOUTRETURN4_FILE)
+	if arguments.LoraReclaim && !isFile {
+		return fmt.Errorf("%w: lora_reclaim is valid only for one file", metadata.ErrInvalid)
+	}
 	if err := cmp.Or(checkLayoutType(arguments.LoraLayoutType), c.checkReclaim(arguments.LoraReclaim)); err != nil {
 		return err
 	}
-	if scope, isFile := arguments.LoraLayoutreturn.(*nfsv4.Layoutreturn4_LAYOUTRETURN4_FILE); isFile {
+	if arguments.LoraLayoutreturn.GetLrReturntype() != nfsv4.LAYOUTRETURN4_ALL && c.current.file == 0 {
+		return nfs.Error(nfsv4.NFS4ERR_NOFILEHANDLE)
+	}
+	if isFile {
 		return c.returnFileLayout(scope.LrLayout, mode)
 	}
 	c.results.PutBool(false) // No stateid.
@@ -77,9 +84,9 @@ func (c *compound) returnLayout(arguments *nfsv4.Layoutreturn4args) error {
 }
 
 func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.IOMode) (err error) {
-	command := metadata.ReturnLayout{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(returned.LrfStateid), Mode: mode}
+	command := metadata.ReturnLayout{Client: c.client.ID, File: c.current.file, StateID: c.getExactStateID(returned.LrfStateid), Mode: mode}
 	command.Range, err = parseRange(returned.LrfOffset, returned.LrfLength)
-	if err := cmp.Or(c.requireCurrentFile(), err, checkOrdinary(command.StateID)); err != nil {
+	if err := cmp.Or(err, checkLayoutStateID(command.StateID), c.checkLayoutIsHeld(command)); err != nil {
 		return err
 	}
 	c.noteLayoutRequest()
@@ -87,13 +94,28 @@ func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.
 	c.results.PutBool(result.IsPresent)
 	if result.IsPresent {
 		c.returnStateID(result.StateID)
+	} else {
+		c.current.stateID = metadata.StateID{}
 	}
 	return err
 }
 
-// checkOrdinary rejects a special or foreign stateid, which a layout command would take as a wildcard.
-func checkOrdinary(id metadata.StateID) error {
-	if id.Number == 0 {
+// checkLayoutIsHeld rejects the return of a layout that has ended (RFC 8881 §12.5.3), unless this
+// request ended it at an earlier leader. Success would tell the client that it holds no newer one.
+func (c *compound) checkLayoutIsHeld(command metadata.ReturnLayout) error {
+	return c.view(func(state *metadata.State) error {
+		layout, _ := state.FindLayout(command.Client, command.File)
+		if _, isApplied := metadata.FindResult(state, c.getRequestID(), command); !isApplied && layout.StateID.Number != command.StateID.Number {
+			return metadata.ErrBadStateID
+		}
+		return nil
+	})
+}
+
+// checkLayoutStateID rejects a special or foreign stateid, which a layout command
+// would take as a wildcard, and the sequence number 0 (RFC 8881 §12.5.5.2.1.4).
+func checkLayoutStateID(id metadata.StateID) error {
+	if id.Number == 0 || id.Sequence == 0 {
 		return metadata.ErrBadStateID
 	}
 	return nil

@@ -19,14 +19,21 @@ func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 		return err
 	}
 	command := metadata.LockRange{Client: lock.Client, File: c.current.file, Range: lock.Range, Exclusive: lock.Exclusive}
+	expectedKind := metadata.KindLock
 	switch locker := arguments.Locker.(type) {
 	case *nfsv4.Locker4_TRUE:
+		expectedKind = metadata.KindOpen
 		command.StateID, command.Owner = c.getStateID(locker.OpenOwner.OpenStateid), string(locker.OpenOwner.LockOwner.Owner)
 	case *nfsv4.Locker4_FALSE:
 		command.StateID = c.getStateID(locker.LockOwner.LockStateid)
 	}
 	return c.overrideLapsedHolders(func() error {
-		id, err := propose(c, command)
+		id, err := proposeChecked(c, &command, func(state *metadata.State) error {
+			if info, _ := state.ResolveStateID(command.Client, command.StateID); info.Kind != expectedKind {
+				return metadata.ErrBadStateID // RFC 8881 §8.2.4.
+			}
+			return nil
+		})
 		if err == nil {
 			c.returnStateID(id)
 		}

@@ -3,6 +3,8 @@ package nfsd
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"unicode/utf8"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -26,7 +28,9 @@ func (c *compound) createFile(arguments *nfsv4.Create4args) error {
 	var device *nfsv4.Specdata4
 	switch details := arguments.Objtype.(type) {
 	case *nfsv4.Createtype4_NF4LNK:
-		command.SymlinkTarget = string(details.Linkdata)
+		if command.SymlinkTarget = string(details.Linkdata); !utf8.ValidString(command.SymlinkTarget) {
+			return fmt.Errorf("%w: symbolic link target is not UTF-8", metadata.ErrInvalid) // RFC 8881 §18.4.3.
+		}
 	case *nfsv4.Createtype4_NF4BLK:
 		device = &details.Devdata
 	case *nfsv4.Createtype4_NF4CHR:
@@ -83,7 +87,7 @@ func (c *compound) renameFile(arguments *nfsv4.Rename4args) error {
 	})
 	c.encodeChangeInfo(result.Source)
 	c.encodeChangeInfo(result.Target)
-	return err
+	return statusTable{{metadata.ErrNotEmpty, nfsv4.NFS4ERR_EXIST}}.translate(err)
 }
 
 func (c *compound) encodeChangeInfo(change metadata.ChangeInfo) {

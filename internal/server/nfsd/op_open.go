@@ -38,7 +38,7 @@ func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 	c.encodeChangeInfo(result.Directory)
 	c.results.PutUint32(nfsv4.OPEN4_RESULT_LOCKTYPE_POSIX | nfsv4.OPEN4_RESULT_PRESERVE_UNLINKED)
 	c.results.PutUint32s(attributeMask)
-	c.refuseDelegation(arguments.ShareAccess & nfsv4.OPEN4_SHARE_ACCESS_WANT_DELEG_MASK)
+	c.refuseDelegation(arguments.ShareAccess & delegationRequestBits)
 	return nil
 }
 
@@ -76,9 +76,12 @@ func parseCreation(how nfsv4.Openflag4, command *metadata.OpenFile) (nfs.Bitmap,
 	case *nfsv4.Createhow4_GUARDED4:
 		command.CreateMode, attributes = metadata.CreateGuarded, mode.Createattrs
 	case *nfsv4.Createhow4_EXCLUSIVE4:
-		command.CreateMode, command.Verifier = metadata.CreateExclusive, mode.Createverf
+		return nil, fmt.Errorf("%w: a pNFS server refuses EXCLUSIVE4", metadata.ErrInvalid) // RFC 8881 §18.16.3.
 	case *nfsv4.Createhow4_EXCLUSIVE4_1:
 		command.CreateMode, command.Verifier, attributes = metadata.CreateExclusive, mode.ChCreateboth.CvaVerf, mode.ChCreateboth.CvaAttrs
+		if checkAttributeMask(attributes.Attrmask, settableAttributes) != nil {
+			return nil, fmt.Errorf("%w: attributes %x are not in suppattr_exclcreat", metadata.ErrInvalid, attributes.Attrmask)
+		}
 	}
 	update, err := decodeAttributeUpdate(attributes)
 	command.Attributes = update.Attributes
@@ -177,13 +180,14 @@ func (c *compound) truncateOnOpen(command metadata.OpenFile, opened metadata.Sta
 	return nfs.NewBitmap(nfsv4.FATTR4_SIZE), err
 }
 
-// refuseDelegation appends an open_delegation4. A client that states a preference is told the reason.
-func (c *compound) refuseDelegation(preference uint32) {
-	reason := nfsv4.WND4_NOT_SUPP_FTYPE
-	switch preference {
-	case nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_PREFERENCE:
+// refuseDelegation appends an open_delegation4. A client that sets any of delegationRequestBits is told the reason.
+func (c *compound) refuseDelegation(requestBits uint32) {
+	if requestBits == 0 {
 		c.results.PutUint32(uint32(nfsv4.OPEN_DELEGATE_NONE))
 		return
+	}
+	reason := nfsv4.WND4_NOT_SUPP_FTYPE
+	switch requestBits & nfsv4.OPEN4_SHARE_ACCESS_WANT_DELEG_MASK {
 	case nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG:
 		reason = nfsv4.WND4_NOT_WANTED
 	case nfsv4.OPEN4_SHARE_ACCESS_WANT_CANCEL:
@@ -195,7 +199,7 @@ func (c *compound) refuseDelegation(preference uint32) {
 
 // downgradeOpen is OPEN_DOWNGRADE (RFC 8881 §18.18).
 func (c *compound) downgradeOpen(arguments *nfsv4.OpenDowngrade4args) (err error) {
-	command := metadata.DowngradeOpen{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(arguments.OpenStateid)}
+	command := metadata.DowngradeOpen{Client: c.client.ID, File: c.current.file, StateID: c.getExactStateID(arguments.OpenStateid)}
 	if command.Access, command.Deny, err = parseShareModes(arguments.ShareAccess, arguments.ShareDeny); err != nil {
 		return err
 	}
@@ -206,7 +210,7 @@ func (c *compound) downgradeOpen(arguments *nfsv4.OpenDowngrade4args) (err error
 
 // closeFile is CLOSE (RFC 8881 §18.2).
 func (c *compound) closeFile(arguments *nfsv4.Close4args) error {
-	_, err := propose(c, metadata.CloseFile{Client: c.client.ID, File: c.current.file, StateID: c.getStateID(arguments.OpenStateid)})
+	_, err := propose(c, metadata.CloseFile{Client: c.client.ID, File: c.current.file, StateID: c.getExactStateID(arguments.OpenStateid)})
 	c.current.stateID = metadata.StateID{}
 	c.encodeStateID(invalidStateID)
 	return err

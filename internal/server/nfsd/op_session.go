@@ -1,6 +1,7 @@
 package nfsd
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -79,13 +80,16 @@ func (c *compound) beginSequence(arguments *nfsv4.Sequence4args) (err error) {
 	if c.session, c.client, err = c.findOwnSession(arguments.SaSessionid); err != nil {
 		return err
 	}
-	if err := c.checkRequest(); err != nil {
+	// A SEQUENCE that fails changes neither the slot nor the lease (RFC 8881 §18.46.3).
+	if err := cmp.Or(c.checkRequest(), c.checkReplySize(sequenceResultSize)); err != nil {
+		return err
+	}
+	// A native client renews its lease by heartbeat. If it dies, its queued requests must not delay its fence.
+	request := slot{sequence: arguments.SaSequenceid, uid: c.user.uid, operationCount: c.operationCount, holdsLease: c.client.Stock}
+	if c.slot, c.cachedReply, err = c.session.acquireSlot(arguments.SaSlotid, request); err != nil {
 		return err
 	}
 	c.coordinator.RenewLease(c.client.ID)
-	if c.slot, c.cachedReply, err = c.session.acquireSlot(arguments.SaSlotid, arguments.SaSequenceid); err != nil {
-		return err
-	}
 	highestSlot := c.session.fore.SlotCount - 1
 	result := nfsv4.Sequence4resok{
 		SrSessionid: arguments.SaSessionid, SrSequenceid: arguments.SaSequenceid, SrSlotid: arguments.SaSlotid,
@@ -126,10 +130,12 @@ func (c *compound) getStatusFlags() uint32 {
 		return 0
 	case c.session.isInherited && c.client.Stock:
 		return nfsv4.SEQ4_STATUS_BACKCHANNEL_FAULT
-	case !channel.isConnected():
+	case channel.isConnected():
+		return 0
+	case findCallbackSession(c.listLoadedSessions(c.client.ID)) != nil:
 		return nfsv4.SEQ4_STATUS_CB_PATH_DOWN_SESSION
 	default:
-		return 0
+		return nfsv4.SEQ4_STATUS_CB_PATH_DOWN_SESSION | nfsv4.SEQ4_STATUS_CB_PATH_DOWN
 	}
 }
 
@@ -146,6 +152,9 @@ func (c *compound) bindConnection(arguments *nfsv4.BindConnToSession4args) error
 	var direction nfsv4.ChannelDirFromServer4
 	switch arguments.BctsaDir {
 	case nfsv4.CDFC4_FORE:
+		if bound.backChannel.isBound(c.request.Conn) {
+			return fmt.Errorf("%w: the connection cannot leave the back channel", metadata.ErrInvalid)
+		}
 		direction = nfsv4.CDFS4_FORE
 	case nfsv4.CDFC4_BACK:
 		direction = nfsv4.CDFS4_BACK

@@ -51,8 +51,18 @@ func (c *compound) encodeStateID(wire nfsv4.Stateid4) {
 	c.results.PutFixed(wire.Other[:])
 }
 
-// getStateID is parseStateID for an argument that may refer to the current stateid.
+// getStateID is parseStateID for an argument that may refer to the current
+// stateid, which stands for the latest version of its state (RFC 8881 §8.2.3).
 func (c *compound) getStateID(wire nfsv4.Stateid4) metadata.StateID {
+	if wire == currentStateID {
+		return metadata.StateID{Number: c.current.stateID.Number}
+	}
+	return parseStateID(wire)
+}
+
+// getExactStateID is getStateID for CLOSE, OPEN_DOWNGRADE and the layout
+// operations, which use the sequence number of the current stateid.
+func (c *compound) getExactStateID(wire nfsv4.Stateid4) metadata.StateID {
 	if wire == currentStateID {
 		return c.current.stateID
 	}

@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -99,8 +100,8 @@ func (c *compound) dispatch(opcode nfsv4.NfsOpnum4) error {
 	description, isSupported := operations[opcode]
 	lacksSession := c.slot == nil && opcode != nfsv4.OP_SEQUENCE
 	switch {
-	case opcode == nfsv4.OP_ILLEGAL:
-		return nfs.Error(nfsv4.NFS4ERR_OP_ILLEGAL)
+	case opcode == nfsv4.OP_ILLEGAL: // Or missing from a truncated request.
+		return cmp.Or[error](c.arguments.Err(), nfs.Error(nfsv4.NFS4ERR_OP_ILLEGAL))
 	case lacksSession && (!isSupported || description.requires >= requiresSession):
 		return nfs.Error(nfsv4.NFS4ERR_OP_NOT_IN_SESSION)
 	case lacksSession && c.operationCount > 1:

@@ -60,6 +60,8 @@ func negotiateParameters(arguments *nfsv4.CreateSession4args, minorVersion uint3
 		Back:           negotiateLimits(arguments.CsaBackChanAttrs),
 		HasBackChannel: arguments.CsaFlags&nfsv4.CREATE_SESSION4_FLAG_CONN_BACK_CHAN != 0,
 	}
+	// The server need not use these two offers, but must not change them (RFC 8881 §18.36.3).
+	parameters.Back.MaxOperations, parameters.Back.SlotCount = arguments.CsaBackChanAttrs.CaMaxoperations, arguments.CsaBackChanAttrs.CaMaxrequests
 	if parameters.Fore.isTooSmall() || parameters.Back.isTooSmall() {
 		return parameters, nfs.Error(nfsv4.NFS4ERR_TOOSMALL)
 	}
@@ -104,7 +106,7 @@ func selectCallbackTarget(program uint32, offers []nfsv4.CallbackSecParms4, mino
 		}
 	}
 	if len(offers) > 0 {
-		return target, nfs.Error(nfsv4.NFS4ERR_ENCR_ALG_UNSUPP)
+		return target, fmt.Errorf("RPCSEC_GSS handle: %w", metadata.ErrNotFound) // RFC 8881 §18.33.3.
 	}
 	return target, nil
 }

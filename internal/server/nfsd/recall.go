@@ -3,6 +3,7 @@ package nfsd
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -49,30 +50,32 @@ func (t *term) findLayout(client base.ClientID, file base.FileID) (layout metada
 
 // sendRecall sends CB_LAYOUTRECALL (RFC 8881 §20.3) on the client's newest connected back channel.
 func (t *term) sendRecall(ctx context.Context, recall coordinator.Recall) error {
-	var records []metadata.Session
-	t.coordinator.View(func(state *metadata.State) { records = state.ListSessions(recall.Client) })
-	var carrier *session
+	sessions := t.listLoadedSessions(recall.Client)
+	carrier := findCallbackSession(sessions)
+	if carrier == nil {
+		return errNoBackChannel
+	}
 	var referringCalls []nfsv4.ReferringCallList4
-	for _, record := range records {
-		loaded := t.findLoadedSession(record.ID)
-		if loaded == nil {
-			continue
-		}
-		if loaded.backChannel.isConnected() {
-			carrier = loaded
-		}
+	for _, loaded := range sessions {
 		if list := loaded.listReferringCalls(recall.File); list.RclReferringCalls != nil {
 			referringCalls = append(referringCalls, list)
 		}
-	}
-	if carrier == nil {
-		return errNoBackChannel
 	}
 	err := carrier.backChannel.call(ctx, referringCalls, newLayoutRecall(recall))
 	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) {
 		return coordinator.ErrNoMatchingLayout
 	}
 	return err
+}
+
+// findCallbackSession returns the last of sessions whose back channel is connected, or nil.
+func findCallbackSession(sessions []*session) *session {
+	for _, candidate := range slices.Backward(sessions) {
+		if candidate.backChannel.isConnected() {
+			return candidate
+		}
+	}
+	return nil
 }
 
 func newLayoutRecall(recall coordinator.Recall) nfsv4.NfsCbArgop4 {

@@ -35,6 +35,10 @@ func newCreateSession(client uint64, configure func(*nfsv4.CreateSession4args)) 
 	return &nfsv4.NfsArgop4_OP_CREATE_SESSION{OpcreateSession: arguments}
 }
 
+func newBindConnection(c *testClient, direction nfsv4.ChannelDirFromClient4) nfsv4.NfsArgop4 {
+	return &nfsv4.NfsArgop4_OP_BIND_CONN_TO_SESSION{OpbindConnToSession: nfsv4.BindConnToSession4args{BctsaSessid: c.sequence.SaSessionid, BctsaDir: direction}}
+}
+
 func newDestroySession(c *testClient) nfsv4.NfsArgop4 {
 	return &nfsv4.NfsArgop4_OP_DESTROY_SESSION{OpdestroySession: nfsv4.DestroySession4args{DsaSessionid: c.sequence.SaSessionid}}
 }
@@ -82,6 +86,14 @@ func newOpen(name string, access, deny uint32, how nfsv4.Createhow4) nfsv4.NfsAr
 	}}
 }
 
+func newExclusiveCreation(verifier byte, attributes nfsv4.Fattr4) nfsv4.Createhow4 {
+	return &nfsv4.Createhow4_EXCLUSIVE4_1{ChCreateboth: nfsv4.Creatverfattr{CvaVerf: [8]byte{verifier}, CvaAttrs: attributes}}
+}
+
+func newCreateSymlink(name, target string) nfsv4.NfsArgop4 {
+	return &nfsv4.NfsArgop4_OP_CREATE{Opcreate: nfsv4.Create4args{Objtype: &nfsv4.Createtype4_NF4LNK{Linkdata: []byte(target)}, Objname: name}}
+}
+
 func newClose(id nfsv4.Stateid4) nfsv4.NfsArgop4 {
 	return &nfsv4.NfsArgop4_OP_CLOSE{Opclose: nfsv4.Close4args{OpenStateid: id}}
 }
@@ -115,6 +127,13 @@ func newLayoutReturn(id nfsv4.Stateid4) nfsv4.NfsArgop4 {
 	return &nfsv4.NfsArgop4_OP_LAYOUTRETURN{Oplayoutreturn: nfsv4.Layoutreturn4args{
 		LoraLayoutType: nfs.LayoutTypeSCSI, LoraIomode: nfsv4.LAYOUTIOMODE4_ANY,
 		LoraLayoutreturn: &nfsv4.Layoutreturn4_LAYOUTRETURN4_FILE{LrLayout: nfsv4.LayoutreturnFile4{LrfLength: nfsv4.NFS4_UINT64_MAX, LrfStateid: id}},
+	}}
+}
+
+func newBulkReturn(scope nfsv4.LayoutreturnType4, isReclaim bool) nfsv4.NfsArgop4 {
+	return &nfsv4.NfsArgop4_OP_LAYOUTRETURN{Oplayoutreturn: nfsv4.Layoutreturn4args{
+		LoraReclaim: isReclaim, LoraLayoutType: nfs.LayoutTypeSCSI, LoraIomode: nfsv4.LAYOUTIOMODE4_ANY,
+		LoraLayoutreturn: &nfsv4.Layoutreturn4_default{LrReturntype: scope},
 	}}
 }
 

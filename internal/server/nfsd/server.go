@@ -107,8 +107,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) Lead(leader *coordinator.Coordinator) {
 	t := s.beginTerm(leader)
 	defer s.endTerm()
-	pollUntil(leader.Context().Done(), leader.LeaseTime(), func() bool {
-		t.unloadDeletedSessions()
+	pollUntil(leader.Context().Done(), leader.LeaseTime()/2, func() bool {
+		t.maintainSessions()
 		return false
 	})
 }

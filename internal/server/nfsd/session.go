@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
 )
 
 // session is the part of an NFS session that lives in the leader's memory: the
@@ -35,19 +36,23 @@ type session struct {
 // slot is the latest request on one slot. The session's mutex guards it.
 type slot struct {
 	sequence uint32
+	// uid and operationCount distinguish a false retry from a retransmission (RFC 8881 §2.10.6.1.3.1).
+	uid, operationCount uint32
+	// holdsLease means that the client's lease must not expire while the request runs.
+	holdsLease bool
 	// finished is nil unless the request is running, and is closed when it ends.
 	finished chan struct{}
-	// reply is nil if the request was abandoned or its reply is too large to
-	// cache. A retransmission then runs again, as it would at a new leader.
+	// reply is nil if the request was abandoned. A retransmission then runs
+	// again, as it would at a new leader.
 	reply []byte
 	// layoutFiles lists the files whose layouts the request may change.
 	layoutFiles []base.FileID
 }
 
-// acquireSlot starts the request with the given sequence number. For a
+// acquireSlot starts request on the slot with the given index. For a
 // retransmission it returns the cached reply instead of a slot, after waiting
 // for the original: NFS4ERR_DELAY would send the client into its backoff.
-func (s *session) acquireSlot(index, sequence uint32) (*slot, []byte, error) {
+func (s *session) acquireSlot(index uint32, request slot) (*slot, []byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	latest := s.slots[index]
@@ -57,15 +62,17 @@ func (s *session) acquireSlot(index, sequence uint32) (*slot, []byte, error) {
 	switch {
 	case s.lifetime.Err() != nil:
 		return nil, nil, context.Cause(s.lifetime)
-	case latest == nil && (s.isInherited || sequence == 1),
-		latest != nil && (sequence == latest.sequence+1 || sequence == latest.sequence && latest.reply == nil):
-		s.slots[index] = &slot{sequence: sequence, finished: make(chan struct{})}
-		return s.slots[index], nil, nil
-	case latest == nil || sequence != latest.sequence:
+	case latest == nil && (s.isInherited || request.sequence == 1), latest != nil && request.sequence == latest.sequence+1:
+	case latest == nil || request.sequence != latest.sequence:
 		return nil, nil, metadata.ErrMisordered
-	default:
+	case request.uid != latest.uid || request.operationCount != latest.operationCount:
+		return nil, nil, nfs.Error(nfsv4.NFS4ERR_SEQ_FALSE_RETRY)
+	case latest.reply != nil:
 		return nil, latest.reply, nil
 	}
+	request.finished = make(chan struct{})
+	s.slots[index] = &request
+	return &request, nil, nil
 }
 
 // waitUntilFinished releases the mutex until the running request ends.
@@ -76,15 +83,24 @@ func (s *session) waitUntilFinished(running *slot) {
 	<-finished
 }
 
-// releaseSlot ends a request. reply is nil if the request was abandoned.
+// releaseSlot ends a request and caches reply, which is nil if the request was abandoned.
 func (s *session) releaseSlot(running *slot, reply []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(reply) <= maxCachedReplySize {
-		running.reply = slices.Clone(reply) // Its capacity may be that of a large READ.
-	}
 	close(running.finished)
-	running.finished = nil
+	running.finished, running.reply = nil, reply
+}
+
+// isHoldingLease reports whether a request with holdsLease is running.
+func (s *session) isHoldingLease() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, latest := range s.slots {
+		if latest.holdsLease && latest.finished != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // runOperation runs an operation on a file, unless the session has ended.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func TestRetransmissionIsAnsweredFromTheCache(t *testing.T) {
@@ -26,6 +28,69 @@ func TestRetransmissionIsAnsweredFromTheCache(t *testing.T) {
 	c.send(nfsv4.NFS4ERR_SEQ_MISORDERED, request...)
 	c.sequence.SaSequenceid++
 	c.expect(nfsv4.NFS4ERR_SEQ_MISORDERED)
+}
+
+func TestRetryByAnotherUserOrOfAnotherRequestIsRefused(t *testing.T) {
+	c := mount(t, startTestServer(t).address)
+	request := c.newRequest(newCreateDirectory("a"))
+	c.send(nfsv4.NFS4_OK, request...)
+	c.send(nfsv4.NFS4ERR_SEQ_FALSE_RETRY, request[:2]...)
+	c.credential.UID = 1000
+	c.send(nfsv4.NFS4ERR_SEQ_FALSE_RETRY, request...)
+	c.credential.UID = 0
+	c.send(nfsv4.NFS4_OK, request...)
+}
+
+func TestTruncatedRequestKeepsTheResultsOfItsOperations(t *testing.T) {
+	c := mount(t, startTestServer(t).address)
+	arguments, err := nfs.Marshal(&nfsv4.Compound4args{Minorversion: 2, Argarray: c.newRequest(newCreateDirectory("a"), &nfsv4.NfsArgop4_OP_GETFH{})})
+	require.NoError(t, err)
+	reply, err := c.trySendEncoded(arguments[:len(arguments)-wordSize])
+	require.NoError(t, err)
+	expectEqual(t, "status", reply.Status, nfsv4.NFS4ERR_BADXDR)
+	expectEqual(t, "result count", len(reply.Resarray), 4)
+}
+
+func TestFailedSequenceChangesNeitherSlotNorLease(t *testing.T) {
+	server := startTestServer(t)
+	c := newTestClient(t, dialFrom(t, "127.0.0.1", server.address))
+	c.startSession(func(a *nfsv4.CreateSession4args) { a.CsaForeChanAttrs.CaMaxresponsesizeCached = 10 })
+	leader, renewalBound := server.getTerm().coordinator, time.Now()
+	c.sequence.SaCachethis = true
+	c.expect(nfsv4.NFS4ERR_REP_TOO_BIG_TO_CACHE)
+	c.sequence.SaCachethis = false
+	c.expect(nfsv4.NFS4ERR_SEQ_MISORDERED)
+	if elapsed := time.Since(renewalBound); leader.GetSilenceTime(base.ClientID(c.id)) < elapsed {
+		t.Error("a failed SEQUENCE renewed the lease")
+	}
+	c.sequence.SaSequenceid -= 2
+	c.run()
+}
+
+func TestRunningRequestHoldsTheLease(t *testing.T) {
+	server := startTestServer(t)
+	c, current := mount(t, server.address), server.getTerm()
+	loaded := current.findLoadedSession(c.sequence.SaSessionid)
+	expectRenewal := func(description string, expected bool, action func()) {
+		t.Helper()
+		startTime := time.Now()
+		action()
+		minSilenceTime := time.Since(startTime)
+		silenceTime := current.coordinator.GetSilenceTime(base.ClientID(c.id))
+		if expected && silenceTime > time.Since(startTime) || !expected && silenceTime < minSilenceTime {
+			t.Errorf("%s: client is silent for %v, expected renewal = %t", description, silenceTime, expected)
+		}
+	}
+	expectRenewal("idle session", false, current.maintainSessions)
+
+	loaded.operations.Lock() // Blocks the request after its SEQUENCE.
+	outcome := c.startRequest(newGetAttributes(nil))
+	testcluster.WaitUntil(t, "the request runs", loaded.isHoldingLease)
+	expectRenewal("running request", true, current.maintainSessions)
+	expectRenewal("end of the request", true, func() {
+		loaded.operations.Unlock()
+		require.NoError(t, <-outcome)
+	})
 }
 
 func TestRequestWithUnknownOutcomeIsAppliedOnce(t *testing.T) {
@@ -46,8 +111,7 @@ func TestRequestWithUnknownOutcomeIsAppliedOnce(t *testing.T) {
 		server.failOver()
 		c.attach(dialFrom(t, "127.0.0.1", server.address))
 		c.send(nfsv4.NFS4ERR_SEQ_MISORDERED, earlier...)
-		sequence := c.send(nfsv4.NFS4_OK, request...).Resarray[0].(*nfsv4.NfsResop4_OP_SEQUENCE).Opsequence.(*nfsv4.Sequence4res_NFS4_OK)
-		expectEqual(t, "status flags", sequence.SrResok4.SrStatusFlags, nfsv4.SEQ4_STATUS_BACKCHANNEL_FAULT)
+		expectEqual(t, "status flags", getStatusFlags(c.send(nfsv4.NFS4_OK, request...)), nfsv4.SEQ4_STATUS_BACKCHANNEL_FAULT)
 	}
 }
 

@@ -64,6 +64,12 @@ var commonStatuses = statusTable{
 	{coordinator.ErrRecallConflict, nfsv4.NFS4ERR_DELAY},
 }
 
+// wrongTypeStatuses is for the operations that have one status for every file that is not regular.
+var wrongTypeStatuses = statusTable{
+	{metadata.ErrIsDirectory, nfsv4.NFS4ERR_WRONG_TYPE},
+	{metadata.ErrIsSymlink, nfsv4.NFS4ERR_WRONG_TYPE},
+}
+
 // translate returns the nfs.Error that t has for err, or else err.
 func (t statusTable) translate(err error) error {
 	for _, entry := range t {

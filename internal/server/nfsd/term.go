@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
@@ -60,6 +61,18 @@ func (t *term) findLoadedSession(id metadata.SessionID) *session {
 	return t.sessionsByID[id]
 }
 
+// listLoadedSessions returns the sessions of client that have been used in this term, oldest first.
+func (t *term) listLoadedSessions(client base.ClientID) (sessions []*session) {
+	var records []metadata.Session
+	t.coordinator.View(func(state *metadata.State) { records = state.ListSessions(client) })
+	for _, record := range records {
+		if loaded := t.findLoadedSession(record.ID); loaded != nil {
+			sessions = append(sessions, loaded)
+		}
+	}
+	return sessions
+}
+
 // loadSession returns the session of record, which it builds at the first use in this term.
 func (t *term) loadSession(record metadata.Session, isInherited bool) (*session, error) {
 	t.mutex.Lock()
@@ -93,12 +106,18 @@ func (t *term) unloadIfDeleted(id metadata.SessionID) {
 	delete(t.sessionsByID, id)
 }
 
-// unloadDeletedSessions frees the sessions of clients that have expired or restarted.
-func (t *term) unloadDeletedSessions() {
+// maintainSessions renews the leases that running requests hold (RFC 8881 §8.3),
+// and frees the sessions of clients that have expired or restarted.
+func (t *term) maintainSessions() {
 	t.mutex.Lock()
-	ids := slices.Collect(maps.Keys(t.sessionsByID))
+	sessions := slices.Collect(maps.Values(t.sessionsByID))
 	t.mutex.Unlock()
-	for _, id := range ids {
-		t.unloadIfDeleted(id)
+	for _, loaded := range sessions {
+		if loaded.isHoldingLease() {
+			t.coordinator.RenewLease(loaded.id.Client())
+		}
+	}
+	for _, loaded := range sessions { // Separately, because draining a session can block.
+		t.unloadIfDeleted(loaded.id)
 	}
 }
