@@ -116,6 +116,16 @@ func (t *attachmentTable) lockAttachment(key attachmentKey) *attachment {
 	}
 }
 
+// findOpenFile returns the file of the attachment for key, or nil.
+func (t *attachmentTable) findOpenFile(key attachmentKey) *client.File {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if a := t.byKey[key]; a != nil {
+		return a.file.Load()
+	}
+	return nil
+}
+
 func (t *attachmentTable) listAttachments() []*attachment {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

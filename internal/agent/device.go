@@ -3,11 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nbd"
 )
 
@@ -61,6 +63,11 @@ func (d *device) Submit(requests []*nbd.Request) {
 	d.batch = d.batch[:0]
 	now := time.Now()
 	for _, source := range requests {
+		// Zeroing a part of a sector reads and rewrites it, exactly as a write does.
+		if source.MustBeFast() && source.Length < base.SectorSize {
+			source.Complete(nbd.ENOTSUP)
+			continue
+		}
 		t := d.getTask(source)
 		t.operation.Operation = operationsByCommand[source.Command]
 		t.operation.Offset, t.operation.Length, t.operation.Data = source.Offset, source.Length, source.Data
@@ -113,6 +120,8 @@ func (d *device) convertError(err error) nbd.Errno {
 		return nbd.EPERM
 	case errors.Is(err, client.ErrPinned):
 		return nbd.EPERM
+	case errors.Is(err, io.EOF): // An ordinary file has been truncated.
+		return nbd.EINVAL
 	case errors.Is(err, client.ErrDataLost):
 		d.attachment.isBarred.Store(true)
 	}

@@ -40,6 +40,10 @@ func (e *exports) GetSize(ctx context.Context, name string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// NBD_OPT_INFO must agree with a following NBD_OPT_GO, which would use this file.
+	if file := e.attachments.findOpenFile(key); file != nil {
+		return file.Size(), nil
+	}
 	info, err := e.attachments.cluster.Stat(ctx, key.Image)
 	return info.Size, explainMissingImage(key.Image, err)
 }

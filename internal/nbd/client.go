@@ -42,7 +42,7 @@ type Call struct {
 // submitted before its sending goroutine runs share one socket write.
 type Client struct {
 	config  ClientConfig
-	size    int64
+	export  exportInfo
 	pending chan struct{} // Signals that unsent or isClosing has changed.
 	stopped chan struct{}
 
@@ -56,20 +56,24 @@ type Client struct {
 
 // Dial opens an export.
 func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
-	conn, size, err := connectToExport(ctx, config)
+	conn, export, err := connectToExport(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("NBD export %q at %s: %w", config.ExportName, config.Address, err)
 	}
-	c := &Client{config: config, size: size, pending: make(chan struct{}, 1), stopped: make(chan struct{})}
+	c := &Client{config: config, export: export, pending: make(chan struct{}, 1), stopped: make(chan struct{})}
 	go c.run(conn)
 	return c, nil
 }
 
 // Size returns the size of the export in bytes.
-func (c *Client) Size() int64 { return c.size }
+func (c *Client) Size() int64 { return c.export.size }
 
-// Submit starts call without blocking.
+// Submit starts call without blocking. A command that the server has not advertised fails with errors.ErrUnsupported.
 func (c *Client) Submit(call Call) {
+	if !c.export.isSupported(call.Command) {
+		call.OnComplete(fmt.Errorf("NBD command %d: %w", call.Command, errors.ErrUnsupported))
+		return
+	}
 	c.mutex.Lock()
 	if err := c.err; err != nil {
 		c.mutex.Unlock()

@@ -38,44 +38,57 @@ func ParseURL(text string) (ClientConfig, error) {
 	return config, nil
 }
 
-// connectToExport returns a connection in the transmission phase, and the size of the export.
-func connectToExport(ctx context.Context, config ClientConfig) (net.Conn, int64, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, config.Network, config.Address)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	size, err := selectExport(conn, config.ExportName)
-	if err != nil {
-		conn.Close()
-		return nil, 0, err
-	}
-	return conn, size, nil
+// exportInfo is the payload of NBD_INFO_EXPORT.
+type exportInfo struct {
+	size  int64
+	flags uint16
 }
 
-func selectExport(conn net.Conn, name string) (size int64, err error) {
+// requiredFlags has the transmission flag without which a client must not send a command.
+var requiredFlags = [commandBlockStatus]uint16{CommandFlush: flagSendFlush, CommandTrim: flagSendTrim, CommandWriteZeroes: flagSendWriteZeroes}
+
+func (e exportInfo) isSupported(command Command) bool { return requiredFlags[command]&^e.flags == 0 }
+
+// connectToExport returns a connection in the transmission phase.
+func connectToExport(ctx context.Context, config ClientConfig) (net.Conn, exportInfo, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, config.Network, config.Address)
+	if err != nil {
+		return nil, exportInfo{}, err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	export, err := selectExport(conn, config.ExportName)
+	if err != nil {
+		conn.Close()
+		return nil, exportInfo{}, err
+	}
+	return conn, export, nil
+}
+
+func selectExport(conn net.Conn, name string) (export exportInfo, err error) {
 	greeting := make([]byte, 18)
 	if _, err := io.ReadFull(conn, greeting); err != nil {
-		return 0, err
+		return export, err
 	}
 	if bigEndian.Uint64(greeting) != magicInitial || bigEndian.Uint64(greeting[8:]) != magicOption || greeting[17]&flagFixedNewstyle == 0 {
-		return 0, fmt.Errorf("greeting %q is not that of a fixed newstyle NBD server", greeting)
+		return export, fmt.Errorf("greeting %q is not that of a fixed newstyle NBD server", greeting)
 	}
 	request := bigEndian.AppendUint64(bigEndian.AppendUint32(nil, flagFixedNewstyle), magicOption)
 	request = bigEndian.AppendUint32(bigEndian.AppendUint32(request, uint32(optionGo)), uint32(4+len(name)+2))
 	request = bigEndian.AppendUint16(append(bigEndian.AppendUint32(request, uint32(len(name))), name...), 0)
 	if _, err := conn.Write(request); err != nil {
-		return 0, err
+		return export, err
 	}
 	for {
 		reply, data, err := readOptionReply(conn)
 		switch {
 		case err != nil || reply == replyAck:
-			return size, err
+			return export, err
 		case reply&replyErrorFlag != 0:
-			return 0, fmt.Errorf("%w with error %d: %q", ErrExportRefused, reply&^replyErrorFlag, data)
-		case reply == replyInfo && len(data) >= 10 && bigEndian.Uint16(data) == infoExport:
-			size = int64(bigEndian.Uint64(data[2:]))
+			// The protocol forbids closing without NBD_OPT_ABORT, whose reply need not be awaited.
+			_, _ = conn.Write(bigEndian.AppendUint32(bigEndian.AppendUint32(bigEndian.AppendUint64(nil, magicOption), uint32(optionAbort)), 0))
+			return export, fmt.Errorf("%w with error %d: %q", ErrExportRefused, reply&^replyErrorFlag, data)
+		case reply == replyInfo && len(data) == 12 && bigEndian.Uint16(data) == infoExport:
+			export = exportInfo{int64(bigEndian.Uint64(data[2:])), bigEndian.Uint16(data[10:])}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // listenForClient returns the configuration of a client, and a function that serves its next connection.
-func listenForClient(t *testing.T, exportName string) (ClientConfig, func(context.Context, *memoryDevice)) {
+func listenForClient(t *testing.T, exportName string) (ClientConfig, func(context.Context, *memoryDevice) error) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -24,10 +24,12 @@ func listenForClient(t *testing.T, exportName string) (ClientConfig, func(contex
 		t.Fatal(err)
 	}
 	config.ReconnectTimeout = time.Minute
-	return config, func(ctx context.Context, device *memoryDevice) {
-		if conn, err := listener.Accept(); err == nil {
-			_ = Serve(ctx, conn, device)
+	return config, func(ctx context.Context, device *memoryDevice) error {
+		conn, err := listener.Accept()
+		if err != nil {
+			return err
 		}
+		return Serve(ctx, conn, device)
 	}
 }
 
@@ -43,8 +45,8 @@ func TestClientResendsUnansweredCallsAfterReconnecting(t *testing.T) {
 	ctx, dropConnection := context.WithCancel(t.Context())
 	defer dropConnection()
 	go func() {
-		serveNext(ctx, stalledDevice)
-		serveNext(t.Context(), newMemoryDevice())
+		_ = serveNext(ctx, stalledDevice) // The client reports any failure.
+		_ = serveNext(t.Context(), newMemoryDevice())
 	}()
 	client, err := Dial(t.Context(), config)
 	if err != nil || client.Size() != memoryDeviceSize {
@@ -67,8 +69,19 @@ func TestClientResendsUnansweredCallsAfterReconnecting(t *testing.T) {
 
 func TestClientReportsRefusal(t *testing.T) {
 	config, serveNext := listenForClient(t, "missing")
-	go serveNext(t.Context(), newMemoryDevice())
+	result := make(chan error, 1)
+	go func() { result <- serveNext(t.Context(), newMemoryDevice()) }()
 	if _, err := Dial(t.Context(), config); err == nil || !strings.Contains(err.Error(), "no such export") {
 		t.Fatalf("Dial returned %v, expected the server's message", err)
+	}
+	if err := <-result; err != nil {
+		t.Errorf("Serve = %v, expected nil after NBD_OPT_ABORT", err)
+	}
+}
+
+func TestClientSendsNoCommandThatTheServerLacks(t *testing.T) {
+	client := &Client{export: exportInfo{flags: transmissionFlags &^ flagSendFlush}}
+	if err := <-submitCall(client, CommandFlush, 0, nil); !errors.Is(err, errors.ErrUnsupported) {
+		t.Errorf("flush returned %v, expected errors.ErrUnsupported", err)
 	}
 }

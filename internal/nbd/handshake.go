@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -67,6 +68,7 @@ func (h *handshake) flushOutput() error {
 	return err
 }
 
+// readOption returns the data of the next option, or nil if it has skipped more than maxOptionLength bytes.
 func (h *handshake) readOption() ([]byte, error) {
 	var header struct {
 		Magic  uint64
@@ -79,10 +81,13 @@ func (h *handshake) readOption() ([]byte, error) {
 	if header.Magic != magicOption {
 		return nil, fmt.Errorf("NBD option has magic %#x, expected %#x", header.Magic, magicOption)
 	}
-	if header.Length > maxOptionLength {
-		return nil, fmt.Errorf("NBD option %d has %d bytes, the limit is %d", header.Option, header.Length, maxOptionLength)
+	if header.Length > MaxPayloadLength {
+		return nil, fmt.Errorf("NBD option %d has %d bytes, the limit is %d", header.Option, header.Length, MaxPayloadLength)
 	}
-	h.option = header.Option
+	if h.option = header.Option; header.Length > maxOptionLength {
+		_, err := h.reader.Discard(int(header.Length))
+		return nil, err
+	}
 	data := make([]byte, header.Length)
 	_, err := io.ReadFull(h.reader, data)
 	return data, err
@@ -96,17 +101,30 @@ func (h *handshake) addReply(reply optionReply, data []byte) {
 	h.output = append(h.output, data...)
 }
 
-func (h *handshake) addError(reply optionReply, message string) { h.addReply(reply, []byte(message)) }
+// addError sends message as a protocol string: UTF-8 without NUL, of at most maxStringLength bytes.
+func (h *handshake) addError(reply optionReply, message string) {
+	message = strings.ReplaceAll(message[:min(len(message), maxStringLength)], "\x00", "?")
+	h.addReply(reply, []byte(strings.ToValidUTF8(message, "?")))
+}
 
 // handleOption answers one option. An error ends the connection.
 func (h *handshake) handleOption(ctx context.Context, data []byte) error {
+	if h.option == optionSetMetaContext {
+		h.hasAllocationContext = false // Even if the option fails.
+	}
 	switch {
+	case h.option == optionExportName && data == nil:
+		return fmt.Errorf("NBD export name exceeds the limit of %d bytes", maxOptionLength)
 	case h.option == optionExportName:
 		return h.handleExportName(ctx, string(data))
 	case h.option == optionAbort:
 		h.addReply(replyAck, nil)
 		_ = h.flushOutput() // The client need not wait for this reply.
 		return errDisconnect
+	case h.option != optionList && (h.option < optionInfo || h.option > optionSetMetaContext):
+		h.addError(replyErrorUnsupported, fmt.Sprintf("option %d is not supported", h.option))
+	case data == nil:
+		h.addError(replyErrorTooBig, fmt.Sprintf("option data exceeds the limit of %d bytes", maxOptionLength))
 	case (h.option == optionList || h.option == optionStructuredReply) && len(data) > 0:
 		h.addError(replyErrorInvalid, "option takes no data")
 	case h.option == optionList:
@@ -116,10 +134,8 @@ func (h *handshake) handleOption(ctx context.Context, data []byte) error {
 		h.addReply(replyAck, nil)
 	case h.option == optionInfo || h.option == optionGo:
 		h.handleInfo(ctx, decoder{data: data})
-	case h.option == optionListMetaContext || h.option == optionSetMetaContext:
-		h.handleMetaContext(decoder{data: data})
 	default:
-		h.addError(replyErrorUnsupported, fmt.Sprintf("option %d is not supported", h.option))
+		h.handleMetaContext(decoder{data: data})
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ const (
 	replyErrorUnsupported optionReply = 1<<31 + 1
 	replyErrorInvalid     optionReply = 1<<31 + 3
 	replyErrorUnknown     optionReply = 1<<31 + 6
+	replyErrorTooBig      optionReply = 1<<31 + 9
 )
 
 const (
@@ -112,9 +113,11 @@ const (
 	EIO     Errno = 5
 	EINVAL  Errno = 22
 	ENOSPC  Errno = 28
+	ENOTSUP Errno = 95
 )
 
 const (
 	requestHeaderSize  = 28
 	preferredBlockSize = 4096
+	maxStringLength    = 4096
 )

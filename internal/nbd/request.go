@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"cmp"
 	"math/bits"
 	"sync"
 )
@@ -31,6 +32,9 @@ func (r *Request) IsFUA() bool {
 
 // MustAllocate reports whether a zeroing must leave its range with storage (NBD_CMD_FLAG_NO_HOLE).
 func (r *Request) MustAllocate() bool { return r.flags&flagNoHole != 0 }
+
+// MustBeFast reports whether a zeroing must fail with ENOTSUP unless it is faster than a write (NBD_CMD_FLAG_FAST_ZERO).
+func (r *Request) MustBeFast() bool { return r.flags&flagFastZero != 0 }
 
 // Complete answers the request. It does not block, and any goroutine may call it.
 func (r *Request) Complete(errno Errno) {
@@ -67,8 +71,8 @@ func (r *Request) encodeChunkHeader(chunkType uint16, length int) {
 }
 
 func (r *Request) completeBlockStatus(regions []Region, errno Errno) {
-	if errno != Success {
-		r.Complete(errno)
+	if errno != Success || len(regions) == 0 {
+		r.Complete(cmp.Or(errno, EINVAL))
 		return
 	}
 	if r.flags&flagRequestOne != 0 {

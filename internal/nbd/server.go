@@ -39,12 +39,12 @@ type Exports interface {
 	OpenDevice(ctx context.Context, name string) (Device, error)
 }
 
-// Device is an open export. Its requests are non-empty and inside its size.
+// Device is an open export. Its requests are non-empty and inside the size that it had when it was opened.
 type Device interface {
 	Size() int64
 	// Submit starts requests in order, without blocking, and must not keep the slice.
 	Submit(requests []*Request)
-	// ListRegions describes a non-empty prefix of the given range.
+	// ListRegions describes a prefix of the given range, which is empty only if the device has shrunk.
 	ListRegions(ctx context.Context, offset, length int64) ([]Region, Errno)
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"unicode/utf8"
 )
 
 const memoryDeviceSize = 1 << 20
@@ -31,7 +32,7 @@ func (d *memoryDevice) Size() int64                                 { return mem
 
 func (d *memoryDevice) GetSize(_ context.Context, name string) (int64, error) {
 	if name != "disk" {
-		return 0, errors.New("no such export")
+		return 0, errors.New("no such export: " + name)
 	}
 	return memoryDeviceSize, nil
 }
@@ -146,15 +147,15 @@ func (p *rawPeer) expectBytes(messages ...[]byte) {
 	}
 }
 
-// exchangeOption sends an option and checks the type of its final reply.
-func (p *rawPeer) exchangeOption(message []byte, expected optionReply) {
+// exchangeOption sends an option and checks the type of its final reply, whose data it returns.
+func (p *rawPeer) exchangeOption(message []byte, expected optionReply) []byte {
 	p.t.Helper()
 	p.sendBytes(message)
 	for {
 		header := p.receiveBytes(20)
-		p.receiveBytes(int(bigEndian.Uint32(header[16:])))
+		data := p.receiveBytes(int(bigEndian.Uint32(header[16:])))
 		if reply := optionReply(bigEndian.Uint32(header[12:])); reply == expected {
-			return
+			return data
 		} else if reply == replyAck || reply >= 1<<31 {
 			p.t.Fatalf("final option reply %#x, expected %#x", reply, expected)
 		}
@@ -194,6 +195,8 @@ func TestStructuredReplies(t *testing.T) {
 func TestInvalidInputGetsAnErrorAndKeepsTheConnection(t *testing.T) {
 	p := startServer(t, newMemoryDevice())
 	p.exchangeOption(encodeTestOption(99), replyErrorUnsupported)
+	p.exchangeOption(encodeTestOption(99, make([]byte, maxOptionLength+1)), replyErrorUnsupported)
+	p.exchangeOption(encodeTestOption(optionGo, make([]byte, maxOptionLength+1)), replyErrorTooBig)
 	p.exchangeOption(encodeTestOption(optionList, "x"), replyErrorInvalid)
 	p.exchangeOption(encodeTestOption(optionGo, uint32(math.MaxUint32), "disk"), replyErrorInvalid)
 	p.exchangeOption(encodeTestOption(optionGo, uint32(1), "x", uint16(0)), replyErrorUnknown)
@@ -213,6 +216,24 @@ func TestInvalidInputGetsAnErrorAndKeepsTheConnection(t *testing.T) {
 	} {
 		p.sendBytes(testCase.message)
 		p.expectBytes(encodeSimpleReply(testCase.expected))
+	}
+}
+
+func TestFailedSelectionClearsTheMetadataContext(t *testing.T) {
+	p := startServer(t, newMemoryDevice())
+	p.exchangeOption(structuredOption, replyAck)
+	p.exchangeOption(contextOption, replyAck)
+	p.exchangeOption(encodeTestOption(optionSetMetaContext, "x"), replyErrorInvalid)
+	p.exchangeOption(goOption, replyAck)
+	p.sendBytes(encodeTestRequest(commandBlockStatus, 0, 0, 8192))
+	p.expectBytes(encodeChunk(chunkError, EINVAL, uint16(0)))
+}
+
+func TestErrorMessageIsAProtocolString(t *testing.T) {
+	name := "\x00\xff" + strings.Repeat("€", maxStringLength)
+	message := startServer(t, newMemoryDevice()).exchangeOption(encodeTestOption(optionGo, uint32(len(name)), name, uint16(0)), replyErrorUnknown)
+	if len(message) > maxStringLength || !utf8.Valid(message) || slices.Contains(message, 0) {
+		t.Errorf("message of %d bytes starts with %.40q; expected at most %d bytes of UTF-8 without NUL", len(message), message, maxStringLength)
 	}
 }
 

@@ -4,16 +4,19 @@ package agent_test
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/nbd"
@@ -28,6 +31,25 @@ func startCluster(t *testing.T, imageSize config.Size) *testcluster.Cluster {
 	cluster := testcluster.Start(t, testcluster.Options{AgentCount: 2})
 	cluster.CreateImage(imageName, imageSize)
 	return cluster
+}
+
+// startAttachedCluster also attaches this process to the image, through the agent that it returns.
+func startAttachedCluster(t *testing.T) (*testcluster.Cluster, *localcluster.Node, *nbd.Client) {
+	cluster := startCluster(t, config.GiB)
+	guest, err := dialImage(t, cluster.Agents[0])
+	require.NoError(t, err)
+	return cluster, cluster.Agents[0], guest
+}
+
+func dialImage(t *testing.T, agent *localcluster.Node) (*nbd.Client, error) {
+	return nbd.Dial(t.Context(), nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName})
+}
+
+func requireRefusal(t *testing.T, agent *localcluster.Node, expected string) {
+	t.Helper()
+	if _, err := dialImage(t, agent); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("Dial returned %v, expected an error that contains %q", err, expected)
+	}
 }
 
 func formatURL(agent *localcluster.Node, name string) string {
@@ -162,6 +184,57 @@ func TestTrimZeroingAndBlockStatus(t *testing.T) {
 	}
 }
 
+func TestFastZeroingFailsWhereItWouldBeAWrite(t *testing.T) {
+	guest := startQEMUIO(t, startCluster(t, config.GiB).Agents[0])
+	guest.runCommands("write -P 1 0 8k", "write -z -n 4k 4k")
+	guest.expectFailure("write -z -n 1 100")
+	guest.runCommands("read -P 1 0 4k", "read -P 0 4k 4k")
+}
+
+func TestAgentSurvivesBlockStatusOfATruncatedFile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{AgentCount: 1})
+	other, err := client.Dial(t.Context(), client.Config{Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig("other")})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = other.Close(t.Context()) })
+	require.NoError(t, other.Create(t.Context(), imageName, client.CreateOptions{Size: 8 << 20, Shared: true}))
+	file, err := other.Open(t.Context(), imageName, client.OpenOptions{})
+	require.NoError(t, err)
+	guest := startQEMUIO(t, cluster.Agents[0])
+	require.NoError(t, file.Truncate(t.Context(), 1<<20))
+
+	guest.runCommands("write -P 1 0 4k") // Its layout tells the agent the new size.
+	for _, line := range []string{"alloc 4M 4k", "read 4M 4k"} {
+		if output := guest.tryCommand(line); !strings.Contains(output, "Invalid argument") {
+			t.Fatalf("qemu-io %q: %s; expected EINVAL", line, output)
+		}
+	}
+	guest.runCommands("read -P 1 0 4k")
+}
+
+func TestExportInformationAgreesWithTheOpenExport(t *testing.T) {
+	cluster, agent, _ := startAttachedCluster(t)
+	_, err := cluster.TryCLI("image", "resize", imageName, "--size", "2GiB")
+	require.NoError(t, err)
+
+	conn, err := net.Dial("unix", agent.NBDSocket)
+	require.NoError(t, err)
+	defer conn.Close()
+	// The client flags, then NBD_OPT_INFO. The size follows the greeting, a reply header and NBD_INFO_EXPORT.
+	_, err = io.WriteString(conn, "\x00\x00\x00\x01IHAVEOPT\x00\x00\x00\x06\x00\x00\x00\x0a\x00\x00\x00\x04"+imageName+"\x00\x00")
+	require.NoError(t, err)
+	var reply struct {
+		_    [18 + 20 + 2]byte
+		Size int64
+	}
+	require.NoError(t, binary.Read(conn, binary.BigEndian, &reply))
+	guest, err := dialImage(t, agent)
+	require.NoError(t, err)
+	if reply.Size != guest.Size() {
+		t.Errorf("NBD_OPT_INFO gave size %d, NBD_OPT_GO %d", reply.Size, guest.Size())
+	}
+}
+
 func TestExportNames(t *testing.T) {
 	agent := startCluster(t, config.GiB).Agents[0]
 	if output := runTool(t, "qemu-nbd", "--list", "--socket", agent.NBDSocket); !bytes.Contains(output, []byte("'disk'")) {
@@ -206,24 +279,18 @@ func TestAgentRestartKeepsAcknowledgedWrites(t *testing.T) {
 }
 
 func TestAgentRefusesAGuestWhoseRetainedWritesAreGone(t *testing.T) {
-	cluster := startCluster(t, config.GiB)
-	agent := cluster.Agents[0]
-	export := nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName}
-	_, err := nbd.Dial(t.Context(), export)
-	require.NoError(t, err)
+	cluster, agent, _ := startAttachedCluster(t)
 	agent.Stop()
 	require.NoError(t, agent.ClearRuntimeDirectory())
 	cluster.StartNode(agent)
-	_, err = nbd.Dial(t.Context(), export)
+	_, err := dialImage(t, agent)
 	require.NoError(t, err) // The agent had synced.
 
 	agent.Kill()
 	require.NoError(t, agent.ClearRuntimeDirectory())
 	for range 2 { // A further restart must not forget the loss.
 		cluster.StartNode(agent)
-		if _, err := nbd.Dial(t.Context(), export); err == nil || !strings.Contains(err.Error(), "unsynced writes") {
-			t.Fatalf("Dial returned %v, expected a refusal for lost writes", err)
-		}
+		requireRefusal(t, agent, "unsynced writes")
 		agent.Stop()
 	}
 	cluster.StartNode(agent)
@@ -244,10 +311,7 @@ func TestPausedAgentCannotWriteAnImageThatMoved(t *testing.T) {
 }
 
 func TestInterruptedDetachIsFinishedByTheNextAgent(t *testing.T) {
-	cluster := startCluster(t, config.GiB)
-	agent := cluster.Agents[0]
-	guest, err := nbd.Dial(t.Context(), nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName})
-	require.NoError(t, err)
+	cluster, agent, guest := startAttachedCluster(t)
 	for _, server := range cluster.Servers {
 		server.Kill()
 	}
@@ -289,23 +353,12 @@ func TestAttachmentEndsWithItsProcess(t *testing.T) {
 }
 
 func TestProcessCannotReconnectToAnotherImageOfTheSameName(t *testing.T) {
-	cluster := startCluster(t, config.GiB)
-	agent := cluster.Agents[0]
-	export := nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName}
-	_, err := nbd.Dial(t.Context(), export)
-	require.NoError(t, err)
-	requireRefusal := func(expected string) {
-		t.Helper()
-		if _, err := nbd.Dial(t.Context(), export); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Fatalf("Dial returned %v, expected an error that contains %q", err, expected)
-		}
-	}
-
+	cluster, agent, _ := startAttachedCluster(t)
 	agent.Kill()
 	testcluster.WaitUntil(t, "the image can be deleted", func() bool { return tryDelete(cluster) })
 	cluster.StartNode(agent)
-	requireRefusal("does not exist")
+	requireRefusal(t, agent, "does not exist")
 	cluster.CreateImage(imageName, config.GiB)
-	requireRefusal("has been replaced")
+	requireRefusal(t, agent, "has been replaced")
 	startQEMUIO(t, agent).runCommands("write -f -P 1 0 4k")
 }
