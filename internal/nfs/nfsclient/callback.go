@@ -36,16 +36,22 @@ func (c *Connection) handleCallback(_ context.Context, request *oncrpc.Request) 
 	status, resultCount := nfsv4.NFS4_OK, 0
 	for ; resultCount < operationCount && status == nfsv4.NFS4_OK; resultCount++ {
 		var result xdr.Encoder
-		opcode := arguments.Uint32()
-		switch nfsv4.NfsCbOpnum4(opcode) {
-		case nfsv4.OP_CB_SEQUENCE:
+		opcode := nfsv4.NfsCbOpnum4(arguments.Uint32())
+		switch isFirst := resultCount == 0; { // RFC 8881 §19.2.3 and §20.9.3.
+		case opcode < nfsv4.OP_CB_GETATTR || opcode > nfsv4.OP_CB_OFFLOAD:
+			opcode, status = nfsv4.OP_CB_ILLEGAL, nfsv4.NFS4ERR_OP_ILLEGAL
+		case opcode == nfsv4.OP_CB_SEQUENCE && isFirst:
 			result = answerSequence(arguments)
-		case nfsv4.OP_CB_LAYOUTRECALL:
+		case opcode == nfsv4.OP_CB_SEQUENCE:
+			status = nfsv4.NFS4ERR_SEQUENCE_POS
+		case isFirst:
+			status = nfsv4.NFS4ERR_OP_NOT_IN_SESSION
+		case opcode == nfsv4.OP_CB_LAYOUTRECALL:
 			status = c.handleRecall(arguments)
 		default:
 			status = nfsv4.NFS4ERR_NOTSUPP
 		}
-		body.PutUint32(opcode)
+		body.PutUint32(uint32(opcode))
 		body.PutUint32(uint32(status))
 		body.PutFixed(result)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // The fore channel is tested against real servers, by the tests of package client.
@@ -58,6 +59,24 @@ func TestRecallIsDeliveredOnlyIfComplete(t *testing.T) {
 	for length := range arguments {
 		if recalls, _, err := runCallback(t, arguments[:length]); err == nil || len(recalls) > 0 {
 			t.Errorf("a callback cut to %d bytes gave recalls %v and error %v", length, recalls, err)
+		}
+	}
+}
+
+func TestCallbackMustStartWithItsOnlySequence(t *testing.T) {
+	sequence := &nfsv4.NfsCbArgop4_OP_CB_SEQUENCE{}
+	for expected, operations := range map[nfsv4.Nfsstat4][]nfsv4.NfsCbArgop4{
+		nfsv4.NFS4ERR_OP_NOT_IN_SESSION: {&nfsv4.NfsCbArgop4_OP_CB_RECALL{}},
+		nfsv4.NFS4ERR_SEQUENCE_POS:      {sequence, sequence},
+		nfsv4.NFS4ERR_OP_ILLEGAL:        {sequence, &nfsv4.NfsCbArgop4_OP_CB_ILLEGAL{}},
+	} {
+		arguments, err := nfs.Marshal(&nfsv4.CbCompound4args{Minorversion: minorVersion, Argarray: operations})
+		require.NoError(t, err)
+		_, reply, err := runCallback(t, arguments)
+		require.NoError(t, err)
+		var result nfsv4.CbCompound4res
+		if require.NoError(t, nfs.Unmarshal(reply, &result)); result.Status != expected {
+			t.Errorf("status is %v, expected %v", nfs.Error(result.Status), nfs.Error(expected))
 		}
 	}
 }

@@ -107,6 +107,7 @@ func (s *Session) CreateDirectory(ctx context.Context, directory base.FileID, na
 	request.PutString(name)
 	request.PutUint32s(nil) // An empty fattr4.
 	request.PutOpaque(nil)
+	request.addGetFilehandle()
 	return s.executeForStatus(ctx, "CREATE", request)
 }
 
@@ -129,6 +130,9 @@ func (c *compound) addOpen(client base.ClientID, owner string, access uint32) {
 	c.PutString(owner)
 }
 
+// addGetFilehandle appends the GETFH that must follow OPEN and CREATE (RFC 8881 §2.10.6.4).
+func (c *compound) addGetFilehandle() { c.addOperation(nfsv4.OP_GETFH) }
+
 func (c *compound) addClose(stateID StateID) {
 	c.isCached = true
 	c.addOperation(nfsv4.OP_CLOSE)
@@ -145,6 +149,7 @@ func (s *Session) CreateFile(ctx context.Context, directory base.FileID, name st
 	request.putSizeAttribute(size)
 	request.PutUint32(uint32(nfsv4.CLAIM_NULL))
 	request.PutString(name)
+	request.addGetFilehandle()
 	request.addClose(StateID{Sequence: 1}) // The current stateid (RFC 8881 §16.2.3.1.2).
 	return s.executeForStatus(ctx, "OPEN", request)
 }
@@ -159,6 +164,7 @@ func (s *Session) Open(ctx context.Context, file base.FileID, owner string, isRe
 	request.addOpen(s.ClientID, owner, access)
 	request.PutUint32(uint32(nfsv4.OPEN4_NOCREATE))
 	request.PutUint32(uint32(nfsv4.CLAIM_FH))
+	request.addGetFilehandle()
 	reply, err := s.execute(ctx, request)
 	if err != nil {
 		return StateID{}, fmt.Errorf("OPEN: %w", err)
