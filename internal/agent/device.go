@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -113,7 +114,7 @@ func (d *device) convertError(err error) nbd.Errno {
 	}
 	d.errorLog.Do(func() { d.attachment.logFailure("NBD request failed", err) })
 	switch {
-	case errors.Is(err, client.ErrNoSpace):
+	case errors.Is(err, client.ErrNoSpace), errors.Is(err, syscall.ENOSPC): // The pool, or the runtime directory.
 		return nbd.ENOSPC
 	case errors.Is(err, client.ErrOwnershipLost):
 		d.attachment.isBarred.Store(true)

@@ -99,6 +99,9 @@ func (l *Log) openSegment() error {
 			return ErrFull
 		}
 		if err := l.reserveMemory(dataOffset+int64(segment)*segmentSize, segmentSize); err != nil {
+			if !l.IsEmpty() { // On a full file system the log makes progress with the segments that it has.
+				return ErrFull
+			}
 			return err
 		}
 		l.recordCounts = append(l.recordCounts, 0)

@@ -36,6 +36,19 @@ func recoverLog(t *testing.T, directory string) Log {
 	return logs[0]
 }
 
+func TestLogThatCannotGrowIsFull(t *testing.T) {
+	log, err := Create(t.TempDir(), testCapacity, nil)
+	require.NoError(t, err)
+	record := Record{Range: base.FileRange{End: segmentSize}, Data: make([]byte, segmentSize)}
+	require.NoError(t, log.Append(record))
+	require.NoError(t, log.file.Close()) // Every allocation now fails, as on a full file system.
+	if err := log.Append(record); !errors.Is(err, ErrFull) {
+		t.Fatalf("Append returned %v, expected ErrFull", err)
+	}
+	log.Release(log.End())
+	require.NoError(t, log.Append(record))
+}
+
 func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 	for _, directory := range []string{"", t.TempDir()} {
 		random := rand.New(rand.NewPCG(3, 4))
