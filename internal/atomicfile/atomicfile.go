@@ -7,7 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
+
+const temporarySuffix = ".tmp"
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
 
 // File is a temporary file that replaces its destination on Commit.
 type File struct {
@@ -18,7 +23,7 @@ type File struct {
 
 // Create starts a replacement of path. The caller must call Commit or Discard.
 func Create(path string, mode fs.FileMode) (*File, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
+	file, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*"+temporarySuffix)
 	if err != nil {
 		return nil, &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
 	}
@@ -45,6 +50,18 @@ func (f *File) Discard() {
 	_ = os.Remove(f.Name())
 }
 
+// RemoveAbandoned removes the temporary files that killed writers of path have
+// left. A writer that is still running then fails at Commit.
+func RemoveAbandoned(path string) {
+	entries, _ := os.ReadDir(filepath.Dir(path)) // Create reports an unusable directory.
+	for _, entry := range entries {
+		rest, hasPrefix := strings.CutPrefix(entry.Name(), getTemporaryPrefix(path))
+		if hasPrefix && strings.TrimLeft(rest, "0123456789") == temporarySuffix {
+			_ = os.Remove(filepath.Join(filepath.Dir(path), entry.Name()))
+		}
+	}
+}
+
 // Write replaces path with data.
 func Write(path string, data []byte, mode fs.FileMode) error {
 	file, err := Create(path, mode)
@@ -65,4 +82,19 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates path and its missing ancestors, and makes their entries durable.
+func CreateDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
 }

@@ -104,5 +104,6 @@ func createOutputFile(path string, overwrite bool) (*atomicfile.File, error) {
 			return nil, fmt.Errorf("%s exists; pass --overwrite to replace it", path)
 		}
 	}
+	atomicfile.RemoveAbandoned(path)
 	return atomicfile.Create(path, 0o600)
 }

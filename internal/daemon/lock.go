@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +21,7 @@ const (
 // LockDirectory creates path if it is missing and locks it until the result is
 // closed or the process exits. The lock is on the directory itself and leaves no file.
 func LockDirectory(path string) (io.Closer, error) {
-	if err := createDirectory(path); err != nil {
+	if err := atomicfile.CreateDirectory(path); err != nil {
 		return nil, err
 	}
 	directory, err := os.Open(path)
@@ -41,19 +40,4 @@ func LockDirectory(path string) (io.Closer, error) {
 				directory.Close())
 		}
 	}
-}
-
-// createDirectory creates path and its missing ancestors, and makes their entries durable.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(parent)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -47,9 +48,13 @@ func (d Directory) EnterAuthorityStage(stage AuthorityStage) error {
 		if err := os.Link(current, previous); err != nil && !errors.Is(err, os.ErrExist) {
 			return err
 		}
-		return os.Rename(next, current)
+		// Each step is durable before a certificate is issued under it.
+		if err := atomicfile.SyncDirectory(string(d)); err != nil {
+			return err
+		}
+		return errors.Join(os.Rename(next, current), atomicfile.SyncDirectory(string(d)))
 	default:
-		return os.Remove(previous)
+		return errors.Join(os.Remove(previous), atomicfile.SyncDirectory(string(d)))
 	}
 }
 

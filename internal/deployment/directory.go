@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 )
@@ -57,7 +58,7 @@ func (d Directory) IssueCredentials(identity pki.Identity, lifetime time.Duratio
 		return fmt.Errorf("load certificate authority: %w", err)
 	}
 	path := d.CredentialsPath(identity.Name)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if identity.Role != pki.RoleServer {
@@ -91,7 +92,7 @@ func (d Directory) ensureCredentials(identity pki.Identity) error {
 
 // createSecrets generates the authority and the servers' secret of a new cluster.
 func (d Directory) createSecrets() error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(string(d)); err != nil {
 		return err
 	}
 	if err := pki.CreateSecret(d.joinPath(secretFileName)); err != nil {

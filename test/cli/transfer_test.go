@@ -103,6 +103,29 @@ func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
 	}
 }
 
+func TestExportRemovesWhatAKilledExportLeft(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, generateData(1, mebibyte)), "vm1")
+	directory := t.TempDir()
+	path := filepath.Join(directory, "vm1.raw")
+	countFiles := func() int {
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		return len(entries)
+	}
+	require.NoError(t, cluster.Units[0].Pause()) // The export cannot finish.
+	process := cluster.StartCLI("image", "export", "vm1", path)
+	testcluster.WaitUntil(t, "the export has begun", func() bool { return countFiles() == 1 })
+	_ = process.Stop(syscall.SIGKILL)
+	require.NoError(t, cluster.Units[0].Resume())
+
+	cluster.RunCLI("image", "export", "vm1", path)
+	if fileCount := countFiles(); fileCount != 1 {
+		t.Errorf("the directory has %d files, expected 1", fileCount)
+	}
+}
+
 func TestImportFailsIfItsSourceIsWritten(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
