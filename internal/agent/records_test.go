@@ -2,7 +2,10 @@ package agent
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // A running guest keeps its attachment across an upgrade only if the new agent
@@ -27,5 +30,19 @@ func TestProcessWithAReusedPIDHasExited(t *testing.T) {
 	earlier.StartTime = "0"
 	if err := earlier.waitForExit(t.Context()); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestSyncMarkerOfVersion1PreventsLostWrites(t *testing.T) {
+	for _, hasMarker := range []bool{false, true} {
+		directory := t.TempDir()
+		require.NoError(t, recordDirectory(directory).save(record{ImageID: 2}))
+		if hasMarker {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "synced"), nil, 0o600))
+		}
+		require.NoError(t, recordDirectory(directory).markLostWrites(filepath.Join(directory, "deleted")))
+		if records, err := recordDirectory(directory).list(); err != nil || records[0].HasLostWrites == hasMarker {
+			t.Errorf("with hasMarker = %t the records are %+v, error %v", hasMarker, records, err)
+		}
 	}
 }

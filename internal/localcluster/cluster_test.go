@@ -59,3 +59,10 @@ func TestStartReportsWhyANodeExited(t *testing.T) {
 		t.Errorf("Start returned %v", err)
 	}
 }
+
+func TestOpensReservationVersion1(t *testing.T) {
+	actual, err := loadReservation("testdata")
+	if expected := (reservation{"zrrosbcniq", "/srv/demo", 22900, 62}); err != nil || actual != expected {
+		t.Errorf("the reservation is %+v, error %v; expected %+v", actual, err, expected)
+	}
+}
