@@ -73,7 +73,7 @@ func (n *inode) startSync(request *Request) {
 // an earlier record is ORDERED, because a target may reorder other commands.
 func (n *inode) sendHeldRecords() {
 	b, sentSize := n.openBatch, 0
-	for ; n.sentEnd < n.log.End(); n.sentEnd++ {
+	for ; n.sentEnd < n.log.End() && !n.isLogMediated; n.sentEnd++ {
 		record := n.log.Get(n.sentEnd)
 		var commands []*extentio.Command
 		if record.Data != nil {

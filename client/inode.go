@@ -68,6 +68,7 @@ type inode struct {
 	flushingBatches         []*batch // Oldest first.
 	freeBatches             []*batch
 	freeReads               []*directRead
+	isLogMediated           bool // The log has records, and they go through the server.
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
 	// mustRegrant is set while the log has records from an earlier epoch.
@@ -175,6 +176,8 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		return (*inode).openFile, false
 	case request.Operation == operationTruncate:
 		return n.afterDrain((*inode).truncate), false
+	case request.Operation == OperationSync && n.isLogMediated:
+		return (*inode).saveMediatedLog, false
 	case request.Operation == OperationSync:
 		n.startSync(request)
 		return nil, true
@@ -205,12 +208,21 @@ func (n *inode) complete(request *Request, err error) {
 }
 
 // afterDrain returns next if every record is durable and no command is in
-// flight. Otherwise it sends what is needed to get there, and returns nil.
+// flight. Otherwise it is startSaving.
 func (n *inode) afterDrain(next step) step {
-	if n.flush(); !n.log.IsEmpty() || n.inFlightCount > 0 {
-		return nil
+	if !n.log.IsEmpty() || n.inFlightCount > 0 {
+		return n.startSaving()
 	}
 	return next
+}
+
+// startSaving returns the step that makes the records durable, or sends the commands that do and returns nil.
+func (n *inode) startSaving() step {
+	if n.isLogMediated {
+		return (*inode).saveMediatedLog
+	}
+	n.flush()
+	return nil
 }
 
 func (n *inode) startStep(next step, request *Request) {

@@ -16,8 +16,7 @@ import (
 const maxMediatedRequestCount = 64
 
 // mutateThroughServer sends a mutation, and the writes that wait behind it,
-// through the server. They are durable when they complete, so nothing is
-// retained: without a layout, no recall would come to save it before a takeover.
+// through the server. They are durable when they complete, so they need no layout.
 func (n *inode) mutateThroughServer(head *Request) error {
 	requests := n.collectMediatedRequests(head)
 	var err error
@@ -90,14 +89,13 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
 
 // startMediatedRead reads through the server, once the server can see the
 // retained writes that matter. Such reads run concurrently, and are not steps.
-func (n *inode) startMediatedRead(request *Request) (isStarted bool) {
+func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarted bool) {
 	if _, hasOverlap := n.log.FindOverlap(request.remaining, n.log.Start(), n.log.End()); hasOverlap || n.size > n.committedSize && !n.log.IsEmpty() {
-		n.flush()
-		return false
+		return n.startSaving(), false
 	}
 	n.mediatedReadCount++
 	go n.runMediatedRead(n.epoch.session, request.file.stateID, request)
-	return true
+	return nil, true
 }
 
 func (n *inode) runMediatedRead(session *nfsclient.Session, stateID nfsclient.StateID, request *Request) {

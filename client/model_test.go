@@ -124,8 +124,11 @@ func TestModel(t *testing.T) {
 			}
 		}
 		tests[fmt.Sprintf("HostFaults,shared=%v", isShared)] = func(t *testing.T, cluster *testcluster.Cluster) {
-			testHostFaults(t, cluster, isShared)
+			testHostFaults(t, cluster, client.Config{}, isShared)
 		}
+	}
+	tests["HostFaults,mediated"] = func(t *testing.T, cluster *testcluster.Cluster) {
+		testHostFaults(t, cluster, client.Config{DisableDirectIO: true}, false)
 	}
 	runOnCluster(t, preventFences, tests)
 }
@@ -163,8 +166,8 @@ func testAlternatingHosts(t *testing.T, cluster *testcluster.Cluster) {
 	model.verify(cluster, file)
 }
 
-func testHostFaults(t *testing.T, cluster *testcluster.Cluster, isShared bool) {
-	host := startHost(t, cluster, client.Config{})
+func testHostFaults(t *testing.T, cluster *testcluster.Cluster, config client.Config, isShared bool) {
+	host := startHost(t, cluster, config)
 	model, file := newFileModel(host, 3, isShared)
 	for range 8 {
 		for _, fault := range []func(){nil, host.dropConnections, nil, host.fence} {
@@ -172,7 +175,7 @@ func testHostFaults(t *testing.T, cluster *testcluster.Cluster, isShared bool) {
 		}
 	}
 	model.verify(cluster, file)
-	if statistics := host.Statistics(); statistics.ReplayCount == 0 || statistics.RejoinCount == 0 {
+	if statistics := host.Statistics(); statistics.ReplayCount == 0 && !config.DisableDirectIO || statistics.RejoinCount == 0 {
 		t.Errorf("the faults had no effect: %+v", statistics)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +31,7 @@ func TestOwnership(t *testing.T) {
 		"ReaderRecallsNothing":       testReaderRecallsNothing,
 		"HandoffBarsOlderAttachment": testHandoffBarsOlderAttachments,
 		"NamedOwnerStaysBarred":      testNamedOwnerStaysBarred,
+		"HeldMediatedWrites":         testHeldMediatedWrites,
 		"PinnedImage":                testPinnedImage,
 	})
 }
@@ -40,6 +42,27 @@ func TestFencing(t *testing.T) {
 		"TakeoverFromPausedHost":     testTakeoverFromPausedHost,
 		"FencedHostReadsNoStaleHole": testFencedHostReadsNoStaleHole,
 	})
+}
+
+// testHeldMediatedWrites checks that a read, a sync, a fence and a recall each save the overwrites that wait for the server.
+func testHeldMediatedWrites(t *testing.T, cluster *testcluster.Cluster) {
+	host := startHost(t, cluster, client.Config{DisableDirectIO: true, HoldTimeout: time.Hour})
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	for index, save := range []func(data []byte){
+		func(data []byte) { file.requireData(0, data) },
+		func([]byte) { file.sync() },
+		func([]byte) { host.fence(); file.sync() },
+		func([]byte) { startHost(t, cluster, client.Config{}).openFile(file.Name()).save(blockSize, secondData) },
+	} {
+		data, sentBytes := newRandomBytes(byte(10+index), blockSize), host.Statistics().MediatedWriteBytes
+		if file.write(0, data); host.Statistics().MediatedWriteBytes != sentBytes {
+			t.Errorf("write %d was sent at once, expected it to be held", index)
+		}
+		save(data)
+		startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, data)
+	}
+	requireError(t, file.tryWrite(0, thirdData), client.ErrOwnershipLost)
 }
 
 func testDisjointWriters(t *testing.T, cluster *testcluster.Cluster) {

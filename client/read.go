@@ -36,9 +36,12 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	required := getRequiredRange(request)
 	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.appendUnlinkedUnits(nil, required)) > 0 {
 		if n.mustMediate(n.mediateReadsUntil) || request.file.isBarred {
-			return nil, n.startMediatedRead(request)
+			return n.startMediatedRead(request)
 		}
 		return (*inode).prepareDirectIO, false
+	}
+	if n.isLogMediated {
+		return n.startSaving(), false
 	}
 	read := popLast(&n.freeReads)
 	if read == nil {

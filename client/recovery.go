@@ -35,7 +35,7 @@ func (n *inode) recoverSessions(*Request) error {
 	n.lastRecoveryTime = time.Now()
 
 	err := n.adoptCurrentEpoch()
-	if err == nil && n.mustRegrant {
+	if err == nil && (n.mustRegrant || n.isLogMediated) {
 		err = n.replayThroughServer()
 	} else if err == nil {
 		err = n.replayDirectly()
@@ -128,26 +128,10 @@ func (n *inode) replayThroughServer() error {
 		}
 	}
 	n.client.counters.replayCount.Add(1)
-	var writes []nfsclient.Write
-	for record := range n.log.All() {
-		if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
-			break
-		}
-		if record.Data != nil {
-			data := record.Data[:len(record.Data)-int(record.PaddingSize)]
-			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
-			continue
-		}
-		err := n.writeThroughServer(file, writes)
-		if writes = nil; err == nil {
-			err = n.epoch.session.Deallocate(n.client.lifetime, n.id, file.stateID, record.Range)
-		}
-		if err != nil {
+	if !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
+		if err := n.writeLogThroughServer(file); err != nil {
 			return file.detectBarring(err)
 		}
-	}
-	if err := n.writeThroughServer(file, writes); err != nil {
-		return file.detectBarring(err)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -194,7 +178,7 @@ func (n *inode) releaseAllRecords(result error) {
 	n.log.Release(n.log.End())
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, result)
-	n.mustRecover, n.mustRegrant = false, false
+	n.mustRecover, n.mustRegrant, n.isLogMediated = false, false, false
 }
 
 func (n *inode) completeAll(requests *requestQueue, result error) {
@@ -236,5 +220,5 @@ func (n *inode) abandonRequests(cause error) {
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
 	n.completeAll(&n.waiting, cause)
-	n.recalls = nil
+	n.recalls, n.isLogMediated = nil, false
 }

@@ -75,11 +75,12 @@ type requestState struct {
 	file *File
 	// remaining is the part of a mutation that is not yet retained, or the
 	// part of a read that lies inside the file.
-	remaining     base.FileRange
-	isSizeCurrent bool // The file size was fetched after Submit.
-	isIsolated    bool // It must not share a compound with other writes.
-	isFinished    bool // Finished while waiting; err is its result.
-	err           error
+	remaining        base.FileRange
+	isSizeCurrent    bool // The file size was fetched after Submit.
+	hasListedExtents bool // A layout was requested for it, although it goes through the server.
+	isIsolated       bool // It must not share a compound with other writes.
+	isFinished       bool // Finished while waiting; err is its result.
+	err              error
 
 	cancellation <-chan struct{} // Closed when a blocking caller has left.
 	regions      []Region        // Result of operationListRegions.

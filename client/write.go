@@ -38,9 +38,12 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		extent, isCached := n.extents.Find(request.remaining.Start)
 		if !isCached || !n.canMutate(request, extent) || n.findLink(extent.Unit) == nil {
 			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.hasTakenImage {
-				return n.afterDrain((*inode).mutateThroughServer), false
+				return n.startMediatedMutation(request)
 			}
 			return (*inode).prepareDirectIO, false
+		}
+		if n.isLogMediated {
+			return n.startSaving(), false
 		}
 		sectors := getNextRecordRange(request, extent)
 		if sectors.IsEmpty() {
@@ -163,7 +166,11 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 // handleTick sends the records that were already held at the previous tick, shrinks an idle log, and frees deferred discards.
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
-	if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
+	if isOverdue := n.sentEnd < n.logEndAtLastTick && !n.mustRecover; isOverdue && n.isLogMediated {
+		if !n.isStepRunning && n.isUsable() {
+			n.startStep((*inode).saveMediatedLog, nil)
+		}
+	} else if isOverdue {
 		n.sendHeldRecords()
 		n.sendEnqueuedCommands()
 	}

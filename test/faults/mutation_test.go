@@ -150,7 +150,7 @@ func delayMediatedWrite(s *scenario) {
 
 // takeImageDuringMediatedWrite has a successor save nextBlocks while the server's write of them for the holder is delayed.
 func takeImageDuringMediatedWrite(s *scenario) attachment {
-	holder := s.openOnNewHost(testImage, client.Config{DisableDirectIO: true})
+	holder := s.openOnNewHost(testImage, client.Config{DisableDirectIO: true, HoldTimeout: -1})
 	s.waitFor(holder.startSave(firstBlock, nextBlocks))
 	successor := s.openOnNewHost(testImage, client.Config{})
 	s.journal.Depose(holder.Handle())

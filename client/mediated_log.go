@@ -1,0 +1,90 @@
+package client
+
+import (
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/retention"
+)
+
+// An image's overwrites are retained even if they go through the server, so that
+// a sync carries them in one call. That needs what a direct write needs, except
+// a session: a write layout, whose recall saves them before a takeover, and
+// committed extents, so that they cannot fail for lack of space (safety rule 10).
+//
+// The records of a log take either all this path or all the direct one. They are
+// held until a step saves them, and belong to no batch.
+
+// startMediatedMutation retains a mutation for the server if it can, and otherwise sends it at once.
+func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isStarted bool) {
+	canHold := request.Operation == OperationWrite && n.hasTakenImage && n.client.config.HoldTimeout > 0 &&
+		extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
+	_, hasGap := n.extents.FindGap(request.remaining)
+	if canHold && hasGap && !request.hasListedExtents {
+		return (*inode).listExtents, false
+	}
+	for extent := range n.extents.Clip(request.remaining) {
+		canHold = canHold && extent.State == base.ReadWriteData
+	}
+	if !canHold || hasGap {
+		return n.afterDrain((*inode).mutateThroughServer), false
+	}
+	if !n.isLogMediated && !n.log.IsEmpty() {
+		return n.startSaving(), false
+	}
+	for !request.remaining.IsEmpty() {
+		sectors := request.remaining.Intersect(base.NewRange(request.remaining.Start, retention.MaxRecordSize))
+		if err := n.log.Append(retention.Record{Range: sectors, Data: request.getData(sectors)}); err != nil {
+			return n.afterDrain((*inode).mutateThroughServer), false
+		}
+		n.isLogMediated, request.remaining.Start = true, sectors.End
+	}
+	n.complete(request, nil)
+	return nil, true
+}
+
+// listExtents gets the layout of an image from request on, without allocating.
+// If that is refused, the request is sent at once and gets the reason.
+func (n *inode) listExtents(request *Request) error {
+	request.hasListedExtents = true
+	listed := base.NewRange(request.remaining.Start/base.BlockSize*base.BlockSize, unlimitedGrantSize)
+	n.epoch.checkRevocation(n.fetchLayout(request.file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: listed}))
+	return nil
+}
+
+// saveMediatedLog is the step that makes the records durable. It leaves a permanent error to a recovery.
+func (n *inode) saveMediatedLog(*Request) error {
+	err := n.writeLogThroughServer(n.writers[0])
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch {
+	case err == nil:
+		n.log.Release(n.log.End())
+		n.flushedEnd, n.sentEnd, n.isLogMediated = n.log.End(), n.log.End(), false
+	case isTransient(err):
+		return err
+	default:
+		n.mustRecover = true
+	}
+	return nil
+}
+
+// writeLogThroughServer durably applies all records, in order.
+func (n *inode) writeLogThroughServer(file *File) error {
+	var writes []nfsclient.Write
+	for record := range n.log.All() {
+		if record.Data != nil {
+			data := record.Data[:len(record.Data)-int(record.PaddingSize)]
+			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
+			continue
+		}
+		err := n.writeThroughServer(file, writes)
+		if writes = nil; err == nil {
+			err = n.epoch.session.Deallocate(n.client.lifetime, n.id, file.stateID, record.Range)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return n.writeThroughServer(file, writes)
+}
