@@ -32,6 +32,7 @@ type ClientConfig struct {
 type Call struct {
 	Command        Command
 	Offset, Length int64
+	IsFUA          bool // The call is durable when it completes.
 	// Data has Length bytes for a read or a write. It belongs to the Client until OnComplete.
 	Data []byte
 	// OnComplete must not block. An error reply gives a syscall.Errno.
@@ -179,7 +180,11 @@ func (c *Client) sendRequests(conn *rawsocket.Conn, disconnected <-chan struct{}
 	var headers []byte
 	var buffers [][]byte
 	addRequest := func(call *Call, cookie uint64) {
-		headers = bigEndian.AppendUint64(headers, magicRequest<<32|uint64(call.Command))
+		var flags uint64
+		if call.IsFUA {
+			flags = flagFUA
+		}
+		headers = bigEndian.AppendUint64(headers, magicRequest<<32|flags<<16|uint64(call.Command))
 		headers = bigEndian.AppendUint64(bigEndian.AppendUint64(headers, cookie), uint64(call.Offset))
 		headers = bigEndian.AppendUint32(headers, uint32(call.Length))
 		if buffers = append(buffers, headers[len(headers)-requestHeaderSize:]); call.Command == CommandWrite {

@@ -35,7 +35,7 @@ func listenForClient(t *testing.T, exportName string) (ClientConfig, func(contex
 
 func submitCall(client *Client, command Command, offset int64, data []byte) <-chan error {
 	outcome := make(chan error, 1)
-	client.Submit(Call{command, offset, int64(len(data)), data, func(err error) { outcome <- err }})
+	client.Submit(Call{Command: command, Offset: offset, Length: int64(len(data)), Data: data, OnComplete: func(err error) { outcome <- err }})
 	return outcome
 }
 

@@ -87,10 +87,11 @@ func TestShortPauseWithoutWaiterFencesNobody(t *testing.T) {
 func TestRandomOverlappingFaults(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]bench.Options{
-		"client":   {},
-		"nbd":      {UseAgents: true},
-		"mirrored": {UnitReplicaCount: 2},
-		"mediated": {DisableDirectIO: true},
+		"client":       {},
+		"nbd":          {UseAgents: true},
+		"mirrored":     {UnitReplicaCount: 2},
+		"mirrored-nbd": {UnitReplicaCount: 2, UseAgents: true},
+		"mediated":     {DisableDirectIO: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := loadSmallWorkload(t, "random-faults", "duration_s=15")

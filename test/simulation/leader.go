@@ -14,6 +14,9 @@ import (
 // recallTimeout is far below the product's, so that live hosts are often fenced too.
 const recallTimeout = 300 * time.Millisecond
 
+// maxClockJump bounds the change of a leader's wall clock, in either direction, between two commands.
+const maxClockJump = 24 * time.Hour
+
 // leader models the coordinator of one term.
 type leader struct {
 	*process
@@ -82,7 +85,8 @@ func (l *leader) readIndex(t *task) error {
 
 // propose replicates command. If it conflicts, the holders are recalled and the requester tries again later.
 func propose[R any](l *leader, t *task, request metadata.RequestID, command metadata.Command[R]) (result R, err error) {
-	entry := metadata.Encode(metadata.Header{Time: metadata.Timestamp(l.now), Request: request}, command)
+	wallTime := l.now + l.drawDuration(maxClockJump) - maxClockJump/2
+	entry := metadata.Encode(metadata.Header{Time: metadata.Timestamp(wallTime), Request: request}, command)
 	untyped, err := l.callCore(t, func(core *replication.Core, complete func(any, error)) { core.Propose(entry, complete) })
 	if err != nil {
 		return result, err
