@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,12 +34,20 @@ type logStore struct {
 	lastIndex uint64 // No stored entry has a higher index.
 }
 
+// backgroundRetryDelay follows a failed flush or compaction, which Pebble repeats
+// at once: on a full disk, thousands of times a second.
+const backgroundRetryDelay = 250 * time.Millisecond
+
 func openLogStore(config Config) (*logStore, error) {
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatWALSyncChunks, // Tells a corrupt log from a torn tail.
 		MemTableSize:       16 << 20,
 		Logger:             libraryLogger{config.Logger},
 		FS:                 vfs.Default,
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
+			config.Logger.Error("cannot flush or compact the log", "error", err)
+			time.Sleep(backgroundRetryDelay)
+		}},
 	}
 	if config.DropUnsynced {
 		options.FS = volatileFS{options.FS}
