@@ -47,7 +47,12 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, bac
 	}
 	state, err := metadata.ReadSnapshot(bufio.NewReader(backup))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; give a complete file from 'fencefs backup'", err)
+	}
+	for _, name := range lostUnits {
+		if _, err := state.LookupUnit(name); err != nil {
+			return nil, fmt.Errorf("--lost-unit %q is not a unit in the backup", name)
+		}
 	}
 	units := slices.DeleteFunc(state.ListUnits(), func(unit metadata.Unit) bool { return slices.Contains(lostUnits, unit.Name) })
 	input, term, err := s.newUnitsConfig().Survey(ctx, state.Term(), units)

@@ -11,6 +11,9 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 //go:embed presets/*.json
@@ -33,6 +36,9 @@ func Load(source string, overrides ...string) (*Workload, error) {
 		if data, err = presets.ReadFile("presets/" + strings.TrimSuffix(source, ".json") + ".json"); err != nil {
 			return nil, fmt.Errorf("workload %q is neither a file nor one of the presets %s", source, strings.Join(ListPresets(), ", "))
 		}
+	}
+	if err == nil {
+		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	}
 	if err != nil {
 		return nil, err

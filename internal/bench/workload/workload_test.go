@@ -2,12 +2,15 @@ package workload
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func loadPreset(t *testing.T, name string, overrides ...string) *Workload {
@@ -48,6 +51,14 @@ func TestInvalidFieldIsNamed(t *testing.T) {
 		if _, err := Load("smoke", override); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("override %s gave the error %v, expected it to contain %q", override, err, expected)
 		}
+	}
+}
+
+func TestFileWithByteOrderMarkAndCRLF(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "workload.json")
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff{\r\n\"name\": \"edited\"\r\n}\r\n"), 0o600))
+	if name := loadPreset(t, path).Name; name != "edited" {
+		t.Errorf("the name is %q, expected edited", name)
 	}
 }
 
