@@ -73,7 +73,7 @@ func startQEMUNBD(t *trial) {
 func startQEMUStorageDaemons(t *trial) {
 	for serverIndex := range serverCount {
 		socketPath, pidPath := t.getPath(fmt.Sprint(serverIndex, ".sock")), t.getPath(fmt.Sprint(serverIndex, ".pid"))
-		arguments := []string{"--pidfile", pidPath, "--nbd-server", "addr.type=unix,addr.path=" + socketPath}
+		arguments := []string{"--pidfile", pidPath, "--nbd-server", "max-connections=0,addr.type=unix,addr.path=" + socketPath}
 		for index := serverIndex; index < t.imageCount; index += serverCount {
 			arguments = append(arguments,
 				"--blockdev", fmt.Sprintf("driver=file,node-name=n%d,cache.direct=on,aio=native,filename=%s", index, t.createSparseFile(index, t.imageSizeMiB)),
