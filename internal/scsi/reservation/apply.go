@@ -54,9 +54,6 @@ func (s *State) Apply(command Command) (Effects, error) {
 	case scsi.Preempt, scsi.PreemptAndAbort:
 		effects, err = s.preempt(command)
 	default:
-		if key == 0 && command.ActionKey == 0 {
-			return effects, nil // Not even PRgeneration changes (SPC-4 tables 67 and 68).
-		}
 		effects, err = s.register(command)
 	}
 	if err == nil {
@@ -78,6 +75,8 @@ func (s *State) Revoke(matches func(Registration) bool) Effects {
 func (s *State) register(command Command) (effects Effects, err error) {
 	index := s.findNexus(command.Nexus)
 	switch {
+	case command.ActionKey == 0 && index < 0:
+		return effects, nil // PRgeneration still advances (SPC-4 §6.15.2).
 	case command.ActionKey == 0:
 		effects = s.removeRegistrations(func(r Registration) bool { return r.Nexus == command.Nexus })
 	case index >= 0:

@@ -65,10 +65,10 @@ func TestApply(t *testing.T) {
 	}
 }
 
-func TestUnregisteringAnUnregisteredNexusChangesNothing(t *testing.T) {
+func TestUnregisteringAnUnregisteredNexusOnlyAdvancesTheGeneration(t *testing.T) {
 	var state State
-	if _, err := state.Apply(Command{Action: scsi.Register, APTPL: true}); err != nil || !cmp.Equal(state, State{}) {
-		t.Errorf("state %+v, error %v; expected the zero State", state, err)
+	if _, err := state.Apply(Command{Action: scsi.Register, APTPL: true}); err != nil || !cmp.Equal(state, State{Generation: 1}) {
+		t.Errorf("state %+v, error %v; expected only generation 1", state, err)
 	}
 }
 
