@@ -161,7 +161,7 @@ func (l *login) negotiateKeys(text iscsi.Text, answer *iscsi.Text) error {
 	return nil
 }
 
-// recordKeys refuses a renegotiation (§6.3). It accepts a repeated value, because libiscsi declares its names in both stages.
+// recordKeys refuses a renegotiation (§6.3). A repeated value changes nothing, and is accepted.
 func (l *login) recordKeys(text iscsi.Text) error {
 	for _, pair := range text {
 		switch index := slices.IndexFunc(l.receivedKeys, func(other iscsi.Pair) bool { return other.Key == pair.Key }); {
