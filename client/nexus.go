@@ -36,8 +36,7 @@ const (
 	// reachabilityProbeInterval is the time between logins at an unreachable unit.
 	reachabilityProbeInterval = time.Second
 
-	deviceIdentificationPage = 0x83
-	maxIdentificationSize    = 4096
+	maxIdentificationSize = 4096
 )
 
 // errUnreachable means that the server reaches a unit and this host does not,
@@ -284,9 +283,11 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 	if err != nil {
 		return err
 	}
-	inquiry := scsi.NewInquiryVPD(deviceIdentificationPage, maxIdentificationSize)
+	inquiry := scsi.NewInquiryVPD(scsi.DeviceIdentificationPage, maxIdentificationSize)
 	page, err := session.Query(x.epoch.lifetime, inquiry, 0, maxIdentificationSize)
-	if err == nil && !bytes.Contains(page, volume.Designator) {
+	if err == nil && !slices.ContainsFunc(scsi.ListUnitDesignators(page), func(candidate scsi.Designator) bool {
+		return uint32(candidate.Type) == uint32(volume.DesignatorType) && bytes.Equal(candidate.Value, volume.Designator)
+	}) {
 		err = fmt.Errorf("LUN %d at %s does not have designator %x", x.parameters.Lun, session.Portal(), volume.Designator)
 	}
 	return err

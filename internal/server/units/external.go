@@ -96,17 +96,13 @@ func (m *Manager) probeUnit(ctx context.Context, session *initiator.Session, uni
 
 // readDesignator returns the NAA or EUI-64 designator of the logical unit (SPC-4 §7.8.6).
 func readDesignator(ctx context.Context, session *initiator.Session) (designator []byte, isEUI64 bool, err error) {
-	const pageCode, headerSize, maxSize, typeEUI64, typeNAA = 0x83, 4, 1024, 2, 3
-	page, err := session.Query(ctx, scsi.NewInquiryVPD(pageCode, maxSize), headerSize, maxSize)
+	const maxSize = 1024
+	page, err := session.Query(ctx, scsi.NewInquiryVPD(scsi.DeviceIdentificationPage, maxSize), 0, maxSize)
 	if err != nil {
 		return nil, false, err
 	}
-	for rest := page[headerSize:]; len(rest) >= headerSize && len(rest) >= headerSize+int(rest[3]); {
-		end := headerSize + int(rest[3])
-		if associationAndType := rest[1] & 0x3f; associationAndType == typeNAA || associationAndType == typeEUI64 {
-			return rest[headerSize:end], associationAndType == typeEUI64, nil
-		}
-		rest = rest[end:]
+	if designators := scsi.ListUnitDesignators(page); len(designators) > 0 {
+		return designators[0].Value, designators[0].Type == scsi.DesignatorEUI64, nil
 	}
 	return nil, false, errors.New("it has no NAA or EUI-64 designator")
 }
