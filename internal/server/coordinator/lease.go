@@ -68,6 +68,11 @@ func (c *Coordinator) expireSilentClient(client base.ClientID, timeout time.Dura
 	return err == nil
 }
 
+// ExpireLapsedClient removes client if its lease has ended, and reports whether it did.
+func (c *Coordinator) ExpireLapsedClient(client base.ClientID) bool {
+	return c.expireSilentClient(client, c.config.LeaseTime)
+}
+
 // ExpireLapsedHolders removes the clients that have a file open although their
 // lease has ended, and reports whether there was one. A request that their opens,
 // locks or attachments refused is then worth repeating (RFC 8881 §8.4.3).
@@ -75,7 +80,7 @@ func (c *Coordinator) ExpireLapsedHolders(file base.FileID) (hasExpired bool) {
 	var opens []metadata.Open
 	c.View(func(state *metadata.State) { opens = state.ListOpens(file) })
 	for _, open := range opens {
-		hasExpired = c.expireSilentClient(open.Client, c.config.LeaseTime) || hasExpired
+		hasExpired = c.ExpireLapsedClient(open.Client) || hasExpired
 	}
 	return hasExpired
 }

@@ -58,6 +58,7 @@ type testServer struct {
 	authority *pkitest.Authority
 	address   string
 	log       *localLog
+	leaseTime time.Duration // Of the next term.
 }
 
 func newTestServer(t testing.TB) *testServer {
@@ -66,7 +67,7 @@ func newTestServer(t testing.TB) *testServer {
 		_, err := metadata.Execute(state, metadata.Header{}, metadata.PutHost{Name: address, Stock: true, Addresses: []string{address + "/32"}})
 		require.NoError(t, err)
 	}
-	s := &testServer{t: t, Server: New(Config{
+	s := &testServer{t: t, leaseTime: time.Hour, Server: New(Config{
 		ClusterID: "test", Store: metastore.NewStore(state), Logger: slog.New(slog.DiscardHandler),
 		GetLeaderAddress: func() string { return "" },
 		NewCompanion: func(Peer) oncrpc.Program {
@@ -99,7 +100,7 @@ func (s *testServer) failOver() {
 	}
 	s.log = &localLog{store: s.config.Store, term: s.config.Store.Clone().Term() + 1}
 	s.log.ctx, s.log.endTerm = context.WithCancel(s.t.Context())
-	settings := coordinator.Config{LeaseTime: time.Hour, MaxWait: time.Millisecond, Recaller: s, Logger: s.config.Logger, Metrics: coordinator.NewMetrics(nil)}
+	settings := coordinator.Config{LeaseTime: s.leaseTime, MaxWait: time.Millisecond, Recaller: s, Logger: s.config.Logger, Metrics: coordinator.NewMetrics(nil)}
 	leader, err := coordinator.Begin(settings, metastore.NewLeader(s.config.Store, s.log), 0)
 	require.NoError(s.t, err)
 	s.beginTerm(leader)
@@ -159,9 +160,11 @@ func (c *testClient) handleCallback(_ context.Context, request *oncrpc.Request) 
 	}})
 }
 
+func (c *testClient) getOwner() string { return fmt.Sprintf("%p", c) }
+
 // startSession creates a client id and a session. configure may change the arguments of CREATE_SESSION.
 func (c *testClient) startSession(configure func(*nfsv4.CreateSession4args)) {
-	exchanged := getLastResult[*nfsv4.NfsResop4_OP_EXCHANGE_ID](c.send(nfsv4.NFS4_OK, newExchangeID(fmt.Sprintf("%p", c), 0)))
+	exchanged := getLastResult[*nfsv4.NfsResop4_OP_EXCHANGE_ID](c.send(nfsv4.NFS4_OK, newExchangeID(c.getOwner(), 0)))
 	c.id = exchanged.OpexchangeId.(*nfsv4.ExchangeId4res_NFS4_OK).EirResok4.EirClientid
 	created := getLastResult[*nfsv4.NfsResop4_OP_CREATE_SESSION](c.send(nfsv4.NFS4_OK, newCreateSession(c.id, configure)))
 	c.sequence = nfsv4.Sequence4args{SaSessionid: created.OpcreateSession.(*nfsv4.CreateSession4res_NFS4_OK).CsrResok4.CsrSessionid}

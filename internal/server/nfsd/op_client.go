@@ -1,6 +1,9 @@
 package nfsd
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -36,6 +39,9 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 		}
 		return nil
 	})
+	if errors.Is(err, metadata.ErrClientInUse) && c.expireLapsedOwner(command.Owner) {
+		client, err = propose(c, command)
+	}
 	if err != nil {
 		return err
 	}
@@ -55,6 +61,17 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 	c.results.PutString(c.config.ClusterID)
 	c.results.PutUint32(0) // No implementation id.
 	return nil
+}
+
+// expireLapsedOwner removes the confirmed client of owner if its lease has ended,
+// so that another principal can take the name (RFC 8881 §2.4.3).
+func (c *compound) expireLapsedOwner(owner string) bool {
+	var clients []metadata.Client
+	c.coordinator.View(func(state *metadata.State) { clients = state.ListClients() })
+	index := slices.IndexFunc(clients, func(client metadata.Client) bool {
+		return client.Confirmed && client.Host == c.peer.Host && client.Owner == owner
+	})
+	return index >= 0 && c.coordinator.ExpireLapsedClient(clients[index].ID)
 }
 
 // destroyClient is DESTROY_CLIENTID (RFC 8881 §18.50).

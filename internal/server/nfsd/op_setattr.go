@@ -75,7 +75,7 @@ func decodeAttributeUpdate(encoded nfsv4.Fattr4) (update attributeUpdate, err er
 		case nfsv4.FATTR4_SIZE:
 			update.Size = new(decoder.Uint64())
 		case nfsv4.FATTR4_MODE:
-			update.Mode = new(decoder.Uint32())
+			update.Mode, err = decodeMode(decoder)
 		case nfsv4.FATTR4_OWNER:
 			update.UID, err = decodeOwner(decoder)
 		case nfsv4.FATTR4_OWNER_GROUP:
@@ -90,6 +90,15 @@ func decodeAttributeUpdate(encoded nfsv4.Fattr4) (update attributeUpdate, err er
 		}
 	}
 	return update, decoder.Finish()
+}
+
+// decodeMode rejects undefined bits (RFC 8881 §6.2.4).
+func decodeMode(decoder *xdr.Decoder) (*uint32, error) {
+	mode := decoder.Uint32()
+	if mode > 0o7777 {
+		return nil, fmt.Errorf("%w: mode %#o has undefined bits", metadata.ErrInvalid, mode)
+	}
+	return &mode, nil
 }
 
 func decodeOwner(decoder *xdr.Decoder) (*uint32, error) {

@@ -158,6 +158,7 @@ func TestMalformedCompounds(t *testing.T) {
 	c.expect(nfsv4.NFS4ERR_BADXDR, newLookup(strings.Repeat("x", maxArgumentSize)))
 	c.expect(nfsv4.NFS4ERR_BADXDR, newSetAttribute(nfsv4.FATTR4_MODE))
 	c.expect(nfsv4.NFS4ERR_INVAL, newSetAttribute(nfsv4.FATTR4_TYPE, 1))
+	c.expect(nfsv4.NFS4ERR_INVAL, newSetAttribute(nfsv4.FATTR4_MODE, 0o10644))
 	c.expect(nfsv4.NFS4ERR_ATTRNOTSUPP, newSetAttribute(nfsv4.FATTR4_ACL, 0))
 
 	for _, test := range []struct {
@@ -189,6 +190,18 @@ func TestHostCannotUseAnotherHostsState(t *testing.T) {
 	other.send(nfsv4.NFS4ERR_STALE_CLIENTID, &nfsv4.NfsArgop4_OP_DESTROY_CLIENTID{OpdestroyClientid: nfsv4.DestroyClientid4args{DcaClientid: owner.id}})
 	other.startSession(nil)
 	other.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newClose(owner.openFile(0)))
+}
+
+func TestAnotherPrincipalTakesAClientOwnerOnlyAfterItsLease(t *testing.T) {
+	server := startTestServer(t)
+	c := mount(t, server.address)
+	c.credential.UID = 1000
+	exchange := newExchangeID(c.getOwner(), 0)
+	c.send(nfsv4.NFS4ERR_CLID_INUSE, exchange)
+	server.leaseTime = time.Nanosecond
+	server.failOver()
+	c.attach(dialFrom(t, "127.0.0.1", server.address))
+	c.send(nfsv4.NFS4_OK, exchange)
 }
 
 func TestConnectionsAreRefused(t *testing.T) {
