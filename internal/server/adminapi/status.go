@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -96,16 +95,4 @@ func (l leader) checkCluster(ctx context.Context, _ admin.Empty) (admin.CheckRep
 	problems := append([]string{}, l.state.Check()...)
 	problems = append(problems, l.Units.CheckUnits(ctx)...)
 	return admin.CheckReport{IsConsistent: len(problems) == 0, Problems: problems}, nil
-}
-
-func (c Config) serveBackup(writer http.ResponseWriter, request *http.Request) {
-	l, err := c.confirmLeadership(request.Context())
-	if err != nil {
-		writeError(writer, request, err)
-		return
-	}
-	if err := l.state.WriteSnapshot(writer); err != nil {
-		c.Logger.Warn("backup failed", "error", err)
-		panic(http.ErrAbortHandler) // Breaks the connection, so the client cannot take the response as complete.
-	}
 }
