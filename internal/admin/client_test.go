@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/pki/pkitest"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func startServer(t *testing.T, authority *pkitest.Authority, handler http.HandlerFunc) (address string) {
@@ -53,9 +54,7 @@ func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
 				CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"),
 				AdminAddresses:  []string{startServer(t, authority, test.firstServer), secondAddress},
 			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			_, err = Endpoint[Empty, Empty]{"/v1/test", test.isIdempotent}.Call(t.Context(), client, Empty{})
 			expectSuccess := test.expectedError == ""
 			if (err == nil) != expectSuccess || isRepeated.Load() != expectSuccess || !strings.Contains(fmt.Sprint(err), test.expectedError) {

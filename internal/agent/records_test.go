@@ -24,13 +24,9 @@ func TestVersion1RecordGivesTheSameOwner(t *testing.T) {
 
 func TestProcessWithAReusedPIDHasExited(t *testing.T) {
 	earlier, err := identifyProcess(os.Getpid())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	earlier.StartTime = "0"
-	if err := earlier.waitForExit(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, earlier.waitForExit(t.Context()))
 }
 
 func TestSyncMarkerOfVersion1PreventsLostWrites(t *testing.T) {

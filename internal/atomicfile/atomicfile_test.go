@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestDestinationChangesOnlyOnCommit(t *testing.T) {
@@ -21,20 +23,14 @@ func TestDestinationChangesOnlyOnCommit(t *testing.T) {
 		if err == nil {
 			_, err = file.WriteString(contents)
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return file
 	}
-	if err := Write(path, []byte("old"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, Write(path, []byte("old"), 0o600))
 	startReplacement("discarded").Discard()
 	file := startReplacement("new")
 	requireContents("old")
-	if err := file.Commit(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, file.Commit())
 	file.Discard()
 	requireContents("new")
 

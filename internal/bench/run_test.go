@@ -9,15 +9,14 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func newTestOptions(t *testing.T, overrides ...string) Options {
 	t.Helper()
 	w, err := workload.Load("smoke", append([]string{"duration_s=1", "warmup_s=0", "images=12", "working_set_mib=1", "rate_ops_per_s=1000"}, overrides...)...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return Options{Workload: w, Directory: t.TempDir(), Progress: t.Output()}
 }
 

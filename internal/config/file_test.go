@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const serverText = `name = "server0"
@@ -31,9 +33,7 @@ admin_address = "a:7402"
 func loadServerText(t *testing.T, directory, text string) (Server, error) {
 	t.Helper()
 	path := filepath.Join(directory, "config.toml")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	server := NewServer()
 	err := Load(path, &server)
 	return server, err
@@ -42,9 +42,7 @@ func loadServerText(t *testing.T, directory, text string) (Server, error) {
 func TestLoadKeepsDefaultsAndResolvesPaths(t *testing.T) {
 	directory := t.TempDir()
 	server, err := loadServerText(t, directory, serverText)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if server.LeaseTime.Duration != 20*time.Second || server.RecallTimeout != NewServer().RecallTimeout {
 		t.Errorf("lease_time = %v, recall_timeout = %v", server.LeaseTime, server.RecallTimeout)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/pki/pkitest"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func openTestNode(t *testing.T) *Node {
@@ -25,9 +26,7 @@ func openTestNode(t *testing.T) *Node {
 		CredentialsFile:  pkitest.NewAuthority(t).IssueFile(pki.RoleUnit, "unit0"),
 		MetricsAddress:   "127.0.0.1:0",
 	}, pki.RoleUnit, io.Discard)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := node.Close(); err != nil {
 			t.Error(err)

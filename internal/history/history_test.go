@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const (
@@ -178,9 +179,7 @@ func TestCheckJournals(t *testing.T) {
 			journal, otherJournal := newTestJournal(), newTestJournal()
 			test.run(journal, attach(journal, testImage, 1), attach(otherJournal, testImage, 2))
 			var report Report
-			if err := report.CheckJournals(otherJournal.Bytes(), journal.Bytes()); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, report.CheckJournals(otherJournal.Bytes(), journal.Bytes()))
 			requirePromise(t, report, test.expected)
 		})
 	}

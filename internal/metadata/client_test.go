@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -44,15 +43,6 @@ func TestClientLifecycle(t *testing.T) {
 	mustApply(f, DestroySession{client.LastSession.ID})
 	mustApply(f, DestroyClient{client.ID})
 	requireError(f, retry, ErrStaleClient)
-}
-
-func TestOneHostCannotUseUpClients(t *testing.T) {
-	f := newFixture(t, 0)
-	for index := range MaxClientsPerHost {
-		mustApply(f, ExchangeID{ClientIdentity: ClientIdentity{Host: "host0", Owner: fmt.Sprint(index)}})
-	}
-	requireError(f, ExchangeID{ClientIdentity: ClientIdentity{Host: "host0", Owner: "excess"}}, ErrLimit)
-	f.connectNative("host1")
 }
 
 func TestExclusiveCreateAndShareReservations(t *testing.T) {

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"fmt"
-	"runtime"
 	"testing"
 )
 
@@ -48,20 +47,14 @@ func TestEvictedAttachmentStaysBarred(t *testing.T) {
 
 func TestStateIDsPerClientAreLimitedAndFitInMemory(t *testing.T) {
 	const opensPerFile, maxHeapGrowth = 16, 256 << 20
-	measureHeap := func() int64 {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return int64(statistics.HeapAlloc)
-	}
-	f, initialHeap := newFixture(t, 1), measureHeap()
+	f, initialHeap := newFixture(t, 1), measureHeapBytes()
 	request := OpenFile{Client: f.connectNative("host0").ID, Access: ShareBoth, Directory: RootID, CreateMode: CreateUnchecked}
 	for index := range MaxStateIDsPerClient {
 		request.Name, request.Owner = fmt.Sprint("file", index/opensPerFile), fmt.Sprint("owner", index)
 		mustApply(f, request)
 	}
-	if growth := measureHeap() - initialHeap; growth > maxHeapGrowth {
-		t.Errorf("%d stateids take %d bytes, expected at most %d", MaxStateIDsPerClient, growth, maxHeapGrowth)
+	if growth := measureHeapBytes() - initialHeap; growth > maxHeapGrowth {
+		t.Errorf("%d stateids take %.0f bytes, expected at most %d", MaxStateIDsPerClient, growth, maxHeapGrowth)
 	}
 	request.Owner = "additional"
 	requireError(f, request, ErrLimit)
@@ -91,6 +84,7 @@ func TestClientsPerHostAreLimitedUntilTheHostIsRemoved(t *testing.T) {
 		mustApply(f, newRequest(index))
 	}
 	requireError(f, newRequest(MaxClientsPerHost), ErrLimit)
+	f.connectNative("host1")
 	mustApply(f, RemoveHost{"linux"})
 	f.connectStock(1)
 }

@@ -9,20 +9,18 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // listenForClient returns the configuration of a client, and a function that serves its next connection.
 func listenForClient(t *testing.T, exportName string) (ClientConfig, func(context.Context, *memoryDevice) error) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	config, err := ParseURL("nbd://" + listener.Addr().String() + "/" + exportName)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	config.ReconnectTimeout = time.Minute
 	return config, func(ctx context.Context, device *memoryDevice) error {
 		conn, err := listener.Accept()

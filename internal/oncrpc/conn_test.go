@@ -15,6 +15,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 var testProcedure = Procedure{Program: 400000, Version: 3, Number: 1}
@@ -140,9 +141,7 @@ func TestLargeRepliesToAPeerThatDoesNotReadAreBounded(t *testing.T) {
 			return make([]byte, replySize), nil
 		})
 		for xid := range uint32(4 * maxLargeReplies) {
-			if err := (record{header: encodeCallHeader(xid, testProcedure, Credential{})}).writeTo(clientEnd); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, (record{header: encodeCallHeader(xid, testProcedure, Credential{})}).writeTo(clientEnd))
 		}
 		synctest.Wait()
 		if expected := int32(maxLargeReplies + sendQueueLength + 1); replyCount.Load() != expected {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/pki/pkitest"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // startIdentityServer returns a connection to a server that answers each call with the caller's certificate name.
@@ -34,9 +35,7 @@ func TestServerDistinguishesTLSFromCleartext(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	config := authority.IssueCredentials(pki.RoleHost, "host0").NewClientConfig(pki.RoleServer, "")
 	secured, err := StartTLS(t.Context(), startIdentityServer(t, authority), testProcedure.Program, testProcedure.Version, config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for expected, transport := range map[string]net.Conn{"host0 sunrpc": secured, "cleartext": startIdentityServer(t, authority)} {
 		name, err := newTestConn(t, transport, echoArguments).Call(t.Context(), testProcedure, nil)
 		if err != nil || string(name) != expected {

@@ -6,15 +6,15 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // TestGuaranteesNameExistingTests looks up each test of a table row in the
 // directory that precedes it in the row, or else in this one.
 func TestGuaranteesNameExistingTests(t *testing.T) {
 	document, err := os.ReadFile("../../docs/guarantees.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	reference, testCount := regexp.MustCompile("`([a-z/]+)`:|`(Test\\w+)"), 0
 	for line := range strings.Lines(string(document)) {
 		directory := "test/faults"
@@ -36,9 +36,7 @@ func readTestSources(t *testing.T, directory string) string {
 	var sources strings.Builder
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		sources.Write(source)
 	}
 	return sources.String()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/bench"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -24,9 +25,7 @@ func runWorkload(t *testing.T, preset string, overrides ...string) *bench.Result
 func loadSmallWorkload(t *testing.T, preset string, overrides ...string) *workload.Workload {
 	t.Helper()
 	w, err := workload.Load(preset, slices.Concat(smallShape, overrides)...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return w
 }
 

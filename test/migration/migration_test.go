@@ -12,6 +12,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/test/interop/guest"
 )
@@ -123,9 +124,7 @@ func (s *scenario) setBandwidth(bytesPerSecond int) {
 
 // startMigration starts a migration that is too slow to end before finishMigration.
 func (s *scenario) startMigration() (destination *guest.Machine) {
-	if err := os.RemoveAll(s.socketPath); err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, os.RemoveAll(s.socketPath))
 	destination = s.startMachine(1-s.agentIndex, true)
 	uri := map[string]string{"uri": "unix:" + s.socketPath}
 	s.execute(destination, "migrate-incoming", uri, nil)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const (
@@ -76,9 +78,7 @@ func listFiles(t *testing.T, extension string) (paths []string) {
 func listModuleImports(t *testing.T, filePath string) (directories []string) {
 	t.Helper()
 	file, err := parser.ParseFile(token.NewFileSet(), path.Join(rootDirectory, filePath), nil, parser.ImportsOnly)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, specification := range file.Imports {
 		if directory, ok := strings.CutPrefix(strings.Trim(specification.Path.Value, `"`), modulePrefix); ok {
 			directories = append(directories, directory)

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const serviceTime = time.Millisecond
@@ -83,9 +84,7 @@ func newSimulatedHost(t testing.TB, overrides ...string) *simulatedHost {
 	t.Helper()
 	defaults := []string{"hosts=1", "images=4", "duration_s=2", "warmup_s=0", "working_set_mib=0.25", "rate_ops_per_s=4000", "allocations_per_minute=0"}
 	w, err := workload.Load("smoke", append(defaults, overrides...)...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	h := &simulatedHost{workload: w}
 	for range w.ImageCount {
 		h.devices = append(h.devices, &memoryDevice{host: h, sectors: map[int64][base.SectorSize]byte{}, requestCounts: map[client.Operation]int{}})
@@ -112,9 +111,7 @@ func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statist
 	for _, attachment := range attachments {
 		<-engine.StopImage(attachment)
 	}
-	if err := report.CheckJournals(journal.Bytes()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, report.CheckJournals(journal.Bytes()))
 	return report
 }
 

@@ -16,9 +16,7 @@ import (
 func loadPreset(t *testing.T, name string, overrides ...string) *Workload {
 	t.Helper()
 	workload, err := Load(name, overrides...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return workload
 }
 

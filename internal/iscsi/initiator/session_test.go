@@ -41,9 +41,7 @@ func startSession(t *testing.T, silenceTimeout time.Duration) (*Session, *script
 			return local, nil
 		},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(session.Close)
 	return session, target
 }

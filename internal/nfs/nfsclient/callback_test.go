@@ -45,9 +45,7 @@ func encodeTestRecall(t testing.TB) []byte {
 			}},
 		}},
 	}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return arguments
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 )
@@ -42,18 +43,14 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 	mustApply(t, c, metadata.BeginFence{Key: fencedKey})
 	mustApply(t, c, metadata.BeginTerm{Term: testTerm})
 	oldLeader := base.LeaderKey(testTerm - 1)
-	if err := errors.Join(c.registerKey(fencedKey), c.registerKey(liveKey), c.registerKey(oldLeader), c.send(oldLeader, scsi.Reserve, 0)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(c.registerKey(fencedKey), c.registerKey(liveKey), c.registerKey(oldLeader), c.send(oldLeader, scsi.Reserve, 0)))
 	return c
 }
 
 func mustApply[R any](t *testing.T, c *fakeCluster, command metadata.Command[R]) R {
 	t.Helper()
 	result, err := metadata.Execute(c.state, metadata.Header{}, command)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return result
 }
 
@@ -134,9 +131,7 @@ func TestTakeoverSurvivesLossOfAnyReply(t *testing.T) {
 func TestDeposedLeaderNeitherConfirmsFenceNorRegistersAgain(t *testing.T) {
 	c := newFakeCluster(t)
 	successor := base.LeaderKey(testTerm + 1)
-	if err := errors.Join(c.runNextTask(t.Context()), c.registerKey(successor), c.send(successor, scsi.PreemptAndAbort, c.driver.key)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(c.runNextTask(t.Context()), c.registerKey(successor), c.send(successor, scsi.PreemptAndAbort, c.driver.key)))
 	mustApply(t, c, metadata.BeginFence{Key: liveKey})
 	fenceErr := c.runNextTask(t.Context())
 	mustApply(t, c, metadata.SuspendUnit{Unit: 1})

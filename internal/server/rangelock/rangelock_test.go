@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 // request is a lock that is being acquired on a goroutine of its own.
@@ -44,9 +45,7 @@ func TestOnlyOverlappingExclusiveLocksConflict(t *testing.T) {
 			startRequest(t, &table, "second reader", 5, 15, false),
 			startRequest(t, &table, "adjacent writer", 15, 20, true))
 		requireAcquired(t, false, startRequest(t, &table, "overlapping writer", 9, 10, true))
-		if err := table.Acquire(t.Context(), &Lock[string]{File: 2, Range: base.WholeFile(), IsExclusive: true}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, table.Acquire(t.Context(), &Lock[string]{File: 2, Range: base.WholeFile(), IsExclusive: true}))
 	})
 }
 

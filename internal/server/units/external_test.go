@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestParseUnitURL(t *testing.T) {
@@ -16,9 +17,7 @@ func TestParseUnitURL(t *testing.T) {
 		"iscsi://user%s3cret@[::1]/iqn.a:b/1": "[::1]:3260 iqn.a:b 1 user s3cret",
 	} {
 		unit, err := parseUnitURL(url)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if parsed := fmt.Sprintf("%s %s %d %s %s", unit.GetPrimary().Portal, unit.TargetName, unit.LUN, unit.CHAPUser, unit.CHAPSecret); parsed != expected {
 			t.Errorf("%s gave %q, expected %q", url, parsed, expected)
 		}

@@ -10,14 +10,13 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestReuseRecordFormat(t *testing.T) {
 	expected := reuseRecord{Sequence: 7, Ranges: []base.DeviceRange{{Start: 4096, End: 8192}, {Start: 1 << 40, End: 1 << 41}}}
 	block, err := os.ReadFile("testdata/reuse-record-1")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if record, isValid := decodeReuseRecord(block); !isValid || !cmp.Equal(record, expected) || !bytes.Equal(expected.encode(), block) {
 		t.Fatalf("decoded %+v (valid: %t), expected %+v and the same encoding", record, isValid, expected)
 	}

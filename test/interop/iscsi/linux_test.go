@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 	"github.com/fencefs/fencefs/test/interop/guest"
 )
@@ -13,9 +14,7 @@ import (
 // forwardToGuest returns an address at which a guest reaches address.
 func forwardToGuest(t *testing.T, address string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	copyBytes := func(destination, source net.Conn) {
 		_, _ = io.Copy(destination, source)
