@@ -38,7 +38,7 @@ var (
 // errTransient marks a failure that a later attempt may not have.
 var errTransient = errors.New("temporary failure")
 
-// errHostRefused ends a client for good.
+// errHostRefused ends a client permanently.
 var errHostRefused = fmt.Errorf("%w: this host was removed from the cluster", fs.ErrPermission)
 
 var publicErrors = []struct{ cause, public error }{

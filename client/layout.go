@@ -133,7 +133,7 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 	return plans[1:]
 }
 
-// fetchLayoutAhead is fetchLayout that also allocates ahead of an image's sequential writer, if the pool has room.
+// fetchLayoutAhead is fetchLayout that also allocates ahead of an image's sequential writer, if the pool has space.
 func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error {
 	if size := file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.hasTakenImage {
 		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: base.FileOffset(file.Size())})

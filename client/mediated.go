@@ -55,7 +55,7 @@ func (n *inode) mutateThroughServer(head *Request) error {
 }
 
 // collectMediatedRequests returns head and the writes that can go with it, and
-// forgets their extents, which the server is about to change (safety rule 6).
+// invalidates their cached extents, which the server is about to change (safety rule 6).
 func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -144,7 +144,7 @@ func testIgnoredRecallIsPreempted(t *testing.T, cluster *testcluster.Cluster) {
 	successor := startHost(t, cluster, client.Config{}).openFile(file.Name())
 	successor.save(0, secondData)
 
-	// The holder has heard nothing from the servers, so only the unit can stop it.
+	// The holder has received nothing from the servers, so only the unit can stop it.
 	file.write(0, thirdData)
 	waitForSync := file.start(client.Request{Operation: client.OperationSync})
 	testcluster.WaitUntil(t, "the unit refuses the key", func() bool { return holder.Statistics().RejoinCount > 0 })

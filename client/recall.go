@@ -51,7 +51,7 @@ func (n *inode) returnAllLayouts() error {
 	return n.returnLayout(base.WholeFile(), n.layoutStateID)
 }
 
-// returnLayout gives up fileRange, which must be drained (safety rule 6). Its
+// returnLayout releases fileRange, which must be drained (safety rule 6). Its
 // error is transient: any other means that the server holds nothing under stateID.
 func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID) error {
 	n.forgetLayout(fileRange)

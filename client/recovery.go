@@ -187,7 +187,7 @@ func (n *inode) completeAll(requests *requestQueue, result error) {
 	}
 }
 
-// dropRetainedWrites fails, for good, the Files whose completed writes can no longer be saved.
+// dropRetainedWrites permanently fails the Files whose completed writes can no longer be saved.
 func (n *inode) dropRetainedWrites(cause error) error {
 	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
 		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)

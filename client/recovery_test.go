@@ -86,7 +86,7 @@ func testRestartAfterOtherWriter(t *testing.T, cluster *testcluster.Cluster) {
 		successor := startHost(t, cluster, client.Config{}).openFile(name)
 		successor.save(0, secondData)
 
-		for range 2 { // A further restart must not forget the loss.
+		for range 2 { // A further restart must still report the loss.
 			host.connect()
 			_, err := host.Open(newContext(t), name, client.OpenOptions{Owner: "vm"})
 			requireError(t, err, expected)

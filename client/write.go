@@ -20,7 +20,7 @@ const (
 	maxZeroingRecordSize = 64 << 20
 
 	minTickInterval = 10 * time.Millisecond
-	// logShrinkTimeout is how long a log stays unused before it gives up its memory.
+	// logShrinkTimeout is how long a log stays unused before it releases its memory.
 	logShrinkTimeout = 10 * time.Second
 )
 

@@ -34,7 +34,7 @@ func runUnit(command *cobra.Command, settings config.Unit) error {
 	return runDaemon(command, pki.RoleUnit, settings.Node, settings, unit.Run)
 }
 
-// addStandaloneMode lets flags take the place of the configuration file.
+// addStandaloneMode lets flags replace the configuration file.
 func addStandaloneMode(command *cobra.Command) {
 	settings := config.NewUnit()
 	settings.Name, settings.Size = "standalone", config.GiB

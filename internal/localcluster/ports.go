@@ -15,7 +15,7 @@ import (
 const (
 	portRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 	minPort       = 5000
-	// minPortLimit leaves room for clusters on a machine where almost every port is ephemeral.
+	// minPortLimit leaves space for clusters on a machine where almost every port is ephemeral.
 	minPortLimit = 15000
 	// sparePortCount is reserved for nodes that are added later.
 	sparePortCount      = 32

@@ -49,7 +49,7 @@ func (s *State) ListKeyHolders() (holders []Client) {
 	return holders
 }
 
-// HighestKey returns the last host key issued. A key up to it that is not live is dead for good.
+// HighestKey returns the last host key issued. A key up to it that is not live is dead permanently.
 func (s *State) HighestKey() base.Key { return s.last.Key }
 
 // BeginFence kills Key, if it is live. The client keeps its sessions, opens and

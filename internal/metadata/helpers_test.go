@@ -14,8 +14,8 @@ const (
 	testUnitSize = 64 * mebibyte
 )
 
-// failer is the part of testing.TB that rapid.T has too.
-type failer interface {
+// testReporter is the part of testing.TB that rapid.T has too.
+type testReporter interface {
 	Helper()
 	Fatalf(format string, arguments ...any)
 	Cleanup(func())
@@ -24,11 +24,11 @@ type failer interface {
 // fixture is a state that must be consistent when its test ends.
 type fixture struct {
 	*State
-	t failer
+	t testReporter
 }
 
 // newFixture returns a state with unitCount zeroed units in service.
-func newFixture(t failer, unitCount int) *fixture {
+func newFixture(t testReporter, unitCount int) *fixture {
 	f := &fixture{NewState(), t}
 	t.Cleanup(f.requireConsistent)
 	mustApply(f, BeginTerm{Term: 1, Leader: "server0"})

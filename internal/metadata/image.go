@@ -160,7 +160,7 @@ func (c MoveImage) apply(s *State) (File, error) {
 	return file, nil
 }
 
-// takeImage makes the requester's attachment the writer, and bars all older ones for good.
+// takeImage makes the requester's attachment the writer, and bars all older ones permanently.
 func (s *State) takeImage(a *access) {
 	s.barAttachments(a.file.ID, func(attachment Attachment) bool { return attachment.ID < a.Attachment })
 	s.transferImage(&a.file, a.Attachment, a.client.Host, "first write of a newer attachment")

@@ -56,7 +56,7 @@ func convertBitmap(bitmap []bool, first int) (set RangeSet) {
 	return set
 }
 
-// storageModel is the naive twin of the extent maps, the allocator and the
+// storageModel is the reference model of the extent maps, the allocator and the
 // write layouts: one record per block of one file, shared by two clients.
 type storageModel struct {
 	*fixture

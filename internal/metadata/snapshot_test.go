@@ -18,7 +18,7 @@ import (
 var updateSchema = flag.Bool("update-schema", false, "rewrite testdata/schema-v1.txt after appending a field or a command")
 
 // newPopulatedFixture returns a state with rows in nearly every table, and its image.
-func newPopulatedFixture(t failer) (*fixture, base.FileID) {
+func newPopulatedFixture(t testReporter) (*fixture, base.FileID) {
 	f := newFixture(t, 2)
 	writer, fenced := f.connectNative("host0"), f.connectNative("host1")
 	image, shared := f.createImage("image"), f.createSharedFile("shared")

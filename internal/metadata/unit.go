@@ -272,7 +272,7 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 		return None{}, fmt.Errorf("unit %q is %w by %d files: drain it first", unit.Name, ErrInUse, len(files))
 	}
 	for _, id := range s.deletedFiles.Keys() {
-		s.forgetUnitExtents(id, c.Unit)
+		s.dropUnitExtents(id, c.Unit)
 	}
 	s.zeroed.removeUnit(c.Unit)
 	s.dirty.removeUnit(c.Unit)
@@ -281,8 +281,8 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)
 }
 
-// forgetUnitExtents drops the extents that a deleted file has on a unit that is being removed.
-func (s *State) forgetUnitExtents(id base.FileID, unit base.UnitID) {
+// dropUnitExtents drops the extents that a deleted file has on a unit that is being removed.
+func (s *State) dropUnitExtents(id base.FileID, unit base.UnitID) {
 	for _, extents := range [...]*extentMap{&s.committed, &s.provisional} {
 		for _, extent := range slices.Collect(extents.scan(id, allBlocks)) {
 			if extent.Unit == unit {

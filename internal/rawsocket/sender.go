@@ -4,7 +4,7 @@ package rawsocket
 const maxInlineBatchCount = 4
 
 // Sender writes batches without blocking its caller and, while the socket has
-// room, without waking another goroutine.
+// space, without waking another goroutine.
 type Sender struct {
 	Conn *Conn
 	// BuildBatch is called when the previous batch is no longer referenced. It

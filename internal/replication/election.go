@@ -26,7 +26,7 @@ const (
 // electionTimer replaces raft's own, by never ticking a raft that does not
 // lead. That makes elections a function of the seed, and lets a follower
 // campaign at once when the leader's process dies. A needless campaign is
-// harmless: with PreVote, servers that still hear the leader ignore it.
+// harmless: with PreVote, servers that still receive heartbeats ignore it.
 type electionTimer struct {
 	supportTicks  int // Until the leader is forgotten.
 	campaignTicks int // Until the next campaign.

@@ -101,7 +101,7 @@ func (c *Core) tickRecovery() {
 	if r.tickCount++; r.tickCount%recoveryLogTicks == 0 {
 		survey := c.surveyReplies()
 		c.config.Logger.Warn("not voting: waiting for a leader or for every other server, with the same peer list; "+
-			"if they are lost for good, an operator can trust this disk",
+			"if they are lost permanently, an operator can trust this disk",
 			"silent_servers", survey.silentNames, "intact_server_count", survey.intactCount, "has_lost_data", c.hasLostData())
 	}
 }

@@ -24,7 +24,7 @@ import (
 // MaxRecordSize is the largest Data of a Record, in bytes.
 const MaxRecordSize = segmentSize
 
-// ErrFull is returned by Append until Release makes room.
+// ErrFull is returned by Append until Release makes space.
 var ErrFull = errors.New("retention log is full")
 
 // Sequence numbers the records of a Log in the order of Append.

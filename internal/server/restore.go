@@ -24,7 +24,7 @@ const (
 	// initial state of a restored cluster. The server deletes it once that cluster runs.
 	RestoreFileName = "restored-metadata"
 	// The file is restoreMagic, which ends with the format version, and a metadata
-	// snapshot. The magic keeps an unprepared backup from being used in its place.
+	// snapshot. The magic keeps an unprepared backup from being used instead.
 	restoreMagic = "fencefs-restore-1\n"
 )
 

@@ -72,7 +72,7 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 		leader.startCommand(&initiator.Command{CDB: cdb, Output: parameters}),
 	}
 	waitForCounters(t, u.Processes[0], func(c control.Counters) bool { return c.FlushCount == 2 })
-	failOver(u) // Back to the first replica, which has to give up its unacknowledged write.
+	failOver(u) // Back to the first replica, which has to discard its unacknowledged write.
 	for _, result := range results {
 		requireError(t, <-result, initiator.ErrSessionLost)
 	}

@@ -14,12 +14,12 @@ import (
 )
 
 // A disk can come back old (safety rule 13). Every acknowledged flush has a
-// counter, which the runtime directory, the leader and the hosts remember. A
+// counter, which the runtime directory, the leader and the hosts record. A
 // witness of a counter that this copy of the data never issued proves a rollback.
 //
 // A rolled-back unit would soon count past such a value, before a slow host logs
 // in. So each time a unit starts to serve it skips a large, random range of
-// counters, and remembers the gap.
+// counters, and records the gap.
 
 const (
 	minGapLength = 1 << 40

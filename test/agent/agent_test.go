@@ -288,7 +288,7 @@ func TestAgentRefusesAGuestWhoseRetainedWritesAreGone(t *testing.T) {
 
 	agent.Kill()
 	require.NoError(t, agent.ClearRuntimeDirectory())
-	for range 2 { // A further restart must not forget the loss.
+	for range 2 { // A further restart must still report the loss.
 		cluster.StartNode(agent)
 		requireRefusal(t, agent, "unsynced writes")
 		agent.Stop()

@@ -100,7 +100,7 @@ func openExport(t *testing.T, socketPath, name string) (net.Conn, error) {
 	return connection, err
 }
 
-// The connections map less than 1 GiB. The cap leaves room for the race detector.
+// The connections map less than 1 GiB. The cap leaves space for the race detector.
 func TestAgentRefusesConnectionsOverItsLimitUnderAMemoryCap(t *testing.T) {
 	t.Parallel()
 	const connectionLimit, imageCount, headroomBytes = 4096, 8, 4 << 30
@@ -146,7 +146,7 @@ func startExchange(t *testing.T, source, address, request string) (net.Conn, err
 	return connection, err
 }
 
-// The connections map less than 1 GiB. The cap leaves room for the race detector.
+// The connections map less than 1 GiB. The cap leaves space for the race detector.
 func TestServerRefusesConnectionsOverItsLimitsUnderAMemoryCap(t *testing.T) {
 	t.Parallel()
 	const connectionsPerHost, hostCount, headroomBytes = 128, 65, 8 << 30

@@ -50,7 +50,7 @@ func (c *client) runWorkload(t *task) {
 	}
 }
 
-// runOperation repeats attempt on one block of one file until it succeeds, or the handle fails for good.
+// runOperation repeats attempt on one block of one file until it succeeds, or the handle fails permanently.
 func (c *client) runOperation(name string, index int, attempt func(target) error) {
 	var opened handle
 	c.task.retry(func() error {

@@ -54,7 +54,7 @@ func plotFile(path string) error {
 	if err := plotutil.AddLinePoints(chart, series...); err != nil {
 		return err
 	}
-	chart.Y.Min, chart.Y.Max = 0, 1.2*chart.Y.Max // Leaves room for the legend.
+	chart.Y.Min, chart.Y.Max = 0, 1.2*chart.Y.Max // Leaves space for the legend.
 	return chart.Save(7*vg.Inch, 3.5*vg.Inch, strings.TrimSuffix(path, ".csv")+".svg")
 }
 

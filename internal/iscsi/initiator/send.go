@@ -38,7 +38,7 @@ func (b *batch) add(data []byte) *iscsi.Header {
 }
 
 // Send writes the enqueued commands that fit the command window. It writes on
-// the calling goroutine while the socket has room and leaves the rest to a
+// the calling goroutine while the socket has space and leaves the rest to a
 // background goroutine, so it neither blocks nor runs a completion.
 func (s *Session) Send() {
 	s.mutex.Lock()

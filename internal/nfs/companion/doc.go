@@ -85,7 +85,7 @@
 //  4. For each file with retained writes, TAKE_IMAGE (an image) or REGRANT of each
 //     revoked range that has such writes (an ordinary file). Both wait until the
 //     old key is preempted on the file's units. ERR_BARRED and ERR_RANGE_LOST fail
-//     the handle for good. No LAYOUTGET or WRITE of the range may come first.
+//     the handle permanently. No LAYOUTGET or WRITE of the range may come first.
 //  5. LAYOUTGET to allocate, and replay of the retained writes.
 //
 // ERR_STALE_CLIENT means that the client has expired as well. It then starts from

@@ -12,7 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/oncrpc"
 )
 
-func TestWaitingRequestsLeaveRoomForReturnsAndHeartbeats(t *testing.T) {
+func TestWaitingRequestsLeaveSlotsForReturnsAndHeartbeats(t *testing.T) {
 	for _, dataSize := range []int{0, nfs.MaxIOSize} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())

@@ -71,7 +71,7 @@ func TestLargeAndBatchedWrites(t *testing.T) {
 	c.startSession(func(a *nfsv4.CreateSession4args) { a.CsaForeChanAttrs.CaMaxresponsesizeCached = 150 })
 	open := c.openFile(0)
 
-	// The cache has room for the results of two writes, so the third must not run.
+	// The cache has space for the results of two writes, so the third must not run.
 	c.sequence.SaCachethis = true
 	reply := c.expect(nfsv4.NFS4ERR_REP_TOO_BIG_TO_CACHE, file, newWrite(open, 0, "a"), newWrite(open, 1, "b"), newWrite(open, 2, "c"))
 	expectEqual(t, "result count", len(reply.Resarray), 6)

@@ -93,7 +93,7 @@ func (t *term) loadSession(record metadata.Session, isInherited bool) (*session,
 	return loaded, nil
 }
 
-// unloadIfDeleted drains and forgets a session whose replicated record is gone.
+// unloadIfDeleted drains and unloads a session whose replicated record is gone.
 func (t *term) unloadIfDeleted(id metadata.SessionID) {
 	_, err := coordinator.Query(t.coordinator, func(state *metadata.State) (metadata.Session, error) { return state.GetSession(id) })
 	loaded := t.findLoadedSession(id)

@@ -13,7 +13,7 @@ import (
 
 // CheckUnits compares the reservation, keys and size of every unit with the metadata, and describes each difference.
 func (m *Manager) CheckUnits(ctx context.Context) []string {
-	// Cancelling a command closes its session, which a caller that gives up must not cause.
+	// Cancelling a command closes its session, which the caller's timeout must not cause.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	units := m.listUnits()

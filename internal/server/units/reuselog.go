@@ -38,7 +38,7 @@ type reuseRecord struct {
 // getRecordCapacity returns how many records follow size bytes of allocatable space: about 0.4% of it, at most 4 GiB.
 func getRecordCapacity(size uint64) uint64 { return min(max(size>>20, 16), 1<<20) }
 
-// getAllocatableSize returns the part of a device that leaves room for the reuse log.
+// getAllocatableSize returns the part of a device that leaves space for the reuse log.
 func getAllocatableSize(deviceSize uint64) uint64 {
 	deviceSize -= deviceSize % base.BlockSize
 	return deviceSize - min(deviceSize, getRecordCapacity(deviceSize)*recordSize)
@@ -91,7 +91,7 @@ func readReuseLog(unit metadata.Unit, readBlock func(base.FileOffset) ([]byte, e
 			restored.ZeroingCount = sequence
 			return restored, nil
 		case !isPresent:
-			return restored, fmt.Errorf("the backup is older than the last %d zeroing batches, which the unit remembers; use a newer one", getRecordCapacity(unit.Size))
+			return restored, fmt.Errorf("the backup is older than the last %d zeroing batches, which the unit records; use a newer one", getRecordCapacity(unit.Size))
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (s *logStore) acquireBarrierRecord(reserve int) (*record, error) {
 	return open, err
 }
 
-// acquireRecord returns an open record with room for one change. It leaves
+// acquireRecord returns an open record with space for one change. It leaves
 // reserve segments free, and may release s.mutex while it waits.
 func (s *logStore) acquireRecord(reserve int, selectStream func() streamNumber) (*record, error) {
 	for startCount := s.segments.shortageCount; s.failure == nil; {

@@ -11,7 +11,7 @@ import (
 const (
 	// maxVictimCount segments can be read in parallel, because on a saturated disk each read waits behind the writers.
 	maxVictimCount = 16
-	// coldBlocksPerSegment is a lower bound that leaves room for record headers.
+	// coldBlocksPerSegment is a lower bound that leaves space for record headers.
 	coldBlocksPerSegment = slotsPerSegment - 8
 )
 

@@ -91,7 +91,7 @@ func TestFullLogRecoversAfterDeallocation(t *testing.T) {
 		_ = store.Write(make([]byte, chunkSize), end)
 		end += chunkSize
 	}
-	// This empties no segment, so only cleaning can make room.
+	// This empties no segment, so only cleaning can make space.
 	for offset := base.DeviceOffset(0); offset < end; offset += 4 * chunkSize {
 		require.NoError(t, store.Deallocate(base.NewRange(offset, 3*chunkSize)))
 	}

@@ -22,7 +22,7 @@ func (s *logStore) requestMaintenance() {
 }
 
 // runMaintenance keeps segments free for writers and bounds the size of the
-// log. It does one thing at a time, so when cleaning cannot keep up, writers
+// log. It runs one task at a time, so when cleaning cannot keep up, writers
 // run out of free segments and wait for it.
 func (s *logStore) runMaintenance(stop <-chan struct{}) {
 	ticker := time.NewTicker(idleInterval)

@@ -42,7 +42,7 @@ type Options struct {
 	Size   uint64
 	Engine Engine
 	// SpareRatio is the obsolete data that EngineLog may keep, as a multiple
-	// of the live data, while the file system has room. Less space means more
+	// of the live data, while the file system has space. Less space means more
 	// cleaning. 0 selects DefaultSpareRatio.
 	SpareRatio float64
 	// Logger receives background errors. Nil discards them.
