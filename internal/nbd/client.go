@@ -117,7 +117,7 @@ func (c *Client) wakeSender() {
 func (c *Client) run(conn net.Conn) {
 	defer close(c.stopped)
 	for {
-		err := c.useConnection(rawsocket.Adopt(conn))
+		err := c.useConnection(rawsocket.New(conn))
 		if conn, err = c.reconnect(err); err != nil {
 			c.failCalls(fmt.Errorf("NBD connection to %s ended: %w", c.config.Address, err))
 			return

@@ -12,7 +12,7 @@ type BufferLender interface {
 
 // NewBorrowingReader returns a function that reads into lender's buffer. It replaces c.Read.
 func (c *Conn) NewBorrowingReader(lender BufferLender) func() (int, error) {
-	if c.runRead == nil {
+	if c.raw == nil {
 		return func() (int, error) { return c.Conn.Read(lender.BorrowBuffer()) }
 	}
 	c.receive = func(fd uintptr) bool {

@@ -21,14 +21,11 @@ import (
 // maxVectorCount is IOV_MAX.
 const maxVectorCount = 1024
 
-// runFunc calls operation whenever the socket is ready, until it returns true.
-type runFunc func(operation func(fd uintptr) bool) error
-
 // Conn is a net.Conn for one reader and one writer at a time. Over a
 // connection that exposes no descriptor, it uses that connection's own methods.
 type Conn struct {
 	net.Conn
-	runRead, runWrite runFunc // Nil without a descriptor.
+	raw syscall.RawConn // Nil without a descriptor.
 
 	// The callbacks are bound once, and their arguments and results live here,
 	// so that no call allocates.
@@ -48,29 +45,21 @@ type Conn struct {
 
 // New wraps conn.
 func New(conn net.Conn) *Conn {
-	if provider, ok := conn.(syscall.Conn); ok {
-		if raw, err := provider.SyscallConn(); err == nil { // Otherwise conn reports the cause.
-			return newConn(conn, raw.Read, raw.Write)
-		}
-	}
-	return newConn(conn, nil, nil)
-}
-
-func newConn(conn net.Conn, runRead, runWrite runFunc) *Conn {
-	c := &Conn{Conn: conn, runRead: runRead, runWrite: runWrite}
+	c := &Conn{Conn: conn}
 	c.receive, c.send = c.receiveOnce, c.sendUnsent
+	if provider, ok := conn.(syscall.Conn); ok {
+		c.raw, _ = provider.SyscallConn() // On failure raw is nil, and conn reports the cause.
+	}
 	return c
 }
 
 // Read implements io.Reader.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	if c.runRead == nil {
+	if c.raw == nil || len(buffer) == 0 {
 		return c.Conn.Read(buffer)
-	} else if len(buffer) == 0 {
-		return 0, nil
 	}
 	c.readBuffer = buffer
-	err := c.runRead(c.receive)
+	err := c.raw.Read(c.receive)
 	c.readBuffer = nil
 	switch {
 	case err != nil:
@@ -101,7 +90,7 @@ func (c *Conn) Write(buffer []byte) (int, error) {
 
 // WriteBuffers writes all of buffers in order. It modifies the outer slice.
 func (c *Conn) WriteBuffers(buffers [][]byte) error {
-	if c.runWrite != nil {
+	if c.raw != nil {
 		_, err := c.writeRaw(buffers, true)
 		return err
 	}
@@ -116,7 +105,7 @@ func (c *Conn) WriteBuffers(buffers [][]byte) error {
 // TryWriteBuffers writes as much of buffers as the socket takes without
 // waiting, and returns the rest. It modifies the outer slice.
 func (c *Conn) TryWriteBuffers(buffers [][]byte) ([][]byte, error) {
-	if c.runWrite == nil {
+	if c.raw == nil {
 		return buffers, nil
 	}
 	return c.writeRaw(buffers, false)
@@ -124,7 +113,7 @@ func (c *Conn) TryWriteBuffers(buffers [][]byte) ([][]byte, error) {
 
 func (c *Conn) writeRaw(buffers [][]byte, mayWait bool) ([][]byte, error) {
 	c.unsent, c.mayWait, c.writeErrno = buffers, mayWait, 0
-	err := c.runWrite(c.send)
+	err := c.raw.Write(c.send)
 	if err == nil && c.writeErrno != 0 {
 		err = os.NewSyscallError("sendmsg", c.writeErrno)
 	}
