@@ -33,7 +33,6 @@ type Conn struct {
 	readBuffer []byte
 	readCount  int
 	readErrno  syscall.Errno
-	exchange   exchange
 
 	send       func(fd uintptr) bool
 	unsent     [][]byte
@@ -70,15 +69,10 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	case c.readCount == 0:
 		return 0, io.EOF
 	}
-	c.exchange.recordRead(c.readCount)
 	return c.readCount, nil
 }
 
 func (c *Conn) receiveOnce(fd uintptr) bool {
-	return c.tryReceive(fd) || c.exchange.poll(func() bool { return c.tryReceive(fd) })
-}
-
-func (c *Conn) tryReceive(fd uintptr) bool {
 	count, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd,
 		uintptr(unsafe.Pointer(&c.readBuffer[0])), uintptr(len(c.readBuffer)), 0, 0, 0)
 	c.readCount, c.readErrno = int(count), errno
