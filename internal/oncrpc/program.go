@@ -3,6 +3,7 @@ package oncrpc
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
@@ -75,6 +76,7 @@ func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error
 	c.goroutines.Go(func() {
 		defer c.requestBudget.Release(cost)
 		defer request.releaseReply()
+		growStack()
 		reply := c.runCall(xid, header, request)
 		if c.Err() != nil {
 			return // The reply may describe only the cancellation.
@@ -123,4 +125,13 @@ func (c *Conn) runProcedure(procedure Procedure, request *Request) ([]byte, Acce
 	default:
 		return nil, ErrSystem
 	}
+}
+
+// growStack enlarges a new goroutine's stack in one step, while it has no frames to
+// adjust. A handler would otherwise double it several times, at a tenth of its cost.
+//
+//go:noinline
+func growStack() {
+	var frame [12 << 10]byte
+	runtime.KeepAlive(&frame)
 }
