@@ -59,7 +59,7 @@ func BenchmarkRequests(b *testing.B) {
 			})
 		}
 	}
-	measure("Propose", func() error { _, err := leader.Propose(b.Context(), command); return err })
+	measure("Propose", func() error { _, err := leader.StartProposal(b.Context(), command)(); return err })
 	measure("ReadIndex", func() error { return leader.ReadIndex(b.Context()) })
 }
 

@@ -165,7 +165,7 @@ func (c *cluster) commitCommands(count int) []string {
 	var leaderServer *server
 	for index := range count {
 		leaderServer, _ = c.retryOnLeader(func(leader *replication.Leader) error {
-			_, err := leader.Propose(c.t.Context(), fmt.Appendf(nil, "term %d command %0500d", leader.Term(), index))
+			_, err := leader.StartProposal(c.t.Context(), fmt.Appendf(nil, "term %d command %0500d", leader.Term(), index))()
 			return err
 		})
 	}

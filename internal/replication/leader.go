@@ -69,11 +69,11 @@ func (l *Leader) LeaderlessTime() time.Duration { return l.leaderlessTime }
 // Context returns a context that ends with the term.
 func (l *Leader) Context() context.Context { return l.ctx }
 
-// Propose replicates command and returns the result of StateMachine.Apply.
-// The caller must not modify command afterwards. After any error but
-// ErrNotLeader and ErrOverloaded, the command may still be applied.
-func (l *Leader) Propose(ctx context.Context, command []byte) (any, error) {
-	return l.callInTerm(ctx, func(complete func(any, error)) { l.node.core.Propose(command, complete) })
+// StartProposal queues command ahead of every later proposal. wait returns the
+// result of StateMachine.Apply. The caller must not modify command afterwards. After
+// any error but ErrNotLeader and ErrOverloaded, the command may still be applied.
+func (l *Leader) StartProposal(ctx context.Context, command []byte) (wait func() (any, error)) {
+	return l.startInTerm(ctx, func(complete func(any, error)) { l.node.core.Propose(command, complete) })
 }
 
 // ReadIndex returns once the state machine reflects every command that any
@@ -116,8 +116,8 @@ func (l *Leader) withPublishedStatus(complete func(error)) func(error) {
 	}
 }
 
-func (l *Leader) callInTerm(ctx context.Context, start func(complete func(any, error))) (any, error) {
-	return callCore(ctx, l.node, func(complete func(any, error)) {
+func (l *Leader) startInTerm(ctx context.Context, start func(complete func(any, error))) (wait func() (any, error)) {
+	return startCoreCall(ctx, l.node, func(complete func(any, error)) {
 		if term, _ := l.node.core.LeaderTerm(); term != l.term {
 			complete(nil, ErrNotLeader)
 			return
@@ -127,8 +127,8 @@ func (l *Leader) callInTerm(ctx context.Context, start func(complete func(any, e
 }
 
 func (l *Leader) runInTerm(ctx context.Context, start func(complete func(error))) error {
-	_, err := l.callInTerm(ctx, func(complete func(any, error)) {
+	_, err := l.startInTerm(ctx, func(complete func(any, error)) {
 		start(func(err error) { complete(nil, err) })
-	})
+	})()
 	return err
 }

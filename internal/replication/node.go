@@ -299,8 +299,13 @@ func (n *Node) postEvent(event func() error) {
 func (n *Node) postAction(action func()) { n.postEvent(func() error { action(); return nil }) }
 
 // callCore runs start on the Core's goroutine and waits until complete is called.
-func callCore[Result any](ctx context.Context, n *Node, start func(complete func(Result, error))) (zero Result, _ error) {
-	var result Result
+func callCore[Result any](ctx context.Context, n *Node, start func(complete func(Result, error))) (Result, error) {
+	return startCoreCall(ctx, n, start)()
+}
+
+// startCoreCall is callCore in two parts. Calls run in the order in which they were started.
+func startCoreCall[Result any](ctx context.Context, n *Node, start func(complete func(Result, error))) (wait func() (Result, error)) {
+	var result, zero Result
 	completed := make(chan error, 1)
 	n.postAction(func() {
 		start(func(value Result, err error) {
@@ -308,17 +313,19 @@ func callCore[Result any](ctx context.Context, n *Node, start func(complete func
 			completed <- err
 		})
 	})
-	select {
-	case err := <-completed:
-		return result, err
-	case <-n.stopped:
-		return zero, ErrStopped
-	case <-ctx.Done():
-		if len(completed) > 0 { // A request can complete and end the term in one step.
-			err := <-completed
+	return func() (Result, error) {
+		select {
+		case err := <-completed:
 			return result, err
+		case <-n.stopped:
+			return zero, ErrStopped
+		case <-ctx.Done():
+			if len(completed) > 0 { // A request can complete and end the term in one step.
+				err := <-completed
+				return result, err
+			}
+			return zero, context.Cause(ctx)
 		}
-		return zero, context.Cause(ctx)
 	}
 }
 

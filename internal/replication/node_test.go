@@ -25,7 +25,7 @@ func TestConcurrentProposalsReceiveTheirOwnResults(t *testing.T) {
 	leaderServer, _ := c.retryOnLeader(func(leader *replication.Leader) error {
 		var group sync.WaitGroup
 		for number := range indexes {
-			group.Go(func() { indexes[number], failures[number] = leader.Propose(t.Context(), fmt.Append(nil, number)) })
+			group.Go(func() { indexes[number], failures[number] = leader.StartProposal(t.Context(), fmt.Append(nil, number))() })
 		}
 		group.Wait()
 		return errors.Join(failures...)
@@ -52,7 +52,7 @@ func TestPartitionedLeaderAnswersNothing(t *testing.T) {
 	commands := c.commitCommands(3)
 	oldServer.gate.Release()
 	c.waitForConvergence(commands)
-	if _, err := oldLeader.Propose(t.Context(), []byte("stale")); !errors.Is(err, replication.ErrNotLeader) {
+	if _, err := oldLeader.StartProposal(t.Context(), []byte("stale"))(); !errors.Is(err, replication.ErrNotLeader) {
 		t.Errorf("Propose in an old term returned %v, expected ErrNotLeader", err)
 	}
 }
@@ -168,7 +168,7 @@ func TestSingleServerRefusesInvalidRequests(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	s, leader := c.waitForLeader()
-	_, emptyCommandError := leader.Propose(t.Context(), nil)
+	_, emptyCommandError := leader.StartProposal(t.Context(), nil)()
 	for name, err := range map[string]error{
 		"Propose of an empty command":   emptyCommandError,
 		"RemoveMember of the last":      leader.RemoveMember(t.Context(), s.config.Name),

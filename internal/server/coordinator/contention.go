@@ -29,7 +29,7 @@ type contention struct {
 
 type waiter struct {
 	*access
-	wake   chan struct{} // Signalled when a layout of the file has been returned.
+	wake   chan struct{} // Signalled when a layout of the file is being or has been returned.
 	cancel context.CancelCauseFunc
 	// yieldsToRecall marks a request whose sender answers no recall before it has the reply.
 	yieldsToRecall bool
@@ -84,6 +84,15 @@ func (c *Coordinator) removeWaiter(w *waiter) {
 	c.updateContention(w.file, func(file *contention) {
 		file.waiters = slices.DeleteFunc(file.waiters, func(other *waiter) bool { return other == w })
 	})
+}
+
+func (file *contention) wakeWaiters() {
+	for _, w := range file.waiters {
+		select {
+		case w.wake <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // cancelRecalledWaiters breaks the cycle in which a client waits for a reply

@@ -42,6 +42,9 @@ type localLog struct {
 	ctx   context.Context
 	// isPartitioned makes the leader lose its quorum without learning of it.
 	isPartitioned atomic.Bool
+	rounds        sync.RWMutex // Locked to delay commits.
+	mutex         sync.Mutex
+	queue         []func()
 }
 
 func (l *localLog) Term() base.Term          { return l.term }
@@ -54,11 +57,31 @@ func (l *localLog) ReadIndex(context.Context) error {
 	return l.ctx.Err()
 }
 
-func (l *localLog) Propose(ctx context.Context, command []byte) (any, error) {
-	if err := l.ReadIndex(ctx); err != nil {
-		return nil, err
+// StartProposal only queues command. A wait applies the queue, as one Raft round would.
+func (l *localLog) StartProposal(ctx context.Context, command []byte) func() (any, error) {
+	var result any
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue = append(l.queue, func() { result = l.store.Apply(command) })
+	return func() (any, error) {
+		l.rounds.RLock()
+		defer l.rounds.RUnlock()
+		if err := l.ReadIndex(ctx); err != nil {
+			return nil, err
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for ; len(l.queue) > 0; l.queue = l.queue[1:] {
+			l.queue[0]()
+		}
+		return result, nil
 	}
-	return l.store.Apply(command), nil
+}
+
+func (l *localLog) countQueued() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.queue)
 }
 
 // fixture is a coordinator in this process over real unit processes. The test plays the clients.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 // GetLayout grants a layout. A write layout waits, in order, until the
@@ -49,7 +50,9 @@ func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metad
 		}
 		return state.FetchHeldExtents(command), nil
 	})
-	if err != nil || grant.Extents != nil {
+	// A grant may follow the returns that it needs into the log, and share their Raft
+	// round. The state machine checks it again, so it fails if one of them does.
+	if err != nil && !c.isResolvedByQueuedReturns(a.file, err) || grant.Extents != nil {
 		return grant, err
 	}
 	if grant, err = proposeFor(c, a, command); err != nil {
@@ -72,7 +75,7 @@ func (c *Coordinator) CommitLayout(request metadata.RequestID, command metadata.
 func (c *Coordinator) ReturnLayout(ctx context.Context, request metadata.RequestID, command metadata.ReturnLayout) (result metadata.ReturnResult, err error) {
 	defer c.finishRecalls(command.File)
 	if client, _ := c.GetClient(command.Client); !client.Stock || command.Mode == base.IOModeRead {
-		return Propose(c, request, command)
+		return metastore.ProposeAndNotify(c.Leader, metadata.Header{Request: request}, command, func() { c.announceReturn(command) })
 	}
 	// A stock client may still have writes in flight, so the range stays held until
 	// the units refuse them (safety rule 14). The return is logged first: any later

@@ -38,8 +38,9 @@ func (c *Coordinator) GetSilenceTime(client base.ClientID) time.Duration {
 // expireClients removes the clients that have been silent for too long although nobody waits for them.
 func (c *Coordinator) expireClients(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, c.config.LeaseTime/10) {
-		state := c.Clone()
-		for _, client := range state.ListClients() {
+		var clients []metadata.Client
+		c.View(func(state *metadata.State) { clients = state.ListClients() })
+		for _, client := range clients {
 			if _, found := c.leases.Load(client.ID); !found {
 				c.RenewLease(client.ID) // It is new.
 			}

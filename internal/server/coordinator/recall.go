@@ -47,6 +47,8 @@ type recall struct {
 	isStock   bool
 	startTime time.Time
 	finish    context.CancelFunc
+	// isReturnQueued means that a return of the whole range has been proposed. Guarded like the contention.
+	isReturnQueued bool
 }
 
 // startRecall recalls the layout of conflict, unless that is under way. The caller holds the mutex of file.
@@ -85,19 +87,41 @@ func (c *Coordinator) finishRecalls(id base.FileID) {
 	c.updateContention(id, func(file *contention) {
 		file.recalls = slices.DeleteFunc(file.recalls, func(r *recall) bool {
 			if c.isHeld(r) {
+				r.isReturnQueued = false
 				return false
 			}
 			r.finish()
 			c.config.Metrics.recallSeconds.Observe(time.Since(r.startTime).Seconds())
 			return true
 		})
-		for _, w := range file.waiters {
-			select {
-			case w.wake <- struct{}{}:
-			default:
+		file.wakeWaiters()
+	})
+}
+
+// announceReturn wakes the waiters of a file if command, which has been proposed, answers a recall.
+func (c *Coordinator) announceReturn(command metadata.ReturnLayout) {
+	c.updateContention(command.File, func(file *contention) {
+		for _, r := range file.recalls {
+			if r.Client == command.Client && command.Range.Covers(r.Range) {
+				r.isReturnQueued = true
+				file.wakeWaiters()
 			}
 		}
 	})
+}
+
+// isResolvedByQueuedReturns reports whether err is a conflict only with layouts whose return has been proposed.
+func (c *Coordinator) isResolvedByQueuedReturns(id base.FileID, err error) (isResolved bool) {
+	if conflictError, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict {
+		c.updateContention(id, func(file *contention) {
+			isResolved = !slices.ContainsFunc(conflictError.Conflicts, func(conflict metadata.Conflict) bool {
+				return !slices.ContainsFunc(file.recalls, func(r *recall) bool {
+					return r.isReturnQueued && r.key == conflict.Layout.Key && r.Range.Covers(conflict.Range)
+				})
+			})
+		})
+	}
+	return isResolved
 }
 
 // hasRecall reports whether a recall to client overlaps fileRange.

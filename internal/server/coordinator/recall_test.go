@@ -33,6 +33,33 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 	}
 }
 
+func TestGrantSharesTheRoundOfTheReturnAndFailsWithIt(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, holder, waiter := f.createFile("file"), f.addHost("holder"), f.addHost("waiter")
+	holder.getWriteLayout(file, firstBlock)
+	granted := waiter.startLayoutRequest(file, firstBlock)
+	returnInOneRound := func(command metadata.ReturnLayout) error {
+		f.log.rounds.Lock()
+		returned := startAsync(func() error {
+			_, err := f.ReturnLayout(t.Context(), metadata.RequestID{}, command)
+			return err
+		})
+		testcluster.WaitUntil(t, "the grant is proposed", func() bool { return len(f.holds.List(file)) == 1 && f.log.countQueued() >= 2 })
+		f.log.rounds.Unlock()
+		return <-returned
+	}
+	valid := metadata.ReturnLayout(holder.waitForRecall())
+	invalid := valid
+	invalid.StateID.Number++
+	f.check(returnInOneRound(invalid)) // It releases nothing.
+	testcluster.WaitUntil(t, "the attempt has ended", func() bool { return len(f.holds.List(file)) == 0 })
+	if _, isGranted := f.findLayout(waiter.Client, file); isGranted {
+		t.Fatal("the waiter has a layout although the holder returned nothing")
+	}
+	f.check(returnInOneRound(valid))
+	f.check(<-granted)
+}
+
 func TestCrossedRequestsDoNotDeadlock(t *testing.T) {
 	f := newDefaultFixture(t)
 	file, a, b := f.createFile("file"), f.addHost("a"), f.addHost("b")

@@ -22,7 +22,7 @@ type Log interface {
 	Term() base.Term
 	// Context ends with the term.
 	Context() context.Context
-	Propose(ctx context.Context, command []byte) (any, error)
+	StartProposal(ctx context.Context, command []byte) (wait func() (any, error))
 	ReadIndex(ctx context.Context) error
 }
 
@@ -88,10 +88,17 @@ func Propose[R any](l *Leader, command metadata.Command[R]) (R, error) {
 }
 
 // ProposeWithHeader is Propose with the Request and Waited fields of header.
-func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadata.Command[R]) (result R, err error) {
+func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadata.Command[R]) (R, error) {
+	return ProposeAndNotify(l, header, command, func() {})
+}
+
+// ProposeAndNotify is ProposeWithHeader that calls onQueued once command precedes every later proposal.
+func ProposeAndNotify[R any](l *Leader, header metadata.Header, command metadata.Command[R], onQueued func()) (result R, err error) {
 	header.Time = metadata.NewTimestamp(time.Now())
 	round := l.startedRound.Add(1)
-	untyped, err := l.log.Propose(l.Context(), metadata.Encode(header, command))
+	wait := l.log.StartProposal(l.Context(), metadata.Encode(header, command))
+	onQueued()
+	untyped, err := wait()
 	if err != nil {
 		return result, convertLogError(err)
 	}

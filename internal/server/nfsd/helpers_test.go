@@ -44,11 +44,12 @@ func (l *localLog) ReadIndex(context.Context) error {
 	return l.ctx.Err()
 }
 
-func (l *localLog) Propose(ctx context.Context, command []byte) (any, error) {
-	if err := l.ctx.Err(); err != nil {
-		return nil, err
+func (l *localLog) StartProposal(ctx context.Context, command []byte) func() (any, error) {
+	var result any
+	if l.ctx.Err() == nil {
+		result = l.store.Apply(command)
 	}
-	return l.store.Apply(command), l.ReadIndex(ctx)
+	return func() (any, error) { return result, l.ReadIndex(ctx) }
 }
 
 // testServer is a Server in this process, with no units. 127.0.0.1 and 127.0.0.2 are its stock hosts.
