@@ -29,11 +29,16 @@ func (r *runner) loadHomeUnits(ctx context.Context) error {
 	return nil
 }
 
-// markImagesInvolved leaves the later syncs of the images with imageIndexes out of Result.Latency.UninvolvedSync.
+// markImagesInvolved leaves the images with imageIndexes out of the uninvolved latencies from now on.
 func (r *runner) markImagesInvolved(ctx context.Context, imageIndexes ...int) {
 	if len(imageIndexes) == 0 {
 		return
 	}
+	r.placement.update(func() {
+		for _, index := range imageIndexes {
+			r.placement.images[index].isInvolved = true
+		}
+	})
 	if err := r.forEachMachine(func(_ int, machine host.Remote) error { return machine.MarkImagesInvolved(ctx, imageIndexes) }); err != nil {
 		r.abort(err)
 	}

@@ -110,7 +110,9 @@ func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, laten
 	p.update(func() {
 		switch {
 		case kind == takeover:
-			p.takeoverLatency.Record(latency)
+			if p.takeoverLatency.Record(latency); !p.images[next.Image.Index].isInvolved {
+				p.uninvolvedTakeoverLatency.Record(latency)
+			}
 			if source := p.hosts[previous.HostIndex]; source.isDisabled && time.Since(source.disableTime) > latency {
 				p.forcedTakeovers = append(p.forcedTakeovers, history.Takeover{Image: next.Image.ID, OldEpoch: previous.Epoch, NewEpoch: next.Epoch})
 			}

@@ -23,9 +23,9 @@ type placement struct {
 	images  []*image
 	hosts   []hostState
 
-	handoffLatency, takeoverLatency load.Histogram
-	forcedTakeovers                 []history.Takeover
-	relocations                     []history.Relocation
+	handoffLatency, takeoverLatency, uninvolvedTakeoverLatency load.Histogram
+	forcedTakeovers                                            []history.Takeover
+	relocations                                                []history.Relocation
 }
 
 type hostState struct {
@@ -44,6 +44,8 @@ type image struct {
 	owner     host.Attachment
 	// retiringCount counts the superseded attachments that are still open.
 	retiringCount int
+	// isInvolved means that an event recreated the image or hit its first home unit.
+	isInvolved bool
 
 	// The remaining fields belong to the task that has claimed the image.
 	host.Image

@@ -31,6 +31,8 @@ type Result struct {
 		// UninvolvedSync covers the hosts that no event disabled or moved images to,
 		// and there the images whose unit has had no fault and that were not recreated.
 		UninvolvedSync Latency `json:"uninvolved_sync"`
+		// UninvolvedTakeover covers such images on any host.
+		UninvolvedTakeover Latency `json:"uninvolved_takeover"`
 	} `json:"latency_ms"`
 	CPUMicrosecondsPerOp struct {
 		Hosts   float64 `json:"hosts"`
@@ -97,6 +99,7 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 	latency.Write, latency.Read = summarizeLatency(&all.Write), summarizeLatency(&all.Read)
 	latency.Sync, latency.Save, latency.UninvolvedSync = summarizeLatency(&all.Sync), summarizeLatency(&all.Save), summarizeLatency(&uninvolvedSync)
 	latency.Handoff, latency.Takeover = summarizeLatency(&r.placement.handoffLatency), summarizeLatency(&r.placement.takeoverLatency)
+	latency.UninvolvedTakeover = summarizeLatency(&r.placement.uninvolvedTakeoverLatency)
 	return result, result.CheckJournals(journals...)
 }
 

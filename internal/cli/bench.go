@@ -146,6 +146,9 @@ func printBenchResult(t *table, result *bench.Result) {
 	addLatencyRow(t, "save", latency.Save)
 	addLatencyRow(t, "handoff", latency.Handoff)
 	addLatencyRow(t, "takeover", latency.Takeover)
+	if latency.UninvolvedTakeover != latency.Takeover {
+		addLatencyRow(t, "uninvolved takeover", latency.UninvolvedTakeover)
+	}
 }
 
 func addLatencyRow(t *table, name string, latency bench.Latency) {
