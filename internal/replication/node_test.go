@@ -25,7 +25,9 @@ func TestConcurrentProposalsReceiveTheirOwnResults(t *testing.T) {
 	leaderServer, _ := c.retryOnLeader(func(leader *replication.Leader) error {
 		var group sync.WaitGroup
 		for number := range indexes {
-			group.Go(func() { indexes[number], failures[number] = leader.StartProposal(t.Context(), fmt.Append(nil, number))() })
+			group.Go(func() {
+				indexes[number], failures[number] = leader.StartProposal(t.Context(), fmt.Append(nil, number))()
+			})
 		}
 		group.Wait()
 		return errors.Join(failures...)
