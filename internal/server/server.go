@@ -4,10 +4,7 @@ package server
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/hex"
 	"errors"
 	"net"
 	"runtime"
@@ -61,6 +58,9 @@ func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 	s, err := newServer(settings, node)
 	if err != nil {
+		return err
+	}
+	if err := s.claimDataDirectory(); err != nil {
 		return err
 	}
 	if settings.FaultInjection {
@@ -138,13 +138,6 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	}
 	s.leadTerms(ctx)
 	return group.Wait()
-}
-
-// deriveClusterID returns a public value that all servers of this cluster share.
-func (s *server) deriveClusterID() string {
-	mac := hmac.New(sha256.New, s.secret)
-	mac.Write([]byte("cluster id"))
-	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
 func (s *server) checkReadiness(context.Context) (err error) {

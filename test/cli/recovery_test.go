@@ -146,3 +146,13 @@ func TestUnitRefusesTheDiskOfAnotherUnit(t *testing.T) {
 		requireImageContents(t, cluster.CLI, unit.Name, data)
 	}
 }
+
+func TestServerRefusesTheDiskOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{ServerCount: 1, UnitCount: 1}
+	earlier, cluster := testcluster.Start(t, options).Servers[0], testcluster.Open(t, options)
+	earlier.Kill()
+	require.NoError(t, os.Rename(earlier.DataDirectory, cluster.Servers[0].DataDirectory))
+	_, err := cluster.TryCLI(cluster.Servers[0].Argv[1:]...)
+	requireText(t, fmt.Sprint(err), "belongs to a cluster with another secret_file")
+}
