@@ -25,6 +25,9 @@ func Main() int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
+		if ctx.Err() != nil && err.Error() == ctx.Err().Error() { // The cause names the signal.
+			err = context.Cause(ctx)
+		}
 		fmt.Fprintln(os.Stderr, "fencefs:", strings.ReplaceAll(err.Error(), "\n", "; "))
 		return 1
 	}

@@ -69,7 +69,7 @@ func (v *Validator) CheckAddresses(key string, addresses []string) {
 
 // CheckUnitSize requires a valid capacity of a unit.
 func (v *Validator) CheckUnitSize(key string, size Size) {
-	v.Require(size >= MiB && size%base.BlockSize == 0, "%s is %v; use a multiple of 4KiB, at least 1MiB", key, size)
+	v.Require(size >= MiB && size <= PiB && size%base.BlockSize == 0, "%s is %v; use a multiple of 4KiB from 1MiB to 1PiB", key, size)
 }
 
 // ResolvePath requires a path and makes it absolute.

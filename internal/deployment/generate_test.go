@@ -120,6 +120,7 @@ func TestInvalidDescriptions(t *testing.T) {
 		"both use 192.0.2.21:7410":      func(d *Description) { d.Units[1].Replicas[0].FirstPort = 0 },
 		"unmirrored = true":             func(d *Description) { d.Units[0].Replicas = d.Units[0].Replicas[:1] },
 		"multiple of 4KiB":              func(d *Description) { d.Units[0].Size++ },
+		"to 1PiB":                       func(d *Description) { d.Units[0].Size = 2 * config.PiB },
 		"without a port":                func(d *Description) { d.Servers[0].Address = "192.0.2.10:2049" },
 		`address = "192.0.2.300"`:       func(d *Description) { d.Servers[0].Address = "192.0.2.300" },
 		`address = "192.0.2.10/24"`:     func(d *Description) { d.Servers[0].Address += "/24" },
