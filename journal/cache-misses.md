@@ -19,4 +19,17 @@ CPU time per write is a poor measure in an open loop. Whatever is saved goes int
 | The host prefetches its log's three pages: host µs at saturation | 5.78, 6.40, 5.82 | 6.14, 6.16, 5.84 | No gain |
 | The same at the peak | 12.8, 12.9 | 12.1, 12.6 | Possibly 3% |
 
-None of these is on main. The unit's batch prefetch is worth adding; it was measured after the last promise check had begun.
+Only the unit's batch prefetch is on main (da4a7a3). Measured again by itself, it took saturation from 1,372, 1,498 and 1,353 to 1,582, 1,490 and
+1,571 thousand writes/s, and the unit from 4.05, 4.01 and 4.20 to 3.32, 3.56 and 3.29 µs.
+
+## Huge pages and profile-guided builds
+
+Touching a random page of 1 GB takes 490 ns on this VM, and 270 ns with huge pages, so we expected them to shorten the tail. They did not.
+
+| Change | Sync p99 at the peak without, ms | With |
+|---|---|---|
+| Huge pages for the host's heap and the checker's journal | 10.5, 18.6 | 13.1, 10.0 |
+| Huge pages for the retention logs too | | Worse |
+| A profile-guided build, which takes 78 s | 11.4, 11.5, 12.2 | 13.9, 13.4, 10.4 |
+
+These were throwaway patches of a few lines, and a compiler flag.

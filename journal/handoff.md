@@ -16,7 +16,7 @@ client's own queued requests on that file.
 
 A recall to a fencefs host advances no stateid, and extents inside a held layout are listed without a Raft entry. The
 first protocol had a separate TAKE_IMAGE before the LAYOUTGET; the LAYOUTGET now takes the image itself. That leaves two
-Raft rounds in a handoff: the return and the grant.
+Raft entries in a handoff, the return and the grant, which share one round (see below).
 
 ## Results
 
@@ -58,7 +58,26 @@ We then believed that the rest was spread evenly, but there was a second convoy.
 | One LAYOUTGET from offset 0 takes the image and lists its extents, instead of two that queue for the file | 153 / 210, 136 / 187 | 104 / 134, 111 / 155 | Kept |
 
 The block profile now shows no lock. The leader is bound by CPU, about a fifth of it in socket writes.
-Not tried: one Raft entry for the return and the grant, and one recall message for many files.
+Not tried: one recall message for many files.
+
+## One Raft round
+
+Timestamps at each stage of a lone handoff showed two Raft rounds of 2.2 and 2.3 ms at the median; the tail came from the four times that a host
+must be scheduled. In a storm at the peak the same rounds took 28 and 34 ms, and the leader spent 0.7 ms of CPU per handoff, with a flat profile.
+
+A combined entry would have changed the log format. Instead the leader proposes the waiter's grant right behind the return, without waiting for
+the return to commit. The state machine checks the grant again, so it fails if the return does.
+
+Half the shape on 16 cores, storms on an idle cluster, server logs on tmpfs, three alternating rounds. Each row includes those above it.
+
+| Change | p50 / p99, ms | Outcome |
+|---|---|---|
+| None | 63 / 85, 68 / 92, 71 / 98 | |
+| Lease expiry does not clone the client table | 68 / 94, 68 / 93, 65 / 101 | No gain, but less code |
+| A handler grows its stack in one step | 59 / 82, 55 / 83, 69 / 108 | A twentieth of the leader's profile |
+| The grant follows the return in one round | 56 / 85, 50 / 81, 55 / 90 | Kept |
+
+Lone handoffs at 600,000 writes/s went from 10.2 / 35, 10.4 / 33 and 10.9 / 41 to 8.5 / 235, 7.4 / 28 and 7.6 / 32. We did not find the cause of the 235.
 
 ## Server CPU
 

@@ -30,6 +30,20 @@ ran at depth 1. Now an image gets no more slots than remain free, as in a switch
 (`TestStallIsMeasuredFromDueTimesAndSparesOtherImages`). The cost is that, in an open loop, one hot image among others gets at most
 half of the depth.
 
+That rule still failed with several stalled images on one host: together they took nearly every slot. A quarter of the slots is now kept for
+images that have none.
+
+## Who is uninvolved
+
+`uninvolved_sync` first covered every image of a host that no event touched. A stalled or restarted unit holds images of every host, so the
+figure was the length of the stall (6.8 s) and said nothing about neighbours. It now also excludes the images on a faulted unit, and those that
+an event recreates. At half the shape its p99 in `host-pause-with-queued-writes` is then 20.7 ms. `sync` still counts everything.
+`uninvolved_takeover` makes the same distinction, because the 3 s target holds only where the units answer.
+
+After a migration the checker writes through the old attachment, which must be refused, and closes it. In a storm those probes cost the leader as
+much as the handoffs. They now start 0.5 s later, 5 ms apart; a second model confirmed that the check is as strict. At half the shape this alone took
+the storm's p99 from 356 to 182 ms. **That is a change in the measurement, and no gain in the product.**
+
 ## Getting 400 images onto a victim
 
 At first they migrated there two seconds before the event. On a loaded machine, with a recall bug, that took 19 s and then 42 s,

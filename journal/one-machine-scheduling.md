@@ -67,3 +67,9 @@ slack on short wake-ups, and the busiest takes all the delay.
 | That, and balancing by each core's busy time (chosen) | 79, 62 | 23, 29 |
 
 SCHED_FIFO needs privileges, and took single handoffs to 40-215 ms.
+
+## What remains in the tail
+
+At half the shape on 16 cores, the kernel's scheduler statistics show the busy hosts runnable but waiting for 40-70% of the time, while the cores
+are 8-15% idle. We suspected garbage collection, page faults and the allocations' Raft rounds; none lines up with the slow syncs. The p99 is the same
+at 600,000 writes/s as at 750,000, and without allocations, because a host with less to do wakes more often.
