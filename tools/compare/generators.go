@@ -1,15 +1,18 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/bench"
 )
@@ -25,7 +28,7 @@ func newBenchGenerator(overrides ...string) func(*trial) (measurement, error) {
 			"--set", fmt.Sprint("images=", t.imageCount), "--set", fmt.Sprint("image_size_mib=", t.imageSizeMiB),
 			"--set", fmt.Sprint("duration_s=", *durationSeconds), "--set", fmt.Sprint("warmup_s=", *warmupSeconds)}
 		arguments = append(arguments, t.benchFlags...)
-		for _, override := range overrides {
+		for _, override := range slices.Concat(overrides, extraOverrides) {
 			arguments = append(arguments, "--set", override)
 		}
 		if len(t.urls) == 0 {
@@ -37,8 +40,15 @@ func newBenchGenerator(overrides ...string) func(*trial) (measurement, error) {
 		for _, server := range t.servers {
 			arguments = append(arguments, "--peer-pid", strconv.Itoa(server.Process.Pid))
 		}
+		var mover errgroup.Group
+		ctx, cancel := context.WithCancel(t.ctx)
+		if len(t.urls) == 0 && *cgroupDirectory != "" {
+			mover.Go(func() error { return moveUnitsToCgroup(ctx) })
+		}
 		var result bench.Result
 		t.recordError(json.Unmarshal(t.runCommand(*binaryPath, arguments...), &result))
+		cancel()
+		t.recordError(mover.Wait())
 		cpu := result.CPUMicrosecondsPerOp
 		return measurement{result.SavedWritesPerSecond, cpu.Hosts + cpu.Units + cpu.Servers, result.Latency.Sync.P99}, t.err
 	}

@@ -27,6 +27,8 @@ var (
 	warmupSeconds   = flag.Int("warmup", 3, "seconds of load before them")
 	suiteNames      = flag.String("suites", "curlew,deep-queue,guest,fio", "suites to run")
 	skippedNames    = flag.String("skip", "", "contenders to leave out, separated by commas")
+	cgroupDirectory = flag.String("cgroup", "", "an existing cgroup, such as one with a memory limit, for the storage processes")
+	extraOverrides  []string
 )
 
 // measurement is the outcome of one run.
@@ -60,6 +62,10 @@ var suitesByName = map[string]suite{
 
 func main() {
 	log.SetFlags(0)
+	flag.Func("set", "override `FIELD=JSON` of the workload, except in the fio suite; repeatable", func(override string) error {
+		extraOverrides = append(extraOverrides, override)
+		return nil
+	})
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var errs []error

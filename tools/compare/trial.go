@@ -98,6 +98,7 @@ func (t *trial) startServer(name string, arguments ...string) {
 	command := t.newCommand(name, arguments)
 	if t.err = localcluster.StartChild(command); t.err == nil {
 		t.servers = append(t.servers, command)
+		t.err = moveToCgroup(command.Process.Pid)
 	}
 }
 
