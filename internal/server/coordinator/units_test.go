@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -89,6 +93,47 @@ func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
 	f.check(node.Resume())
 	f.check(<-result)
 	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
+}
+
+// preemptDroppingConn loses every preempt while isDropping is set. Pings are
+// still answered, as they are by a unit whose disk hangs.
+type preemptDroppingConn struct {
+	net.Conn
+	isDropping  *atomic.Bool
+	droppedSize int // Of the current PDU, still to be written.
+}
+
+func (c *preemptDroppingConn) Write(data []byte) (int, error) {
+	if len(data) >= iscsi.HeaderSize && c.isDropping.Load() {
+		if cdb := (*iscsi.Header)(data).CDB(); cdb.Opcode() == scsi.OpPersistentReserveOut && cdb.ServiceAction() == byte(scsi.PreemptAndAbort) {
+			c.droppedSize = iscsi.HeaderSize + scsi.ReserveOutParametersSize
+		}
+	}
+	if c.droppedSize > 0 {
+		c.droppedSize -= len(data)
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestUnitThatAnswersNoPreemptLeavesService(t *testing.T) {
+	var isDropping atomic.Bool
+	f := newFixture(t, testcluster.Options{}, func(config *Config) {
+		config.Units.SuspendTimeout = time.Second
+		config.Units.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &preemptDroppingConn{Conn: conn, isDropping: &isDropping}, nil
+		}
+	})
+	file, holder := f.createFile("file"), f.addHost("holder")
+	holder.getWriteLayout(file, firstBlock)
+	isDropping.Store(true)
+	fenced := startAsync(func() error { return f.FenceHost(t.Context(), holder.name, "test") })
+	f.waitForUnitStatus(f.getHomeUnit(file).ID, metadata.UnitOutOfService)
+	f.check(<-fenced)
 }
 
 func TestFencesDoNotAccumulateOnASilentUnit(t *testing.T) {

@@ -15,7 +15,10 @@ import (
 func (l *link) superviseUnit(ctx context.Context) {
 	reachableTime := time.Now()
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
-		if l.fenceSession.Load() != nil {
+		// A session alone proves nothing: a unit whose disk hangs answers pings, but no preempt.
+		if requestTime := l.fenceRequestTime.Load(); requestTime != nil {
+			reachableTime = *requestTime
+		} else if l.fenceSession.Load() != nil {
 			reachableTime = time.Now()
 		}
 		if unit.Status == metadata.UnitInService && time.Since(reachableTime) > l.config.SuspendTimeout {

@@ -27,6 +27,8 @@ type link struct {
 	fenceSession, dataSession atomic.Pointer[initiator.Session]
 	// preemptedKeys are the keys of the latest fence task that the unit has carried out.
 	preemptedKeys atomic.Pointer[[]base.Key]
+	// fenceRequestTime is since when a fence task or a probe has been unanswered, over any number of sessions, or nil.
+	fenceRequestTime atomic.Pointer[time.Time]
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
 

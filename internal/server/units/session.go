@@ -82,6 +82,7 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 			prober.Do(func() { l.probePortal(ctx, session) })
 			return
 		}
+		l.fenceRequestTime.CompareAndSwap(nil, new(time.Now()))
 		err := driver.Execute(ctx, task)
 		if errors.Is(err, fence.ErrKeyLost) {
 			// A new login ends every old command, after which a takeover may register again.
@@ -98,8 +99,12 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 // probePortal sends a command that no disk delays. An idle session would not notice a silent portal.
 func (l *link) probePortal(ctx context.Context, session *initiator.Session) {
 	l.setPortalPending(true)
+	l.fenceRequestTime.CompareAndSwap(nil, new(time.Now()))
 	err := session.ExecuteRetrying(ctx, &initiator.Command{CDB: scsi.NewTestUnitReady()})
-	l.setPortalPending(errors.Is(err, initiator.ErrSessionLost))
+	isLost := errors.Is(err, initiator.ErrSessionLost)
+	if l.setPortalPending(isLost); !isLost {
+		l.fenceRequestTime.Store(nil)
+	}
 	l.logFailure(ctx, "the unit is not ready", err)
 }
 
@@ -199,6 +204,7 @@ type fenceLog struct {
 }
 
 func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error {
+	l.link.fenceRequestTime.Store(nil)
 	l.link.preemptedKeys.Store(&keys)
 	l.NotifyChange()
 	deadline := time.Now().Add(l.link.config.SuspendTimeout)
@@ -208,6 +214,7 @@ func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error 
 }
 
 func (l fenceLog) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
+	l.link.fenceRequestTime.Store(nil)
 	_, err := metastore.Propose(l.Leader, command)
 	return err
 }
