@@ -10,9 +10,9 @@ fragmented 2 TiB image as fast as an empty one.
 - **Copy-on-write B-trees of value rows, with an undo log.** A snapshot starts in 40-50 µs, and a command can fail at any
   point without a validation pass of its own. State in Pebble was not built: the simulator could not have run it.
 - **A layout is byte ranges, and provisional extents have their own table.** A return or a fence never walks committed extents.
-- **A fenced layout is released when the units of its own file have confirmed.** The first design waited for every unit in
-  service, so one silent unit would have stalled all of a dead host's images for a lease. Releasing earlier is as safe,
-  because the fenced host knows no address of that file on any other unit. The simulation checks every write that lands.
+- **The state machine releases a fenced layout when the units of its own file have confirmed.** That is safe, because the fenced host
+  knows no address of that file on any other unit. But a run with 220 hosts showed a slow unit preempting after a takeover's first write,
+  against the promised order. So the leader now delays the confirmations until every unit in service has preempted, for at most a lease.
 
 ## State machine alone
 
@@ -46,8 +46,8 @@ have unwritten 4 KiB extents, which cost the servers the same as large ones. The
 | Empty server until healthy | | 22.0 s |
 | `check` | | 15.5 s |
 
-A takeover of the aged image from a silent host took 2.01, 2.04 and 2.05 s, of which 2 s is the recall timeout. That run
-had `-args -images 2000 -extents 5000000`, on 16 busy cores of a 32-core EPYC with everything on its ext4 disk.
+A third run, at commit 46b35ea on 16 cores of a 32-core EPYC with everything on its ext4 disk, added the takeover of the aged image from a
+silent host: 2.05, 2.05 and 2.02 s, of which 2 s is the recall timeout. Its other figures are in [performance.md](../docs/performance.md#scale).
 
 ## What went wrong
 
