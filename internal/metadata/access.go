@@ -117,6 +117,16 @@ func (s *State) checkNoLayouts(id base.FileID, r base.FileRange) error {
 	return s.checkConflicts(id, func(Layout) (base.FileRange, base.IOMode) { return r, base.IOModeAny })
 }
 
+// checkSettled returns a *ConflictError if a key whose fence is unconfirmed may still write some of r.
+func (s *State) checkSettled(id base.FileID, r base.FileRange) error {
+	return s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
+		if layout.Revoked {
+			return r, base.IOModeReadWrite
+		}
+		return base.FileRange{}, base.IOModeAny
+	})
+}
+
 func (s *State) checkOwnership(a access) error {
 	if err := s.checkClaim(a); err != nil || !a.file.IsImage {
 		return err

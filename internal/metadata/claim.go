@@ -84,3 +84,43 @@ func (s *State) clipToClaims(a access, window base.FileRange) base.FileRange {
 	}
 	return window
 }
+
+// ListAbandonedExtents returns the committed extents between the size of a file
+// and the block boundary from end that a fenced writer may have appended to without
+// committing the new size. The bytes of an unconfirmed fence give a *ConflictError.
+func (s *State) ListAbandonedExtents(id base.FileID, end base.FileOffset) (extents []base.Extent, err error) {
+	file, _ := s.files.Get(id)
+	tail := base.FileRange{Start: base.FileOffset(file.Size), End: AlignToBlocks(base.FileRange{End: end}).End}
+	var abandoned RangeSet
+	for _, other := range s.claims.Scan(id) {
+		if other.Stock { // It writes only below the size.
+			continue
+		}
+		for _, r := range other.Ranges.Intersect(tail) {
+			abandoned = abandoned.Add(r)
+		}
+	}
+	if len(abandoned) == 0 {
+		return nil, nil
+	}
+	for _, layout := range s.layouts.Scan(id) {
+		if layout.Revoked {
+			continue
+		}
+		for _, r := range layout.Write {
+			abandoned = abandoned.Subtract(r)
+		}
+	}
+	for _, r := range abandoned {
+		for extent := range s.committed.scan(id, r) {
+			extents = append(extents, extent.Clip(r))
+			if err := s.checkSettled(id, extent.Range.Intersect(r)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if extents == nil {
+		return nil, nil
+	}
+	return extents, s.checkAvailable(file)
+}

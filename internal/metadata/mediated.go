@@ -98,13 +98,7 @@ func (s *State) MapRead(id base.FileID, r base.FileRange) (File, []base.Extent, 
 	if err := s.checkUnitsReady(file); err != nil {
 		return file, nil, err
 	}
-	err = s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
-		if layout.Revoked {
-			return r, base.IOModeReadWrite
-		}
-		return base.FileRange{}, base.IOModeAny
-	})
-	if err != nil {
+	if err := s.checkSettled(id, r); err != nil {
 		return file, nil, err
 	}
 	return file, s.MapExtents(file, r.Intersect(base.FileRange{End: base.FileOffset(file.Size)}), 0), nil

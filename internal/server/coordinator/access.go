@@ -44,6 +44,8 @@ type access struct {
 	file      base.FileID
 	required  base.FileRange // What it queues for.
 	held      base.FileRange // What an attempt holds: all that it may grant or touch.
+	// mayGrowFile makes each attempt start with zeroAbandonedTail.
+	mayGrowFile bool
 	// attempt returns a *metadata.ConflictError or a temporary error to be called again.
 	attempt func() error
 
@@ -61,6 +63,7 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 		if file.IsImage && file.Image.Writer != requester.Attachment {
 			a.required = metadata.AlignToBlocks(base.WholeFile())
 		}
+		a.mayGrowFile = !file.IsImage && requester.Client != 0
 	}
 	a.held = a.required
 	return a
@@ -106,6 +109,11 @@ func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 }
 
 func (c *Coordinator) attemptAccess(ctx context.Context, a *access) error {
+	if a.mayGrowFile {
+		if err := c.zeroAbandonedTail(ctx, a.file, a.held.End); err != nil {
+			return err
+		}
+	}
 	if mutation.IsDisabled(mutation.HoldMediatedRange) {
 		return a.attempt()
 	}
@@ -151,6 +159,7 @@ func proposeFor[R any](c *Coordinator, a *access, command metadata.Command[R]) (
 // waits for mediated I/O, and recalls the layouts that conflict.
 func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation string, file base.FileID, command metadata.Command[R]) (result R, err error) {
 	a := c.newAccess(Requester{}, accessModify, operation, file, base.WholeFile())
+	_, a.mayGrowFile = any(command).(metadata.ResizeImage)
 	a.attempt = func() (err error) {
 		result, err = proposeFor(c, a, command)
 		return err

@@ -67,7 +67,12 @@ func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metad
 
 // CommitLayout commits extents and records a write. It flushes no unit: a native
 // client has done so, and the units treat every write of a stock client as FUA.
-func (c *Coordinator) CommitLayout(request metadata.RequestID, command metadata.CommitLayout) (metadata.WriteResult, error) {
+func (c *Coordinator) CommitLayout(ctx context.Context, request metadata.RequestID, command metadata.CommitLayout) (metadata.WriteResult, error) {
+	if err := c.zeroAbandonedTail(ctx, command.File, base.FileOffset(command.MinSize)); c.isBlocked(err) {
+		return metadata.WriteResult{}, ErrDelay // A commit must not queue, because a recall may wait for it.
+	} else if err != nil {
+		return metadata.WriteResult{}, err
+	}
 	return Propose(c, request, command)
 }
 

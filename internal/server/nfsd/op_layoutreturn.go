@@ -32,7 +32,7 @@ func (c *compound) commitLayout() error {
 	}); err != nil {
 		return err
 	}
-	result, err := c.coordinator.CommitLayout(c.getRequestID(), command)
+	result, err := c.coordinator.CommitLayout(c.session.lifetime, c.getRequestID(), command)
 	c.results.PutBool(result.SizeChanged)
 	if result.SizeChanged {
 		c.results.PutUint64(result.Size)
