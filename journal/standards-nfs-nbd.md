@@ -60,10 +60,23 @@ RPC and XDR had none, nor did FLUSH, FUA, TRIM or NO_HOLE. [docs/compatibility.m
 - The deny-mode and stateid checks belong in the state machine, but a logged command must give the same result on every version. They run in
   the NFS front end instead.
 
+## An uncommitted append
+
+A host that died between an append and its LAYOUTCOMMIT left its bytes beyond the size, inside a committed extent, and growing the file
+showed them instead of zeros. We first left this, because §12.7.1 calls such data undefined. But to a reader it is a write of a fenced host
+that lands after the reissue.
+
+| Option | Verdict |
+|---|---|
+| Free the blocks when the fence is confirmed | Not built. It changes what a logged command does, and the last block needs a write anyway |
+| Zero them before the fence is confirmed | Not built. A fence would wait behind a stalled data queue |
+| Zero every gap whenever a file grows | Not built. Linux sends appends out of order, and each would take the whole file's hold |
+| Zero only what a fenced host's claim covers, before the file grows or the claim ends | Chosen. The claim is already replicated, and a file without one does no extra I/O |
+
+`TestGrowthHidesUncommittedAppendOfFencedHost` failed for all six ways to grow a file.
+
 ## Examined and left
 
-- A host that dies between an append and its LAYOUTCOMMIT can leave its own unsynced bytes beyond the size, inside a committed extent.
-  Growing the file then shows them instead of zeros. §12.7.1 calls such data undefined, and it is never another file's.
 - The layout RFC's reservation type 8h contradicts the name beside it, and §18.36.3's callback version 4 contradicts the version 1 of
   RFC 7863's XDR. The code follows the name and the XDR.
 - VERIFY of a mode with undefined bits gives `NOT_SAME`, not `INVAL`: it compares encodings without decoding them.

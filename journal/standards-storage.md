@@ -102,4 +102,8 @@ A batch now also ends at 16 MiB of replies, and waits for them outside the nexus
 | Elapsed seconds of those runs | 6.8, 9.2, 8.0 | 7.4, 6.1, 12.8 |
 | Unit µs per write, `curlew-saturation` with 12 hosts, 2 units, 200 images, no allocations, 5 s, tmpfs | 4.67, 4.73, 3.97 | 4.26, 4.13, 4.15 |
 
-The speeds differ by less than the noise. The bound is per session, and one initiator name may still have 1,024 sessions.
+The speeds differ by less than the noise.
+
+That bound is per session, and the 1,024 sessions of one initiator name could still hold 112 GiB. Fewer sessions would not do: a host has one per client, and
+even 64 hold 7 GiB. Making a session wait for memory would let one paused process stall the others of its host. So a session that takes its
+name beyond 1 GiB is closed, which a host survives by replaying. The sum is computed only when a session's buffers grow by 1 MiB, so small requests share no counter.

@@ -95,6 +95,10 @@ func (n *nexus) writeRepeatedly(task *target.Task, extent base.DeviceRange) erro
 
 func (n *nexus) startRead(task *target.Task) {
 	extent := n.request.Ranges[0]
+	if !n.session.AddBufferedLength(int(extent.Length())) { // The reply subtracts it.
+		n.session.Discard(task)
+		return
+	}
 	n.statistics[readCount]++
 	n.statistics[readBytes] += extent.Length()
 	reply := n.newReply(task, int(extent.Length()))

@@ -23,7 +23,7 @@ type reply struct {
 	result     target.Result
 	needsFlush bool    // The barrier is a flush instead of a confirmation.
 	buffer     *[]byte // From readBuffers.
-	size       int     // As counted in the backlog.
+	dataLength int
 	startTime  time.Time
 }
 
@@ -33,12 +33,15 @@ func (n *nexus) newReply(task *target.Task, dataLength int) *reply {
 		r = &reply{nexus: n}
 		r.barrier.OnComplete = r.completeBarrier
 	}
-	r.task, r.result, r.needsFlush, r.size, r.startTime = *task, target.Result{}, false, 1+dataLength, time.Now()
+	r.task, r.result, r.needsFlush, r.dataLength, r.startTime = *task, target.Result{}, false, dataLength, time.Now()
 	r.task.Data = nil
-	n.replySize += r.size
-	n.backlog.add(r.size)
+	n.replySize += r.getBacklogSize()
+	n.backlog.add(r.getBacklogSize())
 	return r
 }
+
+// getBacklogSize counts a reply without data too.
+func (r *reply) getBacklogSize() int { return 1 + r.dataLength }
 
 // finishReply answers within the current batch if it can, and then reuses r.
 func (n *nexus) finishReply(r *reply) {
@@ -80,12 +83,13 @@ func (r *reply) sendLater() {
 }
 
 func (r *reply) queueResponse() {
+	r.nexus.session.AddBufferedLength(-r.dataLength)
 	r.nexus.session.Complete(&r.task, r.result)
 	if r.buffer != nil {
 		readBuffers.Put(r.buffer)
 		r.buffer, r.result.Data = nil, nil
 	}
-	r.nexus.backlog.add(-r.size)
+	r.nexus.backlog.add(-r.getBacklogSize())
 }
 
 // backlog sums the sizes of a session's unfinished replies.

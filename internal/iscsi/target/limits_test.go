@@ -24,22 +24,31 @@ func newLimitedServer(t *testing.T) *limitedServer {
 	return &limitedServer{Server{TargetName: "target", Device: new(echoDevice), Logger: slog.New(slog.DiscardHandler)}, t}
 }
 
-// logIn returns the status of a login on a new connection, and a function that ends the session.
-func (s *limitedServer) logIn(initiatorName string, isid int) (status iscsi.LoginStatus, disconnect func(), err error) {
+func (s *limitedServer) connect() (conn net.Conn, disconnect func()) {
 	conn, serverConn := net.Pipe()
 	var session sync.WaitGroup
 	session.Go(func() { s.ServeConn(s.t.Context(), serverConn) })
 	disconnect = func() { conn.Close(); session.Wait() }
 	s.t.Cleanup(disconnect)
+	return conn, disconnect
+}
 
+// logIn returns the status of a login on a new connection, and a function that ends the session.
+func (s *limitedServer) logIn(initiatorName string, isid int) (status iscsi.LoginStatus, disconnect func(), err error) {
+	conn, disconnect := s.connect()
+	status, err = logInOn(conn, initiatorName, isid)
+	return status, disconnect, err
+}
+
+func logInOn(conn net.Conn, initiatorName string, isid int) (status iscsi.LoginStatus, err error) {
 	request := encodeLogin(initiatorName, "")
 	binary.BigEndian.PutUint32((*iscsi.Header)(request).ISID()[:], uint32(isid))
 	if _, err := conn.Write(request); err != nil {
-		return 0, disconnect, err
+		return 0, err
 	}
 	var response [1024]byte
 	_, err = io.ReadAtLeast(conn, response[:], iscsi.HeaderSize)
-	return (*iscsi.Header)(response[:]).LoginStatus(), disconnect, err
+	return (*iscsi.Header)(response[:]).LoginStatus(), err
 }
 
 func (s *limitedServer) requireLogin(initiatorName string, isid int, expected iscsi.LoginStatus) (disconnect func()) {
@@ -70,6 +79,36 @@ func TestSessionLimitOfOneInitiator(t *testing.T) {
 	server.requireLogin("host", MaxSessionCountPerInitiator, iscsi.LoginOutOfResources)
 	server.requireLogin("host", 0, iscsi.LoginSuccess) // A reinstatement needs no new session.
 	server.requireLogin("other", 0, iscsi.LoginSuccess)
+}
+
+func TestBufferLimitOfOneInitiator(t *testing.T) {
+	const allowedCount = maxBufferedLengthPerInitiator / MaxTransferLength
+	server := newLimitedServer(t)
+	solicitData := func(initiatorName string, isid int) (disconnect func(), err error) {
+		conn, disconnect := server.connect()
+		_, err = logInOn(conn, initiatorName, isid)
+		require.NoError(t, err)
+		_, err = conn.Write(encodeCommand(0, iscsi.FlagWrite, MaxTransferLength, nil))
+		require.NoError(t, err)
+		_, err = io.ReadFull(conn, make([]byte, iscsi.HeaderSize))
+		return disconnect, err
+	}
+	var disconnect func()
+	var err error
+	for isid := range allowedCount {
+		disconnect, err = solicitData("host", isid)
+		require.NoError(t, err)
+	}
+	disconnectRefused, err := solicitData("host", allowedCount)
+	if err == nil {
+		t.Fatalf("session %d got an R2T beyond the limit", allowedCount)
+	}
+	_, err = solicitData("other", 0)
+	require.NoError(t, err)
+	disconnect()
+	disconnectRefused()
+	_, err = solicitData("host", allowedCount)
+	require.NoError(t, err)
 }
 
 func TestWaitingTasksKeepBoundedData(t *testing.T) {

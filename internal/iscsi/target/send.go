@@ -40,6 +40,7 @@ type sender struct {
 
 	mutex            sync.Mutex // Never held across I/O.
 	unsent           *[]byte    // Nil if there is nothing to send.
+	unsentDataLength int        // The Data-In in unsent.
 	isUrgent         bool       // unsent must not wait for a flush.
 	statSN           uint32
 	expCmdSN         uint32
@@ -106,9 +107,10 @@ func (s *Session) sendResponses() {
 	defer s.sender.socketMutex.Unlock()
 	s.sender.isScheduled.Store(false)
 	s.sender.mutex.Lock()
-	buffer := s.sender.unsent
-	s.sender.unsent, s.sender.isUrgent = nil, false
+	buffer, dataLength := s.sender.unsent, s.sender.unsentDataLength
+	s.sender.unsent, s.sender.unsentDataLength, s.sender.isUrgent = nil, 0, false
 	s.sender.mutex.Unlock()
+	defer s.AddBufferedLength(-dataLength)
 	if buffer == nil || s.waitForNetwork() != nil {
 		return
 	}
@@ -121,6 +123,9 @@ func (s *Session) sendResponses() {
 
 // appendDataInLocked queues data as Data-In PDUs, the last of which carries GOOD (§11.7).
 func (s *Session) appendDataInLocked(task *Task, data []byte, commandLength int) {
+	if s.sender.unsentDataLength += len(data); !s.AddBufferedLength(len(data)) {
+		return
+	}
 	burstLength := s.parameters.maxBurstLength
 	for offset, dataSN := 0, uint32(0); offset < len(data); dataSN++ {
 		end := min(len(data), offset+s.parameters.maxSendLength, offset+burstLength-offset%burstLength)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
@@ -41,7 +42,8 @@ type Session struct {
 	queue         taskQueue
 	continuedText []byte
 
-	sender sender
+	sender         sender
+	bufferedLength atomic.Int64
 }
 
 func newSession(ctx context.Context, server *Server, conn net.Conn) *Session {

@@ -54,6 +54,7 @@ type taskQueue struct {
 	// waiting starts with a task that lacks data. Its tasks own their data.
 	waiting         []*waitingTask
 	lastTransferTag uint32
+	bufferedLength  int // Of waiting, as last reported to AddBufferedLength.
 }
 
 type waitingTask struct {
@@ -149,6 +150,12 @@ func (s *Session) advanceWaitingTasks() {
 			s.solicitBurst(task)
 		}
 	}
+	previousLength := queue.bufferedLength
+	queue.bufferedLength = 0
+	for _, task := range queue.waiting {
+		queue.bufferedLength += cap(task.Data)
+	}
+	s.AddBufferedLength(queue.bufferedLength - previousLength)
 }
 
 // solicitBurst queues an R2T (§11.8).
