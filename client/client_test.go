@@ -62,9 +62,9 @@ func testNamespace(t *testing.T, cluster *testcluster.Cluster) {
 	require.NoError(t, host.CreateDirectory(ctx, "outer"))
 	require.NoError(t, host.CreateDirectory(ctx, "outer/inner"))
 	require.NoError(t, host.Create(ctx, "outer/file", client.CreateOptions{Size: 5, Shared: true}))
-	requireError(t, host.Create(ctx, "outer/file", client.CreateOptions{Shared: true}), fs.ErrExist)
-	requireError(t, host.Create(ctx, "outer/image", client.CreateOptions{Size: mebibyte}), fs.ErrInvalid)
-	requireError(t, host.Create(ctx, host.createFile(client.CreateOptions{Size: mebibyte}), client.CreateOptions{Size: mebibyte}), fs.ErrExist)
+	require.ErrorIs(t, host.Create(ctx, "outer/file", client.CreateOptions{Shared: true}), fs.ErrExist)
+	require.ErrorIs(t, host.Create(ctx, "outer/image", client.CreateOptions{Size: mebibyte}), fs.ErrInvalid)
+	require.ErrorIs(t, host.Create(ctx, host.createFile(client.CreateOptions{Size: mebibyte}), client.CreateOptions{Size: mebibyte}), fs.ErrExist)
 
 	entries, err := host.ReadDirectory(ctx, "/outer/")
 	require.NoError(t, err)
@@ -73,7 +73,7 @@ func testNamespace(t *testing.T, cluster *testcluster.Cluster) {
 	}
 	require.NoError(t, host.Remove(ctx, "outer/file"))
 	_, err = host.Stat(ctx, "outer/file")
-	requireError(t, err, fs.ErrNotExist)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 	if _, err := host.Open(ctx, "outer", client.OpenOptions{}); err == nil {
 		t.Error("Open of a directory succeeded")
 	}
@@ -83,21 +83,21 @@ func testInvalidRequests(t *testing.T, cluster *testcluster.Cluster) {
 	host, ctx, data := startHost(t, cluster, client.Config{}), newContext(t), newRandomBytes(1, blockSize)
 	image := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
 	for _, offset := range []int64{-1, mebibyte - 1, math.MaxInt64} {
-		requireError(t, image.tryWrite(offset, data), client.ErrOutOfRange)
+		require.ErrorIs(t, image.tryWrite(offset, data), client.ErrOutOfRange)
 	}
-	requireError(t, image.Discard(ctx, 0, -1), client.ErrOutOfRange)
-	requireError(t, image.start(client.Request{})(), errors.ErrUnsupported)
+	require.ErrorIs(t, image.Discard(ctx, 0, -1), client.ErrOutOfRange)
+	require.ErrorIs(t, image.start(client.Request{})(), errors.ErrUnsupported)
 	shared := host.openFile(host.createFile(client.CreateOptions{Shared: true}))
-	requireError(t, shared.tryWrite(math.MaxInt64-blockSize, data), client.ErrOutOfRange)
+	require.ErrorIs(t, shared.tryWrite(math.MaxInt64-blockSize, data), client.ErrOutOfRange)
 
 	readOnly, err := host.Open(ctx, image.Name(), client.OpenOptions{ReadOnly: true})
 	require.NoError(t, err)
-	requireError(t, testFile{readOnly, t}.tryWrite(0, data), fs.ErrPermission)
+	require.ErrorIs(t, testFile{readOnly, t}.tryWrite(0, data), fs.ErrPermission)
 
 	image.save(0, data)
 	require.NoError(t, image.Close(ctx))
-	requireError(t, image.tryWrite(0, data), fs.ErrClosed)
-	requireError(t, image.Close(ctx), fs.ErrClosed)
+	require.ErrorIs(t, image.tryWrite(0, data), fs.ErrClosed)
+	require.ErrorIs(t, image.Close(ctx), fs.ErrClosed)
 	testFile{readOnly, t}.requireData(0, data)
 }
 
@@ -227,7 +227,7 @@ func testCancellation(t *testing.T, cluster *testcluster.Cluster) {
 		},
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-		requireError(t, call(ctx), context.DeadlineExceeded)
+		require.ErrorIs(t, call(ctx), context.DeadlineExceeded)
 		cancel()
 	}
 	host.reconnect()
@@ -240,9 +240,9 @@ func testCloseSaves(t *testing.T, cluster *testcluster.Cluster) {
 	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
 	file.write(0, data)
 	require.NoError(t, host.Close(newContext(t)))
-	requireError(t, file.tryWrite(0, data), fs.ErrClosed)
+	require.ErrorIs(t, file.tryWrite(0, data), fs.ErrClosed)
 	_, err := host.Stat(newContext(t), file.Name())
-	requireError(t, err, fs.ErrClosed)
+	require.ErrorIs(t, err, fs.ErrClosed)
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, data)
 }
 
@@ -260,9 +260,9 @@ func TestFullPoolLosesNothing(t *testing.T) {
 		for writeChunk(chunkCount) == nil {
 			chunkCount++
 		}
-		requireError(t, writeChunk(chunkCount), client.ErrNoSpace)
+		require.ErrorIs(t, writeChunk(chunkCount), client.ErrNoSpace)
 		require.NoError(t, writeChunk(0))
-		requireError(t, file.Allocate(newContext(t), allocatedOffset, stride), client.ErrNoSpace)
+		require.ErrorIs(t, file.Allocate(newContext(t), allocatedOffset, stride), client.ErrNoSpace)
 		file.write(allocatedOffset, newRandomBytes(0, 8*mebibyte))
 		file.sync()
 

@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -29,13 +28,6 @@ const (
 var lastNameIndex atomic.Int64
 
 func newName(prefix string) string { return fmt.Sprint(prefix, lastNameIndex.Add(1)) }
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("got error %v, expected %v", err, expected)
-	}
-}
 
 func newContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)

@@ -137,10 +137,10 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error {
 	if size := file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.hasTakenImage {
 		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: base.FileOffset(file.Size())})
-		generous := plan
-		generous.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
-		generous.Range.End += size
-		if err := n.fetchLayout(file, generous); err == nil || isTransient(err) {
+		enlarged := plan
+		enlarged.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
+		enlarged.Range.End += size
+		if err := n.fetchLayout(file, enlarged); err == nil || isTransient(err) {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ func (n *inode) linkUnits(units []base.UnitID) error {
 	return nil
 }
 
-// enqueueCommands hands commands to their sessions, and returns their count.
+// enqueueCommands passes commands to their sessions, and returns their count.
 func (n *inode) enqueueCommands(commands []*extentio.Command, completer initiator.Completer, isOrdered bool) int {
 	for _, command := range commands {
 		command.Completer = completer

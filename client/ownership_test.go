@@ -62,7 +62,7 @@ func testHeldMediatedWrites(t *testing.T, cluster *testcluster.Cluster) {
 		save(data)
 		startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, data)
 	}
-	requireError(t, file.tryWrite(0, thirdData), client.ErrOwnershipLost)
+	require.ErrorIs(t, file.tryWrite(0, thirdData), client.ErrOwnershipLost)
 }
 
 func testDisjointWriters(t *testing.T, cluster *testcluster.Cluster) {
@@ -151,8 +151,8 @@ func testIgnoredRecallIsPreempted(t *testing.T, cluster *testcluster.Cluster) {
 	successor.requireData(0, secondData)
 
 	holder.serverGate.Release()
-	requireError(t, waitForSync(), client.ErrDataLost)
-	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, waitForSync(), client.ErrDataLost)
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
 	successor.requireData(0, secondData)
 	holder.openFile(file.Name()).requireData(0, secondData)
 }
@@ -168,15 +168,15 @@ func testHandoffBarsOlderAttachments(t *testing.T, cluster *testcluster.Cluster)
 
 		current.save(0, secondData)
 		for _, barred := range []testFile{old, idle} {
-			requireError(t, barred.tryWrite(0, thirdData), client.ErrOwnershipLost)
-			requireError(t, barred.Discard(newContext(t), 0, imageOptions.Size), client.ErrOwnershipLost)
+			require.ErrorIs(t, barred.tryWrite(0, thirdData), client.ErrOwnershipLost)
+			require.ErrorIs(t, barred.Discard(newContext(t), 0, imageOptions.Size), client.ErrOwnershipLost)
 			barred.sync()
 			barred.requireData(0, secondData)
 		}
 		current.requireData(0, slices.Concat(secondData, firstData))
 
 		source.openFile(old.Name()).save(0, thirdData) // Migrating back is a new attachment.
-		requireError(t, current.tryWrite(0, firstData), client.ErrOwnershipLost)
+		require.ErrorIs(t, current.tryWrite(0, firstData), client.ErrOwnershipLost)
 	}
 }
 
@@ -191,7 +191,7 @@ func testTakeoverFromPausedHost(t *testing.T, cluster *testcluster.Cluster) {
 	successor.save(0, thirdData)
 
 	paused.reconnect()
-	requireError(t, moved.Sync(newContext(t)), client.ErrOwnershipLost)
+	require.ErrorIs(t, moved.Sync(newContext(t)), client.ErrOwnershipLost)
 	kept.sync()
 	successor.requireData(0, thirdData)
 	startHost(t, cluster, client.Config{}).openFile(kept.Name()).requireData(0, firstData)
@@ -223,7 +223,7 @@ func testNamedOwnerStaysBarred(t *testing.T, cluster *testcluster.Cluster) {
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).save(0, secondData)
 
 	_, err := host.Open(ctx, file.Name(), client.OpenOptions{Owner: "vm"})
-	requireError(t, err, client.ErrOwnershipLost)
+	require.ErrorIs(t, err, client.ErrOwnershipLost)
 	require.NoError(t, host.Detach(ctx, file.Name(), "vm"))
 	host.openFileAs(file.Name(), "vm").save(0, thirdData)
 }
@@ -233,6 +233,6 @@ func testPinnedImage(t *testing.T, cluster *testcluster.Cluster) {
 	file := holder.openFile(holder.createFile(imageOptions))
 	file.save(0, firstData)
 	testcluster.CallAdmin(cluster, admin.PinImage, admin.PinImageRequest{Name: file.Name(), IsPinned: true})
-	requireError(t, startHost(t, cluster, client.Config{}).openFile(file.Name()).tryWrite(0, secondData), client.ErrPinned)
+	require.ErrorIs(t, startHost(t, cluster, client.Config{}).openFile(file.Name()).tryWrite(0, secondData), client.ErrPinned)
 	file.save(0, thirdData)
 }

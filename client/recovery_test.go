@@ -89,7 +89,7 @@ func testRestartAfterOtherWriter(t *testing.T, cluster *testcluster.Cluster) {
 		for range 2 { // A further restart must still report the loss.
 			host.connect()
 			_, err := host.Open(newContext(t), name, client.OpenOptions{Owner: "vm"})
-			requireError(t, err, expected)
+			require.ErrorIs(t, err, expected)
 			require.NoError(t, host.Close(newContext(t)))
 		}
 		successor.requireData(0, secondData)
@@ -127,7 +127,7 @@ func testFenceDuringReplay(t *testing.T, cluster *testcluster.Cluster) {
 	successor.save(0, secondData)
 	host.dropConnections() // So the WRITE is retransmitted while the host rejoins.
 	host.reconnect()
-	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
 	successor.requireData(0, secondData)
 }
 
@@ -145,7 +145,7 @@ func testDuplicateInstance(t *testing.T, cluster *testcluster.Cluster) {
 	require.NoError(t, duplicate.Close(newContext(t)))
 
 	paused.reconnect()
-	requireError(t, file.Sync(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
 	paused.openFile(file.Name()).requireData(0, secondData)
 }
 
@@ -195,7 +195,7 @@ func TestUnitErrors(t *testing.T) {
 	unit.Kill()
 	require.NoError(t, unit.Wipe())
 	require.NoError(t, unit.Start())
-	requireError(t, file.start(client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)})(), client.ErrDataLost)
+	require.ErrorIs(t, file.start(client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)})(), client.ErrDataLost)
 }
 
 func TestPortalSwitch(t *testing.T) {

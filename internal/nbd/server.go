@@ -1,7 +1,7 @@
 // Package nbd is a server for the fixed newstyle Network Block Device protocol,
 // with structured replies and base:allocation block status.
 //
-// It hands a Device every request that one socket read delivered, and answers
+// It passes a Device every request that one socket read delivered, and answers
 // the requests that completed meanwhile in one socket write.
 package nbd
 

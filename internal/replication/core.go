@@ -44,7 +44,7 @@ type Message struct {
 	RecoveryReply   *RecoveryReply
 }
 
-// Output is the work that a Core hands to its driver.
+// Output is the work that a Core returns to its driver.
 type Output struct {
 	// Messages may be sent at once.
 	Messages []Message

@@ -93,7 +93,7 @@ func (l *Leader) RemoveMember(ctx context.Context, name string) error {
 	return l.runInTerm(ctx, func(complete func(error)) { l.node.core.RemoveMember(name, l.withPublishedStatus(complete)) })
 }
 
-// TransferLeadership hands the leadership to another voter and waits until the term ends.
+// TransferLeadership transfers the leadership to another voter and waits until the term ends.
 func (l *Leader) TransferLeadership(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*quorumTimeoutTicks*TickInterval)
 	defer cancel()

@@ -13,7 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-// resignTimeout bounds how long a stopping leader tries to hand over.
+// resignTimeout bounds how long a stopping leader tries to transfer the leadership.
 const resignTimeout = time.Second
 
 // leadTerms runs a coordinator for each term that this server wins, until ctx ends or Raft stops.
@@ -72,7 +72,7 @@ func (s *server) bootstrap(c *coordinator.Coordinator) error {
 	return err
 }
 
-// resign hands the leadership, if this server has it, to another server, which saves an election timeout.
+// resign transfers the leadership, if this server has it, to another server, which saves an election timeout.
 func (s *server) resign() {
 	if s.GetCoordinator() == nil || len(s.raft.Status().Members) == 1 {
 		return

@@ -72,6 +72,17 @@ func runGoCommand(arguments ...string) (string, error) {
 	return strings.TrimSpace(output), err
 }
 
+// RunTool runs command and returns its standard output. The test fails if the command does.
+func RunTool(t testing.TB, command *exec.Cmd) string {
+	t.Helper()
+	RequireTool(t, command.Path)
+	output, err := captureOutput(command)
+	if err != nil {
+		t.Fatalf("%v%s", err, output)
+	}
+	return output
+}
+
 // RequireTool returns the path of an external program. If it is missing, the
 // test fails when CI=true and is skipped otherwise.
 func RequireTool(t testing.TB, name string) string {

@@ -64,11 +64,7 @@ func newToolCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
 
 func runTool(t *testing.T, name string, arguments ...string) []byte {
 	t.Helper()
-	output, err := newToolCommand(t, name, arguments...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
-	}
-	return output
+	return []byte(testcluster.RunTool(t, newToolCommand(t, name, arguments...)))
 }
 
 // qemuIO is an interactive qemu-io process: QEMU's block layer without a guest.

@@ -16,19 +16,12 @@ import (
 	"github.com/fencefs/fencefs/internal/top"
 )
 
-func runTool(t *testing.T, name string, arguments ...string) {
-	t.Helper()
-	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
-		t.Fatalf("%s %v: %v\n%s", name, arguments, err, output)
-	}
-}
-
 // The build occupies every processor, so this test is not parallel.
 func TestPackagedBinaryRunsACluster(t *testing.T) {
 	dpkgDeb, outputDirectory, root := testcluster.RequireTool(t, "dpkg-deb"), t.TempDir(), t.TempDir()
-	runTool(t, "../../packaging/build-deb", outputDirectory)
+	testcluster.RunTool(t, exec.Command("../../packaging/build-deb", outputDirectory))
 	packages, _ := filepath.Glob(filepath.Join(outputDirectory, "*.deb"))
-	runTool(t, dpkgDeb, "--extract", packages[0], root)
+	testcluster.RunTool(t, exec.Command(dpkgDeb, "--extract", packages[0], root))
 	for _, path := range []string{
 		"lib/systemd/system/fencefs-agent@.service",
 		"usr/share/man/man1/fencefs-image-import.1.gz",
@@ -59,8 +52,8 @@ func TestStockTLSClientAuthenticatesTheAdminAPI(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1})
 	credentials := cluster.AdminConfig.CredentialsFile
 	for _, address := range cluster.AdminConfig.AdminAddresses {
-		runTool(t, testcluster.RequireTool(t, "curl"), "--noproxy", "*", "--fail", "--retry", "8", "--location",
-			"--cacert", credentials, "--cert", credentials, "--data", "{}", "https://"+address+admin.GetStatus.Path)
+		testcluster.RunTool(t, exec.Command("curl", "--noproxy", "*", "--fail", "--retry", "8", "--location",
+			"--cacert", credentials, "--cert", credentials, "--data", "{}", "https://"+address+admin.GetStatus.Path))
 	}
 }
 

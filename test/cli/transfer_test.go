@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -59,7 +60,7 @@ func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
 	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
 	path := filepath.Join(t.TempDir(), "disk.img")
 	for _, format := range []string{"vmdk", "vdi", "vhdx", "vpc", "qed", "qcow2"} {
-		runTool(t, qemuImg, "create", "-f", format, path, "64M")
+		testcluster.RunTool(t, exec.Command(qemuImg, "create", "-f", format, path, "64M"))
 		requireFailure(t, cli, "qemu-img convert -f "+format, "image", "import", path, "vm1")
 	}
 	for _, path := range []string{t.TempDir(), "/dev/zero"} {

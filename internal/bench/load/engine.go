@@ -58,7 +58,7 @@ func NewEngine(w *workload.Workload, hostIndex int, statistics *Statistics) *Eng
 	}
 }
 
-// StartImage hands attachment to the loop, which issues requests to it at
+// StartImage passes attachment to the loop, which issues requests to it at
 // rate, as workload.ComputeImageRates defines it, until the end of the run.
 func (e *Engine) StartImage(attachment *Attachment, geometry *workload.Geometry, rate float64) {
 	e.postCommand(func() {

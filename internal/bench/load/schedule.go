@@ -60,7 +60,7 @@ type scheduleEntry struct {
 }
 
 // streamHeap is a heap.Interface with the earliest entry first. Entries are
-// added and removed by hand around heap.Fix, because Push and Pop allocate.
+// added and removed directly around heap.Fix, because Push and Pop allocate.
 type streamHeap struct {
 	heap.Interface
 	entries []scheduleEntry

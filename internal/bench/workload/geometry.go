@@ -53,13 +53,13 @@ func (w *Workload) NewGeometry(imageIndex int) *Geometry {
 	if w.AllocationsPerMinute > 0 {
 		g.allocationPeriod = Seconds(60 * float64(w.ImageCount) / w.AllocationsPerMinute)
 		g.allocationPhase = g.allocationPeriod * (Seconds(imageIndex) + Seconds(random.Float64())) / Seconds(w.ImageCount)
-		g.placeAllocations(random, g.CountAllocationsBefore(w.Duration.Duration()))
+		g.chooseAllocationOffsets(random, g.CountAllocationsBefore(w.Duration.Duration()))
 	}
 	return g
 }
 
-// placeAllocations chooses count untouched regions, or as many as the image has.
-func (g *Geometry) placeAllocations(random *rand.Rand, count int) {
+// chooseAllocationOffsets chooses count untouched regions, or as many as the image has.
+func (g *Geometry) chooseAllocationOffsets(random *rand.Rand, count int) {
 	isTouched := map[int64]bool{}
 	for _, offset := range g.regionOffsets {
 		for slot := int64(offset) / allocationStride; slot*allocationStride < int64(offset)+g.regionSize; slot++ {

@@ -27,7 +27,7 @@ const (
 
 var compoundProcedure = oncrpc.Procedure{Program: nfs.ProgramNumber, Version: nfs.ProgramVersion, Number: nfs.CompoundProcedure}
 
-// compound builds COMPOUND4args. It encodes by hand because the generated
+// compound builds COMPOUND4args. It has its own encoder because the generated
 // types copy file data several times.
 type compound struct {
 	xdr.Encoder

@@ -21,7 +21,7 @@ type slot struct {
 	waitCost     int64 // What its current request holds of slotTable.waitBudget.
 }
 
-// slotTable hands out the fore channel's slots.
+// slotTable allocates the fore channel's slots.
 //
 // Requests that may wait in the server take neither all slots nor all the memory
 // that the server gives a connection. Otherwise they would block the LAYOUTRETURN

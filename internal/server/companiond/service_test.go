@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/companiond"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -34,33 +35,26 @@ func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
 		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(name), Dial: new(net.Dialer).DialContext,
 		Owner: name, Handler: idleHandler{}, Logger: slog.New(slog.DiscardHandler),
 	})
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	t.Cleanup(connection.Close)
 	session, err := connection.GetSession(t.Context())
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	key, err := session.Companion.IssueKey(t.Context(), session.ClientID)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return host{session, key}
 }
 
 func (h host) createFile(t *testing.T, name string, isShared bool) base.FileID {
-	requireError(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared), nil)
+	require.ErrorIs(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared), nil)
 	attributes, err := h.Lookup(t.Context(), metadata.RootID, name)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return attributes.File
 }
 
 func (h host) attachImage(t *testing.T, image base.FileID) (base.AttachmentID, bool, error) {
 	_, err := h.Open(t.Context(), image, "guest", false)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return h.Companion.AttachImage(t.Context(), h.ClientID, image, []byte("guest"))
-}
-
-func requireError(t *testing.T, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
 }
 
 func TestProgram(t *testing.T) {
@@ -68,29 +62,29 @@ func TestProgram(t *testing.T) {
 
 	t.Run("a host cannot act as another", func(t *testing.T) {
 		owner, other := dialHost(t, cluster, "owner"), dialHost(t, cluster, "other")
-		requireError(t, other.Companion.RetireKey(ctx, owner.ClientID, owner.key), companion.ERR_ACCESS)
-		requireError(t, other.Companion.RetireKey(ctx, other.ClientID, owner.key), nil)
-		requireError(t, owner.Companion.ConfirmKey(ctx, owner.ClientID, owner.key), nil)
+		require.ErrorIs(t, other.Companion.RetireKey(ctx, owner.ClientID, owner.key), companion.ERR_ACCESS)
+		require.ErrorIs(t, other.Companion.RetireKey(ctx, other.ClientID, owner.key), nil)
+		require.ErrorIs(t, owner.Companion.ConfirmKey(ctx, owner.ClientID, owner.key), nil)
 		_, err := other.Companion.GetUnits(ctx, other.ClientID, owner.key, 1)
-		requireError(t, err, companion.ERR_KEY_REVOKED)
-		requireError(t, other.Companion.SendHeartbeat(ctx, 1<<40, 0, nil), companion.ERR_STALE_CLIENT)
+		require.ErrorIs(t, err, companion.ERR_KEY_REVOKED)
+		require.ErrorIs(t, other.Companion.SendHeartbeat(ctx, 1<<40, 0, nil), companion.ERR_STALE_CLIENT)
 
 		ownerLogins, ownerErr := owner.Companion.GetUnits(ctx, owner.ClientID, owner.key, 1)
 		otherLogins, otherErr := other.Companion.GetUnits(ctx, other.ClientID, other.key, 1)
-		if requireError(t, errors.Join(ownerErr, otherErr), nil); string(ownerLogins[0].ChapSecret) == string(otherLogins[0].ChapSecret) {
+		if require.ErrorIs(t, errors.Join(ownerErr, otherErr), nil); string(ownerLogins[0].ChapSecret) == string(otherLogins[0].ChapSecret) {
 			t.Fatal("two hosts share a CHAP secret")
 		}
 	})
 
 	t.Run("a retired key is replaced once", func(t *testing.T) {
 		h := dialHost(t, cluster, "retiring")
-		requireError(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil)
-		requireError(t, h.Companion.ConfirmKey(ctx, h.ClientID, h.key), companion.ERR_KEY_REVOKED)
-		requireError(t, h.Companion.SendHeartbeat(ctx, h.ClientID, h.key, nil), companion.ERR_KEY_REVOKED)
+		require.ErrorIs(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil)
+		require.ErrorIs(t, h.Companion.ConfirmKey(ctx, h.ClientID, h.key), companion.ERR_KEY_REVOKED)
+		require.ErrorIs(t, h.Companion.SendHeartbeat(ctx, h.ClientID, h.key, nil), companion.ERR_KEY_REVOKED)
 		first, firstErr := h.Companion.IssueKey(ctx, h.ClientID)
-		requireError(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil) // A late duplicate.
+		require.ErrorIs(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil) // A late duplicate.
 		second, secondErr := h.Companion.IssueKey(ctx, h.ClientID)
-		if requireError(t, errors.Join(firstErr, secondErr), nil); first <= h.key || second != first {
+		if require.ErrorIs(t, errors.Join(firstErr, secondErr), nil); first <= h.key || second != first {
 			t.Fatalf("key %v was followed by %v and %v, expected one higher key twice", h.key, first, second)
 		}
 	})
@@ -100,19 +94,19 @@ func TestProgram(t *testing.T) {
 		image := source.createFile(t, "image", false)
 		older, _, olderErr := source.attachImage(t, image)
 		newer, _, newerErr := destination.attachImage(t, image)
-		requireError(t, errors.Join(olderErr, newerErr, destination.Companion.TakeImage(ctx, destination.ClientID, 0, image, newer)), nil)
+		require.ErrorIs(t, errors.Join(olderErr, newerErr, destination.Companion.TakeImage(ctx, destination.ClientID, 0, image, newer)), nil)
 		if resumed, isWriter, err := destination.attachImage(t, image); resumed != newer || !isWriter || err != nil {
 			t.Fatalf("resuming attachment %d gave %d, writer %t, error %v", newer, resumed, isWriter, err)
 		}
-		requireError(t, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, older), companion.ERR_BARRED)
+		require.ErrorIs(t, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, older), companion.ERR_BARRED)
 		_, _, err := source.attachImage(t, image)
-		requireError(t, err, companion.ERR_BARRED)
-		requireError(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), companion.ERR_INVALID)
+		require.ErrorIs(t, err, companion.ERR_BARRED)
+		require.ErrorIs(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), companion.ERR_INVALID)
 		open, err := source.Open(ctx, image, "guest", false)
-		requireError(t, errors.Join(err, source.Close(ctx, image, open)), nil)
-		requireError(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), nil)
+		require.ErrorIs(t, errors.Join(err, source.Close(ctx, image, open)), nil)
+		require.ErrorIs(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), nil)
 		newest, _, err := source.attachImage(t, image)
-		requireError(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)), nil)
+		require.ErrorIs(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)), nil)
 	})
 
 	t.Run("waiting calls are bounded", func(t *testing.T) {
@@ -120,27 +114,27 @@ func TestProgram(t *testing.T) {
 		image := holder.createFile(t, "contended", false)
 		older, _, olderErr := holder.attachImage(t, image)
 		newer, _, newerErr := waiter.attachImage(t, image)
-		requireError(t, errors.Join(olderErr, newerErr, holder.Companion.TakeImage(ctx, holder.ClientID, holder.key, image, older)), nil)
+		require.ErrorIs(t, errors.Join(olderErr, newerErr, holder.Companion.TakeImage(ctx, holder.ClientID, holder.key, image, older)), nil)
 		results := make(chan error, companion.MaxWaitingCalls+1)
 		for range cap(results) {
 			go func() { results <- waiter.Companion.TakeImage(t.Context(), waiter.ClientID, waiter.key, image, newer) }()
 		}
-		requireError(t, <-results, companion.ERR_DELAY) // The holder ignores the recall, so the others wait.
-		requireError(t, waiter.Companion.SendHeartbeat(ctx, waiter.ClientID, waiter.key, nil), nil)
+		require.ErrorIs(t, <-results, companion.ERR_DELAY) // The holder ignores the recall, so the others wait.
+		require.ErrorIs(t, waiter.Companion.SendHeartbeat(ctx, waiter.ClientID, waiter.key, nil), nil)
 	})
 
 	t.Run("bad requests get their status", func(t *testing.T) {
 		h := dialHost(t, cluster, "mistaken")
 		file := h.createFile(t, "shared", true)
-		requireError(t, h.Companion.CreateImage(ctx, h.ClientID, "shared", 1, false), companion.ERR_EXISTS)
-		requireError(t, h.Companion.CreateImage(ctx, h.ClientID, "a/b", 1, false), companion.ERR_INVALID)
+		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "shared", 1, false), companion.ERR_EXISTS)
+		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "a/b", 1, false), companion.ERR_INVALID)
 		_, _, err := h.attachImage(t, file)
-		requireError(t, err, companion.ERR_NOT_IMAGE)
-		requireError(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.FileRange{End: 1}), companion.ERR_RANGE_LOST)
-		requireError(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.WholeFile()), companion.ERR_INVALID)
-		requireError(t, h.Companion.TakeImage(ctx, h.ClientID, h.key, 1<<40, 1), companion.ERR_NOT_FOUND)
+		require.ErrorIs(t, err, companion.ERR_NOT_IMAGE)
+		require.ErrorIs(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.FileRange{End: 1}), companion.ERR_RANGE_LOST)
+		require.ErrorIs(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.WholeFile()), companion.ERR_INVALID)
+		require.ErrorIs(t, h.Companion.TakeImage(ctx, h.ClientID, h.key, 1<<40, 1), companion.ERR_NOT_FOUND)
 		_, err = h.Companion.GetUnits(ctx, h.ClientID, h.key, 99)
-		requireError(t, err, companion.ERR_NOT_FOUND)
+		require.ErrorIs(t, err, companion.ERR_NOT_FOUND)
 	})
 }
 

@@ -21,7 +21,7 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 		kind = accessWriteLayout
 	}
 	if command.Range.IsEmpty() || c.hasContention(command.File) && command.Attachment == 0 {
-		command.Range = command.Required // A generous grant would take what others are queued for.
+		command.Range = command.Required // A larger grant would take what others are queued for.
 	}
 	a := c.newAccess(Requester{command.Requester, request}, kind, "layout request", command.File, command.Required)
 	a.held = a.held.Join(metadata.AlignToBlocks(command.Range))

@@ -35,7 +35,7 @@ func (s *Store) Clone() *metadata.State {
 	return s.state.Clone()
 }
 
-// outcome is what Apply hands to the proposer of a command.
+// outcome is what Apply returns to the proposer of a command.
 type outcome struct {
 	result any
 	err    error

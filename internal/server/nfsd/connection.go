@@ -78,7 +78,6 @@ func (s *Server) handleCall(ctx context.Context, scope *termScope, peer Peer, re
 	if request.Procedure != nfs.CompoundProcedure {
 		return nil, oncrpc.ErrProcedureUnavailable
 	}
-	growStack(0)
 	err = coordinator.ErrTermEnded
 	if t := s.waitForTerm(ctx, scope); t != nil {
 		reply, err = t.runCompound(peer, request)
@@ -87,14 +86,4 @@ func (s *Server) handleCall(ctx context.Context, scope *termScope, peer Peer, re
 		request.Conn.Close()
 	}
 	return reply, err
-}
-
-// growStack gives the new goroutine of a call the stack that a compound needs, while
-// there are few frames to copy. Growing it step by step took 8% of the leader's CPU.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [8 << 10]byte
-	frame[index]++
-	return frame[0]
 }

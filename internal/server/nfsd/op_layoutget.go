@@ -152,7 +152,7 @@ func (c *compound) adjustStockRequest(state *metadata.State, file metadata.File,
 	if command.Required.Length() <= base.BlockSize {
 		command.MaxExtents = 1
 	}
-	// It asks only for the range of the I/O at hand, so each random write would cost a LAYOUTGET.
+	// It asks only for the range of the current I/O, so each random write would cost a LAYOUTGET.
 	isForeign := func(open metadata.Open) bool { return open.Client != c.client.ID }
 	if !slices.ContainsFunc(state.ListOpens(file.ID), isForeign) {
 		command.Range.End = base.WholeFile().End

@@ -95,7 +95,7 @@ func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignm
 	}()
 
 	startTime, copiedBytes := time.Now(), v.copiedBytes.Load()
-	peerCounter, err := v.greetSecondary(link, assignment.Epoch)
+	peerCounter, err := v.exchangeHello(link, assignment.Epoch)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignm
 	return link.err
 }
 
-func (v *Volume) greetSecondary(link *link, epoch control.Epoch) (peerCounter uint64, err error) {
+func (v *Volume) exchangeHello(link *link, epoch control.Epoch) (peerCounter uint64, err error) {
 	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(epoch), payload: []byte(v.options.TargetName)}
 	reply, err := link.call(hello)
 	if len(reply.payload) > 0 {

@@ -66,13 +66,7 @@ func unpackPackages(t testing.TB, kernel Kernel) (release, directory string) {
 // runTool runs a program of the test machine in directory and returns its standard output.
 func runTool(t testing.TB, directory, name string, arguments ...string) string {
 	t.Helper()
-	testcluster.RequireTool(t, name)
 	command := exec.CommandContext(t.Context(), name, arguments...)
 	command.Dir = directory
-	output, err := command.Output()
-	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
-		t.Fatalf("%s: %v\n%s", command, err, exitError.Stderr)
-	}
-	require.NoError(t, err)
-	return string(output)
+	return testcluster.RunTool(t, command)
 }

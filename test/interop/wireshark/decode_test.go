@@ -184,12 +184,7 @@ func TestTsharkDecodesAMigration(t *testing.T) {
 
 func runTool(t *testing.T, input, name string, arguments ...string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), testcluster.RequireTool(t, name), arguments...)
-	var messages strings.Builder
-	command.Stdin, command.Stderr = strings.NewReader(input), &messages
-	output, err := command.Output()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", command, err, &messages)
-	}
-	return string(output)
+	command := exec.CommandContext(t.Context(), name, arguments...)
+	command.Stdin = strings.NewReader(input)
+	return testcluster.RunTool(t, command)
 }
