@@ -111,4 +111,23 @@ cut off from iSCSI had paused I/O for the whole 6 s.
 A reader who wrote neither found the mirror rule stricter than the blanket exemption that it replaced, and one gap in the other. A host's
 mediated write lands under the leader's key too, so while an image is relocated, the order rule would excuse a late one as a copy. Reads still
 catch it, unless it is overwritten first. Runs without `relocate_images`, such as the first seven one-hour runs, have no such exemption.
-Closing the gap needs the destination ranges of the copy. Also, a unit records only changes of key per region, so the second of two writes by one leader is not recorded.
+Also, a unit recorded only changes of key per region, so the second of two writes by one leader was not recorded.
+
+92ef550 closed both: copies carry a SCSI group number, and a change of attachment is recorded too. A third reader confirmed that this rule is
+at least as strict. Units record a superset, the exemption is a subset, and an image's newest writer over all units is never older than on one.
+
+## A third review
+
+A model that had written none of the code listed the promises anew, and read the late changes to safety-critical paths for lost writes,
+late writes and stale reads: 572f5ad, 178f013, 6880aae, 0756a69, 0227040, 38176d1, 3c23db5, 8d1d22b, 1d5ad38, ace903c and 21b13da. It found none of those.
+
+| Finding | Change |
+|---|---|
+| **A unit with a hung disk never left service**, because it answered pings and silence meant having no session. Since 38176d1 a fence waits for every unit, so each takeover in the cluster would have taken one to two leases for as long as the disk hung. A paused unit left after 15 s, not 10 | An unanswered preempt or probe counts as silence. `TestUnitThatAnswersNoPreemptLeavesService` timed out before |
+| The guarantees still called a write through the server saved at its completion, which 572f5ad had ended for an image's overwrites | Corrected |
+| They promised progress with a majority of the servers, which does not hold after reboots | Corrected |
+| No workload was known to reach the freeing of deferred discards by timeout, or the recovery of held mediated writes | Three new ones. Throwaway mutations show that they do: freeing a rewritten range gave 117 violations in 60 s of `trim-idle`, and dropping held writes at a recovery 45 in 90 s of `shared-blocks` |
+
+**A mirrored pair once paused for 127 s**, and that log is gone. Two 10-minute runs on a single pair (seeds 120010 and 120011, 1,064 events) had
+pauses of up to 26 s. In the four longest, faults of the servers, or of the only in-sync replica, followed each other with gaps of 3 s or less, and
+writes resumed within about a second of the last. That is the likely cause, but no proof.
