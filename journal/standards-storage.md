@@ -55,6 +55,9 @@ unit attention after a write. Our own units report neither, so this concerns thi
 A wrong guess: table 67 says that a REGISTER of key 0 from an unregistered nexus does nothing, so one commit stopped it from advancing PRgeneration.
 §6.15.2 counts it. The change was reverted.
 
+A false alarm: `iscsi-test-cu --test ALL` failed 12 tests of READ(16), WRITE(16) and WRITE SAME(16), also on version 0.1.0, while each family passed alone.
+A proxy that printed the CDBs showed the tool sending 1 in byte 13 of every READ(16), so that 256 blocks became 257. The unit's answers were right.
+
 ## Departures that remain
 
 | Text | Departure | Why |
