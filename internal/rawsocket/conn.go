@@ -43,15 +43,12 @@ type Conn struct {
 	joined     []byte
 }
 
-// New wraps conn, and adjusts its congestion control.
+// New wraps conn.
 func New(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn}
 	c.receive, c.send = c.receiveOnce, c.sendUnsent
 	if provider, ok := conn.(syscall.Conn); ok {
 		c.raw, _ = provider.SyscallConn() // On failure raw is nil, and conn reports the cause.
-	}
-	if c.raw != nil {
-		_ = c.raw.Control(replaceBBR) // It fails only on a closed connection.
 	}
 	return c
 }
