@@ -33,3 +33,6 @@ Touching a random page of 1 GB takes 490 ns on this VM, and 270 ns with huge pag
 | A profile-guided build, which takes 78 s | 11.4, 11.5, 12.2 | 13.9, 13.4, 10.4 |
 
 These were throwaway patches of a few lines, and a compiler flag.
+
+We also considered `vmsplice` from the retention log, which would spare the host the kernel's copy. A profile at the peak put that copy and its page
+allocation at 3% of the machine, less than a second system call and pinning the pages would cost, so it was not built.

@@ -88,3 +88,12 @@ storm. Delaying proposals to batch them would save more, at the cost of handoff 
 
 Half of all Raft messages only advanced a follower's commit index. Dropping those, and holding the log writes that only record that index,
 took the servers from 1.49 and 1.47 to 1.30 and 1.34 µs per write at half the peak. The first pair includes a debugging counter; without it the figure was about 1.4.
+
+Limiting the leader to one or two unacknowledged appends per follower should batch a storm's entries without a timer. It saved no CPU. Half the shape at
+700,000 writes/s, storms of 400, beside other work; three alternating rounds:
+
+| `MaxInflightMsgs` | Handoff p50 / p99, ms | Server CPU per write, µs |
+|--:|---|---|
+| 512 (kept) | 78 / 153, 51 / 85, 56 / 81 | 2.4, 2.1, 2.1 |
+| 2 | 67 / 104, 84 / 131, 84 / 115 | 2.2, 2.3, 2.2 |
+| 1 | 104 / 170, 86 / 143, 64 / 95 | 2.3, 2.4, 2.2 |
