@@ -162,13 +162,14 @@ func (c *Conn) dispatchMessage(message []byte) error {
 
 // sendRecords flushes only when the queue is empty, which coalesces concurrent messages.
 func (c *Conn) sendRecords() error {
-	writer := bufio.NewWriterSize(c.transport, socketBufferSize)
+	writer, socket := bufio.NewWriterSize(c.transport, socketBufferSize), findCorkableConn(c.transport)
 	for {
 		select {
 		case message := <-c.sendQueue:
+			socket.cork()
 			err := message.writeTo(writer)
 			if err == nil && len(c.sendQueue) == 0 {
-				err = writer.Flush()
+				err = errors.Join(writer.Flush(), socket.uncork())
 			}
 			if err != nil {
 				return err

@@ -36,7 +36,7 @@ func StartTLS(ctx context.Context, transport net.Conn, program, version uint32, 
 		if !bytes.Equal(reply, encodeAcceptedHeader(0, startTLSVerifier, acceptSuccess)) {
 			return nil, fmt.Errorf("the reply to the AUTH_TLS probe is not %s", startTLSVerifier)
 		}
-		secured := tls.Client(transport, restrictConfig(config))
+		secured := tls.Client(&corkableConn{Conn: transport}, restrictConfig(config))
 		return secured, secured.Handshake()
 	})
 }
@@ -59,7 +59,7 @@ func AcceptTLS(ctx context.Context, transport net.Conn, config *tls.Config) (net
 		if err := reply.writeTo(transport); err != nil {
 			return nil, err
 		}
-		secured := tls.Server(transport, restrictConfig(config))
+		secured := tls.Server(&corkableConn{Conn: transport}, restrictConfig(config))
 		return secured, secured.Handshake()
 	})
 }
