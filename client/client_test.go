@@ -27,6 +27,7 @@ func TestAPI(t *testing.T) {
 		"SequentialRuns":  testSequentialRuns,
 		"ReusedDiscards":  testReusedDiscards,
 		"FragmentedFile":  testFragmentedFile,
+		"MediatedHold":    testMediatedHoldTimeout,
 		"HoldTimeout":     testHoldTimeout,
 		"Cancellation":    testCancellation,
 		"CloseSaves":      testCloseSaves,
@@ -211,6 +212,19 @@ func testHoldTimeout(t *testing.T, cluster *testcluster.Cluster) {
 			return host.Statistics().DirectWriteBytes == expectedBytes
 		})
 	}
+}
+
+func testMediatedHoldTimeout(t *testing.T, cluster *testcluster.Cluster) {
+	host, data := startHost(t, cluster, client.Config{DisableDirectIO: true, HoldTimeout: 20 * time.Millisecond}), newRandomBytes(1, blockSize)
+	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
+	file.save(0, make([]byte, blockSize))
+	startTime := time.Now()
+	file.write(0, data)
+	testcluster.WaitUntil(t, "the held write is sent without a sync", func() bool { return host.Statistics().MediatedWriteBytes == 2*blockSize })
+	if elapsed := time.Since(startTime); elapsed < 5*host.config.HoldTimeout {
+		t.Errorf("the write was held for %v, expected five times HoldTimeout", elapsed)
+	}
+	file.requireData(0, data)
 }
 
 func testCancellation(t *testing.T, cluster *testcluster.Cluster) {

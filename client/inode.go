@@ -68,7 +68,8 @@ type inode struct {
 	flushingBatches         []*batch // Oldest first.
 	freeBatches             []*batch
 	freeReads               []*directRead
-	isLogMediated           bool // The log has records, and they go through the server.
+	isLogMediated           bool      // The log has records, and they go through the server.
+	mediatedSaveTime        time.Time // When they are saved without a sync.
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
 	// mustRegrant is set while the log has records from an earlier epoch.

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -14,6 +16,10 @@ import (
 //
 // The records of a log take either all this path or all the direct one. They are
 // held until a step saves them, and belong to no batch.
+
+// mediatedHoldFactor multiplies Config.HoldTimeout for these records. Sending them early
+// does not shorten their sync, and costs the leader a call. See journal/mediated-io.md.
+const mediatedHoldFactor = 5
 
 // startMediatedMutation retains a mutation for the server if it can, and otherwise sends it at once.
 func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isStarted bool) {
@@ -29,7 +35,9 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 	if !canHold || hasGap {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
-	if !n.isLogMediated && !n.log.IsEmpty() {
+	if n.log.IsEmpty() {
+		n.mediatedSaveTime = time.Now().Add(mediatedHoldFactor * n.client.config.HoldTimeout)
+	} else if !n.isLogMediated {
 		return n.startSaving(), false
 	}
 	for !request.remaining.IsEmpty() {

@@ -166,11 +166,11 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 // handleTick sends the records that were already held at the previous tick, shrinks an idle log, and frees deferred discards.
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
-	if isOverdue := n.sentEnd < n.logEndAtLastTick && !n.mustRecover; isOverdue && n.isLogMediated {
-		if !n.isStepRunning && n.isUsable() {
+	if n.isLogMediated {
+		if now.After(n.mediatedSaveTime) && !n.isStepRunning && n.isUsable() {
 			n.startStep((*inode).saveMediatedLog, nil)
 		}
-	} else if isOverdue {
+	} else if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
 		n.sendHeldRecords()
 		n.sendEnqueuedCommands()
 	}
