@@ -227,6 +227,15 @@ func testMediatedHoldTimeout(t *testing.T, cluster *testcluster.Cluster) {
 	file.requireData(0, data)
 }
 
+func TestAllocationCanExceedZeroedReserve(t *testing.T) {
+	t.Parallel()
+	const size = 20 << 30
+	host := startHost(t, testcluster.Start(t, testcluster.Options{UnitSize: 2 * size}), client.Config{})
+	file := host.openFile(host.createFile(client.CreateOptions{Size: size}))
+	require.NoError(t, file.Allocate(newContext(t), 0, size))
+	file.requireData(size-blockSize, make([]byte, blockSize))
+}
+
 func testCancellation(t *testing.T, cluster *testcluster.Cluster) {
 	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, blockSize)
 	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))

@@ -19,6 +19,9 @@ const (
 	maxZeroingBytes = 1 << 30
 	// releaseInterval is how long freed space collects into a batch while the reserve is full.
 	releaseInterval = time.Second
+	// busyPollInterval replaces pollInterval after a batch. An allocation is not a change
+	// that wakes the loop, so a unit could otherwise allocate one reserve per pollInterval.
+	busyPollInterval = 10 * time.Millisecond
 )
 
 // zeroFreeSpace makes free space allocatable (safety rule 11). It zeroes all
@@ -26,23 +29,32 @@ const (
 // be terabytes, and is zeroed only to refill the reserve.
 func (l *link) zeroFreeSpace(ctx context.Context) {
 	var batchTime time.Time
-	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
-		if !isReady || l.dataSession.Load() == nil {
-			return
-		}
-		var ranges []base.DeviceRange
-		l.leader.View(func(state *metadata.State) {
-			if state.GetUnitSpace(l.id).Zeroed < zeroedReserve || !state.HasZeroedRun(l.id, contiguousReserve) {
-				ranges = state.ListDirtyRanges(l.id, maxRangesPerRecord, maxZeroingBytes)
-			} else if time.Since(batchTime) > releaseInterval {
-				ranges = listFreedRanges(state, unit)
+	l.leader.RunOnChange(ctx, pollInterval, func() {
+		_ = l.leader.WaitUntil(ctx, busyPollInterval, func() (isIdle bool) { // An error also ends RunOnChange.
+			unit, isReady, err := l.getUnit(l.id)
+			if err != nil || !isReady || l.dataSession.Load() == nil {
+				return true
 			}
+			if ranges := l.listRangesToZero(unit, time.Since(batchTime) > releaseInterval); len(ranges) > 0 {
+				batchTime = time.Now()
+				err = l.zeroRanges(unit, ranges)
+				l.logFailure(ctx, "cannot zero free space", err)
+			}
+			return err != nil || time.Since(batchTime) > pollInterval
 		})
-		if len(ranges) > 0 {
-			batchTime = time.Now()
-			l.logFailure(ctx, "cannot zero free space", l.zeroRanges(unit, ranges))
+	})
+}
+
+// listRangesToZero returns the next batch, which is empty if the reserve is full and no release is due.
+func (l *link) listRangesToZero(unit metadata.Unit, isReleaseDue bool) (ranges []base.DeviceRange) {
+	l.leader.View(func(state *metadata.State) {
+		if state.GetUnitSpace(l.id).Zeroed < zeroedReserve || !state.HasZeroedRun(l.id, contiguousReserve) {
+			ranges = state.ListDirtyRanges(l.id, maxRangesPerRecord, maxZeroingBytes)
+		} else if isReleaseDue {
+			ranges = listFreedRanges(state, unit)
 		}
 	})
+	return ranges
 }
 
 // listFreedRanges returns a batch of dirty ranges, without the one at the end of unit.
