@@ -119,7 +119,7 @@ at least as strict. Units record a superset, the exemption is a subset, and an i
 ## A third review
 
 A model that had written none of the code listed the promises anew, and read the late changes to safety-critical paths for lost writes,
-late writes and stale reads: 572f5ad, 178f013, 6880aae, 0756a69, 0227040, 38176d1, 3c23db5, 8d1d22b, 1d5ad38, ace903c and 21b13da. It found none of those.
+late writes and stale reads: 572f5ad, 178f013, 6880aae, 0756a69, 0227040, 38176d1, 3c23db5, 8d1d22b, 1d5ad38, ace903c, 21b13da, 303a58a, 57596dc, d385cb4 and bd222cc. It found none of those.
 
 | Finding | Change |
 |---|---|
@@ -127,6 +127,7 @@ late writes and stale reads: 572f5ad, 178f013, 6880aae, 0756a69, 0227040, 38176d
 | The guarantees still called a write through the server saved at its completion, which 572f5ad had ended for an image's overwrites | Corrected |
 | They promised progress with a majority of the servers, which does not hold after reboots | Corrected |
 | No workload was known to reach the freeing of deferred discards by timeout, or the recovery of held mediated writes | Three new ones. Throwaway mutations show that they do: freeing a rewritten range gave 117 violations in 60 s of `trim-idle`, and dropping held writes at a recovery 45 in 90 s of `shared-blocks` |
+| The load balancer moved nothing in two runs of `--random-faults 4 --balance-latency 1us`, because no unit stayed slower than the others | A throwaway build without its thresholds made 541 moves in three 5-minute runs (seeds 120042-120044), with no violation |
 
 **A mirrored pair once paused for 127 s**, and that log is gone. Two 10-minute runs on a single pair (seeds 120010 and 120011, 1,064 events) had
 pauses of up to 26 s. In the four longest, faults of the servers, or of the only in-sync replica, followed each other with gaps of 3 s or less, and
