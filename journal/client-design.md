@@ -14,7 +14,7 @@ These were argued, not measured.
 | One mutex per file and no goroutine. Whatever blocks is a *step*, one at a time, after which the request is examined afresh | A goroutine per file costs a wake-up per request. Concurrent grants and returns need the stateid ordering rules of RFC 8881 §12.5.5.2. The price: requests queue behind their own file's allocation |
 | A read of retained data goes to the unit, ORDERED behind those writes | An overlay from memory needs a keyed command anyway (safety rule 12), so it would save no round trip |
 | After a fence, retained writes are replayed through the server | A direct replay needs LAYOUTGET, which a pending recall refuses while the recall waits for the replay. It also cannot work when an unreachable unit was the reason |
-| Mediated writes complete only when they are durable | Holding them is faster, but without a layout no recall comes to save them before a takeover |
+| Mediated writes complete only when they are durable, except [an image's overwrites](mediated-io.md) under a layout | Holding all of them is faster, but without a layout no recall comes to save them before a takeover |
 | The key is retired for an unreachable unit only if the leader reaches that unit | Otherwise one paused unit makes every host fence itself |
 
 ## Bugs that the design did not prevent
@@ -47,9 +47,8 @@ The first two changes were in one build, but lie on different paths. The linear 
 per write; it cost over 6. Allocating ahead was meant to raise throughput and did not, with a Raft commit this cheap. It stays for the
 servers' CPU time.
 
-## What remains slow
+## What remained slow
 
-- Reads, and writes with a sync each, take one round trip per request: 30 to 40 µs of CPU time in all, which is the unbatched roofline.
-- A discard of 1 MiB or more frees its extents through Raft, and a rewrite allocates them again. With one such discard per 20 writes
-  into a 4 MiB working set, the cluster does 36,000 to 52,000 requests/s against 620,000 to 890,000 without. Freeing lazily would hide
-  that, but a trim would then not relieve a full pool at once. It was not built.
+Reads, and writes with a sync each, took one round trip and 30 to 40 µs of CPU time per request. With one 1 MiB discard per 20 writes, each
+freed through Raft and allocated again, the cluster did 36,000 to 52,000 requests/s against 620,000 to 890,000 without.
+[request-shapes.md](request-shapes.md) continues from there.

@@ -54,5 +54,22 @@ queue_depth_per_host=32`, uniform and uncapped, with no allocation or migration.
 Wrong guess: the access check was 11% of the profile, but sharing it gained nothing measurable. It stays because it
 replaced two scans of the extent map by one. The ballast matters while the heap is small; with 220 connections it is not.
 
-The workload's shape still misses the target, because each RPC carries about one write. Completing a mediated write once
-it is retained, as a direct one does, would batch eight. That needs a layout for the recall, and was not built.
+The workload's shape still missed the target, because each RPC carried about one write.
+
+## The client holds an image's overwrites
+
+The server stays write-through, and the batching moved to the client (572f5ad). It completes an overwrite once it is retained, as it does a
+direct one, and a sync sends the retained writes in one call. That is safe under two conditions. The writer holds a layout, although it uses
+no unit, so that a takeover recalls it and the recall saves the writes. And the extents are committed, so that a completed write cannot fail for
+lack of space. First writes, partial sectors and ordinary files still complete only when they are durable.
+
+[request-shapes.md](request-shapes.md) has the commands and the hardware: 16 cores, a leader with 4 processors, units on tmpfs.
+
+| Change | Shape | Before: k/s | After: k/s | Before: server µs per write | After |
+|---|---|---|---|---|---|
+| Hold until the sync | Ganesha's | 262, 280, 275 | 362, 253, 358 | 16, 15, 16 | 12, 16, 12 |
+| | The workload's, on shared cores | 37, 33, 29 | 69, 96, 68 | 80, 82, 89 | 40, 35, 39 |
+| Hold for 1 s instead of 100-200 ms | Half of the workload's | 124, 135, 146 | 143, 166, 148 | 32, 29, 26 | 27, 23, 27 |
+
+Wrong guess: holding was expected to give eight writes per call, and so several times the rate. At these rates most images take about a second to
+collect eight, so the timeout sent them first. An early direct write shortens its sync; an early mediated one only adds a call.
