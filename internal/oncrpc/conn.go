@@ -13,9 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,8 +23,6 @@ import (
 const (
 	socketBufferSize = 16 << 10
 	sendQueueLength  = 16
-	// With minYieldCallCount calls in progress, more messages are likely to be nearly ready.
-	minYieldCallCount = 8
 )
 
 // ErrClosed is wrapped by the error of a call whose connection has ended. The
@@ -44,7 +40,6 @@ type Conn struct {
 	requestBudget *semaphore.Weighted
 	largeReplies  chan struct{} // A semaphore for Request.ReserveReply.
 	goroutines    sync.WaitGroup
-	callCount     atomic.Int32 // Calls in progress, in both directions.
 
 	mutex        sync.Mutex
 	lastXID      uint32
@@ -101,8 +96,6 @@ func (c *Conn) CallAs(ctx context.Context, credential Credential, procedure Proc
 	reply := make(chan *xdr.Decoder, 1)
 	xid := c.registerCall(reply)
 	defer c.unregisterCall(xid)
-	c.callCount.Add(1)
-	defer c.callCount.Add(-1)
 
 	call := record{encodeCallHeader(xid, procedure, credential), arguments}
 	if call.size() > MaxRecordSize {
@@ -175,9 +168,6 @@ func (c *Conn) sendRecords() error {
 		case message := <-c.sendQueue:
 			socket.cork()
 			err := message.writeTo(writer)
-			if len(c.sendQueue) == 0 && c.callCount.Load() >= minYieldCallCount {
-				runtime.Gosched() // The first message wakes this goroutine ahead of those that are about to send.
-			}
 			if err == nil && len(c.sendQueue) == 0 {
 				err = errors.Join(writer.Flush(), socket.uncork())
 			}

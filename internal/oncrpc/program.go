@@ -73,9 +73,7 @@ func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error
 		return err
 	}
 	request := &Request{Conn: c, Procedure: header.procedure.Number, Arguments: decoder.Remaining(), RecordSize: recordSize}
-	c.callCount.Add(1)
 	c.goroutines.Go(func() {
-		defer c.callCount.Add(-1)
 		defer c.requestBudget.Release(cost)
 		defer request.releaseReply()
 		growStack()
