@@ -2,10 +2,12 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,9 +22,8 @@ const (
 // and then announced by changeRelocate in ordinary records. A block is copied
 // with its checksum, unverified, so a corrupt one stays detectable.
 type cleaner struct {
-	store   *logStore
-	record  *record
-	victims [maxVictimCount]victim
+	store  *logStore
+	record *record
 	// head is where the next cold record goes, in a pinned segment, or 0.
 	head slot
 	// pinned are the segments to unpin when the round ends.
@@ -38,7 +39,19 @@ type victim struct {
 	liveBlocks  []storedBlock
 }
 
-func (c *cleaner) releaseBuffers() { clear(c.victims[:]) }
+// mapVictimBuffers sets the content of victims for one round. Only the blocks that are read become
+// resident. On the heap all would, and the garbage collector would let the heap grow by as much again.
+func mapVictimBuffers(victims []victim) (memory []byte, err error) {
+	memory, err = unix.Mmap(-1, 0, len(victims)*segmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, fmt.Errorf("map buffers for %d segments: %w", len(victims), err)
+	}
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // Only a hint.
+	for index := range victims {
+		victims[index].content = memory[index*segmentSize:][:segmentSize]
+	}
+	return memory, nil
+}
 
 // cleanSegments runs one round, and reports whether it found a victim.
 func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
@@ -47,6 +60,11 @@ func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
 		return false, nil
 	}
 	defer c.finishRound()
+	memory, err := mapVictimBuffers(victims)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = cmp.Or(err, unix.Munmap(memory)) }()
 	var group errgroup.Group
 	group.SetLimit(parallelCount)
 	for index := range victims {
@@ -90,11 +108,11 @@ func (c *cleaner) selectVictims() (victims []victim, parallelCount int) {
 		}
 		t.promisedCount = neededCount
 		t.addPins(number, 1)
-		c.victims[len(c.pinned)].number = number
+		victims = append(victims, victim{number: number})
 		c.pinned = append(c.pinned, number)
 	}
 	missingCount := t.computeFreeTarget() - len(t.free)
-	return c.victims[:len(c.pinned)], max(1, 4*(missingCount-1))
+	return victims, max(1, 4*(missingCount-1))
 }
 
 func (c *cleaner) finishRound() {
@@ -108,9 +126,6 @@ func (c *cleaner) finishRound() {
 
 // loadVictim finds and reads the live blocks of v.
 func (s *logStore) loadVictim(v *victim) error {
-	if v.content == nil {
-		v.content = newAlignedBuffer(segmentSize)
-	}
 	candidates, err := s.readWrittenBlocks(v)
 	if err != nil {
 		return err

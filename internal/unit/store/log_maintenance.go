@@ -148,7 +148,6 @@ func (s *logStore) maintainSpace(isIdle bool) error {
 		_, err := s.cleaner.cleanSegments()
 		return err
 	case isIdle:
-		s.cleaner.releaseBuffers()
 		return s.releaseSegments(min(-demand.missingFreeCount, -demand.missingCount), demand.freeTarget)
 	default:
 		return nil
