@@ -132,3 +132,6 @@ late writes and stale reads: 572f5ad, 178f013, 6880aae, 0756a69, 0227040, 38176d
 **A mirrored pair once paused for 127 s**, and that log is gone. Two 10-minute runs on a single pair (seeds 120010 and 120011, 1,064 events) had
 pauses of up to 26 s. In the four longest, faults of the servers, or of the only in-sync replica, followed each other with gaps of 3 s or less, and
 writes resumed within about a second of the last. That is the likely cause, but no proof.
+
+**One old fence of a healthy host was never explained** ([separate-machines.md](separate-machines.md)). Two runs with 72,000 migrations an hour and
+144 kills, pauses and partitions of the servers each, but no fault of a host or unit, had no fence at all (seeds 120060 and 120061). It stays unexplained.
