@@ -44,7 +44,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		ServerCount: workload.ServerCount, UnitCount: r.Workload.UnitCount, UnitReplicaCount: r.UnitReplicaCount,
 		UnitSize:        computeUnitSize(r.Workload),
 		FaultInjection:  len(r.Workload.Events) > 0 || r.Machine.ProfileDirectory != "",
-		ConfigureServer: r.configureServer, ConfigureUnit: r.configureUnit,
+		ConfigureServer: r.ConfigureServer, ConfigureUnit: r.configureUnit,
 		OnUnexpectedExit: func(_ *localcluster.Node, err error) { r.abort(err) },
 	}
 	if r.hasSingleThreadedUnits() {
@@ -66,13 +66,6 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		r.markImagesInvolved(ctx, r.imagesByUnit[node.Unit]...)
 	})
 	return r.cluster.Start(ctx)
-}
-
-func (r *runner) configureServer(server *config.Server) {
-	server.BalanceLatency.Duration = r.BalanceLatency
-	if r.ConfigureServer != nil {
-		r.ConfigureServer(server)
-	}
 }
 
 func (r *runner) configureUnit(unit *config.Unit) {

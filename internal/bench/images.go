@@ -7,14 +7,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/nodefault"
 	"github.com/fencefs/fencefs/internal/bench/wait"
-	"github.com/fencefs/fencefs/internal/bench/workload"
-	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/localcluster"
 )
 
@@ -54,10 +51,6 @@ func (r *runner) createImage(ctx context.Context, created *image, hostIndex int,
 		if err := callUntilApplied(ctx, r.admin, admin.CreateImage, request, http.StatusConflict); err != nil {
 			return fmt.Errorf("create image %s: %w", created.Name, err)
 		}
-	}
-	if r.BalanceLatency > 0 { // The leader may copy the image at any time.
-		relocation := history.Relocation{Image: created.ID, EndTime: time.Now().Add(workload.Never)}
-		r.placement.update(func() { r.placement.relocations = append(r.placement.relocations, relocation) })
 	}
 	owner, err := r.openImage(ctx, created, hostIndex, host.Open)
 	if err != nil {

@@ -19,7 +19,6 @@ const (
 	writtenBytesMetric    = "fencefs_unit_bytes_total" // With operation="write".
 	abortedCommandsMetric = "fencefs_unit_aborted_commands_total"
 	mediatedBytesMetric   = "fencefs_server_mediated_bytes_total"
-	balanceMovesMetric    = "fencefs_server_balance_moves_total"
 	fencesMetric          = "fencefs_server_fences_total"
 
 	scrapeTimeout = 3 * time.Second

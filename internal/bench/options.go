@@ -33,10 +33,9 @@ type Options struct {
 	// Progress receives a line for each phase and event.
 	Progress io.Writer
 
-	// UnitReplicaCount, UseAgents, BalanceLatency and the hooks apply to a cluster that the run starts.
+	// UnitReplicaCount, UseAgents and the hooks apply to a cluster that the run starts.
 	UnitReplicaCount int
 	UseAgents        bool
-	BalanceLatency   time.Duration // The field of config.Server.
 	ConfigureServer  func(*config.Server)
 	ConfigureUnit    func(*config.Unit)
 
@@ -65,8 +64,6 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--machines is %d, expected 1 to hosts (%d)", o.MachineCount, w.HostCount)
 	case o.MachineCount > 1 && (o.AdminConfigPath == "" || o.ListenAddress == ""):
 		return errors.New("--machines needs --config and --listen")
-	case o.BalanceLatency < 0 || o.BalanceLatency > 0 && !o.startsCluster():
-		return fmt.Errorf("--balance-latency is %v, expected a positive duration and a cluster that the run starts itself", o.BalanceLatency)
 	case o.AdminConfigPath == "" && len(o.Machine.AgentSockets) > 0:
 		return errors.New("--agent-socket needs --config")
 	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():

@@ -20,7 +20,6 @@ type Result struct {
 	MediatedBytesFraction     float64 `json:"mediated_bytes_fraction"`
 	AllocationsPerMinute      float64 `json:"allocations_per_minute"`
 	FenceCount                uint64  `json:"fence_count"`
-	BalanceMoveCount          uint64  `json:"balance_move_count"`
 	AbortedCommandCount       uint64  `json:"aborted_command_count"`
 	Latency                   struct {
 		Write    Latency `json:"write"`
@@ -111,7 +110,6 @@ func (r *runner) checkNodeRecords(ctx context.Context, result *Result) error {
 	counters, err := r.readCounters(ctx)
 	countEvents := func(id counterID) uint64 { return uint64(max(0, counters[id]-r.meter.atStart[id])) }
 	result.FenceCount = countEvents(counterID{string(pki.RoleServer), fencesMetric})
-	result.BalanceMoveCount = countEvents(counterID{string(pki.RoleServer), balanceMovesMetric})
 	result.AbortedCommandCount = countEvents(counterID{string(pki.RoleUnit), abortedCommandsMetric})
 	if err != nil || r.injector == nil || len(r.Workload.Events) == 0 {
 		return err

@@ -57,7 +57,6 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")
 	flags.BoolVar(&f.DisablePinning, "no-pinning", false, "do not pin processes to cores when hosts outnumber them")
 	flags.DurationVar(&f.HoldTimeout, "hold-timeout", 0, "how long a client holds a write for its sync; negative sends at once (default: the client's)")
-	flags.DurationVar(&f.BalanceLatency, "balance-latency", 0, "the servers' balance_latency (default: no load balancing)")
 	flags.BoolVar(&f.DisableDirectIO, "mediated", false, "send all of the clients' data through the server")
 	flags.StringVar(&f.Machine.ProfileDirectory, "profile", "", "write a CPU profile of every process to `DIR`")
 	flags.BoolVar(&f.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")

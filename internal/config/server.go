@@ -26,11 +26,6 @@ type Server struct {
 	RecallTimeout Duration `toml:"recall_timeout"`
 	// IdleFenceTimeout is how long a host may be silent while nothing waits for it.
 	IdleFenceTimeout Duration `toml:"idle_fence_timeout"`
-	// BalanceLatency is the latency above which the leader moves images off a unit. It
-	// raised the saturated throughput of unequal machines by a tenth. It is 0, for no moves, by
-	// default, because a move stalls the guest for half of its duration and a fitting value
-	// depends on the hardware. Set it if units overload one at a time: see journal/load-balancing.md.
-	BalanceLatency Duration `toml:"balance_latency,omitempty"`
 
 	// Peers lists every server, this one included. Peers, Units and StockHosts
 	// seed a new cluster; afterwards the replicated state is authoritative.

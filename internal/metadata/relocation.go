@@ -42,23 +42,6 @@ func (s *State) ListUnitFiles(unit base.UnitID) (ids []base.FileID) {
 	return ids
 }
 
-// CountOffsetsByFile returns how many of offsets, which it sorts, lie in the committed
-// extents that each file has on unit. It scans all extents of the unit's files.
-func (s *State) CountOffsetsByFile(unit base.UnitID, offsets []base.DeviceOffset) map[base.FileID]int {
-	slices.Sort(offsets)
-	counts := map[base.FileID]int{}
-	for _, id := range s.ListUnitFiles(unit) {
-		for extent := range s.committed.scan(id, allBlocks) {
-			first, _ := slices.BinarySearch(offsets, extent.Storage)
-			end, _ := slices.BinarySearch(offsets, extent.StorageRange().End)
-			if extent.Unit == unit && first < end {
-				counts[id] += end - first
-			}
-		}
-	}
-	return counts
-}
-
 // Move is one copy that a relocation needs. Both extents map the same file range.
 type Move struct {
 	Source, Target base.Extent

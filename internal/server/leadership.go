@@ -20,7 +20,7 @@ const resignTimeout = time.Second
 func (s *server) leadTerms(ctx context.Context) {
 	settings := coordinator.Config{
 		Name: s.settings.Name, LeaseTime: s.settings.LeaseTime.Duration, RecallTimeout: s.settings.RecallTimeout.Duration,
-		IdleFenceTimeout: s.settings.IdleFenceTimeout.Duration, BalanceLatency: s.settings.BalanceLatency.Duration, MaxWait: companion.MaxWait,
+		IdleFenceTimeout: s.settings.IdleFenceTimeout.Duration, MaxWait: companion.MaxWait,
 		Recaller: s.nfs, Units: s.newUnitsConfig(), Logger: s.node.Logger, Metrics: coordinator.NewMetrics(s.node.Registry),
 	}
 	if s.settings.FaultInjection {

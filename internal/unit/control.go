@@ -14,7 +14,6 @@ import (
 func (u *unit) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+control.StatusPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.getStatus()) })
-	mux.HandleFunc("GET "+control.AccessSamplesPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.accessSamples.listOffsets()) })
 	mux.Handle("POST "+control.ReconcilePath, newChangeHandler(u, u.reconcile))
 	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))

@@ -61,7 +61,6 @@ func (n *nexus) applyChange(task *target.Task, key base.Key) (err error) {
 		switch {
 		case request.Operation == disk.OperationWrite && len(request.Data) > 0:
 			err = volume.Write(request.Data, extent.Start)
-			n.sampleAccess(extent)
 			n.statistics[writeCount]++
 			n.statistics[writtenBytes] += uint64(len(request.Data))
 		case request.Operation == disk.OperationWriteSame:
@@ -100,7 +99,6 @@ func (n *nexus) startRead(task *target.Task) {
 		n.session.Discard(task)
 		return
 	}
-	n.sampleAccess(extent)
 	n.statistics[readCount]++
 	n.statistics[readBytes] += extent.Length()
 	reply := n.newReply(task, int(extent.Length()))

@@ -31,15 +31,14 @@ type nexus struct {
 	backlog       backlog
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
-	mutex            sync.Mutex
-	request          disk.Request // The command being run.
-	spareReply       *reply
-	statistics       statistics // Of the current batch.
-	hasPendingFlush  bool       // In the current batch.
-	replySize        int        // Of the current batch, in bytes.
-	bytesUntilSample int64
-	heldTasks        []heldTask
-	prefetchExtents  [16]base.DeviceRange
+	mutex           sync.Mutex
+	request         disk.Request // The command being run.
+	spareReply      *reply
+	statistics      statistics // Of the current batch.
+	hasPendingFlush bool       // In the current batch.
+	replySize       int        // Of the current batch, in bytes.
+	heldTasks       []heldTask
+	prefetchExtents [16]base.DeviceRange
 }
 
 func newNexus(u *unit, session *target.Session, designator control.Designator) *nexus {
@@ -50,7 +49,7 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 		disk:    disk.Disk{Designator: designator, Size: u.store.Size(), MaxTransferLength: target.MaxTransferLength},
 		closed:  make(chan struct{}),
 	}
-	n.backlog.decreased.L, n.bytesUntilSample = &n.backlog.mutex, drawSampleDistance()
+	n.backlog.decreased.L = &n.backlog.mutex
 	return n
 }
 

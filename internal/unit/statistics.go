@@ -53,7 +53,6 @@ func (s *sharedStatistics) getCounters() control.Counters {
 		WriteCount:          s[writeCount].Load(),
 		WrittenBytes:        s[writtenBytes].Load(),
 		FlushCount:          s[flushCount].Load(),
-		WaitNanoseconds:     s[readNanoseconds].Load() + s[flushNanoseconds].Load(),
 		ConflictCount:       s[conflictCount].Load(),
 		AbortedCommandCount: s[abortedCount].Load(),
 		HeldCommandCount:    s[heldCount].Load(),

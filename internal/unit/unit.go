@@ -40,7 +40,6 @@ type unit struct {
 	// acknowledgedCounter is the highest flush counter reported to anyone.
 	acknowledgedCounter *atomic.Uint64
 	statistics          sharedStatistics
-	accessSamples       accessSamples
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.

@@ -48,8 +48,6 @@ type Config struct {
 	Name string
 	// LeaseTime, RecallTimeout and IdleFenceTimeout are the timeouts of safety rule 9.
 	LeaseTime, RecallTimeout, IdleFenceTimeout time.Duration
-	// BalanceLatency is the latency above which a unit is overloaded, or 0 for no balancing.
-	BalanceLatency time.Duration
 	// MaxWait bounds how long a request stays queued.
 	MaxWait  time.Duration
 	Recaller Recaller
@@ -105,7 +103,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 // Run does the leader's background work until the term ends.
 func (c *Coordinator) Run() {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){c.Units.Run, c.expireClients, c.reclaimFiles, c.drainUnits, c.balanceUnits, c.reportEvents} {
+	for _, run := range []func(context.Context){c.Units.Run, c.expireClients, c.reclaimFiles, c.drainUnits, c.reportEvents} {
 		group.Go(func() { run(c.Context()) })
 	}
 	group.Wait()

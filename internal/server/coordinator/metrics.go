@@ -12,7 +12,7 @@ import (
 
 // Metrics counts the work that a server has done as the leader, over all its terms.
 type Metrics struct {
-	grants, fences, takeovers, failovers, balanceMoves    prometheus.Counter
+	grants, fences, takeovers, failovers                  prometheus.Counter
 	mediatedReadBytes, mediatedWriteBytes, relocatedBytes prometheus.Counter
 	recallSeconds, fenceSeconds, takeoverSeconds          prometheus.Histogram
 }
@@ -36,8 +36,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		failovers:          newCounter("fencefs_server_failovers_total", "Terms that this server has begun as the leader."),
 		mediatedReadBytes:  mediatedBytes.WithLabelValues("read"),
 		mediatedWriteBytes: mediatedBytes.WithLabelValues("write"),
-		relocatedBytes:     newCounter("fencefs_server_relocated_bytes_total", "Bytes moved between units."),
-		balanceMoves:       newCounter("fencefs_server_balance_moves_total", "Moves of images off overloaded units that were begun."),
+		relocatedBytes:     newCounter("fencefs_server_relocated_bytes_total", "Bytes moved off draining units."),
 		recallSeconds:      newHistogram("fencefs_server_recall_duration_seconds", "Time from a recall to the return or the start of a fence."),
 		fenceSeconds:       newHistogram("fencefs_server_fence_duration_seconds", "Time from the start of a fence to its last confirmation."),
 		takeoverSeconds:    newHistogram("fencefs_server_takeover_duration_seconds", "Time that a new writer waited for an image."),

@@ -27,7 +27,6 @@ type replica struct {
 	// witnessDeadline is when the hosts have reported what they last saw of the process.
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
-	load            loadMeter
 }
 
 // observation is the latest status of a process.
@@ -74,9 +73,6 @@ func (r *replica) pollStatus(ctx context.Context) {
 		return
 	}
 	r.recordStatus(status, requestTime)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.load.recordStatus(status, requestTime, time.Now())
 }
 
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.

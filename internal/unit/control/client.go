@@ -65,12 +65,6 @@ func (c Client) GetStatus(ctx context.Context) (status Status, err error) {
 	return status, err
 }
 
-// GetAccessSamples returns the offsets of a random sample of the latest bytes that were read or written.
-func (c Client) GetAccessSamples(ctx context.Context) (offsets []base.DeviceOffset, err error) {
-	err = callJSON(ctx, c.HTTP, http.MethodGet, c.buildURL(AccessSamplesPath), nil, &offsets)
-	return offsets, err
-}
-
 // Reconcile checks the unit's identity and flush counter, assigns its mirror
 // role, and replaces its admissions. Both replicas of a pair get the same
 // request apart from Mirror.

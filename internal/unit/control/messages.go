@@ -17,11 +17,10 @@ import (
 
 // URL paths of the control API.
 const (
-	StatusPath        = "/v1/status"
-	AccessSamplesPath = "/v1/access-samples"
-	ReconcilePath     = "/v1/reconcile"
-	AdmitPath         = "/v1/admit"
-	WithdrawPath      = "/v1/withdraw"
+	StatusPath    = "/v1/status"
+	ReconcilePath = "/v1/reconcile"
+	AdmitPath     = "/v1/admit"
+	WithdrawPath  = "/v1/withdraw"
 )
 
 // MaxMessageSize bounds the body of a request or a response, in bytes.
@@ -82,8 +81,7 @@ type Counters struct {
 	WriteCount          uint64 `json:"write_count"`
 	WrittenBytes        uint64 `json:"written_bytes"`
 	FlushCount          uint64 `json:"flush_count"`
-	WaitNanoseconds     uint64 `json:"wait_nanoseconds"` // The duration of all reads and flushes.
-	ConflictCount       uint64 `json:"conflict_count"`   // Commands refused by the reservation.
+	ConflictCount       uint64 `json:"conflict_count"` // Commands refused by the reservation.
 	AbortedCommandCount uint64 `json:"aborted_command_count"`
 	HeldCommandCount    uint64 `json:"held_command_count"` // Commands that entered the held queue.
 	MediumErrorCount    uint64 `json:"medium_error_count"`
