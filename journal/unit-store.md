@@ -6,7 +6,7 @@ Both have one virtio disk with ext4. What the hypervisor does with a flush is un
 
 ## On a disk: a log
 
-The disk takes 89,000 random 4 KiB writes a second, but about 2 GB/s sequentially. The target is 250,000 saved writes a second.
+The disk takes 89,000 random 4 KiB writes a second, but about 2 GB/s sequentially in bursts, and 1.0-1.2 GB/s for longer. The target is 250,000 saved writes a second.
 
 `-bench SteadyState -benchtime 1x -flush-depth 128`: 16 stores of 256 MiB, Zipf 0.9, a flush per 8 writes, measured after
 writing the data three times; small machine.
@@ -75,6 +75,22 @@ Spare space matters most (same flags with 3 passes, one run each):
 |---|--:|--:|--:|--:|
 | Copies per write | 1.48 | 0.61 | 0.24 | 0.07 |
 | Saved writes/s | 115,000 | 201,000 | 301,000 | 336,000 |
+
+### The cleaner's memory
+
+We had reported 85 MB per unit, and expected a memory cap to be harmless because data bypasses the page cache. With 16 units in a cgroup of
+3 GiB, all three runs failed about a minute in, at 2.8-2.9 GiB resident, and the kernel killed a unit in at least two. The figure had left out a cleaner that is behind:
+it kept 16 buffers of 4 MiB on the heap, and the garbage collector doubled them. It reads only headers and live blocks into them, so it now
+maps them for one round. `-bench SteadyState -units 2 -working-set-mib 512 -flush-depth 256`, idle 32-core VM, alternating:
+
+| | On the heap | Mapped for one round |
+|---|---|---|
+| Peak resident memory of two stores, MiB | 304, 306, 285 | 127, 127, 125 |
+| Thousand saved writes/s | 455, 429, 423 | 439, 408, 426 |
+
+The page faults may cost 2% of the rate. Under Curlew's 220 hosts at saturation a whole unit now peaks at 130-145 MiB.
+The [comparison with peers](peer-comparison.md) has the steady states with and without the cap. In them the log took 3.2-3.3 times
+the live data, and reading all of it back in order ran at 190-230 MB/s. The benchmark above read 324-371 cold MiB/s.
 
 ### Other changes, each by itself (small machine, 3 alternating runs)
 
