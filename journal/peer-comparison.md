@@ -60,9 +60,26 @@ cause: the cgroup never reached it, and the rate is that of the runs without one
 Reads that miss the cache cost a disk request in any design, so the lead shrinks to 1.1-1.5 times. These runs ended before cleaning
 began, and that VM's CPUs waited for the hypervisor for up to a third of the time.
 
-## Through the agent, on tmpfs
+## On tmpfs
 
-Commit 80c3783, `tools/compare -suites fio -duration 8`:
+Commit f781943, `tools/compare -duration 4 -warmup 2`. `-skip` left out the peers that had been slowest.
+
+| Suite | Contender | Rate | CPU per write, µs |
+|---|---|---|---|
+| `curlew` | **fencefs** | 2,759; 2,826; 2,810 | 11.5; 11.2; 11.3 |
+| | nbdkit | 712; 787; 749 | 44.5; 40.4; 42.5 |
+| `deep-queue` | **fencefs** | 3,334; 3,494; 3,538 | 8.7; 8.2; 8.2 |
+| | fencefs 0.1.0 | 3,286; 3,310; 3,157 | 8.7; 8.6; 9.1 |
+| | nbdkit | 2,261; 2,369; 2,288 | 14.1; 13.5; 14.0 |
+| `guest` | **fencefs agent** | 326; 342; 337 | 47.4; 45.6; 46.1 |
+| | nbdkit | 357; 361; 359 | 48.4; 48.1; 48.2 |
+| `fio` | **fencefs agent** | 469; 487; 487 | 42.7; 41.4; 41.4 |
+| | qemu-nbd over TCP | 401; 416; 392 | 59.1; 56.0; 60.3 |
+| | nbdkit | 506; 559; 546 | 52.7; 48.4; 48.8 |
+
+`curlew-saturation --interface nbd` with `duration_s=5` and `warmup_s=2` gave 871, 879 and 882 through 220 agents.
+
+With Ceph, on another VM: commit 80c3783, `tools/compare -suites fio -duration 8`.
 
 | | Rate | CPU per write, µs |
 |---|---|---|
