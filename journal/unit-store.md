@@ -79,7 +79,7 @@ Spare space matters most (same flags with 3 passes, one run each):
 ### The cleaner's memory
 
 We had reported 85 MB per unit, and expected a memory cap to be harmless because data bypasses the page cache. With 16 units in a cgroup of
-3 GiB, all three runs failed about a minute in, at 2.8-2.9 GiB resident, and the kernel killed a unit in at least two. The figure had left out a cleaner that is behind:
+3 GiB, all three runs failed about a minute in, at 2.8-2.9 GiB resident, when the kernel killed one or two units. The figure had left out a cleaner that is behind:
 it kept 16 buffers of 4 MiB on the heap, and the garbage collector doubled them. It reads only headers and live blocks into them, so it now
 maps them for one round. `-bench SteadyState -units 2 -working-set-mib 512 -flush-depth 256`, idle 32-core VM, alternating:
 
