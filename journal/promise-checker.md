@@ -78,7 +78,7 @@ that the runner killed instead of closing. And 65 s with almost no saved write i
 queued server faults had followed each other with gaps of about 2 s or less.
 
 Seven one-hour runs on 02502dd, with the checker before these changes, were the first to reach a verdict: seeds 81000-81006,
-16,846 events, 1,397 million sectors, no violation. [guarantees.md](../docs/guarantees.md#long-runs) has the later runs. One VM
+16,846 events, 1,397 million sectors, no violation. The later runs are [below](#runs-before-the-last-check). One VM
 vanished during seed 86001 or 86003; both passed on other VMs, and 86003 used about 1 GiB early on, so we blame the VM, without proof.
 
 ## Pauses, one event at a time
@@ -135,3 +135,27 @@ writes resumed within about a second of the last. That is the likely cause, but 
 
 **One old fence of a healthy host was never explained** ([separate-machines.md](separate-machines.md)). Two runs with 72,000 migrations an hour and
 144 kills, pauses and partitions of the servers each, but no fault of a host or unit, had no fence at all (seeds 120060 and 120061). It stays unexplained.
+
+## Runs before the last check
+
+None had a violation or an unexpected error. Until d7a491a, each local run had an 8-core AMD EPYC VM, with its units on ext4 or tmpfs.
+
+| Runs | Commit | Seeds | Events | Verified sectors, millions |
+|---|---|---|--:|--:|
+| One hour of `random-faults` with `--random-faults 1.5`, through the Go client and NBD, each mirrored and not | a16525a | 87000-87003 | 12,836 | 795 |
+| 20 minutes of the same | d7a491a | 90004-90007 | 4,413 | 276 |
+| 66 runs of 3 to 15 minutes, an event every 0.7 to 4 s, with mediated I/O and race detector builds among them | 02502dd to d7a491a | | 22,831 | 6,260 |
+| 7 runs, 44 minutes in all, on up to 11 separate machines, without the unmirrored Go client. Faults from outside included full disks and two destroyed primaries | 02502dd to d7a491a | | 683, plus those faults | 264 |
+| `test/simulation`, 100,000 seeds | d7a491a | 25,000 each from 10200000, 10525000, 10550000 and 10575000 | | |
+| 30 runs of 100 s to 10 minutes during the third review | 46b35ea to 6c1cc9e | 120001-120070, with gaps | 6,855 | 294 |
+
+## The last check
+
+[guarantees.md](../docs/guarantees.md#long-runs) has its runs, on f781943. It found nothing. Its limits:
+
+- Only the unmirrored Go client carried the peak. The mirrored Go client's run with random faults also shared the machine with the simulator.
+- The four clusters on separate machines shared those 15 machines, so that one plan of faults served all. They carried 176,000 writes/s
+  together, not Curlew's peak. No machine of the hosts lost power, since it holds their records, and no disk was lost or filled.
+- Of the first four Curlew runs only the unmirrored Go client's had queued commands aborted by a preempt (424). All four had 800 takeovers whose order the units confirmed.
+- Seed 133004 counted 149 fences, and the other runs with random faults 9 to 29. It cut one unit's portal off for 14 s, so hosts may have retired their
+  own keys at the heal, when the server reached the unit before they did. The logs of a passing run are deleted, so that is a guess.
