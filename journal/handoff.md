@@ -97,3 +97,7 @@ Limiting the leader to one or two unacknowledged appends per follower should bat
 | 512 (kept) | 78 / 153, 51 / 85, 56 / 81 | 2.4, 2.1, 2.1 |
 | 2 | 67 / 104, 84 / 131, 84 / 115 | 2.2, 2.3, 2.2 |
 | 1 | 104 / 170, 86 / 143, 64 / 95 | 2.3, 2.4, 2.2 |
+
+At the full shape on a VM with dedicated CPU weight, release 0.1.0 alternated with f781943 on the unchanged `curlew-handoffs`: p99 went from 27.3, 26.2 and
+19.1 ms to 15.7, 17.6 and 18.4 ms. That includes every change between them. The storm still misses its 100 ms. In a profile of the three servers during storms on a
+nearly idle half shape, system calls take 28% and thread wake-ups 16%, against 8% for NFS operations and 6% for the state machine.

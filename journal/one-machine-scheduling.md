@@ -73,3 +73,27 @@ SCHED_FIFO needs privileges, and took single handoffs to 40-215 ms.
 At half the shape on 16 cores, the kernel's scheduler statistics show the busy hosts runnable but waiting for 40-70% of the time, while the cores
 are 8-15% idle. We suspected garbage collection, page faults and the allocations' Raft rounds; none lines up with the slow syncs. The p99 is the same
 at 600,000 writes/s as at 750,000, and without allocations, because a host with less to do wakes more often.
+
+## Neighbours
+
+In `host-pause-with-queued-writes`, syncs of uninvolved images took up to 7 s. We guessed that the stalled images held their host's queue slots. That was wrong.
+These runs are of f781943 at the full shape, on a VM of ordinary CPU weight, with `working_set_mib=1 warmup_s=3`. Four units stall from 2 to 10 s, and the host pauses from 3 to 13 s.
+
+| `duration_s` | `queue_depth_per_host` | Uninvolved sync p99, ms |
+|--:|--:|---|
+| 18 | 64 | 1,174; 268; 1,032 |
+| 18 | 4,096 | 638; 1,342; 570 |
+| 9.5, so no request is issued after the stall | 64 | 5.8; 5.6; 5.4 |
+| 9.5 | 4,096 | 5.0; 5.2 |
+
+So the delay follows the stall. An open loop then owes 3 M writes, and the hosts that issue them share their cores with all the others.
+A real guest would have blocked instead. The shorter run makes that period a larger share of the samples than the preset does.
+
+For a hot image we ran `fencefs up --units 1` on tmpfs, and two fio jobs through one agent, each with `--ioengine=nbd --rw=randwrite --size=256m --fsync=8`
+on its own prefilled image. The quiet job wrote 2,000 blocks of 4 KiB a second for 4 s. Three alternating rounds:
+
+| Hot job | Its rate | The quiet job's sync p99, ms |
+|---|---|---|
+| None | | 0.62; 0.60; 0.28 |
+| 4 KiB at depth 128 | 62; 82; 92 thousand writes/s | 1.83; 1.79; 1.52 |
+| 1 MiB at depth 16 | 1.5; 1.3; 1.3 GB/s | 0.97; 1.09; 1.12 |
