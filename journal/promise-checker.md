@@ -159,3 +159,4 @@ None had a violation or an unexpected error. Until d7a491a, each local run had a
 - Of the first four Curlew runs only the unmirrored Go client's had queued commands aborted by a preempt (424). All four had 800 takeovers whose order the units confirmed.
 - Seed 133004 counted 149 fences, and the other runs with random faults 9 to 29. It cut one unit's portal off for 14 s, so hosts may have retired their
   own keys at the heal, when the server reached the unit before they did. The logs of a passing run are deleted, so that is a guess.
+  Two runs through mirrored NBD did not confirm it. That seed drew no such partition when we ran it again, and counted 15 fences; a lone 14 s cut of a primary's portal caused none.
