@@ -55,7 +55,7 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 // If that is refused, the request is sent at once and gets the reason.
 func (n *inode) listExtents(request *Request) error {
 	request.hasListedExtents = true
-	listed := base.NewRange(request.remaining.Start/base.BlockSize*base.BlockSize, unlimitedGrantSize)
+	listed := base.NewRange(extentio.AlignOutward(request.remaining, base.BlockSize).Start, unlimitedGrantSize)
 	n.epoch.checkRevocation(n.fetchLayout(request.file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: listed}))
 	return nil
 }

@@ -61,6 +61,20 @@ func (c *CDB) Opcode() Opcode { return Opcode(c[0]) }
 // ServiceAction returns the service action field, for the opcodes that have one.
 func (c *CDB) ServiceAction() byte { return c[1] & 0x1f }
 
+// AddressAndLength returns the fields whose position follows from the CDB's size (SPC-4 §4.2.2).
+func (c *CDB) AddressAndLength() (address, length uint64) {
+	order := binary.BigEndian
+	switch groupCode := c[0] >> 5; groupCode {
+	case 0:
+		return uint64(order.Uint32(c[:]) & 0x1fffff), uint64(c[4])
+	case 4:
+		return order.Uint64(c[2:]), uint64(order.Uint32(c[10:]))
+	case 5:
+		return uint64(order.Uint32(c[2:])), uint64(order.Uint32(c[6:]))
+	}
+	return uint64(order.Uint32(c[2:])), uint64(order.Uint16(c[7:]))
+}
+
 // GroupNumber returns the GROUP NUMBER field of a WRITE (16), with which an
 // initiator classifies its commands, and 0 for any other command.
 func (c *CDB) GroupNumber() byte {

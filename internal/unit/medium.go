@@ -2,7 +2,6 @@ package unit
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -19,7 +18,7 @@ func (n *nexus) prefetchTasks(tasks []target.Task) {
 	extents := n.prefetchExtents[:0]
 	for index := range tasks {
 		if cdb := &tasks[index].CDB; cdb.Opcode() == scsi.OpWrite16 || cdb.Opcode() == scsi.OpRead16 {
-			address, sectorCount := binary.BigEndian.Uint64(cdb[2:]), uint64(binary.BigEndian.Uint32(cdb[10:]))
+			address, sectorCount := cdb.AddressAndLength()
 			extents = append(extents, base.NewRange(base.DeviceOffset(address*base.SectorSize), sectorCount*base.SectorSize))
 		}
 	}

@@ -141,21 +141,7 @@ func TruncateReply(cdb *scsi.CDB, data []byte) []byte {
 	case scsi.OpInquiry:
 		allocationLength = uint64(binary.BigEndian.Uint16(cdb[3:]))
 	default:
-		_, allocationLength = getAddressAndLength(cdb)
+		_, allocationLength = cdb.AddressAndLength()
 	}
 	return data[:min(uint64(len(data)), allocationLength)]
-}
-
-// getAddressAndLength returns the fields whose position follows from the CDB's size (SPC-4 §4.2.2).
-func getAddressAndLength(cdb *scsi.CDB) (address, length uint64) {
-	order := binary.BigEndian
-	switch groupCode := cdb[0] >> 5; groupCode {
-	case 0:
-		return uint64(order.Uint32(cdb[:]) & 0x1fffff), uint64(cdb[4])
-	case 4:
-		return order.Uint64(cdb[2:]), uint64(order.Uint32(cdb[10:]))
-	case 5:
-		return uint64(order.Uint32(cdb[2:])), uint64(order.Uint32(cdb[6:]))
-	}
-	return uint64(order.Uint32(cdb[2:])), uint64(order.Uint16(cdb[7:]))
 }

@@ -82,7 +82,7 @@ func reportLUNs(cdb *scsi.CDB) ([]byte, error) {
 const (
 	pageSupportedPages  = 0x00
 	pageSerialNumber    = 0x80
-	pageIdentification  = 0x83
+	pageIdentification  = scsi.DeviceIdentificationPage
 	pageBlockLimits     = 0xb0
 	pageCharacteristics = 0xb1
 	pageProvisioning    = 0xb2
@@ -118,8 +118,8 @@ func (d *Disk) encodeVPDPage(pageCode byte) []byte {
 	case pageSerialNumber:
 		return hex.AppendEncode(make([]byte, 4), d.Designator[:])
 	case pageIdentification:
-		const codeSetBinary, typeNAA = 1, 3
-		return append([]byte{4: codeSetBinary, typeNAA, 0, byte(len(d.Designator))}, d.Designator[:]...)
+		const codeSetBinary = 1
+		return append([]byte{4: codeSetBinary, scsi.DesignatorNAA, 0, byte(len(d.Designator))}, d.Designator[:]...)
 	case pageBlockLimits:
 		return d.encodeBlockLimits()
 	case pageCharacteristics:

@@ -50,7 +50,7 @@ var zeroSector [base.SectorSize]byte
 // DecodeRequest validates a supported command with its output data, and stores it in request.
 func (d *Disk) DecodeRequest(request *Request, cdb *scsi.CDB, data []byte) error {
 	*request = Request{Ranges: request.Ranges[:0]}
-	address, sectorCount := getAddressAndLength(cdb)
+	address, sectorCount := cdb.AddressAndLength()
 	switch cdb.Opcode() {
 	case scsi.OpRead6:
 		request.Operation = OperationRead
@@ -91,7 +91,7 @@ func (d *Disk) addRange(request *Request, address, sectorCount uint64) error {
 
 func (d *Disk) decodeTransfer(request *Request, cdb *scsi.CDB) error {
 	const protectionMask = 0xe0
-	address, sectorCount := getAddressAndLength(cdb)
+	address, sectorCount := cdb.AddressAndLength()
 	if cdb[1]&protectionMask != 0 || sectorCount*base.SectorSize > d.MaxTransferLength {
 		return scsi.SenseInvalidFieldInCDB.Err()
 	}
@@ -102,7 +102,7 @@ func (d *Disk) decodeTransfer(request *Request, cdb *scsi.CDB) error {
 // decodeWriteSame implements SBC-4 §5.52 and §5.53.
 func (d *Disk) decodeWriteSame(request *Request, cdb *scsi.CDB, data []byte) error {
 	const flagNoDataOutBuffer = 0x01
-	address, sectorCount := getAddressAndLength(cdb)
+	address, sectorCount := cdb.AddressAndLength()
 	if err := d.addRange(request, address, sectorCount); err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (d *Disk) decodeWriteSame(request *Request, cdb *scsi.CDB, data []byte) err
 // decodeUnmap implements SBC-4 §5.35.
 func (d *Disk) decodeUnmap(request *Request, cdb *scsi.CDB, data []byte) error {
 	const headerSize, descriptorSize = 8, 16
-	_, listLength := getAddressAndLength(cdb)
+	_, listLength := cdb.AddressAndLength()
 	request.Operation, request.ConsumedLength = OperationDeallocate, int(listLength)
 	switch {
 	case cdb[1] != 0:
