@@ -194,12 +194,21 @@ func (c CloseFile) apply(s *State) (None, error) {
 // CheckShareAccess fails with ErrLocked if an open denies access to I/O that
 // has no open of its own (RFC 8881 §9.1.2).
 func (s *State) CheckShareAccess(file base.FileID, access ShareMode) error {
-	for _, open := range s.opens.Scan(file) {
-		if open.Deny&access != 0 {
-			return ErrLocked
-		}
+	if s.IsAccessDenied(file, access, 0) {
+		return ErrLocked
 	}
 	return nil
+}
+
+// IsAccessDenied reports whether an open of file has a deny mode that includes any of
+// access. It ignores the opens of exemptClient, which may be 0.
+func (s *State) IsAccessDenied(file base.FileID, access ShareMode, exemptClient base.ClientID) bool {
+	for _, open := range s.opens.Scan(file) {
+		if open.Client != exemptClient && open.Deny&access != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // GetOpenAccess returns the union of the access modes with which client has a file open.

@@ -37,18 +37,11 @@ func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode
 			return 0, metadata.ErrBadStateID
 		case access&^info.Access == metadata.ShareWrite:
 			return 0, metadata.ErrOpenMode
-		case access&^info.Access == metadata.ShareRead && c.isDenied(state, metadata.ShareRead):
+		case access&^info.Access == metadata.ShareRead && state.IsAccessDenied(file.ID, metadata.ShareRead, c.client.ID):
 			return 0, metadata.ErrLocked
 		default:
 			return info.Attachment, nil
 		}
-	})
-}
-
-// isDenied reports whether another client has the current file open with a deny mode that includes any of access.
-func (c *compound) isDenied(state *metadata.State, access metadata.ShareMode) bool {
-	return slices.ContainsFunc(state.ListOpens(c.current.file), func(open metadata.Open) bool {
-		return open.Client != c.client.ID && open.Deny&access != 0
 	})
 }
 

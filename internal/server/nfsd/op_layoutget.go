@@ -184,7 +184,7 @@ func (c *compound) checkDenyModes(state *metadata.State, mode base.IOMode) error
 	if mode == base.IOModeReadWrite {
 		access = metadata.ShareBoth
 	}
-	if c.isDenied(state, access) {
+	if state.IsAccessDenied(c.current.file, access, c.client.ID) {
 		return nfs.Error(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE)
 	}
 	return nil
