@@ -35,25 +35,25 @@ func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
 		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(name), Dial: new(net.Dialer).DialContext,
 		Owner: name, Handler: idleHandler{}, Logger: slog.New(slog.DiscardHandler),
 	})
-	require.ErrorIs(t, err, nil)
+	require.NoError(t, err)
 	t.Cleanup(connection.Close)
 	session, err := connection.GetSession(t.Context())
-	require.ErrorIs(t, err, nil)
+	require.NoError(t, err)
 	key, err := session.Companion.IssueKey(t.Context(), session.ClientID)
-	require.ErrorIs(t, err, nil)
+	require.NoError(t, err)
 	return host{session, key}
 }
 
 func (h host) createFile(t *testing.T, name string, isShared bool) base.FileID {
-	require.ErrorIs(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared), nil)
+	require.NoError(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared))
 	attributes, err := h.Lookup(t.Context(), metadata.RootID, name)
-	require.ErrorIs(t, err, nil)
+	require.NoError(t, err)
 	return attributes.File
 }
 
 func (h host) attachImage(t *testing.T, image base.FileID) (base.AttachmentID, bool, error) {
 	_, err := h.Open(t.Context(), image, "guest", false)
-	require.ErrorIs(t, err, nil)
+	require.NoError(t, err)
 	return h.Companion.AttachImage(t.Context(), h.ClientID, image, []byte("guest"))
 }
 
@@ -63,28 +63,28 @@ func TestProgram(t *testing.T) {
 	t.Run("a host cannot act as another", func(t *testing.T) {
 		owner, other := dialHost(t, cluster, "owner"), dialHost(t, cluster, "other")
 		require.ErrorIs(t, other.Companion.RetireKey(ctx, owner.ClientID, owner.key), companion.ERR_ACCESS)
-		require.ErrorIs(t, other.Companion.RetireKey(ctx, other.ClientID, owner.key), nil)
-		require.ErrorIs(t, owner.Companion.ConfirmKey(ctx, owner.ClientID, owner.key), nil)
+		require.NoError(t, other.Companion.RetireKey(ctx, other.ClientID, owner.key))
+		require.NoError(t, owner.Companion.ConfirmKey(ctx, owner.ClientID, owner.key))
 		_, err := other.Companion.GetUnits(ctx, other.ClientID, owner.key, 1)
 		require.ErrorIs(t, err, companion.ERR_KEY_REVOKED)
 		require.ErrorIs(t, other.Companion.SendHeartbeat(ctx, 1<<40, 0, nil), companion.ERR_STALE_CLIENT)
 
 		ownerLogins, ownerErr := owner.Companion.GetUnits(ctx, owner.ClientID, owner.key, 1)
 		otherLogins, otherErr := other.Companion.GetUnits(ctx, other.ClientID, other.key, 1)
-		if require.ErrorIs(t, errors.Join(ownerErr, otherErr), nil); string(ownerLogins[0].ChapSecret) == string(otherLogins[0].ChapSecret) {
+		if require.NoError(t, errors.Join(ownerErr, otherErr)); string(ownerLogins[0].ChapSecret) == string(otherLogins[0].ChapSecret) {
 			t.Fatal("two hosts share a CHAP secret")
 		}
 	})
 
 	t.Run("a retired key is replaced once", func(t *testing.T) {
 		h := dialHost(t, cluster, "retiring")
-		require.ErrorIs(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil)
+		require.NoError(t, h.Companion.RetireKey(ctx, h.ClientID, h.key))
 		require.ErrorIs(t, h.Companion.ConfirmKey(ctx, h.ClientID, h.key), companion.ERR_KEY_REVOKED)
 		require.ErrorIs(t, h.Companion.SendHeartbeat(ctx, h.ClientID, h.key, nil), companion.ERR_KEY_REVOKED)
 		first, firstErr := h.Companion.IssueKey(ctx, h.ClientID)
-		require.ErrorIs(t, h.Companion.RetireKey(ctx, h.ClientID, h.key), nil) // A late duplicate.
+		require.NoError(t, h.Companion.RetireKey(ctx, h.ClientID, h.key)) // A late duplicate.
 		second, secondErr := h.Companion.IssueKey(ctx, h.ClientID)
-		if require.ErrorIs(t, errors.Join(firstErr, secondErr), nil); first <= h.key || second != first {
+		if require.NoError(t, errors.Join(firstErr, secondErr)); first <= h.key || second != first {
 			t.Fatalf("key %v was followed by %v and %v, expected one higher key twice", h.key, first, second)
 		}
 	})
@@ -94,7 +94,7 @@ func TestProgram(t *testing.T) {
 		image := source.createFile(t, "image", false)
 		older, _, olderErr := source.attachImage(t, image)
 		newer, _, newerErr := destination.attachImage(t, image)
-		require.ErrorIs(t, errors.Join(olderErr, newerErr, destination.Companion.TakeImage(ctx, destination.ClientID, 0, image, newer)), nil)
+		require.NoError(t, errors.Join(olderErr, newerErr, destination.Companion.TakeImage(ctx, destination.ClientID, 0, image, newer)))
 		if resumed, isWriter, err := destination.attachImage(t, image); resumed != newer || !isWriter || err != nil {
 			t.Fatalf("resuming attachment %d gave %d, writer %t, error %v", newer, resumed, isWriter, err)
 		}
@@ -103,10 +103,10 @@ func TestProgram(t *testing.T) {
 		require.ErrorIs(t, err, companion.ERR_BARRED)
 		require.ErrorIs(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), companion.ERR_INVALID)
 		open, err := source.Open(ctx, image, "guest", false)
-		require.ErrorIs(t, errors.Join(err, source.Close(ctx, image, open)), nil)
-		require.ErrorIs(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), nil)
+		require.NoError(t, errors.Join(err, source.Close(ctx, image, open)))
+		require.NoError(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")))
 		newest, _, err := source.attachImage(t, image)
-		require.ErrorIs(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)), nil)
+		require.NoError(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)))
 	})
 
 	t.Run("waiting calls are bounded", func(t *testing.T) {
@@ -114,13 +114,13 @@ func TestProgram(t *testing.T) {
 		image := holder.createFile(t, "contended", false)
 		older, _, olderErr := holder.attachImage(t, image)
 		newer, _, newerErr := waiter.attachImage(t, image)
-		require.ErrorIs(t, errors.Join(olderErr, newerErr, holder.Companion.TakeImage(ctx, holder.ClientID, holder.key, image, older)), nil)
+		require.NoError(t, errors.Join(olderErr, newerErr, holder.Companion.TakeImage(ctx, holder.ClientID, holder.key, image, older)))
 		results := make(chan error, companion.MaxWaitingCalls+1)
 		for range cap(results) {
 			go func() { results <- waiter.Companion.TakeImage(t.Context(), waiter.ClientID, waiter.key, image, newer) }()
 		}
 		require.ErrorIs(t, <-results, companion.ERR_DELAY) // The holder ignores the recall, so the others wait.
-		require.ErrorIs(t, waiter.Companion.SendHeartbeat(ctx, waiter.ClientID, waiter.key, nil), nil)
+		require.NoError(t, waiter.Companion.SendHeartbeat(ctx, waiter.ClientID, waiter.key, nil))
 	})
 
 	t.Run("bad requests get their status", func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/units"
@@ -168,9 +168,7 @@ func (f *fixture) check(err error) {
 
 func (f *fixture) requireError(err, expected error) {
 	f.t.Helper()
-	if !errors.Is(err, expected) {
-		f.t.Fatalf("error is %v, expected %v", err, expected)
-	}
+	require.ErrorIs(f.t, err, expected)
 }
 
 func (f *fixture) requireStatus(err error, expected scsi.Status) {
