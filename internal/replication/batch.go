@@ -2,13 +2,6 @@ package replication
 
 import pb "go.etcd.io/raft/v3/raftpb"
 
-// BatchApplier is a StateMachine that applies the commands committed together
-// faster than one by one, for example by taking its lock once.
-type BatchApplier interface {
-	// ApplyBatch returns what Apply would return for each of commands, in order.
-	ApplyBatch(commands [][]byte) (results []any)
-}
-
 func isCommand(entry *pb.Entry) bool {
 	return entry.GetType() != pb.EntryConfChange && len(entry.GetData()) > 0
 }
@@ -21,11 +14,8 @@ func applyCommands(machine StateMachine, entries []*pb.Entry) (results []any) {
 			commands = append(commands, entry.GetData())
 		}
 	}
-	if applier, canBatch := machine.(BatchApplier); canBatch && len(commands) > 1 {
-		return applier.ApplyBatch(commands)
+	if len(commands) == 0 {
+		return nil
 	}
-	for _, command := range commands {
-		results = append(results, machine.Apply(command))
-	}
-	return results
+	return machine.Apply(commands...)
 }

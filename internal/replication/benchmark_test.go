@@ -16,8 +16,8 @@ import (
 // fixedSizeState is a state machine that ignores commands and has snapshots of a given size.
 type fixedSizeState int64
 
-func (fixedSizeState) Apply([]byte) any        { return nil }
-func (s fixedSizeState) Snapshot() io.WriterTo { return s }
+func (fixedSizeState) Apply(commands ...[]byte) []any { return make([]any, len(commands)) }
+func (s fixedSizeState) Snapshot() io.WriterTo        { return s }
 
 func (s fixedSizeState) WriteTo(writer io.Writer) (int64, error) {
 	return io.CopyN(writer, rand.NewChaCha8([32]byte{}), int64(s))

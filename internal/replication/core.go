@@ -75,8 +75,9 @@ type Core struct {
 	election   electionTimer
 
 	// log holds the completed writes; submitted includes the pending ones.
-	log       *raft.MemoryStorage
-	submitted logSummary
+	log               *raft.MemoryStorage
+	submitted         logSummary
+	pendingWriteCount int
 
 	applied EntryID
 	members membership // As of applied.
@@ -179,6 +180,9 @@ func (c *Core) Step(message Message) {
 }
 
 func (c *Core) stepRaft(message *pb.Message) {
+	if message.GetType() == pb.MsgApp && c.pendingWriteCount >= maxPendingWriteCount {
+		return // The leader repeats it once the disk has resumed.
+	}
 	if c.isBelowVoteFloor(message) {
 		return
 	}

@@ -14,11 +14,13 @@ type commandList struct {
 	commands []string
 }
 
-func (l *commandList) Apply(command []byte) any {
+func (l *commandList) Apply(commands ...[]byte) (indexes []any) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.commands = append(l.commands, string(command))
-	return len(l.commands) - 1
+	for _, command := range commands {
+		indexes, l.commands = append(indexes, len(l.commands)), append(l.commands, string(command))
+	}
+	return indexes
 }
 
 func (l *commandList) getCommands() []string {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -26,7 +25,7 @@ const (
 	defaultSnapshotLogBytes   = 64 << 20
 	defaultRetainedEntryCount = 20_000
 	eventQueueLength          = 1024
-	writeQueueLength          = 1 << 16
+	writeQueueLength          = maxPendingWriteCount
 )
 
 // Config configures Open.
@@ -163,7 +162,7 @@ func (n *Node) runCore(ctx context.Context) (err error) {
 			return nil
 		case <-ticker.C:
 			n.core.Tick()
-			n.releaseWrites(ctx)
+			n.releaseWrites()
 			n.publishStatus()
 		case event := <-n.events:
 			err = event()
@@ -194,7 +193,7 @@ func (n *Node) advanceCore(ctx context.Context) error {
 		}
 	}
 	if n.heldWrites = append(n.heldWrites, output.Writes...); slices.ContainsFunc(output.Writes, (*Write).isAwaited) {
-		n.releaseWrites(ctx)
+		n.releaseWrites()
 	}
 	if output.Snapshot != nil {
 		n.tasks.Go(func() error { return n.saveSnapshot(output.Snapshot) })
@@ -202,14 +201,15 @@ func (n *Node) advanceCore(ctx context.Context) error {
 	return nil
 }
 
-func (n *Node) releaseWrites(ctx context.Context) {
+// releaseWrites must not block: the writer may be waiting for space in n.events. If its queue is full, the next tick retries.
+func (n *Node) releaseWrites() {
 	if len(n.heldWrites) == 0 {
 		return
 	}
 	select {
 	case n.writes <- n.heldWrites:
 		n.heldWrites = nil
-	case <-ctx.Done():
+	default:
 	}
 }
 
@@ -336,11 +336,6 @@ func (n *Node) publishStatus() {
 
 // Status returns a view that is at most TickInterval old. The caller must not modify it.
 func (n *Node) Status() Status { return *n.status.Load() }
-
-// Snapshot captures this server's state machine between two commands.
-func (n *Node) Snapshot(ctx context.Context) (io.WriterTo, error) {
-	return callCore(ctx, n, func(complete func(io.WriterTo, error)) { complete(n.core.config.StateMachine.Snapshot(), nil) })
-}
 
 // TrustDisk is the operator's override for a server in RoleRecovering; see Core.TrustDisk.
 func (n *Node) TrustDisk(ctx context.Context) error {

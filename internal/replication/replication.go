@@ -17,9 +17,9 @@ import (
 // goroutine; it does its own locking against readers, and must not call back
 // into this package.
 type StateMachine interface {
-	// Apply executes a committed command. Its result goes to the proposer.
-	// It may retain command but must not modify it.
-	Apply(command []byte) (result any)
+	// Apply executes commands that were committed together, in order, and returns one result
+	// for each, which goes to its proposer. It may retain commands but must not modify them.
+	Apply(commands ...[]byte) (results []any)
 	// Snapshot cheaply captures the state. The capture is written later, from
 	// another goroutine, while Apply continues.
 	Snapshot() io.WriterTo

@@ -8,6 +8,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
+// maxPendingWriteCount bounds the memory of a follower whose disk is stalled. Raft answers each of
+// its heartbeat responses with an append, which causes a Write even if it has no entries.
+const maxPendingWriteCount = 4096
+
 // EntryID identifies a log entry.
 type EntryID struct {
 	Term  uint64 `json:"term"`
@@ -131,11 +135,13 @@ func newWrite(ready raft.Ready, responses []*pb.Message) *Write {
 func (c *Core) submitWrite(write *Write) {
 	c.failure = cmp.Or(c.failure, c.submitted.recordWrite(write))
 	write.Proof = c.submitted.buildProof()
+	c.pendingWriteCount++
 	c.output.Writes = append(c.output.Writes, write)
 }
 
 // CompleteWrite reports that the oldest pending Write is stored. An error is fatal.
 func (c *Core) CompleteWrite(write *Write) error {
+	c.pendingWriteCount--
 	if err := c.updateLog(write); err != nil {
 		return err
 	}

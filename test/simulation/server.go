@@ -103,11 +103,14 @@ type outcome struct {
 	err    error
 }
 
-func (m *stateMachine) Apply(entry []byte) any {
-	m.checker.checkEntry(m.appliedCount, entry)
-	m.appliedCount++
-	result, err := m.state.Apply(entry)
-	return outcome{result, err}
+func (m *stateMachine) Apply(entries ...[]byte) (outcomes []any) {
+	for _, entry := range entries {
+		m.checker.checkEntry(m.appliedCount, entry)
+		m.appliedCount++
+		result, err := m.state.Apply(entry)
+		outcomes = append(outcomes, outcome{result, err})
+	}
+	return outcomes
 }
 
 func (m *stateMachine) Snapshot() io.WriterTo {

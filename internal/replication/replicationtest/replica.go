@@ -190,6 +190,9 @@ func (r *Replica) HasDiskWork() bool {
 	return r.process != nil && (len(r.process.pendingWrites) > 0 || r.process.snapshotTask != nil)
 }
 
+// CountPendingWrites returns the number of writes that wait for SyncDisk. The replica must be running.
+func (r *Replica) CountPendingWrites() int { return len(r.process.pendingWrites) }
+
 // SyncDisk completes the queued disk work. Advance then releases what waited for it.
 func (r *Replica) SyncDisk() {
 	p := r.process

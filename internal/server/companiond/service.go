@@ -26,33 +26,39 @@ type service struct {
 type caller struct {
 	*coordinator.Coordinator
 	client metadata.Client
-	mark   metastore.ReadMark // The start of the call.
 }
 
-// serve runs handle if this server leads and id is a native client of the peer's host.
-func (s *service) serve(id uint64, handle func(caller) error) companion.Status {
+// runAsClient runs handle if id is a native client of the peer's host.
+func (s *service) runAsClient(c *coordinator.Coordinator, id uint64, handle func(caller) error) error {
+	client, err := c.GetClient(base.ClientID(id))
+	if err != nil {
+		return err
+	}
+	if client.Host != s.host || client.Stock {
+		return companion.ERR_ACCESS
+	}
+	c.RenewLease(client.ID)
+	return handle(caller{c, client})
+}
+
+// serve runs handle on the leader. A client acts on every status, so none is returned before the state that
+// it came from is confirmed (safety rule 5). files lists those whose extents or holder the reply describes.
+func (s *service) serve(id uint64, handle func(caller) error, files ...base.FileID) companion.Status {
 	c := s.leadership.GetCoordinator()
 	if c == nil {
 		return companion.ERR_NOT_LEADER
 	}
 	mark := c.BeginRead()
-	client, err := c.GetClient(base.ClientID(id))
-	if err == nil && (client.Host != s.host || client.Stock) {
-		return companion.ERR_ACCESS
+	status := getStatus(s.runAsClient(c, id, handle))
+	err := c.ConfirmRead(mark, files...)
+	if err != nil {
+		return getStatus(err)
 	}
-	if err == nil {
-		c.RenewLease(client.ID)
-		err = handle(caller{c, client, mark})
-	}
-	// A client acts on a refusal, so it must not come from a deposed leader's old state.
-	if err != nil && c.ConfirmRead(mark) != nil {
-		return companion.ERR_NOT_LEADER
-	}
-	return getStatus(err)
+	return status
 }
 
-func (s *service) serveStatus(id uint64, handle func(caller) error) (*companion.StatusResult, error) {
-	return &companion.StatusResult{Status: s.serve(id, handle)}, nil
+func (s *service) serveStatus(id uint64, handle func(caller) error, files ...base.FileID) (*companion.StatusResult, error) {
+	return &companion.StatusResult{Status: s.serve(id, handle, files...)}, nil
 }
 
 func (c caller) checkKey(key uint64) error {
@@ -73,8 +79,9 @@ func (s *service) CompanionV1GetLeader(context.Context) (*companion.LeaderResult
 	return result, nil
 }
 
+// CompanionV1Heartbeat is the only procedure whose success is not confirmed, because it promises nothing.
 func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.HeartbeatArguments) (*companion.StatusResult, error) {
-	return s.serveStatus(arguments.Client, func(c caller) error {
+	handle := func(c caller) error {
 		for _, witness := range arguments.Witnesses {
 			c.Units.RecordWitness(base.UnitID(witness.Unit), base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature})
 		}
@@ -82,7 +89,14 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 			return nil
 		}
 		return c.checkKey(arguments.Key)
-	})
+	}
+	if c := s.leadership.GetCoordinator(); c != nil {
+		err := s.runAsClient(c, arguments.Client, handle)
+		if err == nil {
+			return &companion.StatusResult{Status: companion.OK}, nil
+		}
+	}
+	return s.serveStatus(arguments.Client, handle) // A refusal is confirmed like any other reply.
 }
 
 func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
@@ -95,15 +109,9 @@ func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.Cl
 }
 
 func (s *service) CompanionV1ConfirmKey(_ context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
-	return s.serveStatus(arguments.Client, func(c caller) (err error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
 		if mutation.IsDisabled(mutation.RetirePreemptedKey) {
 			return nil
-		}
-		if err := c.ConfirmRead(c.mark); err != nil {
-			return err
-		}
-		if c.client, err = c.GetClient(c.client.ID); err != nil {
-			return err
 		}
 		return c.checkKey(arguments.Key)
 	})
@@ -112,7 +120,7 @@ func (s *service) CompanionV1ConfirmKey(_ context.Context, arguments *companion.
 func (s *service) CompanionV1RetireKey(_ context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
 		if c.checkKey(arguments.Key) != nil {
-			return c.ConfirmRead(c.mark) // The key is already dead, if this server still leads.
+			return nil // The key is already dead.
 		}
 		return c.FenceKey(c.client.Key, "key retired by its client")
 	})
@@ -190,7 +198,7 @@ func (s *service) CompanionV1AttachImage(_ context.Context, arguments *companion
 			result.Attachment, result.IsWriter = uint64(attachment.ID), err == nil && file.Image.Writer == attachment.ID
 		})
 		return err
-	})
+	}, base.FileID(arguments.File))
 	return result, nil
 }
 
@@ -198,7 +206,7 @@ func (s *service) CompanionV1DetachImage(_ context.Context, arguments *companion
 	return s.serveStatus(arguments.Client, func(c caller) error {
 		_, err := metastore.Propose(c.Leader, metadata.ForgetAttachment{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner)})
 		return err
-	})
+	}, base.FileID(arguments.File))
 }
 
 func (s *service) CompanionV1TakeImage(ctx context.Context, arguments *companion.TakeArguments) (*companion.StatusResult, error) {
@@ -208,7 +216,7 @@ func (s *service) CompanionV1TakeImage(ctx context.Context, arguments *companion
 			return c.TakeImage(ctx, requester, base.FileID(arguments.File))
 		}
 		return c.grantRange(ctx, requester, arguments.Key, base.FileID(arguments.File), base.FileRange{End: 1})
-	})
+	}, base.FileID(arguments.File))
 }
 
 func (s *service) CompanionV1Regrant(ctx context.Context, arguments *companion.RegrantArguments) (*companion.StatusResult, error) {
@@ -219,7 +227,7 @@ func (s *service) CompanionV1Regrant(ctx context.Context, arguments *companion.R
 			return companion.ERR_RANGE_LOST
 		}
 		return err
-	})
+	}, base.FileID(arguments.File))
 }
 
 // grantRange grants a write layout of fileRange, or of the whole of an image, without allocating.
@@ -228,8 +236,6 @@ func (c caller) grantRange(ctx context.Context, requester metadata.Requester, ke
 		return err
 	}
 	command := metadata.GetLayout{Requester: requester, File: file, Mode: base.IOModeReadWrite, Required: fileRange, SkipAllocation: true}
-	if _, err := c.GetLayout(ctx, metadata.RequestID{}, command); err != nil {
-		return err
-	}
-	return c.ConfirmRead(c.mark)
+	_, err := c.GetLayout(ctx, metadata.RequestID{}, command)
+	return err
 }

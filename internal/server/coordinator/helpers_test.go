@@ -62,7 +62,7 @@ func (l *localLog) StartProposal(ctx context.Context, command []byte) func() (an
 	var result any
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.queue = append(l.queue, func() { result = l.store.Apply(command) })
+	l.queue = append(l.queue, func() { result = l.store.Apply(command)[0] })
 	return func() (any, error) {
 		l.rounds.RLock()
 		defer l.rounds.RUnlock()

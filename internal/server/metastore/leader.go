@@ -73,8 +73,9 @@ func (l *Leader) BeginRead() ReadMark { return ReadMark(l.startedRound.Load()) }
 
 // ConfirmRead succeeds if this server still led at mark, which makes every View
 // since then linearizable. It needs no Raft round of its own if one that started
-// after mark has succeeded, such as a proposal of the same request.
-func (l *Leader) ConfirmRead(mark ReadMark) error {
+// after mark has succeeded, such as a proposal of the same request. files lists those
+// whose extents or holder the reply describes.
+func (l *Leader) ConfirmRead(mark ReadMark, files ...base.FileID) error {
 	if l.confirmedRound.Load() > uint64(mark) {
 		return nil
 	}

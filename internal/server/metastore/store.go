@@ -41,13 +41,10 @@ type outcome struct {
 	err    error
 }
 
-// Apply executes a committed command.
-func (s *Store) Apply(command []byte) any { return s.ApplyBatch([][]byte{command})[0] }
-
-// ApplyBatch executes committed commands under one acquisition of the lock. Each
+// Apply executes committed commands under one acquisition of the lock. Each
 // release admits the blocked readers, and the next acquisition has to wait until
 // all of them have been scheduled.
-func (s *Store) ApplyBatch(commands [][]byte) []any {
+func (s *Store) Apply(commands ...[]byte) []any {
 	outcomes := make([]any, len(commands))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -47,7 +47,7 @@ func (l *localLog) ReadIndex(context.Context) error {
 func (l *localLog) StartProposal(ctx context.Context, command []byte) func() (any, error) {
 	var result any
 	if l.ctx.Err() == nil {
-		result = l.store.Apply(command)
+		result = l.store.Apply(command)[0]
 	}
 	return func() (any, error) { return result, l.ReadIndex(ctx) }
 }
