@@ -26,9 +26,7 @@ func (s *State) addClaim(client Client, layout Layout) {
 	}
 	owner := client.getOwnerID()
 	updated, _ := s.claims.Get(file.ID, owner)
-	for _, r := range layout.Write {
-		updated.Ranges = updated.Ranges.Add(r)
-	}
+	updated.Ranges = updated.Ranges.Union(layout.Write)
 	if client.Stock {
 		updated = claim{Ranges: RangeSet{allBlocks}, Stock: true}
 	}
@@ -96,19 +94,14 @@ func (s *State) ListAbandonedExtents(id base.FileID, end base.FileOffset) (exten
 		if other.Stock { // It writes only below the size.
 			continue
 		}
-		for _, r := range other.Ranges.Intersect(tail) {
-			abandoned = abandoned.Add(r)
-		}
+		abandoned = abandoned.Union(other.Ranges.Intersect(tail))
 	}
 	if len(abandoned) == 0 {
 		return nil, nil
 	}
 	for _, layout := range s.layouts.Scan(id) {
-		if layout.Revoked {
-			continue
-		}
-		for _, r := range layout.Write {
-			abandoned = abandoned.Subtract(r)
+		if !layout.Revoked {
+			abandoned = abandoned.Difference(layout.Write)
 		}
 	}
 	for _, r := range abandoned {

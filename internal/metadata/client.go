@@ -198,9 +198,8 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 	}
 	for _, number := range s.stateIDs.Keys(id) {
 		reference, _ := s.stateIDs.Get(id, number)
-		if open, found := s.opens.Get(reference.File, number); found {
-			s.deleteOpen(open)
-		}
+		s.deleteOpenOrLock(id, reference.File, number)
+		s.deleteIfUnreferenced(reference.File)
 	}
 	for _, attachmentID := range s.attachedClients.Keys(id) {
 		file, _ := s.attachedClients.Get(id, attachmentID)

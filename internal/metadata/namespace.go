@@ -107,9 +107,7 @@ func (c Remove) apply(s *State) (ChangeInfo, error) {
 	s.storeChanged(&file)
 	// The remaining opens of an image are barred or read-only, and must not pin its storage.
 	if file.LinkCount == 0 && (c.Force || file.IsImage) {
-		for _, open := range s.opens.Values(file.ID) {
-			s.deleteOpen(open)
-		}
+		s.deleteOpensAndLocks(file.ID)
 	}
 	s.deleteIfUnreferenced(file.ID)
 	return s.removeEntry(c.Directory, c.Name, file), nil
@@ -148,7 +146,7 @@ func (c Rename) moveEntry(s *State) error {
 	if err != nil || file.ID == target.ID {
 		return err
 	}
-	if s.isAncestor(file.ID, c.TargetDirectory) {
+	if file.Type == TypeDirectory && c.SourceDirectory != c.TargetDirectory && s.isAncestor(file.ID, c.TargetDirectory) {
 		return fmt.Errorf("%w: directory %q cannot be moved into itself", ErrInvalid, c.SourceName)
 	}
 	if targetExists {

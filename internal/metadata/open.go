@@ -236,6 +236,24 @@ func (s *State) advanceOpen(open Open) StateID {
 	return open.StateID
 }
 
+// deleteOpenOrLock deletes one stateid of client, and nothing that depends on it.
+func (s *State) deleteOpenOrLock(client base.ClientID, file base.FileID, number StateNumber) {
+	s.opens.Delete(file, number)
+	s.locks.Delete(file, number)
+	s.deleteStateID(client, StateID{Number: number})
+}
+
+// deleteOpensAndLocks prepares the deletion of a file. It leaves the attachments.
+func (s *State) deleteOpensAndLocks(file base.FileID) {
+	for _, lock := range s.locks.Values(file) {
+		s.deleteLockState(lock)
+	}
+	for _, open := range s.opens.Values(file) {
+		s.deleteOpenOrLock(open.Client, file, open.StateID.Number)
+	}
+}
+
+// deleteOpen scans the opens and locks of the file, so a loop over it would be quadratic.
 func (s *State) deleteOpen(open Open) {
 	for _, lock := range s.locks.Values(open.File) {
 		if lock.Open == open.StateID.Number {

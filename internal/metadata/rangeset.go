@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -57,6 +58,33 @@ func (set RangeSet) Subtract(r base.FileRange) RangeSet {
 	first, end := set.findOverlap(r)
 	remainders := RangeSet{{Start: set[first].Start, End: r.Start}, {Start: r.End, End: set[end-1].End}}
 	return slices.Concat(set[:first], slices.DeleteFunc(remainders, base.FileRange.IsEmpty), set[end:])
+}
+
+// Union returns the offsets of either set. A loop over Add would be quadratic.
+func (set RangeSet) Union(other RangeSet) (union RangeSet) {
+	all := slices.Concat(set, other)
+	slices.SortFunc(all, func(a, b base.FileRange) int { return cmp.Compare(a.Start, b.Start) })
+	for _, r := range all {
+		if last := len(union) - 1; last >= 0 && r.Start <= union[last].End {
+			union[last].End = max(union[last].End, r.End)
+		} else {
+			union = append(union, r)
+		}
+	}
+	return union
+}
+
+// Difference returns the set without the offsets of other. A loop over Subtract would be quadratic.
+func (set RangeSet) Difference(other RangeSet) (difference RangeSet) {
+	for _, r := range set {
+		first, end := other.findOverlap(r)
+		for _, removed := range other[first:end] {
+			difference = append(difference, base.FileRange{Start: r.Start, End: removed.Start})
+			r.Start = removed.End
+		}
+		difference = append(difference, r)
+	}
+	return slices.DeleteFunc(difference, base.FileRange.IsEmpty)
 }
 
 // findGap returns the largest range around r that the set does not overlap.
