@@ -11,6 +11,8 @@ import (
 type Status struct {
 	Leader string    `json:"leader"`
 	Term   base.Term `json:"term"`
+	// ClusterVersion rises by itself once every server and unit replica runs a release that supports the next.
+	ClusterVersion base.ClusterVersion `json:"cluster_version"`
 	// IsHealthy means that every server and unit replica is up and caught up.
 	IsHealthy bool `json:"healthy"`
 	// IsBootstrapped means that every unit of the initial configuration has joined.

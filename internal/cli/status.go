@@ -30,6 +30,7 @@ func printStatus(t *table, status admin.Status) {
 		t.addRow("Warning:", warning)
 	}
 	t.addRow("Leader:", fmt.Sprintf("%s (term %d)", status.Leader, status.Term))
+	t.addRow("Cluster version:", status.ClusterVersion)
 	t.addRow("Allocated:", formatSpace(status.Space))
 	t.addRow("Images:", status.ImageCount)
 	t.addRow("Hosts:", status.HostCount)

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata/codec"
 )
 
@@ -35,7 +36,7 @@ type opcode uint8
 
 // commandTypes is indexed by opcode. Opcodes are stored in the Raft log: never renumber them.
 var commandTypes = [...]commandType{
-	1: describe[BeginTerm](), 3: describe[CompleteBootstrap](),
+	1: describe[BeginTerm](), 3: describe[CompleteBootstrap](), 4: describe[RaiseClusterVersion](),
 
 	10: describe[Create](), 11: describe[Link](), 12: describe[Remove](), 13: describe[Rename](),
 	14: describe[SetAttributes](), 15: describe[ReclaimFile](),
@@ -78,6 +79,7 @@ var opcodesByType = func() map[reflect.Type]opcode {
 // commandType erases the result type of a command.
 type commandType struct {
 	goType  reflect.Type
+	version base.ClusterVersion // The first that enables it.
 	execute func(s *State, body []byte) (any, error)
 	// decodeResult is nil if a retry executes the command again.
 	decodeResult func(encoded []byte) (any, error)
@@ -105,6 +107,12 @@ func describe[C Command[R], R any]() commandType {
 // is not safe to use: the extents in it may belong to another file by now.
 func (t commandType) withoutReplay() commandType {
 	t.decodeResult = nil
+	return t
+}
+
+// since marks a command that servers before version cannot decode.
+func (t commandType) since(version base.ClusterVersion) commandType {
+	t.version = version
 	return t
 }
 
@@ -152,8 +160,12 @@ func decodeEntry(entry []byte) (code opcode, header Header, body []byte, err err
 }
 
 // Execute encodes command and applies it to a state that is not replicated.
-func Execute[R any](s *State, header Header, command Command[R]) (R, error) {
+func Execute[R any](s *State, header Header, command Command[R]) (result R, err error) {
+	err = s.CheckEnabled(command)
+	if err != nil {
+		return result, err
+	}
 	untyped, err := s.Apply(Encode(header, command))
-	result, _ := untyped.(R)
+	result, _ = untyped.(R)
 	return result, err
 }

@@ -57,6 +57,8 @@ var (
 
 	// ErrStaleEpoch rejects a mirror change that was decided on an outdated configuration.
 	ErrStaleEpoch = errors.New("mirror state has changed")
+	// ErrClusterVersion rejects a command or a field that the cluster version does not enable yet.
+	ErrClusterVersion = errors.New("the cluster has not been upgraded")
 	// ErrUnknownFormat reports an entry or snapshot that this release cannot
 	// decode. A replica that gets it from Apply must stop, or it would diverge.
 	ErrUnknownFormat = errors.New("unknown metadata format")

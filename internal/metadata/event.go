@@ -15,6 +15,7 @@ const (
 	EventFailover EventKind = "failover" // The new leader.
 	EventUnit     EventKind = "unit"     // A unit.
 	EventMirror   EventKind = "mirror"   // A unit.
+	EventUpgrade  EventKind = "upgrade"  // The word "cluster".
 	EventHost     EventKind = "host"     // A host.
 )
 

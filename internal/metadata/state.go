@@ -41,6 +41,7 @@ type counters struct {
 	Event      uint64
 
 	IsBootstrapped bool
+	ClusterVersion base.ClusterVersion `since:"2"`
 }
 
 // State is the whole metadata of a cluster.
@@ -85,7 +86,7 @@ type State struct {
 	waited time.Duration
 }
 
-// listTables returns every table, in snapshot order.
+// listTables returns every table, in snapshot order. New tables are appended.
 func (s *State) listTables() []table.Table {
 	return []table.Table{
 		&s.files, &s.entriesByName, &s.namesByCookie, &s.deletedFiles, &s.attachments, &s.attachedClients,
@@ -107,6 +108,13 @@ func newEmptyState() *State {
 
 // NewState returns the state of a new cluster: an empty, world-writable root directory.
 func NewState() *State {
+	s := NewVersion1State()
+	s.last.ClusterVersion = base.NewestClusterVersion
+	return s
+}
+
+// NewVersion1State returns the state with which release 0.2.0 founded a cluster.
+func NewVersion1State() *State {
 	s := newEmptyState()
 	s.last = counters{File: RootID, Cookie: lastReservedCookie}
 	s.files.Set(RootID, File{ID: RootID, Type: TypeDirectory, Mode: 0o1777, LinkCount: 2, Parent: RootID, Change: 1})

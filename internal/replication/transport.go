@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -47,8 +48,9 @@ type transport struct {
 
 type peer struct {
 	// Guarded by transport.mutex.
-	member Member
-	queue  chan Message // Nil until the first message.
+	member           Member
+	queue            chan Message        // Nil until the first message.
+	supportedVersion base.ClusterVersion // From the latest hello.
 
 	// inboundMutex is held while a message of the peer is delivered.
 	inboundMutex sync.Mutex
@@ -195,7 +197,7 @@ func (t *transport) withConnection(ctx context.Context, recipient MemberID, snap
 	}
 	t.goroutines.Go(func() { cancel(readKeepalives(connection)) })
 	writer := bufio.NewWriterSize(connection, connectionBufferSize)
-	greeting := hello{Version: wireVersion, RaftAddress: t.self.RaftAddress, SnapshotSize: snapshotSize}
+	greeting := hello{Version: wireVersion, RaftAddress: t.self.RaftAddress, SupportedVersion: base.NewestClusterVersion, SnapshotSize: snapshotSize}
 	if err := writeFrame(writer, frameHello, greeting); err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 	sender := Member{Name: pki.GetPeerIdentity(new(connection.ConnectionState())).Name, RaftAddress: greeting.RaftAddress}
 	reader := bufio.NewReaderSize(connection, connectionBufferSize)
 	if greeting.SnapshotSize == 0 {
-		return t.receiveMessages(reader, sender, number)
+		return t.receiveMessages(reader, sender, greeting, number)
 	}
 	if err := t.receiveSnapshot(reader, sender, greeting.SnapshotSize); err != nil {
 		t.config.Logger.Warn("cannot receive a snapshot", "server", sender.Name, "error", err)
@@ -76,9 +76,10 @@ func writeKeepalives(ctx context.Context, connection net.Conn) {
 	}
 }
 
-func (t *transport) receiveMessages(reader io.Reader, sender Member, number uint64) error {
+func (t *transport) receiveMessages(reader io.Reader, sender Member, greeting hello, number uint64) error {
 	t.mutex.Lock()
 	source := t.addPeer(sender)
+	source.supportedVersion = greeting.SupportedVersion
 	t.mutex.Unlock()
 	senderID, recipientID := sender.id(), t.self.id()
 	for {

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // A connection carries frames from the server that dialed it: a type byte, a
@@ -34,6 +36,8 @@ type hello struct {
 	Version int `json:"version"`
 	// RaftAddress lets a server answer a member that its own log does not list yet.
 	RaftAddress string `json:"raft_address"`
+	// SupportedVersion is the highest cluster version of the sender's release.
+	SupportedVersion base.ClusterVersion `json:"supported_version"`
 	// SnapshotSize, if not 0, announces one snapshot message followed by its file.
 	SnapshotSize int64 `json:"snapshot_size,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/upgrade"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -43,6 +44,7 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	defer group.Wait()
 	group.Go(c.Run)
 	group.Go(func() { s.nfs.Lead(c) })
+	group.Go(func() { upgrade.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
 	s.coordinator.Store(c)
 	defer s.coordinator.Store(nil)
 	if err := s.bootstrap(c); err != nil {

@@ -41,12 +41,13 @@ func writeJSON(writer http.ResponseWriter, value any) {
 
 func (u *unit) getStatus() control.Status {
 	status := control.Status{
-		ProcessID:      u.processID,
-		TargetName:     u.settings.TargetName,
-		SizeBytes:      u.store.Size(),
-		AllocatedBytes: u.store.Statistics().UsedBytes,
-		Mirror:         u.volume.GetStatus(),
-		Counters:       u.statistics.getCounters(),
+		ProcessID:        u.processID,
+		SupportedVersion: base.NewestClusterVersion,
+		TargetName:       u.settings.TargetName,
+		SizeBytes:        u.store.Size(),
+		AllocatedBytes:   u.store.Statistics().UsedBytes,
+		Mirror:           u.volume.GetStatus(),
+		Counters:         u.statistics.getCounters(),
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

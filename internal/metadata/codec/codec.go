@@ -4,8 +4,9 @@
 // Integers and booleans are varints. A string or slice is its length and its
 // elements; an array is its elements; a pointer is a presence flag and its
 // target. A struct is its field count and its fields in declaration order, so
-// a field appended to a struct reads as zero from older data. Reordering or
-// removing fields changes the stored format.
+// a field appended to a struct reads as zero from older data. Trailing zero
+// fields are omitted, so an older release reads a struct until an appended field
+// is used. Reordering or removing fields changes the stored format.
 package codec
 
 import (
@@ -13,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 )
 
 // ErrMalformed reports data that is not an encoding of the expected type.
@@ -45,15 +47,34 @@ func appendValue(buffer []byte, value reflect.Value) []byte {
 	case reflect.Interface:
 		return appendValue(buffer, value.Elem())
 	case reflect.Struct:
-		fieldCount := value.NumField()
-		buffer = binary.AppendUvarint(buffer, uint64(fieldCount))
-		for index := range fieldCount {
-			buffer = appendValue(buffer, value.Field(index))
-		}
-		return buffer
+		return appendStruct(buffer, value)
 	default:
 		panic(fmt.Sprintf("codec: cannot encode %s", value.Type()))
 	}
+}
+
+func appendStruct(buffer []byte, value reflect.Value) []byte {
+	const maxFieldCount = 127 // The highest varint of one byte.
+	if value.NumField() > maxFieldCount {
+		panic(fmt.Sprintf("codec: %s has more than %d fields", value.Type(), maxFieldCount))
+	}
+	countIndex := len(buffer)
+	buffer = append(buffer, 0)
+	end := len(buffer)
+	for index := range value.NumField() {
+		start := len(buffer)
+		buffer = appendValue(buffer, value.Field(index))
+		if !isZeroEncoding(buffer[start:]) {
+			buffer[countIndex], end = byte(index+1), len(buffer)
+		}
+	}
+	return buffer[:end]
+}
+
+// isZeroEncoding reports whether encoded decodes to a zero value. Unlike
+// reflect.Value.IsZero, it treats an empty slice as a nil one.
+func isZeroEncoding(encoded []byte) bool {
+	return !slices.ContainsFunc(encoded, func(value byte) bool { return value != 0 })
 }
 
 func appendBool(buffer []byte, value bool) []byte {

@@ -38,7 +38,32 @@ func TestAppendedFieldsReadAsZeroAndUnknownOnesAreRefused(t *testing.T) {
 	if _, err := Decode(Append(nil, &older), &newer); err != nil || !cmp.Equal(newer, record{Count: 7}) {
 		t.Errorf("decoded %+v with error %v, expected only Count 7", newer, err)
 	}
+	newer.Children = []struct{ Names []string }{}
+	if _, err := Decode(Append(nil, &newer), &older); err != nil || older.Count != 7 {
+		t.Errorf("decoded %+v with error %v, expected the unused fields to be omitted", older, err)
+	}
+	newer.Flag = true
 	if _, err := Decode(Append(nil, &newer), &older); !errors.Is(err, ErrMalformed) {
 		t.Errorf("decoding unknown fields returned %v, expected ErrMalformed", err)
+	}
+}
+
+func TestRequiredVersionIsThatOfTheNewestFieldInUse(t *testing.T) {
+	type child struct {
+		Count uint32
+		Names []string `since:"3"`
+	}
+	type parent struct {
+		Children []child
+		Flag     bool `since:"2"`
+	}
+	for expected, value := range map[int]parent{
+		0: {Children: []child{{Count: 1, Names: []string{}}}},
+		2: {Flag: true},
+		3: {Flag: true, Children: []child{{}, {Names: []string{""}}}},
+	} {
+		if version := GetRequiredVersion(value); version != expected {
+			t.Errorf("%+v requires version %d, expected %d", value, version, expected)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -68,6 +69,18 @@ func (r *Reader) Read(pointer any) (err error) {
 		}
 	}
 	r.unread, err = Decode(r.unread, pointer)
+	return err
+}
+
+// ExpectEnd returns an error unless the stream has no further data.
+func (r *Reader) ExpectEnd() error {
+	extraCount, err := io.CopyN(io.Discard, r.input, 1)
+	if extraCount > 0 || len(r.unread) > 0 {
+		return fmt.Errorf("%w: unexpected data", ErrMalformed)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
 	return err
 }
 

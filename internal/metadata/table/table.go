@@ -19,6 +19,8 @@ type Table interface {
 	// CopyFrom replaces the rows with those of source, which has the same type.
 	// It counts as a write to source.
 	CopyFrom(source Table)
+	// Len returns the number of rows.
+	Len() int
 	// Save writes every row in key order.
 	Save(writer *codec.Writer) error
 	// Load reads the rows that Save wrote into an empty table.

@@ -8,8 +8,10 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/server/upgrade"
 )
 
 const poolWarningPercent = 80
@@ -32,6 +34,7 @@ func (l leader) summarizeCluster() admin.Status {
 	status := admin.Status{
 		Leader:            l.name,
 		Term:              l.Term(),
+		ClusterVersion:    l.state.GetClusterVersion(),
 		IsBootstrapped:    l.state.IsBootstrapped(),
 		Space:             describeSpace(l.state.GetPoolSpace()),
 		PendingFenceCount: l.state.GetStatistics().PendingFenceCount,
@@ -46,6 +49,10 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
 	status.IsHealthy = len(status.Warnings) == 0
+	if status.ClusterVersion < base.NewestClusterVersion {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
+			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))
+	}
 	if status.UsedPercent() >= poolWarningPercent {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}

@@ -52,6 +52,8 @@ type Status struct {
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
 	AllocatedBytes uint64     `json:"allocated_bytes"`
+	// SupportedVersion is the highest cluster version of the process's release; 0 before release 0.3.0.
+	SupportedVersion base.ClusterVersion `json:"supported_version"`
 	// FlushCounter is durable on every in-sync replica, so the leader may
 	// remember it as a minimum. It is 0 unless IsServing.
 	FlushCounter base.FlushCounter `json:"flush_counter"`

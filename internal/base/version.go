@@ -1,0 +1,17 @@
+package base
+
+// ClusterVersion names the commands and formats that the servers and units of a
+// cluster may send each other. It is replicated, and it only rises.
+type ClusterVersion uint32
+
+const (
+	// ClusterVersion1 is that of releases 0.1.0 and 0.2.0.
+	ClusterVersion1 ClusterVersion = 1
+	// ClusterVersion2 is that of release 0.3.0.
+	ClusterVersion2 ClusterVersion = 2
+	// NewestClusterVersion is the highest version that this release supports.
+	NewestClusterVersion = ClusterVersion2
+)
+
+// OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.
+func (v ClusterVersion) OrFirst() ClusterVersion { return max(v, ClusterVersion1) }

@@ -1,0 +1,52 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/codec"
+)
+
+// GetClusterVersion returns the version whose commands, fields and rules are enabled.
+// A change to the effect of an existing command must depend on it, or servers
+// of different releases, and a replay of an older log, would compute different states.
+func (s *State) GetClusterVersion() base.ClusterVersion { return s.last.ClusterVersion.OrFirst() }
+
+// CheckEnabled returns ErrClusterVersion if a server of the cluster's version
+// could not decode command. The version only rises, so a nil result stays valid.
+func (s *State) CheckEnabled(command any) error {
+	current := s.GetClusterVersion()
+	if current == base.NewestClusterVersion {
+		return nil
+	}
+	required := max(commandTypes[getOpcode(command)].version, base.ClusterVersion(codec.GetRequiredVersion(command)))
+	if required > current {
+		return fmt.Errorf("%w: %T needs version %d, but the cluster has version %d; upgrade every server and unit first",
+			ErrClusterVersion, command, required, current)
+	}
+	return nil
+}
+
+// RaiseClusterVersion enables Version. Its proposer has seen that every server
+// and every unit replica supports it.
+type RaiseClusterVersion struct {
+	Version base.ClusterVersion
+}
+
+func (c RaiseClusterVersion) apply(s *State) (None, error) {
+	previous := s.GetClusterVersion()
+	switch {
+	case c.Version > base.NewestClusterVersion:
+		return None{}, fmt.Errorf("%w: cluster version %d exceeds %d", ErrUnknownFormat, c.Version, base.NewestClusterVersion)
+	case c.Version <= previous:
+		return None{}, nil
+	}
+	s.last.ClusterVersion = c.Version
+	s.migrateToVersion2()
+	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
+	return None{}, nil
+}
+
+// migrateToVersion2 converts the rows of version 1.
+func (s *State) migrateToVersion2() {
+}

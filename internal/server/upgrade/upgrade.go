@@ -1,0 +1,56 @@
+// Package upgrade raises the cluster version once every server and every unit
+// replica supports it, so that nodes can be upgraded one at a time in any order.
+package upgrade
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/units"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+// ListPendingNodes names the servers and replicas that are silent, or whose release lacks the newest version.
+func ListPendingNodes(state *metadata.State, raft *replication.Node, manager *units.Manager) (names []string) {
+	for _, member := range raft.Status().Members {
+		if !member.IsCaughtUp || raft.GetSupportedVersion(member.Member) < base.NewestClusterVersion {
+			names = append(names, member.Name)
+		}
+	}
+	for _, unit := range state.ListUnits() {
+		if unit.ThirdParty {
+			continue
+		}
+		for _, replica := range unit.Replicas {
+			status := manager.GetReplicaStatus(unit.ID, replica.Name)
+			if status == nil || status.SupportedVersion < base.NewestClusterVersion {
+				names = append(names, replica.Name)
+			}
+		}
+	}
+	return names
+}
+
+// Run returns when the cluster has the newest version, or the term of leader has ended.
+func Run(ctx context.Context, leader *metastore.Leader, raft *replication.Node, manager *units.Manager, logger *slog.Logger) {
+	_ = leader.WaitUntil(ctx, pollInterval, func() bool { // It fails only because the term has ended.
+		state := leader.Clone()
+		if state.GetClusterVersion() == base.NewestClusterVersion {
+			return true
+		}
+		if len(ListPendingNodes(state, raft, manager)) > 0 {
+			return false
+		}
+		_, err := metastore.Propose(leader, metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
+		if err == nil {
+			logger.Info("raised the cluster version", "version", base.NewestClusterVersion)
+		}
+		return err == nil
+	})
+}
