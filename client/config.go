@@ -48,6 +48,14 @@ type Config struct {
 	// DisableDirectIO sends all data through the server. It is slower, and is
 	// meant for a host that has no route to the units.
 	DisableDirectIO bool
+	// IsOwnerLive reports whether the user behind a named OpenOptions.Owner still
+	// uses the image with the given File.ID. Without it, an Owner is live while its
+	// File is open. A program that serves other processes needs it: they outlive
+	// its restarts, and may have exited before it has closed their File. After a
+	// result of false the program must close that File, if it is open.
+	//
+	// It may be called concurrently, before Dial returns, and during any Open or Close.
+	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
 	// DialServer and DialUnit open connections. The default is a net.Dialer.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.

@@ -17,16 +17,6 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
-// OpenOptions modify Open.
-type OpenOptions struct {
-	// Owner names an attachment of an image on this host. Opening again with the
-	// same Owner resumes it, even after a restart, until Client.Detach ends it.
-	// The default is a new attachment that ends at Close.
-	Owner string
-	// ReadOnly opens without an attachment. Writes fail with fs.ErrPermission.
-	ReadOnly bool
-}
-
 // File is an open file or image.
 //
 // Many hosts may write disjoint ranges of an ordinary file at once. An image
@@ -59,8 +49,8 @@ type File struct {
 // again returns the same File, and each Open needs its own Close.
 func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*File, error) {
 	attributes, err := c.resolvePath(ctx, name)
-	if err == nil && len(options.Owner) > companion.MAX_OWNER_LENGTH {
-		err = fmt.Errorf("%w: owner has %d bytes, limit is %d", fs.ErrInvalid, len(options.Owner), companion.MAX_OWNER_LENGTH)
+	if err == nil {
+		err = options.validate(uint64(attributes.File))
 	}
 	if err != nil {
 		return nil, newPathError("open", name, err)

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+)
+
+// ErrInUse means that another attachment of the image is live.
+var ErrInUse = errors.New("image is in use by another attachment")
+
+// errReplaced refuses an Open whose ExpectedID is another file's.
+var errReplaced = errors.New("the name now denotes another file")
+
+// OpenOptions modify Open. Guest and the fields after it apply only to a new
+// attachment of an image: a resumed one keeps its role.
+type OpenOptions struct {
+	// Owner names an attachment of an image on this host. Opening again with the
+	// same Owner resumes it, even after a restart, until Client.Detach ends it.
+	// The default is a new attachment that ends at Close.
+	Owner string
+	// Resume fails with ErrOwnershipLost unless the servers still know the attachment of Owner.
+	Resume bool
+	// ExpectedID, if not 0, fails the Open without any effect unless it is the file's ID.
+	ExpectedID uint64
+	// ReadOnly opens without an attachment. It takes nothing, fences nobody and
+	// is never revoked. Writes fail with fs.ErrPermission.
+	ReadOnly bool
+
+	// Guest takes the image at Open. Any other attachment takes it at its first write.
+	Guest bool
+	// GuestID identifies a guest across its migrations, in at most 255 bytes.
+	GuestID string
+	// Incoming declares a migration destination. It joins the image's members,
+	// if there are any, and takes the image from them at its first write.
+	Incoming bool
+	// MayBeIncoming is Incoming if every member is a guest with the same GuestID.
+	MayBeIncoming bool
+	// RequireWritable fails with ErrInUse or ErrPinned where the File would be read-only.
+	RequireWritable bool
+	// Exclusive fails with ErrInUse if the image has a member, even on a silent host.
+	Exclusive bool
+}
+
+// validate checks the options of an Open of the file with the given ID.
+func (o OpenOptions) validate(id uint64) error {
+	switch {
+	case len(o.Owner) > companion.MAX_OWNER_LENGTH:
+		return fmt.Errorf("%w: Owner has %d bytes, limit is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH)
+	case len(o.GuestID) > companion.MAX_NAME_LENGTH:
+		return fmt.Errorf("%w: GuestID has %d bytes, limit is %d", fs.ErrInvalid, len(o.GuestID), companion.MAX_NAME_LENGTH)
+	case o.Resume && o.Owner == "":
+		return fmt.Errorf("%w: Resume requires Owner", fs.ErrInvalid)
+	case o.ReadOnly && (o.Incoming || o.RequireWritable):
+		return fmt.Errorf("%w: ReadOnly excludes Incoming and RequireWritable", fs.ErrInvalid)
+	case o.ExpectedID != 0 && o.ExpectedID != id:
+		return fmt.Errorf("%w: its ID is %d, expected %d", errReplaced, id, o.ExpectedID)
+	default:
+		return nil
+	}
+}
+
+// IsReadOnly reports whether the File can never write: it was opened with ReadOnly,
+// beside a live member of its image, or on a host that the image is not pinned to.
+func (f *File) IsReadOnly() bool {
+	f.inode.mutex.Lock()
+	defer f.inode.mutex.Unlock()
+	return f.isReadOnly
+}
