@@ -14,8 +14,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 )
@@ -37,8 +36,9 @@ type Conn struct {
 	cancel    context.CancelCauseFunc
 	sendQueue chan record
 	// requestBudget bounds the memory of the incoming calls that are running.
-	requestBudget *semaphore.Weighted
-	largeReplies  chan struct{} // A semaphore for Request.ReserveReply.
+	requestBudget *budget
+	largeReplies  *budget // For Request.ReserveReply.
+	sendTimeout   time.Duration
 	goroutines    sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -49,12 +49,17 @@ type Conn struct {
 // NewConn takes ownership of transport and serves programs on it until the
 // connection fails or is closed.
 func NewConn(transport net.Conn, programs ...Program) *Conn {
+	return startConn(transport, Peer{}, programs)
+}
+
+func startConn(transport net.Conn, peer Peer, programs []Program) *Conn {
 	c := &Conn{
 		transport:     transport,
 		programs:      programs,
 		sendQueue:     make(chan record, sendQueueLength),
-		requestBudget: semaphore.NewWeighted(requestBudgetSize),
-		largeReplies:  make(chan struct{}, maxLargeReplies),
+		requestBudget: newBudget(requestBudgetSize, peer.requestBytes),
+		largeReplies:  newBudget(maxLargeReplies, peer.largeReplies),
+		sendTimeout:   peer.sendTimeout,
 		repliesByXID:  map[uint32]chan<- *xdr.Decoder{},
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
@@ -97,7 +102,7 @@ func (c *Conn) CallAs(ctx context.Context, credential Credential, procedure Proc
 	xid := c.registerCall(reply)
 	defer c.unregisterCall(xid)
 
-	call := record{encodeCallHeader(xid, procedure, credential), arguments}
+	call := record{header: encodeCallHeader(xid, procedure, credential), body: arguments}
 	if call.size() > MaxRecordSize {
 		return nil, fmt.Errorf("%w: call of %d bytes, limit %d", ErrRecordTooLarge, call.size(), MaxRecordSize)
 	}
@@ -166,6 +171,9 @@ func (c *Conn) sendRecords() error {
 	for {
 		select {
 		case message := <-c.sendQueue:
+			if c.sendTimeout > 0 {
+				_ = c.transport.SetWriteDeadline(time.Now().Add(c.sendTimeout)) // If it fails, so does the write.
+			}
 			socket.cork()
 			err := message.writeTo(writer)
 			if err == nil && len(c.sendQueue) == 0 {
@@ -173,6 +181,9 @@ func (c *Conn) sendRecords() error {
 			}
 			if err != nil {
 				return err
+			}
+			if message.sent != nil {
+				close(message.sent)
 			}
 		case <-c.Done():
 			return c.Err()

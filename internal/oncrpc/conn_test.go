@@ -144,7 +144,7 @@ func TestLargeRepliesToAPeerThatDoesNotReadAreBounded(t *testing.T) {
 			require.NoError(t, (record{header: encodeCallHeader(xid, testProcedure, Credential{})}).writeTo(clientEnd))
 		}
 		synctest.Wait()
-		if expected := int32(maxLargeReplies + sendQueueLength + 1); replyCount.Load() != expected {
+		if expected := int32(maxLargeReplies); replyCount.Load() != expected {
 			t.Errorf("%d replies are in memory, expected %d", replyCount.Load(), expected)
 		}
 	})
@@ -189,7 +189,7 @@ func FuzzConn(f *testing.F) {
 		encodeAcceptedHeader(1, startTLSVerifier, acceptSuccess),
 	} {
 		var stream bytes.Buffer
-		_ = record{header, []byte("body")}.writeTo(&stream)
+		_ = record{header: header, body: []byte("body")}.writeTo(&stream)
 		f.Add(stream.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {

@@ -9,20 +9,6 @@ import (
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 )
 
-// A connection stops reading while MaxConcurrentCalls incoming calls are
-// running, or fewer whose messages add up to requestBudgetSize.
-const (
-	MaxConcurrentCalls = 1024
-	requestBudgetSize  = 32 << 20
-	minRequestCost     = requestBudgetSize / MaxConcurrentCalls
-)
-
-// GetRequestCost returns how much of the receiver's budget a call of recordSize bytes takes while it runs.
-func GetRequestCost(recordSize int) int64 { return int64(max(recordSize, minRequestCost)) }
-
-// At most maxLargeReplies calls of a connection hold results above minRequestCost bytes.
-const maxLargeReplies = 64
-
 const nullProcedure = 0
 
 // Request is an incoming call.
@@ -37,18 +23,19 @@ type Request struct {
 }
 
 // ReserveReply is called before a handler allocates results of size bytes. It
-// waits while the connection has too many large replies, so that small requests
-// from a peer that does not read cannot exhaust memory.
+// waits while the connection or its Peer has too many large replies, so that
+// small requests from a client that does not read cannot exhaust memory.
 func (r *Request) ReserveReply(size int) {
 	if size > minRequestCost && !r.hasLargeReply {
-		r.Conn.largeReplies <- struct{}{}
+		// The end of the connection must not admit all waiting handlers at once.
+		_ = r.Conn.largeReplies.acquire(context.Background(), 1)
 		r.hasLargeReply = true
 	}
 }
 
 func (r *Request) releaseReply() {
 	if r.hasLargeReply {
-		<-r.Conn.largeReplies
+		r.Conn.largeReplies.release(1)
 	}
 }
 
@@ -69,24 +56,39 @@ func (c *Conn) startCall(xid uint32, decoder *xdr.Decoder, recordSize int) error
 		return err
 	}
 	cost := GetRequestCost(recordSize)
-	if err := c.requestBudget.Acquire(c.lifetime, cost); err != nil {
+	err := c.requestBudget.acquire(c.lifetime, cost)
+	if err != nil {
 		return err
 	}
 	request := &Request{Conn: c, Procedure: header.procedure.Number, Arguments: decoder.Remaining(), RecordSize: recordSize}
 	c.goroutines.Go(func() {
-		defer c.requestBudget.Release(cost)
+		defer c.requestBudget.release(cost)
 		defer request.releaseReply()
 		growStack()
 		reply := c.runCall(xid, header, request)
-		if c.Err() != nil {
-			return // The reply may describe only the cancellation.
+		if request.hasLargeReply {
+			reply.sent = make(chan struct{})
 		}
-		select {
-		case c.sendQueue <- reply:
-		case <-c.Done():
-		}
+		c.sendReply(reply)
 	})
 	return nil
+}
+
+// sendReply queues reply, and waits for reply.sent if that is set.
+func (c *Conn) sendReply(reply record) {
+	if c.Err() != nil {
+		return // The reply may describe only the cancellation.
+	}
+	select {
+	case c.sendQueue <- reply:
+	case <-c.Done():
+	}
+	if reply.sent != nil {
+		select {
+		case <-reply.sent:
+		case <-c.Done():
+		}
+	}
 }
 
 func (c *Conn) runCall(xid uint32, header callHeader, request *Request) record {
@@ -98,7 +100,7 @@ func (c *Conn) runCall(xid uint32, header callHeader, request *Request) record {
 		return record{header: encodeWords(xid, messageReply, replyDenied, deniedAuthentication, authBadCredential)}
 	}
 	body, status := c.runProcedure(header.procedure, request)
-	return record{encodeAcceptedHeader(xid, "", status), body}
+	return record{header: encodeAcceptedHeader(xid, "", status), body: body}
 }
 
 func (c *Conn) runProcedure(procedure Procedure, request *Request) ([]byte, AcceptStatus) {

@@ -21,7 +21,10 @@ const (
 )
 
 // record is an outgoing message. The body is separate so that it is not copied.
-type record struct{ header, body []byte }
+type record struct {
+	header, body []byte
+	sent         chan struct{} // If not nil, it is closed once the connection has no use for body.
+}
 
 func (r record) size() int { return len(r.header) + len(r.body) }
 

@@ -33,17 +33,18 @@ func (s *Server) serveConnection(ctx context.Context, scope *termScope, transpor
 	if err != nil {
 		return err
 	}
-	if err := s.connections.acquire(peer.Host); err != nil {
+	err = s.hosts.connections.acquire(peer.Host)
+	if err != nil {
 		return fmt.Errorf("connection %w", err)
 	}
-	defer s.connections.release(peer.Host)
+	defer s.hosts.connections.release(peer.Host)
 	s.connectionCount.Inc()
 	defer s.connectionCount.Dec()
 
 	if !peer.hasCertificate() && !peer.isRelayed && s.relayIfFollowing(ctx, stream) {
 		return nil
 	}
-	err = oncrpc.NewConn(stream, s.newPrograms(scope, peer)...).Wait()
+	err = s.hosts.getPeer(peer.Host).NewConn(stream, s.newPrograms(scope, peer)...).Wait()
 	s.config.Logger.Debug("NFS connection ended", "host", peer.Host, "error", err)
 	return nil
 }

@@ -38,3 +38,9 @@ func (q *quota) release(holder string) {
 		delete(q.countsByHolder, holder)
 	}
 }
+
+func (q *quota) getCount(holder string) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.countsByHolder[holder]
+}

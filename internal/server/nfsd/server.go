@@ -50,7 +50,7 @@ type Server struct {
 	scope  atomic.Pointer[termScope]
 
 	handshakes  *quota // Connections that are not yet identified, by source address.
-	connections *quota // By host.
+	hosts       *hostBudgets
 	warningRate rate.Sometimes
 
 	operationCounts *prometheus.CounterVec
@@ -64,7 +64,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config:      config,
 		handshakes:  newQuota(maxHandshakes, maxHandshakesPerAddress),
-		connections: newQuota(maxConnections, maxConnectionsPerHost),
+		hosts:       &hostBudgets{connections: newQuota(maxConnections, maxConnectionsPerHost)},
 		warningRate: rate.Sometimes{First: 10, Interval: time.Second},
 		operationCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "fencefs_nfs_operations_total", Help: "NFS operations run, by operation and status.",
@@ -75,6 +75,9 @@ func New(config Config) *Server {
 		refusalCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "fencefs_nfs_refused_connections_total", Help: "NFS connections refused for their identity or a limit.",
 		}),
+	}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(s.hosts)
 	}
 	s.scope.Store(newTermScope())
 	return s
