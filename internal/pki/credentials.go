@@ -21,8 +21,10 @@ type Credentials struct {
 	identity Identity
 
 	mutex   sync.Mutex
-	version fileVersion // Of the last attempt to load path.
 	current *bundle
+	version fileVersion // Of current.
+	// rejectedVersion has been reported. Loading it is still retried, because the cause may be transient.
+	rejectedVersion fileVersion
 }
 
 // bundle is the immutable contents of a credentials file.
@@ -91,8 +93,11 @@ func (c *Credentials) getBundle() *bundle {
 		return c.current
 	}
 	if version := (fileVersion{status.Ino, status.Size, status.Ctim}); version != c.version {
-		c.version = version
-		if err := c.reloadBundle(); err != nil {
+		err := c.reloadBundle()
+		if err == nil {
+			c.version = version
+		} else if version != c.rejectedVersion {
+			c.rejectedVersion = version
 			slog.Warn("keeping the previous credentials", "error", err)
 		}
 	}
