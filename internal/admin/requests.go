@@ -2,14 +2,10 @@ package admin
 
 import (
 	"log/slog"
-	"strings"
-	"unicode"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 )
-
-const maxImageNameBytes = 255
 
 // NameRequest selects an image, host, unit, replica or server.
 type NameRequest struct {
@@ -40,9 +36,8 @@ func (r CreateImageRequest) Validate(v *config.Validator) {
 }
 
 func checkImageName(v *config.Validator, name string) {
-	v.Require(name != "" && len(name) <= maxImageNameBytes && !strings.Contains(name, "/") && !strings.ContainsFunc(name, unicode.IsControl),
-		"image name %q is invalid; use 1 to %d bytes, without slashes or control characters", name, maxImageNameBytes)
-	v.Require(name != "." && name != "..", "image name %q is reserved; choose another name", name)
+	err := base.CheckImageName(name)
+	v.Require(err == nil, "%w", err)
 }
 
 func checkImageSize(v *config.Validator, size uint64) {
@@ -100,7 +95,12 @@ type RemoveHostRequest struct {
 }
 
 // Validate implements config.File.
-func (r RemoveHostRequest) Validate(v *config.Validator) { v.CheckNotAdministrator(r.Name) }
+func (r RemoveHostRequest) Validate(v *config.Validator) {
+	v.CheckNotAdministrator(r.Name)
+	if r.AllowUnknown { // It records the name.
+		v.CheckName("host name", r.Name)
+	}
+}
 
 // AddExternalUnitRequest adds a logical unit of a third-party iSCSI target.
 type AddExternalUnitRequest struct {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,8 +31,17 @@ func newNameCompleter[Item any](endpoint admin.Endpoint[admin.Empty, []Item], ge
 			return nil, cobra.ShellCompDirectiveError
 		}
 		for _, item := range items {
-			names = append(names, getName(item))
+			if name := getName(item); isSafeCompletion(name) {
+				names = append(names, name)
+			}
 		}
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}
+}
+
+// isSafeCompletion reports whether name may be passed to a completion script. Any
+// user of a mount chooses names, and the scripts print, expand and interpret them.
+func isSafeCompletion(name string) bool {
+	const helpMarker = "_activeHelp_"
+	return plainWordPattern.MatchString(name) && !strings.HasPrefix(name, helpMarker) && !strings.ContainsAny(name[:1], "-:")
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -124,14 +126,16 @@ func printNextSteps(output io.Writer, cluster *localcluster.Cluster) {
 	fmt.Fprintf(output, "The cluster in %s is ready (servers: %d, units: %d, hosts: %d).\nPress Ctrl-C to stop it. In another terminal, try:\n\n",
 		options.Directory, options.ServerCount, options.UnitCount, options.AgentCount)
 	if options.Directory != getDefaultDirectory() {
-		fmt.Fprintf(output, "  export %s=%q\n", configEnvironmentVariable, cluster.Directory.AdminConfigPath())
+		fmt.Fprintf(output, "  export %s=%s\n", configEnvironmentVariable, quoteForShell(cluster.Directory.AdminConfigPath()))
 	}
-	fmt.Fprintf(output, "  %[1]s status\n  %[1]s image create vm1 --size 40GiB\n", options.Binary)
+	fmt.Fprintf(output, "  %[1]s status\n  %[1]s image create vm1 --size 40GiB\n", quoteForShell(options.Binary))
 	if index := slices.IndexFunc(cluster.Agents, func(agent *localcluster.Node) bool { return agent.PID() != 0 }); index >= 0 {
-		fmt.Fprintf(output, `  qemu-img info 'nbd+unix:///vm1?socket=%[1]s'
-  qemu-img convert -n -O raw DISK.qcow2 'nbd+unix:///vm1?socket=%[1]s'
+		socketPath := cluster.Agents[index].NBDSocket
+		uri := "nbd+unix:///vm1?socket=" + strings.NewReplacer("%2F", "/", "+", "%20").Replace(url.QueryEscape(socketPath))
+		fmt.Fprintf(output, `  qemu-img info %[1]s
+  qemu-img convert -n -O raw DISK.qcow2 %[1]s
   qemu-system-x86_64 -m 2G -device virtio-blk,drive=disk0 \
-    -blockdev driver=nbd,node-name=disk0,export=vm1,server.type=unix,server.path=%[1]s,reconnect-delay=600,discard=unmap
-`, cluster.Agents[index].NBDSocket)
+    -blockdev driver=nbd,node-name=disk0,export=vm1,server.type=unix,server.path=%[2]s,reconnect-delay=600,discard=unmap
+`, quoteForShell(uri), quoteForShell(strings.ReplaceAll(socketPath, ",", ",,")))
 	}
 }

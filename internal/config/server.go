@@ -2,6 +2,7 @@ package config
 
 import (
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -97,8 +98,13 @@ func (s *Server) Validate(v *Validator) {
 	for _, unit := range s.Units {
 		unit.Validate(v)
 	}
+	hostsByInitiator := map[string]string{}
 	for _, host := range s.StockHosts {
 		host.Validate(v)
+		initiator := strings.ToLower(host.InitiatorName)
+		v.Require(initiator == "" || hostsByInitiator[initiator] == "",
+			"stock hosts %q and %q share the initiator name %q; give each host its own", hostsByInitiator[initiator], host.Name, initiator)
+		hostsByInitiator[initiator] = host.Name
 	}
 }
 
@@ -132,5 +138,15 @@ func (r UnitReplica) Validate(v *Validator) {
 func (h StockHost) Validate(v *Validator) {
 	v.CheckName("stock_host.name", h.Name)
 	v.CheckNotAdministrator(h.Name)
+	v.Require(!IsReservedInitiatorName(h.InitiatorName),
+		"initiator name %q starts with %q, which fencefs uses itself; give the host's own name", h.InitiatorName, ReservedInitiatorPrefix)
 	v.Require(len(h.Networks) > 0, `stock host %q has no networks; list its addresses, such as ["192.0.2.7/32"]`, h.Name)
+}
+
+// ReservedInitiatorPrefix starts the iSCSI names of the servers and of hosts with a certificate.
+const ReservedInitiatorPrefix = "iqn.2027-01.io.fencefs:"
+
+// IsReservedInitiatorName reports whether a stock host must not use name. iSCSI names ignore case (RFC 3722).
+func IsReservedInitiatorName(name string) bool {
+	return strings.HasPrefix(strings.ToLower(name), ReservedInitiatorPrefix)
 }

@@ -10,7 +10,7 @@ import (
 // contact, under the name in its certificate.
 type Host struct {
 	Name string
-	// Stock is a host that runs a standard NFS client, from one of Addresses.
+	// Stock is a host that was added for a standard NFS client, or whose first contact came from one.
 	Stock         bool
 	Addresses     []string
 	InitiatorName string // The iSCSI name of a stock host.
@@ -20,6 +20,16 @@ type Host struct {
 	Removed     bool
 	ClientCount int
 }
+
+// IsOperatorDefined reports whether the operator added h, with its addresses or
+// its initiator name. Any other host is known only by its certificate, and may
+// run native clients whatever its first contact was.
+func (h Host) IsOperatorDefined() bool {
+	return h.Stock && (len(h.Addresses) > 0 || h.InitiatorName != "")
+}
+
+// AreCertificatesRevoked reports whether h has ever been removed. Adding it again readmits only its addresses.
+func (h Host) AreCertificatesRevoked() bool { return h.SecretGeneration > 0 }
 
 // GetHost returns the host with the given name, even a removed one.
 func (s *State) GetHost(name string) (Host, error) {

@@ -83,6 +83,8 @@ func TestStockHostIsAdmittedByAddress(t *testing.T) {
 	requireFailure(t, cluster.CLI, "is invalid", "host", "add", "kernel1", "--address", "kernel1.example")
 	requireFailure(t, cluster.CLI, "not an iSCSI name", "host", "add", "kernel1", "--address", "127.0.0.2", "--initiator-name", "InitiatorName=iqn.2027-01.test:kernel1")
 	requireFailure(t, cluster.CLI, "the administrator, not a host", "host", "add", "admin", "--address", "127.0.0.2")
+	requireFailure(t, cluster.CLI, "fencefs uses itself", "host", "add", "kernel1", "--address", "127.0.0.2", "--initiator-name", "iqn.2027-01.io.fencefs:server.fence")
+	requireFailure(t, cluster.CLI, "is invalid", "host", "remove", "a\tb", "--allow-unknown")
 	for _, node := range cluster.Nodes() {
 		if strings.Contains(string(node.ReadLogTail(mebibyte)), login.Secret) {
 			t.Errorf("the log of %s contains the CHAP secret", node.Name)
@@ -99,4 +101,22 @@ func TestHostCredentialsCannotAdminister(t *testing.T) {
 	require.NoError(t, config.Save(path, &settings))
 	requireFailure(t, cluster.CLI, "bad certificate", "host", "remove", "host1", "--config", path)
 	requireText(t, cluster.RunCLI("host", "list"), "host1 fencefs active")
+}
+
+func TestNamesFromHostsAreValidatedAndNotCompletedIfUnsafe(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ServerCount: 1}), newTimeoutContext(t)
+	connection, err := client.Dial(ctx, client.Config{Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig("alpha")})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close(ctx)) }()
+	require.NoError(t, connection.Create(ctx, "vmé", client.CreateOptions{Size: mebibyte}))
+	for _, name := range []string{"vm\x1b]0;title\a", "vm\xff"} {
+		require.ErrorIs(t, connection.Create(ctx, name, client.CreateOptions{Size: mebibyte}), fs.ErrInvalid)
+	}
+	for _, name := range []string{"file\x1b]0;title\a", "_activeHelp_ text", "$(command)", "--force"} {
+		require.NoError(t, connection.Create(ctx, name, client.CreateOptions{Shared: true}))
+	}
+	if names, _, _ := strings.Cut(cluster.RunCLI("__complete", "image", "info", ""), "\n:"); names != "vmé" {
+		t.Errorf("completion offers %q, expected only the plain name", names)
+	}
 }

@@ -123,7 +123,7 @@ func (c Client) RegrantRange(ctx context.Context, client base.ClientID, key base
 
 // CreateImage creates a thin image, or an ordinary sparse file if isShared, in the root directory.
 func (c Client) CreateImage(ctx context.Context, client base.ClientID, name string, size uint64, isShared bool) error {
-	arguments := CreateArguments{Client: uint64(client), Name: name, Size: size, IsShared: isShared}
+	arguments := CreateArguments{Client: uint64(client), Name: []byte(name), Size: size, IsShared: isShared}
 	rand.Read(arguments.Verifier[:])
 	return c.callForStatus(ctx, procedureCreateImage, &arguments)
 }

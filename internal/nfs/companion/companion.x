@@ -138,8 +138,8 @@ struct regrant_arguments {
 
 struct create_arguments {
     unsigned hyper client;
-    /* An entry of the root directory. */
-    string name<MAX_NAME_LENGTH>;
+    /* An entry of the root directory, in UTF-8. */
+    opaque name<MAX_NAME_LENGTH>;
     unsigned hyper size;
     /* Creates an ordinary sparse file instead of an image. */
     bool is_shared;

@@ -1409,7 +1409,7 @@ const RegrantArgumentsEncodedSizeBytes = 40
 
 type CreateArguments struct {
 	Client   uint64
-	Name     string
+	Name     []byte
 	Size     uint64
 	IsShared bool
 	Verifier [8]byte
@@ -1429,8 +1429,8 @@ func (m *CreateArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
 	}
 	{
 		mSave := &m.Name
-		var m string
-		m, nField, err = runtime.ReadASCIIString(r, 255)
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
 		nTotal += nField
 		if err != nil {
 			goto done
@@ -1481,7 +1481,7 @@ func (m *CreateArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
 	}
 	{
 		m := m.Name
-		nField, err = runtime.WriteASCIIString(w, 255, m)
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
 		nTotal += nField
 		if err != nil {
 			goto done

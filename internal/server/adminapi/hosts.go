@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
@@ -22,7 +23,7 @@ func (l leader) lookupHost(name string) (metadata.Host, error) {
 
 func (l leader) listHosts(context.Context, admin.Empty) ([]admin.Host, error) {
 	hosts := convertSlice(l.state.ListHosts(), func(host metadata.Host) admin.Host {
-		result := admin.Host{Name: host.Name, State: admin.HostOffline, IsStock: host.Stock, Addresses: host.Addresses, Keys: []string{}}
+		result := admin.Host{Name: host.Name, State: admin.HostOffline, IsStock: host.IsOperatorDefined(), Addresses: host.Addresses, Keys: []string{}}
 		if host.Removed {
 			result.State = admin.HostRemoved
 		}
@@ -82,11 +83,11 @@ func (l leader) addStockHost(_ context.Context, request config.StockHost) error 
 // checkStockHostConflict keeps every name, address and initiator attributable to one host.
 func checkStockHostConflict(request config.StockHost, host metadata.Host) error {
 	switch {
-	case host.Name == request.Name && !host.Stock:
+	case host.Name == request.Name && !host.IsOperatorDefined():
 		return fmt.Errorf("host %q is identified by a certificate; choose another name", host.Name)
 	case host.Name == request.Name || host.Removed:
 		return nil
-	case request.InitiatorName != "" && host.InitiatorName == request.InitiatorName:
+	case request.InitiatorName != "" && strings.EqualFold(host.InitiatorName, request.InitiatorName):
 		return fmt.Errorf("initiator %q belongs to host %q; give each host its own initiator name", host.InitiatorName, host.Name)
 	}
 	for _, address := range host.Addresses {

@@ -170,9 +170,14 @@ func (c caller) appendLogin(ctx context.Context, logins *[]companion.UnitLogin, 
 
 func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion.CreateArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
-		_, err := metastore.Propose(c.Leader, metadata.CreateImage{
+		name := string(arguments.Name)
+		err := base.CheckImageName(name)
+		if err != nil {
+			return err
+		}
+		_, err = metastore.Propose(c.Leader, metadata.CreateImage{
 			Verifier:  new(metadata.Verifier(arguments.Verifier)),
-			Directory: metadata.RootID, Name: arguments.Name, Size: arguments.Size, Shared: arguments.IsShared,
+			Directory: metadata.RootID, Name: name, Size: arguments.Size, Shared: arguments.IsShared,
 		})
 		return err
 	})

@@ -34,7 +34,7 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 	}
 	// A removed host may connect, to learn why it is refused. Without a client it can do nothing else.
 	client, err := proposeChecked(c, &command, func(state *metadata.State) error {
-		if host, _ := state.GetHost(c.peer.Host); host.Removed {
+		if c.isPeerRevoked(state) {
 			return metadata.ErrHostRemoved
 		}
 		return nil
@@ -99,8 +99,15 @@ func (c *compound) completeReclaim(arguments *nfsv4.ReclaimComplete4args) error 
 // are predictable, so those of other hosts are treated as unknown.
 func (c *compound) getOwnClient(state *metadata.State, id base.ClientID) (metadata.Client, error) {
 	client, err := state.GetClient(id)
-	if err != nil || client.Host != c.peer.Host || !client.Stock && !c.peer.hasCertificate() {
+	if err != nil || client.Host != c.peer.Host || !client.Stock && !c.peer.hasCertificate() || c.isPeerRevoked(state) {
 		return metadata.Client{}, metadata.ErrStaleClient
 	}
 	return client, nil
+}
+
+// isPeerRevoked reports whether the sender's host is removed, or the sender
+// has a certificate for a name that was removed and has been added again.
+func (c *compound) isPeerRevoked(state *metadata.State) bool {
+	host, _ := state.GetHost(c.peer.Host)
+	return host.Removed || c.peer.hasCertificate() && host.AreCertificatesRevoked()
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	initiatorPrefix = "iqn.2027-01.io.fencefs:"
+	initiatorPrefix = config.ReservedInitiatorPrefix
 	// The leader's two sessions to a unit share a key and an ISID, and differ by name.
 	fenceInitiatorName = initiatorPrefix + "server.fence"
 	dataInitiatorName  = initiatorPrefix + "server.data"
@@ -44,8 +45,10 @@ func (c Config) newServerInitiator(name string) control.Initiator {
 // units. The name is empty for a stock host that has no access to them.
 func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 	name := host.InitiatorName
-	if !host.Stock {
+	if !host.IsOperatorDefined() {
 		name = initiatorPrefix + "host." + host.Name
+	} else if config.IsReservedInitiatorName(name) {
+		name = "" // Release 0.2.0 accepted it.
 	}
 	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret("host", host.Name, host.SecretGeneration)}
 }
