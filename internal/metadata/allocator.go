@@ -107,8 +107,7 @@ func (s *State) allocateStorage(file File, r base.FileRange) (extents []base.Ext
 		}
 		storage := s.findStorage(file.ID, r.Start, unit, length)
 		s.zeroed.remove(unit, storage)
-		used, _ := s.usage.Get(file.ID, unit)
-		s.usage.Set(file.ID, unit, used+storage.Length())
+		s.chargeStorage(file.ID, unit, storage.Length())
 		extent := base.Extent{Range: base.NewRange(r.Start, storage.Length()), Storage: storage.Start, Unit: unit}
 		extents, r.Start = append(extents, extent), extent.Range.End
 	}
@@ -128,10 +127,20 @@ func (s *State) findStorage(id base.FileID, offset base.FileOffset, unit base.Un
 	return base.NewRange(run.Start, min(length, run.Length()))
 }
 
-// releaseStorage moves unmapped extents of a file to the dirty pool.
+func (s *State) chargeStorage(id base.FileID, unit base.UnitID, byteCount uint64) {
+	used, _ := s.usage.Get(id, unit)
+	s.usage.Set(id, unit, used+byteCount)
+}
+
+// releaseStorage moves unmapped extents of a file to the dirty pool. Every free passes through it.
 func (s *State) releaseStorage(id base.FileID, extents []base.Extent) {
 	for _, extent := range extents {
-		s.addDirtySpace(extent.Unit, extent.StorageRange())
+		storage := extent.StorageRange()
+		s.addDirtySpace(extent.Unit, storage)
+		if unit, _ := s.units.Get(extent.Unit); storage.End > unit.FreedEnd && s.GetClusterVersion() >= base.ClusterVersion2 {
+			unit.FreedEnd = storage.End
+			s.units.Set(extent.Unit, unit)
+		}
 		if used, _ := s.usage.Get(id, extent.Unit); used > extent.Range.Length() {
 			s.usage.Set(id, extent.Unit, used-extent.Range.Length())
 		} else {
@@ -150,42 +159,13 @@ func (s *State) addDirtySpace(unit base.UnitID, r base.DeviceRange) {
 
 // ListDirtyRanges returns the lowest ranges of unit that await zeroing: at most
 // maxRanges of them, and at most maxBytes (a multiple of base.BlockSize) in total.
-func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
-	for start, end := range s.dirty.runs.Scan(unit) {
-		if len(ranges) == maxRanges || maxBytes == 0 {
-			break
-		}
-		r := base.NewRange(start, min(uint64(end-start), maxBytes))
-		ranges, maxBytes = append(ranges, r), maxBytes-r.Length()
-	}
-	return ranges
+func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64) []base.DeviceRange {
+	return s.ListDirtyRangesWithin(unit, []base.DeviceRange{{End: MaxUnitSize}}, maxRanges, maxBytes)
 }
 
 // HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.
 func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
 	return s.zeroed.findFit(unit, length).Length() >= length
-}
-
-// MarkZeroed makes dirty ranges allocatable, once they durably read as zeros.
-// A leader runs one zeroing at a time per unit, and learns the outcome of this
-// command before it lists the unit's dirty ranges again.
-type MarkZeroed struct {
-	Unit   base.UnitID
-	Ranges []base.DeviceRange
-}
-
-func (c MarkZeroed) apply(s *State) (None, error) {
-	for _, r := range c.Ranges {
-		if r.IsEmpty() || (r.Start|r.End)%base.BlockSize != 0 || !s.dirty.remove(c.Unit, r) {
-			return None{}, fmt.Errorf("%w: bytes %d to %d of unit %d are not dirty blocks", ErrInvalid, r.Start, r.End, c.Unit)
-		}
-		s.zeroed.add(c.Unit, r)
-	}
-	_, err := s.updateUnit(c.Unit, func(unit *Unit) error {
-		unit.ZeroingCount++
-		return nil
-	})
-	return None{}, err
 }
 
 // Space divides the capacity of one or more units, in bytes.

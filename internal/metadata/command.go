@@ -18,7 +18,7 @@ type Command[R any] interface {
 type None struct{}
 
 // These return None only because Command requires a result.
-var _ = []Command[None]{CompleteBootstrap{}, CompleteReclaim{}, RecordFlushCounters{}, UpdateSession{}}
+var _ = []Command[None]{CompleteBootstrap{}, CompleteReclaim{}, RecordBackup{}, RecordFlushCounters{}, UpdateSession{}}
 
 // Header carries the inputs of a command that only its proposer knows.
 type Header struct {
@@ -66,6 +66,8 @@ var commandTypes = [...]commandType{
 	80: describe[AddReplica](), 81: describe[RemoveReplica](), 82: describe[SetMirrorState](),
 
 	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
+
+	140: describe[RecordBackup]().since(base.ClusterVersion2),
 }
 
 var opcodesByType = func() map[reflect.Type]opcode {

@@ -100,7 +100,7 @@ func (f *fixture) addUnit(size uint64) base.UnitID {
 
 func (f *fixture) zeroDirtySpace() {
 	for _, unit := range f.ListUnits() {
-		mustApply(f, MarkZeroed{unit.ID, f.ListDirtyRanges(unit.ID, 1<<20, unit.Size)})
+		mustApply(f, MarkZeroed{Unit: unit.ID, Ranges: f.ListDirtyRanges(unit.ID, 1<<20, unit.Size)})
 	}
 }
 

@@ -52,15 +52,18 @@ type Move struct {
 type Relocation struct {
 	File  base.FileID
 	Moves []Move
+	// NextHome, if not 0, becomes the file's home unit when the relocation is committed.
+	NextHome base.UnitID `since:"2"`
 }
 
 // maxMovesPerRelocation bounds the size of a Relocation.
 const maxMovesPerRelocation = 1024
 
-// BeginRelocation moves the home of a file off a draining unit, or to Destination,
-// and allocates zeroed targets for up to MaxBytes of the extents that have to
-// follow. Every layout of the file conflicts. The caller copies and flushes the
-// moves, then applies EndRelocation. A result without moves means that none remain.
+// BeginRelocation allocates zeroed targets for up to MaxBytes of the extents that a
+// file has on a draining unit, or outside Destination. Every layout of the file
+// conflicts. The caller copies and flushes the moves, then applies EndRelocation.
+// A result without moves means that none remain. The home of the file moves with
+// the first batch that is committed, so an abandoned one leaves no dependency.
 type BeginRelocation struct {
 	File     base.FileID
 	Unit     base.UnitID // The draining unit, unless Destination is set.
@@ -74,18 +77,21 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	if err != nil {
 		return Relocation{}, err
 	}
+	s.leaveQuarantinedHome(&file, c.Destination)
 	if err := cmp.Or(c.checkUnits(s, file), s.checkAvailable(file), s.checkNoLayouts(c.File, base.WholeFile())); err != nil {
 		return Relocation{}, err
 	}
-	if c.Destination != 0 || file.HomeUnit == c.Unit {
-		s.setHomeUnit(&file, c.Destination)
-		s.files.Set(file.ID, file)
-		if err := s.assignHomeUnit(&file); err != nil {
-			return Relocation{}, err
-		}
+	nextHome, err := c.selectHome(s, file)
+	if err != nil {
+		return Relocation{}, err
 	}
-	relocation := Relocation{File: c.File}
-	for _, source := range c.selectSources(s) {
+	relocation, sources := Relocation{File: c.File}, c.selectSources(s)
+	if len(sources) == 0 || s.GetClusterVersion() < base.ClusterVersion2 {
+		s.moveHome(&file, nextHome)
+	} else if nextHome != file.HomeUnit {
+		relocation.NextHome, file.HomeUnit = nextHome, nextHome // This copy of file only directs the allocation.
+	}
+	for _, source := range sources {
 		targets, err := s.allocateStorage(file, source.Range)
 		if err != nil {
 			return Relocation{}, err
@@ -98,6 +104,38 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 		s.relocations.Set(c.File, relocation)
 	}
 	return relocation, nil
+}
+
+// leaveQuarantinedHome lets a file be relocated away from a lost unit that holds none of its data.
+func (s *State) leaveQuarantinedHome(file *File, destination base.UnitID) {
+	home, _ := s.units.Get(file.HomeUnit)
+	_, hasStorage := s.usage.Get(file.ID, home.ID)
+	if home.Status == UnitQuarantined && !hasStorage && destination != 0 && s.GetClusterVersion() >= base.ClusterVersion2 {
+		s.moveHome(file, append(s.usage.Keys(file.ID), destination)[0])
+	}
+}
+
+// selectHome returns the home that file has after the relocation.
+func (c BeginRelocation) selectHome(s *State, file File) (base.UnitID, error) {
+	if c.Destination != 0 || file.HomeUnit != c.Unit {
+		return cmp.Or(c.Destination, file.HomeUnit), nil
+	}
+	for id := range s.usage.Scan(file.ID) {
+		if unit, _ := s.units.Get(id); unit.acceptsAllocations() && s.GetClusterVersion() >= base.ClusterVersion2 {
+			return id, nil
+		}
+	}
+	unit, err := s.selectHomeUnit()
+	if err != nil {
+		return 0, err
+	}
+	return unit.ID, s.checkUnitReady(unit)
+}
+
+// moveHome changes the home unit of a file that has not been deleted, and stores the file.
+func (s *State) moveHome(file *File, unit base.UnitID) {
+	s.setHomeUnit(file, unit)
+	s.files.Set(file.ID, *file)
 }
 
 func (c BeginRelocation) checkUnits(s *State, file File) error {
@@ -141,7 +179,8 @@ func (c BeginRelocation) selectSources(s *State) (sources []base.Extent) {
 }
 
 // EndRelocation ends the relocation of a file, if it has one. With Commit the
-// targets replace the sources; without, they are freed. The copy must be settled.
+// targets replace the sources; without, they are freed. A write to
+// a freed target may be unsettled: the login of the session that zeroes it ends that write.
 type EndRelocation struct {
 	File   base.FileID
 	Commit bool
@@ -164,4 +203,10 @@ func (s *State) endRelocation(relocation Relocation, commit bool) {
 		}
 	}
 	s.relocations.Delete(relocation.File)
+	if file, found := s.files.Get(relocation.File); found && commit && relocation.NextHome != 0 {
+		if _, hasStorage := s.usage.Get(file.ID, relocation.NextHome); !hasStorage { // The batch was striped, or has spilled.
+			relocation.NextHome = relocation.Moves[0].Target.Unit
+		}
+		s.moveHome(&file, relocation.NextHome)
+	}
 }

@@ -2,117 +2,150 @@ package metadata
 
 import (
 	"cmp"
-	"maps"
 	"path"
 	"slices"
-	"sort"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// restoreIdentifierGap exceeds the identifiers issued between any backup and its restore.
-const restoreIdentifierGap = 1 << 32
+const (
+	// RestoreTermGap separates the terms of a restored history from those of its predecessors.
+	RestoreTermGap = 1 << 20
+	// restoreIdentifierGap exceeds the identifiers issued between any backup and its restore.
+	restoreIdentifierGap = 1 << 32
+)
 
 // RestoreInput is what the units know about the time since a backup.
 type RestoreInput struct {
 	HighestKey base.Key
-	Units      map[base.UnitID]RestoredUnit
+	// Units lacks the units that cannot be read.
+	Units map[base.UnitID]RestoredUnit
+	// ComputeChecksum returns the RecordedMove.Checksum of what an extent on one of Units holds now.
+	ComputeChecksum func(base.Extent) (uint32, error)
 }
 
 // RestoredUnit is the present state of one unit of a backup.
 type RestoredUnit struct {
-	ZeroingCount uint64
-	// Reused holds the block ranges zeroed since the backup, in any order. They may belong to other files now.
-	Reused []base.DeviceRange
-	Mirror MirrorState
+	// Records is the reuse log from the backup's GetReuseLogStart to its end.
+	Records  []ReuseRecord
+	Replicas []Replica
+	Mirror   MirrorState
+}
+
+// RestoreReport lists the paths of the files that a restore affects.
+type RestoreReport struct {
+	// ClearedPaths have holes where their blocks were freed and zeroed after the backup.
+	ClearedPaths []string
+	// FollowedPaths were relocated after the backup, and now map their new blocks.
+	FollowedPaths []string
+	// MissingPaths have, or may have, their newest data on a unit that is not in RestoreInput.Units.
+	// That is unit 0 if the state does not know it, and a present unit if that lacks the record of a move.
+	MissingPaths map[base.UnitID][]string
 }
 
 // PrepareRestore turns the unreplicated state of a backup into one that is safe
 // on the units as they are now. All clients are dropped and all attachments
-// barred; free space counts as dirty; and reused blocks become holes, so that
-// no file shows another's data. A unit that is missing from input is
-// quarantined and counts as entirely reused. It returns the paths of the files
-// that lost blocks.
-func (s *State) PrepareRestore(input RestoreInput) (damagedPaths []string) {
+// revoked; free space counts as dirty; relocated extents are followed; and reused
+// blocks become holes, so that no file shows another's data. A unit that is
+// missing from input is removed, so no leader touches it if it returns. The state
+// must already have the term of the new history. After an error it is unusable.
+func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
 	for _, id := range s.clients.Keys() {
 		s.deleteClient(id, "metadata restored")
-	}
-	for _, relocation := range s.relocations.Values() {
-		s.endRelocation(relocation, false)
 	}
 	for _, id := range s.files.Keys() {
 		s.barAttachments(id, func(Attachment) bool { return true })
 		s.breakClaims(id, allBlocks, "")
 	}
-	reusedByUnit := make(map[base.UnitID][]base.DeviceRange)
+	storage := s.newStorageRestore(input)
+	err := storage.run()
+	if err != nil {
+		return RestoreReport{}, err
+	}
+	err = s.restoreUnits(input.Units, storage.followedFiles)
+	s.advanceIdentifiers(input.HighestKey)
+	return storage.buildReport(), err
+}
+
+// restoreUnits updates the present units, removes the others, and gives each file that needs one a new home.
+func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles map[base.FileID]bool) error {
+	var absentIDs []base.UnitID
 	for _, unit := range s.units.Values() {
-		restored, found := input.Units[unit.ID]
-		if found {
-			unit.ZeroingCount, unit.Mirror = restored.ZeroingCount, restored.Mirror
-			reusedByUnit[unit.ID] = mergeRanges(restored.Reused)
+		if restored, isPresent := present[unit.ID]; isPresent {
+			unit.ZeroingCount, unit.OpenRecordCount = unit.GetReuseLogStart()+uint64(len(restored.Records)), 0
+			unit.Replicas, unit.Mirror = restored.Replicas, restored.Mirror
+			s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
 		} else {
-			s.setUnitStatus(&unit, UnitQuarantined, "absent when the metadata was restored")
-			reusedByUnit[unit.ID] = []base.DeviceRange{{End: base.DeviceOffset(unit.Size)}}
+			unit.Draining = true // It is no candidate for a home.
+			absentIDs = append(absentIDs, unit.ID)
 		}
 		s.units.Set(unit.ID, unit)
-		for start, end := range s.zeroed.runs.Scan(unit.ID) {
-			s.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
-		}
-		s.zeroed.removeUnit(unit.ID)
 	}
-	s.last.Key = max(s.last.Key, input.HighestKey) + restoreIdentifierGap
-	s.last.File += restoreIdentifierGap
+	for _, file := range s.files.Values() {
+		_, hasStorage := s.usage.Get(file.ID, file.HomeUnit)
+		if slices.Contains(absentIDs, file.HomeUnit) || followedFiles[file.ID] && !hasStorage {
+			fallback, _ := s.selectHomeUnit() // Without any, the first write selects one.
+			s.moveHome(&file, append(s.usage.Keys(file.ID), fallback.ID)[0])
+		}
+	}
+	for _, id := range absentIDs {
+		_, err := RemoveUnit{Unit: id}.apply(s)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advanceIdentifiers skips every identifier that was issued after the backup.
+func (s *State) advanceIdentifiers(highestKey base.Key) {
+	s.last.Key = max(s.last.Key, highestKey) + restoreIdentifierGap
+	// The reuse logs name files of every history, so two restores of one backup must not issue the same ids.
+	s.last.File = max(s.last.File+restoreIdentifierGap, base.FileID(s.last.Term)*(restoreIdentifierGap/RestoreTermGap))
 	s.last.Client += restoreIdentifierGap
 	s.last.Session += restoreIdentifierGap
 	s.last.State += restoreIdentifierGap
 	s.last.Attachment += restoreIdentifierGap
-	return s.listPaths(RootID, "", s.unmapStorage(reusedByUnit))
 }
 
-// mergeRanges returns the union of ranges as sorted, disjoint ranges.
-func mergeRanges(ranges []base.DeviceRange) (merged []base.DeviceRange) {
-	for _, r := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
-		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
-			merged[last].End = max(merged[last].End, r.End)
+func (r *storageRestore) buildReport() RestoreReport {
+	report := RestoreReport{MissingPaths: map[base.UnitID][]string{}}
+	r.walkFiles(RootID, "", func(filePath string, file File) {
+		if r.cleared.rows.HasGroup(file.ID) {
+			report.ClearedPaths = append(report.ClearedPaths, filePath)
+		}
+		if r.followedFiles[file.ID] {
+			report.FollowedPaths = append(report.FollowedPaths, filePath)
+		}
+		for extent := range r.missing.scan(file.ID, allBlocks) {
+			if paths := report.MissingPaths[extent.Unit]; len(paths) == 0 || paths[len(paths)-1] != filePath {
+				report.MissingPaths[extent.Unit] = append(paths, filePath)
+			}
+		}
+	})
+	return report
+}
+
+// ListUnitPaths returns the paths of the files that have storage on unit. It scans all files.
+func (s *State) ListUnitPaths(unit base.UnitID) (paths []string) {
+	s.walkFiles(RootID, "", func(filePath string, file File) {
+		if _, hasStorage := s.usage.Get(file.ID, unit); hasStorage {
+			paths = append(paths, filePath)
+		}
+	})
+	return paths
+}
+
+// walkFiles visits the files below directory, whose path is prefix.
+func (s *State) walkFiles(directory base.FileID, prefix string, visit func(filePath string, file File)) {
+	for entry, file := range s.ReadDirectory(directory, 0) {
+		if file.Type == TypeDirectory {
+			s.walkFiles(file.ID, path.Join(prefix, entry.Name), visit)
 		} else {
-			merged = append(merged, r)
+			visit(path.Join(prefix, entry.Name), file)
 		}
 	}
-	return merged
 }
 
 func compareStarts(a, b base.DeviceRange) int { return cmp.Compare(a.Start, b.Start) }
-
-// unmapStorage frees the committed blocks inside the given sorted ranges, and returns them by file.
-func (s *State) unmapStorage(rangesByUnit map[base.UnitID][]base.DeviceRange) map[base.FileID][]base.FileRange {
-	unmapped := make(map[base.FileID][]base.FileRange)
-	for row := range s.committed.rows.All() {
-		storage, ranges := row.Value.toExtent(row.Key).StorageRange(), rangesByUnit[row.Value.Unit]
-		index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > storage.Start })
-		for ; index < len(ranges) && ranges[index].Start < storage.End; index++ {
-			overlap := storage.Intersect(ranges[index])
-			blocks := base.NewRange(row.Key+base.FileOffset(overlap.Start-storage.Start), overlap.Length())
-			unmapped[row.Group] = append(unmapped[row.Group], AlignToBlocks(blocks))
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(unmapped)) {
-		for _, blocks := range unmapped[id] {
-			s.freeExtents(id, blocks)
-		}
-		s.undo.Commit()
-	}
-	return unmapped
-}
-
-// listPaths returns the paths of the selected files below directory, whose path is prefix.
-func (s *State) listPaths(directory base.FileID, prefix string, selected map[base.FileID][]base.FileRange) (paths []string) {
-	for entry, file := range s.ReadDirectory(directory, 0) {
-		if file.Type == TypeDirectory {
-			paths = append(paths, s.listPaths(file.ID, path.Join(prefix, entry.Name), selected)...)
-		} else if selected[file.ID] != nil {
-			paths = append(paths, path.Join(prefix, entry.Name))
-		}
-	}
-	return paths
-}

@@ -85,7 +85,7 @@ func TestStoredFieldsKeepTheirPositions(t *testing.T) {
 		}
 	}
 	for _, row := range []any{
-		Header{}, counters{}, File{}, DirectoryEntry{}, Attachment{}, extentRow{}, Relocation{}, Unit{}, Host{}, Client{},
+		Header{}, counters{}, File{}, DirectoryEntry{}, Attachment{}, extentRow{}, Relocation{}, Unit{}, Backup{}, Host{}, Client{},
 		clientOwner{}, slot{}, stateReference{}, Open{}, lockState{}, Layout{}, claim{}, Fence{}, Event{},
 	} {
 		lines = describeFields(lines, reflect.TypeOf(row))
@@ -126,9 +126,12 @@ func describeFields(lines []string, goType reflect.Type) []string {
 
 func TestRestoreUnmapsReusedBlocks(t *testing.T) {
 	f, image := newPopulatedFixture(t)
-	reused := []base.DeviceRange{base.NewRange(base.DeviceOffset(base.BlockSize), base.BlockSize)}
-	damagedPaths := f.PrepareRestore(RestoreInput{HighestKey: 50, Units: map[base.UnitID]RestoredUnit{1: {Reused: reused}, 2: {}}})
-	requireEqual(f, "damaged paths", damagedPaths, []string{"image"})
+	reused := f.MapExtents(f.mustGetFile(image), newBlockRange(1, 2), 1)[0]
+	input := f.newRestoreInput(map[base.UnitID][]ReuseRecord{reused.Unit: {{Ranges: []base.DeviceRange{reused.StorageRange()}}}})
+	input.HighestKey = 50
+	report, err := f.PrepareRestore(input)
+	requireEqual(f, "PrepareRestore error", err, nil)
+	requireEqual(f, "cleared paths", report.ClearedPaths, []string{"image"})
 	for block, expected := range []base.ExtentState{base.ReadWriteData, base.NoneData, base.ReadWriteData} {
 		requireEqual(f, fmt.Sprint("state of block ", block), f.getReadState(image, block), expected)
 	}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"iter"
 	"math/bits"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -34,6 +35,36 @@ func (p *spacePool) getTotal(unit base.UnitID) uint64 {
 func (p *spacePool) findRun(unit base.UnitID, offset base.DeviceOffset) (base.DeviceRange, bool) {
 	row, found := p.runs.Floor(unit, offset)
 	return base.DeviceRange{Start: row.Key, End: row.Value}, found && offset < row.Value
+}
+
+// scan iterates over the parts of the non-empty bounds that are in the pool.
+func (p *spacePool) scan(unit base.UnitID, bounds base.DeviceRange) iter.Seq[base.DeviceRange] {
+	return func(yield func(base.DeviceRange) bool) {
+		first := bounds.Start
+		if run, found := p.findRun(unit, first); found {
+			first = run.Start
+		}
+		for start, end := range p.runs.ScanFrom(unit, first) {
+			if start >= bounds.End || !yield(bounds.Intersect(base.DeviceRange{Start: start, End: end})) {
+				return
+			}
+		}
+	}
+}
+
+// listGaps returns the parts of bounds that are not in the pool.
+func (p *spacePool) listGaps(unit base.UnitID, bounds base.DeviceRange) (gaps []base.DeviceRange) {
+	remaining := bounds
+	for run := range p.scan(unit, bounds) {
+		if run.Start > remaining.Start {
+			gaps = append(gaps, base.DeviceRange{Start: remaining.Start, End: run.Start})
+		}
+		remaining.Start = run.End
+	}
+	if !remaining.IsEmpty() {
+		gaps = append(gaps, remaining)
+	}
+	return gaps
 }
 
 // findFit returns a short run of at least length bytes, or else one of the longest.

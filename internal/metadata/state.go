@@ -63,6 +63,7 @@ type State struct {
 	zeroed      spacePool
 	dirty       spacePool
 	units       table.Map[base.UnitID, Unit]
+	backups     table.Map[Timestamp, Backup]
 
 	hosts         table.Map[string, Host]
 	clients       table.Map[base.ClientID, Client]
@@ -95,6 +96,7 @@ func (s *State) listTables() []table.Table {
 		&s.units, &s.hosts, &s.clients, &s.clientOwners, &s.sessions, &s.slots, &s.stateIDs, &s.opens, &s.locks,
 		&s.layouts, &s.layoutsByKey, &s.claims, &s.claimsByOwner, &s.clientsByKey, &s.fences, &s.events,
 		&s.evictedOwners,
+		&s.backups,
 	}
 }
 

@@ -49,10 +49,15 @@ type Unit struct {
 	Draining      bool
 	FlushCounter  base.FlushCounter // The highest value recorded (safety rule 13).
 	HomeFileCount uint64
-	ZeroingCount  uint64 // The number of MarkZeroed commands applied.
+	ZeroingCount  uint64 // The number of records written to the reuse log.
 
 	Replicas []Replica
 	Mirror   MirrorState
+
+	// OpenRecordCount is how many of the newest records are open; see RecordKind.
+	OpenRecordCount uint64 `since:"2"`
+	// FreedEnd is the end of the highest block that a file has freed. Dirty space above it takes no disk space.
+	FreedEnd base.DeviceOffset `since:"2"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -281,14 +286,13 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)
 }
 
-// dropUnitExtents drops the extents that a deleted file has on a unit that is being removed.
+// dropUnitExtents frees the extents that a deleted file has on a unit that is being removed.
 func (s *State) dropUnitExtents(id base.FileID, unit base.UnitID) {
 	for _, extents := range [...]*extentMap{&s.committed, &s.provisional} {
 		for _, extent := range slices.Collect(extents.scan(id, allBlocks)) {
 			if extent.Unit == unit {
-				extents.rows.Delete(id, extent.Range.Start)
+				s.freeExtents(id, extent.Range)
 			}
 		}
 	}
-	s.usage.Delete(id, unit)
 }

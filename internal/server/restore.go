@@ -64,8 +64,14 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, bac
 	if _, err := metadata.Execute(state, header, metadata.BeginTerm{Term: term, Leader: "restore"}); err != nil {
 		return nil, err
 	}
-	damagedPaths = state.PrepareRestore(input)
-	return damagedPaths, s.writeRestoreFile(state)
+	report, err := state.PrepareRestore(input)
+	if err != nil {
+		return nil, err
+	}
+	for _, paths := range report.MissingPaths {
+		damagedPaths = append(damagedPaths, paths...)
+	}
+	return append(damagedPaths, report.ClearedPaths...), s.writeRestoreFile(state)
 }
 
 func (s *server) getRestorePath() string { return filepath.Join(s.node.DataDirectory, RestoreFileName) }

@@ -3,8 +3,11 @@ package units
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/fnv"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -12,27 +15,79 @@ import (
 
 // The reuse log lets an old backup of the metadata be restored safely. A backup
 // maps files to blocks that may have been freed and given to other files since.
-// A block changes its owner only by being zeroed, so each zeroing batch also
+// A block changes its owner only by being zeroed, so each zeroing batch first
 // records its ranges, under the unit's ZeroingCount, in a ring of blocks after the
-// unit's allocatable space. The records from a backup's ZeroingCount onwards name
-// every block of that backup that may now hold another file's data.
+// unit's allocatable space. A relocation records its moves on their source and
+// target units before it commits them, so that a restore can follow it.
 //
 // A record is one block: recordMagic, which ends with the format version, the
-// sequence number, the range count, the ranges as pairs of offsets, and in the last
-// four bytes a CRC-32 of the rest. Numbers are big-endian and 64 bits wide. A
-// zeroed block follows the newest record.
+// sequence number, the range count, the ranges as pairs of offsets, the move count,
+// the moves, and in the last four bytes a CRC-32 of the rest. Numbers are big-endian,
+// and counts are 64 bits wide. Release 0.2.0 wrote zeros after the ranges and ignores
+// the moves. A zeroed block follows the newest record.
 
 const (
 	recordMagic        = "fencefs-reuse-1\n"
 	recordSize         = base.BlockSize
-	recordHeaderSize   = len(recordMagic) + 16
+	recordHeaderSize   = len(recordMagic) + 24
 	recordChecksumSize = 4
-	maxRangesPerRecord = (recordSize - recordHeaderSize - recordChecksumSize) / 16
+	recordPayloadSize  = recordSize - recordHeaderSize - recordChecksumSize
+	storedRangeSize    = 16
+	storedMoveSize     = 76
+	// A record has either ranges or moves.
+	maxRangesPerRecord = recordPayloadSize / storedRangeSize
+	maxMovesPerRecord  = recordPayloadSize / storedMoveSize
+	// maxReadSize bounds one read of a restore.
+	maxReadSize = 256 << 10
 )
+
+// errLogWrapped means that a reuse log has lost records that a backup needs.
+var errLogWrapped = errors.New("the backup is older than the reuse log")
 
 type reuseRecord struct {
 	Sequence uint64
 	Ranges   []base.DeviceRange
+	Moves    []storedMove
+}
+
+// storedMove is the stored form of a metadata.RecordedMove.
+type storedMove struct {
+	File           base.FileID
+	Term           base.Term
+	Number         uint64
+	Start          base.FileOffset
+	Length         uint64
+	Source, Target storedLocation
+	Checksum       uint32
+}
+
+type storedLocation struct {
+	Unit    unitTag
+	Storage base.DeviceOffset
+}
+
+// unitTag identifies a unit in every history, which its id does not.
+type unitTag uint64
+
+func getUnitTag(unit metadata.Unit) unitTag {
+	hash := fnv.New64a()
+	hash.Write(unit.Designator)
+	return unitTag(hash.Sum64())
+}
+
+// resolveUnits converts r. A unit that is missing from ids becomes unit 0.
+func (r reuseRecord) resolveUnits(ids map[unitTag]base.UnitID) metadata.ReuseRecord {
+	record := metadata.ReuseRecord{Ranges: r.Ranges}
+	for _, stored := range r.Moves {
+		newExtent := func(location storedLocation) base.Extent {
+			return base.Extent{Range: base.NewRange(stored.Start, stored.Length), Storage: location.Storage, Unit: ids[location.Unit]}
+		}
+		record.Moves = append(record.Moves, metadata.RecordedMove{
+			Move: metadata.Move{Source: newExtent(stored.Source), Target: newExtent(stored.Target)},
+			File: stored.File, Term: stored.Term, Number: stored.Number, Checksum: stored.Checksum,
+		})
+	}
+	return record
 }
 
 // getRecordCapacity returns how many records follow size bytes of allocatable space: about 0.4% of it, at most 4 GiB.
@@ -50,11 +105,8 @@ func getRecordOffset(unit metadata.Unit, sequence uint64) base.FileOffset {
 
 func (r reuseRecord) encode() []byte {
 	block := append(make([]byte, 0, recordSize), recordMagic...)
-	block = binary.BigEndian.AppendUint64(block, r.Sequence)
-	block = binary.BigEndian.AppendUint64(block, uint64(len(r.Ranges)))
-	for _, zeroed := range r.Ranges {
-		block = binary.BigEndian.AppendUint64(block, uint64(zeroed.Start))
-		block = binary.BigEndian.AppendUint64(block, uint64(zeroed.End))
+	for _, field := range []any{r.Sequence, uint64(len(r.Ranges)), r.Ranges, uint64(len(r.Moves)), r.Moves} {
+		block, _ = binary.Append(block, binary.BigEndian, field) // Each has a fixed size.
 	}
 	block = block[:recordSize-recordChecksumSize]
 	return binary.BigEndian.AppendUint32(block, crc32.ChecksumIEEE(block))
@@ -66,32 +118,65 @@ func decodeReuseRecord(block []byte) (record reuseRecord, isValid bool) {
 	if !hasMagic || binary.BigEndian.Uint32(checksum) != crc32.ChecksumIEEE(body) {
 		return record, false
 	}
-	getField := func(index uint64) uint64 { return binary.BigEndian.Uint64(fields[8*index:]) }
-	record.Sequence = getField(0)
-	for index := range min(getField(1), uint64(maxRangesPerRecord)) {
-		record.Ranges = append(record.Ranges, base.DeviceRange{Start: base.DeviceOffset(getField(2 + 2*index)), End: base.DeviceOffset(getField(3 + 2*index))})
-	}
-	return record, true
+	input := bytes.NewReader(fields)
+	err := errors.Join(binary.Read(input, binary.BigEndian, &record.Sequence),
+		decodeList(input, &record.Ranges, maxRangesPerRecord), decodeList(input, &record.Moves, maxMovesPerRecord))
+	return record, err == nil
 }
 
-// readReuseLog returns what has been zeroed since unit had its ZeroingCount.
-func readReuseLog(unit metadata.Unit, readBlock func(base.FileOffset) ([]byte, error)) (metadata.RestoredUnit, error) {
-	restored := metadata.RestoredUnit{Mirror: unit.Mirror}
-	// The backup's own last record proves that the ring has not passed it since.
-	for sequence := max(unit.ZeroingCount, 1) - 1; ; sequence++ {
-		block, err := readBlock(getRecordOffset(unit, sequence))
-		if err != nil {
-			return restored, err
+func decodeList[Element any](input *bytes.Reader, list *[]Element, maxCount int) error {
+	var count uint64
+	err := binary.Read(input, binary.BigEndian, &count)
+	switch {
+	case err != nil || count == 0:
+		return err
+	case count > uint64(maxCount):
+		return fmt.Errorf("a record has %d elements, more than %d", count, maxCount)
+	}
+	*list = make([]Element, count)
+	return binary.Read(input, binary.BigEndian, *list)
+}
+
+// blockReader returns the contents of at most maxReadSize bytes of a unit.
+type blockReader func(base.DeviceRange) ([]byte, error)
+
+// readReuseLog returns the records from the GetReuseLogStart of unit to the newest.
+func readReuseLog(unit metadata.Unit, readBlocks blockReader) (records []reuseRecord, err error) {
+	start, capacity := unit.GetReuseLogStart(), getRecordCapacity(unit.Size)
+	var blocks []byte
+	// The record before the start proves that the ring has not passed it since.
+	for sequence := max(start, 1) - 1; ; sequence, blocks = sequence+1, blocks[recordSize:] {
+		if len(blocks) == 0 {
+			size := min((capacity-sequence%capacity)*recordSize, maxReadSize)
+			blocks, err = readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence)), size))
+			if err != nil {
+				return nil, fmt.Errorf("read the reuse log: %w", err)
+			}
 		}
-		record, isValid := decodeReuseRecord(block)
-		switch isPresent, isNew := isValid && record.Sequence == sequence, sequence >= unit.ZeroingCount; {
-		case isPresent && isNew:
-			restored.Reused = append(restored.Reused, record.Ranges...)
-		case isNew && (!isValid || record.Sequence < sequence):
-			restored.ZeroingCount = sequence
-			return restored, nil
-		case !isPresent:
-			return restored, fmt.Errorf("the backup is older than the last %d zeroing batches, which the unit records; use a newer one", getRecordCapacity(unit.Size))
+		record, isValid := decodeReuseRecord(blocks[:recordSize])
+		switch {
+		case isValid && record.Sequence == sequence:
+			if sequence >= start {
+				records = append(records, record)
+			}
+		case sequence >= unit.ZeroingCount && slices.Max(blocks[:recordSize]) == 0:
+			return records, nil
+		case sequence >= unit.ZeroingCount && (!isValid || record.Sequence < sequence): // A batch was interrupted.
+			return records, checkLogEnd(unit, sequence, readBlocks)
+		default:
+			return nil, fmt.Errorf("%w, which holds %d records and lacks number %d", errLogWrapped, capacity, sequence)
 		}
 	}
+}
+
+// checkLogEnd fails if a later record follows the one at sequence, which is then damaged or overwritten.
+func checkLogEnd(unit metadata.Unit, sequence uint64, readBlocks blockReader) error {
+	block, err := readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence+1)), recordSize))
+	if err != nil {
+		return fmt.Errorf("read the reuse log: %w", err)
+	}
+	if record, isValid := decodeReuseRecord(block); isValid && record.Sequence > sequence {
+		return fmt.Errorf("%w, whose record %d is damaged", errLogWrapped, sequence)
+	}
+	return nil
 }

@@ -3,7 +3,6 @@ package units
 import (
 	"bytes"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -26,25 +25,36 @@ func TestReuseRecordFormat(t *testing.T) {
 	}
 }
 
+func TestReuseRecordCarriesMoves(t *testing.T) {
+	expected := reuseRecord{Sequence: 7}
+	for index := range uint64(maxMovesPerRecord) {
+		expected.Moves = append(expected.Moves, storedMove{File: 2, Term: 3, Number: index, Length: base.BlockSize, Checksum: 4, Target: storedLocation{5, 8192}})
+	}
+	if record, isValid := decodeReuseRecord(expected.encode()); !isValid || !cmp.Equal(record, expected) {
+		t.Fatalf("decoded %+v (valid: %t), expected %+v", record, isValid, expected)
+	}
+}
+
 func TestReadReuseLog(t *testing.T) {
 	const batchCount = 40 // The ring of 16 records wraps twice.
 	unit := metadata.Unit{UnitSpec: metadata.UnitSpec{Size: 1 << 20}}
-	blocks := map[base.FileOffset][]byte{}
-	var zeroed []base.DeviceRange
+	device := make([]byte, unit.Size+getRecordCapacity(unit.Size)*recordSize)
+	var written []reuseRecord
 	for sequence := range uint64(batchCount) {
-		zeroed = append(zeroed, base.NewRange(base.DeviceOffset(sequence*base.BlockSize), base.BlockSize))
-		blocks[getRecordOffset(unit, sequence)] = reuseRecord{sequence, zeroed[sequence:]}.encode()
-		blocks[getRecordOffset(unit, sequence+1)] = make([]byte, recordSize)
+		written = append(written, reuseRecord{Sequence: sequence, Ranges: []base.DeviceRange{base.NewRange(base.DeviceOffset(sequence*base.BlockSize), base.BlockSize)}})
+		copy(device[getRecordOffset(unit, sequence):], written[sequence].encode())
+		copy(device[getRecordOffset(unit, sequence+1):], make([]byte, recordSize))
 	}
-	for count := range uint64(batchCount + 1) {
-		unit.ZeroingCount = count
-		restored, err := readReuseLog(unit, func(offset base.FileOffset) ([]byte, error) { return blocks[offset], nil })
-		if isRemembered := batchCount-count < 15; !isRemembered {
+	for start := range uint64(batchCount + 2) {
+		unit.OpenRecordCount = start % 3
+		unit.ZeroingCount = start + unit.OpenRecordCount
+		records, err := readReuseLog(unit, func(blocks base.DeviceRange) ([]byte, error) { return device[blocks.Start:blocks.End], nil })
+		if isRemembered := batchCount-start < 15 && unit.ZeroingCount <= batchCount; !isRemembered {
 			if err == nil {
-				t.Errorf("a backup at count %d was accepted after its records were overwritten", count)
+				t.Errorf("a backup that starts at record %d was accepted without its records", start)
 			}
-		} else if err != nil || restored.ZeroingCount != batchCount || !slices.Equal(restored.Reused, zeroed[count:]) {
-			t.Errorf("backup at count %d gave %+v, %v; expected count %d and ranges %v", count, restored, err, batchCount, zeroed[count:])
+		} else if err != nil || !cmp.Equal(records, written[start:]) {
+			t.Errorf("a backup that starts at record %d gave %+v, %v; expected %+v", start, records, err, written[start:])
 		}
 	}
 }

@@ -90,6 +90,7 @@ func (s *survey) inspectKeys(ctx context.Context, unit metadata.Unit) error {
 
 // takeOverUnit preempts every other key on unit and reads its reuse log.
 func (s *survey) takeOverUnit(ctx context.Context, unit metadata.Unit) (restored metadata.RestoredUnit, err error) {
+	restored = metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror}
 	if !unit.ThirdParty {
 		if err := s.reconcilePrimary(ctx, unit); err != nil {
 			return restored, err
@@ -113,9 +114,14 @@ func (s *survey) takeOverUnit(ctx context.Context, unit metadata.Unit) (restored
 	if err != nil {
 		return restored, err
 	}
-	return readReuseLog(unit, func(offset base.FileOffset) ([]byte, error) {
-		return session.Query(ctx, scsi.NewRead(base.DeviceOffset(offset).LBA(), recordSize/base.SectorSize), recordSize, recordSize)
+	records, err := readReuseLog(unit, func(blocks base.DeviceRange) ([]byte, error) {
+		size := int(blocks.Length())
+		return session.Query(ctx, scsi.NewRead(blocks.Start.LBA(), uint32(size/base.SectorSize)), size, size)
 	})
+	for _, record := range records {
+		restored.Records = append(restored.Records, metadata.ReuseRecord{Ranges: record.Ranges})
+	}
+	return restored, err
 }
 
 func (s *survey) reconcilePrimary(ctx context.Context, unit metadata.Unit) error {

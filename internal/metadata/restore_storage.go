@@ -1,0 +1,235 @@
+package metadata
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// storageRestore updates the extents of a backup from the reuse logs.
+//
+// A block belongs to the file that the backup or a recorded move names, until a
+// later record names it as zeroed. The restore therefore unmaps the zeroed blocks
+// and then repeats the moves, in their order, for the targets that are intact.
+type storageRestore struct {
+	*State
+	input RestoreInput
+	// reused holds the blocks that the records read so far name as zeroed.
+	reused spacePool
+	moves  map[moveID]*tracedMove
+	// cleared holds the file ranges that became holes because their blocks were reused.
+	// missing holds those whose newest data may be on a unit that is not in input.
+	cleared, missing extentMap
+	followedFiles    map[base.FileID]bool
+}
+
+type moveID struct {
+	term   base.Term
+	number uint64
+}
+
+// tracedMove is a move, with what the reuse logs say about the time after it.
+type tracedMove struct {
+	RecordedMove
+	// isTargetKnown is set if the reuse log of the target unit covers all the time since the move.
+	isTargetKnown bool
+	// intactTarget lists the parts of the target that have not been zeroed since.
+	intactTarget []base.DeviceRange
+	// isSourceIntact is set if no part of the source has been zeroed since.
+	isSourceIntact bool
+}
+
+func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
+	r := &storageRestore{State: s, input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
+	r.reused.runs.Init(&s.undo)
+	r.reused.runsBySize.Init(&s.undo)
+	r.reused.totals.Init(&s.undo)
+	r.cleared.rows.Init(&s.undo)
+	r.missing.rows.Init(&s.undo)
+	return r
+}
+
+func (r *storageRestore) run() error {
+	for id, restored := range r.input.Units {
+		r.traceRecords(id, restored.Records)
+	}
+	moves := append(r.endUnrecordedRelocations(), slices.SortedFunc(maps.Values(r.moves), func(a, b *tracedMove) int {
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Number, b.Number))
+	})...)
+	r.unmapReusedStorage()
+	r.markFreeSpaceDirty()
+	for _, move := range moves {
+		if err := r.followMove(move); err != nil {
+			return err
+		}
+		r.undo.Commit()
+	}
+	return nil
+}
+
+// traceRecords reads the records of one unit, newest first, so that reused holds what was zeroed after each.
+func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
+	for _, record := range slices.Backward(records) {
+		for _, recorded := range record.Moves {
+			id := moveID{recorded.Term, recorded.Number}
+			move := cmp.Or(r.moves[id], &tracedMove{RecordedMove: recorded})
+			r.moves[id] = move
+			if move.Target.Unit == unit {
+				r.traceTarget(move)
+			}
+			if source := move.Source.StorageRange(); move.Source.Unit == unit {
+				move.isSourceIntact = slices.Contains(r.reused.listGaps(unit, source), source)
+			}
+		}
+		for _, zeroed := range record.Ranges {
+			for _, gap := range r.reused.listGaps(unit, zeroed) {
+				r.reused.add(unit, gap)
+			}
+		}
+		r.undo.Commit()
+	}
+}
+
+func (r *storageRestore) traceTarget(move *tracedMove) {
+	_, move.isTargetKnown = r.input.Units[move.Target.Unit]
+	move.intactTarget = r.reused.listGaps(move.Target.Unit, move.Target.StorageRange())
+}
+
+// endUnrecordedRelocations ends the relocations that were running at the backup,
+// whose records may precede its position. It returns their moves that no record has.
+func (r *storageRestore) endUnrecordedRelocations() (unrecorded []*tracedMove) {
+	recorded := map[Move]*tracedMove{}
+	for _, move := range r.moves {
+		if _, isRunning := r.relocations.Get(move.File); isRunning && !move.isTargetKnown {
+			recorded[move.Move] = move
+		}
+	}
+	for _, relocation := range r.relocations.Values() {
+		for _, move := range relocation.Moves {
+			traced := recorded[move]
+			if traced == nil {
+				traced = &tracedMove{RecordedMove: RecordedMove{Move: move, File: relocation.File}}
+				unrecorded = append(unrecorded, traced)
+			}
+			r.traceTarget(traced)
+		}
+		r.endRelocation(relocation, false)
+	}
+	return unrecorded
+}
+
+// unmapReusedStorage frees the provisional extents, the reused blocks, and all blocks on the units that are not in input.
+func (r *storageRestore) unmapReusedStorage() {
+	for _, row := range slices.Collect(r.provisional.rows.All()) {
+		r.releaseStorage(row.Group, r.provisional.remove(row.Group, allBlocks))
+	}
+	for row := range r.committed.rows.All() {
+		extent := row.Value.toExtent(row.Key)
+		if _, isPresent := r.input.Units[extent.Unit]; !isPresent {
+			r.missing.insert(row.Group, extent)
+		}
+		for storage := range r.reused.scan(extent.Unit, extent.StorageRange()) {
+			r.cleared.insert(row.Group, clipToStorage(extent, storage))
+		}
+	}
+	for _, unmapped := range [...]*extentMap{&r.cleared, &r.missing} {
+		for row := range unmapped.rows.All() {
+			r.freeExtents(row.Group, row.Value.toExtent(row.Key).Range)
+			r.undo.Commit()
+		}
+	}
+}
+
+// clipToStorage returns the part of extent that lies in storage, which extent must contain.
+func clipToStorage(extent base.Extent, storage base.DeviceRange) base.Extent {
+	return extent.Clip(base.NewRange(extent.Range.Start+base.FileOffset(storage.Start-extent.Storage), storage.Length()))
+}
+
+// markFreeSpaceDirty allows for the files that were given zeroed blocks after the backup.
+func (r *storageRestore) markFreeSpaceDirty() {
+	for _, unit := range r.units.Values() {
+		for start, end := range r.zeroed.runs.Scan(unit.ID) {
+			r.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
+			unit.FreedEnd = max(unit.FreedEnd, end)
+		}
+		r.zeroed.removeUnit(unit.ID)
+		for _, end := range r.reused.runs.Scan(unit.ID) {
+			unit.FreedEnd = max(unit.FreedEnd, end)
+		}
+		r.units.Set(unit.ID, unit)
+	}
+}
+
+// followMove maps the file to the intact parts of the target, except where the source is still the newest copy.
+func (r *storageRestore) followMove(move *tracedMove) error {
+	file, found := r.files.Get(move.File)
+	if !found {
+		return nil
+	}
+	bounds := AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)})
+	if !move.isTargetKnown {
+		if move.Target.Range.Overlaps(bounds) {
+			r.missing.remove(file.ID, move.Target.Range)
+			r.missing.insert(file.ID, move.Target.Clip(bounds))
+		}
+		return nil
+	}
+	var replaced, atSource []base.FileRange
+	for _, storage := range move.intactTarget {
+		blocks := clipToStorage(move.Target, storage).Range.Intersect(bounds)
+		for extent := range r.committed.tile(file.ID, blocks) {
+			overlap := extent.Range.Intersect(blocks)
+			if extent.Clip(overlap) == move.Source.Clip(overlap) {
+				atSource = append(atSource, overlap)
+			} else {
+				replaced = append(replaced, overlap)
+			}
+		}
+	}
+	if len(atSource) > 0 {
+		isCommitted, err := r.isTargetNewest(move)
+		if err != nil {
+			return err
+		}
+		if isCommitted {
+			replaced = append(replaced, atSource...)
+		}
+	}
+	for _, blocks := range replaced {
+		r.mapTarget(file.ID, move.Target.Clip(blocks))
+	}
+	return nil
+}
+
+// isTargetNewest decides a move of which both copies are left. No record says
+// whether it was committed, but only the copy that the file kept can have changed.
+func (r *storageRestore) isTargetNewest(move *tracedMove) (bool, error) {
+	switch {
+	case move.Term == 0: // It has no record, so the copy may be incomplete.
+		return false, nil
+	case slices.Contains(move.intactTarget, move.Target.StorageRange()):
+		checksum, err := r.input.ComputeChecksum(move.Target)
+		return checksum != move.Checksum, err
+	case move.isSourceIntact:
+		checksum, err := r.input.ComputeChecksum(move.Source)
+		return checksum == move.Checksum, err
+	default:
+		return false, nil
+	}
+}
+
+// mapTarget makes target the storage of its range, unless a file owns it already.
+func (r *storageRestore) mapTarget(id base.FileID, target base.Extent) {
+	isFree := r.dirty.remove(target.Unit, target.StorageRange())
+	if !isFree {
+		return
+	}
+	r.freeExtents(id, target.Range)
+	r.chargeStorage(id, target.Unit, target.Range.Length())
+	r.committed.insertMerged(id, target)
+	r.cleared.remove(id, target.Range)
+	r.missing.remove(id, target.Range)
+	r.followedFiles[id] = true
+}

@@ -1,0 +1,163 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Each unit has a reuse log, which says what happened to its blocks after any
+// earlier state of the metadata (see package units). The state holds its position
+// in that log: the records from GetReuseLogStart onwards name every block that
+// the state maps and that has been zeroed since.
+
+// ReuseRecord is the content of one record of a reuse log.
+type ReuseRecord struct {
+	// Ranges may have been zeroed, and given to other files, since the record was written.
+	Ranges []base.DeviceRange
+	// Moves are copies from or to the unit. They were durable, but not yet committed, when the record was written.
+	Moves []RecordedMove
+}
+
+// RecordedMove is a Move in a reuse log. A unit id of 0 is a unit that the reader does not know.
+type RecordedMove struct {
+	Move
+	File base.FileID
+	// Term and Number identify the move, and order the moves of one file.
+	Term   base.Term
+	Number uint64
+	// Checksum is that of the copied data.
+	Checksum uint32
+}
+
+// GetReuseLogStart returns the sequence number of the first record that a restore of this state must read.
+func (u Unit) GetReuseLogStart() uint64 { return u.ZeroingCount - u.OpenRecordCount }
+
+// RecordKind says which record of the reuse log names the ranges of a MarkZeroed.
+type RecordKind uint8
+
+const (
+	// RecordClosed is a new record that stands for one zeroing. It closes the open records.
+	RecordClosed RecordKind = iota
+	// RecordOpen is a new record that also stands for later zeroings of its ranges, until it is closed.
+	RecordOpen
+	// RecordExisting is one of the open records.
+	RecordExisting
+)
+
+// MarkZeroed makes dirty ranges allocatable, once they durably read as zeros, and
+// counts the record that names them. A leader runs one zeroing at a time per unit,
+// and learns the outcome of this command before it lists the unit's dirty ranges again.
+type MarkZeroed struct {
+	Unit   base.UnitID
+	Ranges []base.DeviceRange
+	Record RecordKind `since:"2"`
+}
+
+func (c MarkZeroed) apply(s *State) (None, error) {
+	for _, r := range c.Ranges {
+		if r.IsEmpty() || (r.Start|r.End)%base.BlockSize != 0 || !s.dirty.remove(c.Unit, r) {
+			return None{}, fmt.Errorf("%w: bytes %d to %d of unit %d are not dirty blocks", ErrInvalid, r.Start, r.End, c.Unit)
+		}
+		s.zeroed.add(c.Unit, r)
+	}
+	_, err := s.updateUnit(c.Unit, func(unit *Unit) error {
+		switch c.Record {
+		case RecordClosed:
+			unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, 0
+		case RecordOpen:
+			unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, unit.OpenRecordCount+1
+		}
+		return nil
+	})
+	return None{}, err
+}
+
+// ListDirtyRangesWithin is ListDirtyRanges for the dirty blocks inside bounds, which may overlap each other.
+func (s *State) ListDirtyRangesWithin(unit base.UnitID, bounds []base.DeviceRange, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
+	for _, bound := range mergeRanges(bounds) {
+		for run := range s.dirty.scan(unit, bound) {
+			if len(ranges) == maxRanges || maxBytes == 0 {
+				return ranges
+			}
+			r := base.NewRange(run.Start, min(run.Length(), maxBytes))
+			ranges, maxBytes = append(ranges, r), maxBytes-r.Length()
+		}
+	}
+	return ranges
+}
+
+// mergeRanges returns the union of ranges as sorted, disjoint ranges.
+func mergeRanges(ranges []base.DeviceRange) (merged []base.DeviceRange) {
+	for _, r := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
+		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, r.End)
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	return merged
+}
+
+const (
+	// backupSpacing bounds the number of rows: a Backup also stands for the backups that follow it this closely.
+	backupSpacing = time.Hour
+	// BackupProtectionTime is how long the reuse logs keep the records of a Backup. It gives every backup a day.
+	BackupProtectionTime = 24*time.Hour + backupSpacing
+)
+
+// Backup is the position of a recent backup in the reuse logs.
+type Backup struct {
+	Time      Timestamp
+	Positions []LogPosition
+}
+
+// LogPosition is a sequence number in the reuse log of a unit.
+type LogPosition struct {
+	Unit     base.UnitID
+	Sequence uint64
+}
+
+// GetSequence returns the first record of unit that the backup needs. It needs all of a unit that was added later.
+func (b Backup) GetSequence(unit base.UnitID) uint64 {
+	for _, position := range b.Positions {
+		if position.Unit == unit {
+			return position.Sequence
+		}
+	}
+	return 0
+}
+
+// GetAge returns the time between the backup and now. A clock that was set back does not make it negative.
+func (b Backup) GetAge(now time.Time) time.Duration { return now.Sub(b.Time.Time()).Abs() }
+
+// ListProtectedBackups returns the backups that must still be restorable at now.
+func (s *State) ListProtectedBackups(now time.Time) []Backup {
+	return slices.DeleteFunc(s.backups.Values(), func(backup Backup) bool { return backup.GetAge(now) >= BackupProtectionTime })
+}
+
+// RecordBackup precedes a backup. It closes the open records, which would make a
+// restore take blocks for reused that were zeroed only before the backup.
+type RecordBackup struct{}
+
+func (RecordBackup) apply(s *State) (None, error) {
+	backup := Backup{Time: s.now}
+	for _, unit := range s.units.Values() {
+		unit.OpenRecordCount = 0
+		s.units.Set(unit.ID, unit)
+		backup.Positions = append(backup.Positions, LogPosition{unit.ID, unit.ZeroingCount})
+	}
+	isRepresented := false
+	for _, earlier := range s.backups.Values() {
+		age := earlier.GetAge(s.now.Time())
+		if isRepresented = isRepresented || age < backupSpacing; age >= BackupProtectionTime {
+			s.backups.Delete(earlier.Time)
+		}
+	}
+	if !isRepresented {
+		s.backups.Set(backup.Time, backup)
+	}
+	return None{}, nil
+}
