@@ -1,9 +1,12 @@
 package atomicfile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/require"
 )
@@ -39,5 +42,21 @@ func TestDestinationChangesOnlyOnCommit(t *testing.T) {
 	}
 	if info, _ := os.Stat(path); info.Mode() != 0o640 {
 		t.Errorf("mode is %v, expected 0640", info.Mode())
+	}
+}
+
+// A pipe accepts every other call of Commit, but no fsync.
+func TestContentsThatCannotBeSyncedAreNotCommitted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	file, err := Create(path, 0o600)
+	require.NoError(t, err)
+	var descriptors [2]int
+	require.NoError(t, unix.Pipe(descriptors[:]))
+	require.NoError(t, unix.Dup2(descriptors[1], int(file.Fd())))
+	require.NoError(t, errors.Join(unix.Close(descriptors[0]), unix.Close(descriptors[1])))
+
+	commitErr := file.Commit()
+	if _, err := os.Stat(path); !errors.Is(commitErr, unix.EINVAL) || err == nil {
+		t.Errorf("Commit returned %v and the destination gives %v, expected a failed sync and no destination", commitErr, err)
 	}
 }

@@ -59,7 +59,9 @@ func (u *unit) mountFaultControls() {
 	mux.Handle("POST "+control.PowerLossPath, newChangeHandler(u, u.cutPower))
 	mux.Handle("POST "+control.CorruptPath, newChangeHandler(u, u.corruptRange))
 	mux.HandleFunc("GET "+control.CountersPath, func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, u.statistics.getCounters())
+		counters := u.statistics.getCounters()
+		counters.HeldCommandCount += u.faults.injector.CountHeldWrites()
+		writeJSON(writer, counters)
 	})
 	mux.HandleFunc("GET "+control.DigestPath, func(writer http.ResponseWriter, request *http.Request) {
 		digest, err := u.volume.ComputeDigest(request.Context())
@@ -82,6 +84,7 @@ func (u *unit) mountFaultControls() {
 func (u *unit) setFaults(faults *control.Faults) error {
 	u.faults.injector.SetFaults(store.Faults{
 		TrackUnflushed: faults.IsCacheVolatile,
+		HoldWrites:     faults.AreWritesHeld,
 		FailReads:      faults.HasIOErrors,
 		FailWrites:     faults.HasIOErrors,
 		FailFlushes:    faults.HasFlushErrors,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
@@ -83,6 +84,25 @@ func TestPreemptDrainsRunningWrites(t *testing.T) {
 			t.Fatalf("a write of key %v landed after its preempt returned", key)
 		}
 	}
+}
+
+func TestPreemptWaitsForAWriteInsideTheStore(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	leader, victim, process := reserveUnit(t, u), registerKey(t, u, 1), getPrimary(u)
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{AreWritesHeld: true}))
+	victim.startCommand(newWrite(0, 1, 1))
+	waitForCounters(t, process, func(c control.Counters) bool { return c.HeldCommandCount == 1 })
+
+	result := make(chan error, 1)
+	go func() { result <- leader.preemptKey(1) }()
+	time.Sleep(time.Second)
+	hasReturned := len(result) > 0
+	require.NoError(t, process.Faults.SetFaults(t.Context(), control.Faults{}))
+	if hasReturned {
+		t.Error("the preempt returned while a write of its victim could still land")
+	}
+	require.NoError(t, <-result)
+	leader.requireBlocks(0, 1, 1)
 }
 
 func TestPreemptDoesNotWaitForTheVictimsSocket(t *testing.T) {

@@ -252,6 +252,25 @@ func TestCorruptBlocksAreRepairedOnBothReplicas(t *testing.T) {
 	logIn(t, u, 1).requireBlocks(0, 64, 1)
 }
 
+func TestResynchronizationKeepsOnlyAnIntactCopyOfTheSameVersion(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	registerKey(t, u, 1).saveBlocks(0, 3, 1)
+	failOver(u)
+	logIn(t, u, 1).saveBlocks(2, 1, 2)
+	corruptBlock(t, u.Processes[1], 1)
+	corruptBlock(t, u.Processes[1], 2)
+	u.Processes[0].Start()
+	u.Converge()
+	requireContents := func() {
+		reader := logIn(t, u, 1)
+		reader.requireBlocks(0, 2, 1)
+		requireError(t, reader.runCommand(newRead(2, 1)), scsi.SenseUnrecoveredReadError.Err())
+	}
+	requireContents()
+	failOver(u)
+	requireContents()
+}
+
 // newUnalignedWrite starts one sector into blockIndex, and has the length of blockCount blocks.
 func newUnalignedWrite(blockIndex, blockCount int, value byte) *initiator.Command {
 	write := newWrite(blockIndex, blockCount, value)

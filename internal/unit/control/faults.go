@@ -30,6 +30,8 @@ type Faults struct {
 	// IsQueueHeld makes the unit accept medium access commands without running
 	// them. Reservation commands still run, and abort held commands.
 	IsQueueHeld bool `json:"is_queue_held"`
+	// AreWritesHeld blocks running writes inside the store, where nothing can abort them. Counters.HeldCommandCount includes them.
+	AreWritesHeld bool `json:"are_writes_held"`
 	// IsCacheVolatile lets CutPower lose every unflushed write from now on, instead
 	// of only those of its last moments. It slows writes.
 	IsCacheVolatile bool `json:"is_cache_volatile"`

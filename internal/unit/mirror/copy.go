@@ -57,9 +57,14 @@ func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []
 	if !isCorrupt || v.requiredLink.Load() != nil {
 		return err
 	}
-	// The secondary's copy may be stale, so it must give an error too.
 	block := base.NewRange(corruption.Offset, base.BlockSize)
-	link.enqueue(newRangeRecord(recordInvalidate, block))
+	err = v.restoreBlock(link, block.Start)
+	if errors.Is(err, errNoIntactCopy) { // An older version must give an error too.
+		v.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", block.Start, "error", err)
+		link.enqueue(newRangeRecord(recordInvalidate, block))
+	} else if err != nil {
+		return err
+	}
 	return cmp.Or(
 		v.readAndSendRange(link, base.DeviceRange{Start: extent.Start, End: block.Start}, buffer),
 		v.readAndSendRange(link, base.DeviceRange{Start: block.End, End: extent.End}, buffer))

@@ -1,14 +1,17 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// Read fills buffer from the local store, and repairs corrupt blocks from a
-// synchronized secondary. The data may be used once a later Confirm has passed.
+var errNoIntactCopy = errors.New("the mirror has no intact copy of its last version")
+
+// Read fills buffer from the local store, and repairs corrupt blocks from the
+// secondary. The data may be used once a later Confirm has passed.
 func (v *Volume) Read(buffer []byte, offset base.DeviceOffset) error {
 	read := func() error { return v.store.Read(buffer, offset) }
 	return v.repairAndRetry(read(), len(buffer)/base.BlockSize+2, read)
@@ -40,26 +43,39 @@ func (v *Volume) repairAndRetry(err error, maxRepairCount int, retry func() erro
 		if repairErr := v.repairBlock(corruption.Offset); repairErr != nil {
 			return errors.Join(err, repairErr)
 		}
-		v.Statistics.RepairedBlockCount.Add(1)
-		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", corruption.Offset)
 		err = retry()
 	}
 	return err
 }
 
 func (v *Volume) repairBlock(offset base.DeviceOffset) error {
-	link := v.requiredLink.Load()
+	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
+	link := v.link.Load()
 	if link == nil {
-		return errors.New("no synchronized mirror to repair it from")
+		return errors.New("no mirror to repair it from")
 	}
-	block := base.NewRange(offset, base.BlockSize)
-	defer v.locks.excludeChanges(block)()
-	reply, err := link.call(newRangeRecord(recordFetch, block))
+	return v.restoreBlock(link, offset)
+}
+
+// restoreBlock overwrites a corrupt block with the secondary's copy. A secondary that is
+// not in sync may have an older version, which the checksum exposes. The caller excludes changes.
+func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
+	isInSync := link == v.requiredLink.Load()
+	reply, err := link.call(newRangeRecord(recordFetch, base.NewRange(offset, base.BlockSize)))
 	if err != nil {
 		return err
 	}
-	if len(reply.payload) != base.BlockSize {
-		return errors.New("the mirror cannot read it either")
+	isCurrent := len(reply.payload) == base.BlockSize
+	if isCurrent && !isInSync {
+		isCurrent, err = v.store.MatchesChecksum(reply.payload, offset)
 	}
-	return v.store.Write(reply.payload, offset)
+	if err != nil || !isCurrent {
+		return cmp.Or(err, errNoIntactCopy)
+	}
+	err = v.store.Write(reply.payload, offset)
+	if err == nil {
+		v.Statistics.RepairedBlockCount.Add(1)
+		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", offset)
+	}
+	return err
 }

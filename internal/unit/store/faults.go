@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -17,6 +18,8 @@ type Faults struct {
 	TrackUnflushed bool `json:"track_unflushed,omitempty"`
 	// HoldFlushes delays new flushes until it is cleared.
 	HoldFlushes bool `json:"hold_flushes,omitempty"`
+	// HoldWrites blocks new writes and deallocations until it is cleared.
+	HoldWrites bool `json:"hold_writes,omitempty"`
 	// FailReads, FailWrites and FailFlushes give EIO. FailWrites includes Deallocate.
 	FailReads   bool `json:"fail_reads,omitempty"`
 	FailWrites  bool `json:"fail_writes,omitempty"`
@@ -43,6 +46,9 @@ type FaultInjector struct {
 	stateMutex sync.RWMutex
 	faults     Faults
 	isPowerCut bool
+	// faultsChanged waits on the read lock of stateMutex.
+	faultsChanged  sync.Cond
+	heldWriteCount atomic.Uint64
 
 	// cacheMutex serializes tracked changes, so undoRecords has their true order.
 	cacheMutex  sync.Mutex
@@ -72,12 +78,20 @@ func (r undoRecord) revertSectors(random *rand.Rand, write func(sector []byte, o
 }
 
 // NewFaultInjector wraps a store that Open returned. It starts with no fault.
-func NewFaultInjector(store Store) *FaultInjector { return &FaultInjector{Store: store} }
+func NewFaultInjector(store Store) *FaultInjector {
+	f := &FaultInjector{Store: store}
+	f.faultsChanged.L = f.stateMutex.RLocker()
+	return f
+}
+
+// CountHeldWrites returns how many changes HoldWrites has blocked.
+func (f *FaultInjector) CountHeldWrites() uint64 { return f.heldWriteCount.Load() }
 
 // SetFaults replaces the active faults.
 func (f *FaultInjector) SetFaults(faults Faults) {
 	f.stateMutex.Lock()
 	f.faults = faults
+	f.faultsChanged.Broadcast()
 	if !faults.TrackUnflushed {
 		f.undoRecords, f.undoBytes = nil, 0
 	}
@@ -174,6 +188,12 @@ func (f *FaultInjector) Deallocate(extent base.DeviceRange) error {
 func (f *FaultInjector) applyChange(extent base.DeviceRange, change func() error) error {
 	f.stateMutex.RLock()
 	defer f.stateMutex.RUnlock()
+	if f.faults.HoldWrites {
+		f.heldWriteCount.Add(1)
+	}
+	for f.faults.HoldWrites {
+		f.faultsChanged.Wait()
+	}
 	if err := f.selectError(f.faults.FailWrites); err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	checksums, err := openBlockTable[checksumPair](filepath.Join(options.Directory, "checksums"), options.Size, previousSize)
+	checksums, err := openBlockTable[checksumPair](filepath.Join(options.Directory, checksumsFileName), options.Size, previousSize)
 	if err != nil {
 		return nil, errors.Join(err, data.close())
 	}
@@ -257,6 +257,14 @@ func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset) error {
 		s.checksums.entries[blockAt(offset)] = newChecksumPair(wrongChecksum, wrongChecksum)
 		return s.data.punchHole(int64(blockAt(offset).offset()), blockSize)
 	})
+}
+
+func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
+	defer s.lockRegion(offset).Unlock()
+	var pairs [1]checksumPair
+	err := s.checksums.readEntries(pairs[:], blockAt(offset))
+	// An interrupted change leaves two candidates, and a zeroed entry none.
+	return pairs[0].isSettled() && pairs[0].current() == computeChecksum(content), err
 }
 
 func (s *inPlaceStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/bits"
 	"path/filepath"
 	"slices"
 	"unsafe"
@@ -39,7 +40,7 @@ type logIndex struct {
 }
 
 func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
-	locations, err := openBlockTable[location](filepath.Join(options.Directory, "index"), options.Size, previousSize)
+	locations, err := openBlockTable[location](filepath.Join(options.Directory, indexFileName), options.Size, previousSize)
 	if err != nil {
 		return nil, err
 	}
@@ -55,10 +56,34 @@ func (x *logIndex) getBlockCount() blockNumber { return blockNumber(len(x.tags))
 
 // getLocation returns invalidLocation for an entry that does not match its tag.
 func (x *logIndex) getLocation(number blockNumber) location {
-	if stored := x.locations.entries[number]; stored.computeTag() == x.tags[number] {
-		return stored
+	if x.isEntryIntact(number) {
+		return x.locations.entries[number]
 	}
 	return invalidLocation
+}
+
+func (x *logIndex) isEntryIntact(number blockNumber) bool {
+	return x.locations.entries[number].computeTag() == x.tags[number]
+}
+
+// listPossibleLocations returns an intact entry, or those that one flipped bit would have damaged in this way.
+// It returns none if a neighbor is damaged too, as after a lost write of their page.
+func (x *logIndex) listPossibleLocations(number blockNumber) (candidates []location) {
+	for neighbor := blockNumber(number.region()) * blocksPerRegion; neighbor.region() == number.region(); neighbor++ {
+		if neighbor != number && !x.isEntryIntact(neighbor) && !x.isEntryIntact(number) {
+			return nil
+		}
+	}
+	stored, storedTag := x.locations.entries[number], x.tags[number]
+	if bits.OnesCount16(uint16(stored.computeTag()^storedTag)) <= 1 {
+		candidates = append(candidates, stored)
+	}
+	for bit := 0; bit < 64 && !x.isEntryIntact(number); bit++ {
+		if corrected := stored ^ 1<<bit; corrected.computeTag() == storedTag {
+			candidates = append(candidates, corrected)
+		}
+	}
+	return candidates
 }
 
 // setLocation stores an equal entry too: after a failed sync its page is cached as clean, and replay must dirty it.

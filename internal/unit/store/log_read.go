@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -95,6 +96,24 @@ func (s *logStore) unpinBlocks(blocks []storedBlock) {
 	for _, block := range blocks {
 		s.segments.addPins(block.source.slot().segment(), -1)
 	}
+}
+
+func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (isMatch bool, err error) {
+	_, err = Sync(s) // The index then has the block's last change.
+	if err != nil {
+		return false, err
+	}
+	number := blockAt(offset)
+	err = s.accessIndex(func() error {
+		isMatch = slices.ContainsFunc(s.index.listPossibleLocations(number), func(stored location) bool {
+			if stored == holeLocation {
+				return bytes.Equal(content, zeroBlock[:])
+			}
+			return stored != invalidLocation && storedBlock{number, stored, content}.isIntact()
+		})
+		return nil
+	})
+	return isMatch, err
 }
 
 func (s *logStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {

@@ -2,15 +2,12 @@ package store
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 
-	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -50,18 +47,11 @@ type Options struct {
 }
 
 const (
-	manifestFileName = "store.json"
-	logFileName      = "log"
-	dataFileName     = "data"
-	formatVersion    = 1
+	logFileName       = "log"
+	indexFileName     = "index"
+	dataFileName      = "data"
+	checksumsFileName = "checksums"
 )
-
-// manifest identifies the format of a directory. Its size is 0 until the engine's files are complete.
-type manifest struct {
-	Version int    `json:"version"`
-	Engine  Engine `json:"engine"`
-	Size    uint64 `json:"size"`
-}
 
 // Open opens the store in options.Directory, or creates one that reads as zeros.
 func Open(options Options) (Store, error) {
@@ -81,7 +71,7 @@ func openDirectory(options Options) (Store, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	existing, err := readManifest(options)
+	existing, isCurrent, err := loadManifest(options)
 	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = createManifest(options)
@@ -90,13 +80,15 @@ func openDirectory(options Options) (Store, error) {
 		return nil, err
 	}
 	store, err := openEngine(options, existing.Size)
-	if err != nil || existing.Size == options.Size {
+	if err != nil || isCurrent && existing.Size == options.Size {
 		return store, err
 	}
-	if err := writeManifest(options); err != nil {
-		return nil, errors.Join(err, store.Close())
+	err = writeManifest(options)
+	// A full unit must start, and a manifest with the right size can be rewritten by the next Open.
+	if err == nil || errors.Is(err, ErrNoSpace) && existing.Size == options.Size {
+		return store, nil
 	}
-	return store, nil
+	return nil, errors.Join(err, store.Close())
 }
 
 func selectEngine(directory string) Engine {
@@ -119,42 +111,4 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 	default:
 		return nil, fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
 	}
-}
-
-// readManifest returns the directory's manifest, if options are compatible with it.
-func readManifest(options Options) (existing manifest, err error) {
-	encoded, err := os.ReadFile(filepath.Join(options.Directory, manifestFileName))
-	if err != nil {
-		return existing, err
-	}
-	switch err = json.Unmarshal(encoded, &existing); {
-	case err != nil:
-		err = fmt.Errorf("decode %s: %w", manifestFileName, err)
-	case existing.Version != formatVersion:
-		err = fmt.Errorf("format version is %d, but this release reads version %d", existing.Version, formatVersion)
-	case options.Engine != EngineAutomatic && options.Engine != existing.Engine:
-		err = fmt.Errorf("engine cannot change from %q to %q", existing.Engine, options.Engine)
-	case options.Size < existing.Size:
-		err = fmt.Errorf("size cannot shrink from %d to %d bytes", existing.Size, options.Size)
-	}
-	return existing, err
-}
-
-// createManifest refuses to make a new store of the files of one that has lost its manifest.
-func createManifest(options Options) error {
-	for _, name := range []string{logFileName, dataFileName} {
-		if _, err := os.Stat(filepath.Join(options.Directory, name)); err == nil {
-			return fmt.Errorf("%s is missing, but file %s exists", manifestFileName, name)
-		}
-	}
-	options.Size = 0
-	return writeManifest(options)
-}
-
-func writeManifest(options Options) error {
-	encoded, err := json.Marshal(manifest{Version: formatVersion, Engine: options.Engine, Size: options.Size})
-	if err := errors.Join(err, atomicfile.SyncDirectory(options.Directory), atomicfile.SyncDirectory(filepath.Dir(options.Directory))); err != nil {
-		return err
-	}
-	return atomicfile.Write(filepath.Join(options.Directory, manifestFileName), encoded, 0o600)
 }

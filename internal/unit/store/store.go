@@ -41,6 +41,9 @@ type Store interface {
 	// InvalidateBlock makes the block that contains offset give a
 	// *ChecksumError until it is overwritten or deallocated.
 	InvalidateBlock(offset base.DeviceOffset) error
+	// MatchesChecksum reports whether the stored checksum of the corrupt block at offset
+	// identifies content as that block's last version. The caller excludes changes to it.
+	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
 	AllocationStatus(extent base.DeviceRange) (Allocation, error)
 	// Flush makes every Write and Deallocate that has returned durable,

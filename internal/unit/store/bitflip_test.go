@@ -1,0 +1,147 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+const flipTestBlockCount = 8
+
+// writeVersions gives block 0 a hole, and each other block versions 1 and 2. It returns the final contents.
+func writeVersions(t *testing.T, options Options) []byte {
+	contents := make([]byte, flipTestBlockCount*blockSize)
+	withStore(t, options, func(store Store) {
+		for version := range uint32(2) {
+			require.NoError(t, store.Write(fillSectors(contents[blockSize:], blockSize, version+1), blockSize))
+			syncStore(t, store)
+		}
+	})
+	return contents
+}
+
+func flipFileBit(t *testing.T, path string, bit int64) {
+	target, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	var value [1]byte
+	_, readErr := target.ReadAt(value[:], bit/8)
+	value[0] ^= 1 << (bit % 8)
+	_, writeErr := target.WriteAt(value[:], bit/8)
+	require.NoError(t, errors.Join(readErr, writeErr, target.Close()))
+}
+
+// requireIntactOrRepairable reads each block. Of a corrupt one, the store must recognize the last version and no other.
+func requireIntactOrRepairable(t *testing.T, store Store, contents []byte, description string) (corruptCount int) {
+	for index := range flipTestBlockCount {
+		offset, expected, actual := blockNumber(index).offset(), sliceBlock(contents, index), make([]byte, blockSize)
+		err := store.Read(actual, offset)
+		if _, isCorrupt := errors.AsType[*ChecksumError](err); !isCorrupt {
+			if err != nil || !bytes.Equal(actual, expected) {
+				t.Fatalf("%s: block %d has wrong data or error %v", description, index, err)
+			}
+			continue
+		}
+		corruptCount++
+		for version := range uint32(3) {
+			isMatch, err := store.MatchesChecksum(fillSectors(actual, offset, version), offset)
+			if err != nil || isMatch != bytes.Equal(actual, expected) {
+				t.Fatalf("%s: version %d of block %d matches: %t, with error %v", description, version, index, isMatch, err)
+			}
+		}
+		require.NoError(t, store.Write(expected, offset))
+	}
+	return corruptCount
+}
+
+func TestFlippedBitInATableLeavesItsBlockRepairable(t *testing.T) {
+	t.Parallel()
+	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+	contents := writeVersions(t, options)
+	withStore(t, options, func(store Store) {
+		for name, entryBitCount := range map[string]int64{indexFileName: 64, "tags": 16} {
+			for bit := range 2 * entryBitCount { // Of the hole, and of block 1.
+				require.NoError(t, store.Deallocate(base.NewRange[base.DeviceOffset](0, blockSize)))
+				syncStore(t, store)
+				flipFileBit(t, filepath.Join(options.Directory, name), 8*blockSize+bit)
+				if description := fmt.Sprint("bit ", bit, " of ", name); requireIntactOrRepairable(t, store, contents, description) != 1 {
+					t.Errorf("%s: the flip was not detected", description)
+				}
+			}
+		}
+	})
+}
+
+func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		random, root := rand.New(rand.NewPCG(1, 0)), options.Directory
+		writeVersions(t, options)
+		entries, err := os.ReadDir(root)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			for range 4 {
+				options.Directory = filepath.Join(root, "copy")
+				contents, path := writeVersions(t, options), filepath.Join(options.Directory, entry.Name())
+				bit := 8*drawNonzeroOffset(t, random, path) + random.Int64N(8)
+				flipFileBit(t, path, bit)
+				store, err := Open(options)
+				if err == nil {
+					requireIntactOrRepairable(t, store, contents, fmt.Sprint("bit ", bit, " of ", entry.Name()))
+					require.NoError(t, store.Close())
+				}
+				require.NoError(t, os.RemoveAll(options.Directory))
+			}
+		}
+	})
+}
+
+// drawNonzeroOffset returns the offset of a random byte that is not zero, or 0 if there is none.
+func drawNonzeroOffset(t *testing.T, random *rand.Rand, path string) (offset int64) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	nonzeroCount := 0
+	for index, value := range data {
+		if value != 0 {
+			nonzeroCount++
+			if random.IntN(nonzeroCount) == 0 {
+				offset = int64(index)
+			}
+		}
+	}
+	return offset
+}
+
+func TestCorruptManifestIsRebuilt(t *testing.T) {
+	runOnEachEngine(t, 3*regionSize+blockSize, func(t *testing.T, options Options) {
+		contents, path := writeVersions(t, options), filepath.Join(options.Directory, manifestFileName)
+		intact, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, corrupt := range [][]byte{
+			nil, bytes.Replace(intact, []byte("size"), []byte("sizg"), 1),
+			fmt.Appendf(nil, `{"version":1,"engine":%q,"sizg":%d}`, options.Engine, options.Size),
+			fmt.Appendf(nil, `{"version":1,"engine":%q,"size":%d}`, options.Engine, options.Size^8),
+		} {
+			require.NoError(t, os.WriteFile(path, corrupt, 0o600))
+			_, err := Open(Options{Directory: options.Directory, Size: regionSize})
+			if err == nil {
+				t.Fatalf("manifest %q let the store shrink", corrupt)
+			}
+			withStore(t, options, func(store Store) {
+				require.NoError(t, store.Write(make([]byte, regionSize), regionSize))
+				syncStore(t, store)
+				if requireIntactOrRepairable(t, store, contents, string(corrupt)) > 0 {
+					t.Errorf("manifest %q damaged a block", corrupt)
+				}
+			})
+			if rebuilt, _ := os.ReadFile(path); !bytes.Equal(rebuilt, intact) {
+				t.Errorf("manifest %q became %q, expected %q", corrupt, rebuilt, intact)
+			}
+		}
+	})
+}
