@@ -95,6 +95,11 @@ func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadat
 
 // ProposeAndNotify is ProposeWithHeader that calls onQueued once command precedes every later proposal.
 func ProposeAndNotify[R any](l *Leader, header metadata.Header, command metadata.Command[R], onQueued func()) (result R, err error) {
+	l.View(func(state *metadata.State) { err = state.CheckEnabled(command) })
+	if err != nil {
+		onQueued()
+		return result, err
+	}
 	header.Time = metadata.NewTimestamp(time.Now())
 	round := l.startedRound.Add(1)
 	wait := l.log.StartProposal(l.Context(), metadata.Encode(header, command))
