@@ -1,7 +1,9 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -62,9 +64,10 @@ func (f File) roundToExtents(blocks base.FileRange) base.FileRange {
 	return rounded
 }
 
-// allocateHoles allocates the holes of required into destination. If space
-// permits, it extends each of them to the extent size, without leaving bounds.
+// allocateHoles allocates the holes of required into destination. If space and
+// MaxNewExtentsPerCommand permit, it extends each of them to the extent size, without leaving bounds.
 func (s *State) allocateHoles(destination *extentMap, file File, required, bounds base.FileRange) error {
+	file = s.withEffectivePlacement(file)
 	var holes []base.FileRange
 	var holeBytes, requiredBytes uint64
 	for extent := range s.scanFile(file, file.roundToExtents(required).Intersect(bounds), true) {
@@ -74,18 +77,38 @@ func (s *State) allocateHoles(destination *extentMap, file File, required, bound
 			requiredBytes += extent.Range.Intersect(required).Length()
 		}
 	}
+	if len(holes) == 0 {
+		return nil
+	}
+	if err := s.checkFragmentLimit(file); err != nil {
+		return err
+	}
 	if !s.hasFreeBytes(file, requiredBytes) {
 		return fmt.Errorf("%w: %d bytes requested", ErrNoSpace, requiredBytes)
 	}
-	isSpaceLow := !s.hasFreeBytes(file, holeBytes)
-	for _, hole := range holes {
-		if isSpaceLow {
-			hole = hole.Intersect(required)
+	if holeBytes > requiredBytes && s.hasFreeBytes(file, holeBytes) {
+		savepoint := s.undo.GetSavepoint()
+		err := s.fillHoles(destination, file, holes, allBlocks)
+		if !errors.Is(err, ErrTooManyExtents) {
+			return err
 		}
-		extents, err := s.allocateStorage(file, hole)
+		s.undo.RollbackTo(savepoint)
+	}
+	return s.fillHoles(destination, file, holes, required)
+}
+
+// fillHoles allocates the part of each hole that lies inside bounds.
+func (s *State) fillHoles(destination *extentMap, file File, holes []base.FileRange, bounds base.FileRange) error {
+	remainingCount := math.MaxInt
+	if s.enforcesLimits() {
+		remainingCount = MaxNewExtentsPerCommand
+	}
+	for _, hole := range holes {
+		extents, err := s.allocateExtents(file, hole.Intersect(bounds), remainingCount)
 		if err != nil {
 			return err
 		}
+		remainingCount -= len(extents)
 		for _, extent := range extents {
 			if destination == &s.committed {
 				destination.insertMerged(file.ID, extent)
@@ -97,9 +120,17 @@ func (s *State) allocateHoles(destination *extentMap, file File, required, bound
 	return nil
 }
 
-// allocateStorage takes zeroed blocks for r and charges them to file.
-func (s *State) allocateStorage(file File, r base.FileRange) (extents []base.Extent, err error) {
+// allocateStorage is allocateExtents for a range that is known to be short.
+func (s *State) allocateStorage(file File, r base.FileRange) ([]base.Extent, error) {
+	return s.allocateExtents(file, r, math.MaxInt)
+}
+
+// allocateExtents takes zeroed blocks for r, in at most maxCount extents, and charges them to file.
+func (s *State) allocateExtents(file File, r base.FileRange, maxCount int) (extents []base.Extent, err error) {
 	for !r.IsEmpty() {
+		if len(extents) == maxCount {
+			return nil, newTooManyExtentsError(r)
+		}
 		preferred, length := s.getPlacement(file, r)
 		unit, err := s.selectUnit(file.ID, preferred)
 		if err != nil {

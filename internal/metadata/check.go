@@ -24,6 +24,7 @@ func (s *State) Check() []string {
 	c.checkStorage()
 	c.checkClients()
 	c.checkLayouts()
+	c.checkTallies()
 	return c.problems
 }
 

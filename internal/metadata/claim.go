@@ -60,12 +60,18 @@ func (s *State) breakClaims(id base.FileID, r base.FileRange, writer ownerID) {
 		switch remaining := broken.Ranges.Subtract(r); {
 		case broken.Stock:
 			s.claims.Set(id, owner, claim{Stock: true})
+		case len(remaining) > len(broken.Ranges) && !s.canSplitClaim(owner, broken):
+			s.claims.Set(id, owner, claim{Ranges: remaining[1:]}) // The owner can no longer replay there.
 		case len(remaining) > 0:
 			s.claims.Set(id, owner, claim{Ranges: remaining})
 		default:
 			s.deleteClaim(id, owner)
 		}
 	}
+}
+
+func (s *State) canSplitClaim(owner ownerID, claimed claim) bool {
+	return s.CanSplitLayout(Layout{Host: owner.getHost(), Write: claimed.Ranges})
 }
 
 func (s *State) deleteClaim(id base.FileID, owner ownerID) {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"reflect"
+	"runtime/debug"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -68,6 +69,8 @@ var commandTypes = [...]commandType{
 	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
 
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
+
+	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 }
 
 var opcodesByType = func() map[reflect.Type]opcode {
@@ -113,7 +116,7 @@ func (t commandType) withoutReplay() commandType {
 }
 
 // since marks a command that servers before version cannot decode.
-func (t commandType) since(version base.ClusterVersion) commandType {
+func (t commandType) since(version base.ClusterVersion) commandType { //nolint:unparam // Later releases add versions.
 	t.version = version
 	return t
 }
@@ -141,7 +144,7 @@ func (s *State) Apply(entry []byte) (any, error) {
 	}
 	s.now, s.waited = header.Time, header.Waited
 	savedCounters := s.last
-	result, err := s.executeOnce(header.Request, code, body)
+	result, err := s.executeContained(header.Request, code, body)
 	if err != nil {
 		s.undo.Rollback()
 		s.last = savedCounters
@@ -149,6 +152,18 @@ func (s *State) Apply(entry []byte) (any, error) {
 	}
 	s.undo.Commit()
 	return result, nil
+}
+
+// executeContained turns a panic into ErrInternal. A command is deterministic, so
+// it would otherwise stop every server, and again at each replay of the log.
+func (s *State) executeContained(request RequestID, code opcode, body []byte) (result any, err error) {
+	defer func() {
+		s.requestingHost = ""
+		if cause := recover(); cause != nil {
+			result, err = nil, fmt.Errorf("%w %s: %v\n%s", ErrInternal, commandTypes[code].goType.Name(), cause, debug.Stack())
+		}
+	}()
+	return s.executeOnce(request, code, body)
 }
 
 func decodeEntry(entry []byte) (code opcode, header Header, body []byte, err error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata/codec"
 )
 
@@ -23,6 +24,36 @@ type RequestID struct {
 type slot struct {
 	Sequence uint32
 	Results  []storedResult
+	Host     string `since:"2"`
+}
+
+// unlimitedSlotBytes of results may precede a command even if its host is at the
+// limit of ResourceReplyBytes, so that only a long COMPOUND is ever refused.
+const unlimitedSlotBytes = 1024
+
+func (s slot) countBytes() (byteCount int64) {
+	const resultOverheadBytes = 32
+	for _, result := range s.Results {
+		byteCount += resultOverheadBytes + int64(len(result.Encoded))
+	}
+	return byteCount
+}
+
+// SlotLogInterval is the distance between the sequence numbers for which the
+// server proposes AdvanceSlot. Sequence numbers wrap, so the stored one must stay near.
+const SlotLogInterval = 1 << 24
+
+// AdvanceSlot only records the sequence number of its request.
+type AdvanceSlot struct{}
+
+func (AdvanceSlot) apply(*State) (None, error) { return None{}, nil }
+
+// IsSequenceOutdated reports whether a request with sequence precedes the one with stored on its slot.
+func (s *State) IsSequenceOutdated(sequence, stored uint32) bool {
+	// No request is delayed by more, but version 1 may have left stored that far behind.
+	const maxDelay = 1 << 30
+	distance := int32(sequence - stored)
+	return distance < 0 && (distance > -maxDelay || s.GetClusterVersion() < base.ClusterVersion2)
 }
 
 type storedResult struct {
@@ -71,6 +102,13 @@ func (s *State) executeOnce(request RequestID, code opcode, body []byte) (any, e
 	if err != nil {
 		return nil, err
 	}
+	if s.enforcesLimits() {
+		s.requestingHost = s.getClientHost(request.Session.Client())
+		current.Host = s.requestingHost
+	}
+	if err := s.checkHostLimit(current.Host, ResourceReplyBytes, 0); err != nil && current.countBytes() > unlimitedSlotBytes {
+		return nil, err
+	}
 	result, err := description.execute(s, body)
 	if err != nil {
 		return nil, err
@@ -92,12 +130,12 @@ func (s *State) advanceSlot(request RequestID) (slot, error) {
 		return slot{}, err
 	}
 	stored, found := s.slots.Get(request.Session.getNumber(), request.Slot)
-	switch distance := int32(request.Sequence - stored.Sequence); {
+	switch {
 	case request.Slot >= session.SlotCount:
 		return slot{}, fmt.Errorf("%w: slot %d of %d", ErrInvalid, request.Slot, session.SlotCount)
-	case found && distance < 0:
+	case found && s.IsSequenceOutdated(request.Sequence, stored.Sequence):
 		return slot{}, fmt.Errorf("%w: %d precedes %d on slot %d", ErrMisordered, request.Sequence, stored.Sequence, request.Slot)
-	case found && distance == 0:
+	case found && request.Sequence == stored.Sequence:
 		return stored, nil
 	default:
 		return slot{Sequence: request.Sequence}, nil

@@ -20,6 +20,9 @@ type DirectoryEntry struct {
 	Name   string
 	Cookie Cookie
 	File   base.FileID
+	// Creator is the host that added the name, if any, and Weight is its share of that host's ResourceFiles.
+	Creator string `since:"2"`
+	Weight  int64  `since:"2"`
 }
 
 // ChangeInfo is a directory's change attribute around an atomic operation.
@@ -94,7 +97,14 @@ func (s *State) addEntry(directory base.FileID, name string, file File) (ChangeI
 		return ChangeInfo{}, fmt.Errorf("%q %w", name, ErrExists)
 	}
 	s.last.Cookie++
-	s.entriesByName.Set(directory, name, DirectoryEntry{name, s.last.Cookie, file.ID})
+	entry := DirectoryEntry{Name: name, Cookie: s.last.Cookie, File: file.ID}
+	if s.requestingHost != "" {
+		entry.Creator, entry.Weight = s.requestingHost, getNameWeight(file)
+	}
+	if err := s.checkHostLimit(entry.Creator, ResourceFiles, entry.Weight); err != nil {
+		return ChangeInfo{}, err
+	}
+	s.entriesByName.Set(directory, name, entry)
 	s.namesByCookie.Set(directory, s.last.Cookie, name)
 	return s.recordEntryChange(directory, file, +1), nil
 }

@@ -59,6 +59,8 @@ var (
 	ErrStaleEpoch = errors.New("mirror state has changed")
 	// ErrClusterVersion rejects a command or a field that the cluster version does not enable yet.
 	ErrClusterVersion = errors.New("the cluster has not been upgraded")
+	// ErrInternal reports a command that panicked. It has changed nothing, on any server.
+	ErrInternal = errors.New("internal error in a metadata command")
 	// ErrUnknownFormat reports an entry or snapshot that this release cannot
 	// decode. A replica that gets it from Apply must stop, or it would diverge.
 	ErrUnknownFormat = errors.New("unknown metadata format")

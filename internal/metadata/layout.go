@@ -22,6 +22,18 @@ type Layout struct {
 	// Revoked means that Key is being fenced. The ranges stay blocked until
 	// every unit of the file has confirmed the fence.
 	Revoked bool
+	// WritableExtentCount bounds the extents under the Write ranges of a stock client, which its units admit.
+	WritableExtentCount int64 `since:"2"`
+}
+
+func (l Layout) countRanges() int { return len(l.Read) + len(l.Write) }
+
+// CanSplitLayout reports whether a return may divide a range of layout. If not,
+// such a return releases nothing (RFC 8881 §12.5.5.1), so a recall has to ask for the whole file.
+func (s *State) CanSplitLayout(layout Layout) bool {
+	const maxAddition = 2 // One range in each mode.
+	isFull := layout.countRanges()+maxAddition > MaxRangesPerStateID && s.enforcesLimits()
+	return !isFull && s.checkHostLimit(layout.Host, ResourceRanges, maxAddition) == nil
 }
 
 // Overlaps reports whether l holds some of r in mode.
@@ -137,14 +149,18 @@ func (c ReturnLayout) apply(s *State) (ReturnResult, error) {
 		return ReturnResult{}, nil
 	}
 	blocks := GetWholeBlocks(c.Range)
-	if c.Mode != base.IOModeReadWrite {
-		layout.Read = layout.Read.Subtract(blocks)
+	read, write, canSplit := layout.Read.Subtract(blocks), layout.Write.Subtract(blocks), s.CanSplitLayout(layout)
+	if c.Mode != base.IOModeReadWrite && (canSplit || len(read) <= len(layout.Read)) {
+		layout.Read = read
 	}
-	if c.Mode != base.IOModeRead {
+	if c.Mode != base.IOModeRead && (canSplit || len(write) <= len(layout.Write)) {
 		s.endWriteAccess(layout, layout.Write.Intersect(blocks))
-		layout.Write = layout.Write.Subtract(blocks)
+		layout.Write = write
 	}
-	if len(layout.Read)+len(layout.Write) == 0 {
+	if len(layout.Write) == 0 {
+		layout.WritableExtentCount = 0
+	}
+	if layout.countRanges() == 0 {
 		s.deleteLayout(layout)
 		return ReturnResult{}, nil
 	}

@@ -45,18 +45,20 @@ func TestEvictedAttachmentStaysBarred(t *testing.T) {
 	requireError(f, request, ErrLimit)
 }
 
-func TestStateIDsPerClientAreLimitedAndFitInMemory(t *testing.T) {
-	const opensPerFile, maxHeapGrowth = 16, 256 << 20
+func TestOpensPerHostAreLimitedAndFitInMemory(t *testing.T) {
+	const opensPerFile, maxHeapGrowth = 16, 64 << 20
 	f, initialHeap := newFixture(t, 1), measureHeapBytes()
 	request := OpenFile{Client: f.connectNative("host0").ID, Access: ShareBoth, Directory: RootID, CreateMode: CreateUnchecked}
-	for index := range MaxStateIDsPerClient {
+	for index := range ResourceOpens.Limit() {
 		request.Name, request.Owner = fmt.Sprint("file", index/opensPerFile), fmt.Sprint("owner", index)
 		mustApply(f, request)
 	}
 	if growth := measureHeapBytes() - initialHeap; growth > maxHeapGrowth {
-		t.Errorf("%d stateids take %.0f bytes, expected at most %d", MaxStateIDsPerClient, growth, maxHeapGrowth)
+		t.Errorf("%d stateids take %.0f bytes, expected at most %d", ResourceOpens.Limit(), growth, maxHeapGrowth)
 	}
 	request.Owner = "additional"
+	requireError(f, request, ErrLimit)
+	request.Client = f.connectIdentity(ClientIdentity{Host: "host0", Owner: "another"}).ID
 	requireError(f, request, ErrLimit)
 	request.Client = f.connectNative("host1").ID
 	mustApply(f, request)

@@ -33,6 +33,8 @@ type lockState struct {
 	Shared, Exclusive RangeSet // Disjoint.
 }
 
+func (l lockState) countRanges() int { return len(l.Shared) + len(l.Exclusive) }
+
 // TestLock is LOCKT. It returns a *LockDeniedError if another owner's lock conflicts with lock.
 func (s *State) TestLock(file base.FileID, lock Lock) error {
 	if lock.Range.IsEmpty() {
@@ -130,6 +132,12 @@ func (s *State) getLockState(client base.ClientID, file base.FileID, id StateID)
 
 // advanceLockState stores state under its next stateid.
 func (s *State) advanceLockState(state lockState) (StateID, error) {
+	previous, _ := s.locks.Get(state.File, state.StateID.Number)
+	if addition := state.countRanges() - previous.countRanges(); addition > 0 {
+		if err := s.checkHostLimit(s.getClientHost(state.Client), ResourceRanges, int64(addition)); err != nil {
+			return StateID{}, err
+		}
+	}
 	state.StateID = state.StateID.next()
 	s.locks.Set(state.File, state.StateID.Number, state)
 	return state.StateID, checkRangeCount(state.Shared, state.Exclusive)

@@ -74,6 +74,9 @@ func (c CreateSession) apply(s *State) (Session, error) {
 		s.confirmClient(client)
 		client, _ = s.clients.Get(c.Client)
 	}
+	if err := s.checkHostLimit(client.Host, ResourceSlots, int64(c.SlotCount)); err != nil {
+		return Session{}, err
+	}
 	s.last.Session++
 	session := Session{newSessionID(c.Client, s.last.Session), c.SlotCount, c.Parameters}
 	s.sessions.Set(c.Client, s.last.Session, session)

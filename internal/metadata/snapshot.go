@@ -105,6 +105,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: after the last table of the snapshot: %w", ErrUnknownFormat, err)
 	}
+	s.recountTallies()
 	return s, nil
 }
 

@@ -81,10 +81,13 @@ type State struct {
 	fences        table.Map[base.Key, Fence]
 	events        table.Map[uint64, Event]
 
+	tallies tallies
+
 	// Valid during Apply only.
-	undo   table.UndoLog
-	now    Timestamp
-	waited time.Duration
+	requestingHost string // Empty for the operator and the server, and at cluster version 1.
+	undo           table.UndoLog
+	now            Timestamp
+	waited         time.Duration
 }
 
 // listTables returns every table, in snapshot order. New tables are appended.
@@ -105,6 +108,7 @@ func newEmptyState() *State {
 	for _, t := range s.listTables() {
 		t.Init(&s.undo)
 	}
+	s.observeTables()
 	return s
 }
 
@@ -129,6 +133,7 @@ func NewVersion1State() *State {
 func (s *State) Clone() *State {
 	clone := newEmptyState()
 	clone.last = s.last
+	clone.tallies.copyFrom(&s.tallies)
 	sources := s.listTables()
 	for index, t := range clone.listTables() {
 		t.CopyFrom(sources[index])

@@ -95,6 +95,13 @@ func (s *State) issueStateID(id base.ClientID, file base.FileID, kind StateKind)
 	if client.StateIDCount++; client.StateIDCount > MaxStateIDsPerClient {
 		return StateID{}, fmt.Errorf("%w: %d stateids per client", ErrLimit, MaxStateIDsPerClient)
 	}
+	resource := ResourceOpens
+	if kind == KindLayout {
+		resource = ResourceLayouts
+	}
+	if err := s.checkHostLimit(client.Host, resource, 1); err != nil {
+		return StateID{}, err
+	}
 	s.clients.Set(id, client)
 	s.last.State++
 	s.stateIDs.Set(id, s.last.State, stateReference{kind, file})

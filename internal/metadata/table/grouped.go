@@ -16,8 +16,9 @@ type Key interface{ ~uint32 | ~uint64 | ~string }
 // extents by file and offset. All groups share one B-tree, so an empty group
 // costs nothing and pointer-free rows are not scanned by the garbage collector.
 type Grouped[G cmp.Ordered, K Key, V any] struct {
-	tree *btree.BTreeG[Row[G, K, V]]
-	log  *UndoLog
+	tree     *btree.BTreeG[Row[G, K, V]]
+	log      *UndoLog
+	observer func(group G, key K, value V, sign int64)
 }
 
 // Row is one row of a Grouped table.
@@ -74,17 +75,56 @@ func (t *Grouped[G, K, V]) Get(group G, key K) (V, bool) {
 
 // Set inserts or replaces the value of key in group.
 func (t *Grouped[G, K, V]) Set(group G, key K, value V) {
-	if previous, replaced := t.tree.Set(Row[G, K, V]{value, group, key}); replaced {
-		t.log.record(func() { t.tree.Set(previous) })
+	previous, replaced := t.setRow(Row[G, K, V]{value, group, key})
+	if replaced {
+		t.log.record(func() { t.setRow(previous) })
 	} else {
-		t.log.record(func() { t.tree.Delete(Row[G, K, V]{Group: group, Key: key}) })
+		t.log.record(func() { t.deleteRow(group, key) })
 	}
 }
 
 // Delete removes key from group if it is present.
 func (t *Grouped[G, K, V]) Delete(group G, key K) {
-	if previous, deleted := t.tree.Delete(Row[G, K, V]{Group: group, Key: key}); deleted {
-		t.log.record(func() { t.tree.Set(previous) })
+	previous, deleted := t.deleteRow(group, key)
+	if deleted {
+		t.log.record(func() { t.setRow(previous) })
+	}
+}
+
+func (t *Grouped[G, K, V]) setRow(row Row[G, K, V]) (previous Row[G, K, V], replaced bool) {
+	previous, replaced = t.tree.Set(row)
+	if replaced {
+		t.notify(previous, -1)
+	}
+	t.notify(row, +1)
+	return previous, replaced
+}
+
+func (t *Grouped[G, K, V]) deleteRow(group G, key K) (previous Row[G, K, V], deleted bool) {
+	previous, deleted = t.tree.Delete(Row[G, K, V]{Group: group, Key: key})
+	if deleted {
+		t.notify(previous, -1)
+	}
+	return previous, deleted
+}
+
+// Observe calls observer with sign +1 for each row that enters the table, and -1 for each that leaves it.
+func (t *Grouped[G, K, V]) Observe(observer func(group G, key K, value V, sign int64)) {
+	t.observer = observer
+}
+
+func (t *Grouped[G, K, V]) notify(row Row[G, K, V], sign int64) {
+	if t.observer != nil {
+		t.observer(row.Group, row.Key, row.Value, sign)
+	}
+}
+
+// ReplayRows implements Table.
+func (t *Grouped[G, K, V]) ReplayRows() {
+	if t.observer != nil {
+		for row := range t.All() {
+			t.notify(row, +1)
+		}
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 
 // Map is a table with a single ordered key.
 type Map[K cmp.Ordered, V any] struct {
-	tree *btree.Map[K, V]
-	log  *UndoLog
+	tree     *btree.Map[K, V]
+	log      *UndoLog
+	observer func(key K, value V, sign int64)
 }
 
 type mapRow[K, V any] struct {
@@ -46,18 +47,60 @@ func (m *Map[K, V]) Get(key K) (V, bool) { return m.tree.Get(key) }
 
 // Set inserts or replaces the value of key.
 func (m *Map[K, V]) Set(key K, value V) {
-	if previous, replaced := m.tree.Set(key, value); replaced {
-		m.log.record(func() { m.tree.Set(key, previous) })
+	previous, replaced := m.setRow(key, value)
+	if replaced {
+		m.log.record(func() { m.setRow(key, previous) })
 	} else {
-		m.log.record(func() { m.tree.Delete(key) })
+		m.log.record(func() { m.deleteRow(key) })
 	}
 }
 
 // Delete removes key if it is present.
 func (m *Map[K, V]) Delete(key K) {
-	if previous, deleted := m.tree.Delete(key); deleted {
-		m.log.record(func() { m.tree.Set(key, previous) })
+	previous, deleted := m.deleteRow(key)
+	if deleted {
+		m.log.record(func() { m.setRow(key, previous) })
 	}
+}
+
+func (m *Map[K, V]) setRow(key K, value V) (previous V, replaced bool) {
+	previous, replaced = m.tree.Set(key, value)
+	if replaced {
+		m.notify(key, previous, -1)
+	}
+	m.notify(key, value, +1)
+	return previous, replaced
+}
+
+func (m *Map[K, V]) deleteRow(key K) (previous V, deleted bool) {
+	previous, deleted = m.tree.Delete(key)
+	if deleted {
+		m.notify(key, previous, -1)
+	}
+	return previous, deleted
+}
+
+// Observe is like Grouped.Observe.
+func (m *Map[K, V]) Observe(observer func(key K, value V, sign int64)) { m.observer = observer }
+
+func (m *Map[K, V]) notify(key K, value V, sign int64) {
+	if m.observer != nil {
+		m.observer(key, value, sign)
+	}
+}
+
+// ReplayRows implements Table.
+func (m *Map[K, V]) ReplayRows() {
+	if m.observer != nil {
+		for key, value := range m.All() {
+			m.notify(key, value, +1)
+		}
+	}
+}
+
+// ScanFrom iterates over the rows whose key is at least first.
+func (m *Map[K, V]) ScanFrom(first K) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) { m.tree.Ascend(first, yield) }
 }
 
 // All iterates over every row in key order.

@@ -25,6 +25,8 @@ type Table interface {
 	Save(writer *codec.Writer) error
 	// Load reads the rows that Save wrote into an empty table.
 	Load(reader *codec.Reader) error
+	// ReplayRows reports every row to the table's observer as inserted. Load and CopyFrom report none.
+	ReplayRows()
 }
 
 // UndoLog records how to reverse the changes made to a set of tables.
@@ -41,11 +43,21 @@ func (l *UndoLog) Commit() {
 }
 
 // Rollback reverses every change since the last Commit or Rollback.
-func (l *UndoLog) Rollback() {
-	for _, action := range slices.Backward(l.actions) {
+func (l *UndoLog) Rollback() { l.RollbackTo(0) }
+
+// Savepoint is a position in an UndoLog.
+type Savepoint int
+
+// GetSavepoint returns the present position.
+func (l *UndoLog) GetSavepoint() Savepoint { return Savepoint(len(l.actions)) }
+
+// RollbackTo reverses every change since savepoint.
+func (l *UndoLog) RollbackTo(savepoint Savepoint) {
+	for _, action := range slices.Backward(l.actions[savepoint:]) {
 		action()
 	}
-	l.Commit()
+	clear(l.actions[savepoint:])
+	l.actions = l.actions[:savepoint]
 }
 
 func saveRows[Row any](writer *codec.Writer, rowCount int, scan func(func(Row) bool)) error {

@@ -1,0 +1,170 @@
+package metadata
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Every server applies every command, again at each restart, and answers nobody
+// meanwhile. So the leader estimates the cost of a client's command before it
+// proposes it. A command that releases state is never refused: the limits in
+// usage.go, and maxProvisionalExtentsPerHost, bound what it can release.
+
+// Cost is the time that a command takes to apply, in units of allocating or freeing one extent.
+type Cost int64
+
+const (
+	// MaxNewExtentsPerCommand bounds an allocation.
+	MaxNewExtentsPerCommand = 4096
+	// maxExtentsPerCommit bounds the extents that the ranges of a CommitLayout span.
+	maxExtentsPerCommit = 1 << 18
+	// maxRenameDepth bounds the ancestors that the move of a directory examines.
+	maxRenameDepth = 4096
+	// maxProvisionalExtentsPerHost bounds what the fence of a host releases.
+	maxProvisionalExtentsPerHost = 16384
+
+	// rowsPerCost rows are scanned in the time of one Cost.
+	rowsPerCost = 128
+)
+
+// EstimateCost returns the cost of command, or 0 if that is constant. An error
+// means that the command must not be proposed. The estimate takes bounded time itself.
+func (s *State) EstimateCost(command any) (Cost, error) {
+	switch c := command.(type) {
+	case GetLayout:
+		if c.SkipAllocation {
+			return s.estimateStateScan(c.File), nil
+		}
+		return s.estimateAllocation(c.File, c.Required, c.Mode == base.IOModeReadWrite)
+	case PrepareWrite:
+		return s.estimateAllocation(c.File, c.Range, !c.SkipAllocation)
+	case CommitLayout:
+		return s.estimateCommit(c)
+	case Deallocate:
+		return s.estimateFree(c.File, c.Range), nil
+	case DeallocateStep:
+		return s.estimateFree(c.File, c.Range), nil
+	case ReclaimFile:
+		return s.estimateFree(c.File, allBlocks), nil
+	case ResizeImage:
+		return s.estimateFree(c.File, rangeFrom(base.FileOffset(c.Size))), nil
+	case SetAttributes:
+		if c.Attributes.Size == nil {
+			return 0, nil
+		}
+		return s.estimateFree(c.File, rangeFrom(base.FileOffset(*c.Attributes.Size))), nil
+	case Rename:
+		return s.estimateRename(c)
+	case OpenFile:
+		entry, _ := s.entriesByName.Get(c.Directory, c.Name)
+		return s.estimateStateScan(max(c.File, entry.File)), nil
+	case CloseFile:
+		return s.estimateStateScan(c.File), nil
+	case LockRange:
+		return s.estimateStateScan(c.File), nil
+	default:
+		return 0, nil
+	}
+}
+
+func (s *State) estimateStateScan(id base.FileID) Cost {
+	return Cost(s.tallies.stateRows.Get(id) / rowsPerCost)
+}
+
+func (s *State) estimateAllocation(id base.FileID, r base.FileRange, allocates bool) (Cost, error) {
+	file, _ := s.files.Get(id)
+	extentCount, newCount := s.countExtents(file, AlignToBlocks(r), allocates)
+	if extentCount > MaxExtentsPerGrant || newCount > MaxNewExtentsPerCommand {
+		return 0, newTooManyExtentsError(r)
+	}
+	return Cost(newCount+extentCount/rowsPerCost) + s.estimateStateScan(id), nil
+}
+
+func newTooManyExtentsError(r base.FileRange) error {
+	return fmt.Errorf("%w: bytes %d to %d need more than %d extents, or %d new ones",
+		ErrTooManyExtents, r.Start, r.End, MaxExtentsPerGrant, MaxNewExtentsPerCommand)
+}
+
+// countExtents returns how many extents and holes blocks has at least, after its
+// holes are allocated if allocates is set, and how many of them are new. It
+// stops counting above MaxExtentsPerGrant.
+func (s *State) countExtents(file File, blocks base.FileRange, allocates bool) (extentCount, newCount uint64) {
+	file = s.withEffectivePlacement(file)
+	for extent := range s.scanFile(file, blocks, allocates) {
+		count := uint64(1)
+		if extent.State == base.NoneData && allocates {
+			if file.Placement.Striped {
+				count = max(count, extent.Range.Length()/max(file.Placement.ExtentSize, file.getExtentSize(MaxFileSize)))
+			}
+			newCount += count
+		}
+		extentCount += count
+		if extentCount > MaxExtentsPerGrant {
+			break
+		}
+	}
+	return extentCount, newCount
+}
+
+func (s *State) estimateCommit(c CommitLayout) (Cost, error) {
+	var extentCount Cost
+	for _, r := range c.Ranges {
+		for range s.committed.scan(c.File, r) {
+			extentCount++
+			if extentCount > maxExtentsPerCommit {
+				return 0, fmt.Errorf("%w: the commit spans more than %d extents", ErrBadLayout, maxExtentsPerCommit)
+			}
+		}
+	}
+	const rangesPerCost = 8
+	return Cost(len(c.Ranges))/rangesPerCost + extentCount/rowsPerCost, nil
+}
+
+// estimateFree counts at most one step, because the coordinator divides a larger free.
+func (s *State) estimateFree(id base.FileID, r base.FileRange) Cost {
+	var extentCount Cost
+	for range s.committed.scan(id, GetWholeBlocks(r)) {
+		extentCount++
+		if extentCount == maxExtentsPerStep {
+			break
+		}
+	}
+	return extentCount + s.estimateStateScan(id)
+}
+
+func (s *State) estimateRename(c Rename) (Cost, error) {
+	if source, _ := s.Lookup(c.SourceDirectory, c.SourceName); source.Type != TypeDirectory || c.SourceDirectory == c.TargetDirectory {
+		return 0, nil
+	}
+	var depth Cost
+	for directory, _ := s.files.Get(c.TargetDirectory); directory.Parent > RootID; directory, _ = s.files.Get(directory.Parent) {
+		depth++
+		if depth == maxRenameDepth {
+			return 0, fmt.Errorf("%w: directory %d is more than %d levels deep", ErrNameTooLong, c.TargetDirectory, maxRenameDepth)
+		}
+	}
+	const lookupsPerCost = 32
+	return depth / lookupsPerCost, nil
+}
+
+// mayAddProvisionalExtents reports whether host is below maxProvisionalExtentsPerHost.
+// Beyond it, its new extents are committed at once, which exposes only zeros (safety rule 11).
+func (s *State) mayAddProvisionalExtents(host string) bool {
+	if s.provisional.rows.Len() < maxProvisionalExtentsPerHost || !s.enforcesLimits() {
+		return true
+	}
+	var count int64
+	prefix := ClientIdentity{Host: host}.getOwnerID()
+	for id, owner := range s.clientOwners.ScanFrom(prefix) {
+		if !strings.HasPrefix(string(id), string(prefix)) {
+			break
+		}
+		client, _ := s.clients.Get(owner.Confirmed)
+		for file := range s.layoutsByKey.Scan(client.Key) {
+			count += s.tallies.provisionalExtents.Get(file)
+		}
+	}
+	return count < maxProvisionalExtentsPerHost
+}

@@ -1,0 +1,207 @@
+package metadata
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/table"
+)
+
+// Resource is a kind of state that the clients of a host can multiply. Its
+// limit bounds the servers' memory, and the cost of the commands that delete it.
+type Resource uint8
+
+// The resources.
+const (
+	ResourceFiles           Resource = iota // Names that the host created; see getNameWeight.
+	ResourceOpens                           // Opens and lock owners.
+	ResourceLayouts                         // Layouts, and what a fence leaves of them.
+	ResourceRanges                          // Of locks, layouts and claims.
+	ResourceSlots                           // Of sessions.
+	ResourceReplyBytes                      // The stored results of slots.
+	ResourceWritableExtents                 // Under the write layouts of stock clients.
+	ResourceAttachments
+	ResourceCount
+)
+
+var resourceDescriptions = [ResourceCount]struct {
+	name  string
+	limit int64
+}{
+	ResourceFiles:           {"files", 1 << 19},
+	ResourceOpens:           {"opens", 1 << 16},
+	ResourceLayouts:         {"layouts", 1 << 16},
+	ResourceRanges:          {"ranges", 1 << 20},
+	ResourceSlots:           {"slots", 1 << 16},
+	ResourceReplyBytes:      {"reply_bytes", 32 << 20},
+	ResourceWritableExtents: {"writable_extents", 1 << 20},
+	ResourceAttachments:     {"attachments", 1 << 17},
+}
+
+func (r Resource) String() string { return resourceDescriptions[r].name }
+
+// Limit returns how much of r one host may use, from cluster version 2.
+func (r Resource) Limit() int64 { return resourceDescriptions[r].limit }
+
+// tallies are derived from the tables, so they are in no snapshot and no command updates them.
+type tallies struct {
+	hostUsage [ResourceCount]table.Tally[string]
+	// stateRows counts the opens, locks, layouts and claims of a file, which its commands scan.
+	stateRows          table.Tally[base.FileID]
+	fragments          table.Tally[base.FileID] // See maxFragmentSize.
+	provisionalExtents table.Tally[base.FileID]
+}
+
+func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
+	return []*table.Tally[base.FileID]{&t.stateRows, &t.fragments, &t.provisionalExtents}
+}
+
+func (t *tallies) copyFrom(source *tallies) {
+	for resource := range ResourceCount {
+		t.hostUsage[resource].CopyFrom(&source.hostUsage[resource])
+	}
+	for index, tally := range source.listFileTallies() {
+		t.listFileTallies()[index].CopyFrom(tally)
+	}
+}
+
+func (t *tallies) isEqual(other *tallies) bool {
+	isEqual := true
+	for resource := range ResourceCount {
+		isEqual = isEqual && maps.Equal(maps.Collect(t.hostUsage[resource].All()), maps.Collect(other.hostUsage[resource].All()))
+	}
+	for index, tally := range other.listFileTallies() {
+		isEqual = isEqual && maps.Equal(maps.Collect(t.listFileTallies()[index].All()), maps.Collect(tally.All()))
+	}
+	return isEqual
+}
+
+// observeTables keeps the tallies current. The rows of a client are deleted before it is.
+func (s *State) observeTables() {
+	charge := func(host string, resource Resource, amount int64) {
+		if host != "" { // The operator, or a row from before version 2.
+			s.tallies.hostUsage[resource].Add(host, amount)
+		}
+	}
+	chargeRow := func(host string, resource Resource, file base.FileID, rangeCount int, sign int64) {
+		charge(host, resource, sign)
+		charge(host, ResourceRanges, sign*int64(rangeCount))
+		s.tallies.stateRows.Add(file, sign)
+	}
+	s.entriesByName.Observe(func(_ base.FileID, _ string, entry DirectoryEntry, sign int64) {
+		charge(entry.Creator, ResourceFiles, sign*entry.Weight)
+	})
+	s.opens.Observe(func(file base.FileID, _ StateNumber, open Open, sign int64) {
+		chargeRow(s.getClientHost(open.Client), ResourceOpens, file, 0, sign)
+	})
+	s.locks.Observe(func(file base.FileID, _ StateNumber, lock lockState, sign int64) {
+		chargeRow(s.getClientHost(lock.Client), ResourceOpens, file, lock.countRanges(), sign)
+	})
+	s.layouts.Observe(func(file base.FileID, _ base.Key, layout Layout, sign int64) {
+		chargeRow(layout.Host, ResourceLayouts, file, layout.countRanges(), sign)
+		charge(layout.Host, ResourceWritableExtents, sign*layout.WritableExtentCount)
+	})
+	s.claims.Observe(func(file base.FileID, owner ownerID, claimed claim, sign int64) {
+		chargeRow(owner.getHost(), ResourceLayouts, file, len(claimed.Ranges), sign)
+	})
+	s.clientOwners.Observe(func(id ownerID, owner clientOwner, sign int64) {
+		if owner.FencedVerifier != nil {
+			charge(id.getHost(), ResourceLayouts, sign)
+		}
+	})
+	s.sessions.Observe(func(client base.ClientID, _ uint64, session Session, sign int64) {
+		charge(s.getClientHost(client), ResourceSlots, sign*int64(session.SlotCount))
+	})
+	s.slots.Observe(func(_ uint64, _ uint32, stored slot, sign int64) {
+		charge(stored.Host, ResourceReplyBytes, sign*stored.countBytes())
+	})
+	s.attachments.Observe(func(_ base.FileID, _ base.AttachmentID, attachment Attachment, sign int64) {
+		charge(attachment.Host, ResourceAttachments, sign)
+	})
+	s.committed.rows.Observe(func(file base.FileID, _ base.FileOffset, row extentRow, sign int64) {
+		s.tallies.fragments.Add(file, sign*row.countFragments())
+	})
+	s.provisional.rows.Observe(func(file base.FileID, _ base.FileOffset, row extentRow, sign int64) {
+		s.tallies.fragments.Add(file, sign*row.countFragments())
+		s.tallies.provisionalExtents.Add(file, sign)
+	})
+}
+
+// recountTallies derives the tallies anew, for tables that were loaded.
+func (s *State) recountTallies() {
+	s.tallies = tallies{}
+	for _, t := range s.listTables() {
+		if t != table.Table(&s.committed.rows) {
+			t.ReplayRows()
+		}
+	}
+	// One update per file, not per extent, saves seconds of a large cluster's restart.
+	var file base.FileID
+	var fragmentCount int64
+	for row := range s.committed.rows.All() {
+		if row.Group != file {
+			s.tallies.fragments.Add(file, fragmentCount)
+			file, fragmentCount = row.Group, 0
+		}
+		fragmentCount += row.Value.countFragments()
+	}
+	s.tallies.fragments.Add(file, fragmentCount)
+}
+
+func (c *checker) checkTallies() {
+	recounted := c.Clone()
+	recounted.recountTallies()
+	if !c.tallies.isEqual(&recounted.tallies) {
+		c.report("the usage of hosts or files differs from their rows")
+	}
+}
+
+func (s *State) getClientHost(id base.ClientID) string {
+	client, _ := s.clients.Get(id)
+	return client.Host
+}
+
+func (id ownerID) getHost() string {
+	host, _, _ := strings.Cut(string(id), "\x00")
+	return host
+}
+
+// GetHostUsage returns how much of resource host uses.
+func (s *State) GetHostUsage(host string, resource Resource) int64 {
+	return s.tallies.hostUsage[resource].Get(host)
+}
+
+// ScanHostUsage iterates over the hosts that use some of resource.
+func (s *State) ScanHostUsage(resource Resource) iter.Seq2[string, int64] {
+	return s.tallies.hostUsage[resource].All()
+}
+
+func (s *State) enforcesLimits() bool { return s.GetClusterVersion() >= base.ClusterVersion2 }
+
+// checkHostLimit fails with ErrLimit unless host may use addition more of resource.
+func (s *State) checkHostLimit(host string, resource Resource, addition int64) error {
+	if usage := s.GetHostUsage(host, resource); usage+addition > resource.Limit() && s.enforcesLimits() {
+		return fmt.Errorf("%w: host %q has %d of %d %v", ErrLimit, host, usage, resource.Limit(), resource)
+	}
+	return nil
+}
+
+// getNameWeight returns what a name of file counts as in ResourceFiles.
+func getNameWeight(file File) int64 {
+	const targetBytesPerFile = 256
+	return 1 + int64(len(file.SymlinkTarget)/targetBytesPerFile)
+}
+
+// CreateImageForHost is CreateImage, charged to the ResourceFiles of Host.
+type CreateImageForHost struct {
+	Host  string
+	Image CreateImage
+}
+
+func (c CreateImageForHost) apply(s *State) (File, error) {
+	s.requestingHost = c.Host
+	return c.Image.apply(s)
+}
