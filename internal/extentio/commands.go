@@ -96,13 +96,13 @@ func (l *CommandList) AddZeroing(extents Map, fileRange base.FileRange) []*Comma
 	for extent := range extents.Clip(fileRange) {
 		for HasData(extent) && !extent.Range.IsEmpty() {
 			command, _ := l.addPrefix(&extent, MaxZeroingSize, scsi.NewWriteZeroes)
-			command.Output = zeroSector[:]
+			command.Output, command.MustZero = zeroSector[:], true
 		}
 	}
 	return l.commands[first:l.count]
 }
 
-// AddFlush adds a SYNCHRONIZE CACHE that is ordered after the earlier commands of its session.
+// AddFlush adds a SYNCHRONIZE CACHE that is ordered after the earlier writes of its session.
 func (l *CommandList) AddFlush(unit base.UnitID) []*Command {
 	l.add(unit, scsi.NewSynchronizeCache()).Ordered = true
 	return l.commands[l.count-1 : l.count]

@@ -105,10 +105,13 @@ func NewWrite(address base.LBA, sectorCount uint32) CDB {
 }
 
 // NewWriteZeroes returns WRITE SAME (16) with the UNMAP bit. Its data is one
-// zeroed sector. Unlike UNMAP, which is a hint, it guarantees zeros.
+// zeroed sector. Unlike UNMAP, which is a hint, the standard makes it guarantee zeros.
 func NewWriteZeroes(address base.LBA, sectorCount uint32) CDB {
 	return newBlockCDB(OpWriteSame16, FlagUnmap, address, sectorCount)
 }
+
+// ClearUnmap clears the UNMAP bit of a WRITE SAME, so that every sector is written.
+func (c *CDB) ClearUnmap() { c[1] &^= FlagUnmap }
 
 // NewSynchronizeCache returns SYNCHRONIZE CACHE (10) for the whole logical unit.
 func NewSynchronizeCache() CDB { return CDB{byte(OpSynchronizeCache10)} }

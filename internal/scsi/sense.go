@@ -11,6 +11,7 @@ type SenseKey byte
 // Sense keys.
 const (
 	NoSense        SenseKey = 0x0
+	RecoveredError SenseKey = 0x1
 	NotReady       SenseKey = 0x2
 	MediumError    SenseKey = 0x3
 	HardwareError  SenseKey = 0x4
@@ -52,6 +53,21 @@ func (s Sense) Err() error { return &StatusError{StatusCheckCondition, s} }
 
 // IsReset reports a unit attention for a power-on, a reset or a lost nexus.
 func (s Sense) IsReset() bool { return s.Key == UnitAttention && s.Code>>8 == 0x29 }
+
+// IsRejection reports whether err is the failure of one command for a cause that
+// neither a new session nor a short wait removes, such as a bad block or a full disk.
+// Every other error concerns the session, the reservation or a passing state of the target.
+func IsRejection(err error) bool {
+	const notReadyCode = 0x04 // Linux LIO reports a failure of its backing store as NOT READY with 08h.
+	switch sense := GetSense(err); sense.Key {
+	case NoSense, RecoveredError, UnitAttention, AbortedCommand:
+		return false
+	case NotReady:
+		return sense.Code>>8 != notReadyCode
+	default:
+		return true
+	}
+}
 
 // FixedSenseSize is the length of fixed-format sense data (SPC-4 §4.5.3).
 const FixedSenseSize = 18

@@ -22,7 +22,8 @@ const (
 type limits struct {
 	segmentLength   int // Largest data segment that the target accepts.
 	immediateLength int // Most data that may accompany a command.
-	hasFlushReceipt bool
+	// isFencefsUnit is set if the target knows iscsi.KeyFlushReceipt.
+	isFencefsUnit bool
 }
 
 // negotiator runs the login phase (§6.3).
@@ -85,7 +86,7 @@ func (n *negotiator) negotiate() error {
 			getLength(answer, "MaxBurstLength", iscsi.DefaultMaxBurstLength))
 	}
 	receipt, err := iscsi.ParseFlushReceipt(answer.Get(iscsi.KeyFlushReceipt))
-	n.limits.hasFlushReceipt = err == nil // Other targets answer NotUnderstood.
+	n.limits.isFencefsUnit = err == nil // Other targets answer NotUnderstood.
 	n.flushReceipt = n.config.FlushReceipt.Latest(receipt)
 	return nil
 }

@@ -2,6 +2,7 @@ package initiator
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -110,13 +111,17 @@ func (r *receiver) findTask(hasStatus bool) (*Command, error) {
 		return nil, fmt.Errorf("PDU with opcode %02Xh names unknown task tag %#x", byte(r.header.Opcode()), tag)
 	}
 	r.updateWindowLocked(hasStatus)
-	if r.limits.hasFlushReceipt && r.header.Opcode() == iscsi.OpResponse {
+	if r.limits.isFencefsUnit && r.header.Opcode() == iscsi.OpResponse {
 		r.flushReceipt = r.flushReceipt.Latest(r.header.FlushReceipt())
 	}
 	command := r.tasks[tag]
 	if hasStatus {
 		r.tasks[tag] = nil
 		r.freeTags = append(r.freeTags, tag)
+		if !r.limits.isFencefsUnit {
+			r.sequencer.complete(command, &r.waiting)
+			r.mustSend = r.mustSend || r.waiting.head != nil
+		}
 	}
 	return command, nil
 }
@@ -143,11 +148,16 @@ func (r *receiver) completeTask(sense scsi.Sense) error {
 	var result error
 	if status := r.header.Status(); status != scsi.StatusGood {
 		result = &scsi.StatusError{Status: status, Sense: sense}
+		if command.CDB.Opcode() == scsi.OpSynchronizeCache10 && scsi.IsRejection(result) {
+			// The target may have dropped cached writes, and need not report that to the next flush.
+			err = errors.New("a flush failed, so the target may have lost writes that returned GOOD")
+			r.fail(err)
+		}
 	} else if r.isTruncated(command) {
 		err = fmt.Errorf("command %02Xh returned GOOD without transferring all its data", byte(command.CDB.Opcode()))
 		r.fail(err)
 		result = r.Err()
-	} else if len(command.Output) > 0 {
+	} else if command.isWrite() {
 		r.hasWritten = true
 	}
 	command.Completer.Complete(command, result)

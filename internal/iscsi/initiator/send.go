@@ -106,10 +106,10 @@ func (s *Session) addReplyLocked(reply *pdu) {
 
 func (s *Session) addCommandLocked(command *Command) {
 	flags := byte(iscsi.FlagFinal | iscsi.AttributeSimple)
-	if command.Ordered {
+	if command.Ordered && s.limits.isFencefsUnit {
 		flags = iscsi.FlagFinal | iscsi.AttributeOrdered
 	}
-	if len(command.Output) > 0 {
+	if command.isWrite() {
 		flags |= iscsi.FlagWrite
 	} else if len(command.Input) > 0 {
 		flags |= iscsi.FlagRead
@@ -123,6 +123,9 @@ func (s *Session) addCommandLocked(command *Command) {
 	header.Set(iscsi.FieldCmdSN, s.cmdSN)
 	header.Set(iscsi.FieldExpStatSN, s.expStatSN)
 	*header.CDB() = command.CDB
+	if command.MustZero && !s.limits.isFencefsUnit {
+		header.CDB().ClearUnmap()
+	}
 	s.cmdSN++
 }
 

@@ -40,16 +40,24 @@ func (f CompleterFunc) Complete(command *Command, err error) { f(command, err) }
 // Command is one SCSI command. It and its buffers belong to the session from
 // Enqueue until its completion, after which it may be reused.
 type Command struct {
-	CDB       scsi.CDB
-	Ordered   bool   // The ORDERED task attribute instead of SIMPLE.
+	CDB scsi.CDB
+	// Ordered makes the command start after the writes that were enqueued before it.
+	// A fencefs unit gets the ORDERED attribute; for any other target, see sequencer.
+	Ordered bool
+	// MustZero marks a WRITE SAME of zeros, whose UNMAP bit only a fencefs unit gets.
+	// Linux LIO turns that bit into a discard, which may leave the old data.
+	MustZero  bool
 	Output    []byte // Data to send. At most one of Output and Input is set.
 	Input     []byte // Buffer for received data.
 	Completer Completer
 
 	InputLength int // Result: the number of bytes received into Input.
 
-	next *Command // Link in Session.waiting.
+	next       *Command   // Link of the one commandQueue that holds the command.
+	generation generation // Assigned by the sequencer.
 }
+
+func (c *Command) isWrite() bool { return len(c.Output) > 0 }
 
 // Session is a logged-in iSCSI session. Its methods are safe for concurrent use.
 type Session struct {
@@ -69,6 +77,7 @@ type Session struct {
 	isSending    bool
 	isScheduled  bool         // A goroutine is about to call Send.
 	waiting      commandQueue // Enqueued, without a CmdSN yet.
+	sequencer    sequencer    // Used only with a third-party target.
 	replies      []pdu        // Data-Out and NOP-Out PDUs to send.
 	tasks        []*Command   // Sent and unanswered, indexed by task tag.
 	freeTags     []uint32
@@ -125,7 +134,11 @@ func (s *Session) Enqueue(commands ...*Command) {
 	s.mutex.Lock()
 	for _, command := range commands {
 		command.InputLength = 0
-		s.waiting.push(command)
+		if s.limits.isFencefsUnit || s.hasEnded {
+			s.waiting.push(command)
+		} else {
+			s.sequencer.add(command, &s.waiting)
+		}
 	}
 	if s.hasEnded {
 		go s.waiting.completeAll(s.err)
@@ -164,6 +177,9 @@ func (s *Session) Err() error {
 	return s.err
 }
 
+// IsThirdParty reports whether the target is anything but a fencefs unit.
+func (s *Session) IsThirdParty() bool { return !s.limits.isFencefsUnit }
+
 // Portal returns the address that accepted the login.
 func (s *Session) Portal() string { return s.portal }
 
@@ -197,11 +213,12 @@ func (s *Session) end(cause error) {
 			sent.push(command)
 		}
 	}
-	unsent, err := s.waiting, s.err
-	s.tasks, s.freeTags, s.waiting, s.hasEnded = nil, nil, commandQueue{}, true
+	unsent, deferred, err := s.waiting, s.sequencer.deferred, s.err
+	s.tasks, s.freeTags, s.waiting, s.sequencer, s.hasEnded = nil, nil, commandQueue{}, sequencer{}, true
 	s.mutex.Unlock()
 
 	sent.completeAll(err)
 	unsent.completeAll(err)
+	deferred.completeAll(err)
 	close(s.done)
 }

@@ -28,9 +28,14 @@ type scriptedTarget struct {
 
 // startSession logs in to a target with 512-byte data segments and a window of 2 commands.
 func startSession(t *testing.T, silenceTimeout time.Duration) (*Session, *scriptedTarget) {
+	return logInToScriptedTarget(t, silenceTimeout, "5.ab")
+}
+
+// logInToScriptedTarget is startSession for a target that answers iscsi.KeyFlushReceipt with receiptAnswer.
+func logInToScriptedTarget(t *testing.T, silenceTimeout time.Duration, receiptAnswer string) (*Session, *scriptedTarget) {
 	local, remote := net.Pipe()
 	target := &scriptedTarget{t: t, conn: remote, requests: make(chan pdu, 16), results: make(chan error, 16), maxCmdSN: 1}
-	go target.readRequests()
+	go target.readRequests(receiptAnswer)
 	session, err := Login(t.Context(), Config{
 		Portals:        []string{"down", "up"},
 		SilenceTimeout: silenceTimeout,
@@ -46,7 +51,7 @@ func startSession(t *testing.T, silenceTimeout time.Duration) (*Session, *script
 	return session, target
 }
 
-func (s *scriptedTarget) readRequests() {
+func (s *scriptedTarget) readRequests(receiptAnswer string) {
 	defer close(s.requests)
 	for {
 		var header iscsi.Header
@@ -61,7 +66,7 @@ func (s *scriptedTarget) readRequests() {
 			s.requests <- pdu{header, data[:header.DataLength()]}
 			continue
 		}
-		answer := iscsi.Text{{Key: "MaxRecvDataSegmentLength", Value: "512"}, {Key: iscsi.KeyFlushReceipt, Value: "5.ab"}}.Encode()
+		answer := iscsi.Text{{Key: "MaxRecvDataSegmentLength", Value: "512"}, {Key: iscsi.KeyFlushReceipt, Value: receiptAnswer}}.Encode()
 		s.sendPDU(iscsi.NewHeader(iscsi.OpLoginResponse, header.Flags(), len(answer)), 0, answer)
 	}
 }

@@ -47,6 +47,9 @@ func (m *Manager) RunWrite(operation Operation) error {
 		if err := errors.Join(waitErrors...); err != nil {
 			return err
 		}
+		if scsi.IsRejection(err) { // A failed flush ends its session, and would fail again.
+			return err
+		}
 	}
 }
 
@@ -74,7 +77,7 @@ func (m *Manager) attemptOperation(operation Operation) (map[base.UnitID]*initia
 		return sessions, err
 	}
 	if scsi.GetSense(err) == scsi.SenseSpaceAllocationFailed {
-		err = fmt.Errorf("%w: the disk under a unit is full", metadata.ErrNoSpace)
+		err = fmt.Errorf("%w: the disk under a unit is full: %w", metadata.ErrNoSpace, err)
 	}
 	maps.DeleteFunc(sessions, func(_ base.UnitID, session *initiator.Session) bool { return session.Err() == nil })
 	return sessions, err
@@ -91,10 +94,6 @@ func (m *Manager) getDataSession(id base.UnitID) (*initiator.Session, error) {
 
 // needsNewSession reports whether err is about the session or its registration, and not about the command.
 func needsNewSession(err error) bool {
-	statusError, hasStatus := errors.AsType[*scsi.StatusError](err)
-	if !hasStatus {
-		return false
-	}
-	key := statusError.Sense.Key
-	return statusError.Status != scsi.StatusCheckCondition || key == scsi.UnitAttention || key == scsi.NotReady || key == scsi.AbortedCommand
+	_, hasStatus := errors.AsType[*scsi.StatusError](err)
+	return hasStatus && !scsi.IsRejection(err)
 }
