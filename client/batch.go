@@ -8,6 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -22,11 +23,22 @@ type batch struct {
 	inode        *inode
 	commands     extentio.CommandList
 	pendingCount int // Commands, or the layout commit, in flight.
-	hasFailed    bool
+	failure      batchFailure
 	end          retention.Sequence
 	update       layoutUpdate
 	syncs        requestQueue
 }
+
+// batchFailure is the worst result in a batch.
+type batchFailure uint8
+
+const (
+	failureNone batchFailure = iota
+	// failureRejected is a command that would fail again: see rejection.go.
+	failureRejected
+	// failureUnsettled is a command or commit that a recovery settles and repeats.
+	failureUnsettled
+)
 
 // layoutUpdate is what LAYOUTCOMMIT has to tell the server. It is empty for overwrites.
 type layoutUpdate struct {
@@ -44,7 +56,12 @@ func (u *layoutUpdate) absorb(other *layoutUpdate) {
 	u.size, *other = max(u.size, other.size), layoutUpdate{}
 }
 
-func (b *batch) isFlushed() bool { return b.pendingCount == 0 && !b.hasFailed }
+func (b *batch) isFlushed() bool { return b.pendingCount == 0 && b.failure == failureNone }
+
+// hasLayoutUpdate reports whether saving the log needs a LAYOUTCOMMIT.
+func (n *inode) hasLayoutUpdate() bool {
+	return !n.openBatch.update.isEmpty() || slices.ContainsFunc(n.flushingBatches, func(b *batch) bool { return !b.update.isEmpty() })
+}
 
 func (n *inode) newBatch() *batch {
 	if b := popLast(&n.freeBatches); b != nil {
@@ -131,8 +148,12 @@ func (n *inode) flush() {
 func (b *batch) Complete(command *initiator.Command, err error) {
 	n := b.inode
 	n.mutex.Lock()
-	if err != nil {
-		b.hasFailed, n.mustRecover = true, true
+	switch {
+	case err == nil:
+	case scsi.IsRejection(err): // It concerns no other file, so the session stays.
+		b.failure, n.mustRecover = max(b.failure, failureRejected), true
+	default:
+		b.failure, n.mustRecover = failureUnsettled, true
 		n.epoch.checkRevocation(err)
 		// The unit may have dropped other files' cached writes too. Ending the session makes them replay.
 		for _, failed := range b.commands.Commands() {
@@ -205,7 +226,7 @@ func (b *batch) commit(e *epoch, stateID nfsclient.StateID) {
 	if err == nil {
 		n.committedSize, b.update = max(n.committedSize, b.update.size), layoutUpdate{}
 	} else if e.lifetime.Err() != nil {
-		b.hasFailed, n.mustRecover = true, true
+		b.failure, n.mustRecover = failureUnsettled, true
 	}
 	b.countCompletionAndUnlock()
 }

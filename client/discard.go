@@ -60,11 +60,11 @@ func (p *discardPolicy) canDefer(discarded base.FileRange) bool {
 }
 
 // checkTimeout reports whether deferred ranges have become due.
-func (p *discardPolicy) checkTimeout(now time.Time) bool {
+func (p *discardPolicy) checkTimeout(now time.Time, canFree bool) bool {
 	if p.reuseCount > 0 && now.Sub(p.lastReuseTime) > reuseTimeout {
 		p.reuseCount = 0
 	}
-	p.isDue = p.reuseCount == 0 && len(p.deferred) > 0
+	p.isDue = canFree && p.reuseCount == 0 && len(p.deferred) > 0
 	return p.isDue
 }
 
@@ -99,22 +99,46 @@ func (n *inode) deferDeallocation(file *File) {
 	}
 }
 
-// freeDeferredRanges is a step for a drained inode. A range that the server refuses to free stays zeroed.
-func (n *inode) freeDeferredRanges(*Request) error {
+// startFreeingDeferredRanges is a step for a drained inode. It does not wait for the server, so
+// other ranges stay usable in an outage. A range that the server refuses to free stays zeroed.
+func (n *inode) startFreeingDeferredRanges(*Request) error {
+	n.waitForDeallocation()
 	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	count := min(len(n.discards.deferred), maxConcurrentDeallocations)
-	extents := slices.Clone(n.discards.deferred[:count])
-	for _, extent := range extents {
-		n.extents.Remove(extentio.AlignOutward(extent.Range, base.BlockSize))
-	}
-	n.discards.deferred, n.discards.isDue = n.discards.deferred[count:], false
-	n.mutex.Unlock()
+	e, done := n.epoch, make(chan struct{})
 	var group errgroup.Group
-	for _, extent := range extents {
-		group.Go(func() error {
-			return n.epoch.session.Deallocate(n.client.lifetime, n.id, n.writers[0].stateID, extent.Range)
-		})
+	for _, deferred := range n.discards.deferred[:count] {
+		blocks, stateID := extentio.AlignInward(deferred.Range, base.BlockSize), n.writers[0].stateID
+		for _, extent := range slices.Collect(n.extents.Clip(blocks)) {
+			n.extents.Insert(base.Extent{Range: extent.Range, Unit: extent.Unit, State: base.NoneData})
+		}
+		if !blocks.IsEmpty() {
+			group.Go(func() error { return e.session.Deallocate(n.client.lifetime, n.id, stateID, blocks) })
+		}
 	}
-	n.epoch.checkRevocation(group.Wait())
+	n.discards.deferred, n.discards.isDue, n.deallocationDone = n.discards.deferred[count:], false, done
+	go func() {
+		defer close(done)
+		e.checkRevocation(group.Wait())
+	}()
 	return nil
+}
+
+// freeDeferredRanges is startFreeingDeferredRanges that waits for the server.
+func (n *inode) freeDeferredRanges(*Request) error {
+	defer n.waitForDeallocation()
+	return n.startFreeingDeferredRanges(nil)
+}
+
+func (n *inode) isDeallocating() bool {
+	return n.deallocationDone != nil && !isClosed(n.deallocationDone)
+}
+
+// waitForDeallocation precedes every call of a step that lists or writes extents.
+// Otherwise a deallocation that arrives later would free them.
+func (n *inode) waitForDeallocation() {
+	if n.deallocationDone != nil {
+		<-n.deallocationDone
+	}
 }

@@ -31,6 +31,10 @@ var (
 	ErrPinned = errors.New("image is pinned to another host")
 	// ErrNoSpace means that the pool has no space for a write. The File stays usable.
 	ErrNoSpace = errors.New("no space left in the storage pool")
+	// ErrWriteRejected means that a sync cannot save completed writes, because the disk
+	// under a unit is full (it also matches ErrNoSpace) or has a bad block. The client
+	// keeps them, and syncs fail until they are saved, overwritten or discarded.
+	ErrWriteRejected = errors.New("completed writes cannot be saved yet")
 	// ErrOutOfRange means a negative offset or length, or a write past the end of an image.
 	ErrOutOfRange = errors.New("range is outside the file")
 )

@@ -58,7 +58,12 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 	file := c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options)
 	request := file.newInternalRequest(operationOpen, int64(attributes.Size), 0)
 	if err := file.waitFor(ctx, request); err != nil {
-		file.release()
+		if file.release() == 0 { // Otherwise Client.Close could report the same error again.
+			select {
+			case <-file.closed:
+			case <-ctx.Done():
+			}
+		}
 		return nil, err
 	}
 	return file, nil

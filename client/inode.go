@@ -70,6 +70,7 @@ type inode struct {
 	freeReads               []*directRead
 	isLogMediated           bool      // The log has records, and they go through the server.
 	mediatedSaveTime        time.Time // When they are saved without a sync.
+	rejection               error     // Why the mediated log cannot be saved: see rejection.go.
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
 	// mustRegrant is set while the log has records from an earlier epoch.
@@ -82,6 +83,7 @@ type inode struct {
 	mediateReadsUntil, mediateWritesUntil time.Time
 	grant                                 grantPolicy
 	discards                              discardPolicy
+	deallocationDone                      chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
 	stepDelay, recoveryDelay              backoff
 	logEndAtLastTick                      retention.Sequence
 	lastActiveTick, lastRecoveryTime      time.Time
@@ -139,7 +141,7 @@ func (n *inode) advance() {
 	case len(n.recalls) > 0:
 		n.startStep(n.afterDrain((*inode).returnRecalledLayout), nil)
 	case n.discards.isDue:
-		n.startStep(n.afterDrain((*inode).freeDeferredRanges), nil)
+		n.startStep(n.afterDrain((*inode).startFreeingDeferredRanges), nil)
 	default:
 		n.startStep(n.startWaitingRequests())
 	}

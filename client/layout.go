@@ -135,7 +135,10 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 
 // fetchLayoutAhead is fetchLayout that also allocates ahead of an image's sequential writer, if the pool has space.
 func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error {
-	if size := file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.hasTakenImage {
+	n.mutex.Lock()
+	size := file.run.getPreallocationSize()
+	n.mutex.Unlock()
+	if size > 0 && plan.MinLength > 0 && n.hasTakenImage {
 		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: base.FileOffset(file.Size())})
 		enlarged := plan
 		enlarged.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
@@ -149,6 +152,7 @@ func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error
 
 // fetchLayout performs one LAYOUTGET and caches its extents.
 func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
+	n.waitForDeallocation()
 	minSize := n.getUncommittedSize()
 	n.mutex.Lock()
 	stateID := n.layoutStateID

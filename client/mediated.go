@@ -18,12 +18,15 @@ const maxMediatedRequestCount = 64
 // mutateThroughServer sends a mutation, and the writes that wait behind it,
 // through the server. They are durable when they complete, so they need no layout.
 func (n *inode) mutateThroughServer(head *Request) error {
+	n.waitForDeallocation()
 	requests := n.collectMediatedRequests(head)
 	var err error
 	switch head.Operation {
 	case OperationAllocate:
 		err = n.epoch.session.Allocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
-	case OperationDiscard, OperationWriteZeroes:
+	case OperationWriteZeroes:
+		err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, head.file.stateID, head.remaining)
+	case OperationDiscard:
 		err = n.epoch.session.Deallocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
 	default:
 		var writes []nfsclient.Write
@@ -90,7 +93,10 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
 // startMediatedRead reads through the server, once the server can see the
 // retained writes that matter. Such reads run concurrently, and are not steps.
 func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarted bool) {
-	if _, hasOverlap := n.log.FindOverlap(request.remaining, n.log.Start(), n.log.End()); hasOverlap || n.size > n.committedSize && !n.log.IsEmpty() {
+	if n.overlapsLog(request.remaining) || n.size > n.committedSize && !n.log.IsEmpty() {
+		if n.rejection != nil {
+			return (*inode).readOverRejectedRecords, false
+		}
 		return n.startSaving(), false
 	}
 	n.mediatedReadCount++

@@ -1,7 +1,13 @@
 package client
 
 import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
 	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -60,27 +66,60 @@ func (n *inode) listExtents(request *Request) error {
 	return nil
 }
 
-// saveMediatedLog is the step that makes the records durable. It leaves a permanent error to a recovery.
-func (n *inode) saveMediatedLog(*Request) error {
+// saveMediatedLog is the step that makes the records durable. It leaves the loss of the file to a recovery.
+func (n *inode) saveMediatedLog(request *Request) error {
 	err := n.writeLogThroughServer(n.writers[0])
+	isRejected := errors.Is(err, ErrWriteRejected)
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	switch {
 	case err == nil:
 		n.log.Release(n.log.End())
 		n.flushedEnd, n.sentEnd, n.isLogMediated = n.log.End(), n.log.End(), false
-	case isTransient(err):
-		return err
-	default:
-		n.mustRecover = true
+		if n.rejection != nil {
+			n.rejection = nil
+			n.forgetExtents()
+		}
+	case isRejected:
+		isFirstRejection := n.rejection == nil
+		n.recordRejection(err)
+		if isFirstRejection { // The request may no longer need an empty log.
+			isRejected, err = false, nil
+		}
+	case !isTransient(err):
+		n.mustRecover, err = true, nil
 	}
-	return nil
+	n.mutex.Unlock()
+	if isRejected {
+		return n.resolveRejection(request)
+	}
+	return err
 }
 
-// writeLogThroughServer durably applies all records, in order.
+// writeLogThroughServer durably applies all records, in order. If a unit or the
+// pool does not accept one, the error wraps ErrWriteRejected.
 func (n *inode) writeLogThroughServer(file *File) error {
+	n.waitForDeallocation()
+	if !file.isImage() { // The server refuses a late write to an image by its attachment.
+		n.epoch.replayMutex.RLock()
+		defer n.epoch.replayMutex.RUnlock()
+		if n.epoch.isRevoked.Load() {
+			return errTransient
+		}
+	}
+	isRejection := func(err error) bool { return nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC, nfsv4.NFS4ERR_IO) }
+	err := n.writeRecordsThroughServer(file, n.log.All())
+	if isRejection(err) { // A later record may replace the block that failed.
+		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file)))
+	}
+	if isRejection(err) {
+		return fmt.Errorf("%w: %w", ErrWriteRejected, err)
+	}
+	return err
+}
+
+func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention.Record]) error {
 	var writes []nfsclient.Write
-	for record := range n.log.All() {
+	for record := range records {
 		if record.Data != nil {
 			data := record.Data[:len(record.Data)-int(record.PaddingSize)]
 			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
@@ -88,7 +127,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 		}
 		err := n.writeThroughServer(file, writes)
 		if writes = nil; err == nil {
-			err = n.epoch.session.Deallocate(n.client.lifetime, n.id, file.stateID, record.Range)
+			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range)
 		}
 		if err != nil {
 			return err

@@ -33,6 +33,9 @@ type directRead struct {
 
 // startRead starts a read or a listing of regions.
 func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) {
+	if n.rejection != nil && n.overlapsLog(request.remaining) {
+		return (*inode).readOverRejectedRecords, false
+	}
 	required := getRequiredRange(request)
 	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.appendUnlinkedUnits(nil, required)) > 0 {
 		if n.mustMediate(n.mediateReadsUntil) || request.file.isBarred {
@@ -40,7 +43,7 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 		}
 		return (*inode).prepareDirectIO, false
 	}
-	if n.isLogMediated {
+	if n.isLogMediated && n.rejection == nil {
 		return n.startSaving(), false
 	}
 	read := popLast(&n.freeReads)
@@ -142,11 +145,9 @@ func (r *directRead) finish() {
 // checkReadResult reports whether a read's result stands. If not, it is repeated after
 // a recovery. That includes a successful read, if a write before it may have failed.
 func (n *inode) checkReadResult(err error) (isFinal bool) {
-	if err != nil {
-		if key := scsi.GetSense(err).Key; key != scsi.MediumError && key != scsi.HardwareError && key != scsi.IllegalRequest {
-			n.epoch.checkRevocation(err)
-			n.mustRecover = true
-		}
+	if err != nil && !scsi.IsRejection(err) {
+		n.epoch.checkRevocation(err)
+		n.mustRecover = true
 	}
 	return !n.mustRecover
 }

@@ -34,6 +34,7 @@ func (n *inode) recoverSessions(*Request) error {
 	n.recoveryDelay.wait(n.client.lifetime)
 	n.lastRecoveryTime = time.Now()
 
+	n.mediateRejectedLog()
 	err := n.adoptCurrentEpoch()
 	if err == nil && (n.mustRegrant || n.isLogMediated) {
 		err = n.replayThroughServer()
@@ -44,6 +45,8 @@ func (n *inode) recoverSessions(*Request) error {
 	case err == nil:
 	case n.client.lifetime.Err() != nil:
 		n.abandonRequests(context.Cause(n.client.lifetime))
+	case errors.Is(err, ErrWriteRejected):
+		n.keepRejectedRecords(err)
 	case isTransient(err) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC):
 		n.recoveryDelay = 0 // The step's own delay applies.
 		return fmt.Errorf("%w: replay: %w", errTransient, err)
@@ -120,13 +123,6 @@ func (n *inode) replayThroughServer() error {
 	if err := n.regrantRetainedRanges(file); err != nil {
 		return err
 	}
-	if !file.isImage() { // The server refuses a late write to an image by its attachment.
-		n.epoch.replayMutex.RLock()
-		defer n.epoch.replayMutex.RUnlock()
-		if n.epoch.isRevoked.Load() {
-			return errTransient
-		}
-	}
 	n.client.counters.replayCount.Add(1)
 	if !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
 		if err := n.writeLogThroughServer(file); err != nil {
@@ -142,6 +138,9 @@ func (n *inode) replayThroughServer() error {
 // regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
 // It asks for each only once, because a recall that waits for the replay would block a repetition.
 func (n *inode) regrantRetainedRanges(file *File) error {
+	if !file.isImage() && !n.mustRegrant {
+		return nil
+	}
 	if !file.isImage() && n.client.mayShareInstance && file.session != n.epoch.session {
 		// The server would not count the writes of that other client as another writer's.
 		return errors.New("another client with the same Instance may have replaced this one")
@@ -178,7 +177,7 @@ func (n *inode) releaseAllRecords(result error) {
 	n.log.Release(n.log.End())
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, result)
-	n.mustRecover, n.mustRegrant, n.isLogMediated = false, false, false
+	n.mustRecover, n.mustRegrant, n.isLogMediated, n.rejection = false, false, false, nil
 }
 
 func (n *inode) completeAll(requests *requestQueue, result error) {
@@ -220,5 +219,5 @@ func (n *inode) abandonRequests(cause error) {
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
 	n.completeAll(&n.waiting, cause)
-	n.recalls, n.isLogMediated = nil, false
+	n.recalls, n.isLogMediated, n.rejection = nil, false, nil
 }

@@ -184,10 +184,9 @@ func TestUnitErrors(t *testing.T) {
 		t.Error("a read succeeded despite a medium error")
 	}
 	file.write(0, secondData)
-	waitForSync := file.start(client.Request{Operation: client.OperationSync})
-	testcluster.WaitUntil(t, "the failed write is replayed", func() bool { return host.Statistics().ReplayCount > 1 })
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
 	setUnitFaults(t, cluster, control.Faults{})
-	require.NoError(t, waitForSync())
+	file.sync()
 	file.requireData(0, secondData)
 
 	// A unit that comes back empty must give an error, never zeros.

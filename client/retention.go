@@ -89,7 +89,9 @@ func (c *Client) resumeRetainedWrites() error {
 		n.mutex.Lock()
 		n.log, n.writers, n.mustRecover, n.mustRegrant = log, files, true, true
 		n.mutex.Unlock()
-		n.startClosingFiles()
+		for _, file := range files {
+			file.releaseAfterReplay()
+		}
 	}
 	return nil
 }

@@ -26,6 +26,9 @@ const (
 
 // startMutation appends as much of a write, discard or zeroing to the log as it can.
 func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
+	if n.rejection != nil {
+		return n.planWriteThrough(request), false
+	}
 	if !n.canModify(request.file) {
 		return n.afterDrain((*inode).addWriter), false
 	}
@@ -181,7 +184,8 @@ func (n *inode) handleTick(now time.Time) {
 			n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
 		}
 	}
-	if n.discards.checkTimeout(now) {
+	// A deallocation first drains the log, which must not make overwrites wait for a server.
+	if n.discards.checkTimeout(now, !n.isLogMediated && !n.hasLayoutUpdate() && !n.isDeallocating()) {
 		n.advanceAndUnlock()
 	} else {
 		n.mutex.Unlock()

@@ -109,3 +109,9 @@ func AlignOutward(fileRange base.FileRange, alignment base.FileOffset) base.File
 		End:   (fileRange.End + alignment - 1) / alignment * alignment,
 	}
 }
+
+// AlignInward returns the largest range inside fileRange whose ends are multiples of alignment. It may be empty.
+func AlignInward(fileRange base.FileRange, alignment base.FileOffset) base.FileRange {
+	start := (fileRange.Start + alignment - 1) / alignment * alignment
+	return base.FileRange{Start: start, End: max(start, fileRange.End/alignment*alignment)}
+}

@@ -40,9 +40,22 @@ type Record struct {
 	PaddingSize uint32
 }
 
+// Clip returns the part of r inside bounds, which must overlap it.
+func (r Record) Clip(bounds base.FileRange) Record {
+	part := Record{Range: r.Range.Intersect(bounds)}
+	if r.Data != nil {
+		part.Data = r.Data[part.Range.Start-r.Range.Start:][:part.Range.Length()]
+	}
+	if part.Range.End == r.Range.End {
+		part.PaddingSize = r.PaddingSize
+	}
+	return part
+}
+
 // Log is a bounded queue of records. It is not safe for concurrent use.
 type Log struct {
 	file        *os.File // Nil for an anonymous mapping.
+	path        string   // Of file, which Rewrite renames.
 	mapping     []byte
 	header      *header
 	descriptors *[descriptorCount]descriptor

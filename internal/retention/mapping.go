@@ -68,6 +68,7 @@ func (l *Log) createMapping(directory string, size int) (err error) {
 	if l.file, err = os.CreateTemp(directory, filePattern); err != nil {
 		return err
 	}
+	l.path = l.file.Name()
 	if err := errors.Join(l.file.Truncate(int64(size)), l.reserveMemory(0, dataOffset)); err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func (l *Log) reserveMemory(offset, size int64) error {
 	}
 	for {
 		if err := unix.Fallocate(int(l.file.Fd()), 0, offset, size); !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("fallocate "+l.file.Name(), err)
+			return os.NewSyscallError("fallocate "+l.path, err)
 		}
 	}
 }
@@ -128,6 +129,10 @@ func Recover(directory string) ([]Log, error) {
 
 func (l *Log) openFile(path string) (err error) {
 	if l.file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+		return err
+	}
+	l.path = path
+	if err := os.RemoveAll(path + rewriteSuffix); err != nil {
 		return err
 	}
 	info, err := l.file.Stat()
@@ -196,7 +201,7 @@ func (l *Log) Shrink() error {
 // Close unmaps the log. Its file is removed if it is empty, and otherwise left for Recover.
 func (l *Log) Close() (err error) {
 	if l.file != nil && l.IsEmpty() {
-		err = os.Remove(l.file.Name())
+		err = os.Remove(l.path)
 	}
 	return errors.Join(err, l.unmap())
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -20,13 +19,9 @@ func (s *server) listen(key, address string) (net.Listener, error) {
 	return s.gate.WrapListener(rawListener{listener}), nil
 }
 
-// dialTimeout ends a dial that outlives its request, as those of net/http do. The kernel
-// would keep repeating the SYN at growing intervals, and so notice a repair a minute late.
-const dialTimeout = 2 * time.Second
-
 func (s *server) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
 	return s.gate.WrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		return wrapRaw((&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address))
+		return wrapRaw(new(net.Dialer).DialContext(ctx, network, address))
 	})(ctx, network, address)
 }
 

@@ -68,7 +68,8 @@ func (c *compound) addOperation(opcode nfsv4.NfsOpnum4) {
 	binary.BigEndian.PutUint32(count, binary.BigEndian.Uint32(count)+1)
 	c.PutUint32(uint32(opcode))
 	switch opcode {
-	case nfsv4.OP_LAYOUTGET, nfsv4.OP_GETDEVICEINFO, nfsv4.OP_READ, nfsv4.OP_WRITE, nfsv4.OP_SETATTR, nfsv4.OP_ALLOCATE, nfsv4.OP_DEALLOCATE:
+	case nfsv4.OP_LAYOUTGET, nfsv4.OP_GETDEVICEINFO, nfsv4.OP_READ, nfsv4.OP_WRITE, nfsv4.OP_SETATTR,
+		nfsv4.OP_ALLOCATE, nfsv4.OP_DEALLOCATE, nfsv4.OP_WRITE_SAME:
 		c.mayWait = true
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -104,6 +105,27 @@ func (r results) checkWrites(writes []Write) error {
 // Deallocate durably zeroes fileRange and frees the extents inside it.
 func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
 	return s.executeForStatus(ctx, "DEALLOCATE", newRangeCompound(nfsv4.OP_DEALLOCATE, file, stateID, fileRange))
+}
+
+// WriteZeroes durably zeroes the part of fileRange below the size, and keeps its extents.
+// A server of release 0.2.0 cannot, and frees them.
+func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
+	request := newFileCompound(file)
+	request.isCached = true
+	request.addOperation(nfsv4.OP_WRITE_SAME)
+	request.putStateID(stateID)
+	request.PutUint32(uint32(nfsv4.FILE_SYNC4))
+	request.putRange(fileRange)       // The offset and size of the application data block (RFC 7862 §8.1.1).
+	request.PutUint64(1)              // The block count.
+	request.PutUint64(math.MaxUint64) // No block number.
+	request.PutUint32(0)
+	request.PutUint64(math.MaxUint64) // No pattern.
+	request.PutOpaque(nil)
+	err := s.executeForStatus(ctx, "WRITE_SAME", request)
+	if HasStatus(err, nfsv4.NFS4ERR_NOTSUPP) {
+		return s.Deallocate(ctx, file, stateID, fileRange)
+	}
+	return err
 }
 
 // Allocate durably gives storage to the holes in fileRange.

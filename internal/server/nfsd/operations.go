@@ -83,6 +83,7 @@ var operations = map[nfsv4.NfsOpnum4]operation{
 	nfsv4.OP_COMMIT:     {withArguments((*compound).commitWrites), requiresCurrentFile},
 	nfsv4.OP_ALLOCATE:   {withArguments((*compound).allocateRange), requiresCurrentFile},
 	nfsv4.OP_DEALLOCATE: {withArguments((*compound).deallocateRange), requiresCurrentFile},
+	nfsv4.OP_WRITE_SAME: {withArguments((*compound).writeSame), requiresCurrentFile},
 	nfsv4.OP_SEEK:       {withArguments((*compound).seekContent), requiresCurrentFile},
 
 	nfsv4.OP_GETDEVICEINFO: {withArguments((*compound).getDeviceInfo), requiresSession},

@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func TestZeroingThroughTheServerKeepsItsExtents(t *testing.T) {
+	const size = 40 * mebibyte
+	cluster, data := startOneUnit(t), newRandomBytes(1, size)
+	for _, isMediated := range []bool{false, true} {
+		host := startHost(t, cluster, client.Config{DisableDirectIO: isMediated, HoldTimeout: time.Hour})
+		file := host.openFile(host.createFile(client.CreateOptions{Size: size}))
+		file.save(0, data)
+		require.NoError(t, file.Discard(newContext(t), 4*mebibyte, 4*mebibyte))
+		require.NoError(t, file.WriteZeroes(newContext(t), 512, size-1024))
+		host.fence()
+		file.sync()
+		requireAllocatedBytes(t, cluster, file.Name(), size-4*mebibyte)
+		file.requireData(0, slices.Concat(data[:512], make([]byte, size-1024), data[size-512:]))
+	}
+}
+
+func TestDeferredDiscardDoesNotBlockOverwritesWithoutAServer(t *testing.T) {
+	const offset, size = 32 * mebibyte, 4 * mebibyte
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(client.CreateOptions{Size: 64 * mebibyte}))
+	for range 3 { // The third discard is deferred.
+		file.save(offset, newRandomBytes(1, size))
+		require.NoError(t, file.Discard(newContext(t), offset, size))
+	}
+	file.save(0, firstData)
+
+	host.serverGate.Hold()
+	testcluster.WaitUntil(t, "the deferred range is due", func() bool {
+		file.save(0, secondData)
+		return client.IsDeallocating(file.File)
+	})
+	file.save(512, thirdData[:100])
+	file.requireData(offset, make([]byte, size))
+	waitForWrite := file.start(client.Request{Operation: client.OperationWrite, Offset: offset, Data: firstData})
+	host.serverGate.Release()
+	require.NoError(t, waitForWrite())
+	file.sync()
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(offset, slices.Concat(firstData, make([]byte, size-blockSize)))
+}

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// maxZeroingStepSize bounds the data, and so the extents, that one step of ZeroRange covers.
+const maxZeroingStepSize = 16 << 20
+
+// ZeroRange durably zeroes the part of fileRange below the size, and returns its
+// length. Unlike DeallocateRange it frees nothing, so the range stays writable in a full pool.
+func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) (byteCount uint64, err error) {
+	a := c.newAccess(requester, accessModify, "zeroing", id, fileRange)
+	a.attempt = func() error {
+		file, err := c.getFile(id)
+		zeroed := fileRange.Intersect(base.FileRange{End: base.FileOffset(file.Size)})
+		if err != nil || zeroed.IsEmpty() {
+			return err
+		}
+		byteCount = zeroed.Length()
+		var isApplied bool
+		// Zeroing again for a repeated request could destroy what was written since.
+		c.View(func(state *metadata.State) {
+			_, isApplied = metadata.FindResult(state, a.Request, metadata.FinishWrite{})
+		})
+		if isApplied {
+			return nil
+		}
+		err = c.zeroPartialBlocks(a, zeroed)
+		for blocks := metadata.GetWholeBlocks(zeroed); err == nil && !blocks.IsEmpty(); {
+			blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
+		}
+		if err != nil {
+			return err
+		}
+		return c.finishWrite(a, zeroed.End)
+	}
+	err = c.runAccess(ctx, a)
+	return byteCount, err
+}
+
+// zeroLeadingBlocks zeroes the hole at the start of blocks and one step of data after it, and returns where it ended.
+func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks base.FileRange) (end base.FileOffset, err error) {
+	c.View(func(state *metadata.State) { end = state.Seek(file, blocks.Start, true) })
+	blocks = metadata.GetWholeBlocks(blocks.Intersect(base.FileRange{End: end + maxZeroingStepSize}))
+	extents, err := c.prepareWrite(a, blocks, true)
+	if err != nil {
+		return 0, err
+	}
+	stored := slices.DeleteFunc(slices.Collect(extents.Clip(blocks)), func(extent base.Extent) bool { return !extentio.HasData(extent) })
+	return blocks.End, c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+		return zeroExtents(ctx, sessions, stored)
+	})
+}
