@@ -148,13 +148,14 @@ func (s *State) allocateExtents(file File, r base.FileRange, maxCount int) (exte
 // findStorage returns at most length zeroed bytes of unit for the given offset
 // of a file. It continues the preceding extent if it can, so that the two merge.
 func (s *State) findStorage(id base.FileID, offset base.FileOffset, unit base.UnitID, length uint64) base.DeviceRange {
+	bounds := s.getAllocationBounds(unit)
 	if previous, found := s.committed.find(id, offset-1); found && previous.Unit == unit {
 		following := base.NewRange(previous.StorageRange().End, length)
-		if run, found := s.zeroed.findRun(unit, following.Start); found && run.Covers(following) {
+		if run, found := s.zeroed.findRun(unit, following.Start); found && run.Intersect(bounds).Covers(following) {
 			return following
 		}
 	}
-	run := s.zeroed.findFit(unit, length)
+	run := s.zeroed.findFit(unit, length, bounds)
 	return base.NewRange(run.Start, min(length, run.Length()))
 }
 
@@ -196,7 +197,7 @@ func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64
 
 // HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.
 func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
-	return s.zeroed.findFit(unit, length).Length() >= length
+	return s.zeroed.findFit(unit, length, wholeUnit).Length() >= length
 }
 
 // Space divides the capacity of one or more units, in bytes.

@@ -151,6 +151,9 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
+	if err := s.checkModeChange(file, c.Attributes.Mode); err != nil {
+		return file, err
+	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {
 		if *size < file.Size {
 			if _, err := (Deallocate{c.Requester, c.File, rangeFrom(base.FileOffset(*size))}).apply(s); err != nil {

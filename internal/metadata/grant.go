@@ -31,6 +31,9 @@ type GetLayout struct {
 	// SkipAllocation grants write access without allocating. It implies
 	// IncludeHoles, and lets the extents end before Required does.
 	SkipAllocation bool
+	// PageSize is the power of two in which a stock client transfers data, and to which
+	// Required is aligned. Without it, only the restrictions of cluster version 1 apply.
+	PageSize uint64 `since:"2"`
 }
 
 // Grant is a granted layout.
@@ -59,6 +62,9 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	if holdsWholeFile {
 		window = window.Join(a.file.roundToExtents(a.blocks))
 	}
+	if c.PageSize != 0 {
+		window = window.Intersect(s.getDirectBounds(c, a.file))
+	}
 	if isWrite && !c.SkipAllocation {
 		destination := &s.provisional
 		if a.client.Stock {
@@ -73,6 +79,12 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	}
 
 	grant := Grant{Key: a.client.Key, Size: a.file.Size, Extents: s.listGrantExtents(c, a, window)}
+	if c.PageSize != 0 {
+		grant.Extents, err = s.trimToPages(c, grant.Extents)
+		if err != nil {
+			return Grant{}, err
+		}
+	}
 	grant.Range = grant.Extents[0].Range.Join(grant.Extents[len(grant.Extents)-1].Range)
 	if !grant.Range.Covers(a.blocks) && !c.SkipAllocation {
 		return Grant{}, fmt.Errorf("%w of %d", ErrTooManyExtents, len(grant.Extents))
@@ -133,29 +145,6 @@ func (s *State) checkGetLayout(c GetLayout) (access, error) {
 		return s.checkAccess(c.Requester, c.File, c.Required, accessWriteLayout)
 	default:
 		return access{}, fmt.Errorf("%w: layout I/O mode %d", ErrInvalid, c.Mode)
-	}
-}
-
-// checkStockGrant applies the restrictions of safety rule 14.
-func (s *State) checkStockGrant(c GetLayout) error {
-	client, _ := s.clients.Get(c.Client)
-	if !client.Stock {
-		return nil
-	}
-	file, err := s.getRegularFile(c.File)
-	switch host, _ := s.hosts.Get(client.Host); {
-	case err != nil:
-		return err
-	case client.Key == 0:
-		return fmt.Errorf("%w: this incarnation has been fenced", ErrLayoutUnavailable)
-	case host.InitiatorName == "":
-		return fmt.Errorf("%w: host %q has no initiator name", ErrLayoutUnavailable, host.Name)
-	case c.Mode == base.IOModeRead && !s.isCommitted(c.File, c.Required):
-		return fmt.Errorf("%w: a stock client gets no layout of a hole", ErrBadLayout)
-	case c.Mode == base.IOModeReadWrite && !file.getWholeBlocks().Covers(c.Required):
-		return fmt.Errorf("%w: offset %d is beyond the last whole block", ErrBadLayout, c.Required.End-1)
-	default:
-		return nil
 	}
 }
 

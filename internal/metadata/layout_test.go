@@ -30,7 +30,7 @@ func TestExtentIsHiddenUntilCommittedWhole(t *testing.T) {
 	f := newFixture(t, 1)
 	client, image := f.connectNative("host0"), f.createImage("image")
 	grant := mustApply(f, newWriteLayout(f.attachImage(client, image, "vm"), image, 5, 6))
-	requireEqual(f, "extents", grant.Extents, []base.Extent{{Range: newBlockRange(0, 1024), Unit: 1, State: base.InvalidData}})
+	requireEqual(f, "extents", grant.Extents, []base.Extent{{Range: newBlockRange(0, 1024), Storage: f.getUnprobedRange(1).Start, Unit: 1, State: base.InvalidData}})
 	requireEqual(f, "state before the commit", f.getReadState(image, 5), base.NoneData)
 
 	requireError(f, newCommit(client, image, 1023, 1025), ErrBadLayout)
@@ -110,7 +110,7 @@ func TestStockClientGetsOnlyCommittedBlocksBelowSize(t *testing.T) {
 
 	request := newWriteLayout(newRequester(client), file, 0, 1)
 	request.Range = base.WholeFile()
-	expected := []base.Extent{{Range: newBlockRange(0, 2), Unit: 1, State: base.ReadWriteData}}
+	expected := []base.Extent{{Range: newBlockRange(0, 2), Storage: f.getUnprobedRange(1).Start, Unit: 1, State: base.ReadWriteData}}
 	requireEqual(f, "extents", mustApply(f, request).Extents, expected)
 	requireEqual(f, "admitted extents", f.ListWritableExtents(f.ListKeyLayouts(client.Key)[0], base.WholeFile()), expected)
 	requireConflict(f, Deallocate{newRequester(client), file, newBlockRange(0, 1)}, client)

@@ -34,11 +34,21 @@ func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
 			return nil, err
 		}
 		// A hole under another client's write layout is that client's to allocate.
-		if err := s.allocateHoles(&s.committed, a.file, a.blocks, s.findGrantWindow(a, allBlocks)); err != nil {
+		if err := s.allocateHoles(&s.committed, a.file, a.blocks, s.findGrantWindow(a, s.getMediatedBounds(a))); err != nil {
 			return nil, err
 		}
 	}
 	return s.MapExtents(a.file, c.Range, 0), nil
+}
+
+// getMediatedBounds returns the range inside which a write may allocate ahead. When a stock
+// client seeks past the end of a file and writes, what it skipped stays a hole for SEEK_DATA.
+func (s *State) getMediatedBounds(a access) base.FileRange {
+	isSeek := uint64(a.file.roundToExtents(a.blocks).Start) > a.file.Size
+	if isSeek && a.client.Stock && s.GetClusterVersion() >= base.ClusterVersion2 {
+		return rangeFrom(alignOutward(a.blocks, minExtentSize).Start)
+	}
+	return allBlocks
 }
 
 func (s *State) checkPrepareWrite(c PrepareWrite) (access, error) {

@@ -115,8 +115,11 @@ func AlignToBlocks(r base.FileRange) base.FileRange { return alignOutward(r, bas
 
 // GetWholeBlocks returns the blocks below MaxFileSize that lie entirely inside r. If
 // there are none, the result is empty and starts at the first block boundary from r.Start.
-func GetWholeBlocks(r base.FileRange) base.FileRange {
-	const mask = base.BlockSize - 1
+func GetWholeBlocks(r base.FileRange) base.FileRange { return alignInward(r, base.BlockSize) }
+
+// alignInward is GetWholeBlocks for any alignment that is a power of two.
+func alignInward(r base.FileRange, alignment uint64) base.FileRange {
+	mask := base.FileOffset(alignment - 1)
 	start := (min(r.Start, MaxFileSize) + mask) &^ mask
 	return base.FileRange{Start: start, End: max(start, min(r.End, MaxFileSize)&^mask)}
 }

@@ -67,11 +67,16 @@ func (p *spacePool) listGaps(unit base.UnitID, bounds base.DeviceRange) (gaps []
 	return gaps
 }
 
-// findFit returns a short run of at least length bytes, or else one of the longest.
-func (p *spacePool) findFit(unit base.UnitID, length uint64) (run base.DeviceRange) {
+// findFit returns, clipped to bounds, a short run of at least length bytes, or else one of the longest.
+func (p *spacePool) findFit(unit base.UnitID, length uint64, bounds base.DeviceRange) (run base.DeviceRange) {
+	selectIfLonger := func(candidate base.DeviceRange) {
+		if candidate = candidate.Intersect(bounds); run.Length() < min(length, candidate.Length()) {
+			run = candidate
+		}
+	}
 	selectFrom := func(class sizeClass) {
-		if row, found := p.runsBySize.Ceiling(class, 0); found {
-			run = base.DeviceRange{Start: row.Key, End: row.Value}
+		if row, found := p.runsBySize.Ceiling(class, bounds.Start); found {
+			selectIfLonger(base.DeviceRange{Start: row.Key, End: row.Value})
 		}
 	}
 	first := getSizeClass(unit, length)
@@ -80,6 +85,9 @@ func (p *spacePool) findFit(unit base.UnitID, length uint64) (run base.DeviceRan
 	}
 	for class := first - 1; class >= getSizeClass(unit, base.BlockSize) && run.IsEmpty(); class-- {
 		selectFrom(class)
+	}
+	if straddling, found := p.findRun(unit, bounds.Start); found && straddling.Start < bounds.Start {
+		selectIfLonger(straddling)
 	}
 	return run
 }

@@ -130,12 +130,21 @@ func (n *nexus) checkTask(task *target.Task, permission *permission) error {
 	if err := n.disk.DecodeRequest(&n.request, &task.CDB, task.Data); err != nil {
 		return err
 	}
-	if permission.isStock && n.request.IsChange() { // Safety rule 14.
-		n.request.IsFUA = true
-		for _, extent := range n.request.Ranges {
-			if !permission.writableRanges.covers(extent) {
-				return scsi.ErrReservationConflict
-			}
+	if permission.isStock {
+		return n.restrictStockRequest(permission)
+	}
+	return nil
+}
+
+// restrictStockRequest applies safety rule 14 to n.request. A read of a probe zone fails as it
+// does before the host has a key. Zeros would be a wrong answer under a layout of release 0.2.0.
+func (n *nexus) restrictStockRequest(permission *permission) error {
+	request := &n.request
+	request.IsFUA = request.IsFUA || request.IsChange()
+	for _, extent := range request.Ranges {
+		isProbe := request.Operation == disk.OperationRead && !extent.IsEmpty() && !base.GetUnprobedRange(n.disk.Size).Covers(extent)
+		if isProbe || request.IsChange() && !permission.writableRanges.covers(extent) {
+			return scsi.ErrReservationConflict
 		}
 	}
 	return nil

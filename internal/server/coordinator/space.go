@@ -66,7 +66,7 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id base.FileID, attributes metadata.Attributes) (file metadata.File, err error) {
 	command := metadata.SetAttributes{Requester: requester.Requester, File: id, Attributes: attributes}
 	if attributes.Size == nil {
-		return Propose(c, requester.Request, command)
+		return c.setAttributesWithoutSize(ctx, requester, command)
 	}
 	tail := base.FileRange{Start: base.FileOffset(*attributes.Size), End: metadata.MaxFileSize}
 	a := c.newAccess(requester, accessModify, "truncation", id, tail)
@@ -77,6 +77,21 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 		} else {
 			file, err = proposeFor(c, a, command)
 		}
+		return err
+	}
+	err = c.runAccess(ctx, a)
+	return file, err
+}
+
+// setAttributesWithoutSize queues only if a new privilege bit needs a recall.
+func (c *Coordinator) setAttributesWithoutSize(ctx context.Context, requester Requester, command metadata.SetAttributes) (metadata.File, error) {
+	file, err := Propose(c, requester.Request, command)
+	if !c.isBlocked(err) {
+		return file, err
+	}
+	a := c.newAccess(requester, accessModify, "mode change", command.File, base.WholeFile())
+	a.attempt = func() (err error) {
+		file, err = proposeFor(c, a, command)
 		return err
 	}
 	err = c.runAccess(ctx, a)

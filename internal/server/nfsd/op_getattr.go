@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -65,7 +66,7 @@ func (c *compound) compareAttributes(expected nfsv4.Fattr4, sameStatus, differen
 	}
 	return c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
 		var actual xdr.Encoder
-		attributeEncoder{&actual, state, &file, c.coordinator.LeaseTime()}.encodeValues(expected.Attrmask)
+		c.newAttributeEncoder(&actual, state, file).encodeValues(expected.Attrmask)
 		if bytes.Equal(actual, expected.AttrVals) {
 			return nfs.CheckStatus(sameStatus)
 		}
@@ -96,7 +97,7 @@ func checkAttributeMask(mask, allowed nfs.Bitmap) error {
 func (c *compound) encodeAttributes(state *metadata.State, file metadata.File, selected nfs.Bitmap) {
 	c.results.PutUint32s(selected)
 	lengthOffset := c.reserveWord()
-	attributeEncoder{&c.results, state, &file, c.coordinator.LeaseTime()}.encodeValues(selected)
+	c.newAttributeEncoder(&c.results, state, file).encodeValues(selected)
 	c.fillWord(lengthOffset, uint32(len(c.results)-lengthOffset-wordSize))
 }
 
@@ -106,6 +107,19 @@ type attributeEncoder struct {
 	state     *metadata.State
 	file      *metadata.File
 	leaseTime time.Duration
+}
+
+// newAttributeEncoder reports a file that a native client may write as modified
+// just now. Such a client overwrites and syncs data without telling the server, and
+// both caches (by the change attribute) and backup tools (by the times) must notice.
+// The end of the layout stores a later time.
+func (c *compound) newAttributeEncoder(encoder *xdr.Encoder, state *metadata.State, file metadata.File) attributeEncoder {
+	isNativeWriter := func(layout metadata.Layout) bool { return !layout.Stock && len(layout.Write) > 0 }
+	if slices.ContainsFunc(state.ListFileLayouts(file.ID), isNativeWriter) {
+		now := metadata.NewTimestamp(time.Now())
+		file.Change, file.ModifyTime, file.ChangeTime = rand.Uint64(), now, now
+	}
+	return attributeEncoder{encoder, state, &file, c.coordinator.LeaseTime()}
 }
 
 func (e attributeEncoder) encodeValues(selected nfs.Bitmap) {
@@ -120,7 +134,7 @@ func (e attributeEncoder) encodeFileValue(number int) {
 	case nfsv4.FATTR4_TYPE:
 		e.PutUint32(uint32(file.Type))
 	case nfsv4.FATTR4_CHANGE:
-		e.PutUint64(e.getChange())
+		e.PutUint64(file.Change)
 	case nfsv4.FATTR4_SIZE:
 		e.PutUint64(file.Size)
 	case nfsv4.FATTR4_RDATTR_ERROR:
@@ -198,18 +212,6 @@ func (e attributeEncoder) encodeFileSystemValue(number int) {
 	case nfsv4.FATTR4_LAYOUT_BLKSIZE:
 		e.PutUint32(base.BlockSize)
 	}
-}
-
-// getChange returns the change attribute. A native client overwrites data
-// without telling the server, so while one holds a write layout the value
-// differs on every call, and no other client keeps the file cached.
-func (e attributeEncoder) getChange() uint64 {
-	for _, layout := range e.state.ListFileLayouts(e.file.ID) {
-		if !layout.Stock && len(layout.Write) > 0 {
-			return rand.Uint64()
-		}
-	}
-	return e.file.Change
 }
 
 func (e attributeEncoder) encodeTime(timestamp metadata.Timestamp) {

@@ -22,48 +22,56 @@ func (c *compound) newRequester(attachment base.AttachmentID) coordinator.Reques
 	return coordinator.Requester{Requester: metadata.Requester{Client: c.client.ID, Attachment: attachment}, Request: c.getRequestID()}
 }
 
-// authorizeIO checks that an open, lock or special stateid permits access to
-// the current file (RFC 8881 §9.1.2). Any open permits reading unless another
-// denies it, because a client reads a page to change a part of it.
+// authorizeIO checks that the current file is regular and that stateID permits
+// access to it. Before it permits a write, it clears the privilege bits.
 func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode) (coordinator.Requester, error) {
-	return c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (base.AttachmentID, error) {
-		if stateID == anonymousStateID || stateID == bypassStateID {
-			return 0, cmp.Or(c.user.checkDataAccess(file, access), state.CheckShareAccess(file.ID, access))
-		}
-		switch info, err := c.resolveStateID(state, stateID); {
-		case err != nil:
-			return 0, err
-		case info.Kind == metadata.KindLayout:
-			return 0, metadata.ErrBadStateID
-		case access&^info.Access == metadata.ShareWrite:
-			return 0, metadata.ErrOpenMode
-		case access&^info.Access == metadata.ShareRead && state.IsAccessDenied(file.ID, metadata.ShareRead, c.client.ID):
-			return 0, metadata.ErrLocked
-		default:
-			return info.Attachment, nil
-		}
-	})
-}
-
-// authorizeDataAccess runs checkStateID on the current file, which must be
-// regular. Before it permits a write, it clears the set-user-ID and
-// set-group-ID bits, as write(2) does.
-func (c *compound) authorizeDataAccess(
-	access metadata.ShareMode, checkStateID func(*metadata.State, metadata.File) (base.AttachmentID, error),
-) (coordinator.Requester, error) {
 	var attachment base.AttachmentID
-	var update metadata.Attributes
 	err := c.viewCurrentFile(func(state *metadata.State, file metadata.File) (err error) {
-		if bits := getPrivilegeBits(file); bits != 0 && access == metadata.ShareWrite && !c.user.isRoot() {
-			update.Mode = new(file.Mode &^ bits)
-		}
-		attachment, err = checkStateID(state, file)
+		attachment, err = c.checkIOStateID(state, file, stateID, access)
 		return cmp.Or(file.CheckRegular(), err)
 	})
-	if err == nil && update.Mode != nil {
-		_, err = coordinator.Propose(c.coordinator, metadata.RequestID{}, metadata.SetAttributes{File: c.current.file, Attributes: update})
+	if err == nil && access == metadata.ShareWrite {
+		err = c.clearPrivilegeBits()
 	}
 	return c.newRequester(attachment), err
+}
+
+// checkIOStateID accepts an open, lock or special stateid (RFC 8881 §9.1.2). Any open permits
+// reading unless another denies it, because a client reads a page to change a part of it.
+func (c *compound) checkIOStateID(state *metadata.State, file metadata.File, stateID nfsv4.Stateid4, access metadata.ShareMode) (base.AttachmentID, error) {
+	if stateID == anonymousStateID || stateID == bypassStateID {
+		return 0, cmp.Or(c.user.checkDataAccess(file, access), state.CheckShareAccess(file.ID, access))
+	}
+	switch info, err := c.resolveStateID(state, stateID); {
+	case err != nil:
+		return 0, err
+	case info.Kind == metadata.KindLayout:
+		return 0, metadata.ErrBadStateID
+	case access&^info.Access == metadata.ShareWrite:
+		return 0, metadata.ErrOpenMode
+	case access&^info.Access == metadata.ShareRead && state.IsAccessDenied(file.ID, metadata.ShareRead, c.client.ID):
+		return 0, metadata.ErrLocked
+	default:
+		return info.Attachment, nil
+	}
+}
+
+// clearPrivilegeBits clears the set-user-ID and set-group-ID bits of the current file, as write(2) does.
+func (c *compound) clearPrivilegeBits() error {
+	if c.user.isRoot() {
+		return nil
+	}
+	var update metadata.Attributes
+	err := c.viewCurrentFile(func(_ *metadata.State, file metadata.File) error {
+		if bits := c.user.getPrivilegeBits(file); bits != 0 {
+			update.Mode = new(file.Mode &^ bits)
+		}
+		return nil
+	})
+	if update.Mode != nil {
+		_, err = coordinator.Propose(c.coordinator, metadata.RequestID{}, metadata.SetAttributes{File: c.current.file, Attributes: update})
+	}
+	return err
 }
 
 // readFile is READ (RFC 8881 §18.22). The data is read straight into the reply.

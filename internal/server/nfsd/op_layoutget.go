@@ -3,7 +3,6 @@ package nfsd
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -66,8 +65,17 @@ func (c *compound) getDeviceInfo(arguments *nfsv4.Getdeviceinfo4args) error {
 	return nil
 }
 
-// getLayout is LAYOUTGET (RFC 8881 §18.43).
+// getLayout is LAYOUTGET (RFC 8881 §18.43). In place of a fatal status, a stock
+// client is sent to READ or WRITE, whose status does reach the application.
 func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
+	err := c.grantLayout(arguments)
+	if c.client.Stock && isFatalToLinux(err) {
+		return nfs.Error(nfsv4.NFS4ERR_BADLAYOUT)
+	}
+	return err
+}
+
+func (c *compound) grantLayout(arguments *nfsv4.Layoutget4args) error {
 	command, err := c.parseLayoutRequest(arguments)
 	if err != nil {
 		return err
@@ -108,15 +116,18 @@ func (c *compound) authorizeLayoutRequest(wire nfsv4.Stateid4, command *metadata
 	}
 	// Any sequence number but a layout's 0 is accepted. The coordinator orders requests against recalls.
 	id := c.getExactStateID(wire)
-	requester, err := c.authorizeDataAccess(access, func(state *metadata.State, file metadata.File) (_ base.AttachmentID, err error) {
+	err = c.viewCurrentFile(func(state *metadata.State, file metadata.File) (err error) {
 		if presented, err = c.resolveStateID(state, formatStateID(metadata.StateID{Number: id.Number})); presented.Kind == metadata.KindLayout {
 			err = cmp.Or(err, checkLayoutStateID(id))
 		}
-		return presented.Attachment, cmp.Or(
-			err, c.checkOpen(state, file.ID, access), c.checkDenyModes(state, command.Mode), c.adjustStockRequest(state, file, command))
+		return cmp.Or(
+			file.CheckRegular(), err, c.checkOpen(state, file.ID, access), c.checkDenyModes(state, command.Mode), c.adjustStockRequest(state, file, command))
 	})
-	command.Requester = requester.Requester
-	return presented, err
+	command.Requester = c.newRequester(presented.Attachment).Requester
+	if err != nil || c.client.Stock || access != metadata.ShareWrite {
+		return presented, err // A stock client writes a file with privilege bits through the server.
+	}
+	return presented, c.clearPrivilegeBits()
 }
 
 func (c *compound) parseLayoutRequest(arguments *nfsv4.Layoutget4args) (metadata.GetLayout, error) {
@@ -140,29 +151,6 @@ func (c *compound) parseLayoutRequest(arguments *nfsv4.Layoutget4args) (metadata
 	default:
 		return command, nil
 	}
-}
-
-// adjustStockRequest fits a stock client's request to the behaviour of Linux.
-func (c *compound) adjustStockRequest(state *metadata.State, file metadata.File, command *metadata.GetLayout) error {
-	if !c.client.Stock {
-		return nil
-	}
-	// It splits an O_DIRECT read at the end of a layout, but not at the end of an
-	// extent. A read that is not page-aligned would run on into the adjacent blocks.
-	if command.Required.Length() <= base.BlockSize {
-		command.MaxExtents = 1
-	}
-	// It asks only for the range of the current I/O, so each random write would cost a LAYOUTGET.
-	isForeign := func(open metadata.Open) bool { return open.Client != c.client.ID }
-	if !slices.ContainsFunc(state.ListOpens(file.ID), isForeign) {
-		command.Range.End = base.WholeFile().End
-	}
-	// Under a layout, its O_DIRECT read from beyond the end of the file returns data.
-	command.Range.End = min(command.Range.End, base.FileOffset(file.Size-file.Size%base.BlockSize))
-	if !command.Range.Covers(command.Required) {
-		return metadata.ErrBadLayout
-	}
-	return nil
 }
 
 // checkOpen checks that the client has the open that direct I/O needs (RFC 8154 §3.1).

@@ -58,7 +58,7 @@ func (c *compound) linkFile(arguments *nfsv4.Link4args) error {
 	command := metadata.Link{File: c.saved.file, Directory: c.current.file, Name: arguments.Newname}
 	change, err := proposeChecked(c, &command, func(state *metadata.State) error {
 		_, err := c.user.getDirectory(state, command.Directory, mayChangeEntries)
-		return err
+		return cmp.Or(err, c.user.checkLink(state, command.File))
 	})
 	c.encodeChangeInfo(change)
 	return err
@@ -83,7 +83,8 @@ func (c *compound) renameFile(arguments *nfsv4.Rename4args) error {
 	result, err := proposeChecked(c, &command, func(state *metadata.State) error {
 		return cmp.Or(
 			c.user.checkUnlink(state, command.SourceDirectory, command.SourceName),
-			c.user.checkUnlink(state, command.TargetDirectory, command.TargetName))
+			c.user.checkUnlink(state, command.TargetDirectory, command.TargetName),
+			c.user.checkParentChange(state, command))
 	})
 	c.encodeChangeInfo(result.Source)
 	c.encodeChangeInfo(result.Target)

@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -111,6 +112,34 @@ func (u user) checkUnlink(state *metadata.State, directoryID base.FileID, name s
 	return nil
 }
 
+// checkLink checks that u may give a file another name. An image has one name, by which
+// its guest reconnects. Other files follow Linux's fs.protected_hardlinks.
+func (u user) checkLink(state *metadata.State, id base.FileID) error {
+	file, err := state.GetFile(id)
+	isExecutableAsGroup := file.Mode&nfsv4.MODE4_SGID != 0 && file.Mode&nfsv4.MODE4_XGRP != 0
+	switch {
+	case err != nil:
+		return err
+	case file.IsImage:
+		return fmt.Errorf("%w: image %q cannot have a hard link", metadata.ErrPermission, file.Image.Name)
+	case u.isOwner(file):
+		return nil
+	case file.Type != metadata.TypeRegular, file.Mode&nfsv4.MODE4_SUID != 0, isExecutableAsGroup, u.checkPermission(file, mayRead|mayWrite) != nil:
+		return fmt.Errorf("%w: user %d may not link file %d of mode %#o", metadata.ErrPermission, u.uid, id, file.Mode)
+	default:
+		return nil
+	}
+}
+
+// checkParentChange checks that u may rewrite the ".." entry of a directory that command moves.
+func (u user) checkParentChange(state *metadata.State, command metadata.Rename) error {
+	file, _ := state.Lookup(command.SourceDirectory, command.SourceName)
+	if file.Type != metadata.TypeDirectory || command.SourceDirectory == command.TargetDirectory {
+		return nil
+	}
+	return u.checkPermission(file, mayWrite)
+}
+
 // prepareCreation checks that u may create a file with attributes in a
 // directory, and fills in the owner and group.
 func (u user) prepareCreation(state *metadata.State, directoryID base.FileID, fileType metadata.FileType, attributes *metadata.Attributes) error {
@@ -143,19 +172,20 @@ func (u user) prepareOwnerChange(file metadata.File, attributes *metadata.Attrib
 		return metadata.ErrPermission
 	case attributes.Mode != nil && !u.isMember(gid):
 		attributes.Mode = new(*attributes.Mode &^ nfsv4.MODE4_SGID)
-	case attributes.Mode == nil && getPrivilegeBits(file) != 0:
-		attributes.Mode = new(file.Mode &^ getPrivilegeBits(file))
+	case attributes.Mode == nil && u.getPrivilegeBits(file) != 0:
+		attributes.Mode = new(file.Mode &^ u.getPrivilegeBits(file))
 	}
 	return nil
 }
 
-// getPrivilegeBits returns the mode bits that make file run as its owner or
-// group. A change of owner clears them, as does a write by a user other than root.
-func getPrivilegeBits(file metadata.File) uint32 {
+// getPrivilegeBits returns the mode bits that a change of owner by u clears, as does
+// a write unless u is root. As in Linux, a member of the file's group keeps the
+// set-group-ID bit of a file that the group cannot execute.
+func (u user) getPrivilegeBits(file metadata.File) uint32 {
 	switch {
-	case file.Type != metadata.TypeRegular:
+	case file.Type == metadata.TypeDirectory:
 		return 0
-	case file.Mode&nfsv4.MODE4_XGRP != 0:
+	case file.Mode&nfsv4.MODE4_XGRP != 0 || !u.isMember(file.GID):
 		return file.Mode & (nfsv4.MODE4_SUID | nfsv4.MODE4_SGID)
 	default:
 		return file.Mode & nfsv4.MODE4_SUID

@@ -24,8 +24,6 @@ var (
 	libraryPath = regexp.MustCompile(`=> (/\S+)`)
 )
 
-const dynamicLoader = "/lib64/ld-linux-x86-64.so.2"
-
 // Contents lists what an Image holds besides BusyBox and the virtio drivers.
 type Contents struct {
 	// Modules are loaded at boot, with their dependencies.
@@ -37,16 +35,20 @@ type Contents struct {
 }
 
 // Image is a kernel and its initial RAM file system. Machines can share one.
-type Image struct{ kernelPath, initramfsPath string }
+type Image struct {
+	architecture              *architecture
+	kernelPath, initramfsPath string
+}
 
 // BuildImage assembles an Image in a temporary directory of t. The first use of
 // a kernel on a test machine downloads its package with apt-get.
 func BuildImage(t testing.TB, kernel Kernel, contents Contents) Image {
 	t.Helper()
-	testcluster.RequireTool(t, emulator)
+	architecture := kernel.getArchitecture()
+	testcluster.RequireTool(t, architecture.emulator)
 	testcluster.RequireTool(t, "cpio")
 	release, packageRoot := unpackPackages(t, kernel)
-	builder := imageBuilder{t: t, packageRoot: packageRoot, root: t.TempDir()}
+	builder := imageBuilder{t: t, architecture: architecture, packageRoot: packageRoot, root: t.TempDir()}
 	builder.writeFile("/init", initScript)
 	builder.addProgram("busybox", "/bin")
 	for _, program := range contents.Programs {
@@ -54,15 +56,16 @@ func BuildImage(t testing.TB, kernel Kernel, contents Contents) Image {
 	}
 	builder.addModules(release, slices.Concat(baseModules, contents.Modules))
 
-	image := Image{filepath.Join(packageRoot, "boot", "vmlinuz-"+release), filepath.Join(t.TempDir(), "initramfs")}
+	image := Image{architecture, filepath.Join(packageRoot, "boot", architecture.kernelFilePrefix+release), filepath.Join(t.TempDir(), "initramfs")}
 	runTool(t, builder.root, "sh", "-c", `find . | cpio --create --format=newc --owner=0:0 > "$0"`, image.initramfsPath)
 	return image
 }
 
 type imageBuilder struct {
-	t           testing.TB
-	packageRoot string // The unpacked Debian packages.
-	root        string // The guest's root directory.
+	t            testing.TB
+	architecture *architecture
+	packageRoot  string // The unpacked Debian packages.
+	root         string // The guest's root directory.
 }
 
 // addModules numbers the files in dependency order, in which init.sh loads them.
@@ -79,7 +82,7 @@ func (b imageBuilder) addModules(release string, modules []string) {
 }
 
 func (b imageBuilder) addProgram(program, guestDirectory string) {
-	path, err := exec.LookPath(filepath.Join(b.packageRoot, "sbin", program))
+	path, err := exec.LookPath(filepath.Join(b.packageRoot, guestDirectory, program))
 	if err != nil {
 		testcluster.RequireTool(b.t, program)
 		path, err = exec.LookPath(program)
@@ -89,11 +92,31 @@ func (b imageBuilder) addProgram(program, guestDirectory string) {
 	if !b.isDynamic(path) {
 		return
 	}
+	if b.architecture != amd64 {
+		b.addUnpackedLibraries()
+		return
+	}
+	dynamicLoader := b.architecture.dynamicLoader
 	b.copyFile(dynamicLoader, filepath.Dir(dynamicLoader))
 	searchPath := fmt.Sprintf("%[1]s/lib/x86_64-linux-gnu:%[1]s/usr/lib/x86_64-linux-gnu", b.packageRoot)
 	libraries := runTool(b.t, "", dynamicLoader, "--library-path", searchPath, "--list", path)
 	for _, match := range libraryPath.FindAllStringSubmatch(libraries, -1) {
 		b.copyFile(match[1], "/lib")
+	}
+}
+
+// addUnpackedLibraries adds every library of the packages, because a foreign loader cannot run here to select them.
+func (b imageBuilder) addUnpackedLibraries() {
+	for _, pattern := range []string{"lib/*/*.so.*", "usr/lib/*/*.so.*"} {
+		paths, err := filepath.Glob(filepath.Join(b.packageRoot, pattern))
+		require.NoError(b.t, err)
+		for _, path := range paths {
+			directory := "/lib"
+			if loader := b.architecture.dynamicLoader; filepath.Base(path) == filepath.Base(loader) {
+				directory = filepath.Dir(loader)
+			}
+			b.copyFile(path, directory)
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ ip link set lo up
 ip link set eth0 up
 ip address add 10.0.2.15/24 dev eth0
 
-exec 3<> /dev/ttyS1
+exec 3<> "$script_port" # From the kernel's command line.
 stty raw -echo <&3
 echo ready >&3
 while read -r script <&3; do

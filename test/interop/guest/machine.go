@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,7 +30,6 @@ import (
 const HostAddress = "10.0.2.2"
 
 const (
-	emulator = "qemu-system-x86_64"
 	// responseTimeout bounds a boot, a script and a QMP command.
 	responseTimeout  = 10 * time.Minute
 	defaultMemoryMiB = 1024
@@ -57,7 +57,7 @@ type Machine struct {
 // test kills the machine, and logs its console if the test failed.
 func Start(t testing.TB, image Image, options Options) *Machine {
 	t.Helper()
-	process := exec.Command(emulator, buildArguments(image, options)...)
+	process := exec.Command(image.architecture.emulator, buildArguments(image, options)...)
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	console, err := os.Create(filepath.Join(t.TempDir(), "console"))
 	require.NoError(t, err)
@@ -82,12 +82,13 @@ func Start(t testing.TB, image Image, options Options) *Machine {
 }
 
 func buildArguments(image Image, options Options) []string {
+	serialArguments := fmt.Sprintf("console=%[1]s0 script_port=/dev/%[1]s1", image.architecture.serialDevice)
 	arguments := []string{
-		"-accel", "tcg", "-cpu", "qemu64", "-smp", "1", "-m", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)),
+		"-accel", "tcg", "-smp", "1", "-m", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)),
 		"-nodefaults", "-display", "none", "-no-reboot",
 		"-kernel", image.kernelPath, "-initrd", image.initramfsPath,
 		// The timer check panics the kernel if the emulator is descheduled during it.
-		"-append", "console=ttyS0 loglevel=5 panic=-1 no_timer_check mitigations=off cryptomgr.notests",
+		"-append", serialArguments + " loglevel=5 panic=-1 no_timer_check mitigations=off cryptomgr.notests",
 		"-chardev", "stdio,id=console", "-serial", "chardev:console",
 		"-chardev", "socket,id=scripts,fd=3", "-serial", "chardev:scripts",
 		"-chardev", "socket,id=monitor,fd=4", "-mon", "chardev=monitor,mode=control",
@@ -96,7 +97,7 @@ func buildArguments(image Image, options Options) []string {
 	if options.IsIncoming {
 		arguments = append(arguments, "-incoming", "defer")
 	}
-	return append(arguments, options.Arguments...)
+	return slices.Concat(image.architecture.machineArguments, arguments, options.Arguments)
 }
 
 // Kill sends SIGKILL to the emulator and waits for it to exit.

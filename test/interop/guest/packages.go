@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -20,19 +21,19 @@ type Kernel string
 const (
 	Linux61  Kernel = "linux-image-amd64"
 	Linux612 Kernel = "linux-image-6.12-amd64"
+	// Linux612LargePages has 64 KiB pages. It runs only BusyBox, open-iscsi and static programs for ppc64le.
+	Linux612LargePages Kernel = "linux-image-6.12-powerpc64le-64k"
 )
-
-// initiatorPackages are unpacked, not installed: installing them would start an
-// iSCSI daemon on the test machine.
-var initiatorPackages = []string{"open-iscsi", "libopeniscsiusr", "libisns0"}
 
 var kernelDependency = regexp.MustCompile(`Depends: linux-image-(\S+)`)
 
 // unpackPackages returns the kernel's release, and a directory in the user's
-// cache that holds the contents of its package and of initiatorPackages.
+// cache that holds the contents of its package and of its architecture's userPackages.
 func unpackPackages(t testing.TB, kernel Kernel) (release, directory string) {
 	t.Helper()
-	match := kernelDependency.FindStringSubmatch(runTool(t, "", "apt-cache", "depends", string(kernel)))
+	architecture := kernel.getArchitecture()
+	aptOptions := preparePackageLists(t, architecture)
+	match := kernelDependency.FindStringSubmatch(runTool(t, "", "apt-cache", append(aptOptions, "depends", string(kernel))...))
 	if match == nil {
 		t.Fatalf("package %s depends on no kernel image", kernel)
 	}
@@ -49,7 +50,7 @@ func unpackPackages(t testing.TB, kernel Kernel) (release, directory string) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, os.RemoveAll(stagingDirectory)) }()
 	downloadDirectory := t.TempDir()
-	runTool(t, downloadDirectory, "apt-get", append([]string{"download", "linux-image-" + release}, initiatorPackages...)...)
+	runTool(t, downloadDirectory, "apt-get", slices.Concat(aptOptions, []string{"download", "linux-image-" + release}, architecture.userPackages)...)
 	archives, err := os.ReadDir(downloadDirectory)
 	require.NoError(t, err)
 	for _, archive := range archives {
@@ -61,6 +62,21 @@ func unpackPackages(t testing.TB, kernel Kernel) (release, directory string) {
 		require.NoError(t, err)
 	}
 	return release, directory
+}
+
+// preparePackageLists returns the options with which apt sees the packages of architecture.
+// It downloads the lists of a foreign one to a temporary directory, and leaves the machine's own alone.
+func preparePackageLists(t testing.TB, architecture *architecture) (aptOptions []string) {
+	if architecture == amd64 {
+		return nil
+	}
+	directory := t.TempDir()
+	aptOptions = []string{
+		"-oAPT::Architecture=" + architecture.debianName, "-oAPT::Architectures=" + architecture.debianName,
+		"-oDir::State::Lists=" + directory, "-oDir::Cache=" + t.TempDir(), "-oDir::State::status=" + os.DevNull,
+	}
+	runTool(t, "", "apt-get", append(aptOptions, "update")...)
+	return aptOptions
 }
 
 // runTool runs a program of the test machine in directory and returns its standard output.

@@ -33,7 +33,9 @@ type guestFile struct {
 // openFile opens or creates a file on the mount for reading and writing.
 func (h *linuxHost) openFile(name string, flags int) guestFile {
 	h.t.Helper()
-	result := guestFile{host: h}.call("Open", fileservice.Call{Path: "/mnt/" + name, Flags: flags | unix.O_RDWR | unix.O_CREAT})
+	result := guestFile{host: h}.call("Open", fileservice.Call{
+		Path: "/mnt/" + name, Flags: flags&^unix.O_DIRECT | unix.O_RDWR | unix.O_CREAT, IsDirect: flags&unix.O_DIRECT != 0,
+	})
 	return guestFile{h, int(result.Value)}
 }
 
@@ -50,6 +52,15 @@ func (f guestFile) call(method string, call fileservice.Call) fileservice.Result
 		f.host.t.Fatalf("%s in the guest: %v", method, err)
 	}
 	return result
+}
+
+// expectError compares the text of the error, which is all that net/rpc carries.
+func (f guestFile) expectError(method string, call fileservice.Call, expected unix.Errno) {
+	f.host.t.Helper()
+	result, err := f.tryCall(method, call)
+	if err == nil || err.Error() != expected.Error() {
+		f.host.t.Errorf("%s in the guest returned %d and error %v, expected %q", method, result.Value+int64(len(result.Data)), err, expected)
+	}
 }
 
 func (f guestFile) write(offset int64, data []byte) {

@@ -22,12 +22,17 @@ func TestFileWork(t *testing.T) {
 		h.runSubtest("MixedPaths", testMixedPaths)
 		h.runSubtest("UnalignedReads", testUnalignedReads)
 		h.runSubtest("TruncateAndPunchHole", testTruncateAndPunchHole)
+		h.runSubtest("SeekPastTheEnd", testSeekPastTheEnd)
 		h.runSubtest("RemapUnderLoad", testRemapUnderLoad)
 		h.runSubtest("Namespace", testNamespace)
 		h.runSubtest("Permissions", testPermissions)
+		h.runSubtest("PrivilegeBits", testPrivilegeBits)
 		h.runSubtest("Locks", testLocks)
+		h.runSubtest("RecordsInOneBlock", testRecordsInOneBlock)
+		h.runSubtest("ModificationTime", testModificationTime)
 		h.runSubtest("Handoff", testHandoff)
 		h.runSubtest("LargeDirectory", testLargeDirectory)
+		h.runSubtest("RefusedDirectIO", testRefusedDirectIO)
 		if *fsxPath != "" {
 			h.runSubtest("Fsx", testFsx)
 		}
@@ -173,24 +178,6 @@ func testNamespace(h *linuxHost) {
 		h.expectOutput(expected, "cd /mnt/tree; "+script)
 	}
 	h.run("rm -r /mnt/tree/a; [ ! -e /mnt/tree/a ]")
-}
-
-func testPermissions(h *linuxHost) {
-	h.run(`mkdir -m 1777 /mnt/sticky; mkdir -m 755 /mnt/sticky/closed; mkdir -m 2777 /mnt/sticky/group; cd /mnt/sticky
-		echo secret > private; chmod 600 private; echo text > team; chown 0:100 team; chmod 660 team
-		echo code > setuid; chmod 4777 setuid; chgrp 77 group`)
-	for script, expected := range map[string]string{
-		"cat private 2>&1 | grep -o denied":                          "denied",
-		"touch closed/file 2>&1 | grep -o denied":                    "denied",
-		"rm -f private 2>&1 | grep -o permitted":                     "permitted",
-		"chmod 666 private 2>&1 | grep -o permitted":                 "permitted",
-		"touch mine; chown 0 mine 2>&1 | grep -o permitted":          "permitted",
-		"echo more >> team; cat team":                                "text\nmore",
-		"umask 027; touch own group/own; stat -c %u:%g:%a own */own": "1000:100:640\n1000:77:640",
-		"echo more >> setuid; stat -c %a setuid":                     "777",
-	} {
-		h.expectOutput(expected, fmt.Sprintf("cd /mnt/sticky; /sbin/setpriv --reuid 1000 --regid 100 --clear-groups sh -c '%s'", script))
-	}
 }
 
 // testLocks uses two mounts, so that only the server can see a conflict.

@@ -67,7 +67,10 @@ func newClusterOptions(unitCount int, leaseTime time.Duration) testcluster.Optio
 }
 
 func startLinuxHost(t *testing.T, options testcluster.Options, kernel guest.Kernel, nfsVersion string) *linuxHost {
-	programs := []string{"iscsid", "iscsiadm", "setpriv", buildFileServer(t)}
+	programs := []string{"iscsid", "iscsiadm", buildFileServer(t, kernel)}
+	if kernel != guest.Linux612LargePages {
+		programs = append(programs, "setpriv", "fallocate")
+	}
 	if *fsxPath != "" {
 		programs = append(programs, *fsxPath)
 	}
@@ -92,10 +95,10 @@ func startLinuxHost(t *testing.T, options testcluster.Options, kernel guest.Kern
 	return h
 }
 
-func buildFileServer(t *testing.T) string {
+func buildFileServer(t *testing.T, kernel guest.Kernel) string {
 	path := filepath.Join(t.TempDir(), "fileserver")
 	build := exec.CommandContext(t.Context(), "go", "build", "-o", path, "./testdata/fileserver")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOARCH="+kernel.GetGoArchitecture())
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", build, err, output)
 	}

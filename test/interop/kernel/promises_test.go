@@ -22,7 +22,10 @@ const shortLeaseTime = 25 * time.Second
 
 // TestPromises checks safety rule 14 against the kernel's real behaviour.
 func TestPromises(t *testing.T) {
-	runOnEachKernel(t, newClusterOptions(1, shortLeaseTime), map[guest.Kernel]string{guest.Linux61: "4.1", guest.Linux612: "4.2"}, func(h *linuxHost) {
+	options := newClusterOptions(1, shortLeaseTime)
+	options.UnitSize = 48 * config.MiB
+	runOnEachKernel(t, options, map[guest.Kernel]string{guest.Linux61: "4.1", guest.Linux612: "4.2"}, func(h *linuxHost) {
+		h.runSubtest("FullUnit", testFullUnit)
 		h.runSubtest("LeaderFailover", func(h *linuxHost) {
 			testFaultBeforeSync(h, "failover", func() {
 				h.cluster.GetLeader().Kill()

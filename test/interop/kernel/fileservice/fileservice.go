@@ -16,6 +16,7 @@ type Call struct {
 	Descriptor     int
 	Path           string
 	Flags          int
+	IsDirect       bool // Stands for O_DIRECT, whose value depends on the architecture.
 	Offset, Length int64
 	Data           []byte
 }
@@ -28,6 +29,9 @@ type Result struct {
 
 // Open is open(2).
 func (Service) Open(call Call, result *Result) error {
+	if call.IsDirect {
+		call.Flags |= unix.O_DIRECT
+	}
 	descriptor, err := unix.Open(call.Path, call.Flags, 0o644)
 	result.Value = int64(descriptor)
 	return err

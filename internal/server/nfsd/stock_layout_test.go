@@ -1,0 +1,57 @@
+package nfsd
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func TestLayoutsAreAlignedToLargePages(t *testing.T) {
+	const pageSize, chunkSize = 64 << 10, 16 << 10
+	_, address := startCluster(t)
+	small, large, file := mount(t, address), newTestClient(t, dialFrom(t, "127.0.0.1", address)), newLookup("file")
+	large.startSession(func(a *nfsv4.CreateSession4args) { a.CsaBackChanAttrs.CaMaxrequestsize = pageSize })
+
+	// The first extent ends inside the second page. Another file's extent follows it on the unit.
+	open := small.openFile(0)
+	small.run(file, newWrite(open, 0, strings.Repeat("a", pageSize+chunkSize)))
+	small.run(newOpen("other", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}), newWrite(currentStateID, 0, "b"))
+	small.run(file, newWrite(open, pageSize+chunkSize, strings.Repeat("a", pageSize)), newClose(open))
+
+	for _, request := range []struct {
+		client            *testClient
+		mode              nfsv4.Layoutiomode4
+		offset, minLength uint64
+		expected          base.FileRange // Empty if the request is refused.
+	}{
+		{small, nfsv4.LAYOUTIOMODE4_READ, 0, base.BlockSize, base.FileRange{End: pageSize + chunkSize}},
+		{small, nfsv4.LAYOUTIOMODE4_READ, 0, pageSize, base.FileRange{End: pageSize}},
+		{small, nfsv4.LAYOUTIOMODE4_RW, 0, pageSize, base.FileRange{End: pageSize}},
+		{small, nfsv4.LAYOUTIOMODE4_READ, pageSize, pageSize, base.FileRange{}},
+		{small, nfsv4.LAYOUTIOMODE4_RW, pageSize, pageSize, base.FileRange{}},
+		// Linux cuts the minimum length of a read at the size that it has cached.
+		{large, nfsv4.LAYOUTIOMODE4_READ, 0, base.BlockSize, base.FileRange{End: pageSize}},
+		{large, nfsv4.LAYOUTIOMODE4_READ, 2 * pageSize, chunkSize, base.FileRange{}},
+	} {
+		open := request.client.openFile(0)
+		operation := newLayoutGet(open, func(a *nfsv4.Layoutget4args) {
+			a.LogaIomode, a.LogaOffset, a.LogaMinlength, a.LogaLength = request.mode, request.offset, request.minLength, 4*pageSize
+		})
+		if request.expected.IsEmpty() {
+			request.client.expect(nfsv4.NFS4ERR_BADLAYOUT, file, operation)
+			continue
+		}
+		grant := getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](request.client.run(file, operation)).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
+		_, extents, err := nfs.DecodeLayout(grant.LogrLayout[0].LoContent.LocBody)
+		require.NoError(t, err)
+		if len(extents) != 1 || extents[0].Range != request.expected {
+			t.Errorf("offset %d, minimum length %d: extents %+v, expected only %+v", request.offset, request.minLength, extents, request.expected)
+		}
+		request.client.run(file, newLayoutReturn(grant.LogrStateid))
+	}
+}
