@@ -2,15 +2,41 @@ package adminapi
 
 import (
 	"net/http"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
 )
 
 func (c Config) serveBackup(writer http.ResponseWriter, request *http.Request) {
 	l, err := c.confirmLeadership(request.Context())
+	if err == nil {
+		err = l.recordBackup()
+	}
 	if err != nil {
 		writeError(writer, request, err)
 		return
 	}
-	if err := l.state.WriteSnapshot(writer); err != nil {
+	c.writeBackup(writer, l.state)
+}
+
+// recordBackup makes the reuse logs keep what the backup needs, and replaces l.state with the state to save.
+func (l *leader) recordBackup() error {
+	hasOpenRecord := func(unit metadata.Unit) bool { return unit.OpenRecordCount > 0 }
+	for isDone := l.state.GetClusterVersion() < base.ClusterVersion2; !isDone; {
+		err := propose(*l, metadata.RecordBackup{})
+		if err != nil {
+			return err
+		}
+		l.state = l.Clone()
+		isDone = !slices.ContainsFunc(l.state.ListUnits(), hasOpenRecord) // A unit opens at most one a second.
+	}
+	return nil
+}
+
+func (c Config) writeBackup(writer http.ResponseWriter, state *metadata.State) {
+	err := state.WriteSnapshot(writer)
+	if err != nil {
 		c.Logger.Warn("backup failed", "error", err)
 		panic(http.ErrAbortHandler) // Breaks the connection, so the client cannot take the response as complete.
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -99,7 +100,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, options testcluster.Options, configure func(*Config)) *fixture {
 	t.Parallel()
-	options.ServerCount, options.UnitCount, options.UnitSize = 1, max(options.UnitCount, 1), unitSize
+	options.ServerCount, options.UnitCount, options.UnitSize = 1, max(options.UnitCount, 1), cmp.Or(options.UnitSize, unitSize)
 	options.ConfigureUnit = func(unit *config.Unit) { unit.FaultResidueSize = 16 << 20 }
 	f := &fixture{t: t, cluster: testcluster.Open(t, options)}
 	for _, node := range f.cluster.Units {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -31,6 +32,7 @@ type link struct {
 	fenceRequestTime atomic.Pointer[time.Time]
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
+	reuseLog      reuseWriter
 
 	mutex sync.Mutex
 	// flushCounter is the highest counter that the unit has shown this leader.
@@ -47,6 +49,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 	return &link{
 		Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
+		reuseLog:      reuseWriter{Manager: m, id: id, lock: semaphore.NewWeighted(1)},
 	}
 }
 

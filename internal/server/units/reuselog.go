@@ -33,7 +33,7 @@ const (
 	recordChecksumSize = 4
 	recordPayloadSize  = recordSize - recordHeaderSize - recordChecksumSize
 	storedRangeSize    = 16
-	storedMoveSize     = 76
+	storedMoveSize     = 84
 	// A record has either ranges or moves.
 	maxRangesPerRecord = recordPayloadSize / storedRangeSize
 	maxMovesPerRecord  = recordPayloadSize / storedMoveSize
@@ -62,7 +62,8 @@ type storedMove struct {
 }
 
 type storedLocation struct {
-	Unit    unitTag
+	Tag     unitTag
+	Unit    base.UnitID // In the history that wrote the record.
 	Storage base.DeviceOffset
 }
 
@@ -80,7 +81,7 @@ func (r reuseRecord) resolveUnits(ids map[unitTag]base.UnitID) metadata.ReuseRec
 	record := metadata.ReuseRecord{Ranges: r.Ranges}
 	for _, stored := range r.Moves {
 		newExtent := func(location storedLocation) base.Extent {
-			return base.Extent{Range: base.NewRange(stored.Start, stored.Length), Storage: location.Storage, Unit: ids[location.Unit]}
+			return base.Extent{Range: base.NewRange(stored.Start, stored.Length), Storage: location.Storage, Unit: ids[location.Tag]}
 		}
 		record.Moves = append(record.Moves, metadata.RecordedMove{
 			Move: metadata.Move{Source: newExtent(stored.Source), Target: newExtent(stored.Target)},

@@ -7,7 +7,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 const (
@@ -22,55 +21,117 @@ const (
 	// busyPollInterval replaces pollInterval after a batch. An allocation is not a change
 	// that wakes the loop, so a unit could otherwise allocate one reserve per pollInterval.
 	busyPollInterval = 10 * time.Millisecond
+	// maxOpenRecordCount bounds the ranges that planBatch searches.
+	maxOpenRecordCount = 16
 )
 
 // zeroFreeSpace makes free space allocatable (safety rule 11). It zeroes all
 // freed space, which releases it on a thin unit. The never-used end of a unit can
 // be terabytes, and is zeroed only to refill the reserve.
 func (l *link) zeroFreeSpace(ctx context.Context) {
-	var batchTime time.Time
+	z := zeroer{link: l}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
 		_ = l.leader.WaitUntil(ctx, busyPollInterval, func() (isIdle bool) { // An error also ends RunOnChange.
 			unit, isReady, err := l.getUnit(l.id)
 			if err != nil || !isReady || l.dataSession.Load() == nil {
 				return true
 			}
-			if ranges := l.listRangesToZero(unit, time.Since(batchTime) > releaseInterval); len(ranges) > 0 {
-				batchTime = time.Now()
-				err = l.zeroRanges(unit, ranges)
+			if ranges := z.listRangesToZero(unit); len(ranges) > 0 {
+				err = z.zeroBatch(ctx, ranges)
 				l.logFailure(ctx, "cannot zero free space", err)
 			}
-			return err != nil || time.Since(batchTime) > pollInterval
+			return err != nil || time.Since(z.batchTime) > pollInterval
 		})
 	})
 }
 
+// zeroer is the state of zeroFreeSpace.
+type zeroer struct {
+	*link
+	// batchTime is when the last batch began, and recordTime when the last one with a new record did.
+	batchTime, recordTime time.Time
+}
+
 // listRangesToZero returns the next batch, which is empty if the reserve is full and no release is due.
-func (l *link) listRangesToZero(unit metadata.Unit, isReleaseDue bool) (ranges []base.DeviceRange) {
-	l.leader.View(func(state *metadata.State) {
-		if state.GetUnitSpace(l.id).Zeroed < zeroedReserve || !state.HasZeroedRun(l.id, contiguousReserve) {
-			ranges = state.ListDirtyRanges(l.id, maxRangesPerRecord, maxZeroingBytes)
-		} else if isReleaseDue {
+func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
+	z.leader.View(func(state *metadata.State) {
+		if state.GetUnitSpace(z.id).Zeroed < zeroedReserve || !state.HasZeroedRun(z.id, contiguousReserve) {
+			ranges = state.ListDirtyRanges(z.id, maxRangesPerRecord, maxZeroingBytes)
+		} else if time.Since(z.batchTime) > releaseInterval {
 			ranges = listFreedRanges(state, unit)
 		}
 	})
 	return ranges
 }
 
-// listFreedRanges returns a batch of dirty ranges, without the one at the end of unit.
+// listFreedRanges returns a batch of dirty ranges, without the never-used end of unit.
 func listFreedRanges(state *metadata.State, unit metadata.Unit) []base.DeviceRange {
-	var freedBytes uint64
-	for _, run := range state.ListDirtyRanges(unit.ID, maxRangesPerRecord, unit.Size) {
-		if uint64(run.End) < unit.Size {
-			freedBytes += run.Length()
-		}
+	freed := state.ListDirtyRanges(unit.ID, maxRangesPerRecord, unit.Size)
+	if last := len(freed) - 1; last >= 0 && uint64(freed[last].End) == unit.Size {
+		freed[last].End = max(freed[last].Start, unit.FreedEnd)
 	}
-	return state.ListDirtyRanges(unit.ID, maxRangesPerRecord, min(freedBytes, maxZeroingBytes))
+	return state.ListDirtyRanges(unit.ID, maxRangesPerRecord, min(sumLengths(freed), maxZeroingBytes))
 }
 
-// zeroRanges needs no range hold: no file owns dirty space, and only this loop ends that state.
+func sumLengths(ranges []base.DeviceRange) (byteCount uint64) {
+	for _, r := range ranges {
+		byteCount += r.Length()
+	}
+	return byteCount
+}
+
+// planBatch returns the batch that the reuse log permits in place of ranges. It may be empty.
+//
+// Once a guest has used many records since a backup, new ones stay open, so freeing
+// the same blocks again needs no more. Other blocks wait for the next record.
+func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []base.DeviceRange) metadata.MarkZeroed {
+	batch, now := metadata.MarkZeroed{Unit: unit.ID, Ranges: ranges}, time.Now()
+	if hasRecordBudget(state, unit, closedRecordShare, now) {
+		return batch
+	}
+	covered := state.ListDirtyRangesWithin(unit.ID, z.reuseLog.listOpenRanges(unit), maxRangesPerRecord, maxZeroingBytes)
+	if sumLengths(covered) >= sumLengths(ranges) || now.Sub(z.recordTime) < releaseInterval || !hasRecordBudget(state, unit, openRecordShare, now) {
+		batch.Ranges, batch.Record = covered, metadata.RecordExisting
+	} else if unit.OpenRecordCount < maxOpenRecordCount {
+		batch.Record = metadata.RecordOpen
+	}
+	return batch
+}
+
+// zeroBatch needs no range hold: no file owns dirty space, and only this loop ends that state.
+func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error {
+	unit, err := z.reuseLog.begin(ctx, z.RunWrite)
+	if err != nil {
+		return err
+	}
+	defer z.reuseLog.end()
+	var batch metadata.MarkZeroed
+	z.leader.View(func(state *metadata.State) { batch = z.planBatch(state, unit, ranges) })
+	if len(batch.Ranges) == 0 {
+		return nil
+	}
+	z.batchTime = time.Now()
+	record := reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}
+	if batch.Record != metadata.RecordExisting {
+		// The record is durable first, or a restore could take a zeroed source of a move for the file's data.
+		z.recordTime = z.batchTime
+		err = z.reuseLog.write(unit, record, z.RunWrite)
+	}
+	if err == nil {
+		err = z.zeroRanges(unit, batch.Ranges)
+	}
+	if err == nil {
+		err = z.reuseLog.commit(batch, true)
+	}
+	if err == nil && batch.Record == metadata.RecordOpen {
+		z.reuseLog.openRecords = append(z.reuseLog.openRecords, record)
+	}
+	return err
+}
+
+// zeroRanges returns once ranges durably read as zeros.
 func (l *link) zeroRanges(unit metadata.Unit, ranges []base.DeviceRange) error {
-	if err := l.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return l.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		for _, r := range ranges {
 			if unit.ThirdParty {
@@ -79,16 +140,9 @@ func (l *link) zeroRanges(unit metadata.Unit, ranges []base.DeviceRange) error {
 				list.AddUnsplitZeroing(unit.ID, r)
 			}
 		}
-		record := reuseRecord{Sequence: unit.ZeroingCount, Ranges: ranges}
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), record.encode())
-		list.AddZeroing(mapDevice(unit.ID), base.NewRange(getRecordOffset(unit, record.Sequence+1), recordSize))
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
-	}); err != nil {
-		return err
-	}
-	_, err := metastore.Propose(l.leader, metadata.MarkZeroed{Unit: unit.ID, Ranges: ranges})
-	return err
+	})
 }
 
 // mapDevice returns the map under which a file offset is the same offset of a unit.

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+func (f *fixture) waitForZeroing() {
+	f.t.Helper()
+	f.waitUntil("zeroing has ended", func(state *metadata.State) bool { return state.GetPoolSpace().Dirty == 0 })
+}
+
+// getOtherUnit returns the unit of a fixture with two that is not the home of file.
+func (f *fixture) getOtherUnit(file base.FileID) (metadata.Unit, *localcluster.Node) {
+	unit, err := f.Clone().GetUnit(3 - f.getHomeUnit(file).ID)
+	f.check(err)
+	return unit, f.cluster.FindNode(unit.GetPrimary().Name)
+}
+
+func (f *fixture) startRelocation(file base.FileID, destination base.UnitID) <-chan error {
+	return startAsync(func() error {
+		_, err := f.RelocateBatch(f.t.Context(), metadata.BeginRelocation{File: file, Destination: destination})
+		return err
+	})
+}
+
+func TestImageOutlivesTheDestinationOfItsRelocation(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	image := f.createImage()
+	writer, source := f.addHost("writer").attachImage(image), f.getHomeUnit(image)
+	f.check(writer.writeMediated(image, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	destination, node := f.getOtherUnit(image)
+	faults := control.FaultClient{MetricsURL: node.MetricsURL}
+	f.check(faults.SetFaults(t.Context(), control.Faults{IsQueueHeld: true}))
+	relocation := f.startRelocation(image, destination.ID)
+	testcluster.WaitUntil(t, "the copy is held", func() bool {
+		counters, err := faults.GetCounters(t.Context())
+		return err == nil && counters.HeldCommandCount > 0
+	})
+
+	node.Kill()
+	f.check(writer.writeMediated(image, Segment{0, newBlock(2)}))
+	f.check(errors.Join(node.Wipe(), node.Start()))
+	f.requireError(<-relocation, metadata.ErrQuarantined)
+	if files := f.Clone().ListUnitFiles(destination.ID); len(files) > 0 || f.getHomeUnit(image).ID != source.ID {
+		t.Fatalf("files %v depend on the lost destination", files)
+	}
+	f.requireContents(image, 0, newBlock(2))
+	apply(f, metadata.RemoveUnit{Unit: destination.ID})
+}
+
+func TestDrainBacksOffFromACorruptBlock(t *testing.T) {
+	const measurementTime, maxAttemptCount = 3 * time.Second, 4
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) { config.Logger = slog.New(slog.DiscardHandler) })
+	image := f.createImage()
+	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
+	file, _ := f.Clone().GetFile(image)
+	corruptRange := f.Clone().MapExtents(file, firstBlock, 1)[0].StorageRange()
+	f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(image).MetricsURL}.Corrupt(t.Context(), corruptRange))
+	f.waitForZeroing()
+
+	before, _ := f.getOtherUnit(image)
+	startTime := time.Now()
+	apply(f, metadata.DrainUnit{Unit: file.HomeUnit, Draining: true})
+	time.Sleep(measurementTime)
+	after, _ := f.getOtherUnit(image)
+	if recordCount := after.ZeroingCount - before.ZeroingCount; recordCount == 0 || recordCount > maxAttemptCount {
+		t.Fatalf("the drain used %d reuse log records in %v, expected 1 to %d", recordCount, time.Since(startTime), maxAttemptCount)
+	}
+}
+
+// observedConn calls onWrite before each write.
+type observedConn struct {
+	net.Conn
+	onWrite func(data []byte)
+}
+
+func (c observedConn) Write(data []byte) (int, error) {
+	c.onWrite(data)
+	return c.Conn.Write(data)
+}
+
+// A restore trusts the target of a recorded move, so the record must not share a flush with the copy.
+func TestCopyIsDurableBeforeItsRecord(t *testing.T) {
+	var onRecord atomic.Pointer[func()]
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) {
+		config.Units.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return observedConn{conn, func(data []byte) {
+				if !bytes.Contains(data, []byte("fencefs-reuse-1")) {
+					return
+				}
+				if callback := onRecord.Swap(nil); callback != nil {
+					(*callback)()
+				}
+			}}, nil
+		}
+	})
+	image, data := f.createImage(), bytes.Repeat([]byte{1}, 1<<20)
+	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, data}))
+	f.waitForZeroing()
+	destination, node := f.getOtherUnit(image)
+	faults := control.FaultClient{MetricsURL: node.MetricsURL}
+	f.check(faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+	before, err := faults.GetCounters(t.Context())
+	f.check(err)
+	var atRecord control.Counters
+	onRecord.Store(new(func() { atRecord, _ = faults.GetCounters(t.Context()) }))
+
+	f.check(<-f.startRelocation(image, destination.ID))
+	if atRecord.WrittenBytes-before.WrittenBytes != uint64(len(data)) || atRecord.FlushCount == before.FlushCount {
+		t.Fatalf("the destination's counters went from %+v to %+v before the record, expected the copy and a flush", before, atRecord)
+	}
+	f.cutPower(node)
+	f.requireContents(image, 0, data)
+}
+
+func (f *fixture) cutPower(node *localcluster.Node) {
+	f.check(control.FaultClient{MetricsURL: node.MetricsURL}.CutPower(f.t.Context(), 1))
+	node.Kill()
+	f.check(node.Start())
+}

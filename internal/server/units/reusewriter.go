@@ -1,0 +1,224 @@
+package units
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// A backup is usable until a reuse log has wrapped past it. To give each backup a
+// day, half of the ring is released evenly over that day, and a burst share of it
+// at once. Different kinds of record have different shares, so none starves another.
+
+// burstShare is the part of a ring that may be used at once after a backup.
+type burstShare float64
+
+const (
+	closedRecordShare burstShare = 2.0 / 16
+	openRecordShare   burstShare = 6.0 / 16
+	moveRecordShare   burstShare = 7.0 / 16
+	// minPacedCapacity exempts units below about 1 GiB, which would wait for many minutes per record.
+	minPacedCapacity = 1000
+)
+
+// hasRecordBudget reports whether unit may write another record at now.
+func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare, now time.Time) bool {
+	capacity := getRecordCapacity(unit.Size)
+	return capacity < minPacedCapacity || !slices.ContainsFunc(state.ListProtectedBackups(now), func(backup metadata.Backup) bool {
+		releasedShare := float64(backup.GetAge(now)) / float64(metadata.BackupProtectionTime) / 2
+		return float64(unit.ZeroingCount-backup.GetSequence(unit.ID)) >= float64(capacity)*(float64(share)+releasedShare)
+	})
+}
+
+// IsZeroingPaced reports whether freed space of unit waits in order to keep a backup restorable.
+func IsZeroingPaced(state *metadata.State, unit metadata.Unit) bool {
+	return state.GetUnitSpace(unit.ID).Dirty > 0 && !hasRecordBudget(state, unit, openRecordShare, time.Now())
+}
+
+// reuseWriter appends to the reuse log of one unit during one term.
+type reuseWriter struct {
+	*Manager
+	id base.UnitID
+	// lock guards the remaining fields, and is held from reading the unit's ZeroingCount until it has advanced.
+	lock *semaphore.Weighted
+	// isEndKnown is false while a record may exist that the metadata does not count.
+	isEndKnown bool
+	// openRecords were written as metadata.RecordOpen. Some may have been closed since.
+	openRecords []reuseRecord
+}
+
+// runner is Manager.RunWrite, or a function like it.
+type runner func(Operation) error
+
+// begin locks the log. Unless it fails, the caller calls end, and the ZeroingCount of unit is the next sequence number.
+func (w *reuseWriter) begin(ctx context.Context, run runner) (unit metadata.Unit, err error) {
+	err = w.lock.Acquire(ctx, 1)
+	if err != nil {
+		return unit, err
+	}
+	for {
+		unit, _, err = w.getUnit(w.id)
+		if err == nil && w.isEndKnown {
+			return unit, nil
+		}
+		if err == nil {
+			err = w.countOrphanRecord(unit, run)
+		}
+		if err != nil {
+			w.end()
+			return unit, err
+		}
+	}
+}
+
+func (w *reuseWriter) end() { w.lock.Release(1) }
+
+// countOrphanRecord keeps the record of an interrupted batch, whose ranges may be zeroed already, from being overwritten.
+func (w *reuseWriter) countOrphanRecord(unit metadata.Unit, run runner) error {
+	block := make([]byte, recordSize)
+	if unit.ZeroingCount > 0 { // A new unit can hold the log of an earlier cluster.
+		err := run(func(ctx context.Context, sessions extentio.Sessions) error {
+			return sessions.Read(ctx, mapDevice(unit.ID), getRecordOffset(unit, unit.ZeroingCount), block)
+		})
+		if err != nil && !isMediumError(err) {
+			return err
+		}
+	}
+	if record, isValid := decodeReuseRecord(block); isValid && record.Sequence == unit.ZeroingCount {
+		return w.commit(metadata.MarkZeroed{Unit: unit.ID}, false)
+	}
+	w.isEndKnown = true
+	return nil
+}
+
+// write durably stores record, which the caller then commits.
+func (w *reuseWriter) write(unit metadata.Unit, record reuseRecord, run runner) error {
+	w.isEndKnown = false
+	return run(func(ctx context.Context, sessions extentio.Sessions) error {
+		var list extentio.CommandList
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), record.encode())
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence+1), make([]byte, recordSize))
+		list.AddFlush(unit.ID)
+		return sessions.Execute(ctx, list.Commands())
+	})
+}
+
+func (w *reuseWriter) commit(command metadata.MarkZeroed, isLastRecord bool) error {
+	_, err := metastore.Propose(w.leader, command)
+	w.isEndKnown = isLastRecord && err == nil
+	return err
+}
+
+// listOpenRanges returns the ranges that may be zeroed without a new record.
+func (w *reuseWriter) listOpenRanges(unit metadata.Unit) (ranges []base.DeviceRange) {
+	w.openRecords = slices.DeleteFunc(w.openRecords, func(record reuseRecord) bool { return record.Sequence < unit.GetReuseLogStart() })
+	for _, record := range w.openRecords {
+		ranges = append(ranges, record.Ranges...)
+	}
+	return ranges
+}
+
+// appendMoves adds one record. It does not wait for a unit that is down.
+func (w *reuseWriter) appendMoves(ctx context.Context, moves []storedMove) error {
+	run := func(operation Operation) error { return w.RunUnsettled(ctx, operation) }
+	unit, err := w.begin(ctx, run)
+	if err != nil {
+		return err
+	}
+	defer w.end()
+	var hasBudget bool
+	w.leader.View(func(state *metadata.State) { hasBudget = hasRecordBudget(state, unit, moveRecordShare, time.Now()) })
+	if !hasBudget {
+		return fmt.Errorf("the reuse log of unit %q has no record to spare for a backup of the last day; try again later", unit.Name)
+	}
+	err = w.write(unit, reuseRecord{Sequence: unit.ZeroingCount, Moves: moves}, run)
+	if err != nil {
+		return err
+	}
+	return w.commit(metadata.MarkZeroed{Unit: unit.ID}, true)
+}
+
+// lastMoveNumber is shared by all managers, because a term belongs to one process.
+var lastMoveNumber atomic.Uint64
+
+var copyChecksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// UpdateCopyChecksum extends the checksum of a move, which starts at 0, by data.
+func UpdateCopyChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, copyChecksumTable, data)
+}
+
+// RecordMoves adds the moves of a relocation, whose copies are durable and have the
+// given checksums, to the reuse logs of their units. It precedes the commit.
+func (m *Manager) RecordMoves(ctx context.Context, relocation metadata.Relocation, checksums []uint32) error {
+	locate := func(extent base.Extent) storedLocation {
+		unit, _, _ := m.getUnit(extent.Unit)
+		return storedLocation{getUnitTag(unit), unit.ID, extent.Storage}
+	}
+	byTarget, bySource := map[base.UnitID][]storedMove{}, map[base.UnitID][]storedMove{}
+	for index, move := range relocation.Moves {
+		stored := storedMove{
+			File: relocation.File, Term: m.leader.Term(), Number: lastMoveNumber.Add(1), Checksum: checksums[index],
+			Start: move.Source.Range.Start, Length: move.Source.Range.Length(), Source: locate(move.Source), Target: locate(move.Target),
+		}
+		byTarget[move.Target.Unit] = append(byTarget[move.Target.Unit], stored)
+		bySource[move.Source.Unit] = append(bySource[move.Source.Unit], stored)
+	}
+	// A move that only its source has recorded would tell a restore that the target has lost data.
+	for _, movesByUnit := range []map[base.UnitID][]storedMove{byTarget, bySource} {
+		for _, id := range slices.Sorted(maps.Keys(movesByUnit)) {
+			l, found := m.links.find(id)
+			if !found {
+				return fmt.Errorf("%w: unit %d", metadata.ErrUnitUnavailable, id)
+			}
+			for moves := range slices.Chunk(movesByUnit[id], maxMovesPerRecord) {
+				err := l.reuseLog.appendMoves(ctx, moves)
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// RunUnsettled runs an operation that reads, or that writes only blocks that no file
+// maps. It fails as soon as a session is lost, and closes its sessions when ctx ends.
+// A write may land after a failure, but not after the next login to its unit.
+func (m *Manager) RunUnsettled(ctx context.Context, operation Operation) error {
+	err := m.RunRead(func(termContext context.Context, sessions extentio.Sessions) error {
+		var stops []func() bool
+		defer func() {
+			for _, stop := range stops {
+				stop()
+			}
+		}()
+		return operation(termContext, func(sessionContext context.Context, id base.UnitID) (*initiator.Session, error) {
+			session, err := sessions(sessionContext, id)
+			if err = cmp.Or(err, context.Cause(ctx)); err == nil {
+				stops = append(stops, context.AfterFunc(ctx, session.Close))
+			}
+			return session, err
+		})
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", metadata.ErrUnitUnavailable, context.Cause(ctx))
+	}
+	return err
+}
+
+func isMediumError(err error) bool { return scsi.GetSense(err).Key == scsi.MediumError }

@@ -1,0 +1,36 @@
+package units
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+// The writer takes every record that the largest share permits, and a backup is made every 20 minutes.
+func TestBudgetKeepsEveryBackupForADay(t *testing.T) {
+	const step, stepsPerDay = 20 * time.Minute, 72
+	state := metadata.NewState()
+	unit, err := metadata.Execute(state, metadata.Header{}, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit0", Size: 2 << 30}, Replicas: []metadata.Replica{{}}})
+	require.NoError(t, err)
+	capacity, now := getRecordCapacity(unit.Size), time.Unix(1<<30, 0)
+	var backupStarts []uint64
+	for range 4 * stepsPerDay {
+		now = now.Add(step)
+		_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now)}, metadata.RecordBackup{})
+		require.NoError(t, err)
+		backupStarts = append(backupStarts, unit.ZeroingCount)
+		oldestStart := backupStarts[max(0, len(backupStarts)-1-stepsPerDay)]
+		for hasRecordBudget(state, unit, moveRecordShare, now) {
+			_, err = metadata.Execute(state, metadata.Header{}, metadata.MarkZeroed{Unit: unit.ID})
+			require.NoError(t, err)
+			if unit.ZeroingCount++; unit.ZeroingCount-oldestStart >= capacity-1 {
+				t.Fatalf("record %d overwrites one that the backup at record %d needs", unit.ZeroingCount, oldestStart)
+			}
+		}
+	}
+	if backupCount := len(state.ListProtectedBackups(now)); unit.ZeroingCount < 2*capacity || backupCount > 25 {
+		t.Fatalf("four days permitted %d records and left %d backups, expected at least %d and at most 25", unit.ZeroingCount, backupCount, 2*capacity)
+	}
+}
