@@ -109,7 +109,9 @@ func TestLoadCredentialsRefusesUnsafeFiles(t *testing.T) {
 	_, err = pki.LoadCredentials(path)
 	requireErrorText(t, err, "expired")
 
-	require.NoError(t, os.Chmod(path, 0o644))
-	_, err = pki.LoadCredentials(path)
-	requireErrorText(t, err, "chmod 600")
+	for _, mode := range []os.FileMode{0o604, 0o640, 0o620} {
+		require.NoError(t, os.Chmod(path, mode))
+		_, err = pki.LoadCredentials(path)
+		requireErrorText(t, err, "chmod 600")
+	}
 }

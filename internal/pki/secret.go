@@ -37,8 +37,8 @@ func readSecretFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Mode().Perm()&0o007 != 0 {
-		return nil, fmt.Errorf("secret file %s is accessible to all users (mode %#o); run 'chmod 600' on it", path, info.Mode().Perm())
+	if info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("secret file %s is accessible to other users than its owner (mode %#o); run 'chmod 600' on it", path, info.Mode().Perm())
 	}
 	return os.ReadFile(path)
 }
