@@ -71,6 +71,8 @@ var commandTypes = [...]commandType{
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
+
+	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 }
 
 var opcodesByType = func() map[reflect.Type]opcode {

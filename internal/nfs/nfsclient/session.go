@@ -2,7 +2,6 @@ package nfsclient
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +28,9 @@ const (
 
 // ErrSessionExpired means that the server has discarded the session and its client id.
 var ErrSessionExpired = errors.New("NFS session expired")
+
+// ErrOwnerInUse means that a client with the same host name and Config.Owner answers on another machine.
+var ErrOwnerInUse = errors.New("another machine answers under this host's name; stop it, or give this one a name and credentials of its own")
 
 // Session is one client id with its session. Servers replicate both, so a
 // request keeps its slot and sequence id across a failover and runs once.
@@ -70,14 +72,20 @@ func (c *Connection) GetSession(ctx context.Context) (*Session, error) {
 }
 
 func (s *Session) exchangeID(ctx context.Context) (sequence uint32, err error) {
+	verifier, err := nfs.NewClientVerifier()
+	if err != nil {
+		return 0, err
+	}
 	request := newCompound(nfsv4.OP_EXCHANGE_ID)
-	request.PutFixed([]byte(rand.Text()[:nfsv4.NFS4_VERIFIER_SIZE]))
+	request.PutFixed(verifier[:])
 	request.PutString(s.connection.config.Owner)
 	request.PutUint32(nfsv4.EXCHGID4_FLAG_USE_PNFS_MDS)
 	request.PutUint32(uint32(nfsv4.SP4_NONE))
 	request.PutUint32(0) // No implementation id.
 	reply, err := request.send(ctx, s.connection.call)
-	if err != nil {
+	if HasStatus(err, nfsv4.NFS4ERR_CLID_INUSE) {
+		return 0, ErrOwnerInUse
+	} else if err != nil {
 		return 0, err
 	}
 	reply.startResult(nfsv4.OP_EXCHANGE_ID)

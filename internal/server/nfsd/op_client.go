@@ -32,6 +32,12 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 		},
 		Update: arguments.EiaFlags&nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A != 0,
 	}
+	if !command.Update {
+		err := c.refuseSecondMachine(command.ClientIdentity)
+		if err != nil {
+			return err
+		}
+	}
 	// A removed host may connect, to learn why it is refused. Without a client it can do nothing else.
 	client, err := proposeChecked(c, &command, func(state *metadata.State) error {
 		if c.isPeerRevoked(state) {

@@ -1,0 +1,61 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const (
+	// answerCount lease renewals after a newcomer's request prove that a client runs.
+	// Fewer could have been delayed in the network since before its machine rebooted.
+	answerCount = 3
+	// probeTimeout bounds one call of WaitForSilentPredecessor. It spans more than answerCount heartbeats.
+	probeTimeout      = 3 * time.Second
+	probePollInterval = 50 * time.Millisecond
+)
+
+// WaitForSilentPredecessor precedes the replacement of predecessor by a client that may run on another
+// machine. It returns nil once predecessor has been silent for silenceTimeout, metadata.ErrClientInUse
+// if it answers, and otherwise ErrDelay.
+func (c *Coordinator) WaitForSilentPredecessor(predecessor metadata.Client, silenceTimeout time.Duration) error {
+	deadline, renewalCount := time.Now().Add(probeTimeout), 0
+	silenceTime := c.GetSilenceTime(predecessor.ID)
+	for silenceTime < silenceTimeout {
+		switch {
+		case renewalCount >= answerCount:
+			c.reportSecondMachine(predecessor.Host)
+			return fmt.Errorf("%w: host %q answers on another machine", metadata.ErrClientInUse, predecessor.Host)
+		case time.Now().After(deadline):
+			return ErrDelay
+		}
+		isLeading := wait.Sleep(c.Context(), probePollInterval)
+		if !isLeading {
+			return ErrTermEnded
+		}
+		previousSilenceTime := silenceTime
+		silenceTime = c.GetSilenceTime(predecessor.ID)
+		if silenceTime < previousSilenceTime+probePollInterval/2 {
+			renewalCount++
+		}
+	}
+	return nil
+}
+
+// reportSecondMachine logs an event, at most one for each host and idle_fence_timeout.
+func (c *Coordinator) reportSecondMachine(host string) {
+	var lastTime metadata.Timestamp
+	c.View(func(state *metadata.State) { lastTime = state.GetSecondMachineTime(host) })
+	if time.Since(lastTime.Time()) < c.config.IdleFenceTimeout {
+		return
+	}
+	c.config.Logger.Warn("refused a second machine under a host's name", "host", host)
+	_, err := metastore.Propose(c.Leader, metadata.ReportSecondMachine{Host: host})
+	if !errors.Is(err, metadata.ErrClusterVersion) {
+		c.logFailure("cannot log an event", err)
+	}
+}
