@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -30,10 +32,12 @@ type device struct {
 	file       *client.File
 	batch      []*client.Request
 	errorLog   rate.Sometimes
+	// observeWrite, unless nil, is called before the first modifying request.
+	observeWrite func()
 }
 
-func newDevice(a *attachment) *device {
-	return &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+func newDevice(a *attachment, observeWrite func()) *device {
+	return &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}, observeWrite: observeWrite}
 }
 
 // task carries one NBD request as client requests: the operation, an allocation
@@ -58,9 +62,21 @@ func (d *device) getTask(source *nbd.Request) *task {
 	return t
 }
 
-func (d *device) Size() int64 { return d.file.Size() }
+func describeFile(file *client.File) nbd.Properties {
+	return nbd.Properties{Size: file.Size(), IsReadOnly: file.IsReadOnly()}
+}
+
+func (d *device) GetProperties() nbd.Properties { return describeFile(d.file) }
+
+func isModifying(request *nbd.Request) bool {
+	return request.Command != nbd.CommandRead && request.Command != nbd.CommandFlush
+}
 
 func (d *device) Submit(requests []*nbd.Request) {
+	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
+		d.observeWrite()
+		d.observeWrite = nil
+	}
 	d.batch = d.batch[:0]
 	now := time.Now()
 	for _, source := range requests {
@@ -94,7 +110,11 @@ func (t *task) completeRequest(request *client.Request, err error) {
 		t.err = err
 	}
 	if t.pendingCount--; t.pendingCount == 0 {
-		t.device.attachment.counters[t.source.Command].addRequest(t.source.Length, time.Since(t.startTime))
+		a := t.device.attachment
+		a.counters[t.source.Command].addRequest(t.source.Length, time.Since(t.startTime))
+		if a.isBarred.Load() && t.err == nil && isModifying(t.source) {
+			a.isBarred.Store(false) // An operator has given the image back.
+		}
 		t.source.Complete(t.device.convertError(t.err))
 	}
 }
@@ -119,7 +139,7 @@ func (d *device) convertError(err error) nbd.Errno {
 	case errors.Is(err, client.ErrOwnershipLost):
 		d.attachment.isBarred.Store(true)
 		return nbd.EPERM
-	case errors.Is(err, client.ErrPinned):
+	case errors.Is(err, client.ErrPinned), errors.Is(err, client.ErrInUse), errors.Is(err, fs.ErrPermission):
 		return nbd.EPERM
 	case errors.Is(err, io.EOF): // An ordinary file has been truncated.
 		return nbd.EINVAL

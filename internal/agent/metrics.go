@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/nbd"
 )
 
@@ -16,6 +15,13 @@ var (
 	replaysMetric     = prometheus.NewDesc("fencefs_agent_replays_total", "Replays of unsynced writes on a new session.", nil, nil)
 	rejoinsMetric     = prometheus.NewDesc("fencefs_agent_rejoins_total", "New reservation keys obtained after a fence.", nil, nil)
 	attachmentsMetric = prometheus.NewDesc("fencefs_agent_attachments", "Images attached by processes on this host.", nil, nil)
+
+	connectionsMetric  = prometheus.NewDesc("fencefs_agent_connections", "Open NBD connections.", nil, nil)
+	refusalsMetric     = prometheus.NewDesc("fencefs_agent_refused_connections_total", "Connections over a limit, or to the socket of another guest.", nil, nil)
+	socketsMetric      = prometheus.NewDesc("fencefs_agent_image_sockets", "Sockets that serve one image.", nil, nil)
+	sharedSocketMetric = prometheus.NewDesc("fencefs_agent_shared_socket", "1 if the agent's group can connect to the socket for all images.", nil, nil)
+	memoryMetric       = prometheus.NewDesc("fencefs_agent_request_memory_bytes", "Memory of unanswered requests beyond their connections' allowances.", nil, nil)
+	memoryWaitsMetric  = prometheus.NewDesc("fencefs_agent_request_memory_waits_total", "Requests that found the shared memory for requests exhausted.", nil, nil)
 
 	imageLabels         = []string{"image", "operation"}
 	imageRequestsMetric = prometheus.NewDesc("fencefs_agent_image_requests_total", "NBD requests answered.", imageLabels, nil)
@@ -40,12 +46,21 @@ func (c *requestCounters) addRequest(length int64, latency time.Duration) {
 	c.nanoseconds.Add(int64(latency))
 }
 
-func registerMetrics(registry *prometheus.Registry, cluster *client.Client, attachments *attachmentTable) {
+func registerMetrics(registry *prometheus.Registry, s *server, sockets *socketTable, isSocketShared bool) {
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		sendCounter := func(description *prometheus.Desc, value uint64, labels ...string) {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labels...)
 		}
-		statistics := cluster.Statistics()
+		sendGauge := func(description *prometheus.Desc, value int64) {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value))
+		}
+		sendGauge(connectionsMetric, s.connectionCount.Load())
+		sendCounter(refusalsMetric, s.refusalCount.Load())
+		sendGauge(socketsMetric, int64(sockets.countSockets()))
+		sendGauge(sharedSocketMetric, map[bool]int64{true: 1}[isSocketShared])
+		sendGauge(memoryMetric, s.memory.GetUsedSize())
+		sendCounter(memoryWaitsMetric, s.memory.GetWaitCount())
+		statistics := s.attachments.cluster.Statistics()
 		sendCounter(bytesMetric, statistics.DirectReadBytes, "read", "direct")
 		sendCounter(bytesMetric, statistics.DirectWriteBytes, "write", "direct")
 		sendCounter(bytesMetric, statistics.MediatedReadBytes, "read", "mediated")
@@ -53,8 +68,8 @@ func registerMetrics(registry *prometheus.Registry, cluster *client.Client, atta
 		sendCounter(recallsMetric, statistics.RecallCount)
 		sendCounter(replaysMetric, statistics.ReplayCount)
 		sendCounter(rejoinsMetric, statistics.RejoinCount)
-		current := attachments.listAttachments()
-		metrics <- prometheus.MustNewConstMetric(attachmentsMetric, prometheus.GaugeValue, float64(len(current)))
+		current := s.attachments.listAttachments()
+		sendGauge(attachmentsMetric, int64(len(current)))
 		collectImageMetrics(metrics, current)
 	}))
 }

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -22,26 +22,19 @@ type process struct {
 	StartTime string `json:"start_time"` // Clock ticks since boot.
 }
 
-func identifyPeer(conn *net.UnixConn) (process, error) {
-	socket, err := conn.SyscallConn()
-	if err != nil {
-		return process{}, err
-	}
-	var credentials *unix.Ucred
-	controlErr := socket.Control(func(fd uintptr) {
-		credentials, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	})
-	if err := errors.Join(controlErr, err); err != nil {
-		return process{}, fmt.Errorf("get SO_PEERCRED: %w", err)
-	}
-	if credentials.Pid == 0 {
-		return process{}, errors.New("client process is outside the agent's pid namespace; run the agent in the host's")
-	}
-	return identifyProcess(int(credentials.Pid))
+// getBootID returns the identifier of the current boot. Run has checked its error.
+var getBootID = sync.OnceValues(func() (string, error) {
+	id, err := bootid.Read()
+	return string(id[:]), err
+})
+
+func isCurrentBoot(bootID string) bool {
+	current, _ := getBootID()
+	return bootID == current
 }
 
 func identifyProcess(pid int) (process, error) {
-	bootID, err := bootid.Read()
+	bootID, err := getBootID()
 	if err != nil {
 		return process{}, err
 	}
@@ -51,35 +44,58 @@ func identifyProcess(pid int) (process, error) {
 	}
 	// starttime is field 22 of proc_pid_stat(5). Field 2 may contain any byte, and ends at the last ')'.
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	return process{BootID: string(bootID[:]), PID: pid, StartTime: fields[22-3]}, nil
+	return process{BootID: bootID, PID: pid, StartTime: fields[22-3]}, nil
+}
+
+// openPIDFD returns a descriptor that is readable once p has exited, or nil if p no longer exists.
+func (p process) openPIDFD() (*os.File, error) {
+	// The pidfd is opened first: if the identity still matches afterwards, it refers to p.
+	fd, openErr := unix.PidfdOpen(p.PID, unix.PIDFD_NONBLOCK)
+	current, err := identifyProcess(p.PID)
+	if openErr == nil && err == nil && current == p {
+		return os.NewFile(uintptr(fd), "pidfd"), nil
+	}
+	if openErr == nil {
+		_ = unix.Close(fd)
+	}
+	if errors.Is(openErr, unix.ESRCH) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && current != p {
+		return nil, nil
+	}
+	return nil, errors.Join(err, os.NewSyscallError("pidfd_open", openErr))
+}
+
+// hasExited is true for a zombie too, and false if it cannot tell.
+func (p process) hasExited() bool {
+	pidfd, err := p.openPIDFD()
+	if pidfd == nil {
+		return err == nil
+	}
+	defer func() { _ = pidfd.Close() }()
+	return hasPollEvent(pidfd.Fd(), unix.POLLIN)
 }
 
 // waitForExit returns nil once p has exited.
 func (p process) waitForExit(ctx context.Context) error {
-	// The pidfd is opened first: if the identity still matches afterwards, it refers to p.
-	fd, openErr := unix.PidfdOpen(p.PID, unix.PIDFD_NONBLOCK)
-	var pidfd *os.File
-	if openErr == nil {
-		pidfd = os.NewFile(uintptr(fd), "pidfd")
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		context.AfterFunc(ctx, func() { _ = pidfd.Close() })
+	pidfd, err := p.openPIDFD()
+	if pidfd == nil {
+		return err
 	}
-	switch current, err := identifyProcess(p.PID); {
-	case errors.Is(openErr, unix.ESRCH), errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ESRCH), err == nil && current != p:
-		return nil
-	case err != nil || openErr != nil:
-		return errors.Join(err, os.NewSyscallError("pidfd_open", openErr))
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = pidfd.Close() })
 	poller, err := pidfd.SyscallConn()
 	if err != nil {
 		return err
 	}
-	return poller.Read(func(fd uintptr) bool {
-		for {
-			if count, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); !errors.Is(err, unix.EINTR) {
-				return count > 0
-			}
+	return poller.Read(func(fd uintptr) bool { return hasPollEvent(fd, unix.POLLIN) })
+}
+
+// hasPollEvent reports, without blocking, whether fd has one of events, an error or a hang-up.
+func hasPollEvent(fd uintptr, events int16) bool {
+	for {
+		count, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return count > 0
 		}
-	})
+	}
 }

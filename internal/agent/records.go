@@ -1,24 +1,17 @@
 package agent
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/fencefs/fencefs/internal/atomicfile"
 )
-
-const recordFormatVersion = 1
 
 // attachmentKey identifies an attachment on this host.
 type attachmentKey struct {
 	Image string  `json:"image"`
 	Peer  process `json:"peer"`
-	// Tag separates the attachments of one process that serves several guests.
+	// Tag separates the attachments of one process that serves several guests, and may declare a role.
 	Tag string `json:"tag"`
 }
 
@@ -27,75 +20,59 @@ func (k attachmentKey) formatOwner() string {
 	return fmt.Sprintf("pid %d/%s/%s/%s", k.Peer.PID, k.Peer.StartTime, k.Peer.BootID, k.Tag)
 }
 
-type record struct {
-	FormatVersion int `json:"format_version"`
+func (k attachmentKey) getStoreKey() string { return k.Image + "\x00" + k.formatOwner() }
+
+type attachmentRecord struct {
 	attachmentKey
-	// ImageID is the image that the name denoted at the first open, or 0 before it.
+	// ImageID is the image that the name denoted at the first open, or 0 until that has succeeded.
 	ImageID uint64 `json:"image_id,omitempty"`
+	// IsReadOnlyExport means that the client asked for a read-only export, which the servers do not record.
+	IsReadOnlyExport bool `json:"is_read_only_export,omitempty"`
+	// IsReadOnly is the flag that the client was told. A reconnect keeps it.
+	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// IsEnding means that only the detach remains to be done.
 	IsEnding bool `json:"is_ending,omitempty"`
 	// HasLostWrites means that the retention directory vanished, perhaps with unsynced writes of this attachment.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 }
 
-// recordDirectory holds one file for each attachment that the servers may know,
+// attachmentRecords holds one file for each attachment that the servers may know,
 // so that the agent can detach those whose process exited while it was down.
-type recordDirectory string
+type attachmentRecords struct{ store[attachmentRecord] }
 
-func (d recordDirectory) getPath(key attachmentKey) string {
-	return filepath.Join(string(d), fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Image+"\x00"+key.formatOwner()))))
-}
-
-func (d recordDirectory) save(r record) error {
-	r.FormatVersion = recordFormatVersion
-	data, err := json.Marshal(r)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(d.getPath(r.attachmentKey), data, 0o600)
-}
-
-func (d recordDirectory) remove(key attachmentKey) error { return os.RemoveAll(d.getPath(key)) }
-
-func (d recordDirectory) list() ([]record, error) {
-	names, err := fs.Glob(os.DirFS(string(d)), "*.json")
-	if err != nil {
-		return nil, err
-	}
-	var records []record
-	for _, name := range names {
-		path := filepath.Join(string(d), name)
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		var r record
-		if err := json.Unmarshal(data, &r); err != nil {
-			return nil, fmt.Errorf("attachment record %q: %w; delete the file", path, err)
-		}
-		if r.FormatVersion != recordFormatVersion {
-			return nil, fmt.Errorf("attachment record %q has format version %d, expected %d; upgrade fencefs", path, r.FormatVersion, recordFormatVersion)
-		}
-		records = append(records, r)
-	}
-	return records, nil
+func newAttachmentRecords(dataDirectory string) attachmentRecords {
+	return attachmentRecords{store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")}}
 }
 
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.
-func (d recordDirectory) getSyncMarkerPath() string { return filepath.Join(string(d), "synced") }
+func (r attachmentRecords) getSyncMarkerPath() string { return filepath.Join(r.directory, "synced") }
 
 // markLostWrites finds the attachments whose completed writes may have vanished with
 // retentionDirectory. Resuming one would let its next flush succeed without them
 // (safety rule 10). It runs before the client creates that directory again.
-func (d recordDirectory) markLostWrites(retentionDirectory string) error {
+func (r attachmentRecords) markLostWrites(retentionDirectory string) error {
 	_, retentionError := os.Stat(retentionDirectory)
-	if _, err := os.Stat(d.getSyncMarkerPath()); err == nil || retentionError == nil {
+	if _, err := os.Stat(r.getSyncMarkerPath()); err == nil || retentionError == nil {
 		return nil
 	}
-	records, err := d.list()
-	for _, r := range records {
-		r.HasLostWrites = r.ImageID != 0
-		err = errors.Join(err, d.save(r))
+	records, _, err := r.list()
+	for _, record := range records {
+		if record.ImageID != 0 && !record.IsReadOnly {
+			record.HasLostWrites = true
+			err = errors.Join(err, r.save(record))
+		}
+	}
+	return err
+}
+
+// discardOtherBoots removes, without detaching them, the records that another
+// boot has written. It is for records that may describe another machine's running guests.
+func (r attachmentRecords) discardOtherBoots() error {
+	records, _, err := r.list()
+	for _, record := range records {
+		if !isCurrentBoot(record.Peer.BootID) {
+			err = errors.Join(err, r.remove(record.getStoreKey()))
+		}
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func Main() int {
 			err = context.Cause(ctx)
 		}
 		fmt.Fprintln(os.Stderr, "fencefs:", strings.ReplaceAll(err.Error(), "\n", "; "))
-		return 1
+		return getExitStatus(err)
 	}
 	return 0
 }

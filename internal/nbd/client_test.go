@@ -27,7 +27,7 @@ func listenForClient(t *testing.T, exportName string) (ClientConfig, func(contex
 		if err != nil {
 			return err
 		}
-		return Serve(ctx, conn, device)
+		return Serve(ctx, conn, device, NewMemoryBudget(maxPendingLength, MinReserveSize))
 	}
 }
 

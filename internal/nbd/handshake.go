@@ -26,8 +26,8 @@ type handshake struct {
 	clientFlags          uint32
 	hasStructuredReplies bool
 	hasAllocationContext bool
-	device               Device // Set when the phase ends.
-	size                 int64  // The size that the client was told.
+	device               Device     // Set when the phase ends.
+	export               Properties // What the client was told.
 }
 
 func (h *handshake) negotiate(ctx context.Context) error {
@@ -140,26 +140,30 @@ func (h *handshake) handleOption(ctx context.Context, data []byte) error {
 	return nil
 }
 
-func (h *handshake) openDevice(ctx context.Context, name string) (int64, error) {
+func (h *handshake) openDevice(ctx context.Context, name string) (Properties, error) {
 	device, err := h.exports.OpenDevice(ctx, name)
 	if err != nil {
-		return 0, err
+		return Properties{}, err
 	}
-	h.device, h.size = device, device.Size()
-	return h.size, nil
+	h.device, h.export = device, device.GetProperties()
+	return h.export, nil
 }
 
-func appendExportInfo(buffer []byte, size int64) []byte {
-	return bigEndian.AppendUint16(bigEndian.AppendUint64(buffer, uint64(size)), transmissionFlags)
+func appendExportInfo(buffer []byte, export Properties) []byte {
+	flags := uint16(transmissionFlags)
+	if export.IsReadOnly {
+		flags = readOnlyTransmissionFlags
+	}
+	return bigEndian.AppendUint16(bigEndian.AppendUint64(buffer, uint64(export.Size)), flags)
 }
 
 func (h *handshake) handleExportName(ctx context.Context, name string) error {
 	const reservedLength = 124
-	size, err := h.openDevice(ctx, name)
+	export, err := h.openDevice(ctx, name)
 	if err != nil {
 		return err
 	}
-	h.output = appendExportInfo(h.output, size)
+	h.output = appendExportInfo(h.output, export)
 	if h.clientFlags&flagNoZeroes == 0 {
 		h.output = append(h.output, make([]byte, reservedLength)...)
 	}
@@ -185,16 +189,16 @@ func (h *handshake) handleInfo(ctx context.Context, d decoder) {
 		h.addError(replyErrorInvalid, "lengths of the name and the information requests do not match the option length")
 		return
 	}
-	getSize := h.exports.GetSize
+	getProperties := h.exports.DescribeExport
 	if h.option == optionGo {
-		getSize = h.openDevice
+		getProperties = h.openDevice
 	}
-	size, err := getSize(ctx, name)
+	export, err := getProperties(ctx, name)
 	if err != nil {
 		h.addError(replyErrorUnknown, err.Error())
 		return
 	}
-	h.addReply(replyInfo, appendExportInfo(bigEndian.AppendUint16(nil, infoExport), size))
+	h.addReply(replyInfo, appendExportInfo(bigEndian.AppendUint16(nil, infoExport), export))
 	blockSizes := bigEndian.AppendUint16(nil, infoBlockSize)
 	for _, blockSize := range []uint32{1, preferredBlockSize, MaxPayloadLength} {
 		blockSizes = bigEndian.AppendUint32(blockSizes, blockSize)

@@ -51,6 +51,7 @@ const (
 // Transmission flags.
 const (
 	flagHasFlags        = 1 << 0
+	flagReadOnly        = 1 << 1
 	flagSendFlush       = 1 << 2
 	flagSendFUA         = 1 << 3
 	flagSendTrim        = 1 << 5
@@ -60,6 +61,8 @@ const (
 	// transmissionFlags omits MULTI_CONN: connections of different processes are
 	// different attachments, and a flush on one does not cover the other.
 	transmissionFlags = flagHasFlags | flagSendFlush | flagSendFUA | flagSendTrim | flagSendWriteZeroes | flagSendFastZero
+
+	readOnlyTransmissionFlags = flagHasFlags | flagReadOnly | flagSendFlush
 )
 
 // Command is the type of a request.

@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"context"
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -16,6 +17,7 @@ type replyQueue struct {
 	released      sync.Cond // Signalled when requests are recycled, and on cancel.
 	pendingCount  int       // Requests whose reply is not yet written.
 	pendingLength int       // The sum of their len(Data).
+	memory        memoryAccount
 	free          []*Request
 	completed     []*Request
 	sending       []*Request
@@ -25,18 +27,47 @@ type replyQueue struct {
 	isCancelled   bool
 }
 
-func newReplyQueue(socket *rawsocket.Conn, isStructured bool) *replyQueue {
-	q := &replyQueue{isStructured: isStructured}
+func newReplyQueue(socket *rawsocket.Conn, isStructured bool, budget *MemoryBudget) *replyQueue {
+	q := &replyQueue{isStructured: isStructured, memory: memoryAccount{budget: budget}}
 	q.released.L = &q.mutex
 	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleError: func(error) { _ = socket.Close() }}
 	return q
 }
 
-// newRequest accounts for a request that will carry dataLength bytes. It also
-// reports whether the connection has now reached a limit.
-func (q *replyQueue) newRequest(dataLength int) (request *Request, isFull bool) {
+// tryNewRequest accounts for a request that will carry dataLength bytes, or returns
+// nil for lack of memory. It also reports whether the connection has now reached a limit.
+func (q *replyQueue) tryNewRequest(dataLength int) (request *Request, isFull bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	memory, isCharged := q.memory.tryCharge(computeChargeSize(dataLength))
+	if !isCharged {
+		return nil, false
+	}
+	return q.newRequestLocked(dataLength, memory)
+}
+
+// waitForNewRequest is tryNewRequest that waits for memory. Every pending request must have been submitted.
+func (q *replyQueue) waitForNewRequest(ctx context.Context, dataLength int) (request *Request, isFull bool, err error) {
+	q.memory.budget.waitCount.Add(1)
+	var memory charge
+	size, isCharged := computeChargeSize(dataLength), false
+	q.waitUntil(func(q *replyQueue) bool {
+		memory, isCharged = q.memory.tryCharge(size)
+		return isCharged || q.isEmpty()
+	})
+	if !isCharged {
+		memory, err = q.memory.budget.chargeReserve(ctx, size)
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	request, isFull = q.newRequestLocked(dataLength, memory)
+	return request, isFull, nil
+}
+
+func (q *replyQueue) newRequestLocked(dataLength int, memory charge) (request *Request, isFull bool) {
 	q.pendingCount++
 	q.pendingLength += dataLength
 	if last := len(q.free) - 1; last >= 0 {
@@ -44,6 +75,7 @@ func (q *replyQueue) newRequest(dataLength int) (request *Request, isFull bool) 
 	} else {
 		request = &Request{replies: q}
 	}
+	request.charge = memory
 	return request, !q.hasCapacity()
 }
 
@@ -112,8 +144,10 @@ func (q *replyQueue) buildBatch() [][]byte {
 		q.pendingCount--
 		q.pendingLength -= len(request.Data)
 		request.releaseData()
+		q.memory.release(request.charge)
 	}
-	q.free = append(q.free, q.sending...)
+	q.free = append(q.free, q.sending[:min(len(q.sending), maxFreeCount-len(q.free))]...)
+	clear(q.sending)
 	q.released.Signal()
 
 	q.sending, q.completed = q.completed, q.sending[:0]

@@ -18,6 +18,7 @@ type Request struct {
 	DeviceState any
 
 	replies *replyQueue
+	charge  charge
 	cookie  uint64
 	flags   uint16
 	buffer  *[]byte // Pooled storage of Data.

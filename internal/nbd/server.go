@@ -22,6 +22,8 @@ const (
 	// The server stops reading while this many requests or payload bytes are unanswered.
 	maxPendingCount  = 1024
 	maxPendingLength = 2 * MaxPayloadLength
+	// maxFreeCount bounds the answered requests that are kept for reuse.
+	maxFreeCount = 128
 
 	maxOptionLength   = 16 << 10
 	optionTimeout     = 30 * time.Second
@@ -32,16 +34,23 @@ const (
 type Exports interface {
 	// ListNames returns the name of every export.
 	ListNames(ctx context.Context) ([]string, error)
-	// GetSize returns the size of an export without opening it.
-	GetSize(ctx context.Context, name string) (int64, error)
+	// DescribeExport returns the properties of an export without opening it.
+	DescribeExport(ctx context.Context, name string) (Properties, error)
 	// OpenDevice opens the export that the client selected. It succeeds at most
 	// once per connection. The client is shown the text of an error.
 	OpenDevice(ctx context.Context, name string) (Device, error)
 }
 
+// Properties are what a client is told about an export.
+type Properties struct {
+	Size int64
+	// IsReadOnly makes the server answer every modifying request with EPERM.
+	IsReadOnly bool
+}
+
 // Device is an open export. Its requests are non-empty and inside the size that it had when it was opened.
 type Device interface {
-	Size() int64
+	GetProperties() Properties
 	// Submit starts requests in order, without blocking, and must not keep the slice.
 	Submit(requests []*Request)
 	// ListRegions describes a prefix of the given range, which is empty only if the device has shrunk.
@@ -60,7 +69,7 @@ var errDisconnect = errors.New("client disconnected")
 // Serve speaks NBD on conn until the client leaves or ctx ends, and closes conn.
 // It returns nil only after NBD_CMD_DISC or NBD_OPT_ABORT. Unless ctx has ended,
 // every request has completed by then.
-func Serve(ctx context.Context, conn net.Conn, exports Exports) error {
+func Serve(ctx context.Context, conn net.Conn, exports Exports, budget *MemoryBudget) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
@@ -68,7 +77,7 @@ func Serve(ctx context.Context, conn net.Conn, exports Exports) error {
 	h := handshake{socket: socket, reader: bufio.NewReaderSize(socket, receiveBufferSize), exports: exports}
 	err := h.negotiate(ctx)
 	if err == nil {
-		err = newTransmission(&h).serveRequests(ctx)
+		err = newTransmission(&h, budget).serveRequests(ctx)
 	}
 	if errors.Is(err, errDisconnect) {
 		return nil

@@ -22,23 +22,25 @@ type memoryDevice struct {
 	data       []byte
 	batchSizes []int
 	fuaCount   int
+	isReadOnly bool
 	held       chan *Request // If set, requests go here instead of completing.
 }
 
 func newMemoryDevice() *memoryDevice { return &memoryDevice{data: make([]byte, memoryDeviceSize)} }
 
 func (d *memoryDevice) ListNames(context.Context) ([]string, error) { return []string{"disk"}, nil }
-func (d *memoryDevice) Size() int64                                 { return memoryDeviceSize }
 
-func (d *memoryDevice) GetSize(_ context.Context, name string) (int64, error) {
+func (d *memoryDevice) GetProperties() Properties { return Properties{memoryDeviceSize, d.isReadOnly} }
+
+func (d *memoryDevice) DescribeExport(_ context.Context, name string) (Properties, error) {
 	if name != "disk" {
-		return 0, errors.New("no such export: " + name)
+		return Properties{}, errors.New("no such export: " + name)
 	}
-	return memoryDeviceSize, nil
+	return d.GetProperties(), nil
 }
 
 func (d *memoryDevice) OpenDevice(ctx context.Context, name string) (Device, error) {
-	_, err := d.GetSize(ctx, name)
+	_, err := d.DescribeExport(ctx, name)
 	return d, err
 }
 
@@ -114,10 +116,14 @@ type rawPeer struct {
 }
 
 func startServer(t *testing.T, device *memoryDevice) *rawPeer {
+	return startServerWithBudget(t, device, NewMemoryBudget(2*maxPendingLength, MinReserveSize))
+}
+
+func startServerWithBudget(t *testing.T, device *memoryDevice, budget *MemoryBudget) *rawPeer {
 	local, remote := net.Pipe()
 	t.Cleanup(func() { local.Close() })
 	p := &rawPeer{t: t, conn: local, result: make(chan error, 1)}
-	go func() { p.result <- Serve(t.Context(), remote, device) }()
+	go func() { p.result <- Serve(t.Context(), remote, device, budget) }()
 	p.expectBytes(encodeFields("NBDMAGIC", "IHAVEOPT", uint16(3)))
 	p.sendBytes(testClientFlags)
 	return p
@@ -278,6 +284,22 @@ func TestPendingRequestsAreBounded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadOnlyExportRefusesModifications(t *testing.T) {
+	device := newMemoryDevice()
+	device.isReadOnly = true
+	p := startServer(t, device)
+	p.sendBytes(encodeTestOption(optionExportName, "disk"))
+	p.expectBytes(encodeFields(uint64(memoryDeviceSize), uint16(flagHasFlags|flagReadOnly|flagSendFlush)))
+	for _, message := range [][]byte{
+		append(encodeTestRequest(CommandWrite, 0, 0, 1), 'x'), encodeTestRequest(CommandTrim, 0, 0, 1), encodeTestRequest(CommandWriteZeroes, 0, 0, 1),
+	} {
+		p.sendBytes(message)
+		p.expectBytes(encodeSimpleReply(EPERM))
+	}
+	p.sendBytes(encodeTestRequest(CommandRead, 0, 0, 1))
+	p.expectBytes(encodeSimpleReply(Success), []byte{0})
 }
 
 func FuzzServe(f *testing.F) {

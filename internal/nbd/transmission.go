@@ -14,8 +14,8 @@ type transmission struct {
 	batch   []*Request // Read, not yet submitted.
 }
 
-func newTransmission(h *handshake) *transmission {
-	return &transmission{handshake: h, replies: newReplyQueue(h.socket, h.hasStructuredReplies)}
+func newTransmission(h *handshake, budget *MemoryBudget) *transmission {
+	return &transmission{handshake: h, replies: newReplyQueue(h.socket, h.hasStructuredReplies, budget)}
 }
 
 func (t *transmission) serveRequests(ctx context.Context) error {
@@ -47,6 +47,16 @@ func (t *transmission) readFull(buffer []byte) error {
 	return err
 }
 
+// newRequest submits the batch first if it has to wait for memory.
+func (t *transmission) newRequest(ctx context.Context, dataLength int) (request *Request, isFull bool, err error) {
+	request, isFull = t.replies.tryNewRequest(dataLength)
+	if request != nil {
+		return request, isFull, nil
+	}
+	t.submitBatch()
+	return t.replies.waitForNewRequest(ctx, dataLength)
+}
+
 func (t *transmission) readRequest(ctx context.Context) error {
 	if err := t.readFull(t.header[:]); err != nil {
 		return err
@@ -67,7 +77,10 @@ func (t *transmission) readRequest(ctx context.Context) error {
 	if command == CommandWrite || command == CommandRead && errno == Success {
 		dataLength = int(length)
 	}
-	request, isFull := t.replies.newRequest(dataLength)
+	request, isFull, err := t.newRequest(ctx, dataLength)
+	if err != nil {
+		return err
+	}
 	request.Command, request.Offset, request.Length = command, offset, length
 	request.flags, request.cookie = flags, bigEndian.Uint64(t.header[8:])
 	if dataLength > 0 {
@@ -123,7 +136,10 @@ func (t *transmission) validateRequest(command Command, flags uint16, offset, le
 	if !isValid || flags&^allowedFlags != 0 {
 		return EINVAL
 	}
-	if offset < 0 || length > t.size-offset {
+	if t.export.IsReadOnly && (command == CommandWrite || command == CommandTrim || command == CommandWriteZeroes) {
+		return EPERM
+	}
+	if offset < 0 || length > t.export.Size-offset {
 		return rangeErrno
 	}
 	return Success

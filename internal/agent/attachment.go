@@ -1,0 +1,260 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const (
+	// hangUpTimeout bounds the wait for the last requests of a connection that its client has closed.
+	hangUpTimeout      = 500 * time.Millisecond
+	hangUpPollInterval = time.Millisecond
+	watchRetryInterval = time.Second
+)
+
+type attachmentPhase int
+
+const (
+	phaseActive attachmentPhase = iota
+	phaseEnding                 // Its file is being closed and detached.
+	phaseEnded                  // It is no longer in the table.
+)
+
+// attachment is one process's use of one image.
+type attachment struct {
+	table   *attachmentTable
+	key     attachmentKey
+	imageID uint64
+
+	file     atomic.Pointer[client.File] // Set once, under mutex.
+	isBarred atomic.Bool                 // A request was refused for good, and no write has succeeded since.
+	counters [len(operationLabels)]requestCounters
+
+	// Changed under both mutex and table.mutex.
+	phase       attachmentPhase
+	connections []*connection
+
+	mutex         sync.Mutex // Held across opening and closing the file.
+	record        attachmentRecord
+	stopWatching  context.CancelFunc // Nil until the first open has succeeded.
+	hasPeerExited bool
+}
+
+func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
+	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record}
+	if record.IsEnding {
+		a.phase = phaseEnding
+	}
+	return a
+}
+
+func (a *attachment) getPhase() attachmentPhase {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	return a.phase
+}
+
+// updateState runs update under the lock that isLive takes. The caller holds a.mutex.
+func (a *attachment) updateState(update func()) {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	update()
+}
+
+// isLive reports whether a has a connection, or its process runs and has not closed
+// it. It asks the kernel, so an exit or a close that the agent has yet to handle counts.
+func (a *attachment) isLive(ctx context.Context) bool {
+	deadline := time.Now().Add(hangUpTimeout)
+	for {
+		a.table.mutex.Lock()
+		phase, connections := a.phase, slices.Clone(a.connections)
+		a.table.mutex.Unlock()
+		switch {
+		case phase != phaseActive:
+			return false
+		case slices.ContainsFunc(connections, (*connection).isOpen):
+			return true
+		case a.key.Peer.hasExited():
+			return false
+		case len(connections) == 0, time.Now().After(deadline), ctx.Err() != nil:
+			return true
+		}
+		wait.Sleep(ctx, hangUpPollInterval) // The unread input may end with NBD_CMD_DISC.
+	}
+}
+
+// resumeAndUnlock continues an attachment of the previous agent.
+func (a *attachment) resumeAndUnlock() {
+	defer a.mutex.Unlock()
+	t := a.table
+	if a.imageID != 0 {
+		// The open waits for the replay of retained writes, which must precede a detach.
+		imageID, err := t.cluster.LookUpID(t.ctx, a.key.Image)
+		if err == nil {
+			err = a.reopenLocked(imageID)
+		}
+		a.logFailure("cannot resume an attachment", ignoreIfDone(t.ctx, err))
+	}
+	if a.record.IsEnding {
+		a.endLocked()
+	} else {
+		a.startWatchingLocked()
+	}
+}
+
+// addConnectionLocked opens the file unless it is open. imageID is what the image's name denotes now.
+func (a *attachment) addConnectionLocked(request openRequest, imageID uint64) (err error) {
+	a.updateState(func() { a.connections = append(a.connections, request.connection) })
+	switch {
+	case a.record.ImageID == 0:
+		err = a.openFirstLocked(request)
+	case a.file.Load() == nil:
+		err = a.reopenLocked(imageID)
+	}
+	if err != nil {
+		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
+	}
+	return err
+}
+
+// openFirstLocked records the attachment both before the servers know it and before the client does.
+func (a *attachment) openFirstLocked(request openRequest) error {
+	if socket := request.connection.socket; socket != nil && socket.imageID != a.imageID {
+		return fmt.Errorf("image %q has been replaced since this socket was attached; run 'fencefs agent attach' again", a.key.Image)
+	}
+	err := a.table.records.save(a.record)
+	if err == nil {
+		err = a.openFileLocked(request.options)
+	}
+	if err != nil {
+		return err
+	}
+	opened := a.record
+	opened.ImageID, opened.IsReadOnly = a.imageID, a.file.Load().IsReadOnly()
+	err = a.table.records.save(opened)
+	if err != nil {
+		return err
+	}
+	a.record = opened
+	a.startWatchingLocked()
+	return nil
+}
+
+// reopenLocked resumes the attachment with its role. It never creates one, since the process's view may be outdated.
+func (a *attachment) reopenLocked(imageID uint64) error {
+	switch {
+	case a.record.HasLostWrites:
+		return fmt.Errorf("unsynced writes of pid %d to image %q were deleted with the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
+	case imageID != a.imageID:
+		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
+	}
+	return a.openFileLocked(client.OpenOptions{Resume: !a.record.IsReadOnly, ReadOnly: a.record.IsReadOnly})
+}
+
+func (a *attachment) openFileLocked(options client.OpenOptions) error {
+	t := a.table
+	options.Owner, options.ExpectedID = a.key.formatOwner(), a.imageID
+	file, err := t.cluster.Open(t.ctx, a.key.Image, options)
+	if err != nil {
+		return err
+	}
+	a.file.Store(file)
+	t.logger.Info("attached", "image", a.key.Image, "pid", a.key.Peer.PID, "read_only", file.IsReadOnly())
+	return nil
+}
+
+func (a *attachment) startWatchingLocked() {
+	ctx, cancel := context.WithCancel(a.table.ctx)
+	a.stopWatching = cancel
+	go a.watchPeer(ctx)
+}
+
+func (a *attachment) watchPeer(ctx context.Context) {
+	for {
+		err := a.key.Peer.waitForExit(ctx)
+		if err == nil {
+			break
+		}
+		a.logFailure("cannot watch a client process", ignoreIfDone(ctx, err))
+		if !wait.Sleep(ctx, watchRetryInterval) {
+			return
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.hasPeerExited = true
+	if len(a.connections) == 0 && a.phase == phaseActive {
+		a.endLocked()
+	}
+}
+
+// removeConnection undoes addConnection. isOrderly means that the client sent NBD_CMD_DISC.
+func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.removeConnectionLocked(removed, isOrderly && !a.isBarred.Load())
+}
+
+func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) {
+	a.updateState(func() {
+		a.connections = slices.DeleteFunc(a.connections, func(other *connection) bool { return other == removed })
+		if len(a.connections) == 0 && (a.hasPeerExited || isClosed) {
+			a.phase = phaseEnding
+		}
+	})
+	if a.phase != phaseEnding {
+		return
+	}
+	if a.record.ImageID != 0 {
+		a.record.IsEnding = true
+		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
+	}
+	a.endLocked()
+}
+
+func (a *attachment) endLocked() {
+	t := a.table
+	a.updateState(func() { a.phase = phaseEnding })
+	if a.stopWatching != nil {
+		a.stopWatching()
+	}
+	if file := a.file.Load(); file != nil {
+		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
+	}
+	if !a.record.IsReadOnlyExport {
+		a.detach()
+	}
+	if t.ctx.Err() != nil {
+		return // The record stays, so the next agent finishes this.
+	}
+	a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
+	a.updateState(func() {
+		a.phase = phaseEnded
+		delete(t.byKey, a.key)
+	})
+}
+
+func (a *attachment) detach() {
+	t := a.table
+	err := t.cluster.Detach(t.ctx, a.key.Image, a.key.formatOwner())
+	if err == nil {
+		t.logger.Info("detached", "image", a.key.Image, "pid", a.key.Peer.PID)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		a.logFailure("cannot detach an image", ignoreIfDone(t.ctx, err))
+	}
+}
+
+func (a *attachment) logFailure(message string, err error) {
+	if err != nil && !errors.Is(err, fs.ErrClosed) {
+		a.table.logger.Warn(message, "image", a.key.Image, "pid", a.key.Peer.PID, "error", err)
+	}
+}

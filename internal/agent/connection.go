@@ -1,0 +1,142 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"strings"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/nbd"
+)
+
+const (
+	// tagSeparator divides an export name into image and tag. No path contains it.
+	tagSeparator = "//"
+	maxTagLength = 64
+)
+
+// connection is one NBD client. It implements nbd.Exports.
+type connection struct {
+	server *server
+	conn   *net.UnixConn
+	socket *imageSocket // Nil on the socket of all images.
+	peer   peer
+	opened *attachment
+}
+
+// admitConnection checks the peer of conn against socket, which may be nil, and the limits.
+// After a success the caller must call releaseSlots.
+func (s *server) admitConnection(conn *net.UnixConn, socket *imageSocket) (c *connection, err error) {
+	c = &connection{server: s, conn: conn, socket: socket}
+	c.peer, err = identifyPeer(conn)
+	if err == nil && socket != nil {
+		err = socket.authorize(c.peer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = takeSlot(&s.connectionCount, s.limits.connectionCount, "the agent")
+	if socket != nil {
+		err = errors.Join(err, takeSlot(&socket.connectionCount, maxSocketConnectionCount, socket.Path))
+	}
+	if err != nil {
+		c.releaseSlots()
+		return nil, err
+	}
+	return c, nil
+}
+
+// takeSlot increments count even if it fails.
+func takeSlot(count *atomic.Int64, limit int, subject string) error {
+	newCount := count.Add(1)
+	if newCount > int64(limit) {
+		return fmt.Errorf("%s has reached its limit of %d connections", subject, limit)
+	}
+	return nil
+}
+
+func (c *connection) releaseSlots() {
+	c.server.connectionCount.Add(-1)
+	if c.socket != nil {
+		c.socket.connectionCount.Add(-1)
+	}
+}
+
+// isOpen reports whether the client can still send requests.
+func (c *connection) isOpen() (isOpen bool) {
+	socket, err := c.conn.SyscallConn()
+	if err == nil {
+		err = socket.Control(func(fd uintptr) { isOpen = !hasPollEvent(fd, unix.POLLRDHUP) })
+	}
+	return err == nil && isOpen
+}
+
+func (c *connection) ListNames(ctx context.Context) ([]string, error) {
+	if c.socket != nil {
+		return []string{c.socket.Image}, nil
+	}
+	entries, err := c.server.attachments.cluster.ReadDirectory(ctx, "")
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDirectory {
+			names = append(names, entry.Name)
+		}
+	}
+	return names, err
+}
+
+func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Properties, error) {
+	key, err := c.parseName(name)
+	if err != nil {
+		return nbd.Properties{}, err
+	}
+	// NBD_OPT_INFO must agree with a following NBD_OPT_GO, which would use this file.
+	if file := c.server.attachments.findOpenFile(key); file != nil {
+		return describeFile(file), nil
+	}
+	info, err := c.server.attachments.cluster.Stat(ctx, key.Image)
+	return nbd.Properties{Size: info.Size, IsReadOnly: RoleReadOnly.isDeclaredBy(key.Tag)}, explainMissingImage(key.Image, err)
+}
+
+func (c *connection) OpenDevice(_ context.Context, name string) (nbd.Device, error) {
+	key, err := c.parseName(name)
+	if err != nil {
+		return nil, err
+	}
+	guests := c.server.guests
+	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, guests.chooseOpenOptions(c.peer, key.Tag)})
+	if err != nil {
+		return nil, explainMissingImage(key.Image, err)
+	}
+	return newDevice(c.opened, guests.newWriteObserver(c.peer)), nil
+}
+
+func (c *connection) parseName(name string) (attachmentKey, error) {
+	image, tag, _ := strings.Cut(name, tagSeparator)
+	switch {
+	case !utf8.ValidString(name):
+		return attachmentKey{}, fmt.Errorf("export name %.255q is not UTF-8", name)
+	case len(tag) > maxTagLength:
+		return attachmentKey{}, fmt.Errorf("export name has a tag of %d bytes, the limit is %d", len(tag), maxTagLength)
+	case c.socket == nil && image == "":
+		return attachmentKey{}, errors.New("export name is empty; use the name of an image")
+	case c.socket == nil:
+		return attachmentKey{Image: image, Peer: c.peer.process, Tag: tag}, nil
+	case image != "" && image != c.socket.Image:
+		return attachmentKey{}, fmt.Errorf("this socket serves only image %q, not %.255q", c.socket.Image, image)
+	}
+	return attachmentKey{Image: c.socket.Image, Peer: c.peer.process, Tag: c.socket.Role.applyTo(tag)}, nil
+}
+
+func explainMissingImage(image string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("image %.255q does not exist; see `fencefs image list`", image)
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/rpc"
+	"net/rpc/jsonrpc"
+	"os"
+)
+
+// The control socket carries JSON-RPC calls of controlService. Only root and the agent's user can connect.
+const (
+	controlSocketName  = "control.sock"
+	controlServiceName = "Agent"
+)
+
+// DomainEvent is a step in the life of a libvirt domain on this host.
+type DomainEvent string
+
+// A start follows DomainMigrating or DomainRestoring, if either applies.
+const (
+	DomainMigrating DomainEvent = "migrate"
+	DomainRestoring DomainEvent = "restore"
+	DomainStarting  DomainEvent = "start"
+	DomainReleased  DomainEvent = "release"
+)
+
+// DomainReport is a call of libvirt's hook.
+type DomainReport struct {
+	UUID  string
+	Event DomainEvent
+	// Sockets are created by DomainStarting, and last until DomainReleased.
+	Sockets []Socket
+}
+
+// DetachRequest selects sockets of Image. An empty Role or Domain matches every one.
+type DetachRequest struct {
+	Image  string
+	Role   Role
+	Domain string
+}
+
+// controlService has the methods that a Controller calls.
+type controlService struct {
+	guests  *guestTable
+	sockets *socketTable
+}
+
+func (s controlService) Attach(socket Socket, path *string) (err error) {
+	*path, err = s.sockets.attach(socket)
+	return err
+}
+
+func (s controlService) Detach(request DetachRequest, result *DetachResult) (err error) {
+	*result, err = s.sockets.detach(func(socket Socket) bool {
+		return socket.Image == request.Image && (request.Role == RoleUndeclared || socket.Role == request.Role) &&
+			(request.Domain == "" || socket.Domain == request.Domain)
+	})
+	if err == nil && result.SocketCount == 0 {
+		return fmt.Errorf("image %q has no such socket on this host", request.Image)
+	}
+	return err
+}
+
+func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
+	if !uuidPattern.MatchString(report.UUID) {
+		return fmt.Errorf("domain UUID %q is invalid", report.UUID)
+	}
+	err := s.guests.applyDomainEvent(report.UUID, report.Event)
+	if err != nil || report.Event != DomainStarting && report.Event != DomainReleased {
+		return err
+	}
+	// A start removes the sockets of an earlier run whose release the agent has missed.
+	_, err = s.sockets.detach(func(socket Socket) bool { return socket.Domain == report.UUID })
+	if err != nil || report.Event == DomainReleased {
+		return err
+	}
+	for _, socket := range report.Sockets {
+		socket.Domain = report.UUID
+		_, err = s.sockets.attach(socket)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newControlHandler(s *server, sockets *socketTable) func(*net.UnixConn) {
+	calls := rpc.NewServer()
+	err := calls.RegisterName(controlServiceName, controlService{s.guests, sockets})
+	if err != nil {
+		panic(err) // The methods of controlService have the wrong form.
+	}
+	return func(conn *net.UnixConn) {
+		defer context.AfterFunc(s.ctx, func() { _ = conn.Close() })()
+		calls.ServeCodec(jsonrpc.NewServerCodec(conn))
+	}
+}
+
+func listenForControl(runtimeDirectory string) (*net.UnixListener, error) {
+	listener, err := useControlPath(runtimeDirectory, func(path string) (*net.UnixListener, error) { return listenUnix(path, socketModeUser) })
+	if err != nil {
+		return nil, err
+	}
+	listener.SetUnlinkOnClose(false) // Its path is no longer valid, and the file tells a Controller the agent's release.
+	return listener, nil
+}
+
+// useControlPath calls use with a path of the control socket that fits a Unix socket address, however long runtimeDirectory is.
+func useControlPath[Result any](runtimeDirectory string, use func(path string) (Result, error)) (result Result, err error) {
+	directory, err := os.Open(runtimeDirectory)
+	if err != nil {
+		return result, err
+	}
+	defer func() { _ = directory.Close() }()
+	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), controlSocketName))
+}

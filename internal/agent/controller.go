@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/rpc"
+	"net/rpc/jsonrpc"
+	"path/filepath"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const controlRetryInterval = 100 * time.Millisecond
+
+// ErrOutdatedAgent means that the running agent is of a release without a control socket.
+var ErrOutdatedAgent = errors.New("the running agent is older than this command; restart it")
+
+// Controller calls the agent that runs on this machine with Settings. Each call
+// waits, until its context ends, for an agent that is starting or restarting.
+type Controller struct{ Settings config.Agent }
+
+// Attach creates a socket for one image and returns its path.
+func (c Controller) Attach(ctx context.Context, socket Socket) (path string, err error) {
+	err = c.call(ctx, "Attach", socket, &path)
+	return path, err
+}
+
+// Detach removes sockets that Attach or a domain's start has created.
+func (c Controller) Detach(ctx context.Context, request DetachRequest) (result DetachResult, err error) {
+	err = c.call(ctx, "Detach", request, &result)
+	return result, err
+}
+
+// ReportDomain passes on a call of libvirt's hook.
+func (c Controller) ReportDomain(ctx context.Context, report DomainReport) error {
+	return c.call(ctx, "ReportDomain", report, new(struct{}))
+}
+
+func (c Controller) call(ctx context.Context, method string, request, result any) error {
+	for {
+		err := c.callOnce(ctx, method, request, result)
+		_, isAnswer := errors.AsType[rpc.ServerError](err)
+		switch {
+		case err == nil || isAnswer:
+			return err
+		case errors.Is(err, fs.ErrPermission):
+			return fmt.Errorf("agent %s: %w; run this command as root or as the agent's user", c.Settings.Name, err)
+		case c.isAgentOutdated():
+			return fmt.Errorf("agent %s: %w", c.Settings.Name, ErrOutdatedAgent)
+		}
+		isWaiting := wait.Sleep(ctx, controlRetryInterval)
+		if !isWaiting {
+			return fmt.Errorf("agent %s does not answer (%w); check that it runs and reaches the servers", c.Settings.Name, err)
+		}
+	}
+}
+
+func (c Controller) callOnce(ctx context.Context, method string, request, result any) error {
+	conn, err := useControlPath(c.Settings.RuntimeDirectory, func(path string) (net.Conn, error) { return net.Dial("unix", path) })
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	return jsonrpc.NewClient(conn).Call(controlServiceName+"."+method, request, result)
+}
+
+// isAgentOutdated relies on the order of server.listen: a current agent has a control socket before it has nbd_socket.
+func (c Controller) isAgentOutdated() bool {
+	return isListening(c.Settings.NBDSocket) && !isSocket(filepath.Join(c.Settings.RuntimeDirectory, controlSocketName))
+}

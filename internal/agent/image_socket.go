@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"fmt"
+	"io/fs"
+	"net"
+	"strings"
+	"sync/atomic"
+)
+
+// Socket describes a socket that serves one image.
+type Socket struct {
+	Image string `json:"image"`
+	Role  Role   `json:"role,omitempty"`
+	// Domain is the UUID of the libvirt domain whose QEMU alone may connect, if any.
+	Domain string `json:"domain,omitempty"`
+	// UserID may connect. Without it, the first member of the agent's group that connects becomes that user.
+	UserID *uint32 `json:"user_id,omitempty"`
+	// Path may be empty in a request, for the default.
+	Path string `json:"path"`
+}
+
+// NewSocket describes the socket for a client that asks for exportName.
+func NewSocket(exportName string, isReadOnly bool) Socket {
+	image, tag, _ := strings.Cut(exportName, tagSeparator)
+	if isReadOnly || RoleReadOnly.isDeclaredBy(tag) {
+		return Socket{Image: image, Role: RoleReadOnly}
+	}
+	return Socket{Image: image}
+}
+
+func (s Socket) getMode() fs.FileMode {
+	if s.UserID != nil {
+		return socketModeAll
+	}
+	return socketModeGroup
+}
+
+type socketRecord struct {
+	Socket
+	BootID string `json:"boot_id"`
+	// ImageID keeps the socket from serving a later image of the same name.
+	ImageID uint64 `json:"image_id"`
+	// DomainProcess is the QEMU of Domain, once it has connected. The QEMUs of libvirt share one user.
+	DomainProcess *process `json:"domain_process,omitempty"`
+}
+
+func (r socketRecord) getStoreKey() string { return r.Path }
+
+// imageSocket is a listening Socket.
+type imageSocket struct {
+	// Constant.
+	Socket
+	imageID  uint64
+	table    *socketTable
+	listener *net.UnixListener
+
+	connectionCount atomic.Int64
+	record          socketRecord // Guarded by table.mutex.
+}
+
+// authorize admits root, the agent's user and the socket's own client. The first client that qualifies becomes that.
+func (s *imageSocket) authorize(p peer) error {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	claimed, err := s.record.claim(p)
+	switch {
+	case s.table.byPath[s.Path] != s:
+		return fmt.Errorf("socket %s is detached", s.Path)
+	case err != nil && p.isPrivileged():
+		return nil
+	case err != nil || claimed == s.record:
+		return err
+	}
+	err = s.table.records.save(claimed)
+	if err == nil {
+		s.record = claimed
+	}
+	return err
+}
+
+// claim returns r with p as its client, or an error if it has another.
+func (r socketRecord) claim(p peer) (socketRecord, error) {
+	switch {
+	case r.UserID != nil && *r.UserID != p.userID:
+		return r, fmt.Errorf("socket %s belongs to uid %d, but pid %d has uid %d", r.Path, *r.UserID, p.PID, p.userID)
+	case r.Domain != "" && (p.uuid != r.Domain || r.DomainProcess != nil && *r.DomainProcess != p.process):
+		return r, fmt.Errorf("socket %s belongs to the QEMU of domain %s, which pid %d is not", r.Path, r.Domain, p.PID)
+	}
+	if r.UserID == nil && !p.isPrivileged() {
+		r.UserID = &p.userID
+	}
+	if r.DomainProcess == nil && r.Domain != "" {
+		r.DomainProcess = &p.process
+	}
+	return r, nil
+}
+
+// isUsedByOtherDomain reports whether the running QEMU of a domain other than the given one depends on r.
+func (r socketRecord) isUsedByOtherDomain(domain string) bool {
+	return r.Domain != domain && r.DomainProcess != nil && !r.DomainProcess.hasExited()
+}

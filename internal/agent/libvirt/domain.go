@@ -1,0 +1,104 @@
+// Package libvirt implements the package's hook for libvirt's QEMU driver. The hook
+// gives each domain its own sockets, and tells the agent a migration from a restore.
+package libvirt
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// domain is the part of a domain's XML that concerns the agent.
+type domain struct {
+	UUID      string          `xml:"uuid"`
+	Disks     []disk          `xml:"devices>disk"`
+	Labels    []securityLabel `xml:"seclabel"`
+	Arguments []struct {
+		Value string `xml:"value,attr"`
+	} `xml:"commandline>arg"`
+}
+
+// disk is a disk or one of its backing stores.
+type disk struct {
+	Source struct {
+		Protocol string `xml:"protocol,attr"`
+		Name     string `xml:"name,attr"`
+		Host     struct {
+			Socket string `xml:"socket,attr"`
+		} `xml:"host"`
+	} `xml:"source"`
+	ReadOnly     *struct{} `xml:"readonly"`
+	BackingStore *disk     `xml:"backingStore"`
+}
+
+type securityLabel struct {
+	Model string `xml:"model,attr"`
+	Label string `xml:"label"`
+}
+
+// export is one use of an NBD export on a Unix socket.
+type export struct {
+	name, socketPath string
+	isReadOnly       bool
+}
+
+var (
+	// optionPattern matches one KEY=VALUE of a QEMU argument, in which a doubled comma is a literal one.
+	optionPattern = regexp.MustCompile(`([\w.-]+)=((?:[^,]|,,)*)`)
+	// numericUserPattern matches the user in a label of the DAC driver, such as +64055:+64055.
+	numericUserPattern = regexp.MustCompile(`^\+(\d+):`)
+)
+
+func parseDomain(input io.Reader) (d domain, err error) {
+	err = xml.NewDecoder(input).Decode(&d)
+	if err != nil {
+		return d, fmt.Errorf("read the domain's XML from standard input: %w", err)
+	}
+	d.UUID = strings.ToLower(strings.TrimSpace(d.UUID))
+	return d, nil
+}
+
+// listExports returns the exports of the disks, and of the -blockdev and -drive arguments that bypass libvirt.
+func (d domain) listExports() (exports []export) {
+	for _, top := range d.Disks {
+		for layer := &top; layer != nil; layer = layer.BackingStore {
+			if layer.Source.Protocol == "nbd" && layer.Source.Host.Socket != "" {
+				exports = append(exports, export{layer.Source.Name, layer.Source.Host.Socket, top.ReadOnly != nil || layer != &top})
+			}
+		}
+	}
+	for _, argument := range d.Arguments {
+		exports = append(exports, parseArgument(argument.Value)...)
+	}
+	return exports
+}
+
+// parseArgument returns an export for each key PREFIXserver.path, with the name in PREFIXexport.
+func parseArgument(argument string) (exports []export) {
+	matches, options := optionPattern.FindAllStringSubmatch(argument, -1), map[string]string{}
+	for _, match := range matches {
+		options[match[1]] = strings.ReplaceAll(match[2], ",,", ",")
+	}
+	isReadOnly := options["read-only"] == "on" || options["readonly"] == "on"
+	for _, match := range matches {
+		if prefix, found := strings.CutSuffix(match[1], "server.path"); found {
+			exports = append(exports, export{options[prefix+"export"], options[match[1]], isReadOnly || strings.Contains(prefix, "backing.")})
+		}
+	}
+	return exports
+}
+
+// getUserID returns the user as which libvirt runs the domain's QEMU, or nil if the XML does not say.
+func (d domain) getUserID() *uint32 {
+	for _, label := range d.Labels {
+		if match := numericUserPattern.FindStringSubmatch(label.Label); label.Model == "dac" && match != nil {
+			if id, err := strconv.ParseUint(match[1], 10, 32); err == nil {
+				return new(uint32(id))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// systemQEMUPattern matches the names under which distributions install QEMU's system emulator.
+var systemQEMUPattern = regexp.MustCompile(`^(qemu-system-.+|qemu-kvm.*|qemu|kvm)$`)
+
+// peer is the process at the other end of a connection.
+type peer struct {
+	process
+	userID uint32
+	program
+}
+
+// program is what a command line tells about a client. A process can forge it, so
+// it selects only among the roles that the client could also declare with a tag.
+type program struct {
+	isSystemQEMU bool
+	hasIncoming  bool   // The option -incoming.
+	uuid         string // The value of -uuid, in lower case.
+}
+
+func identifyPeer(conn *net.UnixConn) (peer, error) {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return peer{}, err
+	}
+	var credentials *unix.Ucred
+	controlErr := socket.Control(func(fd uintptr) {
+		credentials, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return peer{}, fmt.Errorf("get SO_PEERCRED: %w", err)
+	}
+	if credentials.Pid == 0 {
+		return peer{}, errors.New("client process is outside the agent's pid namespace; run the agent in the host's")
+	}
+	identity, err := identifyProcess(int(credentials.Pid))
+	if err != nil {
+		return peer{}, err
+	}
+	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", credentials.Pid))
+	return peer{identity, credentials.Uid, classifyProgram(strings.Split(string(commandLine), "\x00"))}, err
+}
+
+// classifyProgram interprets an argument vector, which has at least one element.
+func classifyProgram(arguments []string) (p program) {
+	p.isSystemQEMU = systemQEMUPattern.MatchString(filepath.Base(arguments[0]))
+	if !p.isSystemQEMU {
+		return p
+	}
+	for index, argument := range arguments[:len(arguments)-1] {
+		switch value := strings.ToLower(arguments[index+1]); argument { // QEMU accepts one or two hyphens.
+		case "-incoming", "--incoming":
+			p.hasIncoming = true
+		case "-uuid", "--uuid":
+			if uuidPattern.MatchString(value) {
+				p.uuid = value
+			}
+		}
+	}
+	return p
+}
+
+// isPrivileged reports whether the peer could use the socket of all images on any host.
+func (p peer) isPrivileged() bool { return p.userID == 0 || int(p.userID) == os.Geteuid() }

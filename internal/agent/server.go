@@ -1,0 +1,128 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const acceptRetryInterval = 100 * time.Millisecond
+
+// server accepts and serves the connections of all the agent's sockets.
+type server struct {
+	ctx         context.Context // Ends with the agent.
+	attachments *attachmentTable
+	guests      *guestTable
+	memory      *nbd.MemoryBudget
+	limits      limits
+	logger      *slog.Logger
+
+	ready           chan struct{} // Closed by startAccepting.
+	goroutines      sync.WaitGroup
+	connectionCount atomic.Int64
+	refusalCount    atomic.Uint64
+	refusalLog      rate.Sometimes
+}
+
+func newServer(ctx context.Context, attachments *attachmentTable, guests *guestTable, limits limits, logger *slog.Logger) *server {
+	return &server{
+		ctx: ctx, attachments: attachments, guests: guests, limits: limits, logger: logger,
+		memory:     nbd.NewMemoryBudget(sharedMemorySize, reserveMemorySize),
+		ready:      make(chan struct{}),
+		refusalLog: rate.Sometimes{Interval: errorLogInterval},
+	}
+}
+
+// listen creates every socket. The control socket is first: see Controller.isAgentOutdated.
+func (s *server) listen(settings config.Agent, node *daemon.Node, isSocketShared bool) (*socketTable, error) {
+	sockets := newSocketTable(s, NewSocketDirectory(settings), node.DataDirectory)
+	control, err := listenForControl(node.RuntimeDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s.goroutines.Go(func() { s.acceptConnections(control, newControlHandler(s, sockets)) })
+
+	mode := socketModeUser
+	if isSocketShared {
+		mode = socketModeGroup
+		s.logger.Warn("every QEMU in the agent's group can reach every image; "+
+			`give each guest its own socket, then set nbd_socket_access = "user"`, "nbd_socket", settings.NBDSocket)
+	}
+	listener, err := listenUnix(settings.NBDSocket, mode)
+	if err != nil {
+		return nil, err
+	}
+	s.serveSocket(listener, nil)
+	return sockets, sockets.restore()
+}
+
+// startAccepting lets the sockets serve their clients.
+func (s *server) startAccepting() { close(s.ready) }
+
+// wait returns once every socket and connection is closed, which follows the end of s.ctx.
+func (s *server) wait() { s.goroutines.Wait() }
+
+// serveSocket serves NBD until listener is closed. socket is nil for the socket of all images.
+func (s *server) serveSocket(listener *net.UnixListener, socket *imageSocket) {
+	s.goroutines.Go(func() { s.acceptConnections(listener, func(conn *net.UnixConn) { s.serveConnection(conn, socket) }) })
+}
+
+// acceptConnections survives a lack of descriptors or memory, which passes when other connections end.
+func (s *server) acceptConnections(listener *net.UnixListener, serve func(*net.UnixConn)) {
+	defer closeListener(listener)
+	defer context.AfterFunc(s.ctx, func() { closeListener(listener) })()
+	select {
+	case <-s.ready:
+	case <-s.ctx.Done():
+		return
+	}
+	for {
+		conn, err := listener.AcceptUnix()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			s.reportRefusal(err)
+			wait.Sleep(s.ctx, acceptRetryInterval)
+		default:
+			s.goroutines.Go(func() { serve(conn) })
+		}
+	}
+}
+
+func (s *server) reportRefusal(err error) {
+	s.refusalCount.Add(1)
+	s.refusalLog.Do(func() { s.logger.Warn("refused a connection", "error", err) })
+}
+
+func (s *server) serveConnection(conn *net.UnixConn, socket *imageSocket) {
+	c, err := s.admitConnection(conn, socket)
+	if err != nil {
+		_ = conn.Close()
+		s.reportRefusal(err)
+		return
+	}
+	defer c.releaseSlots()
+	err = nbd.Serve(s.ctx, conn, c, s.memory)
+	if s.ctx.Err() != nil {
+		return
+	}
+	if c.opened != nil {
+		c.opened.removeConnection(c, err == nil)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.logger.Warn("NBD connection failed", "pid", c.peer.PID, "error", err)
+	}
+}

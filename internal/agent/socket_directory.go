@@ -1,0 +1,107 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+const (
+	socketSuffix = ".sock"
+	// domainDirectoryPrefix makes a domain's directory name equal to the name of its AppArmor profile.
+	domainDirectoryPrefix = "libvirt-"
+	// socketDirectoryMode lets a client reach a socket, but not list the others.
+	socketDirectoryMode = 0o711
+	nameHashSize        = 8
+)
+
+var (
+	uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+	// plainNamePattern matches the names that need no quoting in a URL, a shell or QEMU's options.
+	plainNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
+)
+
+// SocketDirectory holds the sockets that serve one image each. Their paths depend
+// only on nbd_socket, so a guest keeps its configuration when it migrates.
+type SocketDirectory string
+
+// NewSocketDirectory returns the directory of an agent: for /run/fencefs/nbd.sock, it is /run/fencefs/nbd.d.
+func NewSocketDirectory(settings config.Agent) SocketDirectory {
+	return SocketDirectory(filepath.Clean(strings.TrimSuffix(settings.NBDSocket, socketSuffix) + ".d"))
+}
+
+// Contains reports whether path lies below d.
+func (d SocketDirectory) Contains(path string) bool {
+	return strings.HasPrefix(filepath.Clean(path), string(d)+"/")
+}
+
+func (d SocketDirectory) getDomainDirectory(uuid string) string {
+	return filepath.Join(string(d), domainDirectoryPrefix+uuid)
+}
+
+// getDefaultPath names a socket after its image, or after a hash if the name is unsuitable. domain may be empty.
+func (d SocketDirectory) getDefaultPath(image string, role Role, domain string) string {
+	directory, suffix := string(d), socketSuffix
+	if domain != "" {
+		directory = d.getDomainDirectory(domain)
+	}
+	if role != RoleUndeclared {
+		suffix = "@" + string(role) + suffix
+	}
+	path := filepath.Join(directory, image+suffix)
+	if plainNamePattern.MatchString(image) && len(path) <= config.MaxSocketPathBytes {
+		return path
+	}
+	hash := sha256.Sum256([]byte(image))
+	return filepath.Join(directory, fmt.Sprintf("@%x%s", hash[:nameHashSize], suffix))
+}
+
+// resolvePath checks the path of socket, or gives it the default one. A domain may use
+// any name in its own directory, or the path that the image has without a domain.
+func (d SocketDirectory) resolvePath(socket *Socket) error {
+	defaultPath := d.getDefaultPath(socket.Image, socket.Role, socket.Domain)
+	if socket.Path == "" {
+		socket.Path = defaultPath
+	}
+	socket.Path = filepath.Clean(socket.Path)
+	isInDomainDirectory := filepath.Dir(socket.Path) == d.getDomainDirectory(socket.Domain) && strings.HasSuffix(socket.Path, socketSuffix)
+	switch {
+	case socket.Domain != "" && !uuidPattern.MatchString(socket.Domain):
+		return fmt.Errorf("domain %q is not a UUID in lower case; see 'virsh domuuid'", socket.Domain)
+	case !isInDomainDirectory && socket.Path != d.getDefaultPath(socket.Image, socket.Role, ""):
+		return fmt.Errorf("socket %q of image %q is not this domain's own; use %s", socket.Path, socket.Image, defaultPath)
+	case len(socket.Path) > config.MaxSocketPathBytes:
+		return fmt.Errorf("socket %q exceeds the %d bytes of a Unix socket address; choose a shorter name or nbd_socket", socket.Path, config.MaxSocketPathBytes)
+	}
+	return nil
+}
+
+// createParents creates the directories above the socket at path, whatever the umask.
+func (d SocketDirectory) createParents(path string) error {
+	for _, directory := range []string{string(d), filepath.Dir(path)} {
+		err := os.Mkdir(directory, socketDirectoryMode)
+		if err == nil {
+			err = os.Chmod(directory, socketDirectoryMode)
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSocket removes the file at path, and its domain's directory if that is then empty.
+func (d SocketDirectory) removeSocket(path string) error {
+	err := os.RemoveAll(path)
+	if directory := filepath.Dir(path); directory != string(d) {
+		_ = os.Remove(directory)
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+)
+
+// socketTable holds the sockets that serve one image each. They outlast a restart of the agent, but not a reboot.
+type socketTable struct {
+	server    *server
+	directory SocketDirectory
+	records   store[socketRecord]
+
+	mutex  sync.Mutex
+	byPath map[string]*imageSocket
+}
+
+func newSocketTable(server *server, directory SocketDirectory, dataDirectory string) *socketTable {
+	return &socketTable{
+		server: server, directory: directory, byPath: map[string]*imageSocket{},
+		records: store[socketRecord]{filepath.Join(dataDirectory, "sockets")},
+	}
+}
+
+// restore listens on the sockets of the previous agent. A socket that fails does not stop the others.
+func (t *socketTable) restore() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	records, failures, err := t.records.list()
+	for _, record := range records {
+		if isCurrentBoot(record.BootID) {
+			failures = append(failures, t.listenLocked(record))
+		} else {
+			failures = append(failures, t.records.remove(record.Path))
+		}
+	}
+	if failure := errors.Join(failures...); failure != nil {
+		t.server.logger.Error("cannot restore a socket; run 'fencefs agent attach' again", "error", failure)
+	}
+	return err
+}
+
+func (t *socketTable) listenLocked(record socketRecord) error {
+	err := t.directory.createParents(record.Path)
+	if err != nil {
+		return err
+	}
+	listener, err := listenUnix(record.Path, record.getMode())
+	if err != nil {
+		return err
+	}
+	socket := &imageSocket{Socket: record.Socket, imageID: record.ImageID, table: t, listener: listener, record: record}
+	t.byPath[record.Path] = socket
+	t.server.serveSocket(listener, socket)
+	return nil
+}
+
+// attach creates socket, or replaces it if it differs, and returns its path.
+func (t *socketTable) attach(socket Socket) (path string, err error) {
+	err = t.directory.resolvePath(&socket)
+	if err != nil {
+		return "", err
+	}
+	record := socketRecord{Socket: socket}
+	record.BootID, _ = getBootID()
+	record.ImageID, err = t.server.attachments.cluster.LookUpID(t.server.ctx, socket.Image)
+	if err != nil {
+		return "", explainMissingImage(socket.Image, err)
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	existing := t.byPath[socket.Path]
+	switch {
+	case existing == nil && len(t.byPath) >= t.server.limits.socketCount:
+		return "", fmt.Errorf("the agent has reached its limit of %d sockets; run 'fencefs agent detach' for unused ones", t.server.limits.socketCount)
+	case existing == nil:
+	case existing.record.satisfies(record):
+		return socket.Path, nil
+	case existing.record.isUsedByOtherDomain(socket.Domain):
+		return "", fmt.Errorf("socket %s is in use by domain %s", socket.Path, existing.Domain)
+	default:
+		err = t.removeLocked(existing)
+	}
+	if err == nil {
+		err = t.records.save(record)
+	}
+	if err == nil {
+		err = t.listenLocked(record)
+	}
+	if err != nil {
+		return "", errors.Join(err, t.records.remove(record.Path))
+	}
+	t.server.logger.Info("created a socket", "image", socket.Image, "path", socket.Path)
+	return socket.Path, nil
+}
+
+// satisfies reports whether requested repeats the request that created r.
+func (r socketRecord) satisfies(requested socketRecord) bool {
+	return r.Image == requested.Image && r.ImageID == requested.ImageID && r.Role == requested.Role && r.Domain == requested.Domain &&
+		(requested.UserID == nil || r.UserID != nil && *r.UserID == *requested.UserID)
+}
+
+// DetachResult describes the sockets that a detach has removed.
+type DetachResult struct {
+	SocketCount int
+	// ConnectionCount is the number of their connections. These continue, but cannot be made again.
+	ConnectionCount int
+}
+
+// detach removes the sockets for which isSelected returns true.
+func (t *socketTable) detach(isSelected func(Socket) bool) (result DetachResult, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, socket := range t.byPath {
+		if isSelected(socket.Socket) {
+			result.SocketCount++
+			result.ConnectionCount += int(socket.connectionCount.Load())
+			err = errors.Join(err, t.removeLocked(socket))
+		}
+	}
+	return result, err
+}
+
+func (t *socketTable) removeLocked(socket *imageSocket) error {
+	err := t.records.remove(socket.Path)
+	if err != nil {
+		return err
+	}
+	delete(t.byPath, socket.Path)
+	closeListener(socket.listener)
+	t.server.logger.Info("removed a socket", "image", socket.Image, "path", socket.Path)
+	return t.directory.removeSocket(socket.Path)
+}
+
+func (t *socketTable) countSockets() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byPath)
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/internal/agent"
+	"github.com/fencefs/fencefs/internal/agent/libvirt"
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+const (
+	// installedConfigPattern matches the files that the systemd units read.
+	installedConfigPattern = "/etc/fencefs/*/config.toml"
+	// agentControlTimeout lets a guest that starts at boot wait for its agent.
+	agentControlTimeout = 30 * time.Second
+)
+
+// loadAgentConfigs returns the configuration at path or, if path is empty, those of the installed agents.
+func loadAgentConfigs(path string) (agents []config.Agent, err error) {
+	paths := []string{path}
+	if path == "" {
+		paths, _ = filepath.Glob(installedConfigPattern) // The pattern is valid.
+	}
+	for _, candidate := range paths {
+		settings := config.NewAgent()
+		err = config.Load(candidate, &settings)
+		if err == nil {
+			agents = append(agents, settings)
+		} else if path != "" {
+			return nil, err
+		}
+	}
+	return agents, nil
+}
+
+// newAgentControlCommand completes command so that it calls run with the agents that --config selects.
+func newAgentControlCommand(command *cobra.Command, run func(context.Context, []config.Agent, []string) error) *cobra.Command {
+	path := command.Flags().StringP("config", "c", "", "the agent's configuration `FILE` (default: the agent in /etc/fencefs)")
+	command.Args = checkArguments
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		agents, err := loadAgentConfigs(*path)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), agentControlTimeout)
+		defer cancel()
+		return run(ctx, agents, arguments)
+	}
+	return command
+}
+
+// socketFlags are the flags that attach and detach share.
+type socketFlags struct {
+	isNBD, isIncoming, isReadOnly bool
+	domain                        string
+}
+
+// newSocketCommand completes a command that acts on sockets of the image in its argument.
+func newSocketCommand(command *cobra.Command, flags *socketFlags, run func(context.Context, agent.Controller, agent.Socket) error) *cobra.Command {
+	command.Flags().BoolVar(&flags.isNBD, "nbd", false, "an NBD socket")
+	command.Flags().BoolVar(&flags.isIncoming, "incoming", false, "the socket for the destination of a migration")
+	command.Flags().BoolVar(&flags.isReadOnly, "read-only", false, "the read-only socket")
+	command.Flags().StringVar(&flags.domain, "domain", "", "the socket of the running libvirt domain with this `UUID`")
+	command.MarkFlagsMutuallyExclusive("incoming", "read-only")
+	return newAgentControlCommand(command, func(ctx context.Context, agents []config.Agent, arguments []string) error {
+		if len(agents) != 1 {
+			return newUsageError(command, fmt.Errorf("--config FILE is required, since %d readable files %s configure an agent", len(agents), installedConfigPattern))
+		}
+		socket := agent.Socket{Image: arguments[0], Domain: flags.domain}
+		if flags.isIncoming {
+			socket.Role = agent.RoleIncoming
+		} else if flags.isReadOnly {
+			socket.Role = agent.RoleReadOnly
+		}
+		return run(ctx, agent.Controller{Settings: agents[0]}, socket)
+	})
+}
+
+func newAgentAttachCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "attach NAME",
+		Short: "Create a socket that serves only one image, and print its path",
+		Long: `Run it on the hypervisor, as root or as the agent's user. The socket lasts until
+'fencefs agent detach' or a reboot. Besides root and the agent's user, it admits
+the user of --user, or else the first member of the agent's group that connects.
+Under libvirt, the package's hook does this when a domain starts.`,
+		Example: "  fencefs agent attach vm1 --nbd --user qemu-vm1 --config /etc/fencefs/host0/config.toml",
+	}
+	var flags socketFlags
+	userName := command.Flags().String("user", "", "the name or number of the `USER` that runs the guest")
+	return newSocketCommand(command, &flags, func(ctx context.Context, controller agent.Controller, socket agent.Socket) (err error) {
+		if !flags.isNBD {
+			return newUsageError(command, errors.New("this release has no vhost-user-blk sockets; pass --nbd for an NBD socket"))
+		}
+		if *userName != "" {
+			socket.UserID, err = lookUpUserID(*userName)
+			if err != nil {
+				return err
+			}
+		}
+		path, err := controller.Attach(ctx, socket)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), path)
+		}
+		return err
+	})
+}
+
+func lookUpUserID(nameOrNumber string) (*uint32, error) {
+	number := nameOrNumber
+	if account, err := user.Lookup(nameOrNumber); err == nil {
+		number = account.Uid
+	}
+	id, err := strconv.ParseUint(number, 10, 32)
+	if err != nil {
+		return nil, fmt.Errorf("--user %q is neither the name of a user nor a uid", nameOrNumber)
+	}
+	return new(uint32(id)), nil
+}
+
+func newAgentDetachCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "detach NAME",
+		Short: "Remove an image's own sockets",
+		Long: `Without a flag it removes every socket of the image on this host. A connected
+guest continues, but cannot reconnect after a restart of the agent.`,
+		Example: "  fencefs agent detach vm1 --config /etc/fencefs/host0/config.toml",
+	}
+	return newSocketCommand(command, new(socketFlags), func(ctx context.Context, controller agent.Controller, socket agent.Socket) error {
+		result, err := controller.Detach(ctx, agent.DetachRequest{Image: socket.Image, Role: socket.Role, Domain: socket.Domain})
+		if result.ConnectionCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %d connections to image %q continue, but cannot reconnect\n", result.ConnectionCount, socket.Image)
+		}
+		return err
+	})
+}
+
+func newLibvirtHookCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:    "libvirt-hook OPERATION",
+		Short:  "Handle a call of libvirt's QEMU hook, with the domain's XML on standard input",
+		Hidden: true,
+	}
+	return newAgentControlCommand(command, func(ctx context.Context, agents []config.Agent, arguments []string) error {
+		return libvirt.RunHook(ctx, agents, arguments[0], command.InOrStdin())
+	})
+}
