@@ -7,9 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -28,16 +26,16 @@ func newImageImportCommand() *cobra.Command {
 		Short: "Create an image from a raw file or block device",
 		Long: `Holes and zeros take no space. The image gets its name only when all of it is
 saved, so an interrupted import leaves any existing image as it was. So does an
-import whose FILE is written meanwhile.
+import whose FILE is written meanwhile: FILE is read twice to find that out.
 
-A qcow2, VMDK or compressed file is refused, with the command that converts it.`,
+A qcow2, VMDK, compressed or archive file is refused, with the step that converts it.`,
 		Example: "  fencefs image import debian.raw vm1",
 	}
 	var options importOptions
 	command.Flags().BoolVar(&options.isRaw, "raw", false, "copy FILE byte for byte, whatever its format")
 	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "replace the image NAME, unless it is attached")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
-		source, err := os.Open(s.arguments[0])
+		source, err := transfer.OpenSource(s.arguments[0])
 		if err != nil {
 			return err
 		}
@@ -46,14 +44,10 @@ A qcow2, VMDK or compressed file is refused, with the command that converts it.`
 }
 
 // importImage fills a temporary image and renames it.
-func (s *session) importImage(ctx context.Context, source *os.File, name string, options importOptions) (err error) {
+func (s *session) importImage(ctx context.Context, source *transfer.Source, name string, options importOptions) (err error) {
 	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite}
-	initial, err := source.Stat()
+	err = cmp.Or(checkSource(source, name, options.isRaw), config.Validate(rename, ""))
 	if err != nil {
-		return err
-	}
-	size, err := inspectSource(source, initial.Mode(), name, options.isRaw)
-	if err = cmp.Or(err, config.Validate(rename, "")); err != nil {
 		return err
 	}
 	// The instance is the same for every import to name. Dialing with it ends
@@ -69,7 +63,7 @@ func (s *session) importImage(ctx context.Context, source *os.File, name string,
 		if err := s.prepareImport(ctx, name, instance, options.overwrite); err != nil {
 			return err
 		}
-		if err := connection.Create(ctx, rename.Name, client.CreateOptions{Size: size}); err != nil {
+		if err := connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size}); err != nil {
 			return err
 		}
 		image, err := connection.Open(ctx, rename.Name, client.OpenOptions{})
@@ -85,40 +79,35 @@ func (s *session) importImage(ctx context.Context, source *os.File, name string,
 	} else if err != nil {
 		return err
 	}
-	if err := checkUnmodified(source, initial); err != nil {
-		return err
-	}
 	_, err = admin.RenameImage.Call(ctx, s.client, rename)
 	return err
 }
 
-// checkUnmodified fails if a running guest or an unfinished download has written source since initial.
-func checkUnmodified(source *os.File, initial fs.FileInfo) error {
-	current, err := source.Stat()
-	if err == nil && (current.Size() != initial.Size() || !current.ModTime().Equal(initial.ModTime())) {
-		return fmt.Errorf("%s was written during the import; stop its writer, or import a copy", source.Name())
+// checkSource refuses a source whose bytes are not those of a disk.
+func checkSource(source *transfer.Source, name string, isRaw bool) error {
+	const alternative = "or pass --raw to copy its bytes"
+	path := source.Name()
+	switch format, isWrapped := transfer.DetectFormat(source, source.Size); {
+	case source.Size == 0:
+		return fmt.Errorf("%q is empty; use 'fencefs image create' for an empty image", path)
+	case isRaw || !isWrapped:
+		return nil
+	case format.Kind == transfer.KindCompressed:
+		return fmt.Errorf("%q is compressed with %s; decompress it first, %s", path, format.Name, alternative)
+	case format.Kind == transfer.KindArchive:
+		return fmt.Errorf("%q is a %s file; extract the disk from it first, %s", path, format.Name, alternative)
+	default:
+		return fmt.Errorf("%q is a %s file, not a raw disk; pass --raw to copy its bytes, or import the result of: qemu-img convert -f %[2]s -O raw %s %s",
+			path, format.Name, quoteQEMUPath(path), quoteQEMUPath(name+".raw"))
 	}
-	return err
 }
 
-func inspectSource(source *os.File, mode fs.FileMode, name string, isRaw bool) (size int64, err error) {
-	if isBlockDevice := mode.Type() == fs.ModeDevice; !mode.IsRegular() && !isBlockDevice {
-		return 0, fmt.Errorf("%s is neither a regular file nor a block device", source.Name())
+// quoteQEMUPath keeps qemu-img from reading path as an option or as a protocol prefix.
+func quoteQEMUPath(path string) string {
+	if !filepath.IsAbs(path) {
+		path = "./" + path
 	}
-	if size, err = source.Seek(0, io.SeekEnd); err != nil {
-		return 0, err
-	}
-	switch format, isWrapped := transfer.DetectFormat(source, size); {
-	case size == 0:
-		return 0, fmt.Errorf("%s is empty; use 'fencefs image create' for an empty image", source.Name())
-	case isRaw || !isWrapped:
-		return size, nil
-	case format.IsCompression:
-		return 0, fmt.Errorf("%s is compressed with %s; decompress it first, or pass --raw to copy its bytes", source.Name(), format.Name)
-	default:
-		return 0, fmt.Errorf("%[1]s is a %[2]s file, not a raw disk; import the result of 'qemu-img convert -f %[2]s -O raw %[1]s %[3]s.raw', or pass --raw to copy its bytes",
-			source.Name(), format.Name, name)
-	}
+	return quoteForShell(path)
 }
 
 // prepareImport deletes what killed imports left, and fails before any data is

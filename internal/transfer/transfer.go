@@ -24,7 +24,8 @@ const (
 )
 
 var (
-	zeroBlock    [base.BlockSize]byte
+	zeroBlock [base.BlockSize]byte
+	// Go aligns an allocation of this size to a page, as O_DIRECT requires.
 	chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 )
 
@@ -32,12 +33,10 @@ var (
 type ProgressFunc func(completedBytes, totalBytes int64)
 
 // Import copies source to image, which must have the same size and read as zeros, and syncs image.
-func Import(ctx context.Context, image *client.File, source *os.File, reportProgress ProgressFunc) error {
-	ranges, err := listFileData(source, image.Size())
+// It fails if source is written meanwhile.
+func Import(ctx context.Context, image *client.File, source *Source, reportProgress ProgressFunc) error {
+	err := source.copyConsistently(ctx, image, reportProgress)
 	if err != nil {
-		return err
-	}
-	if err := copyRanges(ctx, image, source, ranges, reportProgress); err != nil {
 		return err
 	}
 	return image.Sync(ctx)
@@ -70,7 +69,7 @@ func listFileData(file *os.File, size int64) (ranges []base.FileRange, err error
 		case err != nil:
 			return nil, err
 		}
-		ranges = append(ranges, base.FileRange{Start: base.FileOffset(start), End: base.FileOffset(end)})
+		ranges = append(ranges, base.FileRange{Start: base.FileOffset(start), End: base.FileOffset(min(end, size))})
 	}
 	return ranges, nil
 }

@@ -2,9 +2,12 @@ package cli_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -59,11 +62,13 @@ func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
 	qemuImg := testcluster.RequireTool(t, "qemu-img")
 	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
 	path := filepath.Join(t.TempDir(), "disk.img")
-	for _, format := range []string{"vmdk", "vdi", "vhdx", "vpc", "qed", "qcow2"} {
+	for _, format := range []string{"vmdk", "vdi", "vhdx", "vpc", "qed", "parallels", "qcow", "qcow2"} {
 		testcluster.RunTool(t, exec.Command(qemuImg, "create", "-f", format, path, "64M"))
 		requireFailure(t, cli, "qemu-img convert -f "+format, "image", "import", path, "vm1")
 	}
-	for _, path := range []string{t.TempDir(), "/dev/zero"} {
+	fifoPath := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	for _, path := range []string{t.TempDir(), "/dev/zero", fifoPath} {
 		requireFailure(t, cli, "neither a regular file nor a block device", "image", "import", path, "vm1")
 	}
 	requireFailure(t, cli, "is empty", "image", "import", writeTemporaryFile(t, nil), "vm1")
@@ -72,6 +77,32 @@ func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
 	requireImageContents(t, cli, "vm1", expected)
+}
+
+func TestImportRefusesCompressedFilesAndArchives(t *testing.T) {
+	t.Parallel()
+	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
+	rawPath := writeTemporaryFile(t, generateData(1, mebibyte))
+	for _, commandLine := range []string{
+		"gzip -c", "bzip2 -c", "xz -c", "lzma -c", "lz4 -c", "lz4 -lc", "zstd -c", "pzstd -c", "zip -", "tar -c", "tar --format=ustar -c",
+	} {
+		arguments := append(strings.Fields(commandLine), rawPath)
+		wrapped := testcluster.RunTool(t, exec.Command(testcluster.RequireTool(t, arguments[0]), arguments[1:]...))
+		requireFailure(t, cli, "or pass --raw", "image", "import", writeTemporaryFile(t, []byte(wrapped)), "vm1")
+	}
+}
+
+func TestImportSuggestsACommandThatAShellRuns(t *testing.T) {
+	t.Parallel()
+	qemuImg, directory := testcluster.RequireTool(t, "qemu-img"), t.TempDir()
+	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
+	path := filepath.Join(directory, "Ann's $(disk); 1.qcow2")
+	testcluster.RunTool(t, exec.Command(qemuImg, "create", "-f", "qcow2", path, "1M"))
+	_, err := cli.TryCLI("image", "import", path, "web: 1")
+	shell := exec.Command("sh", "-c", regexp.MustCompile(`qemu-img convert .*`).FindString(fmt.Sprint(err)))
+	shell.Dir = directory
+	testcluster.RunTool(t, shell)
+	cli.RunCLI("image", "import", filepath.Join(directory, "web: 1.raw"), "web: 1")
 }
 
 func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
