@@ -99,13 +99,19 @@ func (p *Process) Stop(signal os.Signal) error {
 	return p.exitError
 }
 
+// ReadOutput returns what the process has printed so far.
+func (p *Process) ReadOutput() string {
+	output, _ := os.ReadFile(p.outputPath)
+	return string(output)
+}
+
 // WaitForOutput waits until the process has printed text to its standard output or error.
 func (p *Process) WaitForOutput(text string) {
 	p.t.Helper()
 	WaitUntil(p.t, fmt.Sprintf("%v prints %q", p.command, text), func() bool {
 		hadExited := p.hasExited.Load()
-		output, _ := os.ReadFile(p.outputPath)
-		found := strings.Contains(string(output), text)
+		output := p.ReadOutput()
+		found := strings.Contains(output, text)
 		if !found && hadExited {
 			p.t.Fatalf("%v exited (%v) without printing %q:\n%s", p.command, p.exitError, text, output)
 		}

@@ -54,9 +54,12 @@ func TestHostDeathInStorm(t *testing.T) {
 }
 
 func TestHostPauseWithQueuedWrites(t *testing.T) {
-	runWorkload(t, "host-pause-with-queued-writes", "duration_s=7", `events=[
+	result := runWorkload(t, "host-pause-with-queued-writes", "duration_s=7", `events=[
 		{"at_s": 1, "action": "stall_unit_queue", "duration_s": 4},
 		{"at_s": 2, "action": "pause_host", "duration_s": 4, "images": 8, "hosts": 2}]`)
+	if result.AbortedCommandCount == 0 {
+		t.Fatal("no queued command was aborted")
+	}
 }
 
 func TestCrashBeforeCommit(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 const flipTestBlockCount = 8
@@ -25,16 +26,6 @@ func writeVersions(t *testing.T, options Options) []byte {
 		}
 	})
 	return contents
-}
-
-func flipFileBit(t *testing.T, path string, bit int64) {
-	target, err := os.OpenFile(path, os.O_RDWR, 0)
-	require.NoError(t, err)
-	var value [1]byte
-	_, readErr := target.ReadAt(value[:], bit/8)
-	value[0] ^= 1 << (bit % 8)
-	_, writeErr := target.WriteAt(value[:], bit/8)
-	require.NoError(t, errors.Join(readErr, writeErr, target.Close()))
 }
 
 // requireIntactOrRepairable reads each block. Of a corrupt one, the store must recognize the last version and no other.
@@ -69,7 +60,7 @@ func TestFlippedBitInATableLeavesItsBlockRepairable(t *testing.T) {
 			for bit := range 2 * entryBitCount { // Of the hole, and of block 1.
 				require.NoError(t, store.Deallocate(base.NewRange[base.DeviceOffset](0, blockSize)))
 				syncStore(t, store)
-				flipFileBit(t, filepath.Join(options.Directory, name), 8*blockSize+bit)
+				testcluster.FlipBit(t, filepath.Join(options.Directory, name), 8*blockSize+bit)
 				if description := fmt.Sprint("bit ", bit, " of ", name); requireIntactOrRepairable(t, store, contents, description) != 1 {
 					t.Errorf("%s: the flip was not detected", description)
 				}
@@ -88,8 +79,7 @@ func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
 			for range 4 {
 				options.Directory = filepath.Join(root, "copy")
 				contents, path := writeVersions(t, options), filepath.Join(options.Directory, entry.Name())
-				bit := 8*drawNonzeroOffset(t, random, path) + random.Int64N(8)
-				flipFileBit(t, path, bit)
+				bit := testcluster.FlipRandomBit(t, random, path)
 				store, err := Open(options)
 				if err == nil {
 					requireIntactOrRepairable(t, store, contents, fmt.Sprint("bit ", bit, " of ", entry.Name()))
@@ -99,22 +89,6 @@ func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
 			}
 		}
 	})
-}
-
-// drawNonzeroOffset returns the offset of a random byte that is not zero, or 0 if there is none.
-func drawNonzeroOffset(t *testing.T, random *rand.Rand, path string) (offset int64) {
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	nonzeroCount := 0
-	for index, value := range data {
-		if value != 0 {
-			nonzeroCount++
-			if random.IntN(nonzeroCount) == 0 {
-				offset = int64(index)
-			}
-		}
-	}
-	return offset
 }
 
 func TestCorruptManifestIsRebuilt(t *testing.T) {

@@ -1,0 +1,117 @@
+// Package upgrade_test runs earlier releases, which it builds from the repository's history, beside this one.
+package upgrade_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+var commitsByRelease = map[string]string{"0.1.0": "7c75350", "0.2.0": "ae63efc"}
+
+func buildRelease(t *testing.T, release string) (binary string) {
+	git, directory := testcluster.RequireTool(t, "git"), t.TempDir()
+	archive, err := exec.Command(git, "-C", "../..", "archive", commitsByRelease[release]).Output()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("this checkout lacks the commit of release %s: %v", release, err)
+	}
+	require.NoError(t, err)
+	extract, build := exec.Command("tar", "-x", "-C", directory), exec.Command("go", "build", "-C", directory, "-trimpath", "./cmd/fencefs")
+	extract.Stdin = bytes.NewReader(archive)
+	testcluster.RunTool(t, extract)
+	testcluster.RunTool(t, build)
+	return filepath.Join(directory, "fencefs")
+}
+
+// cluster is one of 'fencefs up', whose nodes can be restarted with this release.
+type cluster struct {
+	t *testing.T
+	// CLI is that of this release.
+	testcluster.CLI
+	localcluster.Manifest
+	up *testcluster.Process
+}
+
+func startCluster(t *testing.T, binary, directory string) *cluster {
+	manifestPath := filepath.Join(directory, "cluster.json")
+	require.NoError(t, os.RemoveAll(manifestPath))
+	c := &cluster{t: t}
+	c.up = testcluster.NewCLI(t, binary).StartCLI("up", "--dir", directory, "--units=2", "--unit-replicas=2", "--unit-size=4GiB")
+	c.up.WaitForOutput("qemu-img")
+	testcluster.WaitUntil(t, "cluster.json exists", func() bool {
+		manifest, _ := os.ReadFile(manifestPath)
+		return json.Unmarshal(manifest, &c.Manifest) == nil
+	})
+	c.CLI = testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+c.AdminConfigPath)
+	t.Cleanup(func() {
+		_ = c.up.Stop(syscall.SIGTERM)
+		for _, node := range c.Nodes {
+			if t.Failed() {
+				t.Logf("end of the log of %s:\n%s", node.Name, node.ReadLogTail(2048))
+			}
+			require.NoError(t, os.RemoveAll(filepath.Dir(node.RuntimeDirectory)))
+		}
+	})
+	return c
+}
+
+func (c *cluster) findNode(name string) localcluster.ManifestNode {
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			node.BaseURL = strings.TrimSuffix(node.MetricsURL, "/metrics")
+			return node
+		}
+	}
+	c.t.Fatalf("the cluster has no node %s", name)
+	return localcluster.ManifestNode{}
+}
+
+// upgradeNode follows docs/operations.md for a node that 'up' has started.
+func (c *cluster) upgradeNode(name string) {
+	node := c.findNode(name)
+	require.NoError(c.t, syscall.Kill(node.PID, syscall.SIGTERM))
+	testcluster.WaitUntil(c.t, name+" exits", func() bool { return syscall.Kill(node.PID, 0) != nil })
+	process := c.StartCLI(node.Argv[1:]...)
+	c.t.Cleanup(func() {
+		if c.t.Failed() {
+			c.t.Logf("output of the upgraded %s:\n%s", name, process.ReadOutput())
+		}
+	})
+	ctx, cancel := context.WithTimeout(c.t.Context(), testcluster.Timeout)
+	defer cancel()
+	require.NoError(c.t, node.WaitUntilReady(ctx))
+	c.waitForStatus("it is healthy with the upgraded "+name, func(status admin.Status) bool { return status.IsHealthy })
+}
+
+func (c *cluster) waitForStatus(description string, condition func(admin.Status) bool) {
+	c.t.Helper()
+	testcluster.WaitUntil(c.t, description, func() bool {
+		var status admin.Status
+		output, _ := c.TryCLI("status", "--json")
+		return json.NewDecoder(strings.NewReader(output)).Decode(&status) == nil && condition(status)
+	})
+}
+
+func (c *cluster) waitForNewestVersion() {
+	c.t.Helper()
+	c.waitForStatus("it is healthy at the newest version", func(status admin.Status) bool {
+		return status.IsHealthy && status.ClusterVersion == base.NewestClusterVersion
+	})
+}
+
+func (c *cluster) startGuest(host, imageName string, seed uint64) *testcluster.Guest {
+	c.RunCLI("image", "create", imageName, "--size=512MiB", "--extent-size=64KiB")
+	return testcluster.StartGuest(c.t, c.findNode(host).NBDSocket, imageName, seed)
+}
