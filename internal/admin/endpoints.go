@@ -25,6 +25,8 @@ var (
 	GetStatus    = Endpoint[Empty, Status]{"/v1/status", true}
 	CheckCluster = Endpoint[Empty, CheckReport]{"/v1/check", true}
 	ListEvents   = Endpoint[Empty, []Event]{"/v1/events", true}
+	// AcknowledgeDisk ends the warning that a server or unit replica has joined with an empty disk.
+	AcknowledgeDisk = Endpoint[NameRequest, Empty]{"/v1/acknowledge", true}
 
 	ListImages  = Endpoint[Empty, []Image]{"/v1/image/list", true}
 	GetImage    = Endpoint[NameRequest, ImageDetails]{"/v1/image/info", true}
@@ -57,6 +59,8 @@ var (
 	RemoveServer = Endpoint[NameRequest, Empty]{"/v1/server/remove", false}
 	// TrustDisk is answered by the named server instead of the leader.
 	TrustDisk = Endpoint[NameRequest, Empty]{"/v1/server/trust-disk", false}
+	// Bootstrap is answered by a server without a leader; see Client.Bootstrap.
+	Bootstrap = Endpoint[Empty, Empty]{"/v1/bootstrap", true}
 )
 
 // BackupPath streams a snapshot of the metadata instead of JSON.

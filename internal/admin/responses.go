@@ -13,11 +13,13 @@ type Status struct {
 	Term   base.Term `json:"term"`
 	// ClusterVersion rises by itself once every server and unit replica runs a release that supports the next.
 	ClusterVersion base.ClusterVersion `json:"cluster_version"`
+	// History is drawn at random at the founding and at each restore. It is 0 at cluster version 1.
+	History base.HistoryID `json:"history"`
 	// IsHealthy means that every server and unit replica is up and caught up.
 	IsHealthy bool `json:"healthy"`
 	// IsBootstrapped means that every unit of the initial configuration has joined.
 	IsBootstrapped bool `json:"bootstrapped"`
-	// Warnings has a line for each cause of IsHealthy being false, and for a filling pool.
+	// Warnings has a line for each cause of IsHealthy being false, and for anything else that needs an operator.
 	Warnings []string `json:"warnings"`
 	Space
 	ImageCount        int      `json:"image_count"`

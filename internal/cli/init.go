@@ -44,6 +44,9 @@ you added to a node's configuration, are kept.`,
 				t.addRow(node.Name, node.Role, node.Address, directory.ConfigPath(node.Name))
 			}
 			t.startSection("To administer the cluster, set " + configEnvironmentVariable + " to " + directory.AdminConfigPath())
+			if !hasPrevious {
+				t.addRow("Once the servers run, found the cluster with 'fencefs bootstrap'.")
+			}
 		})
 	}
 	return command

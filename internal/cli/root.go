@@ -47,8 +47,8 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetFlagErrorFunc(newUsageError)
 
-	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
-	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand())
+	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newBootstrapCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
+	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand(), newAcknowledgeCommand())
 	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
 	root.AddCommand(newBenchHostCommand())
 	return root

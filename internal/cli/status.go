@@ -31,6 +31,7 @@ func printStatus(t *table, status admin.Status) {
 	}
 	t.addRow("Leader:", fmt.Sprintf("%s (term %d)", status.Leader, status.Term))
 	t.addRow("Cluster version:", status.ClusterVersion)
+	t.addRow("History:", status.History)
 	t.addRow("Allocated:", formatSpace(status.Space))
 	t.addRow("Images:", status.ImageCount)
 	t.addRow("Hosts:", status.HostCount)
@@ -39,6 +40,17 @@ func printStatus(t *table, status admin.Status) {
 	printServers(t, status.Servers)
 	t.addRow()
 	printUnits(t, status.Units)
+}
+
+func newAcknowledgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge NAME",
+		Short: "End the warning that a node joined with an empty disk",
+		Long: `A server or unit replica with an empty data directory rejoins by itself, and
+'fencefs status' warns of it. Check that the node's disk is mounted, so that it
+has not filled the root file system instead, and then run this command.`,
+	}
+	return newChangeCommand(command, admin.AcknowledgeDisk, buildNameRequest)
 }
 
 func newEventsCommand() *cobra.Command {

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/deployment"
@@ -89,6 +90,10 @@ func (c *Cluster) prepareDirectory() error {
 	c.locks = append(c.locks, lock)
 	if isNew {
 		c.describeNewCluster()
+		err = atomicfile.Write(c.getNewClusterPath(), nil, 0o644)
+	}
+	if err != nil {
+		return err
 	}
 	return c.generateNodes()
 }
@@ -116,6 +121,10 @@ func (c *Cluster) IssueHostCredentials(name string) (string, error) {
 func (c *Cluster) Start(ctx context.Context) error {
 	nodes := slices.Concat(c.Units, c.Servers)
 	if err := startNodes(nodes); err != nil {
+		return err
+	}
+	err := c.BootstrapIfNew(ctx)
+	if err != nil {
 		return err
 	}
 	status, err := c.waitForHealthyStatus(ctx, nodes)

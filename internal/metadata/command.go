@@ -68,6 +68,9 @@ var commandTypes = [...]commandType{
 
 	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
 
+	120: describe[AssignHistory]().since(base.ClusterVersion2), 121: describe[RecordDisks]().since(base.ClusterVersion2),
+	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
+
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),

@@ -12,6 +12,7 @@ type EventKind string
 const (
 	EventFence    EventKind = "fence"    // A host.
 	EventTakeover EventKind = "takeover" // An image.
+	EventDisk     EventKind = "disk"     // A server or a unit replica.
 	EventFailover EventKind = "failover" // The new leader.
 	EventUnit     EventKind = "unit"     // A unit.
 	EventMirror   EventKind = "mirror"   // A unit.

@@ -42,6 +42,7 @@ type counters struct {
 
 	IsBootstrapped bool
 	ClusterVersion base.ClusterVersion `since:"2"`
+	History        base.History        `since:"2"`
 }
 
 // State is the whole metadata of a cluster.
@@ -80,6 +81,7 @@ type State struct {
 	clientsByKey  table.Map[base.Key, base.ClientID] // The live keys.
 	fences        table.Map[base.Key, Fence]
 	events        table.Map[uint64, Event]
+	disks         table.Map[string, DiskRecord] // By node name.
 
 	tallies tallies
 
@@ -100,6 +102,7 @@ func (s *State) listTables() []table.Table {
 		&s.layouts, &s.layoutsByKey, &s.claims, &s.claimsByOwner, &s.clientsByKey, &s.fences, &s.events,
 		&s.evictedOwners,
 		&s.backups,
+		&s.disks,
 	}
 }
 

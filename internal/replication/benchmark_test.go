@@ -34,6 +34,7 @@ func startBenchmarkCluster(b *testing.B, state fixedSizeState) *cluster {
 		s.config.Logger, s.config.SnapshotLogBytes, s.config.RetainedEntryCount = nil, 0, 0
 		c.checkError(c.startServer(s, state))
 	}
+	c.bootstrap()
 	c.waitForConvergence(nil)
 	return c
 }

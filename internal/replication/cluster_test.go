@@ -49,7 +49,13 @@ func newCluster(t testing.TB, size int) *cluster {
 func startCluster(t testing.TB, size int) *cluster {
 	c := newCluster(t, size)
 	c.startServers(c.servers...)
+	c.bootstrap()
 	return c
+}
+
+func (c *cluster) bootstrap() {
+	c.t.Helper()
+	c.waitUntil("the cluster is founded", func() bool { return c.servers[0].node.Bootstrap(c.t.Context()) == nil })
 }
 
 func newMember(index int) replication.Member {

@@ -38,7 +38,11 @@ type CoreConfig struct {
 // one from a server's earlier process after one from its later process. The
 // receiver of a raft snapshot message must already have the snapshot's state.
 type Message struct {
-	From, To        MemberID
+	From, To MemberID
+	// History is the sender's. IsOutdated marks a sender whose release knows no history ids.
+	History    base.History
+	IsOutdated bool
+
 	Raft            *pb.Message
 	RecoveryRequest *RecoveryRequest
 	RecoveryReply   *RecoveryReply
@@ -70,6 +74,9 @@ type Core struct {
 	// raft is nil until recovery has finished.
 	raft     *raft.RawNode
 	recovery *recovery
+	// isFounder is set once an operator has told this process to found a cluster.
+	isFounder bool
+	strangers map[MemberID]*strangerRecord
 	// leadership is set while this server leads and has applied an entry of its term.
 	leadership *leadership
 	election   electionTimer
@@ -88,9 +95,12 @@ type Core struct {
 // completed Write, or nil if it was lost.
 func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage()}
+	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), strangers: map[MemberID]*strangerRecord{}}
 	if err := c.loadDisk(disk); err != nil {
 		return nil, err
+	}
+	if proof != nil && !c.isBlank() && !c.getHistory().Includes(proof.History) {
+		proof = nil // It describes another disk.
 	}
 	if proof == nil || !c.submitted.buildProof().covers(*proof) {
 		c.startRecovery(proof)
@@ -103,7 +113,7 @@ func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 
 func (c *Core) loadDisk(disk DiskState) error {
 	write := &Write{
-		HardState: disk.HardState, VoteFloor: &disk.VoteFloor,
+		HardState: disk.HardState, VoteFloor: &disk.VoteFloor, History: &disk.History,
 		Snapshot: disk.Snapshot, ReplacesLog: disk.Snapshot != nil, Entries: disk.Entries,
 	}
 	if err := c.submitted.recordWrite(write); err != nil {
@@ -116,7 +126,9 @@ func (c *Core) loadDisk(disk DiskState) error {
 	if committedCount > uint64(len(disk.Entries)) {
 		return fmt.Errorf("commit index %d is outside the log, which ends at %d", disk.HardState.GetCommit(), c.submitted.lastEntry.Index)
 	}
-	return c.applyEntries(disk.Entries[:committedCount])
+	err := c.applyEntries(disk.Entries[:committedCount])
+	c.storeRecordedHistory()
+	return err
 }
 
 // raftStorage starts raft at the applied membership instead of the snapshot's.
@@ -154,6 +166,7 @@ func (c *Core) startRaft() (err error) {
 
 // Tick advances the logical clock by TickInterval.
 func (c *Core) Tick() {
+	c.tickStrangers()
 	if c.isPollingPeers() {
 		c.tickRecovery()
 	}
@@ -169,12 +182,14 @@ func (c *Core) Tick() {
 
 // Step processes a message from another server.
 func (c *Core) Step(message Message) {
+	isAccepted := c.checkSender(message)
 	switch {
+	case c.isOutdated(message):
 	case message.RecoveryRequest != nil:
 		c.recoveryRequests = append(c.recoveryRequests, message)
 	case message.RecoveryReply != nil:
 		c.acceptRecoveryReply(message.From, *message.RecoveryReply)
-	case c.raft != nil:
+	case c.raft != nil && isAccepted:
 		c.stepRaft(message.Raft)
 	}
 }
@@ -206,9 +221,10 @@ func (c *Core) stepRaft(message *pb.Message) {
 func (c *Core) Advance() (Output, error) {
 	c.drainRaft()
 	for _, message := range c.recoveryRequests {
-		c.answerRecoveryRequest(message.From, *message.RecoveryRequest)
+		c.answerRecoveryRequest(message)
 		c.drainRaft()
 	}
+	c.storeRecordedHistory()
 	c.startSnapshotIfDue()
 	output := c.output
 	c.output, c.recoveryRequests, c.isProbing = Output{}, nil, false
@@ -270,7 +286,7 @@ func (c *Core) isCommitNotice(message *pb.Message) bool {
 }
 
 func (c *Core) sendMessage(message Message) {
-	message.From = c.id
+	message.From, message.History = c.id, c.getHistory()
 	c.output.Messages = append(c.output.Messages, message)
 }
 
@@ -299,9 +315,10 @@ func (c *Core) Status() Status {
 	status := Status{
 		Role: RoleRecovering, Term: base.Term(c.submitted.hardState.GetTerm()),
 		AppliedIndex: c.applied.Index, SnapshotIndex: c.submitted.snapshotIndex,
-		Members: c.describeMembers(),
+		Members: c.describeMembers(), History: c.getHistory(), Strangers: c.listStrangers(),
 	}
 	if c.raft == nil {
+		status.Recovery = new(c.describeRecovery())
 		return status
 	}
 	leader, _ := c.members.find(MemberID(c.raft.BasicStatus().Lead))

@@ -23,6 +23,8 @@ var (
 	hardStateKey = []byte("hard-state") // HardState.
 	voteFloorKey = []byte("vote-floor") // Entry without data.
 	snapshotKey  = []byte("snapshot")   // Snapshot.
+	historyKey   = []byte("history")    // BytesValue: a base.History in JSON.
+	diskIDKey    = []byte("disk-id")    // UInt64Value.
 )
 
 func newEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry/"), index) }
@@ -92,6 +94,10 @@ func (s *logStore) loadState() (DiskState, error) {
 	if s.lastIndex == 0 {
 		state.Snapshot = nil
 	}
+	state.History, err = s.loadHistory()
+	if err != nil {
+		return state, err
+	}
 	state.Entries, err = s.loadEntries()
 	return state, err
 }
@@ -146,6 +152,9 @@ func (s *logStore) addWrite(batch *logBatch, write *Write) {
 		}
 		s.lastIndex = entry.GetIndex()
 		batch.setValue(newEntryKey(s.lastIndex), entry)
+	}
+	if write.History != nil {
+		batch.setHistory(*write.History)
 	}
 	if write.HardState != nil {
 		batch.setValue(hardStateKey, write.HardState)

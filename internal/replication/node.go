@@ -32,7 +32,7 @@ const (
 type Config struct {
 	// Name is this server's Member.Name.
 	Name string
-	// Peers lists all servers, including this one. A new cluster starts once
+	// Peers lists all servers, including this one. Bootstrap founds a cluster once
 	// all of them run with the same list. Afterwards the membership is
 	// replicated, and Peers only tells this server where to find the others.
 	Peers        []Member
@@ -55,8 +55,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	// InitialTerm restores a backup: servers with empty disks and the same
-	// preloaded StateMachine form a cluster whose leaders have higher terms.
+	// InitialTerm restores a backup: a server with an empty disk founds a cluster from its
+	// preloaded StateMachine and that state's history, whose leaders have higher terms.
 	// It has no effect on a cluster that exists.
 	InitialTerm base.Term
 	// SnapshotLogBytes and RetainedEntryCount override defaults; see CoreConfig.
@@ -113,10 +113,14 @@ func Open(config Config) (*Node, error) {
 	if n.log, err = openLogStore(config); err != nil {
 		return nil, err
 	}
-	if err := n.loadCore(config); err != nil {
+	diskID, err := n.log.loadDiskID()
+	if err == nil {
+		err = n.loadCore(config)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("load %s: %w", config.DataDirectory, err), n.log.close())
 	}
-	n.transport = newTransport(config, config.Peers[selfIndex], n.snapshots, n)
+	n.transport = newTransport(config, config.Peers[selfIndex], diskID, n.snapshots, n)
 	n.leaderState.Store(&leaderState{changed: make(chan struct{})})
 	n.publishStatus()
 	n.metrics = newMetrics(config.Metrics, n.Status)
@@ -277,11 +281,16 @@ func (n *Node) startSnapshotTransfer(ctx context.Context, message Message) {
 
 func (n *Node) receiveMessage(message Message) {
 	n.postAction(func() {
-		if isLeaderMessage(message.Raft) {
+		if isLeaderMessage(message.Raft) && n.core.AcceptsSender(message) {
 			n.lastLeaderTime = time.Now()
 		}
 		n.core.Step(message)
 	})
+}
+
+func (n *Node) acceptsSender(ctx context.Context, message Message) bool {
+	isAccepted, _ := callCore(ctx, n, func(complete func(bool, error)) { complete(n.core.AcceptsSender(message), nil) })
+	return isAccepted
 }
 
 func (n *Node) reportDisconnected(peer MemberID) {
@@ -339,9 +348,6 @@ func (n *Node) Status() Status { return *n.status.Load() }
 
 // TrustDisk is the operator's override for a server in RoleRecovering; see Core.TrustDisk.
 func (n *Node) TrustDisk(ctx context.Context) error {
-	wasRecovering, err := callCore(ctx, n, func(complete func(bool, error)) { complete(n.core.TrustDisk(), nil) })
-	if err == nil && !wasRecovering {
-		return errors.New("this server is not waiting for the other servers")
-	}
+	_, err := callCore(ctx, n, func(complete func(struct{}, error)) { complete(struct{}{}, n.core.TrustDisk()) })
 	return err
 }

@@ -2,14 +2,16 @@ package replication
 
 import (
 	"encoding/binary"
-	"io"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bootid"
 )
 
-const proofFormatVersion = 1
+// A proof file is a proofRecord and its CRC-32. Version 1 ends before Proof.History, and has no checksum.
+const proofFormatVersion = 2
 
 // proofFile holds the latest Proof. It is never synced. In case the runtime
 // directory is on a disk, a Proof from another boot is ignored.
@@ -44,7 +46,16 @@ func openProofFile(runtimeDirectory string) (*proofFile, error) {
 // load returns nil if there is no usable Proof.
 func (f *proofFile) load() *Proof {
 	var record proofRecord
-	if binary.Read(f.file, binary.BigEndian, &record) != nil || record.Header != f.header {
+	recordSize := binary.Size(record)
+	data := make([]byte, recordSize+crc32.Size)
+	size, _ := f.file.ReadAt(data, 0)                     // A failure leaves size too small.
+	_, _ = binary.Decode(data, binary.BigEndian, &record) // data is longer than record.
+	isIntact := size == len(data) && binary.BigEndian.Uint32(data[recordSize:]) == crc32.ChecksumIEEE(data[:recordSize])
+	if record.Header.Version == 1 {
+		record.Header.Version, record.Proof.History = proofFormatVersion, base.NoHistoryID
+		isIntact = size == recordSize-binary.Size(record.Proof.History)
+	}
+	if !isIntact || record.Header != f.header {
 		return nil
 	}
 	return &record.Proof
@@ -52,5 +63,9 @@ func (f *proofFile) load() *Proof {
 
 // store makes one write within a page, which killing the process cannot tear.
 func (f *proofFile) store(proof Proof) error {
-	return binary.Write(io.NewOffsetWriter(f.file, 0), binary.BigEndian, proofRecord{f.header, proof})
+	data, err := binary.Append(nil, binary.BigEndian, proofRecord{f.header, proof})
+	if err == nil {
+		_, err = f.file.WriteAt(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0)
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -12,22 +13,25 @@ import (
 
 const (
 	recoveryRetryTicks = 4
-	recoveryLogTicks   = 400
-	// initialIndex is the index of the snapshot with which every server starts a new cluster.
-	initialIndex = 1
+	// A waiting server logs its reason after firstRecoveryLogTicks, and then every recoveryLogTicks.
+	firstRecoveryLogTicks = 40
+	recoveryLogTicks      = 400
 )
 
 // RecoveryRequest asks what the sender may have promised before its restart.
 type RecoveryRequest struct {
 	// Nonce identifies one recovery, so that no earlier reply is counted.
 	Nonce uint64 `json:"nonce"`
+	// IsBlank reports that the sender belongs to no history, so that any leader may admit it.
+	IsBlank bool `json:"is_blank,omitempty"`
 }
 
 // RecoveryReply describes its sender at some time after a recovery began.
 type RecoveryReply struct {
-	Nonce     uint64  `json:"nonce"`
-	Term      uint64  `json:"term"`
-	LastEntry EntryID `json:"last_entry"`
+	Nonce     uint64       `json:"nonce"`
+	History   base.History `json:"history,omitzero"`
+	Term      uint64       `json:"term"`
+	LastEntry EntryID      `json:"last_entry"`
 	// Voters includes those of an uncommitted membership change.
 	Voters []Member `json:"voters"`
 	// InitialTerm is the sender's setting, which all founders of a cluster must share.
@@ -37,6 +41,12 @@ type RecoveryReply struct {
 	IsLeader    bool `json:"is_leader"`
 	// IsAdmitted reports that the sender, as leader, has committed an entry that names Nonce.
 	IsAdmitted bool `json:"is_admitted"`
+	// IsFounding reports that an operator has made the sender a founder, and that it knows of no commit.
+	IsFounding bool `json:"is_founding,omitempty"`
+}
+
+func (r RecoveryReply) isBlank() bool {
+	return r.Term == 0 && r.LastEntry.Index == 0 && r.InitialTerm == 0
 }
 
 // recovery is the state of a server that cannot prove its disk current
@@ -56,12 +66,13 @@ type RecoveryReply struct {
 // Without a leader, as after a power loss of the whole cluster: the bound is
 // the highest term and the most up-to-date log of all other voters. A majority
 // of them would not do for five servers: the one left out could be a paused
-// candidate that holds this server's forgotten vote. If they are all empty,
-// the cluster is new. The only log that reaches the floor may itself be lost
-// before the next election, so the server keeps asking, and can lower its floor.
+// candidate that holds this server's forgotten vote. A server of another
+// history counts as one with an empty disk. The only log that reaches the floor may itself
+// be lost before the next election, so the server keeps asking, and can lower its floor.
 //
 // A server that knows it has lost data also refuses to make up a quorum in
-// which nobody may have that data. TrustDisk overrides all waiting.
+// which nobody may have that data. If all disks are empty, the servers wait for
+// Bootstrap. TrustDisk overrides all other waiting.
 type recovery struct {
 	nonce uint64
 	// proof is set if it shows the disk to be old.
@@ -73,6 +84,14 @@ type recovery struct {
 
 func (c *Core) newRecovery(proof *Proof) *recovery {
 	return &recovery{nonce: c.config.Random.Uint64() | 1, proof: proof, replies: map[MemberID]RecoveryReply{}}
+}
+
+// findProof returns the proof, unless another history has left it.
+func (r *recovery) findProof(history base.History) *Proof {
+	if r.proof == nil || !history.Includes(r.proof.History) {
+		return nil
+	}
+	return r.proof
 }
 
 func (c *Core) isPollingPeers() bool {
@@ -95,14 +114,12 @@ func (c *Core) tickRecovery() {
 	}
 	if r.tickCount%recoveryRetryTicks == 0 {
 		for _, peer := range c.ListPeers() {
-			c.sendMessage(Message{To: peer.id(), RecoveryRequest: &RecoveryRequest{Nonce: r.nonce}})
+			c.sendMessage(Message{To: peer.id(), RecoveryRequest: &RecoveryRequest{Nonce: r.nonce, IsBlank: c.isBlank()}})
 		}
 	}
-	if r.tickCount++; r.tickCount%recoveryLogTicks == 0 {
-		survey := c.surveyReplies()
-		c.config.Logger.Warn("not voting: waiting for a leader or for every other server, with the same peer list; "+
-			"if they are lost permanently, an operator can trust this disk",
-			"silent_servers", survey.silentNames, "intact_server_count", survey.intactCount, "has_lost_data", c.hasLostData())
+	r.tickCount++
+	if r.tickCount%recoveryLogTicks == firstRecoveryLogTicks {
+		c.config.Logger.Warn("not voting", "reason", c.describeRecovery().Reason)
 	}
 }
 
@@ -141,6 +158,7 @@ func (c *Core) describeDisk() RecoveryReply {
 	reply := RecoveryReply{
 		Term: c.submitted.hardState.GetTerm(), LastEntry: c.submitted.lastEntry,
 		Voters: newInitialMembership(voters).listVoters(), InitialTerm: c.config.InitialTerm, HasLostData: c.hasLostData(),
+		History: c.getHistory(), IsFounding: (c.isFounder || c.config.InitialTerm != 0) && c.applied.Index == initialIndex,
 	}
 	if !slices.ContainsFunc(reply.Voters, func(voter Member) bool { return voter.id() == c.id }) {
 		reply.LastEntry = c.applied // No quorum counts on a non-voter's uncommitted entries.
@@ -153,10 +171,11 @@ func (c *Core) describeDisk() RecoveryReply {
 }
 
 // answerRecoveryRequest must run when raft has no unsubmitted entry, so that the reply covers the whole log.
-func (c *Core) answerRecoveryRequest(requester MemberID, request RecoveryRequest) {
-	reply := c.describeDisk()
+// A stranger gets a reply too, from which it learns that this server holds nothing of its history.
+func (c *Core) answerRecoveryRequest(message Message) {
+	requester, request, reply := message.From, message.RecoveryRequest, c.describeDisk()
 	reply.Nonce = request.Nonce
-	if record, isMember := c.members.find(requester); isMember && c.leadership != nil {
+	if record, isMember := c.members.find(requester); isMember && c.leadership != nil && c.AcceptsSender(message) {
 		if reply.IsAdmitted = record.RecoveryNonce == request.Nonce; reply.IsAdmitted {
 			reply.LastEntry = c.applied
 		} else {
@@ -173,7 +192,7 @@ func (c *Core) acceptRecoveryReply(sender MemberID, reply RecoveryReply) {
 		return
 	}
 	r.replies[sender] = reply
-	if reply.IsAdmitted && !r.isFinished {
+	if reply.IsAdmitted && !r.isFinished && (c.isBlank() || c.sharesHistory(reply.History)) {
 		c.finishRecovery(reply)
 	} else {
 		c.evaluateReplies()
@@ -182,56 +201,79 @@ func (c *Core) acceptRecoveryReply(sender MemberID, reply RecoveryReply) {
 
 // recoverySurvey summarizes the replies of a recovery.
 type recoverySurvey struct {
-	// latest describes the most up-to-date log, with the highest term of any server.
+	// latest describes the most up-to-date log of one history, with the highest term of that history.
 	latest RecoveryReply
+	// hasRivalHistories reports that a blank server cannot tell which history to join.
+	hasRivalHistories bool
 	// The remaining fields are about the other voters of latest.
 	silentNames        []string
+	lostDataNames      []string
 	intactCount        int
-	lostDataCount      int
 	hasLeader          bool
 	hasDifferentConfig bool
 }
 
 func (c *Core) surveyReplies() recoverySurvey {
 	replies, survey := c.recovery.replies, recoverySurvey{latest: c.describeDisk()}
+	history, isKnown := c.selectHistory()
+	isStranger := func(reply RecoveryReply) bool {
+		return !reply.isBlank() && !(isKnown && history.IsSameAs(reply.History))
+	}
+	survey.latest.History = history
 	for _, sender := range slices.Sorted(maps.Keys(replies)) {
 		reply := replies[sender]
+		if isStranger(reply) {
+			survey.hasRivalHistories = !isKnown
+			continue
+		}
 		survey.latest.Term = max(survey.latest.Term, reply.Term)
 		if survey.latest.LastEntry.isBefore(reply.LastEntry) {
-			survey.latest.LastEntry, survey.latest.Voters = reply.LastEntry, reply.Voters
+			survey.latest.LastEntry, survey.latest.Voters, survey.latest.IsFounding = reply.LastEntry, reply.Voters, reply.IsFounding
 		}
 	}
 	for _, voter := range survey.latest.Voters {
-		reply, hasReplied := replies[voter.id()]
-		switch {
+		switch reply, hasReplied := replies[voter.id()]; {
 		case voter.id() == c.id:
-			continue
 		case !hasReplied:
 			survey.silentNames = append(survey.silentNames, voter.Name)
-		case reply.HasLostData:
-			survey.lostDataCount++
+		case isStranger(reply):
+			survey.lostDataNames = append(survey.lostDataNames, voter.Name)
 		default:
-			survey.intactCount++
+			survey.addVoter(voter.Name, reply)
 		}
-		survey.hasLeader = survey.hasLeader || reply.IsLeader
-		survey.hasDifferentConfig = survey.hasDifferentConfig || reply.InitialTerm != c.config.InitialTerm ||
-			!slices.EqualFunc(reply.Voters, survey.latest.Voters, func(first, second Member) bool { return first.Name == second.Name })
 	}
 	return survey
+}
+
+func (s *recoverySurvey) addVoter(name string, reply RecoveryReply) {
+	if reply.HasLostData {
+		s.lostDataNames = append(s.lostDataNames, name)
+	} else {
+		s.intactCount++
+	}
+	s.hasLeader = s.hasLeader || reply.IsLeader
+	hasOtherBackup := reply.InitialTerm != 0 && s.latest.InitialTerm != 0 && reply.InitialTerm != s.latest.InitialTerm
+	s.hasDifferentConfig = s.hasDifferentConfig || hasOtherBackup ||
+		!slices.EqualFunc(reply.Voters, s.latest.Voters, func(first, second Member) bool { return first.Name == second.Name })
 }
 
 // evaluateReplies finishes a recovery that needs no leader.
 func (c *Core) evaluateReplies() {
 	r, survey := c.recovery, c.surveyReplies()
+	proof := r.findProof(survey.latest.History)
 	var isSafe bool
 	switch {
-	case survey.hasLeader, len(survey.silentNames) > 0:
-	case c.isNewCluster(survey.latest):
-		isSafe = !survey.hasDifferentConfig && (r.proof == nil || r.proof.LastEntry.Index <= initialIndex || c.config.InitialTerm != 0)
-	case r.proof != nil && !survey.latest.LastEntry.isBefore(r.proof.LastEntry):
+	case survey.hasLeader, survey.hasRivalHistories, len(survey.silentNames) > 0:
+	case c.isRestorePending(survey.latest):
+		// A proof of the restored history shows that it has run, and has reused blocks of the backup.
+		isSafe = !survey.hasDifferentConfig && (proof == nil || proof.LastEntry.Index <= initialIndex || proof.History == base.NoHistoryID)
+	case survey.latest.LastEntry.Index == 0:
+	case proof != nil && !survey.latest.LastEntry.isBefore(proof.LastEntry):
 		isSafe = true
+	case proof == nil && survey.latest.IsFounding:
+		isSafe = !survey.hasDifferentConfig
 	default:
-		isSafe = !c.hasLostData() || survey.intactCount > survey.lostDataCount
+		isSafe = !c.hasLostData() || survey.intactCount > len(survey.lostDataNames)
 	}
 	if isSafe && !r.isFinished {
 		c.finishRecovery(survey.latest)
@@ -240,45 +282,44 @@ func (c *Core) evaluateReplies() {
 	}
 }
 
-func (c *Core) getInitialEntry() EntryID {
-	return EntryID{Term: max(1, uint64(c.config.InitialTerm)), Index: initialIndex}
-}
-
-// isNewCluster reports whether no server has more than the initial snapshot that this one would create.
-func (c *Core) isNewCluster(latest RecoveryReply) bool {
-	return c.isDiskEmpty() && (latest.LastEntry.Index == 0 || latest.LastEntry == c.getInitialEntry())
-}
-
-// TrustDisk ends a recovery with the replies received so far, and reports
-// whether one was in progress. Commands that only the silent servers and this
-// server's lost data held are lost.
-func (c *Core) TrustDisk() bool {
+// TrustDisk ends a recovery with the replies received so far. Commands that
+// only the silent servers and this server's lost data held are lost.
+func (c *Core) TrustDisk() error {
 	if c.recovery.isFinished {
-		return false
+		return errors.New("this server is not waiting for the other servers")
 	}
-	c.finishRecovery(c.surveyReplies().latest)
-	return true
+	survey := c.surveyReplies()
+	if survey.latest.LastEntry.Index == 0 && !c.isRestorePending(survey.latest) {
+		return errors.New("this server has no log to trust: " + c.explainWait(survey))
+	}
+	c.finishRecovery(survey.latest)
+	return nil
 }
 
 func (c *Core) finishRecovery(bound RecoveryReply) {
+	if c.isRestorePending(bound) {
+		c.foundCluster(bound.History)
+		return
+	}
+	write := c.endRecovery(bound)
+	c.config.Logger.Info("rejoining the cluster", "term", write.HardState.GetTerm(), "vote_floor", bound.LastEntry, "is_empty", c.isDiskEmpty())
+	c.submitWrite(write)
+}
+
+// endRecovery returns the Write that stores bound. Raft starts once it is complete.
+func (c *Core) endRecovery(bound RecoveryReply) *Write {
 	c.recovery.isFinished = true
 	term := max(bound.Term, c.submitted.hardState.GetTerm())
-	if proof := c.recovery.proof; proof != nil {
+	if proof := c.recovery.findProof(bound.History); proof != nil {
 		term = max(term, proof.Term)
 	}
 	// A vote for itself keeps this server from voting in term.
 	hardState := &pb.HardState{Term: new(term), Vote: new(uint64(c.id)), Commit: new(c.submitted.hardState.GetCommit())}
 	write := &Write{HardState: hardState, VoteFloor: &bound.LastEntry, MustSync: true, endsRecovery: true}
-	if !c.isNewCluster(bound) {
-		c.config.Logger.Info("rejoining the cluster", "term", term, "vote_floor", bound.LastEntry)
-		c.submitWrite(write)
-		return
+	if c.submitted.isBlank() {
+		write.History = &bound.History
 	}
-	initial := c.getInitialEntry()
-	c.config.Logger.Info("creating a new cluster", "term", initial.Term)
-	hardState.Term, hardState.Commit = new(max(term, initial.Term)), new(initial.Index)
-	write.Snapshot, write.ReplacesLog = newSnapshot(initial, newInitialMembership(c.config.Peers)), true
-	c.startSnapshot(write)
+	return write
 }
 
 func (c *Core) hasReachedVoteFloor() bool {

@@ -62,6 +62,10 @@ type Status struct {
 	AppliedIndex  uint64         `json:"applied_index"`
 	SnapshotIndex uint64         `json:"snapshot_index"`
 	Members       []MemberStatus `json:"members"`
+	History       base.History   `json:"history"`
+	Strangers     []Stranger     `json:"strangers,omitempty"`
+	// Recovery is nil unless Role is RoleRecovering.
+	Recovery *RecoveryStatus `json:"recovery,omitempty"`
 }
 
 // MemberStatus describes one member. Only a leader fills MatchIndex and IsCaughtUp.

@@ -36,6 +36,20 @@ type simulation struct {
 }
 
 func newSimulation(t *testing.T, seed uint64, size int) *simulation {
+	s := newBlankSimulation(t, seed, size)
+	s.bootstrap(base.History{ID: 1})
+	return s
+}
+
+// bootstrap founds a cluster on blank servers, and waits until all have joined it.
+func (s *simulation) bootstrap(history base.History) {
+	s.runTicks(10)
+	require.NoError(s.t, s.replicas[0].Core().Bootstrap(history))
+	s.requireConvergence()
+}
+
+// newBlankSimulation returns running servers with empty disks.
+func newBlankSimulation(t *testing.T, seed uint64, size int) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)),
 		states: map[string]*commandList{}, isolated: map[string]bool{}, leaders: map[base.Term]string{},
@@ -49,8 +63,8 @@ func newSimulation(t *testing.T, seed uint64, size int) *simulation {
 			s.states[name] = new(commandList)
 			return s.states[name]
 		}))
+		s.replicas[len(s.replicas)-1].Start()
 	}
-	s.requireConvergence()
 	return s
 }
 

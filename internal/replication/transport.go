@@ -30,6 +30,7 @@ const (
 // messageReceiver is told what arrives from other servers.
 type messageReceiver interface {
 	receiveMessage(message Message)
+	acceptsSender(ctx context.Context, message Message) bool
 	reportDisconnected(peer MemberID)
 }
 
@@ -38,6 +39,7 @@ type messageReceiver interface {
 type transport struct {
 	config     Config
 	self       Member
+	diskID     base.DiskID
 	snapshots  snapshotStore
 	receiver   messageReceiver
 	goroutines sync.WaitGroup
@@ -48,9 +50,9 @@ type transport struct {
 
 type peer struct {
 	// Guarded by transport.mutex.
-	member           Member
-	queue            chan Message        // Nil until the first message.
-	supportedVersion base.ClusterVersion // From the latest hello.
+	member   Member
+	queue    chan Message // Nil until the first message.
+	greeting hello        // The latest.
 
 	// inboundMutex is held while a message of the peer is delivered.
 	inboundMutex sync.Mutex
@@ -58,11 +60,11 @@ type peer struct {
 	inboundNumber uint64
 }
 
-func newTransport(config Config, self Member, snapshots snapshotStore, receiver messageReceiver) *transport {
+func newTransport(config Config, self Member, diskID base.DiskID, snapshots snapshotStore, receiver messageReceiver) *transport {
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
 	}
-	return &transport{config: config, self: self, snapshots: snapshots, receiver: receiver, peers: map[MemberID]*peer{}}
+	return &transport{config: config, self: self, diskID: diskID, snapshots: snapshots, receiver: receiver, peers: map[MemberID]*peer{}}
 }
 
 func (t *transport) updatePeers(members ...Member) {
@@ -129,9 +131,16 @@ func findRootCause(err error) error {
 
 // streamMessages sends message, and then those in queue, on a new connection until it fails.
 func (t *transport) streamMessages(ctx context.Context, message Message, queue chan Message) error {
-	return t.withConnection(ctx, message.To, 0, func(ctx context.Context, writer *bufio.Writer) error {
+	greeting := t.newGreeting(message, 0)
+	return t.withConnection(ctx, message.To, greeting, func(ctx context.Context, writer *bufio.Writer) (err error) {
 		for {
-			err := writeMessage(writer, message)
+			if message.History.ID != greeting.History.ID {
+				greeting.History = message.History
+				err = writeFrame(writer, frameHello, greeting)
+			}
+			if err == nil {
+				err = writeMessage(writer, message)
+			}
 			if err == nil && len(queue) == 0 {
 				err = writer.Flush()
 			}
@@ -155,7 +164,7 @@ func (t *transport) sendSnapshot(ctx context.Context, message Message) bool {
 	file, size, err := t.snapshots.openFile(index)
 	if err == nil {
 		defer func() { _ = file.Close() }()
-		err = t.withConnection(ctx, message.To, size, func(ctx context.Context, writer *bufio.Writer) error {
+		err = t.withConnection(ctx, message.To, t.newGreeting(message, size), func(ctx context.Context, writer *bufio.Writer) error {
 			if err := writeMessage(writer, message); err != nil {
 				return err
 			}
@@ -185,8 +194,15 @@ func (t *transport) findMember(id MemberID) Member {
 	return Member{}
 }
 
+func (t *transport) newGreeting(first Message, snapshotSize int64) hello {
+	return hello{
+		Version: wireVersion, RaftAddress: t.self.RaftAddress, SupportedVersion: base.NewestClusterVersion,
+		History: first.History, DiskID: t.diskID, SnapshotSize: snapshotSize,
+	}
+}
+
 // withConnection connects to recipient and calls send with a context that ends when the connection does.
-func (t *transport) withConnection(ctx context.Context, recipient MemberID, snapshotSize int64,
+func (t *transport) withConnection(ctx context.Context, recipient MemberID, greeting hello,
 	send func(context.Context, *bufio.Writer) error,
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -197,7 +213,6 @@ func (t *transport) withConnection(ctx context.Context, recipient MemberID, snap
 	}
 	t.goroutines.Go(func() { cancel(readKeepalives(connection)) })
 	writer := bufio.NewWriterSize(connection, connectionBufferSize)
-	greeting := hello{Version: wireVersion, RaftAddress: t.self.RaftAddress, SupportedVersion: base.NewestClusterVersion, SnapshotSize: snapshotSize}
 	if err := writeFrame(writer, frameHello, greeting); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -62,7 +63,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 	if greeting.SnapshotSize == 0 {
 		return t.receiveMessages(reader, sender, greeting, number)
 	}
-	if err := t.receiveSnapshot(reader, sender, greeting.SnapshotSize); err != nil {
+	if err := t.receiveSnapshot(ctx, reader, sender, greeting); err != nil {
 		t.config.Logger.Warn("cannot receive a snapshot", "server", sender.Name, "error", err)
 		return err
 	}
@@ -79,11 +80,11 @@ func writeKeepalives(ctx context.Context, connection net.Conn) {
 func (t *transport) receiveMessages(reader io.Reader, sender Member, greeting hello, number uint64) error {
 	t.mutex.Lock()
 	source := t.addPeer(sender)
-	source.supportedVersion = greeting.SupportedVersion
+	source.greeting = greeting
 	t.mutex.Unlock()
 	senderID, recipientID := sender.id(), t.self.id()
 	for {
-		message, err := readMessage(reader, senderID, recipientID)
+		message, err := readMessage(reader, &greeting, senderID, recipientID)
 		source.inboundMutex.Lock()
 		source.inboundNumber = max(source.inboundNumber, number)
 		switch {
@@ -101,12 +102,15 @@ func (t *transport) receiveMessages(reader io.Reader, sender Member, greeting he
 	}
 }
 
-func (t *transport) receiveSnapshot(reader io.Reader, sender Member, size int64) error {
-	message, err := readMessage(reader, sender.id(), t.self.id())
+func (t *transport) receiveSnapshot(ctx context.Context, reader io.Reader, sender Member, greeting hello) error {
+	message, err := readMessage(reader, &greeting, sender.id(), t.self.id())
 	if err != nil {
 		return err
 	}
-	if err := t.snapshots.receiveFile(message.Raft.GetSnapshot().GetMetadata().GetIndex(), reader, size); err != nil {
+	if !t.receiver.acceptsSender(ctx, message) { // Its file would replace this history's snapshot of the same index.
+		return fmt.Errorf("the sender belongs to history %v", message.History.ID)
+	}
+	if err := t.snapshots.receiveFile(message.Raft.GetSnapshot().GetMetadata().GetIndex(), reader, greeting.SnapshotSize); err != nil {
 		return err
 	}
 	t.receiver.receiveMessage(message)

@@ -14,9 +14,9 @@ import (
 )
 
 // A connection carries frames from the server that dialed it: a type byte, a
-// big-endian 32-bit length, and the payload. The first is a hello. Raft
-// messages are protocol buffers, and the other payloads are JSON. The
-// accepting server sends only keepalive bytes.
+// big-endian 32-bit length, and the payload. The first is a hello, which is
+// repeated when the sender's history changes. Raft messages are protocol buffers,
+// and the other payloads are JSON. The accepting server sends only keepalive bytes.
 const (
 	wireVersion     = 1
 	frameHeaderSize = 5
@@ -38,6 +38,9 @@ type hello struct {
 	RaftAddress string `json:"raft_address"`
 	// SupportedVersion is the highest cluster version of the sender's release.
 	SupportedVersion base.ClusterVersion `json:"supported_version"`
+	// History is the Message.History of the messages that follow.
+	History base.History `json:"history,omitzero"`
+	DiskID  base.DiskID  `json:"disk_id,omitempty"`
 	// SnapshotSize, if not 0, announces one snapshot message followed by its file.
 	SnapshotSize int64 `json:"snapshot_size,omitempty"`
 }
@@ -94,10 +97,17 @@ func writeMessage(writer io.Writer, message Message) error {
 	}
 }
 
-// readMessage reads a message from sender, whom TLS has authenticated.
-func readMessage(reader io.Reader, sender, recipient MemberID) (Message, error) {
-	message := Message{From: sender, To: recipient}
+// readMessage reads a message from sender, whom TLS has authenticated. A repeated hello replaces greeting.
+func readMessage(reader io.Reader, greeting *hello, sender, recipient MemberID) (Message, error) {
 	kind, payload, err := readFrame(reader)
+	if err == nil && kind == frameHello {
+		*greeting = hello{}
+		err = json.Unmarshal(payload, greeting)
+		if err == nil {
+			kind, payload, err = readFrame(reader)
+		}
+	}
+	message := Message{From: sender, To: recipient, History: greeting.History, IsOutdated: greeting.SupportedVersion < base.ClusterVersion2}
 	switch {
 	case err != nil:
 	case kind == frameRecoveryRequest:

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // maxPendingWriteCount bounds the memory of a follower whose disk is stalled. Raft answers each of
@@ -42,6 +44,8 @@ func selectLatest(first, second EntryID) EntryID {
 
 // DiskState is the result of all stored Writes. The zero value is an empty disk.
 type DiskState struct {
+	// History is that of the log. It is stored with the first HardState.
+	History   base.History
 	HardState *pb.HardState
 	// VoteFloor is the least up-to-date log that this server may vote for.
 	VoteFloor EntryID
@@ -53,6 +57,7 @@ type DiskState struct {
 
 // Write is one atomic change of a DiskState. Nil fields are unchanged.
 type Write struct {
+	History   *base.History
 	HardState *pb.HardState
 	VoteFloor *EntryID
 	// Snapshot removes the entries up to its index, or all if ReplacesLog is set.
@@ -81,6 +86,7 @@ type Proof struct {
 	Term, Vote uint64
 	// LastEntry is the later of the end of the log and the vote floor.
 	LastEntry EntryID
+	History   base.HistoryID
 }
 
 // covers reports whether a disk in state p keeps every promise of earlier.
@@ -91,6 +97,7 @@ func (p Proof) covers(earlier Proof) bool {
 
 // logSummary describes the disk as it will be after a sequence of Writes.
 type logSummary struct {
+	history       base.History
 	hardState     *pb.HardState
 	voteFloor     EntryID
 	lastEntry     EntryID
@@ -100,10 +107,11 @@ type logSummary struct {
 }
 
 func (s *logSummary) buildProof() Proof {
-	return Proof{Term: s.hardState.GetTerm(), Vote: s.hardState.GetVote(), LastEntry: selectLatest(s.lastEntry, s.voteFloor)}
+	return Proof{Term: s.hardState.GetTerm(), Vote: s.hardState.GetVote(), LastEntry: selectLatest(s.lastEntry, s.voteFloor), History: s.history.ID}
 }
 
 func (s *logSummary) recordWrite(write *Write) (err error) {
+	s.history = *cmp.Or(write.History, &s.history)
 	s.hardState = cmp.Or(write.HardState, s.hardState)
 	s.voteFloor = *cmp.Or(write.VoteFloor, &s.voteFloor)
 	s.snapshotIndex = max(s.snapshotIndex, write.Snapshot.GetMetadata().GetIndex())

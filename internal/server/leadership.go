@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/identity"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/upgrade"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -45,6 +46,7 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	group.Go(c.Run)
 	group.Go(func() { s.nfs.Lead(c) })
 	group.Go(func() { upgrade.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
+	group.Go(func() { identity.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
 	s.coordinator.Store(c)
 	defer s.coordinator.Store(nil)
 	if err := s.bootstrap(c); err != nil {

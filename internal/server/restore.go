@@ -55,7 +55,9 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, bac
 		}
 	}
 	units := slices.DeleteFunc(state.ListUnits(), func(unit metadata.Unit) bool { return slices.Contains(lostUnits, unit.Name) })
-	input, term, err := s.newUnitsConfig().Survey(ctx, state.Term(), units)
+	unitsConfig := s.newUnitsConfig()
+	unitsConfig.GetHistory = state.GetHistory
+	input, term, err := unitsConfig.Survey(ctx, state.Term(), units)
 	if err != nil {
 		return nil, err
 	}

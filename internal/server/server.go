@@ -8,6 +8,8 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -117,7 +119,11 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 		NewCompanion: func(peer nfsd.Peer) oncrpc.Program { return companiond.NewProgram(s, peer.Host) },
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
-	adminConfig := adminapi.Config{Name: s.settings.Name, Raft: s.raft, GetCoordinator: s.GetCoordinator, Logger: s.node.Logger}
+	adminConfig := adminapi.Config{
+		Name: s.settings.Name, Raft: s.raft, GetCoordinator: s.GetCoordinator, Logger: s.node.Logger,
+		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
+		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
+	}
 	adminListener = tls.NewListener(adminListener, s.node.Credentials.NewServerConfig(pki.RoleAdmin))
 	s.node.Registry.MustRegister(adminapi.NewStatusCollector(adminConfig))
 	s.node.SetReadinessCheck(s.checkReadiness)
@@ -141,7 +147,11 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 }
 
 func (s *server) checkReadiness(context.Context) (err error) {
-	if status := s.raft.Status(); status.Leader.Name == "" || status.Role == replication.RoleRecovering {
+	status := s.raft.Status()
+	if status.Recovery != nil {
+		return errors.New("this server waits: " + status.Recovery.Reason)
+	}
+	if status.Leader.Name == "" {
 		return errors.New("this server follows no leader")
 	}
 	s.store.View(func(state *metadata.State) {

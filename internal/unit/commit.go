@@ -141,6 +141,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 	}
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
+	u.witness.designator = shared.Designator
 	u.mutex.Unlock()
 	return u.saveState()
 }

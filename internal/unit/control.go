@@ -17,6 +17,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.ReconcilePath, newChangeHandler(u, u.reconcile))
 	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
+	mux.Handle("POST "+control.SwitchPath, newChangeHandler(u, u.switchHistory))
 	return mux
 }
 
@@ -51,7 +52,7 @@ func (u *unit) getStatus() control.Status {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	status.Designator = u.state.Shared.Designator
+	status.Designator, status.History, status.DiskID = u.state.Shared.Designator, u.state.History, u.state.DiskID
 	status.ReconciledTerm = u.reconciledTerm
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason = u.getQuarantineReasonLocked()
@@ -65,11 +66,15 @@ func (u *unit) getStatus() control.Status {
 	return status
 }
 
-// applyInOrder runs change under the mutex, unless a request with a later stamp has arrived.
+// applyInOrder runs change under the mutex, unless stamp is a stranger's, or a request with a later one has arrived.
 func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if err := u.state.Shared.Keys.ObserveTerm(stamp.Term); err != nil {
+	err := u.checkHistoryLocked(stamp.History)
+	if err == nil {
+		err = u.state.Shared.Keys.ObserveTerm(stamp.Term)
+	}
+	if err != nil {
 		return err
 	}
 	if stamp.Term == u.lastStamp.Term && stamp.Sequence < u.lastStamp.Sequence {

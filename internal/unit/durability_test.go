@@ -190,13 +190,13 @@ func TestOpensRuntimeFormatVersion1(t *testing.T) {
 }
 
 func TestRuntimeDirectoryOfAnEarlierBootProvesNothing(t *testing.T) {
-	const bootIDOffset = 8
+	const bootIDOffset = 16
 	u := unittest.StartUnit(t, 1)
 	process := getPrimary(u)
 	for _, hasRebooted := range []bool{false, true} {
 		process.Stop()
 		if hasRebooted {
-			file, err := os.OpenFile(filepath.Join(process.Settings.RuntimeDirectory, "flush-counter.v1"), os.O_WRONLY, 0)
+			file, err := os.OpenFile(filepath.Join(process.Settings.RuntimeDirectory, "flush-counter.v2"), os.O_WRONLY, 0)
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte("earlier"), bootIDOffset)
 			require.NoError(t, errors.Join(err, file.Close()))

@@ -72,4 +72,5 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	defer u.mutex.Unlock()
 	u.assignment, u.reconciledTerm = assignment, 0
 	u.state.Epoch, u.state.IsSecondary = assignment.Epoch, assignment.IsSecondary
+	u.state.MissingCounter = 0 // A resynchronization raises the store's counter before it has copied the data.
 }

@@ -41,6 +41,23 @@ func (u *unit) findRollbackLocked(witness string, counter base.FlushCounter) str
 	return fmt.Sprintf("the data is old: %s saw flush counter %d, which it does not contain", witness, counter)
 }
 
+// recordRollbackLocked stores and returns the evidence of a rollback that counter gives, if any.
+func (u *unit) recordRollbackLocked(witness string, counter base.FlushCounter) string {
+	evidence := u.findRollbackLocked(witness, counter)
+	if evidence != "" && u.state.RollbackEvidence == "" {
+		u.state.RollbackEvidence, u.state.MissingCounter = evidence, counter
+	}
+	return evidence
+}
+
+// reviewRollbackLocked lifts a verdict that was about another store than the present one.
+func (u *unit) reviewRollbackLocked() {
+	if u.state.MissingCounter != 0 && u.findRollbackLocked("", u.state.MissingCounter) == "" {
+		u.node.Logger.Info("the data is no longer old", "flush_counter", u.state.MissingCounter)
+		u.state.RollbackEvidence, u.state.MissingCounter = "", 0
+	}
+}
+
 func (u *unit) getQuarantineReasonLocked() string {
 	return cmp.Or(u.identityError, u.state.RollbackEvidence)
 }
@@ -57,8 +74,7 @@ func (u *unit) checkInitiatorWitness(session *target.Session) error {
 	u.mutex.Lock()
 	var evidence string
 	if receipt := session.WitnessedReceipt; u.isServing && !u.settings.Standalone && u.receiptKey.NewSigner().IsAuthentic(receipt) {
-		evidence = u.findRollbackLocked(session.InitiatorName, receipt.Counter)
-		u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence)
+		evidence = u.recordRollbackLocked(session.InitiatorName, receipt.Counter)
 	}
 	u.mutex.Unlock()
 	if evidence == "" {
@@ -78,8 +94,9 @@ func (u *unit) checkIdentity(request *control.ReconcileRequest) error {
 		u.identityError = fmt.Sprintf("the disk is empty or another unit's: its designator is %v, expected %v", actual, expected.Designator)
 	} else if request.Mirror.HasSynchronized && u.state.Epoch < request.Mirror.Epoch {
 		u.state.RollbackEvidence = fmt.Sprintf("the data is old: it is from mirror epoch %d, expected %d", u.state.Epoch, request.Mirror.Epoch)
-	} else if u.state.RollbackEvidence == "" {
-		u.state.RollbackEvidence = u.findRollbackLocked("the leader", expected.MinimumFlushCounter)
+		u.state.MissingCounter = 0
+	} else {
+		u.recordRollbackLocked("the leader", expected.MinimumFlushCounter)
 	}
 	u.mutex.Unlock()
 	return u.enforceQuarantine()

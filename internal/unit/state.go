@@ -2,6 +2,7 @@ package unit
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/admission"
@@ -40,12 +42,18 @@ type sharedState struct {
 type durableState struct {
 	// TargetName names the cluster and unit whose data this is. Release 0.1.0 did not write it.
 	TargetName string `json:"target_name,omitempty"`
+	// History and DiskID are absent from the files of release 0.2.0.
+	History base.History `json:"history,omitzero"`
+	DiskID  base.DiskID  `json:"disk_id,omitempty"`
 
 	Shared      sharedState   `json:"shared"`
 	Epoch       control.Epoch `json:"epoch"`
 	IsSecondary bool          `json:"is_secondary,omitempty"` // In Epoch.
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
+	// MissingCounter is the flush counter that RollbackEvidence rests on, while
+	// the store is unchanged since. A store that contains it lifts the verdict.
+	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
 }
 
 // stateFile is JSON, followed by a NUL byte and unused space.
@@ -61,7 +69,7 @@ func loadState(settings config.Unit) (state durableState, isNew bool, err error)
 	path := filepath.Join(directory, stateFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		state.Shared.Designator = newDesignator()
+		state.Shared.Designator, state.DiskID = newDesignator(), base.NewDiskID()
 		return state, true, nil
 	}
 	if err == nil {
@@ -81,7 +89,7 @@ func loadState(settings config.Unit) (state durableState, isNew bool, err error)
 	case !keys.Reservations.IsPersistent || !isStandalone && keys.Term == 0:
 		keys.Reservations = reservation.State{}
 	}
-	state.TargetName = settings.TargetName
+	state.TargetName, state.DiskID = settings.TargetName, cmp.Or(state.DiskID, base.NewDiskID())
 	return state, false, nil
 }
 

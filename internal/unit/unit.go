@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,7 +37,8 @@ type unit struct {
 	stop      context.CancelCauseFunc
 
 	// acknowledgedCounter is the highest flush counter reported to anyone.
-	acknowledgedCounter *atomic.Uint64
+	acknowledgedCounter *control.WitnessCounter
+	witness             *runtimeWitness // It contains acknowledgedCounter. mutex guards its other fields.
 	statistics          sharedStatistics
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 

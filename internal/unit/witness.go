@@ -1,57 +1,91 @@
 package unit
 
 import (
-	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bootid"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-const witnessFileName = "flush-counter.v1"
+const (
+	witnessFileName = "flush-counter.v2"
+	// A file of version 1 is one copy of the counter, and the boot id.
+	witnessFileNameVersion1 = "flush-counter.v1"
+)
 
 // runtimeWitness is the content of the file in the runtime directory.
 type runtimeWitness struct {
-	acknowledgedCounter atomic.Uint64
+	acknowledgedCounter control.WitnessCounter
 	// bootID is that of the process that wrote the counter. If the runtime directory is
 	// on a disk, a counter from an earlier boot may be as old as the data.
 	bootID bootid.ID
+	// designator is that of the data that issued the counter, which says nothing about any other.
+	designator control.Designator
 }
 
 // checkRuntimeWitness compares the disk with the counter that the previous process left in memory.
 // The counter stays non-zero only if it proves that the disk is current.
-func (u *unit) checkRuntimeWitness(isNew bool) error {
+func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
 	if u.settings.Standalone {
-		u.acknowledgedCounter = new(atomic.Uint64)
+		u.witness = new(runtimeWitness)
+		u.acknowledgedCounter = &u.witness.acknowledgedCounter
 		return nil
 	}
-	witness, mapErr := mapWitness(filepath.Join(u.settings.RuntimeDirectory, witnessFileName))
-	bootID, err := bootid.Read()
-	if err := errors.Join(mapErr, err); err != nil {
-		return err
+	u.witness, err = mapWitness(filepath.Join(u.settings.RuntimeDirectory, witnessFileName))
+	if err == nil {
+		err = u.convertWitnessVersion1()
 	}
-	if u.acknowledgedCounter = &witness.acknowledgedCounter; isNew {
-		u.acknowledgedCounter.Store(0) // The designator exposes an empty disk.
+	bootID, bootError := bootid.Read()
+	if err != nil || bootError != nil {
+		return errors.Join(err, bootError)
 	}
-	evidence := u.findRollbackLocked("the previous process", base.FlushCounter(u.acknowledgedCounter.Load()))
-	if u.state.RollbackEvidence = cmp.Or(u.state.RollbackEvidence, evidence); u.state.RollbackEvidence != "" {
+	u.acknowledgedCounter = &u.witness.acknowledgedCounter
+	low, high := u.acknowledgedCounter.LoadBounds()
+	if isNew || u.witness.designator != u.state.Shared.Designator {
+		low, high = 0, 0 // The designator exposes an empty or another disk to the leader.
+	}
+	u.reviewRollbackLocked()
+	u.recordRollbackLocked("the previous process", low)
+	if u.state.RollbackEvidence != "" {
 		u.node.Logger.Error("unit is quarantined", "reason", u.state.RollbackEvidence)
-		if err := u.saveState(); err != nil {
+		err = u.saveState()
+		if err != nil {
 			return err
 		}
 	}
-	if u.state.RollbackEvidence != "" || witness.bootID != bootID {
-		u.acknowledgedCounter.Store(0)
+	if u.state.RollbackEvidence != "" || u.witness.bootID != bootID || u.findRollbackLocked("", high) != "" {
+		low = 0
 	}
-	witness.bootID = bootID
+	u.acknowledgedCounter.Store(uint64(low))
+	u.witness.bootID, u.witness.designator = bootID, u.state.Shared.Designator
 	return nil
+}
+
+// convertWitnessVersion1 takes over the file of a process of release 0.2.0, if there is one.
+func (u *unit) convertWitnessVersion1() error {
+	path := filepath.Join(u.settings.RuntimeDirectory, witnessFileNameVersion1)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var old struct {
+		Counter uint64
+		BootID  bootid.ID
+	}
+	_, _ = binary.Decode(data, binary.NativeEndian, &old) // A short file leaves old zero, which proves nothing.
+	u.witness.acknowledgedCounter.Store(old.Counter)
+	u.witness.bootID, u.witness.designator = old.BootID, u.state.Shared.Designator
+	return os.Remove(path)
 }
 
 // mapWitness maps the file at path until the process exits.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -114,18 +115,17 @@ func (m *stateMachine) Apply(entries ...[]byte) (outcomes []any) {
 }
 
 func (m *stateMachine) Snapshot() io.WriterTo {
-	snapshot := encodeState(m.state)
-	snapshot.Write(binary.BigEndian.AppendUint32(nil, uint32(m.appliedCount)))
-	return snapshot
+	return bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(m.appliedCount)), encodeState(m.state).Bytes()...))
 }
 
-func (m *stateMachine) Restore(snapshot io.Reader) (err error) {
+func (m *stateMachine) Restore(snapshot io.Reader) error {
 	m.checker.record("snapshot restored")
-	if m.state, err = metadata.ReadSnapshot(snapshot); err != nil {
+	var appliedCount uint32
+	err := binary.Read(snapshot, binary.BigEndian, &appliedCount)
+	if err != nil {
 		return err
 	}
-	var appliedCount uint32
-	err = binary.Read(snapshot, binary.BigEndian, &appliedCount)
 	m.appliedCount = int(appliedCount)
+	m.state, err = metadata.ReadSnapshot(snapshot)
 	return err
 }

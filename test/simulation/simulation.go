@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/mutation"
 )
 
@@ -82,6 +83,7 @@ func Run(options Options) (report Report, err error) {
 		report, err = s.Report, s.failure
 	}()
 	s.buildCluster()
+	s.runUntil("founding", func() bool { return s.servers[0].replica.Core().Bootstrap(base.History{ID: 1}) == nil })
 	s.runUntil("bootstrap", func() bool { return s.checker.state.IsBootstrapped() })
 	s.enableFaults()
 	end := s.now + faultPhaseDuration

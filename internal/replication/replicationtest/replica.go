@@ -225,6 +225,7 @@ func (r *Replica) syncWrites() {
 
 func (d *Disk) applyWrite(write *replication.Write) {
 	state := &d.state
+	state.History = *cmp.Or(write.History, &state.History)
 	state.HardState = cmp.Or(write.HardState, state.HardState)
 	state.VoteFloor = *cmp.Or(write.VoteFloor, &state.VoteFloor)
 	if write.Snapshot != nil {

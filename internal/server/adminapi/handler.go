@@ -32,7 +32,10 @@ type Config struct {
 	Raft *replication.Node
 	// GetCoordinator returns nil unless this server is the leader.
 	GetCoordinator func() *coordinator.Coordinator
-	Logger         *slog.Logger
+	// FounderName is the server that founds the cluster, after CheckUnitsUnused has succeeded.
+	FounderName      string
+	CheckUnitsUnused func(context.Context) error
+	Logger           *slog.Logger
 }
 
 // leader is the context of one operation.
@@ -60,6 +63,7 @@ func NewHandler(config Config) http.Handler {
 	addQuery(r, admin.GetStatus, leader.getStatus)
 	addQuery(r, admin.CheckCluster, leader.checkCluster)
 	addQuery(r, admin.ListEvents, leader.listEvents)
+	addChange(r, admin.AcknowledgeDisk, leader.acknowledgeDisk)
 
 	addQuery(r, admin.ListImages, leader.listImages)
 	addQuery(r, admin.GetImage, leader.getImage)
@@ -89,6 +93,7 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.AddServer, leader.addServer)
 	addChange(r, admin.RemoveServer, leader.removeServer)
 	addEndpoint(r, admin.TrustDisk, config.trustDisk)
+	addEndpoint(r, admin.Bootstrap, config.bootstrap)
 
 	r.HandleFunc("POST "+admin.BackupPath, config.serveBackup)
 	return r
@@ -145,7 +150,7 @@ func (c Config) confirmLeadership(ctx context.Context) (leader, error) {
 	if status.Leader.AdminAddress != "" && status.Leader.Name != c.Name {
 		return leader{}, redirectError{status.Leader.AdminAddress}
 	}
-	return leader{}, newError(http.StatusServiceUnavailable, "%s (%s) knows no serving leader", c.Name, status.Role)
+	return leader{}, newError(http.StatusServiceUnavailable, "%s (%s) knows no serving leader", c.Name, describeRole(status))
 }
 
 func propose[Result any](l leader, command metadata.Command[Result]) error {

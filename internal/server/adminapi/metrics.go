@@ -21,7 +21,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if current == nil {
 		return
 	}
-	status := c.newLeader(current).summarizeCluster()
+	l := c.newLeader(current)
+	status := l.summarizeCluster()
 	var labels prometheus.Labels
 	emitGauge := func(name, help string, value float64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("fencefs_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
@@ -30,6 +31,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("capacity_bytes", "Capacity of the pool.", float64(status.CapacityBytes))
 	emitGauge("allocated_bytes", "Space that files own.", float64(status.AllocatedBytes))
 	emitGauge("pending_fences", "Fences that some unit has not confirmed.", float64(status.PendingFenceCount))
+	emitGauge("replaced_disks", "Nodes that joined with an empty or replaced disk, until that is acknowledged.", float64(len(l.listReplacedDisks())))
 	for _, server := range status.Servers {
 		labels = prometheus.Labels{"server": server.Name}
 		emitGauge("server_caught_up", "1 if the server votes and follows the end of the log.", convertBool(server.IsCaughtUp))

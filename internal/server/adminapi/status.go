@@ -35,6 +35,7 @@ func (l leader) summarizeCluster() admin.Status {
 		Leader:            l.name,
 		Term:              l.Term(),
 		ClusterVersion:    l.state.GetClusterVersion(),
+		History:           l.state.GetHistory().ID,
 		IsBootstrapped:    l.state.IsBootstrapped(),
 		Space:             describeSpace(l.state.GetPoolSpace()),
 		PendingFenceCount: l.state.GetStatistics().PendingFenceCount,
@@ -49,6 +50,7 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
 	status.IsHealthy = len(status.Warnings) == 0
+	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
 	if status.ClusterVersion < base.NewestClusterVersion {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
 			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))

@@ -8,7 +8,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 func (l leader) getUnitName(id base.UnitID) string {
@@ -101,10 +100,12 @@ func (l leader) recheckUnit(_ context.Context, request admin.NameRequest) error 
 	})
 }
 
-func (l leader) addUnitReplica(_ context.Context, request admin.AddUnitReplicaRequest) error {
-	return changeUnit(l, request.Unit, func(id base.UnitID) metadata.Command[metadata.Unit] {
-		return metadata.AddReplica{Unit: id, Replica: units.NewReplica(request.Replica)}
-	})
+func (l leader) addUnitReplica(ctx context.Context, request admin.AddUnitReplicaRequest) error {
+	unit, err := l.state.LookupUnit(request.Unit)
+	if err != nil {
+		return admin.NewNotFoundError("unit", request.Unit)
+	}
+	return l.Units.AddReplica(ctx, unit, request.Replica)
 }
 
 func (l leader) removeUnitReplica(_ context.Context, request admin.NameRequest) error {

@@ -7,18 +7,42 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
 // Store is a metadata.State that is safe for concurrent use. It implements replication.StateMachine.
 type Store struct {
-	mutex sync.RWMutex
-	state *metadata.State
+	mutex   sync.RWMutex
+	state   *metadata.State
+	history atomic.Pointer[base.History] // That of state.
 }
 
 // NewStore returns a store that takes ownership of state.
-func NewStore(state *metadata.State) *Store { return &Store{state: state} }
+func NewStore(state *metadata.State) *Store {
+	s := &Store{state: state}
+	s.publishHistoryLocked()
+	return s
+}
+
+// GetHistory returns the history of the state. Unlike other methods, it may be called inside View.
+func (s *Store) GetHistory() base.History { return *s.history.Load() }
+
+// BeginHistory implements replication.HistoryRecorder.
+func (s *Store) BeginHistory(history base.History) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.SetHistory(history)
+	s.publishHistoryLocked()
+}
+
+func (s *Store) publishHistoryLocked() {
+	if published := s.history.Load(); published == nil || published.ID != s.state.GetHistory().ID {
+		s.history.Store(new(s.state.GetHistory()))
+	}
+}
 
 // View runs query on this server's copy, which may lag behind the cluster's. No
 // command is applied meanwhile, so query must be short and must not call View.
@@ -55,6 +79,7 @@ func (s *Store) Apply(commands ...[]byte) []any {
 		}
 		outcomes[index] = outcome{result, err}
 	}
+	s.publishHistoryLocked()
 	return outcomes
 }
 
@@ -89,5 +114,6 @@ func (s *Store) Restore(snapshot io.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state = state
+	s.publishHistoryLocked()
 	return nil
 }

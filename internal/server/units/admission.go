@@ -18,7 +18,8 @@ func (r *replica) keepConfigured(ctx context.Context) {
 	hasReconciled := false
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
 		status := r.getStatus()
-		version := l.hostsVersion.Load() + l.deferralCount.Load()
+		// The history's id is part of the version, since a reconciliation stores the one that an upgrade assigns.
+		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID)
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch):

@@ -29,16 +29,32 @@ func (c Config) deriveKey(purpose string) []byte {
 	return mac.Sum(nil)[:16]
 }
 
-func (c Config) deriveSecret(role, name string, generation uint64) string {
-	return hex.EncodeToString(c.deriveKey(fmt.Sprintf("chap %s %q %d", role, name, generation)))
+// qualifyPurpose makes a derived key differ between histories, so that a login to a
+// stranger's unit fails, and so does a stranger's receipt. An upgrade changes no key.
+func (c Config) qualifyPurpose(purpose string) string {
+	if c.GetHistory == nil {
+		return purpose
+	}
+	if history := c.GetHistory(); !history.Includes(base.NoHistoryID) {
+		return fmt.Sprintf("%s in history %v", purpose, history.ID)
+	}
+	return purpose
+}
+
+func (c Config) deriveSecret(role, name string, generation uint64, isStock bool) string {
+	purpose := fmt.Sprintf("chap %s %q %d", role, name, generation)
+	if !isStock { // An operator has stored a stock host's secret on that host.
+		purpose = c.qualifyPurpose(purpose)
+	}
+	return hex.EncodeToString(c.deriveKey(purpose))
 }
 
 func (c Config) deriveReceiptKey(unit metadata.Unit) control.ReceiptKey {
-	return control.ReceiptKey(c.deriveKey(fmt.Sprintf("flush receipt %x", unit.Designator)))
+	return control.ReceiptKey(c.deriveKey(c.qualifyPurpose(fmt.Sprintf("flush receipt %x", unit.Designator))))
 }
 
 func (c Config) newServerInitiator(name string) control.Initiator {
-	return control.Initiator{Name: name, CHAPSecret: c.deriveSecret("server", name, 0), IsServer: true}
+	return control.Initiator{Name: name, CHAPSecret: c.deriveSecret("server", name, 0, false), IsServer: true}
 }
 
 // GetHostLogin returns the iSCSI name and CHAP secret of host on the cluster's own
@@ -50,7 +66,7 @@ func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 	} else if config.IsReservedInitiatorName(name) {
 		name = "" // Release 0.2.0 accepted it.
 	}
-	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret("host", host.Name, host.SecretGeneration)}
+	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret("host", host.Name, host.SecretGeneration, host.Stock)}
 }
 
 // GetUnitLogin returns the parameters with which host logs in to unit in order to use key.

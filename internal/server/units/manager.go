@@ -39,6 +39,8 @@ type Config struct {
 	NewTLSConfig func(replicaName string) *tls.Config
 	// Secret is shared by the servers only. All CHAP secrets derive from it.
 	Secret []byte
+	// GetHistory returns the history that the units must belong to. NewManager sets it. Nil stands for the zero History.
+	GetHistory func() base.History
 	// SuspendTimeout is the silence after which a unit is logged out of service (safety rule 4).
 	SuspendTimeout time.Duration
 	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
@@ -58,6 +60,7 @@ type Manager struct {
 
 // NewManager returns the manager for the term of leader.
 func NewManager(config Config, leader *metastore.Leader) *Manager {
+	config.GetHistory = leader.GetHistory
 	return &Manager{config: config, leader: leader}
 }
 

@@ -1,9 +1,11 @@
 package units
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,12 +34,13 @@ func (m *Manager) AddUnit(ctx context.Context, settings config.LogicalUnit) erro
 	if _, err := m.leader.Clone().LookupUnit(settings.Name); err == nil {
 		return fmt.Errorf("unit %q %w", settings.Name, metadata.ErrExists)
 	}
-	status, err := m.inspectNewReplica(ctx, replicas[0], settings.TargetName)
+	status, err := m.inspectNewReplica(ctx, replicas[0], metadata.UnitSpec{TargetName: settings.TargetName})
 	if err != nil {
 		return err
 	}
 	for _, secondary := range replicas[1:] { // It may join later.
-		if _, err := m.inspectNewReplica(ctx, secondary, settings.TargetName); errors.Is(err, metadata.ErrInvalid) {
+		_, err := m.inspectNewReplica(ctx, secondary, metadata.UnitSpec{TargetName: settings.TargetName})
+		if errors.Is(err, metadata.ErrInvalid) {
 			return err
 		}
 	}
@@ -46,20 +49,37 @@ func (m *Manager) AddUnit(ctx context.Context, settings config.LogicalUnit) erro
 	return err
 }
 
-// inspectNewReplica refuses a replica that any leader has used. Adding a unit zeroes
-// it, so servers that start with empty disks would otherwise destroy every image.
-func (m *Manager) inspectNewReplica(ctx context.Context, replica metadata.Replica, targetName string) (control.Status, error) {
+// AddReplica adds a secondary to unit. It may start later.
+func (m *Manager) AddReplica(ctx context.Context, unit metadata.Unit, settings config.UnitReplica) error {
+	replica := NewReplica(settings)
+	_, err := m.inspectNewReplica(ctx, replica, unit.UnitSpec)
+	if !errors.Is(err, metadata.ErrInvalid) {
+		_, err = metastore.Propose(m.leader, metadata.AddReplica{Unit: unit.ID, Replica: replica})
+	}
+	return err
+}
+
+// inspectNewReplica refuses, with ErrInvalid, a replica that another unit lists, or that holds any
+// data but that of unit. A new unit is zeroed and a new secondary overwritten, which would destroy that data.
+func (m *Manager) inspectNewReplica(ctx context.Context, replica metadata.Replica, unit metadata.UnitSpec) (control.Status, error) {
+	for _, other := range m.listUnits() {
+		isListed := slices.ContainsFunc(other.Replicas, func(listed metadata.Replica) bool { return listed.Name == replica.Name })
+		if isListed && other.Name != unit.Name && !other.ThirdParty {
+			return control.Status{}, fmt.Errorf("%w: replica %q belongs to unit %q", metadata.ErrInvalid, replica.Name, other.Name)
+		}
+	}
 	client := m.config.newControlClient(m.leader.Term(), replica)
 	defer client.HTTP.CloseIdleConnections()
 	status, err := client.GetStatus(ctx)
-	switch {
-	case err != nil:
-		err = fmt.Errorf("replica %q does not answer at %s: %w", replica.Name, client.Address, err)
-	case status.TargetName != targetName:
-		err = fmt.Errorf("%w: replica %q serves target %q, not %q", metadata.ErrInvalid, replica.Name, status.TargetName, targetName)
-	case status.NewestTerm != 0:
+	if err != nil {
+		return status, fmt.Errorf("replica %q does not answer at %s: %w", replica.Name, client.Address, err)
+	}
+	switch refusal := explainRefusal(status, unit.TargetName, m.leader.GetHistory()); {
+	case status.TargetName == unit.TargetName && status.NewestTerm != 0 && !bytes.Equal(status.Designator[:], unit.Designator):
 		err = fmt.Errorf("%w: replica %q holds the data of a cluster; keep it with 'fencefs server restore', or empty its data and runtime directories",
 			metadata.ErrInvalid, replica.Name)
+	case refusal != "":
+		err = fmt.Errorf("%w: replica %q is refused: %s", metadata.ErrInvalid, replica.Name, refusal)
 	}
 	return status, err
 }

@@ -1,6 +1,7 @@
 package units
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -27,6 +28,7 @@ type replica struct {
 	// witnessDeadline is when the hosts have reported what they last saw of the process.
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
+	refusal         string   // Why the latest answer was ignored, if it was.
 }
 
 // observation is the latest status of a process.
@@ -38,7 +40,7 @@ type observation struct {
 
 func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
 	transport := &http.Transport{DialContext: c.Dial, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
-	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term}
+	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term, GetHistory: c.GetHistory}
 }
 
 func (l *link) newReplica(address metadata.Replica) *replica {
@@ -70,14 +72,19 @@ func (r *replica) pollStatus(ctx context.Context) {
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
+		r.setRefusal("")
 		return
 	}
-	r.recordStatus(status, requestTime)
+	if r.admitStatus(ctx, status) {
+		r.recordStatus(status, requestTime)
+	}
 }
 
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.
 func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
-	r.link.raiseFlushCounter(status.FlushCounter)
+	if unit, _, _ := r.link.getUnit(r.link.id); bytes.Equal(status.Designator[:], unit.Designator) {
+		r.link.raiseFlushCounter(status.FlushCounter)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if requestTime.Before(r.answerTime) {

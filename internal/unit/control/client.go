@@ -27,6 +27,8 @@ var (
 	ErrQuarantined = errors.New("unit is quarantined")
 	// ErrEpochEnded means that a primary restarted or lost its secondary, and needs a new epoch.
 	ErrEpochEnded = errors.New("mirror epoch has ended")
+	// ErrOtherHistory means that the unit's data belongs to another history than the caller.
+	ErrOtherHistory = errors.New("unit belongs to another history")
 )
 
 var errorsByHTTPStatus = map[int]error{
@@ -35,6 +37,7 @@ var errorsByHTTPStatus = map[int]error{
 	http.StatusPreconditionRequired: ErrNotReconciled,
 	http.StatusLocked:               ErrQuarantined,
 	http.StatusFailedDependency:     ErrEpochEnded,
+	http.StatusMisdirectedRequest:   ErrOtherHistory,
 }
 
 // GetHTTPStatus returns the status code that carries err to the client.
@@ -57,6 +60,8 @@ type Client struct {
 	HTTP    *http.Client // It presents a server certificate.
 	Address string       // The replica's control address.
 	Term    base.Term
+	// GetHistory returns the leader's history, which an upgrade can set during Term. Nil stands for the zero History.
+	GetHistory func() base.History
 }
 
 // GetStatus returns the status of the process. It never waits for the disk or the mirror.
@@ -85,7 +90,23 @@ func (c Client) Withdraw(ctx context.Context, ranges []KeyRanges) error {
 	return callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(WithdrawPath), WithdrawRequest{c.newStamp(), ranges}, nil)
 }
 
-func (c Client) newStamp() Stamp { return Stamp{c.Term, lastSequence.Add(1)} }
+// SwitchHistory durably moves the process to the client's history, and its term to
+// the client's, even a lower one. It ends every session, key and mirror stream of
+// the earlier history, so the process serves nobody until the next Reconcile. The
+// data, designator, flush counter and mirror epoch stay.
+func (c Client) SwitchHistory(ctx context.Context, request SwitchRequest) (status Status, err error) {
+	request.Stamp = c.newStamp()
+	err = callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(SwitchPath), request, &status)
+	return status, err
+}
+
+func (c Client) newStamp() Stamp {
+	stamp := Stamp{Term: c.Term, Sequence: lastSequence.Add(1)}
+	if c.GetHistory != nil {
+		stamp.History = c.GetHistory()
+	}
+	return stamp
+}
 
 func (c Client) buildURL(path string) string { return "https://" + c.Address + path }
 

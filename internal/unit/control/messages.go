@@ -21,6 +21,7 @@ const (
 	ReconcilePath = "/v1/reconcile"
 	AdmitPath     = "/v1/admit"
 	WithdrawPath  = "/v1/withdraw"
+	SwitchPath    = "/v1/switch-history"
 )
 
 // MaxMessageSize bounds the body of a request or a response, in bytes.
@@ -52,6 +53,9 @@ type Status struct {
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
 	AllocatedBytes uint64     `json:"allocated_bytes"`
+	// History is that of the leaders that the unit obeys. It means nothing while NewestTerm is 0.
+	History base.History `json:"history,omitzero"`
+	DiskID  base.DiskID  `json:"disk_id,omitempty"`
 	// SupportedVersion is the highest cluster version of the process's release; 0 before release 0.3.0.
 	SupportedVersion base.ClusterVersion `json:"supported_version"`
 	// FlushCounter is durable on every in-sync replica, so the leader may
@@ -91,10 +95,11 @@ type Counters struct {
 
 // Stamp orders the requests that change a unit. The unit refuses a request
 // whose stamp is below one it has seen, so a request that timed out can never
-// take effect after a later one. Client sets it.
+// take effect after a later one. It refuses any stamp of another history. Client sets it.
 type Stamp struct {
-	Term     base.Term `json:"term"`
-	Sequence uint64    `json:"sequence"`
+	History  base.History `json:"history,omitzero"`
+	Term     base.Term    `json:"term"`
+	Sequence uint64       `json:"sequence"`
 }
 
 // Initiator lets one initiator name log in. The CHAP name is not checked.
@@ -155,4 +160,11 @@ type AdmitRequest struct {
 type WithdrawRequest struct {
 	Stamp  Stamp       `json:"stamp"`
 	Ranges []KeyRanges `json:"ranges"`
+}
+
+// SwitchRequest moves a unit to Stamp.History, which must succeed the unit's own.
+type SwitchRequest struct {
+	Stamp Stamp `json:"stamp"`
+	// Watermark retires every host key up to it.
+	Watermark base.Key `json:"watermark"`
 }

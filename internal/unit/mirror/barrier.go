@@ -39,7 +39,7 @@ func (v *Volume) Flush(barrier *Barrier) bool {
 		barrier.OnComplete(barrier.remoteErr)
 		return false
 	}
-	base.RaiseCounter(v.options.AcknowledgedCounter, counter)
+	v.options.AcknowledgedCounter.Raise(counter)
 	return true
 }
 
@@ -81,7 +81,7 @@ func (b *Barrier) completePart() {
 	}
 	err := cmp.Or(b.localErr, b.remoteErr)
 	if err == nil {
-		base.RaiseCounter(b.volume.options.AcknowledgedCounter, b.counter)
+		b.volume.options.AcknowledgedCounter.Raise(b.counter)
 	}
 	b.OnComplete(err)
 }

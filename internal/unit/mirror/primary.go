@@ -113,7 +113,7 @@ func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignm
 }
 
 func (v *Volume) exchangeHello(link *link, epoch control.Epoch) (peerCounter uint64, err error) {
-	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(epoch), payload: []byte(v.options.TargetName)}
+	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(epoch), payload: v.encodeIdentity()}
 	reply, err := link.call(hello)
 	if len(reply.payload) > 0 {
 		return 0, fmt.Errorf("secondary refused the stream: %s", reply.payload)

@@ -20,7 +20,7 @@ type recordType uint32
 // The records of the stream. A request with a non-zero id gets a recordReply with that id.
 const (
 	// recordHello opens a stream: offset is the unit's size, value the epoch and
-	// payload the target name. The reply has the secondary's flush counter as
+	// payload from encodeIdentity. The reply has the secondary's flush counter as
 	// value, or the reason for a refusal as payload.
 	recordHello recordType = iota + 1
 	recordHeartbeat

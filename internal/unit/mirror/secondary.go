@@ -87,11 +87,13 @@ func (v *Volume) serveStream(socket *bufferedSocket) error {
 }
 
 func (v *Volume) claimStream(stream net.Conn, peerName string, hello record) error {
+	err := v.checkHello(hello)
+	if err != nil {
+		return err
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	switch {
-	case hello.recordType != recordHello || string(hello.payload) != v.options.TargetName:
-		return fmt.Errorf("this replica belongs to target_name %s", v.options.TargetName)
 	case uint64(hello.offset) > v.store.Size():
 		return fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
 	case v.state != control.MirrorSecondary || v.assignment.Epoch != control.Epoch(hello.value) || v.assignment.Peer.Name != peerName:
@@ -184,7 +186,7 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 			_ = a.outbox.socket.Close()
 			return
 		}
-		base.RaiseCounter(a.options.AcknowledgedCounter, uint64(minimumCounter))
+		a.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
 		a.sendReply(record{id: id})
 	}
 	a.store.RaiseFlushCounter(minimumCounter)

@@ -39,6 +39,8 @@ type Owner interface {
 	AdoptState(state []byte) error
 	// DisconnectHosts closes all sessions of a primary that stays blocked, so that hosts try the other replica.
 	DisconnectHosts()
+	// GetHistory returns the history of the data. Replicas of different histories exchange nothing.
+	GetHistory() base.History
 }
 
 // Options configure a Volume.
@@ -54,7 +56,7 @@ type Options struct {
 	// ResyncBytesPerSecond limits the data that a resynchronization compares.
 	ResyncBytesPerSecond uint64
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
-	AcknowledgedCounter *atomic.Uint64
+	AcknowledgedCounter *control.WitnessCounter
 }
 
 // Statistics counts the work of checksum verification since the process started.

@@ -1,0 +1,42 @@
+package adminapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+)
+
+func describeStranger(stranger replication.Stranger, status replication.Status) string {
+	if stranger.IsOutdated {
+		return fmt.Sprintf("server %s is refused: its release is too old for this cluster, so upgrade it", stranger.Name)
+	}
+	return fmt.Sprintf("server %s is refused: its disk belongs to history %v, not %v, so mount its own disk or empty its data directory",
+		stranger.Name, stranger.History, status.History.ID)
+}
+
+// listIdentityWarnings names the strangers, and the nodes whose new disks no operator has acknowledged.
+func (l leader) listIdentityWarnings() (warnings []string) {
+	status := l.raft.Status()
+	for _, stranger := range status.Strangers {
+		warnings = append(warnings, describeStranger(stranger, status))
+	}
+	warnings = append(warnings, l.Units.ListRefusals()...)
+	for _, disk := range l.listReplacedDisks() {
+		warnings = append(warnings, fmt.Sprintf("%[1]s joined with an empty or replaced data directory at %[2]s; check that its disk is mounted, then run 'fencefs acknowledge %[1]s'",
+			disk.Node, disk.ReplacementTime.Time().UTC().Format(time.RFC3339)))
+	}
+	return warnings
+}
+
+func (l leader) listReplacedDisks() []metadata.DiskRecord {
+	return slices.DeleteFunc(l.state.ListDisks(), func(disk metadata.DiskRecord) bool { return disk.ReplacementTime == 0 })
+}
+
+func (l leader) acknowledgeDisk(_ context.Context, request admin.NameRequest) error {
+	return propose(l, metadata.AcknowledgeDisk{Node: request.Name})
+}

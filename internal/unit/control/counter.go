@@ -1,0 +1,34 @@
+package control
+
+import (
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// WitnessCounter is a rising counter that can live in a mapped file. It is
+// stored twice, so that one flipped bit cannot pass for a value that it had.
+type WitnessCounter struct {
+	first, second atomic.Uint64
+}
+
+// Raise sets the counter to minimum, unless it is already higher.
+func (c *WitnessCounter) Raise(minimum uint64) {
+	base.RaiseCounter(&c.first, minimum)
+	base.RaiseCounter(&c.second, minimum)
+}
+
+// Store sets the counter to value.
+func (c *WitnessCounter) Store(value uint64) {
+	c.first.Store(value)
+	c.second.Store(value)
+}
+
+// Load returns the counter. It is at least the argument of every Raise that has returned.
+func (c *WitnessCounter) Load() uint64 { return c.second.Load() }
+
+// LoadBounds returns the lower and the higher copy of a counter that another process has left.
+func (c *WitnessCounter) LoadBounds() (low, high base.FlushCounter) {
+	first, second := base.FlushCounter(c.first.Load()), base.FlushCounter(c.second.Load())
+	return min(first, second), max(first, second)
+}

@@ -1,0 +1,66 @@
+package unit
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/admission"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// GetHistory implements mirror.Owner.
+func (u *unit) GetHistory() base.History {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.state.History
+}
+
+// isOwnHistoryLocked reports whether the unit obeys leaders of history. A unit that has had no leader obeys any.
+func (u *unit) isOwnHistoryLocked(history base.History) bool {
+	return u.state.Shared.Keys.Term == 0 || history.Includes(u.state.History.ID)
+}
+
+// checkHistoryLocked refuses a stranger, before any of its terms, keys or counters can have an effect.
+func (u *unit) checkHistoryLocked(history base.History) error {
+	if !u.isOwnHistoryLocked(history) {
+		return fmt.Errorf("%w: its history is %v, not %v", control.ErrOtherHistory, u.state.History.ID, history.ID)
+	}
+	u.state.History = history
+	return nil
+}
+
+// switchHistory implements control.Client.SwitchHistory.
+func (u *unit) switchHistory(request *control.SwitchRequest) error {
+	u.roleMutex.Lock()
+	defer u.roleMutex.Unlock()
+	stamp := request.Stamp
+	u.mutex.Lock()
+	previous, isSwitched := u.state.History.ID, u.isOwnHistoryLocked(stamp.History)
+	u.mutex.Unlock()
+	if u.isShutDown {
+		return errors.New("unit is shutting down")
+	}
+	if isSwitched || !stamp.History.Succeeds(previous) {
+		err := u.applyInOrder(stamp, func() error { return nil })
+		if err != nil {
+			return err
+		}
+		return u.saveState()
+	}
+
+	u.node.Logger.Warn("joining a restored history", "history", stamp.History.ID, "previous_history", previous)
+	u.resign()
+	_, err := store.Sync(u.store)
+	if err != nil {
+		u.failStorage(err)
+		return err
+	}
+	u.mutex.Lock()
+	u.state.History, u.lastStamp = stamp.History, stamp
+	u.state.Shared.Keys = admission.State{Term: stamp.Term, Watermark: request.Watermark}
+	u.initiators, u.writableRanges, u.identityError = nil, nil, ""
+	u.mutex.Unlock()
+	return u.saveState()
+}

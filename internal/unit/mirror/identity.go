@@ -1,0 +1,39 @@
+package mirror
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// encodeIdentity returns the payload of a hello: the target name and, unless a
+// replica of release 0.2.0 may have to read it, a NUL byte and the history in JSON.
+func (v *Volume) encodeIdentity() []byte {
+	history := v.options.Owner.GetHistory()
+	if history.ID == base.NoHistoryID {
+		return []byte(v.options.TargetName)
+	}
+	encoded, _ := json.Marshal(history) // Integers and booleans always encode.
+	return fmt.Appendf(nil, "%s\x00%s", v.options.TargetName, encoded)
+}
+
+// checkHello refuses the primary of another unit or another history.
+func (v *Volume) checkHello(hello record) error {
+	targetName, encoded, hasHistory := bytes.Cut(hello.payload, []byte{0})
+	if hello.recordType != recordHello || string(targetName) != v.options.TargetName {
+		return fmt.Errorf("this replica belongs to target_name %s", v.options.TargetName)
+	}
+	var primaryHistory base.History
+	if hasHistory {
+		err := json.Unmarshal(encoded, &primaryHistory)
+		if err != nil {
+			return fmt.Errorf("decode the primary's history: %w", err)
+		}
+	}
+	if history := v.options.Owner.GetHistory(); !history.IsSameAs(primaryHistory) {
+		return fmt.Errorf("this replica belongs to history %v, not %v", history.ID, primaryHistory.ID)
+	}
+	return nil
+}
