@@ -23,6 +23,7 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	if err != nil {
 		return err
 	}
+	parameters.Fore.SlotCount = min(parameters.Fore.SlotCount, c.getSlotAllowance())
 	command := metadata.CreateSession{
 		Client: base.ClientID(arguments.CsaClientid), Host: c.peer.Host, Principal: c.user.getPrincipal(),
 		Sequence: arguments.CsaSequence, SlotCount: parameters.Fore.SlotCount, Parameters: parameters.encode(),
@@ -51,6 +52,18 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 	created.fore.encode(&c.results)
 	created.backChannel.limits.encode(&c.results)
 	return nil
+}
+
+// getSlotAllowance returns the most slots that a new session of the sender gets. It
+// shrinks at half of the host's limit, so that many clients can share the other half.
+func (c *compound) getSlotAllowance() uint32 {
+	const reducedSlotCount = 16
+	var usage int64
+	c.coordinator.View(func(state *metadata.State) { usage = state.GetHostUsage(c.peer.Host, metadata.ResourceSlots) })
+	if usage >= metadata.ResourceSlots.Limit()/2 {
+		return reducedSlotCount
+	}
+	return maxSlotCount
 }
 
 // findOwnSession returns a session of the sender's host, and its client.
@@ -90,6 +103,9 @@ func (c *compound) beginSequence(arguments *nfsv4.Sequence4args) (err error) {
 		return err
 	}
 	c.coordinator.RenewLease(c.client.ID)
+	if c.slot != nil && arguments.SaSequenceid%metadata.SlotLogInterval == 0 {
+		_, _ = propose(c, metadata.AdvanceSlot{}) // A later one suffices. The end of the term abandons the compound.
+	}
 	highestSlot := c.session.fore.SlotCount - 1
 	result := nfsv4.Sequence4resok{
 		SrSessionid: arguments.SaSessionid, SrSequenceid: arguments.SaSequenceid, SrSlotid: arguments.SaSlotid,
@@ -114,7 +130,7 @@ func (c *compound) checkRequest() error {
 	}
 	return c.view(func(state *metadata.State) error {
 		applied, found := state.GetSlotSequence(c.session.id, c.sequence.SaSlotid)
-		if found && int32(c.sequence.SaSequenceid-applied) < 0 {
+		if found && state.IsSequenceOutdated(c.sequence.SaSequenceid, applied) {
 			return metadata.ErrMisordered
 		}
 		return nil
