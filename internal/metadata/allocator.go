@@ -67,6 +67,7 @@ func (f File) roundToExtents(blocks base.FileRange) base.FileRange {
 // allocateHoles allocates the holes of required into destination. If space and
 // MaxNewExtentsPerCommand permit, it extends each of them to the extent size, without leaving bounds.
 func (s *State) allocateHoles(destination *extentMap, file File, required, bounds base.FileRange) error {
+	limitError := s.checkFragmentLimit(file)
 	file = s.withEffectivePlacement(file)
 	var holes []base.FileRange
 	var holeBytes, requiredBytes uint64
@@ -80,8 +81,8 @@ func (s *State) allocateHoles(destination *extentMap, file File, required, bound
 	if len(holes) == 0 {
 		return nil
 	}
-	if err := s.checkFragmentLimit(file); err != nil {
-		return err
+	if limitError != nil {
+		return limitError
 	}
 	if !s.hasFreeBytes(file, requiredBytes) {
 		return fmt.Errorf("%w: %d bytes requested", ErrNoSpace, requiredBytes)

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -60,17 +61,14 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	holdsWholeFile := isWrite && a.file.IsImage && !a.client.Stock
 	window := s.findGrantWindow(a, c.Range)
 	if holdsWholeFile {
-		window = window.Join(a.file.roundToExtents(a.blocks))
+		window = window.Join(s.withEffectivePlacement(a.file).roundToExtents(a.blocks))
 	}
 	if c.PageSize != 0 {
 		window = window.Intersect(s.getDirectBounds(c, a.file))
 	}
 	if isWrite && !c.SkipAllocation {
-		destination := &s.provisional
-		if a.client.Stock {
-			destination = &s.committed // It can drop a LAYOUTCOMMIT silently.
-		}
-		if err := s.allocateHoles(destination, a.file, a.blocks, window); err != nil {
+		err = s.allocateForGrant(a, window)
+		if err != nil {
 			return Grant{}, err
 		}
 	}
@@ -92,8 +90,25 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	if grant.Held = grant.Range.Join(a.blocks); holdsWholeFile {
 		grant.Held = allBlocks
 	}
-	grant.StateID, err = s.extendLayout(a, grant.Held)
+	grant.StateID, err = s.extendLayout(a, grant)
 	return grant, err
+}
+
+// allocateForGrant allocates the holes of a.blocks, without leaving window.
+func (s *State) allocateForGrant(a access, window base.FileRange) error {
+	extentCount, newCount := s.countExtents(a.file, a.blocks, true)
+	switch {
+	case extentCount > MaxExtentsPerGrant && !a.client.Stock:
+		// The grant would fail after the allocation. A log of version 1 may hold such a request.
+		return newTooManyExtentsError(a.blocks)
+	case newCount > 0 && !a.file.IsImage && s.IsCoarse(a.file):
+		// The client chooses the window, but a mediated write is rounded to whole extents.
+		return fmt.Errorf("%w: file %d is at its limit of small extents", ErrBadLayout, a.file.ID)
+	case a.client.Stock || !s.mayAddProvisionalExtents(a.client.Host): // Linux can drop a LAYOUTCOMMIT silently.
+		return s.allocateHoles(&s.committed, a.file, a.blocks, window)
+	default:
+		return s.allocateHoles(&s.provisional, a.file, a.blocks, window)
+	}
 }
 
 func (c GetLayout) getExtentLimit() int {
@@ -190,8 +205,9 @@ func (s *State) listGrantExtents(c GetLayout, a access, window base.FileRange) (
 	return extents
 }
 
-// extendLayout adds held to the requester's layout and returns the new stateid.
-func (s *State) extendLayout(a access, held base.FileRange) (_ StateID, err error) {
+// extendLayout adds grant to the requester's layout and returns the new stateid.
+func (s *State) extendLayout(a access, grant Grant) (_ StateID, err error) {
+	held := grant.Held
 	layout, found := s.layouts.Get(a.file.ID, a.client.Key)
 	if !found {
 		layout = Layout{File: a.file.ID, Key: a.client.Key, Client: a.Client, Host: a.client.Host, Stock: a.client.Stock}
@@ -200,7 +216,11 @@ func (s *State) extendLayout(a access, held base.FileRange) (_ StateID, err erro
 		}
 		s.layoutsByKey.Set(layout.Key, layout.File, None{})
 	}
+	previous := layout
 	if a.kind == accessWriteLayout {
+		if layout.Stock && s.enforcesLimits() && !layout.Write.Covers(held) {
+			layout.WritableExtentCount += int64(len(grant.Extents))
+		}
 		s.recordWriter(&a, held)
 		if len(layout.Write) == 0 {
 			s.storeChanged(&a.file) // Overwrites are never reported to the server.
@@ -209,5 +229,19 @@ func (s *State) extendLayout(a access, held base.FileRange) (_ StateID, err erro
 	} else {
 		layout.Read = layout.Read.Add(held)
 	}
-	return s.advanceLayout(layout), checkRangeCount(layout.Read, layout.Write)
+	err = s.checkLayoutGrowth(previous, layout)
+	return s.advanceLayout(layout), err
+}
+
+// checkLayoutGrowth fails if replacing the stored previous with next exceeds a limit.
+func (s *State) checkLayoutGrowth(previous, next Layout) error {
+	const unlimitedRangeCount = 2 // One in each mode, which suffices for the writer of an image.
+	var rangesError, extentsError error
+	if addition := next.countRanges() - previous.countRanges(); addition > 0 && next.countRanges() > unlimitedRangeCount {
+		rangesError = s.checkHostLimit(next.Host, ResourceRanges, int64(addition))
+	}
+	if addition := next.WritableExtentCount - previous.WritableExtentCount; addition > 0 {
+		extentsError = s.checkHostLimit(next.Host, ResourceWritableExtents, addition)
+	}
+	return cmp.Or(rangesError, extentsError, checkRangeCount(next.Read, next.Write))
 }

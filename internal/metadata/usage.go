@@ -33,7 +33,7 @@ var resourceDescriptions = [ResourceCount]struct {
 }{
 	ResourceFiles:           {"files", 1 << 19},
 	ResourceOpens:           {"opens", 1 << 16},
-	ResourceLayouts:         {"layouts", 1 << 16},
+	ResourceLayouts:         {"layouts", 1 << 15},
 	ResourceRanges:          {"ranges", 1 << 20},
 	ResourceSlots:           {"slots", 1 << 16},
 	ResourceReplyBytes:      {"reply_bytes", 32 << 20},

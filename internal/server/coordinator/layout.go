@@ -73,6 +73,9 @@ func (c *Coordinator) CommitLayout(ctx context.Context, request metadata.Request
 	} else if err != nil {
 		return metadata.WriteResult{}, err
 	}
+	if client, _ := c.GetClient(command.Client); client.Stock {
+		command.Ranges = nil // Its extents are committed already (safety rule 14).
+	}
 	return Propose(c, request, command)
 }
 

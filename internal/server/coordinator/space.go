@@ -4,26 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
-const (
-	// maxAllocationSize is the part of an ALLOCATE that one command covers. It is
-	// well below the zeroed space that a unit keeps in reserve.
-	maxAllocationSize = 256 << 20
-	// reclaimInterval is the time between searches for deleted files.
-	reclaimInterval = 100 * time.Millisecond
-	// maxConcurrentReclaims bounds the deleted files that are recalled or freed at one time.
-	maxConcurrentReclaims = 256
-)
+// maxAllocationSize is the most of an ALLOCATE that one command covers. It is
+// well below the zeroed space that a unit keeps in reserve.
+const maxAllocationSize = 256 << 20
 
 // AllocateRange backs fileRange with storage and grows the file to its end (RFC 7862 §15.1).
 func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
@@ -31,7 +21,7 @@ func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id
 		return err
 	}
 	a := c.newAccess(requester, accessModify, "allocation", id, fileRange)
-	remaining := fileRange
+	remaining, stepSize := fileRange, uint64(maxAllocationSize)
 	a.attempt = func() error {
 		var availableBytes uint64
 		c.View(func(state *metadata.State) {
@@ -41,11 +31,16 @@ func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id
 			return fmt.Errorf("%w: %d bytes requested", metadata.ErrNoSpace, fileRange.Length())
 		}
 		for !remaining.IsEmpty() {
-			part := remaining.Intersect(base.NewRange(remaining.Start, maxAllocationSize))
-			if _, err := c.prepareWrite(a, part, false); err != nil {
+			part := remaining.Intersect(base.NewRange(remaining.Start, stepSize))
+			_, err := c.prepareWrite(a, part, false)
+			switch {
+			case err == nil:
+				remaining.Start = part.End
+			case errors.Is(err, metadata.ErrTooManyExtents) && stepSize > base.BlockSize:
+				stepSize /= 2
+			default:
 				return err
 			}
-			remaining.Start = part.End
 		}
 		return c.finishWrite(a, fileRange.End)
 	}
@@ -56,7 +51,9 @@ func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id
 func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
 	a := c.newAccess(requester, accessModify, "deallocation", id, fileRange)
 	a.attempt = func() error {
-		_, err := proposeFree(c, a, fileRange, metadata.Deallocate{Requester: requester.Requester, File: id, Range: fileRange})
+		command := metadata.Deallocate{Requester: requester.Requester, File: id}
+		c.View(func(state *metadata.State) { command.Range = state.FindFreeableRange(id, fileRange) })
+		_, err := proposeFree(c, a, fileRange, command.Range, command)
 		return err
 	}
 	return c.runAccess(ctx, a)
@@ -73,7 +70,7 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 	a.attempt = func() (err error) {
 		file, _ = c.getFile(id)
 		if file.Type == metadata.TypeRegular && *attributes.Size < file.Size {
-			file, err = proposeFree(c, a, tail, command)
+			file, err = proposeFree(c, a, tail, tail, command)
 		} else {
 			file, err = proposeFor(c, a, command)
 		}
@@ -98,9 +95,9 @@ func (c *Coordinator) setAttributesWithoutSize(ctx context.Context, requester Re
 	return file, err
 }
 
-// proposeFree zeroes the partial blocks at the ends of fileRange, and replicates
-// command, which frees the blocks between them.
-func proposeFree[R any](c *Coordinator, a *access, fileRange base.FileRange, command metadata.Command[R]) (result R, err error) {
+// proposeFree zeroes the ends of fileRange, and replicates command, which frees
+// the whole blocks of freed between them.
+func proposeFree[R any](c *Coordinator, a *access, fileRange, freed base.FileRange, command metadata.Command[R]) (result R, err error) {
 	deallocation := metadata.Deallocate{Requester: a.Requester.Requester, File: a.file, Range: fileRange}
 	var isApplied bool
 	c.View(func(state *metadata.State) {
@@ -115,6 +112,11 @@ func proposeFree[R any](c *Coordinator, a *access, fileRange base.FileRange, com
 	if err := c.zeroPartialBlocks(a, fileRange.Intersect(base.FileRange{End: metadata.MaxFileSize})); err != nil {
 		return result, err
 	}
+	err = c.zeroKeptBlocks(a, fileRange, freed)
+	if err != nil {
+		return result, err
+	}
+	deallocation.Range = freed
 	for { // Many extents are freed in steps, so that no command stalls the log.
 		var step metadata.DeallocateStep
 		var needsStep bool
@@ -147,35 +149,21 @@ func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) err
 	return c.writeSegments(segments, segmentExtents)
 }
 
-// reclaimFiles frees the storage of deleted files, those of earlier terms included.
-func (c *Coordinator) reclaimFiles(ctx context.Context) {
-	var inProgress sync.Map
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentReclaims)
-	for ; ctx.Err() == nil; wait.Sleep(ctx, reclaimInterval) {
-		var files []base.FileID
-		c.View(func(state *metadata.State) { files = state.ListDeletedFiles() })
-		for _, id := range files {
-			if _, isRunning := inProgress.LoadOrStore(id, nil); isRunning {
-				continue
-			}
-			group.Go(func() error {
-				defer inProgress.Delete(id)
-				if err := c.reclaimFile(ctx, id); !errors.Is(err, ErrDelay) {
-					c.logFailure("cannot free a deleted file", err, "file", id)
-				}
-				return nil
-			})
-		}
-	}
-	_ = group.Wait() // No goroutine returns an error.
-}
-
-func (c *Coordinator) reclaimFile(ctx context.Context, id base.FileID) error {
-	for {
-		isDone, err := ProposeExclusive(ctx, c, "deletion", id, metadata.ReclaimFile{File: id})
-		if isDone || err != nil {
+// zeroKeptBlocks zeroes the whole blocks of fileRange that lie outside freed.
+func (c *Coordinator) zeroKeptBlocks(a *access, fileRange, freed base.FileRange) error {
+	var kept []base.Extent
+	for _, blocks := range (metadata.RangeSet{}).Add(metadata.GetWholeBlocks(fileRange)).Subtract(freed) {
+		extents, err := c.prepareWrite(a, blocks, true)
+		if err != nil {
 			return err
 		}
+		kept = append(kept, extents...)
 	}
+	kept = slices.DeleteFunc(kept, func(extent base.Extent) bool { return !extentio.HasData(extent) })
+	if len(kept) == 0 {
+		return nil
+	}
+	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+		return zeroExtents(ctx, sessions, kept)
+	})
 }
