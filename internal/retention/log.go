@@ -60,6 +60,7 @@ type Log struct {
 	header      *header
 	descriptors *[descriptorCount]descriptor
 	data        []byte
+	hasChecks   bool // False for a recovered log of version 1.
 
 	start, end Sequence // Equal to the header's.
 	// The next record goes to data[position:limit], the unused part of a segment.
@@ -96,9 +97,9 @@ func (l *Log) Append(record Record) error {
 		l.position += size
 		l.recordCounts[position/segmentSize]++
 	}
-	l.descriptors[l.end%descriptorCount] = descriptor{record.Range, position, record.PaddingSize}
+	l.descriptors[l.end%descriptorCount] = l.newDescriptor(l.end, record, position)
 	l.end++
-	l.header.end.Store(uint64(l.end))
+	l.header.end.Store(l.encodeSequence(l.end))
 	return nil
 }
 
@@ -126,7 +127,7 @@ func (l *Log) openSegment() error {
 // Get returns the record with the given sequence. Its Data is valid until it is released.
 func (l *Log) Get(sequence Sequence) Record {
 	entry := &l.descriptors[sequence%descriptorCount]
-	record := Record{Range: entry.fileRange, PaddingSize: entry.paddingSize}
+	record := Record{Range: entry.fileRange, PaddingSize: entry.getPaddingSize()}
 	if entry.position != noData {
 		record.Data = l.data[entry.position:][:entry.fileRange.Length()]
 	}
@@ -158,7 +159,7 @@ func (l *Log) Release(end Sequence) {
 	if end <= l.start {
 		return
 	}
-	l.header.start.Store(uint64(end))
+	l.header.start.Store(l.encodeSequence(end))
 	for ; l.start < end; l.start++ {
 		position := l.descriptors[l.start%descriptorCount].position
 		if position == noData {

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
@@ -72,6 +73,11 @@ func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 				log.Release(log.Start() + Sequence(count))
 				require.NoError(t, log.Shrink())
 				model = model[count:]
+			case index%2 == 0:
+				model = slices.DeleteFunc(model, func(Record) bool { return random.IntN(3) == 0 })
+				if err := log.Rewrite(model); err != nil {
+					t.Fatalf("Rewrite with %d records: %v", len(model), err)
+				}
 			case directory != "" && len(model) > 0:
 				require.NoError(t, log.unmap()) // As the death of the process would.
 				log = recoverLog(t, directory)
@@ -126,6 +132,13 @@ func TestRecoverReadsVersion1(t *testing.T) {
 		{Range: base.FileRange{Start: 8192, End: 8704}, Data: bytes.Repeat([]byte{'b'}, 512), PaddingSize: 12},
 		{Range: base.FileRange{Start: 1 << 30, End: 2 << 30}},
 	})
+	appended := Record{Range: base.FileRange{End: 512}}
+	require.NoError(t, log.Append(appended))
+	log.Release(log.End() - 1)
+	directory := filepath.Dir(log.path)
+	require.NoError(t, log.unmap())
+	log = recoverLog(t, directory)
+	requireRecords(t, &log, []Record{appended})
 	require.NoError(t, log.Close())
 }
 
@@ -145,4 +158,42 @@ func TestRecoverRefusesDamagedFiles(t *testing.T) {
 			t.Errorf("Recover of an unfinished file of %d bytes = %d logs, %v", len(unfinished), len(logs), err)
 		}
 	}
+}
+
+func TestRecoverNoticesEveryFlippedBitOutsideTheData(t *testing.T) {
+	directory := t.TempDir()
+	log, err := Create(directory, testCapacity, []byte("label"))
+	require.NoError(t, err)
+	for _, data := range [][]byte{nil, make([]byte, 512), nil} {
+		require.NoError(t, log.Append(Record{Range: base.NewRange(base.FileOffset(4096), 512), Data: data}))
+	}
+	log.Release(1)
+	const size = unsafe.Sizeof(descriptor{})
+	for _, used := range [][2]uintptr{
+		{0, unsafe.Offsetof(header{}.label) + uintptr(len("label"))},
+		{unsafe.Offsetof(header{}.checksum), unsafe.Offsetof(header{}.checksum) + 4},
+		{headerSize + size, headerSize + 3*size},
+	} {
+		for bit := 8 * used[0]; bit < 8*used[1]; bit++ {
+			log.mapping[bit/8] ^= 1 << (bit % 8)
+			if _, err := Recover(directory); err == nil {
+				t.Fatalf("Recover accepted a flip of bit %d of byte %d", bit%8, bit/8)
+			}
+			log.mapping[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+	require.NoError(t, log.Close())
+}
+
+func TestFailedRewriteKeepsTheRecords(t *testing.T) {
+	directory := t.TempDir()
+	log, err := Create(directory, testCapacity, []byte("label"))
+	require.NoError(t, err)
+	record := Record{Range: base.FileRange{End: segmentSize}, Data: bytes.Repeat([]byte{1}, segmentSize)}
+	require.NoError(t, log.Append(record))
+	require.ErrorIs(t, log.Rewrite(slices.Repeat([]Record{record}, 5)), ErrFull)
+	require.NoError(t, log.unmap())
+	log = recoverLog(t, directory)
+	requireRecords(t, &log, []Record{record})
+	require.NoError(t, log.Close())
 }

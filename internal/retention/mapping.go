@@ -16,7 +16,7 @@ import (
 // The format is in the byte order of the machine, which a log never leaves.
 const (
 	formatMagic     = 0x4e544552 // "RETN"
-	formatVersion   = 1
+	formatVersion   = 2
 	headerSize      = 8 << 10
 	descriptorCount = 4096
 	segmentSize     = 256 << 10
@@ -37,12 +37,13 @@ type header struct {
 	start, end atomic.Uint64
 	labelSize  uint32
 	label      [MaxLabelSize]byte
+	checksum   uint32
 }
 
 type descriptor struct {
-	fileRange   base.FileRange
-	position    uint32 // Offset in the data segments, or noData.
-	paddingSize uint32
+	fileRange        base.FileRange
+	position         uint32 // Offset in the data segments, or noData.
+	paddingAndParity uint32
 }
 
 // Create returns an empty log for capacity bytes of data. With a directory it
@@ -51,12 +52,13 @@ func Create(directory string, capacity int, label []byte) (Log, error) {
 	if len(label) > MaxLabelSize {
 		return Log{}, fmt.Errorf("retention log label has %d bytes, limit is %d", len(label), MaxLabelSize)
 	}
-	var log Log
+	log := Log{hasChecks: true}
 	if err := log.createMapping(directory, dataOffset+capacity/segmentSize*segmentSize); err != nil {
 		return Log{}, errors.Join(fmt.Errorf("create retention log: %w", err), log.Close())
 	}
 	log.header.version = formatVersion
 	log.header.labelSize = uint32(copy(log.header.label[:], label))
+	log.header.checksum = log.header.computeChecksum()
 	log.header.magic.Store(formatMagic)
 	return log, nil
 }
@@ -145,16 +147,21 @@ func (l *Log) openFile(path string) (err error) {
 	if err := l.mapMemory(int(l.file.Fd()), int(info.Size()), unix.MAP_SHARED); err != nil {
 		return err
 	}
-	magic, start, end := l.header.magic.Load(), l.header.start.Load(), l.header.end.Load()
+	magic, version := l.header.magic.Load(), l.header.version
+	l.hasChecks = version > 1
+	start, isStartValid := l.decodeSequence(l.header.start.Load())
+	end, isEndValid := l.decodeSequence(l.header.end.Load())
 	switch {
 	case magic == 0:
 		return nil
-	case magic != formatMagic || l.header.version != formatVersion:
-		return fmt.Errorf("magic %#x, version %d: expected %#x, %d", magic, l.header.version, formatMagic, formatVersion)
-	case start > end || end-start > descriptorCount || l.header.labelSize > MaxLabelSize:
+	case magic != formatMagic || version < 1 || version > formatVersion:
+		return fmt.Errorf("magic %#x, version %d: expected %#x, 1 to %d", magic, version, formatMagic, formatVersion)
+	case !isStartValid || !isEndValid || start > end || end-start > descriptorCount || l.header.labelSize > MaxLabelSize:
 		return fmt.Errorf("invalid header: start %d, end %d, label size %d", start, end, l.header.labelSize)
+	case l.hasChecks && l.header.checksum != l.header.computeChecksum():
+		return errors.New("the header does not match its checksum")
 	}
-	l.start, l.end = Sequence(start), Sequence(end)
+	l.start, l.end = start, end
 	return l.rebuildSegments()
 }
 
@@ -162,6 +169,10 @@ func (l *Log) openFile(path string) (err error) {
 func (l *Log) rebuildSegments() error {
 	for sequence := l.start; sequence < l.end; sequence++ {
 		entry := l.descriptors[sequence%descriptorCount]
+		record := Record{Range: entry.fileRange, PaddingSize: entry.getPaddingSize()}
+		if entry != l.newDescriptor(sequence, record, entry.position) || record.Range.IsEmpty() || record.PaddingSize >= base.SectorSize {
+			return fmt.Errorf("record %d, of range %v, has a damaged descriptor", sequence, entry.fileRange)
+		}
 		if entry.position == noData {
 			continue
 		}
