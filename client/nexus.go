@@ -43,6 +43,9 @@ const (
 // and that no command of the current epoch can be outstanding there.
 var errUnreachable = fmt.Errorf("%w: unit is unreachable from this host", errTransient)
 
+// errWrongUnit is the cause of a login that led to another logical unit.
+var errWrongUnit = errors.New("the login reached another logical unit")
+
 // unit is what the client remembers about a unit across epochs.
 type unit struct {
 	lastSession   atomic.Pointer[initiator.Session]
@@ -185,8 +188,13 @@ func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- 
 		x.recordLoginFailure(startTime, lookupError == nil, err)
 		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
 	}
-	x.unreachableSince = time.Time{}
-	if err := x.establishKey(session); err != nil {
+	err = x.establishKey(session)
+	if errors.Is(err, errWrongUnit) {
+		x.recordLoginFailure(startTime, lookupError == nil, err)
+	} else {
+		x.unreachableSince = time.Time{}
+	}
+	if err != nil {
 		session.Close()
 		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
 	}
@@ -253,13 +261,17 @@ func (x *nexus) cancelOnPromotion(ctx context.Context, primary string, cancel co
 
 // establishKey makes session usable for I/O. A fence may come between the issue
 // of a key and its registration, so the server confirms the key after it is
-// registered, and it is never registered again once used (safety rule 3).
+// registered (safety rule 3).
+//
+// A third-party target needs that at every login. After its restart it may have no
+// reservation, or hide a registration from a fence until its initiator logs in. The
+// login has ended the commands of earlier sessions, so registering again revives none.
 func (x *nexus) establishKey(session *initiator.Session) error {
 	ctx, key, server := x.epoch.lifetime, x.epoch.key, x.epoch.session
 	if mutation.IsDisabled(mutation.RetirePreemptedKey) {
 		return session.Register(ctx, key)
 	}
-	if x.isKeyConfirmed {
+	if x.isKeyConfirmed && !session.IsThirdParty() {
 		// This also clears the unit attentions of a new session.
 		return session.ExecuteRetrying(ctx, &new(extentio.CommandList).AddKeyCheck(x.id)[0].Command)
 	}
@@ -288,7 +300,7 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 	if err == nil && !slices.ContainsFunc(scsi.ListUnitDesignators(page), func(candidate scsi.Designator) bool {
 		return uint32(candidate.Type) == uint32(volume.DesignatorType) && bytes.Equal(candidate.Value, volume.Designator)
 	}) {
-		err = fmt.Errorf("LUN %d at %s does not have designator %x", x.parameters.Lun, session.Portal(), volume.Designator)
+		err = fmt.Errorf("%w: LUN %d at %s does not have designator %x", errWrongUnit, x.parameters.Lun, session.Portal(), volume.Designator)
 	}
 	return err
 }

@@ -56,7 +56,8 @@ var ErrKeyLost = errors.New("the leader's key is no longer valid on the unit")
 // nothing, can delay a fence that has waiters.
 const maxIdleKeysPerTask = 16
 
-// Driver performs the reservation work of one leader term on one unit. It is not safe for concurrent use.
+// Driver performs the reservation work of one leader term on one unit, through one
+// session. It is not safe for concurrent use.
 type Driver struct {
 	key    base.Key
 	unit   base.UnitID
@@ -65,6 +66,8 @@ type Driver struct {
 	// isRegistered is set once key may have been used. Registering after that
 	// could revive commands that were sent before a newer leader's preempt.
 	isRegistered bool
+	// hasReserved is set once device has taken the reservation.
+	hasReserved bool
 }
 
 // NewDriver returns the driver of unit for the leader of term, which has applied metadata.BeginTerm.
@@ -113,7 +116,9 @@ func (d *Driver) Plan(state *metadata.State) (Task, bool) {
 			idleKeys = append(idleKeys, pending.Key)
 		}
 	}
-	task := Task{IsTakeover: !state.IsUnitReady(unit), Keys: blockingKeys, needsFlush: unit.ThirdParty}
+	// A third-party target may have restarted without its reservation, and then a preempt excludes nobody.
+	isTakeover := !state.IsUnitReady(unit) || unit.ThirdParty && !d.hasReserved
+	task := Task{IsTakeover: isTakeover, Keys: blockingKeys, needsFlush: unit.ThirdParty}
 	switch {
 	case task.IsTakeover:
 		// A takeover waits for no other unit, so the next task confirms blockingKeys.
@@ -162,6 +167,7 @@ func (d *Driver) Execute(ctx context.Context, task Task) error {
 		}
 	}
 	if task.IsTakeover {
+		d.hasReserved = true
 		return d.log.Propose(ctx, metadata.ActivateUnit{Unit: d.unit, FencedKeys: task.Keys})
 	}
 	// A confirmation releases the files on this unit, so it waits for all preempts (safety rule 4).

@@ -157,3 +157,13 @@ func TestTakeoverRemovesKeysOfDeferredFences(t *testing.T) {
 		t.Errorf("%+v defers a fence on a unit in service", command)
 	}
 }
+
+func TestNewSessionToAThirdPartyUnitRestoresItsReservation(t *testing.T) {
+	c := newFakeCluster(t)
+	require.NoError(t, c.runNextTask(t.Context()))
+	c.reservations, c.driver = reservation.State{}, NewDriver(testTerm, 1, c, c) // The target restarts.
+	require.NoError(t, c.runNextTask(t.Context()))
+	if holder := c.reservations.GetHolderKey(); holder != c.driver.key {
+		t.Errorf("the reservation holder is %v, expected %v", holder, c.driver.key)
+	}
+}

@@ -73,7 +73,7 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 	l.fenceSession.Store(session)
 	defer l.fenceSession.Store(nil)
 	term := l.leader.Term()
-	driver := fence.NewDriver(term, l.id, fenceDevice{session, base.LeaderKey(term)}, fenceLog{l.leader, l})
+	driver := fence.NewDriver(term, l.id, l.newFenceDevice(session), fenceLog{l.leader, l})
 	prober := rate.Sometimes{Interval: pollInterval}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
 		var task fence.Task

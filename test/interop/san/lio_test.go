@@ -5,9 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os/exec"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,63 +17,57 @@ import (
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
-	"github.com/fencefs/fencefs/test/interop/guest"
 )
 
-const targetName = "iqn.2003-01.org.linux-iscsi.test:disk"
-
-// setUpScript exports two disks that start with data. Only LUN 0 supports WRITE SAME with UNMAP.
-const setUpScript = `
-mount -t configfs configfs /sys/kernel/config
-mkdir -p /var/target/pr /etc/target/pr
-cd /sys/kernel/config/target
-group=iscsi/` + targetName + `/tpgt_1
-mkdir -p $group/np/10.0.2.15:3260
-for lun in 0 1; do
-	yes residue | head -c 8388608 > /tmp/disk$lun
-	truncate -s 128M /tmp/disk$lun
-	disk=$PWD/core/fileio_0/disk$lun
-	mkdir -p $disk $group/lun/lun_$lun
-	echo fd_dev_name=/tmp/disk$lun,fd_dev_size=134217728,fd_buffered_io=1 > $disk/control
-	echo 1 > $disk/enable
-	echo 1234$lun > $disk/wwn/vpd_unit_serial
-	echo $((1 - lun)) > $disk/attrib/emulate_tpws
-	ln -s $disk $group/lun/lun_$lun/disk
-done
-cd $group
-echo 0 | tee attrib/authentication attrib/demo_mode_write_protect
-echo 1 | tee attrib/generate_node_acls attrib/cache_dynamic_acls enable
-`
-
-// startLIO boots a Linux target and returns its URL without the LUN.
-func startLIO(t *testing.T) string {
-	modules := []string{"configfs", "crct10dif_generic", "target_core_file", "iscsi_target_mod"}
-	machine := guest.Start(t, guest.BuildImage(t, guest.Linux612, guest.Contents{Modules: modules}), guest.Options{})
-	machine.Runf("%s", setUpScript)
-	var output string
-	for _, command := range []string{"hostfwd_add tcp:127.0.0.1:0-10.0.2.15:3260", "info usernet"} {
-		require.NoError(t, machine.Execute("human-monitor-command", map[string]string{"command-line": command}, &output))
-	}
-	match := regexp.MustCompile(`127\.0\.0\.1 +(\d+)`).FindStringSubmatch(output)
-	if match == nil {
-		t.Fatalf("no forwarded port in %q", output)
-	}
-	return "iscsi://127.0.0.1:" + match[1] + "/" + targetName + "/"
+func TestLIO(t *testing.T) {
+	machine := startLIO(t)
+	// The subtests share one emulated processor, so they run in turn.
+	t.Run("UnfitUnitsAreRefused", func(t *testing.T) { testUnfitUnitsAreRefused(t, machine) })
+	t.Run("LateWriteOfAFencedHost", func(t *testing.T) { testLateWriteOfAFencedHost(t, machine) })
+	t.Run("OrderingAndZeroing", func(t *testing.T) { testOrderingAndZeroing(t, machine) })
+	t.Run("FenceAfterARestart", func(t *testing.T) { testFenceAfterARestart(t, machine) })
+	t.Run("PromisesAcrossRestarts", func(t *testing.T) { testPromisesAcrossRestarts(t, machine) })
 }
 
-func TestLIOServesAsAUnit(t *testing.T) {
-	url := startLIO(t)
-	cluster := testcluster.Start(t, testcluster.Options{UnitCount: -1, AgentCount: 1})
+// startCluster starts target, and a cluster that has it as its only unit.
+func startCluster(t *testing.T, target *lioTarget, options testcluster.Options) *testcluster.Cluster {
+	require.NoError(t, target.start())
+	options.UnitCount = -1
+	cluster := testcluster.Start(t, options)
+	cluster.RunCLI("unit", "add", "san0", "--url", target.getURL(), "--overwrite")
+	return cluster
+}
+
+func testUnfitUnitsAreRefused(t *testing.T, machine lioMachine) {
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: -1})
 	requireRefusal := func(reason string, arguments ...string) {
 		t.Helper()
-		if _, err := cluster.TryCLI(append([]string{"unit", "add", "refused", "--url"}, arguments...)...); err == nil || !strings.Contains(err.Error(), reason) {
-			t.Fatalf("adding %q gave %v, expected a refusal with %q", arguments, err, reason)
+		_, err := cluster.TryCLI(append([]string{"unit", "add", "refused", "--url"}, arguments...)...)
+		if err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("adding %q gave %v, expected a refusal with %q", arguments, err, reason)
 		}
 	}
-	requireRefusal("holds data", url+"0")
-	requireRefusal("WRITE SAME", url+"1", "--overwrite")
-	cluster.RunCLI("unit", "add", "san0", "--url", url+"0", "--overwrite")
-	requireRefusal("already exists", url+"0", "--overwrite")
+	for index, unfit := range []struct{ attribute, reason string }{
+		{"emulate_pr=0", "persistent reservations"}, {"block_size=4096", "4096-byte sectors"}, {"max_write_same_len=8", "WRITE SAME"},
+	} {
+		target := machine.newFileTarget(fmt.Sprint("unfit", index), 32)
+		target.attribute = unfit.attribute
+		require.NoError(t, target.start())
+		requireRefusal(unfit.reason, target.getURL(), "--overwrite")
+	}
+	null := &lioTarget{machine: machine, name: "null", backstore: "rd_mcp_0", control: "rd_pages=8192,rd_nullio=1"}
+	require.NoError(t, null.start())
+	requireRefusal("", null.getURL(), "--overwrite")
+
+	target := machine.newFileTarget("used", 32)
+	require.NoError(t, target.start())
+	requireRefusal("holds data", target.getURL())
+	cluster.RunCLI("unit", "add", "san0", "--url", target.getURL(), "--overwrite")
+	requireRefusal("already exists", target.getURL(), "--overwrite")
+}
+
+func testLateWriteOfAFencedHost(t *testing.T, machine lioMachine) {
+	cluster := startCluster(t, machine.newFileTarget("late", 32), testcluster.Options{AgentCount: 1})
 	cluster.CreateImage("image", 64*config.MiB)
 
 	// The holder is cut off with a write on its way to the target, and an agent takes the image.

@@ -15,6 +15,7 @@ import (
 )
 
 func TestTargetWithoutPersistentReservationsIsRefused(t *testing.T) {
+	const targetName = targetPrefix + "disk"
 	directory, portal := t.TempDir(), fmt.Sprintf("127.%d.%d.1:3260", 1+rand.N(254), rand.N(256))
 	t.Setenv("TGT_IPC_SOCKET", filepath.Join(directory, "control"))
 	daemon := exec.CommandContext(t.Context(), testcluster.RequireTool(t, "tgtd"), "--foreground", "--iscsi", "portal="+portal)

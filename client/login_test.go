@@ -1,0 +1,53 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/unittest"
+)
+
+// startPlainUnit returns a cluster whose only unit admits every key, and that unit's portal.
+func startPlainUnit(t *testing.T) (cluster *testcluster.Cluster, portal string) {
+	t.Parallel()
+	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: -1, ConfigureServer: preventFences})
+	portal = unittest.StartStandalone(t).Settings.ISCSIAddress
+	cluster.RunCLI("unit", "add", "plain", "--url", "iscsi://"+portal+"/"+unittest.TargetName+"/0")
+	return cluster, portal
+}
+
+func TestKeyThatIsFencedBeforeItsRegistrationIsNotUsed(t *testing.T) {
+	cluster, portal := startPlainUnit(t)
+	host, tap := startHost(t, cluster, client.Config{}), &commandTap{}
+	host.openFile(host.createFile(imageOptions)).save(0, firstData)
+	session, err := initiator.Login(newContext(t), initiator.Config{
+		InitiatorName: "iqn.2027-01.test:late", TargetName: unittest.TargetName, Portals: []string{portal},
+		Dial: tap.wrapDialer(new(net.Dialer).DialContext),
+	})
+	require.NoError(t, err)
+	defer session.Close()
+	tap.interceptNext(scsi.OpPersistentReserveOut, func(*iscsi.Header) { host.fence() })
+	require.ErrorIs(t, client.EstablishKey(host.Client, 1, session), companion.ERR_KEY_REVOKED)
+}
+
+func TestLoginThatReachesAnotherLogicalUnitIsNotUsed(t *testing.T) {
+	cluster, _ := startPlainUnit(t)
+	otherPortal := unittest.StartStandalone(t).Settings.ISCSIAddress
+	host := startHost(t, cluster, client.Config{})
+	require.NoError(t, host.Close(newContext(t)))
+	host.config.DialUnit = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return host.dial(ctx, network, otherPortal)
+	}
+	host.connect()
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, firstData)
+}

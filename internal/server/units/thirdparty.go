@@ -1,0 +1,47 @@
+package units
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/fence"
+)
+
+func (l *link) newFenceDevice(session *initiator.Session) fence.Device {
+	device := fenceDevice{session, base.LeaderKey(l.leader.Term())}
+	if unit, _, _ := l.getUnit(l.id); unit.ThirdParty {
+		return thirdPartyFenceDevice{device, l}
+	}
+	return device
+}
+
+// thirdPartyFenceDevice logs in as a host before it preempts that host's key. The login
+// ends the host's session. It also makes Linux LIO activate a registration that it has
+// restored at a restart, which until then neither READ KEYS lists nor a preempt removes.
+type thirdPartyFenceDevice struct {
+	fenceDevice
+	link *link
+}
+
+func (d thirdPartyFenceDevice) PreemptAndAbort(ctx context.Context, victim base.Key) error {
+	var host metadata.Host
+	var unit metadata.Unit
+	d.link.leader.View(func(state *metadata.State) {
+		pending, _ := state.FindFence(victim)
+		host, _ = state.GetHost(pending.Host)
+		unit, _ = state.GetUnit(d.link.id)
+	})
+	if host.Name != "" && !host.IsOperatorDefined() { // A stock client gets no layouts here.
+		login := d.link.GetUnitLogin(unit, host, victim)
+		login.Dial, login.SilenceTimeout = d.link.config.Dial, requestTimeout
+		session, err := initiator.Login(ctx, login)
+		if err != nil {
+			return fmt.Errorf("end the session of host %q: %w", host.Name, err)
+		}
+		defer session.Close()
+	}
+	return d.fenceDevice.PreemptAndAbort(ctx, victim)
+}
