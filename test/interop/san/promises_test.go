@@ -48,9 +48,9 @@ func (h *testHost) openFile(name string) *client.File {
 
 func fill(value byte, size int) []byte { return bytes.Repeat([]byte{value}, size) }
 
-func writeData(t *testing.T, file *client.File, offset int64, data []byte) {
+func writeData(t *testing.T, file *client.File, data []byte) {
 	t.Helper()
-	_, err := file.WriteAt(data, offset)
+	_, err := file.WriteAt(data, 0)
 	require.NoError(t, err)
 }
 
@@ -72,14 +72,14 @@ func testOrderingAndZeroing(t *testing.T, machine lioMachine) {
 	cluster.CreateImage("image", 4*config.MiB)
 	file := startHost(t, cluster, "host").openFile("image")
 	for round := range byte(5) {
-		writeData(t, file, 0, fill(2*round+1, size))
-		writeData(t, file, 0, fill(2*round+2, 4096))
+		writeData(t, file, fill(2*round+1, size))
+		writeData(t, file, fill(2*round+2, 4096))
 		require.NoError(t, file.Sync(t.Context()))
 		requireData(t, file, slices.Concat(fill(2*round+2, 4096), fill(2*round+1, size-4096)))
 	}
 
 	expected := fill(1, 4<<20)
-	writeData(t, file, 0, expected)
+	writeData(t, file, expected)
 	require.NoError(t, errors.Join(file.WriteZeroes(t.Context(), 512, 8192), file.Discard(t.Context(), 64<<10, 4096)))
 	clear(expected[512:][:8192])
 	clear(expected[64<<10:][:4096])
@@ -116,12 +116,12 @@ func testFenceAfterARestart(t *testing.T, machine lioMachine) {
 			require.NoError(t, target.forgetReservations())
 		}
 		require.NoError(t, target.start())
-		writeData(t, file, 0, fill(2, 8192))
+		writeData(t, file, fill(2, 8192))
 		syncResult := make(chan error, 1)
 		go func() { syncResult <- file.Sync(t.Context()) }()
 
 		successor := startHost(t, cluster, "successor-"+name).openFile(name)
-		writeData(t, successor, 0, fill(3, 8192))
+		writeData(t, successor, fill(3, 8192))
 		require.NoError(t, successor.Sync(t.Context()))
 		victim.unitGate.Release()
 		time.Sleep(5 * time.Second) // The victim waits 2 s for a server, and then logs in.
