@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/table"
 )
 
 // storageRestore updates the extents of a backup from the reuse logs.
@@ -43,11 +44,11 @@ type tracedMove struct {
 
 func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
 	r := &storageRestore{State: s, input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
-	r.reused.runs.Init(&s.undo)
-	r.reused.runsBySize.Init(&s.undo)
-	r.reused.totals.Init(&s.undo)
-	r.cleared.rows.Init(&s.undo)
-	r.missing.rows.Init(&s.undo)
+	table.OfGrouped(&r.reused.runs).Init(&s.undo)
+	table.OfGrouped(&r.reused.runsBySize).Init(&s.undo)
+	table.OfMap(&r.reused.totals).Init(&s.undo)
+	table.OfGrouped(&r.cleared.rows).Init(&s.undo)
+	table.OfGrouped(&r.missing.rows).Init(&s.undo)
 	return r
 }
 

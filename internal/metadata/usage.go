@@ -134,7 +134,7 @@ func (s *State) observeTables() {
 func (s *State) recountTallies() {
 	s.tallies = tallies{}
 	for _, t := range s.listTables() {
-		if t != table.Table(&s.committed.rows) {
+		if t != table.OfGrouped(&s.committed.rows) {
 			t.ReplayRows()
 		}
 	}

@@ -28,9 +28,10 @@ func TestClusterVersionEnablesNewCommandsAndTheNewSnapshotFormat(t *testing.T) {
 }
 
 func TestSnapshotOfALaterReleaseIsRefused(t *testing.T) {
-	var laterTable table.Map[uint64, string]
+	var rows table.Map[uint64, string]
+	laterTable := table.OfMap(&rows)
 	laterTable.Init(new(table.UndoLog))
-	laterTable.Set(1, "row")
+	rows.Set(1, "row")
 	encode := func(prefix []byte, write func(*codec.Writer) error) []byte {
 		output := bytes.NewBuffer(prefix)
 		writer := codec.NewWriter(output)
@@ -44,7 +45,7 @@ func TestSnapshotOfALaterReleaseIsRefused(t *testing.T) {
 		"table after the end":   encode(current.encodeSnapshot(), laterTable.Save),
 		"cluster version":       later.encodeSnapshot(),
 		"table number": encode([]byte(snapshotMagic2), func(writer *codec.Writer) error {
-			return errors.Join(writer.Write(&current.last), saveNumberedTables(writer, append(current.listTables(), &laterTable)))
+			return errors.Join(writer.Write(&current.last), saveNumberedTables(writer, append(current.listTables(), laterTable)))
 		}),
 	} {
 		_, err := ReadSnapshot(bytes.NewReader(snapshot))

@@ -3,10 +3,6 @@ package table
 import (
 	"cmp"
 	"iter"
-
-	"github.com/tidwall/btree"
-
-	"github.com/fencefs/fencefs/internal/metadata/codec"
 )
 
 // Key is a key type whose zero value is its minimum.
@@ -16,7 +12,7 @@ type Key interface{ ~uint32 | ~uint64 | ~string }
 // extents by file and offset. All groups share one B-tree, so an empty group
 // costs nothing and pointer-free rows are not scanned by the garbage collector.
 type Grouped[G cmp.Ordered, K Key, V any] struct {
-	tree     *btree.BTreeG[Row[G, K, V]]
+	tree     rowTree[Row[G, K, V]]
 	log      *UndoLog
 	observer func(group G, key K, value V, sign int64)
 }
@@ -26,42 +22,6 @@ type Row[G cmp.Ordered, K Key, V any] struct {
 	Value V // First, because a trailing empty struct would be padded.
 	Group G
 	Key   K
-}
-
-// Init implements Table.
-func (t *Grouped[G, K, V]) Init(log *UndoLog) {
-	isLess := func(a, b Row[G, K, V]) bool { return a.Group < b.Group || a.Group == b.Group && a.Key < b.Key }
-	t.tree, t.log = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), log
-}
-
-// CopyFrom implements Table.
-func (t *Grouped[G, K, V]) CopyFrom(source Table) { t.tree = source.(*Grouped[G, K, V]).tree.Copy() }
-
-// Save implements Table.
-func (t *Grouped[G, K, V]) Save(writer *codec.Writer) error {
-	return saveRows(writer, t.Len(), t.tree.Scan)
-}
-
-// Load implements Table. Appending sorted rows leaves every node half full, so
-// it appends every other row and then inserts the rest, which halves the memory.
-func (t *Grouped[G, K, V]) Load(reader *codec.Reader) error {
-	const batchSize = 4096
-	skipped, isSkipped := make([]Row[G, K, V], 0, batchSize), true
-	insertSkipped := func() {
-		var hint btree.PathHint
-		for _, row := range skipped {
-			t.tree.SetHint(row, &hint)
-		}
-		skipped = skipped[:0]
-	}
-	defer insertSkipped()
-	return loadRows(reader, func(row Row[G, K, V]) {
-		if isSkipped = !isSkipped; !isSkipped {
-			t.tree.Load(row)
-		} else if skipped = append(skipped, row); len(skipped) == batchSize {
-			insertSkipped()
-		}
-	})
 }
 
 // Len returns the number of rows in all groups.
@@ -119,30 +79,19 @@ func (t *Grouped[G, K, V]) notify(row Row[G, K, V], sign int64) {
 	}
 }
 
-// ReplayRows implements Table.
-func (t *Grouped[G, K, V]) ReplayRows() {
-	if t.observer != nil {
-		for row := range t.All() {
-			t.notify(row, +1)
-		}
-	}
-}
-
 // Floor returns the row of group with the greatest key that is at most key.
-func (t *Grouped[G, K, V]) Floor(group G, key K) (floor Row[G, K, V], found bool) {
-	t.tree.Descend(Row[G, K, V]{Group: group, Key: key}, func(row Row[G, K, V]) bool {
-		floor, found = row, row.Group == group
-		return false
-	})
-	return floor, found
+func (t *Grouped[G, K, V]) Floor(group G, key K) (Row[G, K, V], bool) {
+	floor, found := t.tree.findFloor(Row[G, K, V]{Group: group, Key: key})
+	return floor, found && floor.Group == group
 }
 
 // Ceiling returns the row of group with the least key that is at least key.
 func (t *Grouped[G, K, V]) Ceiling(group G, key K) (Row[G, K, V], bool) {
-	for ceiling, value := range t.ScanFrom(group, key) {
-		return Row[G, K, V]{value, group, ceiling}, true
+	ceiling, found := t.tree.findCeiling(Row[G, K, V]{Group: group, Key: key})
+	if !found || ceiling.Group != group {
+		return Row[G, K, V]{}, false
 	}
-	return Row[G, K, V]{}, false
+	return ceiling, true
 }
 
 // HasGroup reports whether group has a row.

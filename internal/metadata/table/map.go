@@ -3,40 +3,13 @@ package table
 import (
 	"cmp"
 	"iter"
-
-	"github.com/tidwall/btree"
-
-	"github.com/fencefs/fencefs/internal/metadata/codec"
 )
 
 // Map is a table with a single ordered key.
 type Map[K cmp.Ordered, V any] struct {
-	tree     *btree.Map[K, V]
+	tree     mapTree[K, V]
 	log      *UndoLog
 	observer func(key K, value V, sign int64)
-}
-
-type mapRow[K, V any] struct {
-	Key   K
-	Value V
-}
-
-// Init implements Table.
-func (m *Map[K, V]) Init(log *UndoLog) { m.tree, m.log = btree.NewMap[K, V](0), log }
-
-// CopyFrom implements Table.
-func (m *Map[K, V]) CopyFrom(source Table) { m.tree = source.(*Map[K, V]).tree.Copy() }
-
-// Save implements Table.
-func (m *Map[K, V]) Save(writer *codec.Writer) error {
-	return saveRows(writer, m.Len(), func(yield func(mapRow[K, V]) bool) {
-		m.tree.Scan(func(key K, value V) bool { return yield(mapRow[K, V]{key, value}) })
-	})
-}
-
-// Load implements Table.
-func (m *Map[K, V]) Load(reader *codec.Reader) error {
-	return loadRows(reader, func(row mapRow[K, V]) { m.tree.Load(row.Key, row.Value) })
 }
 
 // Len returns the number of rows.
@@ -86,15 +59,6 @@ func (m *Map[K, V]) Observe(observer func(key K, value V, sign int64)) { m.obser
 func (m *Map[K, V]) notify(key K, value V, sign int64) {
 	if m.observer != nil {
 		m.observer(key, value, sign)
-	}
-}
-
-// ReplayRows implements Table.
-func (m *Map[K, V]) ReplayRows() {
-	if m.observer != nil {
-		for key, value := range m.All() {
-			m.notify(key, value, +1)
-		}
 	}
 }
 
