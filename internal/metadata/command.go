@@ -68,6 +68,8 @@ var commandTypes = [...]commandType{
 
 	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
 
+	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
+
 	120: describe[AssignHistory]().since(base.ClusterVersion2), 121: describe[RecordDisks]().since(base.ClusterVersion2),
 	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
 

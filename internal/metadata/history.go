@@ -14,6 +14,7 @@ func (s *State) GetHistory() base.History { return s.last.History }
 func (s *State) SetHistory(history base.History) {
 	defer s.undo.Commit()
 	s.last.History = history
+	s.clearMarkWindows()
 	for _, name := range s.disks.Keys() {
 		s.disks.Delete(name)
 	}

@@ -58,6 +58,8 @@ type Unit struct {
 	OpenRecordCount uint64 `since:"2"`
 	// FreedEnd is the end of the highest block that a file has freed. Dirty space above it takes no disk space.
 	FreedEnd base.DeviceOffset `since:"2"`
+	// MarkWindow is zero until a leader has swapped the unit's mark.
+	MarkWindow base.MarkWindow `since:"2"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

@@ -3,7 +3,7 @@ package replication
 import pb "go.etcd.io/raft/v3/raftpb"
 
 func isCommand(entry *pb.Entry) bool {
-	return entry.GetType() != pb.EntryConfChange && len(entry.GetData()) > 0
+	return entry.GetType() != pb.EntryConfChange && len(entry.GetData()) > 0 && !isChainOrigin(entry)
 }
 
 // applyCommands returns the results of those entries that are commands.

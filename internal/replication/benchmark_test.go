@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/replication"
 )
 
@@ -104,3 +105,7 @@ func BenchmarkSnapshotTransfer(b *testing.B) {
 		c.waitUntil("the follower votes", func() bool { return follower.node.Status().Role == replication.RoleFollower })
 	}
 }
+
+func (fixedSizeState) GetClusterVersion() base.ClusterVersion { return base.NewestClusterVersion }
+
+func (fixedSizeState) ListMarkWindows() map[base.UnitID]base.MarkWindow { return nil }

@@ -27,6 +27,8 @@ type CoreConfig struct {
 	RetainedEntryCount uint64
 	// OpenSnapshot returns the state of a snapshot that was saved or received.
 	OpenSnapshot func(index uint64) (io.ReadCloser, error)
+	// ObserveCommit, if not nil, receives the mark of committed entries before StateMachine does.
+	ObserveCommit func(base.Mark)
 	// Random must not repeat its sequence after a restart.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -46,6 +48,9 @@ type Message struct {
 	Raft            *pb.Message
 	RecoveryRequest *RecoveryRequest
 	RecoveryReply   *RecoveryReply
+	Comparison      *Comparison
+	// Stamp accompanies Raft.
+	Stamp Stamp
 }
 
 // Output is the work that a Core returns to its driver.
@@ -80,6 +85,9 @@ type Core struct {
 	// leadership is set while this server leads and has applied an entry of its term.
 	leadership *leadership
 	election   electionTimer
+	// round stamps a leader's messages. answeredRound is that of the last message from a leader.
+	round, answeredRound Round
+	conflict             conflict
 
 	// log holds the completed writes; submitted includes the pending ones.
 	log               *raft.MemoryStorage
@@ -96,6 +104,7 @@ type Core struct {
 func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), strangers: map[MemberID]*strangerRecord{}}
+	c.round = 1 // The zero Stamp confirms nothing.
 	if err := c.loadDisk(disk); err != nil {
 		return nil, err
 	}
@@ -112,6 +121,9 @@ func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 }
 
 func (c *Core) loadDisk(disk DiskState) error {
+	if snapshotIndex := disk.Snapshot.GetMetadata().GetIndex(); disk.HardState.GetCommit() < snapshotIndex { // See abandonLog.
+		disk.HardState = &pb.HardState{Term: new(disk.HardState.GetTerm()), Vote: new(disk.HardState.GetVote()), Commit: &snapshotIndex}
+	}
 	write := &Write{
 		HardState: disk.HardState, VoteFloor: &disk.VoteFloor, History: &disk.History,
 		Snapshot: disk.Snapshot, ReplacesLog: disk.Snapshot != nil, Entries: disk.Entries,
@@ -167,6 +179,7 @@ func (c *Core) startRaft() (err error) {
 // Tick advances the logical clock by TickInterval.
 func (c *Core) Tick() {
 	c.tickStrangers()
+	c.tickConflict()
 	if c.isPollingPeers() {
 		c.tickRecovery()
 	}
@@ -189,27 +202,30 @@ func (c *Core) Step(message Message) {
 		c.recoveryRequests = append(c.recoveryRequests, message)
 	case message.RecoveryReply != nil:
 		c.acceptRecoveryReply(message.From, *message.RecoveryReply)
-	case c.raft != nil && isAccepted:
-		c.stepRaft(message.Raft)
+	case !isAccepted:
+	case message.Comparison != nil:
+		c.stepComparison(message.From, *message.Comparison)
+	case c.raft != nil:
+		c.stepRaft(message)
 	}
 }
 
-func (c *Core) stepRaft(message *pb.Message) {
+func (c *Core) stepRaft(received Message) {
+	message := received.Raft
 	if message.GetType() == pb.MsgApp && c.pendingWriteCount >= maxPendingWriteCount {
 		return // The leader repeats it once the disk has resumed.
 	}
 	if c.isBelowVoteFloor(message) {
 		return
 	}
-	if c.revealsLostEntries(message) {
+	if !c.admitMessage(received) {
+		return
+	}
+	if c.revealsLostEntries(received) {
 		c.startRecovery(nil)
 		return
 	}
-	if message.GetType() == pb.MsgHeartbeat && message.GetTerm() != c.submitted.lastEntry.Term {
-		// Raft takes a heartbeat's commit index on trust. Only an entry of the
-		// leader's term shows that this log is the one the leader has matched.
-		message = &pb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Context: message.Context}
-	}
+	message = c.removeUnprovenCommit(received)
 	c.isProbing = c.isProbing || message.GetType() == pb.MsgHeartbeatResp || message.GetReject()
 	// Raft rejects only messages that have no effect, such as a reply from a removed member.
 	_ = c.raft.Step(message)
@@ -225,7 +241,9 @@ func (c *Core) Advance() (Output, error) {
 		c.drainRaft()
 	}
 	c.storeRecordedHistory()
+	c.answerDeferredComparisons()
 	c.startSnapshotIfDue()
+	c.round++
 	output := c.output
 	c.output, c.recoveryRequests, c.isProbing = Output{}, nil, false
 	return output, c.failure
@@ -241,6 +259,7 @@ func (c *Core) drainRaft() {
 }
 
 func (c *Core) handleReady(ready raft.Ready) {
+	// The Write comes first, since the stamps of the other messages need the hashes of its entries.
 	var voteRequests []*pb.Message
 	for _, message := range ready.Messages {
 		switch message.GetType() {
@@ -250,11 +269,16 @@ func (c *Core) handleReady(ready raft.Ready) {
 			voteRequests = append(voteRequests, message)
 		case pb.MsgStorageAppend: // It follows the messages to other servers, and every campaign causes one.
 			c.submitWrite(newWrite(ready, append(voteRequests, message.GetResponses()...)))
+		}
+	}
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case pb.MsgVote, pb.MsgStorageAppend:
 		case pb.MsgStorageApply:
 			c.failure = cmp.Or(c.failure, c.applyEntries(message.GetEntries()))
-			c.routeMessages(message.GetResponses()...)
+			c.routeMessages(Stamp{}, message.GetResponses()...)
 		default:
-			c.routeMessages(message)
+			c.routeMessages(c.newResponseStamp(), message)
 		}
 	}
 	if c.leadership != nil {
@@ -262,7 +286,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 	}
 }
 
-func (c *Core) routeMessages(messages ...*pb.Message) {
+func (c *Core) routeMessages(responseStamp Stamp, messages ...*pb.Message) {
 	for _, message := range messages {
 		switch recipient := MemberID(message.GetTo()); {
 		case recipient == c.id:
@@ -272,7 +296,7 @@ func (c *Core) routeMessages(messages ...*pb.Message) {
 			c.isSnapshotRequired = true
 			c.ReportSnapshotSent(recipient, false)
 		case !c.isCommitNotice(message):
-			c.sendMessage(Message{To: recipient, Raft: message})
+			c.sendMessage(Message{To: recipient, Raft: message, Stamp: c.selectStamp(message, responseStamp)})
 		}
 	}
 }
@@ -291,6 +315,9 @@ func (c *Core) sendMessage(message Message) {
 }
 
 func (c *Core) applyEntries(entries []*pb.Entry) error {
+	if len(entries) > 0 && c.config.ObserveCommit != nil {
+		c.config.ObserveCommit(c.submitted.chain.getMark(entries[len(entries)-1].GetIndex()))
+	}
 	results := applyCommands(c.config.StateMachine, entries)
 	for _, entry := range entries {
 		c.applied = identifyEntry(entry)
@@ -315,7 +342,7 @@ func (c *Core) Status() Status {
 	status := Status{
 		Role: RoleRecovering, Term: base.Term(c.submitted.hardState.GetTerm()),
 		AppliedIndex: c.applied.Index, SnapshotIndex: c.submitted.snapshotIndex,
-		Members: c.describeMembers(), History: c.getHistory(), Strangers: c.listStrangers(),
+		Members: c.describeMembers(), History: c.getHistory(), Strangers: c.listStrangers(), Conflict: c.describeConflict(),
 	}
 	if c.raft == nil {
 		status.Recovery = new(c.describeRecovery())

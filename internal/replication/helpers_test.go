@@ -3,15 +3,20 @@ package replication_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // commandList is a state machine that appends each command and returns its index.
 type commandList struct {
-	mutex    sync.Mutex
-	commands []string
+	mutex      sync.Mutex
+	commands   []string
+	isVersion1 bool
 }
 
 func (l *commandList) Apply(commands ...[]byte) (indexes []any) {
@@ -39,6 +44,28 @@ func (l *commandList) Restore(snapshot io.Reader) error {
 	defer l.mutex.Unlock()
 	l.commands = nil
 	return json.NewDecoder(snapshot).Decode(&l.commands)
+}
+
+// GetClusterVersion is 2, unless isVersion1 is set and the command "version 2" has not been applied.
+func (l *commandList) GetClusterVersion() base.ClusterVersion {
+	if l.isVersion1 && !slices.Contains(l.getCommands(), "version 2") {
+		return base.ClusterVersion1
+	}
+	return base.ClusterVersion2
+}
+
+// ListMarkWindows returns the windows of the commands "window UNIT FIRST LAST".
+func (l *commandList) ListMarkWindows() map[base.UnitID]base.MarkWindow {
+	windows := map[base.UnitID]base.MarkWindow{}
+	for _, command := range l.getCommands() {
+		if arguments, isWindow := strings.CutPrefix(command, "window "); isWindow {
+			var unit base.UnitID
+			var window base.MarkWindow
+			_, _ = fmt.Sscan(arguments, &unit, &window.First, &window.Last) // A test formats them.
+			windows[unit] = window
+		}
+	}
+	return windows
 }
 
 func hasPrefix(commands, prefix []string) bool {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -15,6 +16,7 @@ type Leader struct {
 	leaderlessTime time.Duration
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
+	confirmations  atomic.Pointer[publishedConfirmations]
 }
 
 // leaderState is the current Leader, or nil, and a channel that is closed when that changes.
@@ -43,7 +45,11 @@ func (n *Node) WaitForLeadership(ctx context.Context) (*Leader, error) {
 func (n *Node) publishLeader(ctx context.Context) {
 	previous := n.leaderState.Load()
 	term, isLeader := n.core.LeaderTerm()
-	if previous.leader == nil && !isLeader || previous.leader != nil && previous.leader.term == term {
+	if previous.leader == nil && !isLeader {
+		return
+	}
+	if previous.leader != nil && previous.leader.term == term {
+		previous.leader.publishConfirmations()
 		return
 	}
 	n.publishStatus()
@@ -55,6 +61,7 @@ func (n *Node) publishLeader(ctx context.Context) {
 	if isLeader {
 		next.leader = &Leader{node: n, term: term, leaderlessTime: time.Since(n.lastLeaderTime)}
 		next.leader.ctx, next.leader.cancel = context.WithCancelCause(ctx)
+		next.leader.publishConfirmations()
 	}
 	n.leaderState.Store(next)
 	close(previous.changed)

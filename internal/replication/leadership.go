@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -37,6 +38,10 @@ type leadership struct {
 	// completeMembershipChange is set while a change is in progress.
 	completeMembershipChange func(error)
 	silentTicks              map[MemberID]int
+
+	hasQueuedOrigin bool
+	confirmations   map[MemberID]confirmation
+	comparisons     []deferredComparison // In order of round.
 }
 
 // readBatch is the reads that one round of heartbeats confirms.
@@ -62,6 +67,8 @@ func (c *Core) Propose(command []byte, complete func(result any, err error)) {
 		complete(nil, ErrNotLeader)
 	case len(command) == 0 || len(command) > MaxCommandSize:
 		complete(nil, fmt.Errorf("command size %d is not between 1 and %d bytes", len(command), MaxCommandSize))
+	case bytes.Equal(command, chainOrigin):
+		complete(nil, fmt.Errorf("command %q is reserved", command))
 	case l.unappliedBytes > maxUnappliedBytes:
 		complete(nil, ErrOverloaded)
 	default:
@@ -126,6 +133,7 @@ func (c *Core) submitRequests() {
 	if l == nil {
 		return
 	}
+	c.queueChainOrigin()
 	if len(l.queuedEntries) > 0 {
 		// Raft refuses proposals during a leadership transfer. They stay queued until it ends.
 		if c.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(c.id)), Entries: l.queuedEntries}) == nil {
@@ -146,7 +154,7 @@ func (c *Core) refreshLeadership() {
 		c.endLeadership()
 	}
 	if c.leadership == nil && isLeader {
-		c.leadership = &leadership{term: status.GetTerm(), silentTicks: map[MemberID]int{}}
+		c.leadership = &leadership{term: status.GetTerm(), silentTicks: map[MemberID]int{}, confirmations: map[MemberID]confirmation{}}
 		c.config.Logger.Info("became the leader", "term", status.GetTerm())
 	}
 }

@@ -91,8 +91,10 @@ type Node struct {
 	lastLeaderTime time.Time
 
 	// Only the Core's goroutine stores these.
-	status      atomic.Pointer[Status]
-	leaderState atomic.Pointer[leaderState]
+	status        atomic.Pointer[Status]
+	leaderState   atomic.Pointer[leaderState]
+	committedMark atomic.Pointer[base.Mark]
+	round         atomic.Uint64
 }
 
 // Open restores config.StateMachine from disk. The caller must then call Run.
@@ -137,6 +139,7 @@ func (n *Node) loadCore(config Config) error {
 		SnapshotLogBytes:   cmp.Or(config.SnapshotLogBytes, defaultSnapshotLogBytes),
 		RetainedEntryCount: cmp.Or(config.RetainedEntryCount, defaultRetainedEntryCount),
 		OpenSnapshot:       n.snapshots.openState,
+		ObserveCommit:      func(mark base.Mark) { n.committedMark.Store(&mark) },
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             config.Logger,
 	}, disk, n.log.proofs.load())
@@ -188,6 +191,7 @@ func (n *Node) advanceCore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.round.Store(uint64(n.core.GetRound())) // Before the messages of the previous round are sent.
 	n.publishLeader(ctx)
 	for _, message := range output.Messages {
 		if message.Raft.GetType() == pb.MsgSnap {

@@ -175,6 +175,9 @@ func (c *Core) describeDisk() RecoveryReply {
 func (c *Core) answerRecoveryRequest(message Message) {
 	requester, request, reply := message.From, message.RecoveryRequest, c.describeDisk()
 	reply.Nonce = request.Nonce
+	if c.leadership == nil && slices.Contains(c.conflict.refusedVoters, requester) {
+		reply.LastEntry = EntryID{} // As its vote floor, a log that it cannot elect would prevent every election.
+	}
 	if record, isMember := c.members.find(requester); isMember && c.leadership != nil && c.AcceptsSender(message) {
 		if reply.IsAdmitted = record.RecoveryNonce == request.Nonce; reply.IsAdmitted {
 			reply.LastEntry = c.applied
@@ -217,7 +220,7 @@ func (c *Core) surveyReplies() recoverySurvey {
 	replies, survey := c.recovery.replies, recoverySurvey{latest: c.describeDisk()}
 	history, isKnown := c.selectHistory()
 	isStranger := func(reply RecoveryReply) bool {
-		return !reply.isBlank() && !(isKnown && history.IsSameAs(reply.History))
+		return !reply.isBlank() && (!isKnown || !history.IsSameAs(reply.History))
 	}
 	survey.latest.History = history
 	for _, sender := range slices.Sorted(maps.Keys(replies)) {
@@ -340,7 +343,8 @@ func (c *Core) isBelowVoteFloor(message *pb.Message) bool {
 
 // revealsLostEntries reports whether the leader counts on entries that this
 // server lacks, as when the disk and the Proof were rolled back together.
-func (c *Core) revealsLostEntries(message *pb.Message) bool {
-	return message.GetType() == pb.MsgHeartbeat && message.GetCommit() > c.submitted.lastEntry.Index &&
-		message.GetTerm() >= c.raft.BasicStatus().GetTerm()
+func (c *Core) revealsLostEntries(message Message) bool {
+	heartbeat := message.Raft
+	return heartbeat.GetType() == pb.MsgHeartbeat && heartbeat.GetTerm() >= c.raft.BasicStatus().GetTerm() &&
+		(heartbeat.GetCommit() > c.submitted.lastEntry.Index || c.submitted.findMark(message.Stamp.Position) == markMissing)
 }

@@ -25,6 +25,10 @@ type StateMachine interface {
 	Snapshot() io.WriterTo
 	// Restore replaces the state with one that a Snapshot wrote.
 	Restore(snapshot io.Reader) error
+	// GetClusterVersion returns the version of the state. The log is hashed from version 2 on.
+	GetClusterVersion() base.ClusterVersion
+	// ListMarkWindows returns the indexes that each unit's mark may have.
+	ListMarkWindows() map[base.UnitID]base.MarkWindow
 }
 
 // Member is one server of the cluster.
@@ -66,6 +70,8 @@ type Status struct {
 	Strangers     []Stranger     `json:"strangers,omitempty"`
 	// Recovery is nil unless Role is RoleRecovering.
 	Recovery *RecoveryStatus `json:"recovery,omitempty"`
+	// Conflict is nil unless a server has been reverted.
+	Conflict *ConflictStatus `json:"conflict,omitempty"`
 }
 
 // MemberStatus describes one member. Only a leader fills MatchIndex and IsCaughtUp.
@@ -86,6 +92,8 @@ var (
 	ErrOverloaded = errors.New("too many uncommitted proposals")
 	// ErrMembershipBusy means that another membership change is in progress.
 	ErrMembershipBusy = errors.New("another membership change is in progress")
+	// ErrMissingMark means that a unit has witnessed a committed entry that the leader's log lacks.
+	ErrMissingMark = errors.New("the log lacks a committed entry")
 	// ErrStopped means that Node.Run has returned.
 	ErrStopped = errors.New("replication has stopped")
 )

@@ -42,7 +42,9 @@ func (c *Core) AddWorkTime(duration time.Duration) { c.workTime += duration }
 func (c *Core) startSnapshotIfDue() {
 	isDue := c.isSnapshotRequired || c.workTime >= maxReplayTime || c.logBytes >= max(c.config.SnapshotLogBytes, c.snapshotBytes/4)
 	if isDue && c.raft != nil && !c.isSnapshotRunning && c.applied.Index > c.submitted.snapshotIndex {
-		c.startSnapshot(&Write{Snapshot: newSnapshot(c.applied, c.members), MustSync: true})
+		snapshot, chain := newSnapshot(c.applied, c.members), c.selectRetainedLinks(c.applied.Index, c.applied.Index)
+		snapshot.Data = chain.appendTo(snapshot.Data)
+		c.startSnapshot(&Write{Snapshot: snapshot, MustSync: true})
 	}
 }
 
@@ -88,6 +90,7 @@ func isSnapshotMember(snapshot *pb.Snapshot, id MemberID) bool {
 func (c *Core) compactLog(snapshot *pb.Snapshot) error {
 	c.isSnapshotRequired = false
 	index := snapshot.GetMetadata().GetIndex()
+	c.submitted.chain = c.selectRetainedLinks(index, c.submitted.lastEntry.Index)
 	if _, err := c.log.CreateSnapshot(index, snapshot.GetMetadata().GetConfState(), snapshot.GetData()); err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (c *Core) restoreSnapshot(snapshot *pb.Snapshot) error {
 		err = errors.Join(c.config.StateMachine.Restore(state), state.Close())
 	}
 	if err == nil {
-		c.members, err = decodeMembership(snapshot.GetData())
+		c.members, err = decodeSnapshotMembership(snapshot)
 	}
 	if err != nil {
 		return fmt.Errorf("restore snapshot %d: %w", c.applied.Index, err)

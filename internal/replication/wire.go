@@ -30,6 +30,9 @@ const (
 	frameRaft
 	frameRecoveryRequest
 	frameRecoveryReply
+	// Only a cluster of version 2 uses these.
+	frameStampedRaft // A Stamp as big-endian 64-bit numbers, and then the payload of a frameRaft.
+	frameComparison
 )
 
 type hello struct {
@@ -47,9 +50,13 @@ type hello struct {
 
 func writeFrame(writer io.Writer, kind frameType, value any) (err error) {
 	var payload []byte
-	if message, isProto := value.(proto.Message); isProto {
-		payload, err = proto.Marshal(message)
-	} else {
+	switch value := value.(type) {
+	case proto.Message:
+		payload, err = proto.Marshal(value)
+	case Message:
+		payload, _ = binary.Append(nil, binary.BigEndian, &value.Stamp) // Its size is fixed.
+		payload, err = proto.MarshalOptions{}.MarshalAppend(payload, value.Raft)
+	default:
 		payload, err = json.Marshal(value)
 	}
 	if err == nil {
@@ -92,6 +99,10 @@ func writeMessage(writer io.Writer, message Message) error {
 		return writeFrame(writer, frameRecoveryRequest, message.RecoveryRequest)
 	case message.RecoveryReply != nil:
 		return writeFrame(writer, frameRecoveryReply, message.RecoveryReply)
+	case message.Comparison != nil:
+		return writeFrame(writer, frameComparison, message.Comparison)
+	case message.Stamp != Stamp{}:
+		return writeFrame(writer, frameStampedRaft, message)
 	default:
 		return writeFrame(writer, frameRaft, message.Raft)
 	}
@@ -116,6 +127,15 @@ func readMessage(reader io.Reader, greeting *hello, sender, recipient MemberID) 
 	case kind == frameRecoveryReply:
 		message.RecoveryReply = new(RecoveryReply)
 		err = json.Unmarshal(payload, message.RecoveryReply)
+	case kind == frameComparison:
+		message.Comparison = new(Comparison)
+		err = json.Unmarshal(payload, message.Comparison)
+	case kind == frameStampedRaft:
+		var stampSize int
+		stampSize, err = binary.Decode(payload, binary.BigEndian, &message.Stamp)
+		if err == nil {
+			message.Raft, err = decodeRaftMessage(payload[stampSize:], sender)
+		}
 	case kind == frameRaft:
 		message.Raft, err = decodeRaftMessage(payload, sender)
 	default:

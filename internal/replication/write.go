@@ -49,7 +49,7 @@ type DiskState struct {
 	HardState *pb.HardState
 	// VoteFloor is the least up-to-date log that this server may vote for.
 	VoteFloor EntryID
-	// Snapshot carries the membership as its data. The state is stored apart, under its index.
+	// Snapshot carries the membership and the hash chain as its data. The state is stored apart, under its index.
 	Snapshot *pb.Snapshot
 	// Entries follow Snapshot.
 	Entries []*pb.Entry
@@ -70,8 +70,9 @@ type Write struct {
 	MustSync bool
 	Proof    Proof
 
-	responses    []*pb.Message
-	endsRecovery bool
+	responses     []*pb.Message
+	responseStamp Stamp
+	endsRecovery  bool
 }
 
 // isAwaited is false for a Write that only advances the commit index.
@@ -102,6 +103,7 @@ type logSummary struct {
 	voteFloor     EntryID
 	lastEntry     EntryID
 	snapshotIndex uint64
+	chain         hashChain
 	// members is the last membership in the log, committed or not.
 	members membership
 }
@@ -117,12 +119,17 @@ func (s *logSummary) recordWrite(write *Write) (err error) {
 	s.snapshotIndex = max(s.snapshotIndex, write.Snapshot.GetMetadata().GetIndex())
 	if write.ReplacesLog {
 		s.lastEntry = identifyEntry(write.Snapshot.GetMetadata())
-		if s.members, err = decodeMembership(write.Snapshot.GetData()); err != nil {
+		s.members, err = decodeSnapshotMembership(write.Snapshot)
+		if err == nil {
+			s.chain, err = decodeSnapshotChain(write.Snapshot)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	for _, entry := range write.Entries {
 		s.lastEntry = identifyEntry(entry)
+		s.chain.recordEntry(entry)
 		if entry.GetType() == pb.EntryConfChange {
 			if _, s.members, err = decodeMembershipChange(entry); err != nil {
 				return err
@@ -142,7 +149,7 @@ func newWrite(ready raft.Ready, responses []*pb.Message) *Write {
 
 func (c *Core) submitWrite(write *Write) {
 	c.failure = cmp.Or(c.failure, c.submitted.recordWrite(write))
-	write.Proof = c.submitted.buildProof()
+	write.Proof, write.responseStamp = c.submitted.buildProof(), c.newResponseStamp()
 	c.pendingWriteCount++
 	c.output.Writes = append(c.output.Writes, write)
 }
@@ -154,7 +161,7 @@ func (c *Core) CompleteWrite(write *Write) error {
 		return err
 	}
 	if c.raft != nil {
-		c.routeMessages(write.responses...)
+		c.routeMessages(write.responseStamp, write.responses...)
 	} else if write.endsRecovery {
 		return c.startRaft()
 	}

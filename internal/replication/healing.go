@@ -1,0 +1,274 @@
+package replication
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// After a revert, two servers can hold committed logs of which neither contains the other.
+// The units decide between them (safety rule 15). While Status.Conflict is set, the driver
+// reads every unit's mark and calls ReportMarks. The server asks the others about those marks,
+// and adopts a log that conflicts with its own and has them all, if
+//
+//   - its own log lacks one, or
+//   - that log's server is a leader which a majority has just confirmed.
+//
+// No other log is ever replaced. If none has every mark, the servers wait for an operator.
+
+// conflictTicks is how long a conflict is remembered. Every refused message reports it again.
+const conflictTicks = 2 * leaderTimeoutTicks
+
+// UnitMarks holds the marks of some units.
+type UnitMarks map[base.UnitID]base.Mark
+
+// MarkSurvey is the result of asking the units for their marks.
+type MarkSurvey struct {
+	Marks UnitMarks
+	// SilentUnits lists the units that did not answer.
+	SilentUnits []base.UnitID
+	// IsComplete reports that every unit of this server's state has answered.
+	IsComplete bool
+}
+
+// Comparison is a message about conflicting logs. It has exactly one field.
+type Comparison struct {
+	// RejectedEntry is a committed entry of the recipient that its leader lacks.
+	RejectedEntry *base.Mark         `json:"rejected_entry,omitempty"`
+	Request       *ComparisonRequest `json:"request,omitempty"`
+	Reply         *ComparisonReply   `json:"reply,omitempty"`
+}
+
+// ComparisonRequest asks whether the recipient's log has the units' marks and the sender's last entry.
+type ComparisonRequest struct {
+	// Nonce identifies one conflict. It is 0 if Marks is incomplete, and then no reply is sent.
+	Nonce     uint64    `json:"nonce"`
+	Marks     UnitMarks `json:"marks"`
+	LastEntry base.Mark `json:"last_entry"`
+}
+
+// ComparisonReply answers Request.
+type ComparisonReply struct {
+	Request         ComparisonRequest `json:"request"`
+	HasEveryMark    bool              `json:"has_every_mark"`
+	HasRequesterLog bool              `json:"has_requester_log"`
+	// HasQuorum reports that a majority has confirmed the sender as leader since the request arrived.
+	HasQuorum bool `json:"has_quorum"`
+	// VoteFloor is an entry of the sender's log at or after all that may be committed in it.
+	VoteFloor EntryID `json:"vote_floor"`
+}
+
+// ConflictStatus describes a server whose log conflicts with another server's, or lacks a unit's mark.
+type ConflictStatus struct {
+	// Reason says what the server waits for.
+	Reason string `json:"reason"`
+	// MissingMarkUnits lists the units whose marks the log lacks. The server does not lead until it has them.
+	MissingMarkUnits []base.UnitID `json:"missing_mark_units,omitempty"`
+	// NeedsOperator reports that every server has answered, and that none has every mark.
+	NeedsOperator bool `json:"needs_operator,omitempty"`
+}
+
+// conflict is what a server knows about a conflict. The zero value is none.
+type conflict struct {
+	nonce          uint64
+	remainingTicks int // Until the last refused message is forgotten.
+	survey         MarkSurvey
+	// refusedVoters are the servers whose votes this one could not count.
+	refusedVoters []MemberID
+	// hasEveryMark holds the latest answer of each peer.
+	hasEveryMark map[MemberID]bool
+}
+
+// deferredComparison is a request that a leader answers once a majority has confirmed round.
+type deferredComparison struct {
+	requester MemberID
+	request   ComparisonRequest
+	round     Round
+}
+
+func (c *Core) beginConflict() {
+	if c.conflict.nonce == 0 {
+		c.conflict = conflict{nonce: c.config.Random.Uint64() | 1, survey: MarkSurvey{Marks: UnitMarks{}}, hasEveryMark: map[MemberID]bool{}}
+	}
+}
+
+// reportConflict records that the log of peer differs from this one at index, in a way that Raft cannot repair.
+func (c *Core) reportConflict(peer MemberID, index uint64) {
+	c.beginConflict()
+	if c.conflict.remainingTicks == 0 {
+		c.config.Logger.Error("the log conflicts with another server's, so a server has been reverted; comparing both with the units' marks",
+			"server", c.findName(peer), "index", index)
+	}
+	c.conflict.remainingTicks = conflictTicks
+}
+
+func (c *Core) tickConflict() {
+	c.conflict.remainingTicks = max(0, c.conflict.remainingTicks-1)
+	if c.conflict.remainingTicks == 0 && !c.lacksUnitMark() {
+		c.conflict = conflict{}
+	}
+}
+
+// HasUnitMark reports whether the log contains a mark that was read from unit.
+func (c *Core) HasUnitMark(unit base.UnitID, mark base.Mark) bool {
+	presence := c.submitted.findMark(mark)
+	if presence != markCompacted {
+		return presence == markPresent
+	}
+	// A mark below the window is that of a stale replica: a leader of this log has replaced it on the unit.
+	// A unit without a window was removed and added again. No leader of this log wrote any other compacted mark.
+	window, hasWindow := c.config.StateMachine.ListMarkWindows()[unit]
+	return !hasWindow || mark.Index < window.First
+}
+
+func (c *Core) listMissingMarkUnits(marks UnitMarks) []base.UnitID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(marks)), func(unit base.UnitID) bool { return c.HasUnitMark(unit, marks[unit]) })
+}
+
+// lacksUnitMark reports whether this server is known to lack a committed entry, and so must not lead.
+func (c *Core) lacksUnitMark() bool {
+	return len(c.conflict.survey.Marks) > 0 && len(c.listMissingMarkUnits(c.conflict.survey.Marks)) > 0
+}
+
+// ReportMarks gives the Core marks that were read from the units. A leader that lacks one resigns.
+func (c *Core) ReportMarks(survey MarkSurvey) {
+	c.beginConflict()
+	if survey.IsComplete {
+		clear(c.conflict.survey.Marks)
+	}
+	c.conflict.survey.IsComplete, c.conflict.survey.SilentUnits = survey.IsComplete, survey.SilentUnits
+	c.recordMarks(survey.Marks)
+	request := ComparisonRequest{Marks: maps.Clone(c.conflict.survey.Marks), LastEntry: c.submitted.getLastMark()}
+	if survey.IsComplete {
+		request.Nonce = c.conflict.nonce
+	}
+	for _, peer := range c.ListPeers() {
+		c.sendMessage(Message{To: peer.id(), Comparison: &Comparison{Request: &request}})
+	}
+}
+
+func (c *Core) recordMarks(marks UnitMarks) {
+	hadLackedMark := c.lacksUnitMark()
+	maps.Copy(c.conflict.survey.Marks, marks)
+	if !c.lacksUnitMark() {
+		return
+	}
+	if !hadLackedMark {
+		c.config.Logger.Error("the log lacks committed entries that units have witnessed; this server will not lead until it has them",
+			"units", c.listMissingMarkUnits(c.conflict.survey.Marks))
+	}
+	if c.raft != nil && c.raft.BasicStatus().RaftState == raft.StateLeader {
+		c.stepDown()
+	}
+}
+
+func (c *Core) stepComparison(sender MemberID, comparison Comparison) {
+	c.drainRaft()
+	switch {
+	case comparison.RejectedEntry != nil && c.submitted.findMark(*comparison.RejectedEntry) == markPresent:
+		c.reportConflict(sender, comparison.RejectedEntry.Index)
+	case comparison.Request != nil:
+		c.acceptComparisonRequest(sender, *comparison.Request)
+	case comparison.Reply != nil:
+		c.acceptComparisonReply(sender, *comparison.Reply)
+	}
+}
+
+func (c *Core) acceptComparisonRequest(requester MemberID, request ComparisonRequest) {
+	// Elected, this server would lack the same mark, and could first truncate the last copy of its entry.
+	if c.raft != nil && len(c.listMissingMarkUnits(request.Marks)) > 0 {
+		if leader := MemberID(c.raft.BasicStatus().Lead); leader == MemberID(raft.None) || leader == requester {
+			c.beginConflict()
+			c.recordMarks(request.Marks)
+		}
+	}
+	isFromRequester := func(deferred deferredComparison) bool { return deferred.requester == requester }
+	switch l := c.leadership; {
+	case request.Nonce == 0:
+	case l == nil:
+		c.answerComparison(requester, request, false)
+	case !slices.ContainsFunc(l.comparisons, isFromRequester):
+		l.comparisons = append(l.comparisons, deferredComparison{requester, request, c.round})
+		c.answerComparison(requester, request, false) // It is enough for a requester that lacks a mark.
+	}
+}
+
+// answerDeferredComparisons answers the requests since which a majority has confirmed this leader.
+func (c *Core) answerDeferredComparisons() {
+	l := c.leadership
+	for l != nil && len(l.comparisons) > 0 && c.ListConfirmations().GetAgreement(l.comparisons[0].round, 0) != AgreementNone {
+		c.answerComparison(l.comparisons[0].requester, l.comparisons[0].request, true)
+		l.comparisons = l.comparisons[1:]
+	}
+}
+
+func (c *Core) answerComparison(requester MemberID, request ComparisonRequest, hasQuorum bool) {
+	c.sendMessage(Message{To: requester, Comparison: &Comparison{Reply: &ComparisonReply{
+		Request: request, HasEveryMark: len(c.listMissingMarkUnits(request.Marks)) == 0 && !c.lacksUnitMark(),
+		HasRequesterLog: c.submitted.findMark(request.LastEntry) == markPresent, HasQuorum: hasQuorum, VoteFloor: c.submitted.lastEntry,
+	}}})
+}
+
+func (c *Core) acceptComparisonReply(sender MemberID, reply ComparisonReply) {
+	if c.conflict.nonce == 0 || reply.Request.Nonce != c.conflict.nonce {
+		return
+	}
+	c.conflict.hasEveryMark[sender] = reply.HasEveryMark
+	isPreferred := len(c.listMissingMarkUnits(reply.Request.Marks)) > 0 || reply.HasQuorum
+	// If the log has changed since the request, this server may have acknowledged entries beyond the floor.
+	isUnchanged := reply.Request.LastEntry == c.submitted.getLastMark()
+	isIdle := c.raft != nil && c.pendingWriteCount == 0 && !c.isSnapshotRunning
+	if reply.HasEveryMark && !reply.HasRequesterLog && isPreferred && isUnchanged && isIdle {
+		c.config.Logger.Warn("replacing the log with that of another server, which has every unit's mark",
+			"server", c.findName(sender), "last_index", c.submitted.lastEntry.Index)
+		c.abandonLog(reply.VoteFloor)
+	}
+}
+
+// abandonLog restarts raft with an empty log, so that it votes for no log below voteFloor and takes
+// the next leader's snapshot. The disk keeps the old log until that snapshot replaces it in one Write.
+func (c *Core) abandonLog(voteFloor EntryID) {
+	c.endLeadership()
+	hardState := &pb.HardState{Term: new(c.submitted.hardState.GetTerm()), Vote: new(c.submitted.hardState.GetVote())}
+	c.raft, c.log, c.applied = nil, raft.NewMemoryStorage(), EntryID{}
+	c.submitted.lastEntry, c.submitted.snapshotIndex, c.submitted.chain = EntryID{}, 0, hashChain{}
+	c.submitWrite(&Write{HardState: hardState, VoteFloor: &voteFloor, MustSync: true, endsRecovery: true})
+}
+
+func (c *Core) describeConflict() *ConflictStatus {
+	status := ConflictStatus{MissingMarkUnits: c.listMissingMarkUnits(c.conflict.survey.Marks)}
+	if len(status.MissingMarkUnits) == 0 && c.conflict.remainingTicks == 0 {
+		return nil
+	}
+	var silentNames []string
+	hasSource := false
+	for _, peer := range c.members.withoutMember(c.id) {
+		hasEveryMark, hasReplied := c.conflict.hasEveryMark[peer.id()]
+		if !hasReplied {
+			silentNames = append(silentNames, peer.Name)
+		}
+		hasSource = hasSource || hasEveryMark
+	}
+	switch survey := c.conflict.survey; {
+	case !survey.IsComplete:
+		status.Reason = fmt.Sprintf("its log may be from before a revert, and it waits for the marks of the units with ids %v", survey.SilentUnits)
+	case len(status.MissingMarkUnits) == 0:
+		status.Reason = "its log conflicts with another server's, and it waits for a leader with a quorum"
+	case hasSource:
+		status.Reason = "its log lacks committed entries, and it is adopting the log of a server that has them"
+	case len(silentNames) > 0:
+		status.Reason = "its log lacks committed entries that units have witnessed; start " + strings.Join(silentNames, " and ") + ", which may have them"
+	default:
+		status.Reason, status.NeedsOperator = "no server's log has every committed entry that the units have witnessed, so the metadata must be restored", true
+	}
+	return &status
+}
+
+// ReportMarks is Core.ReportMarks.
+func (n *Node) ReportMarks(survey MarkSurvey) { n.postAction(func() { n.core.ReportMarks(survey) }) }
