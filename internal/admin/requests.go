@@ -10,6 +10,8 @@ import (
 // NameRequest selects an image, host, unit, replica or server.
 type NameRequest struct {
 	Name string `json:"name"`
+	// Force makes DeleteImage revoke the image's attachments instead of being refused.
+	Force bool `json:"force,omitempty"`
 }
 
 // CreateImageRequest creates a thin image.
@@ -50,6 +52,8 @@ type ResizeImageRequest struct {
 	Name        string `json:"name"`
 	SizeBytes   uint64 `json:"size_bytes"`
 	AllowShrink bool   `json:"allow_shrink"`
+	// Force lets a permitted shrink revoke the image's attachments.
+	Force bool `json:"force,omitempty"`
 }
 
 // Validate implements config.File.
@@ -61,6 +65,8 @@ type RenameImageRequest struct {
 	NewName string `json:"new_name"`
 	// Overwrite replaces an image called NewName, unless it is attached.
 	Overwrite bool `json:"overwrite"`
+	// Force revokes the attachments of both images instead of being refused.
+	Force bool `json:"force,omitempty"`
 }
 
 // Validate implements config.File.
@@ -70,6 +76,8 @@ func (r RenameImageRequest) Validate(v *config.Validator) { checkImageName(v, r.
 type MoveImageRequest struct {
 	Name string `json:"name"`
 	Host string `json:"host"`
+	// Force gives the image back to a migration source on Host although its destination has not ended.
+	Force bool `json:"force,omitempty"`
 }
 
 // Validate implements config.File.

@@ -35,6 +35,10 @@ func addSizeFlag(command *cobra.Command) *config.Size {
 	return size
 }
 
+func addForceFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("force", false, "proceed although the image is attached; its guest gets I/O errors")
+}
+
 func newImageCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "create NAME",
@@ -119,12 +123,13 @@ func newImageResizeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resize NAME",
 		Short: "Change the size of an image",
-		Long:  "An image can grow while it is attached. It can shrink only while it is not.",
+		Long:  "An image can grow while it is attached. It can shrink only while it is not, or with --force.",
 	}
 	size := addSizeFlag(command)
-	allowShrink := command.Flags().Bool("allow-shrink", false, "discard data beyond a smaller size")
+	allowShrink := command.Flags().Bool("allow-shrink", false, "discard data beyond a smaller size (implied by --force)")
+	force := addForceFlag(command)
 	return newChangeCommand(command, admin.ResizeImage, func(arguments []string) admin.ResizeImageRequest {
-		return admin.ResizeImageRequest{Name: arguments[0], SizeBytes: uint64(*size), AllowShrink: *allowShrink}
+		return admin.ResizeImageRequest{Name: arguments[0], SizeBytes: uint64(*size), AllowShrink: *allowShrink || *force, Force: *force}
 	})
 }
 
@@ -134,14 +139,19 @@ func newImageRenameCommand() *cobra.Command {
 		Short: "Rename an image",
 		Long:  "The image must not be attached, because a guest reconnects to its image by name.",
 	}
+	force := addForceFlag(command)
 	return newChangeCommand(command, admin.RenameImage, func(arguments []string) admin.RenameImageRequest {
-		return admin.RenameImageRequest{Name: arguments[0], NewName: arguments[1]}
+		return admin.RenameImageRequest{Name: arguments[0], NewName: arguments[1], Force: *force}
 	})
 }
 
 func newImageDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME", Aliases: []string{"rm"}, Short: "Delete an image that is not attached"}
-	return newChangeCommand(command, admin.DeleteImage, buildNameRequest)
+	command.Long = "An image counts as attached until its holder has closed it, even if that host is down or cut off."
+	force := addForceFlag(command)
+	return newChangeCommand(command, admin.DeleteImage, func(arguments []string) admin.NameRequest {
+		return admin.NameRequest{Name: arguments[0], Force: *force}
+	})
 }
 
 func newImageMoveCommand() *cobra.Command {
@@ -151,14 +161,18 @@ func newImageMoveCommand() *cobra.Command {
 		Long: `The holder saves its writes and yields, or is fenced. No guest that has the image
 open on another host can write it again. A pinned image stays pinned, to HOST.
 
-Live migration of an image that is not pinned needs no command: the
-destination's first write takes the image.`,
+Live migration of an image that is not pinned needs no command.
+
+After a failed migration, a move to the source's host gives the image back to the
+source, once the destination has ended. This corrupts the disk if the destination
+ran the guest: the source would then write from an outdated view.`,
 		Example: "  fencefs image move vm1 --to host1",
 	}
 	host := command.Flags().String("to", "", "destination `HOST` (required)")
 	requireFlag(command, "to")
+	force := command.Flags().Bool("force", false, "give the image back to a migration source although its destination has not ended")
 	return newChangeCommand(command, admin.MoveImage, func(arguments []string) admin.MoveImageRequest {
-		return admin.MoveImageRequest{Name: arguments[0], Host: *host}
+		return admin.MoveImageRequest{Name: arguments[0], Host: *host, Force: *force}
 	})
 }
 
@@ -193,8 +207,8 @@ func newImagePinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pin NAME",
 		Short: "Let only one host write an image",
-		Long: `Protects against starting a guest twice: another host's first write is refused
-instead of taking the image. Only 'fencefs image move' transfers a pinned image.
+		Long: `Other hosts can open the image only for reading, even while its host is silent, and
+it cannot be migrated. Only 'fencefs image move' transfers a pinned image.
 
 The image is pinned to the host that wrote it or received it last, or else to the
 first host that writes it.`,
@@ -205,7 +219,7 @@ first host that writes it.`,
 }
 
 func newImageUnpinCommand() *cobra.Command {
-	command := &cobra.Command{Use: "unpin NAME", Short: "Let any host take an image by writing it"}
+	command := &cobra.Command{Use: "unpin NAME", Short: "Let any host take an image"}
 	return newChangeCommand(command, admin.PinImage, func(arguments []string) admin.PinImageRequest {
 		return admin.PinImageRequest{Name: arguments[0]}
 	})

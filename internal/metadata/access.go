@@ -13,7 +13,7 @@ type Requester struct {
 	Attachment base.AttachmentID
 	// Resume marks the replay of writes that were accepted under a key that has
 	// since been fenced. The command fails with ErrOwnershipLost unless no other
-	// writer has touched the range (safety rule 9). Images are always checked.
+	// writer has touched the range (safety rule 9). An attachment must still be the holder.
 	Resume bool
 }
 
@@ -44,6 +44,10 @@ type access struct {
 	file   File
 	blocks base.FileRange
 	kind   accessKind
+	// isTake means that the access changes the ownership of an image.
+	isTake bool
+	// isLayoutExclusive means that a native client's write layout serves only the attachment that it was granted to.
+	isLayoutExclusive bool
 }
 
 type accessKind uint8
@@ -57,7 +61,7 @@ const (
 
 // checkAccess returns the access to the blocks that cover r, if it may proceed now.
 func (s *State) checkAccess(requester Requester, id base.FileID, r base.FileRange, kind accessKind) (a access, err error) {
-	a = access{Requester: requester, blocks: AlignToBlocks(r), kind: kind}
+	a = access{Requester: requester, blocks: AlignToBlocks(r), kind: kind, isLayoutExclusive: s.hasRoles()}
 	if a.file, err = s.getRegularFile(id); err != nil {
 		return a, err
 	}
@@ -68,7 +72,8 @@ func (s *State) checkAccess(requester Requester, id base.FileID, r base.FileRang
 		return a, ErrFenced
 	}
 	if kind != accessReadLayout {
-		if err := s.checkOwnership(a); err != nil {
+		a.isTake, err = s.checkOwnership(a)
+		if err != nil {
 			return a, err
 		}
 	}
@@ -86,6 +91,8 @@ func (a access) getConflictScope(layout Layout) (base.FileRange, base.IOMode) {
 		// A native client drops the extents that it frees from its cache. Linux
 		// forgets extents only with its last layout of the file.
 		return base.WholeFile(), base.IOModeAny
+	case isOwn && a.isTake && a.isLayoutExclusive && !a.client.Stock && layout.Attachment != a.Attachment:
+		return base.WholeFile(), base.IOModeReadWrite
 	case isOwn:
 		return base.FileRange{}, base.IOModeAny
 	case a.kind == accessReadLayout:
@@ -127,11 +134,15 @@ func (s *State) checkSettled(id base.FileID, r base.FileRange) error {
 	})
 }
 
-func (s *State) checkOwnership(a access) error {
+func (s *State) checkOwnership(a access) (isTake bool, err error) {
 	if err := s.checkClaim(a); err != nil || !a.file.IsImage {
-		return err
+		return false, err
 	}
-	return s.checkAttachment(a)
+	ownership := s.GetOwnership(a.file.ID)
+	if err := ownership.checkWrite(a.Requester, Answers{}); err != nil {
+		return false, err
+	}
+	return ownership.needsTake(a.Attachment), nil
 }
 
 // checkAvailable fails while the storage of file may not be granted, written or freed.
@@ -159,12 +170,15 @@ func (s *State) recordWriter(a *access, blocks base.FileRange) {
 		a.file.IsWatched = false
 		s.storeChanged(&a.file)
 	}
-	if a.isTakeover() {
-		s.takeImage(a)
+	if a.isTake {
+		ownership := s.GetOwnership(a.file.ID)
+		ownership.takeForWrite(a.Attachment)
+		s.storeOwnership(a.file.ID, ownership)
+		a.file, _ = s.files.Get(a.file.ID)
 	}
 }
 
-func (a access) isTakeover() bool { return a.file.IsImage && a.file.Image.Writer != a.Attachment }
+func (a access) isTakeover() bool { return a.isTake }
 
 func checkFileRange(r base.FileRange) error {
 	if r.IsEmpty() {

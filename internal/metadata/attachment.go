@@ -7,34 +7,92 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/mutation"
 )
 
 // Attachment is one user of an image, such as a QEMU process. The record
 // outlives its client, so that a user who reconnects resumes its own number,
-// and stays barred if it was barred (safety rule 8).
+// and keeps its role (safety rule 8).
 type Attachment struct {
 	ID   base.AttachmentID
 	File base.FileID
 	Host string
 	// Owner identifies the user on Host. An attachment without one cannot be resumed.
-	Owner      string
-	Client     base.ClientID // 0 while detached.
-	Barred     bool          // It can never write again.
+	Owner  string
+	Client base.ClientID // 0 while detached.
+	// Barred is all that cluster version 1 stores of Role: that it is yielded or revoked.
+	Barred     bool
 	AttachTime Timestamp
+
+	Role    Role     `since:"2"`
+	Kind    UserKind `since:"2"`
+	GuestID string   `since:"2"`
+	// Instance, if set, is the client owner that answers for the attachment while it is detached.
+	Instance ownerID `since:"2"`
+	// WasFenced means that a fence ended the holder's last write layout, so it may have writes to replay.
+	WasFenced bool `since:"2"`
+}
+
+// deriveRole completes an attachment that was stored without a role.
+func (a *Attachment) deriveRole(image Image) {
+	switch {
+	case a.Role != RoleLegacy:
+	case a.Barred:
+		a.Role = RoleYielded
+	case a.ID != 0 && a.ID == image.Writer:
+		a.Role = RoleHolder
+	}
+}
+
+func (s *State) storeAttachment(attachment Attachment) {
+	attachment.Barred = attachment.Role == RoleYielded || attachment.Role == RoleRevoked || attachment.Barred && attachment.Role == RoleLegacy
+	if !s.hasRoles() {
+		attachment.Role = RoleLegacy
+	}
+	s.attachments.Set(attachment.File, attachment.ID, attachment)
 }
 
 // FindAttachment returns one attachment of an image.
 func (s *State) FindAttachment(file base.FileID, id base.AttachmentID) (Attachment, bool) {
-	return s.attachments.Get(file, id)
+	attachment, found := s.attachments.Get(file, id)
+	stored, _ := s.files.Get(file)
+	attachment.deriveRole(stored.Image)
+	return attachment, found
 }
 
 // ListAttachments returns the attachments of an image, oldest first.
-func (s *State) ListAttachments(file base.FileID) []Attachment { return s.attachments.Values(file) }
+func (s *State) ListAttachments(file base.FileID) []Attachment {
+	return s.GetOwnership(file).Attachments
+}
 
-// AttachImage resumes the attachment of Owner on the client's host, or creates
-// the newest attachment. It takes nothing from the writer. Resuming a barred
-// attachment fails with ErrOwnershipLost.
+// FindAttachmentClient returns the client that can tell whether the user of attachment is live.
+func (s *State) FindAttachmentClient(attachment Attachment) (Client, bool) {
+	if attachment.Client != 0 {
+		return s.clients.Get(attachment.Client)
+	}
+	owner, _ := s.clientOwners.Get(attachment.Instance)
+	return s.clients.Get(owner.Confirmed)
+}
+
+// CheckNotRevoked fails with ErrOwnershipLost for an open or lock stateid of a revoked attachment.
+func (s *State) CheckNotRevoked(client Client, info StateInfo) error {
+	if info.Kind == KindLayout { // All of a client's opens share it.
+		return nil
+	}
+	attachment, _ := s.attachments.Get(info.File, info.Attachment)
+	if info.Attachment == 0 && !client.Stock && info.Access&ShareWrite != 0 {
+		// Release 0.2.0 goes on reading through an open whose AttachImage has failed.
+		open, _ := s.opens.Get(info.File, info.Current.Number)
+		attachment, _ = s.findOwnedAttachment(info.File, client.Host, open.Owner)
+	}
+	if attachment.Role != RoleRevoked {
+		return nil
+	}
+	file, _ := s.files.Get(info.File)
+	return newRevokedError(file.Image)
+}
+
+// AttachImage is OpenAttachment for release 0.2.0 and cluster version 1. A new
+// attachment has RoleLegacy. Resuming a barred one fails with ErrOwnershipLost.
 type AttachImage struct {
 	Client base.ClientID
 	File   base.FileID
@@ -54,24 +112,30 @@ func (c AttachImage) apply(s *State) (Attachment, error) {
 	}
 	attachment, found := s.findOwnedAttachment(c.File, client.Host, c.Owner)
 	if attachment.Barred {
-		return Attachment{}, newBarredError(file)
+		return Attachment{}, newRevokedError(file.Image)
 	}
 	if !found {
 		if attachment, err = s.createAttachment(file, client.Host, c.Owner); err != nil {
 			return Attachment{}, err
 		}
 	}
+	attachment.Instance = ""
+	return s.bindAttachment(attachment, c.Client, c.Open)
+}
+
+// bindAttachment stores attachment as attached to client and, unless it is zero, to openID.
+func (s *State) bindAttachment(attachment Attachment, client base.ClientID, openID StateID) (Attachment, error) {
 	s.attachedClients.Delete(attachment.Client, attachment.ID)
-	attachment.Client = c.Client
-	s.attachments.Set(c.File, attachment.ID, attachment)
-	s.attachedClients.Set(c.Client, attachment.ID, c.File)
-	if c.Open.Number != 0 {
-		open, err := s.getOpen(c.Client, c.File, StateID{Number: c.Open.Number})
+	attachment.Client = client
+	s.storeAttachment(attachment)
+	s.attachedClients.Set(client, attachment.ID, attachment.File)
+	if openID.Number != 0 {
+		open, err := s.getOpen(client, attachment.File, StateID{Number: openID.Number})
 		if err != nil {
 			return Attachment{}, err
 		}
 		open.Attachment = attachment.ID
-		s.opens.Set(c.File, open.StateID.Number, open)
+		s.opens.Set(attachment.File, open.StateID.Number, open)
 	}
 	return attachment, nil
 }
@@ -85,27 +149,43 @@ func (s *State) findOwnedAttachment(file base.FileID, host, owner string) (Attac
 	return Attachment{}, false
 }
 
-// ownerDigest is all that remains of an evicted attachment. It keeps the owner barred.
+// ownerDigest is all that remains of an evicted attachment. It keeps the owner revoked.
 type ownerDigest uint64
+
+// maxEvictedOwnersPerImage bounds the digests. An owner that has none is still refused by OpenAttachment.MustResume.
+const maxEvictedOwnersPerImage = 4 * MaxAttachmentsPerImage
 
 func newOwnerDigest(host, owner string) ownerDigest {
 	sum := sha256.Sum256([]byte(host + "\x00" + owner))
 	return ownerDigest(binary.BigEndian.Uint64(sum[:]))
 }
 
+func (s *State) isEvicted(file base.FileID, host, owner string) bool {
+	_, found := s.evictedOwners.Get(file, newOwnerDigest(host, owner))
+	return found
+}
+
 // createAttachment numbers a new attachment. At the limit it evicts the oldest
-// detached one other than the writer, whose unsynced writes may await a replay.
+// detached one other than a member, whose user may be waiting to reconnect.
 func (s *State) createAttachment(file File, host, owner string) (Attachment, error) {
-	if _, isEvicted := s.evictedOwners.Get(file.ID, newOwnerDigest(host, owner)); isEvicted {
-		return Attachment{}, newBarredError(file)
+	if s.isEvicted(file.ID, host, owner) {
+		return Attachment{}, newRevokedError(file.Image)
 	}
 	if existing := s.attachments.Values(file.ID); len(existing) >= MaxAttachmentsPerImage {
-		index := slices.IndexFunc(existing, func(other Attachment) bool { return other.Client == 0 && other.ID != file.Image.Writer })
+		index := slices.IndexFunc(existing, func(other Attachment) bool {
+			return other.Client == 0 && other.ID != file.Image.Writer && other.Role != RoleDestination
+		})
 		if index < 0 {
 			return Attachment{}, fmt.Errorf("%w: %d attachments per image", ErrLimit, MaxAttachmentsPerImage)
 		}
 		s.deleteAttachment(existing[index])
+		if digests := s.evictedOwners.Keys(file.ID); len(digests) >= maxEvictedOwnersPerImage && s.hasRoles() {
+			s.evictedOwners.Delete(file.ID, digests[0])
+		}
 		s.evictedOwners.Set(file.ID, newOwnerDigest(existing[index].Host, existing[index].Owner), None{})
+	}
+	if err := s.checkHostLimit(host, ResourceAttachments, 1); err != nil {
+		return Attachment{}, err
 	}
 	s.last.Attachment++
 	return Attachment{ID: s.last.Attachment, File: file.ID, Host: host, Owner: owner, AttachTime: s.now}, checkOwnerLength(owner)
@@ -129,16 +209,43 @@ func (c ForgetAttachment) apply(s *State) (None, error) {
 	if attachment.Client != 0 {
 		return None{}, fmt.Errorf("attachment %d is %w by client %d", attachment.ID, ErrInUse, attachment.Client)
 	}
-	s.deleteAttachment(attachment)
+	s.endAttachment(attachment)
 	s.evictedOwners.Delete(c.File, newOwnerDigest(client.Host, c.Owner))
 	return None{}, nil
 }
 
 // detach separates attachment from its client. Its owner, if it has one, can resume it.
 func (s *State) detach(attachment Attachment) {
-	if s.deleteAttachment(attachment); attachment.Owner != "" {
-		attachment.Client = 0
-		s.attachments.Set(attachment.File, attachment.ID, attachment)
+	if attachment.Owner == "" {
+		s.endAttachment(attachment)
+		return
+	}
+	s.attachedClients.Delete(attachment.Client, attachment.ID)
+	attachment.Client = 0
+	s.storeAttachment(attachment)
+}
+
+// detachFromLostClient is detach for a client that is deleted with the image open. Its next incarnation answers for the attachment.
+func (s *State) detachFromLostClient(attachment Attachment, client Client) {
+	if s.hasRoles() {
+		attachment.Instance = client.getOwnerID()
+	}
+	s.detach(attachment)
+}
+
+// endAttachment deletes an attachment whose user cannot return.
+func (s *State) endAttachment(attachment Attachment) {
+	s.deleteAttachment(attachment)
+	if file, found := s.files.Get(attachment.File); found && s.hasRoles() && file.Image.Writer == attachment.ID {
+		s.transferImage(&file, 0, file.Image.Host, "")
+	}
+}
+
+// markAttachmentFenced records that layout has been revoked.
+func (s *State) markAttachmentFenced(layout Layout) {
+	if attachment, found := s.attachments.Get(layout.File, layout.Attachment); found && s.hasRoles() && len(layout.Write) > 0 {
+		attachment.WasFenced = true
+		s.storeAttachment(attachment)
 	}
 }
 
@@ -147,39 +254,16 @@ func (s *State) deleteAttachment(attachment Attachment) {
 	s.attachments.Delete(attachment.File, attachment.ID)
 }
 
-// checkAttachment decides whether the requester's attachment may write the image.
-func (s *State) checkAttachment(a access) error {
-	attachment, found := s.attachments.Get(a.file.ID, a.Attachment)
-	switch image := a.file.Image; {
-	case attachment.Barred:
-		return newBarredError(a.file)
-	case !found || attachment.Client != a.Client:
-		return fmt.Errorf("%w %q", ErrNotAttached, image.Name)
-	case image.Pinned && image.Host != "" && image.Host != attachment.Host:
-		return fmt.Errorf("%w: %q belongs to host %q", ErrPinned, image.Name, image.Host)
-	default:
-		return nil
-	}
+func newRevokedError(image Image) error {
+	return fmt.Errorf("%w: image %q belongs to a newer attachment on host %q", ErrOwnershipLost, image.Name, image.Host)
 }
 
-func newBarredError(file File) error {
-	return fmt.Errorf("%w: image %q belongs to a newer attachment on host %q", ErrOwnershipLost, file.Image.Name, file.Image.Host)
-}
-
-func (s *State) barAttachments(file base.FileID, isSelected func(Attachment) bool) {
-	if mutation.IsDisabled(mutation.BarOlderAttachments) {
-		return
-	}
-	for _, attachment := range s.attachments.Values(file) {
-		if !attachment.Barred && isSelected(attachment) {
-			attachment.Barred = true
-			s.attachments.Set(file, attachment.ID, attachment)
-		}
-	}
-}
-
-// checkDetached fails if file is an image that an attached client can still write.
+// checkDetached fails if file is an image that is in use. Cluster version 1 overlooks a detached holder.
 func (s *State) checkDetached(file File) error {
+	if s.hasRoles() {
+		ownership := s.GetOwnership(file.ID)
+		return ownership.CheckUnused()
+	}
 	for _, attachment := range s.attachments.Scan(file.ID) {
 		if attachment.Client != 0 && !attachment.Barred {
 			return fmt.Errorf("image %q is %w: attached on host %q", file.Image.Name, ErrInUse, attachment.Host)

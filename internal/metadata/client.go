@@ -204,7 +204,7 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 	for _, attachmentID := range s.attachedClients.Keys(id) {
 		file, _ := s.attachedClients.Get(id, attachmentID)
 		attachment, _ := s.attachments.Get(file, attachmentID)
-		s.detach(attachment)
+		s.detachFromLostClient(attachment, client)
 	}
 	s.clients.Delete(id)
 	s.adjustClientCount(client.Host, -1)

@@ -68,6 +68,10 @@ var commandTypes = [...]commandType{
 
 	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
 
+	100: describe[OpenAttachment]().since(base.ClusterVersion2), 101: describe[TakeImage]().since(base.ClusterVersion2),
+	102: describe[ReleaseAttachment]().since(base.ClusterVersion2), 103: describe[RevokeExpiredDestinations]().since(base.ClusterVersion2),
+	104: describe[RevokeAttachments]().since(base.ClusterVersion2),
+
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 
 	120: describe[AssignHistory]().since(base.ClusterVersion2), 121: describe[RecordDisks]().since(base.ClusterVersion2),

@@ -85,6 +85,7 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 	}
 	for _, layout := range layouts {
 		s.addClaim(client, layout)
+		s.markAttachmentFenced(layout)
 		s.deleteStateID(id, layout.StateID)
 		layout.Revoked = true
 		s.layouts.Set(layout.File, layout.Key, layout)

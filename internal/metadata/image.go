@@ -10,12 +10,15 @@ import (
 // Image is the ownership record of a file with one writing attachment at a time (safety rule 8).
 type Image struct {
 	Name string // The name that it was last given, for messages.
-	// Writer is the last attachment that took the image, or 0. It may have detached since.
+	// Writer is the holder, or 0. At cluster version 1 it may since have been revoked or deleted.
 	Writer base.AttachmentID
 	// Host is the host of Writer, or the destination of the last move.
 	Host string
 	// Pinned restricts writing to Host, or to the first host that writes if Host is empty.
 	Pinned bool
+	// Source yielded to Successor, its destination, and nobody else has taken the image since. Both may be 0.
+	Source    base.AttachmentID `since:"2"`
+	Successor base.AttachmentID `since:"2"`
 }
 
 // CreateImage creates a thin image, or an ordinary sparse file if Shared.
@@ -60,12 +63,14 @@ func (c CreateImage) apply(s *State) (File, error) {
 
 // ResizeImage changes the size of an image or ordinary file for the operator.
 // Shrinking is refused while the file is in use, needs a block-aligned Size,
-// and bars the detached attachments, whose retained writes are then obsolete.
+// and revokes the detached attachments, whose retained writes are then obsolete.
 // It frees a bounded number of extents: repeat it until the result has Size.
 type ResizeImage struct {
 	File        base.FileID
 	Size        uint64
 	AllowShrink bool
+	// Force shrinks the file although it is in use.
+	Force bool `since:"2"`
 }
 
 func (c ResizeImage) apply(s *State) (File, error) {
@@ -77,7 +82,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		if c.Size%base.BlockSize != 0 {
 			return file, fmt.Errorf("%w: reduced size %d is not a multiple of %d", ErrInvalid, c.Size, base.BlockSize)
 		}
-		if err := s.CheckNotInUse(file); err != nil {
+		if err := s.CheckNotInUse(file); err != nil && !c.Force {
 			return file, err
 		}
 		if !c.AllowShrink {
@@ -89,7 +94,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
 			return file, err
 		}
-		s.barAttachments(c.File, func(Attachment) bool { return true })
+		s.revokeAllAttachments(c.File, CauseShrink)
 		tail := s.findFreeStep(c.File, GetWholeBlocks(rangeFrom(base.FileOffset(c.Size))))
 		s.breakClaims(c.File, tail, "")
 		s.freeExtents(c.File, tail)
@@ -112,7 +117,7 @@ func (s *State) CheckNotInUse(file File) error {
 	return nil
 }
 
-// PinImage pins an image to its current host, or unpins it.
+// PinImage pins an image to its current host, or unpins it. Pinning fails with ErrInUse while a member is elsewhere.
 type PinImage struct {
 	File   base.FileID
 	Pinned bool
@@ -123,17 +128,26 @@ func (c PinImage) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
+	if c.Pinned && s.hasRoles() {
+		ownership := s.GetOwnership(c.File)
+		if err := ownership.checkMembersAreLocal(); err != nil {
+			return file, err
+		}
+	}
 	file.Image.Pinned = c.Pinned
 	s.files.Set(file.ID, file)
 	return file, nil
 }
 
-// MoveImage assigns an image, and its pin, to Host. The write layouts of other
-// hosts conflict; once they are gone, those hosts' attachments are barred. An
-// empty Host leaves the image with no host, like a new one.
+// MoveImage assigns an image, and its pin, to Host. The layouts of other hosts
+// conflict; once they are gone, those hosts' attachments are revoked. A source on
+// Host whose destination has ended becomes the holder again. An empty Host leaves
+// the image with no host, like a new one.
 type MoveImage struct {
 	File base.FileID
 	Host string
+	// Force gives the image back to a source although its destination has not ended.
+	Force bool `since:"2"`
 }
 
 func (c MoveImage) apply(s *State) (File, error) {
@@ -144,28 +158,23 @@ func (c MoveImage) apply(s *State) (File, error) {
 	if err := s.checkHostActive(c.Host); err != nil && c.Host != "" {
 		return file, err
 	}
-	err = s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {
-		if layout.Host == c.Host {
+	ownership := s.GetOwnership(c.File)
+	isGivenBack := ownership.move(c.Host, c.Force)
+	s.storeOwnership(c.File, ownership)
+	file, _ = s.files.Get(c.File)
+	return file, s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {
+		switch {
+		case layout.Host == c.Host && !isGivenBack:
 			return base.FileRange{}, base.IOModeAny
+		case s.hasRoles():
+			return base.WholeFile(), base.IOModeAny
+		default:
+			return base.WholeFile(), base.IOModeReadWrite
 		}
-		return base.WholeFile(), base.IOModeReadWrite
 	})
-	if err != nil {
-		return file, err
-	}
-	s.barAttachments(c.File, func(attachment Attachment) bool { return attachment.Host != c.Host })
-	if file.Image.Host != c.Host {
-		s.transferImage(&file, 0, c.Host, "moved by the operator")
-	}
-	return file, nil
 }
 
-// takeImage makes the requester's attachment the writer, and bars all older ones permanently.
-func (s *State) takeImage(a *access) {
-	s.barAttachments(a.file.ID, func(attachment Attachment) bool { return attachment.ID < a.Attachment })
-	s.transferImage(&a.file, a.Attachment, a.client.Host, "first write of a newer attachment")
-}
-
+// transferImage records a change of the holder or of the host.
 func (s *State) transferImage(file *File, writer base.AttachmentID, host, cause string) {
 	if previous := file.Image.Host; previous != "" && host != "" && previous != host {
 		s.logEvent(Event{Kind: EventTakeover, Subject: file.Image.Name, Cause: cause, Detail: fmt.Sprintf("from %s to %s", previous, host)})

@@ -52,10 +52,10 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 	mustApply(f, oldWrite)
 	requireError(f, newWrite, ErrPinned)
 
-	requireError(f, MoveImage{image, "unknown"}, ErrNotFound)
-	requireConflict(f, MoveImage{image, "host1"}, holder)
+	requireError(f, MoveImage{File: image, Host: "unknown"}, ErrNotFound)
+	requireConflict(f, MoveImage{File: image, Host: "host1"}, holder)
 	f.returnLayout(holder, image)
-	mustApply(f, MoveImage{image, "host1"})
+	mustApply(f, MoveImage{File: image, Host: "host1"})
 	requireError(f, oldWrite, ErrOwnershipLost)
 	mustApply(f, newWrite)
 }
@@ -68,16 +68,16 @@ func TestAttachedImageIsNotShrunkDeletedRenamedOrReplaced(t *testing.T) {
 	attach := AttachImage{Client: client.ID, File: image, Owner: "vm", Open: open}
 	mustApply(f, attach)
 
-	requireError(f, ResizeImage{image, mebibyte, true}, ErrInUse)
+	requireError(f, ResizeImage{File: image, Size: mebibyte, AllowShrink: true}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
 	requireError(f, Rename{RootID, "other", RootID, "image", false}, ErrInUse)
 	requireError(f, Rename{RootID, "image", RootID, "renamed", false}, ErrInUse)
 	requireError(f, ForgetAttachment{client.ID, image, "vm"}, ErrInUse)
-	mustApply(f, ResizeImage{image, 16 << 40, false})
+	mustApply(f, ResizeImage{File: image, Size: 16 << 40})
 
 	mustApply(f, CloseFile{client.ID, image, open})
-	requireError(f, ResizeImage{image, mebibyte, false}, ErrShrinkRefused)
-	mustApply(f, ResizeImage{image, mebibyte, true})
+	requireError(f, ResizeImage{File: image, Size: mebibyte}, ErrShrinkRefused)
+	mustApply(f, ResizeImage{File: image, Size: mebibyte, AllowShrink: true})
 	requireError(f, attach, ErrOwnershipLost)
 	mustApply(f, ForgetAttachment{client.ID, image, "vm"})
 	requireEqual(f, "attachments", f.ListAttachments(image), nil)
@@ -92,9 +92,12 @@ func TestStockClientRegainsImageByOpeningAgain(t *testing.T) {
 		info, _ := f.ResolveStateID(kernel.ID, open)
 		write := newMediatedWrite(Requester{Client: kernel.ID, Attachment: info.Attachment}, image, 0, 1)
 		mustApply(f, write)
-		mustApply(f, newMediatedWrite(f.attachImage(f.connectNative("host0"), image, owner), image, 0, 1))
+		successor := f.attachImage(f.connectNative("host0"), image, owner)
+		mustApply(f, newMediatedWrite(successor, image, 0, 1))
 		requireError(f, write, ErrOwnershipLost)
+		requireError(f, OpenFile{Client: kernel.ID, File: image, Access: ShareWrite}, ErrOwnershipLost)
 		mustApply(f, CloseFile{kernel.ID, image, open})
+		mustApply(f, ReleaseAttachment{image, successor.Attachment, true})
 	}
 }
 

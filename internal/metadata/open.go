@@ -46,7 +46,8 @@ const (
 )
 
 // OpenFile is OPEN. A second open by the same owner adds to the first. A stock
-// client is attached to an image for as long as it has it open for writing.
+// client is attached to an image for as long as it has it open for writing, which
+// fails with ErrLiveMember beside a live member.
 type OpenFile struct {
 	Client       base.ClientID
 	Owner        string
@@ -60,6 +61,9 @@ type OpenFile struct {
 	CreateMode CreateMode
 	Verifier   Verifier
 	Attributes Attributes // Of a new file.
+
+	// Answers are needed if the command has failed with ErrMembersUnknown.
+	Answers Answers `since:"2"`
 }
 
 // OpenResult is the outcome of OpenFile.
@@ -86,7 +90,7 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 		return result, err
 	}
 	if client, _ := s.clients.Get(c.Client); client.Stock && result.File.IsImage && c.Access&ShareWrite != 0 {
-		if open.Attachment, err = s.attachStockClient(c.Client, open.File); err != nil {
+		if open.Attachment, err = s.attachStockClient(client, open.File, c.Answers); err != nil {
 			return result, err
 		}
 	}
@@ -147,14 +151,6 @@ func (c OpenFile) reserveShare(s *State, file base.FileID) (open Open, err error
 	return open, err
 }
 
-func (s *State) attachStockClient(client base.ClientID, file base.FileID) (base.AttachmentID, error) {
-	if id := s.findClientAttachment(client, file); id != 0 {
-		return id, nil
-	}
-	attachment, err := AttachImage{Client: client, File: file}.apply(s)
-	return attachment.ID, err
-}
-
 // DowngradeOpen is OPEN_DOWNGRADE (RFC 8881 §18.18). It returns the new stateid.
 type DowngradeOpen struct {
 	Client       base.ClientID
@@ -171,8 +167,14 @@ func (c DowngradeOpen) apply(s *State) (StateID, error) {
 	if c.Access == 0 || c.Access&^open.Access != 0 || c.Deny&^open.Deny != 0 {
 		return StateID{}, fmt.Errorf("%w: share access %d, deny %d is not a subset of the open", ErrInvalid, c.Access, c.Deny)
 	}
+	previous := open
 	open.Access, open.Deny = c.Access, c.Deny
-	return s.advanceOpen(open), nil
+	if s.hasRoles() && c.Access&ShareWrite == 0 {
+		open.Attachment = 0
+	}
+	stateID := s.advanceOpen(open)
+	s.detachIfClosed(previous)
+	return stateID, nil
 }
 
 // CloseFile is CLOSE (RFC 8881 §18.2). It releases the open's byte-range locks
@@ -262,11 +264,15 @@ func (s *State) deleteOpen(open Open) {
 	}
 	s.opens.Delete(open.File, open.StateID.Number)
 	s.deleteStateID(open.Client, open.StateID)
+	s.detachIfClosed(open)
+	s.deleteIfUnreferenced(open.File)
+}
 
+// detachIfClosed detaches the attachment that open had, unless an open of the same client still has it.
+func (s *State) detachIfClosed(open Open) {
 	attachment, isAttached := s.attachments.Get(open.File, open.Attachment)
 	sharesAttachment := func(other Open) bool { return other.Attachment == open.Attachment && other.Client == open.Client }
 	if isAttached && attachment.Client == open.Client && !slices.ContainsFunc(s.opens.Values(open.File), sharesAttachment) {
 		s.detach(attachment)
 	}
-	s.deleteIfUnreferenced(open.File)
 }

@@ -55,7 +55,7 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 		s.deleteClient(id, "metadata restored")
 	}
 	for _, id := range s.files.Keys() {
-		s.barAttachments(id, func(Attachment) bool { return true })
+		s.revokeAllAttachments(id, CauseRestore)
 		s.breakClaims(id, allBlocks, "")
 	}
 	storage := s.newStorageRestore(input)

@@ -60,7 +60,7 @@ func TestFragmentedFileIsFreedInBoundedSteps(t *testing.T) {
 			_, _ = tryApply(f, Remove{Directory: RootID, Name: "file"}) // Only the first step finds the name.
 			return mustApply(f, ReclaimFile{file})
 		},
-		"shrink": func(f *fixture) bool { return mustApply(f, ResizeImage{file, 0, true}).Size == 0 },
+		"shrink": func(f *fixture) bool { return mustApply(f, ResizeImage{File: file, AllowShrink: true}).Size == 0 },
 		"deallocate": func(f *fixture) bool {
 			step, found := f.FindDeallocateStep(Deallocate{requester, file, base.WholeFile()})
 			mustApply(f, step)

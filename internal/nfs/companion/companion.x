@@ -18,7 +18,7 @@ enum status {
     ERR_KEY_REVOKED = 4,
     /* No such file, attachment or unit. */
     ERR_NOT_FOUND = 5,
-    /* A newer attachment has taken the image. Permanent. */
+    /* Another attachment has taken the image. */
     ERR_BARRED = 6,
     /* The image is pinned to another host. */
     ERR_PINNED = 7,
@@ -35,7 +35,11 @@ enum status {
     /* The name is taken. */
     ERR_EXISTS = 13,
     /* No unit has free space. */
-    ERR_NO_SPACE = 14
+    ERR_NO_SPACE = 14,
+    /* The cluster has version 1. Use ATTACH_IMAGE and TAKE_IMAGE. */
+    ERR_UNSUPPORTED = 20,
+    /* Another attachment of the image is live. */
+    ERR_IN_USE = 21
 };
 
 typedef string address<MAX_NAME_LENGTH>;
@@ -147,6 +151,90 @@ struct create_arguments {
     opaque verifier[8];
 };
 
+/* The fields of client.OpenOptions. */
+struct intent {
+    bool must_resume;
+    bool is_guest;
+    opaque guest_id<MAX_NAME_LENGTH>;
+    bool is_incoming;
+    bool may_be_incoming;
+    bool require_writable;
+    bool is_exclusive;
+};
+
+struct open_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    /* The open owner of the client's OPEN of the file. */
+    opaque owner<MAX_OWNER_LENGTH>;
+    intent intent;
+};
+
+struct attachment_reference {
+    unsigned hyper client;
+    unsigned hyper key;
+    unsigned hyper file;
+    unsigned hyper attachment;
+};
+
+enum take_purpose {
+    TAKE_FOR_WRITE = 0,
+    /* The writes were accepted under an earlier key, so the attachment must still be the holder. */
+    TAKE_FOR_REPLAY = 1,
+    /* The same for a user that has ended. It is refused once a candidate has opened the image. */
+    TAKE_FOR_ENDED_REPLAY = 2
+};
+
+struct take_attachment_arguments {
+    attachment_reference reference;
+    take_purpose purpose;
+};
+
+struct check_arguments {
+    attachment_reference reference;
+    /* The holder has just accepted a write, which revokes the destinations whose client has expired. */
+    bool has_written;
+};
+
+enum role {
+    ROLE_REVOKED = 0,
+    ROLE_YIELDED = 1,
+    ROLE_READ_ONLY = 2,
+    ROLE_CANDIDATE = 3,
+    ROLE_DESTINATION = 4,
+    ROLE_HOLDER = 5
+};
+
+struct role_result {
+    status status;
+    unsigned hyper attachment;
+    role role;
+    /* A destination is attached, so the holder saves each write before it completes. */
+    bool is_write_through;
+    /* The image is pinned to another host than the caller's. */
+    bool is_pinned_elsewhere;
+    /* The host that the image belongs to, for messages. */
+    opaque host<MAX_NAME_LENGTH>;
+};
+
+/* GET_USAGE, which the leader calls: procedure 1 of version 1 of program 543581543. */
+struct usage_arguments {
+    unsigned hyper file;
+    opaque owner<MAX_OWNER_LENGTH>;
+};
+
+enum usage {
+    USAGE_LIVE = 0,
+    /* The user has ended, and the client is still saving its writes. */
+    USAGE_ENDING = 1,
+    /* The user has ended, and the client has closed the image. */
+    USAGE_ENDED = 2
+};
+
+struct usage_result {
+    usage usage;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -161,5 +249,9 @@ program COMPANION_PROGRAM {
         status_result DETACH_IMAGE(attach_arguments) = 9;
         status_result REGRANT(regrant_arguments) = 10;
         status_result CREATE_IMAGE(create_arguments) = 11;
+        role_result OPEN_ATTACHMENT(open_arguments) = 20;
+        role_result TAKE_ATTACHMENT(take_attachment_arguments) = 21;
+        role_result CHECK_ATTACHMENT(check_arguments) = 22;
+        role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
     } = 1;
 } = 543581542;

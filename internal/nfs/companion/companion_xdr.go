@@ -59,6 +59,8 @@ const ERR_EXISTS Status = 13
 
 const ERR_INVALID Status = 11
 
+const ERR_IN_USE Status = 21
+
 const ERR_KEY_REVOKED Status = 4
 
 const ERR_NOT_FOUND Status = 5
@@ -77,6 +79,8 @@ const ERR_RANGE_LOST Status = 8
 
 const ERR_STALE_CLIENT Status = 3
 
+const ERR_UNSUPPORTED Status = 20
+
 const OK Status = 0
 
 var Status_name = map[Status]string{
@@ -85,6 +89,7 @@ var Status_name = map[Status]string{
 	2:  "ERR_DELAY",
 	13: "ERR_EXISTS",
 	11: "ERR_INVALID",
+	21: "ERR_IN_USE",
 	4:  "ERR_KEY_REVOKED",
 	5:  "ERR_NOT_FOUND",
 	10: "ERR_NOT_IMAGE",
@@ -94,6 +99,7 @@ var Status_name = map[Status]string{
 	12: "ERR_QUARANTINED",
 	8:  "ERR_RANGE_LOST",
 	3:  "ERR_STALE_CLIENT",
+	20: "ERR_UNSUPPORTED",
 	0:  "OK",
 }
 
@@ -1527,6 +1533,861 @@ func (m *CreateArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "intent".
+
+type Intent struct {
+	MustResume      bool
+	IsGuest         bool
+	GuestId         []byte
+	IsIncoming      bool
+	MayBeIncoming   bool
+	RequireWritable bool
+	IsExclusive     bool
+}
+
+func (m *Intent) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.MustResume
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsGuest
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.GuestId
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsIncoming
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.MayBeIncoming
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.RequireWritable
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsExclusive
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *Intent) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.MustResume
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsGuest
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.GuestId
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsIncoming
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.MayBeIncoming
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.RequireWritable
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsExclusive
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *Intent) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	nTotal += 4
+	{
+		m := m.GuestId
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 4
+	nTotal += 4
+	nTotal += 4
+	nTotal += 4
+	return
+}
+
+// Type definition "open_arguments".
+
+type OpenArguments struct {
+	Client uint64
+	File   uint64
+	Owner  []byte
+	Intent Intent
+}
+
+func (m *OpenArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		m := &m.Intent
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *OpenArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := &m.Intent
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *OpenArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := &m.Intent
+		nTotal += m.GetEncodedSizeBytes()
+	}
+	return
+}
+
+// Type definition "attachment_reference".
+
+type AttachmentReference struct {
+	Client     uint64
+	Key        uint64
+	File       uint64
+	Attachment uint64
+}
+
+func (m *AttachmentReference) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Key
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Attachment
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *AttachmentReference) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Key
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Attachment
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const AttachmentReferenceEncodedSizeBytes = 32
+
+// Type definition "take_purpose".
+
+type TakePurpose int32
+
+func (mParent *TakePurpose) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	var m TakePurpose
+	*(*int32)(&m), nField, err = runtime.ReadInt(r)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+	*mParent = m
+done:
+	return
+}
+
+func (m TakePurpose) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteInt(w, int32(m))
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+const TakePurposeEncodedSizeBytes = 4
+
+const TAKE_FOR_ENDED_REPLAY TakePurpose = 2
+
+const TAKE_FOR_REPLAY TakePurpose = 1
+
+const TAKE_FOR_WRITE TakePurpose = 0
+
+var TakePurpose_name = map[TakePurpose]string{
+	2: "TAKE_FOR_ENDED_REPLAY",
+	1: "TAKE_FOR_REPLAY",
+	0: "TAKE_FOR_WRITE",
+}
+
+// Type definition "take_attachment_arguments".
+
+type TakeAttachmentArguments struct {
+	Reference AttachmentReference
+	Purpose   TakePurpose
+}
+
+func (m *TakeAttachmentArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.Purpose
+		var m TakePurpose
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *TakeAttachmentArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Purpose
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const TakeAttachmentArgumentsEncodedSizeBytes = 36
+
+// Type definition "check_arguments".
+
+type CheckArguments struct {
+	Reference  AttachmentReference
+	HasWritten bool
+}
+
+func (m *CheckArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.HasWritten
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *CheckArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.HasWritten
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const CheckArgumentsEncodedSizeBytes = 36
+
+// Type definition "role".
+
+type Role int32
+
+func (mParent *Role) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	var m Role
+	*(*int32)(&m), nField, err = runtime.ReadInt(r)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+	*mParent = m
+done:
+	return
+}
+
+func (m Role) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteInt(w, int32(m))
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+const RoleEncodedSizeBytes = 4
+
+const ROLE_CANDIDATE Role = 3
+
+const ROLE_DESTINATION Role = 4
+
+const ROLE_HOLDER Role = 5
+
+const ROLE_READ_ONLY Role = 2
+
+const ROLE_REVOKED Role = 0
+
+const ROLE_YIELDED Role = 1
+
+var Role_name = map[Role]string{
+	3: "ROLE_CANDIDATE",
+	4: "ROLE_DESTINATION",
+	5: "ROLE_HOLDER",
+	2: "ROLE_READ_ONLY",
+	0: "ROLE_REVOKED",
+	1: "ROLE_YIELDED",
+}
+
+// Type definition "role_result".
+
+type RoleResult struct {
+	Status            Status
+	Attachment        uint64
+	Role              Role
+	IsWriteThrough    bool
+	IsPinnedElsewhere bool
+	Host              []byte
+}
+
+func (m *RoleResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Attachment
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Role
+		var m Role
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsWriteThrough
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsPinnedElsewhere
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Host
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *RoleResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Attachment
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Role
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsWriteThrough
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsPinnedElsewhere
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Host
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *RoleResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	nTotal += 8
+	nTotal += 4
+	nTotal += 4
+	nTotal += 4
+	{
+		m := m.Host
+		nTotal += (len(m) + 7) &^ 3
+	}
+	return
+}
+
+// Type definition "usage_arguments".
+
+type UsageArguments struct {
+	File  uint64
+	Owner []byte
+}
+
+func (m *UsageArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *UsageArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *UsageArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	return
+}
+
+// Type definition "usage".
+
+type Usage int32
+
+func (mParent *Usage) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	var m Usage
+	*(*int32)(&m), nField, err = runtime.ReadInt(r)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+	*mParent = m
+done:
+	return
+}
+
+func (m Usage) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteInt(w, int32(m))
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+const UsageEncodedSizeBytes = 4
+
+const USAGE_ENDED Usage = 2
+
+const USAGE_ENDING Usage = 1
+
+const USAGE_LIVE Usage = 0
+
+var Usage_name = map[Usage]string{
+	2: "USAGE_ENDED",
+	1: "USAGE_ENDING",
+	0: "USAGE_LIVE",
+}
+
+// Type definition "usage_result".
+
+type UsageResult struct {
+	Usage Usage
+}
+
+func (m *UsageResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Usage
+		var m Usage
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *UsageResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Usage
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const UsageResultEncodedSizeBytes = 4
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -1542,6 +2403,10 @@ type CompanionProgram interface {
 	CompanionV1DetachImage(context.Context, *AttachArguments) (*StatusResult, error)
 	CompanionV1Regrant(context.Context, *RegrantArguments) (*StatusResult, error)
 	CompanionV1CreateImage(context.Context, *CreateArguments) (*StatusResult, error)
+	CompanionV1OpenAttachment(context.Context, *OpenArguments) (*RoleResult, error)
+	CompanionV1TakeAttachment(context.Context, *TakeAttachmentArguments) (*RoleResult, error)
+	CompanionV1CheckAttachment(context.Context, *CheckArguments) (*RoleResult, error)
+	CompanionV1ReleaseAttachment(context.Context, *AttachmentReference) (*RoleResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -1829,6 +2694,118 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					return nil, errProc
 				}
 				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 20:
+				var a0 OpenArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1OpenAttachment(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 21:
+				var a0 TakeAttachmentArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1TakeAttachment(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 22:
+				var a0 CheckArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1CheckAttachment(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 23:
+				var a0 AttachmentReference
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1ReleaseAttachment(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

@@ -4,8 +4,8 @@
 // defines it. Every procedure is idempotent and uses no session slot, so a call
 // with an unknown outcome is sent again, to any leader.
 //
-// GET_UNITS, RETIRE_KEY, TAKE_IMAGE and REGRANT wait in the server, as LAYOUTGET
-// and mediated I/O do, for at most MaxWait. They then answer ERR_DELAY
+// GET_UNITS, RETIRE_KEY, OPEN_ATTACHMENT, the takes and REGRANT wait in the server,
+// as LAYOUTGET and mediated I/O do, for at most MaxWait. They then answer ERR_DELAY
 // (NFS4ERR_DELAY, NFS4ERR_LAYOUTTRYLATER). Only HEARTBEAT tells whether the
 // server is alive.
 //
@@ -25,25 +25,34 @@
 //
 // # Opening a file
 //
-// OPEN, and for an image that may be written, ATTACH_IMAGE with the open owner.
-// Neither takes anything from another host. An attachment is identified by host,
-// file and owner, and lasts until DETACH_IMAGE, across fences and client ids.
-// DETACH_IMAGE forgets that an attachment is barred, so it is sent only when the
-// owner cannot return. It is refused before CLOSE.
+// OPEN, and for an image that may be written, OPEN_ATTACHMENT with the open owner.
+// The leader calls GET_USAGE on the clients of the image's members, and may recall
+// the caller's own layout, so the client must answer both while it waits. An
+// attachment is identified by host, file and owner, and lasts until DETACH_IMAGE,
+// across fences and client ids. DETACH_IMAGE forgets that an attachment is revoked,
+// so it is sent only when the owner cannot return. It is refused before CLOSE, as is
+// RELEASE_ATTACHMENT, which ends only the membership.
+//
+// A role stays true while the client holds a layout of the image, because whatever
+// changes it recalls that layout first. So a client that has lost its layouts, or
+// has taken the image for another attachment, sends CHECK_ATTACHMENT before a direct
+// read or a sync that has nothing to flush.
 //
 // # First write
 //
-// On an image, TAKE_IMAGE recalls or fences every other client's layout, bars all
-// older attachments, and grants a read-write layout of the whole file, whose
+// On an image, TAKE_ATTACHMENT recalls or fences every other client's layout, revokes
+// the other attachments, and grants a read-write layout of the whole file, whose
 // stateid arrives with the next LAYOUTGET reply or recall. A layout belongs to one
-// attachment: a client that holds one for an older attachment of the same image
-// returns it first, or the server recalls it. After a recall or a
-// fence the next write starts with TAKE_IMAGE again, and ERR_BARRED tells that
+// attachment: a client that holds one for another attachment of the same image
+// returns it first. After a recall or a fence the next write starts with a take
+// again, whose reply tells whether the holder is write-through. ERR_BARRED tells that
 // the image has moved. NFS operations report that as NFS4ERR_ACCESS.
 //
 // A LAYOUTGET(RW) or WRITE under the attachment's open stateid takes the image in
-// the same way, which saves a round trip. TAKE_IMAGE is then needed only to learn
-// the reason for a refusal.
+// the same way, so a read-write LAYOUTGET must use the holder's stateid.
+//
+// Release 0.2.0 uses ATTACH_IMAGE and TAKE_IMAGE instead, and so does a client that
+// gets ERR_UNSUPPORTED. Such an attachment takes the image at its first write.
 //
 // On any file, LAYOUTGET(RW, offset, length, minlength) grants [offset,
 // offset+length) and allocates at least [offset, offset+minlength). New extents
@@ -64,7 +73,7 @@
 //
 // The client answers every CB_LAYOUTRECALL with NFS4_OK, never with
 // NFS4ERR_NOMATCHING_LAYOUT, because it may hold a grant that it has not seen yet.
-// It waits for the replies to its LAYOUTGET, TAKE_IMAGE and REGRANT calls on that
+// It waits for the replies to its LAYOUTGET, take and REGRANT calls on that
 // file, settles and flushes its I/O in the range, sends LAYOUTCOMMIT, forgets the
 // extents, and sends LAYOUTRETURN of at least the recalled range. That wait cannot
 // deadlock: while a recall is outstanding, the client's requests on that file do
@@ -82,14 +91,14 @@
 //  2. RETIRE_KEY, which starts a fence if none has started. A client also uses it
 //     to settle I/O on a unit that it cannot reach (safety rule 6).
 //  3. ISSUE_KEY, then step 5 of start-up.
-//  4. For each file with retained writes, TAKE_IMAGE (an image) or REGRANT of each
+//  4. For each file with retained writes, a take (an image) or REGRANT of each
 //     revoked range that has such writes (an ordinary file). Both wait until the
 //     old key is preempted on the file's units. ERR_BARRED and ERR_RANGE_LOST fail
 //     the handle permanently. No LAYOUTGET or WRITE of the range may come first.
 //  5. LAYOUTGET to allocate, and replay of the retained writes.
 //
 // ERR_STALE_CLIENT means that the client has expired as well. It then starts from
-// step 2 of start-up with the same owner, repeats OPEN and ATTACH_IMAGE, and
+// step 2 of start-up with the same owner, repeats OPEN and OPEN_ATTACHMENT, and
 // continues with step 4 above.
 //
 // # Agent restart

@@ -41,7 +41,9 @@ type Config struct {
 	// Owner is the client owner of EXCHANGE_ID (RFC 8881 §2.4).
 	Owner   string
 	Handler Handler
-	Logger  *slog.Logger
+	// GetUsage may be nil. The leader then counts every open attachment as live.
+	GetUsage UsageHandler
+	Logger   *slog.Logger
 }
 
 // Connection carries calls to whichever server leads. A call that loses its

@@ -107,7 +107,7 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 		}
 		transport = oncrpc.NewConn(socket, oncrpc.Program{
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
-		})
+		}, c.newUsageProgram())
 	}
 	return transport, c.checkLeadership(ctx, newCompanionClient(transport.Call))
 }

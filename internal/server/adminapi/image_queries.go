@@ -44,14 +44,14 @@ func (l leader) describeImage(name string, file metadata.File) admin.Image {
 }
 
 func (l leader) getHolder(file metadata.File) string {
-	if writer, _ := l.state.FindAttachment(file.ID, file.Image.Writer); canWrite(writer) {
+	if writer, _ := l.state.FindAttachment(file.ID, file.Image.Writer); writer.Role == metadata.RoleHolder {
 		return writer.Host
 	}
 	return ""
 }
 
 func canWrite(attachment metadata.Attachment) bool {
-	return attachment.Client != 0 && !attachment.Barred
+	return attachment.Role.IsMember() || attachment.Client != 0 && attachment.Role.IsWritable()
 }
 
 func listAttachedHosts(state *metadata.State, file metadata.File) []string {
@@ -74,7 +74,7 @@ func (l leader) getImage(_ context.Context, request admin.NameRequest) (admin.Im
 		ID:    file.ID,
 		Units: convertSlice(l.state.ListFileUnits(file), l.getUnitName),
 		Attachments: convertSlice(l.state.ListAttachments(file.ID), func(attachment metadata.Attachment) admin.Attachment {
-			return admin.Attachment{ID: attachment.ID, Host: attachment.Host, State: getAttachmentState(file, attachment)}
+			return admin.Attachment{ID: attachment.ID, Host: attachment.Host, State: getAttachmentState(attachment)}
 		}),
 		Layouts: convertSlice(l.state.ListFileLayouts(file.ID), func(layout metadata.Layout) admin.Layout {
 			for _, writable := range layout.Write {
@@ -86,17 +86,16 @@ func (l leader) getImage(_ context.Context, request admin.NameRequest) (admin.Im
 	}, nil
 }
 
-func getAttachmentState(file metadata.File, attachment metadata.Attachment) string {
-	switch {
-	case attachment.Barred:
-		return "barred"
-	case attachment.Client == 0:
+var attachmentStates = map[metadata.Role]string{
+	metadata.RoleLegacy: "open", metadata.RoleCandidate: "open", metadata.RoleDestination: "destination", metadata.RoleHolder: "writer",
+	metadata.RoleReadOnly: "read-only", metadata.RoleYielded: "barred", metadata.RoleRevoked: "barred",
+}
+
+func getAttachmentState(attachment metadata.Attachment) string {
+	if attachment.Client == 0 && attachment.Role.IsWritable() {
 		return "detached"
-	case attachment.ID == file.Image.Writer:
-		return "writer"
-	default:
-		return "open"
 	}
+	return attachmentStates[attachment.Role]
 }
 
 func (l leader) listWaitReasons(file metadata.File) []string {

@@ -39,16 +39,50 @@ func (l leader) lookupUnsharedImage(name string) (metadata.File, error) {
 }
 
 // retryWhileInUse repeats, for at most detachTimeout, a change that the users of file refuse.
-func (l leader) retryWhileInUse(file base.FileID, change func() error) error {
+func (l leader) retryWhileInUse(ctx context.Context, file base.FileID, change func() error) error {
 	for deadline := time.Now().Add(detachTimeout); ; time.Sleep(detachRetryInterval) {
 		err := change()
 		if !errors.Is(err, metadata.ErrInUse) {
 			return err
 		}
-		if !l.ExpireLapsedHolders(file) && time.Now().After(deadline) {
-			return fmt.Errorf("%w; stop its guest first", err)
+		l.ReleaseEndedMembers(ctx, file)
+		// A member outlives its client, so expiring that would only harm its host.
+		hasMember := len(l.GetOwnership(file).ListAttachments(metadata.Role.IsMember)) > 0
+		hasExpired := !hasMember && l.ExpireLapsedHolders(file)
+		if !hasExpired && time.Now().After(deadline) {
+			return err
 		}
 	}
+}
+
+// changeUnusedImage makes a change that would end a guest of the named image. With force it ends that guest.
+func (l leader) changeUnusedImage(ctx context.Context, name string, force bool, change func() error) error {
+	file, _ := l.lookupImage(name)
+	err := l.retryWhileInUse(ctx, file.ID, func() error {
+		err := l.checkNotInUse(name)
+		if err != nil && force {
+			err = l.revokeAttachments(ctx, file)
+		}
+		if err != nil {
+			return err
+		}
+		return change()
+	})
+	if errors.Is(err, metadata.ErrInUse) && !force {
+		return fmt.Errorf("%w; stop its guest first, or pass --force", err)
+	}
+	return err
+}
+
+func (l leader) revokeAttachments(ctx context.Context, file metadata.File) (err error) {
+	switch {
+	case !file.IsImage:
+	case l.state.GetClusterVersion() < base.ClusterVersion2:
+		_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "revocation", file.ID, metadata.MoveImage{File: file.ID})
+	default:
+		_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "revocation", file.ID, metadata.RevokeAttachments{File: file.ID})
+	}
+	return err
 }
 
 func explainExistingImage(err error, name string) error {
@@ -73,24 +107,24 @@ func (l leader) createImage(_ context.Context, request admin.CreateImageRequest)
 	return explainExistingImage(propose(l, command), request.Name)
 }
 
-func (l leader) deleteImage(_ context.Context, request admin.NameRequest) error {
-	file, err := l.lookupImage(request.Name)
-	if err != nil {
+func (l leader) deleteImage(ctx context.Context, request admin.NameRequest) error {
+	if _, err := l.lookupImage(request.Name); err != nil {
 		return err
 	}
-	return l.retryWhileInUse(file.ID, func() error {
-		if err := l.checkNotInUse(request.Name); err != nil {
-			return err
-		}
-		return propose(l, metadata.Remove{Directory: metadata.RootID, Name: request.Name})
+	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error {
+		return propose(l, metadata.Remove{Directory: metadata.RootID, Name: request.Name, Force: request.Force})
 	})
 }
 
-// checkNotInUse fails if name is an attached image, or a shared one that is open.
+// checkNotInUse fails if name is an image with a member or a writable attachment, or a shared one that is open.
 func (l leader) checkNotInUse(name string) (err error) {
 	l.View(func(state *metadata.State) {
-		file, lookupError := state.Lookup(metadata.RootID, name)
-		if lookupError == nil && (!file.IsImage || len(listAttachedHosts(state, file)) > 0) {
+		switch file, lookupError := state.Lookup(metadata.RootID, name); {
+		case lookupError != nil:
+		case file.IsImage:
+			ownership := state.GetOwnership(file.ID)
+			err = ownership.CheckUnused()
+		default:
 			err = state.CheckNotInUse(file)
 		}
 	})
@@ -102,8 +136,11 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	if err != nil {
 		return err
 	}
-	return l.retryWhileInUse(file.ID, func() error {
-		command := metadata.ResizeImage{File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink}
+	force := request.Force && request.AllowShrink
+	command := metadata.ResizeImage{
+		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force && l.state.GetClusterVersion() >= base.ClusterVersion2,
+	}
+	resize := func() error {
 		for { // One command frees a bounded number of extents.
 			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)
 			if errors.Is(err, metadata.ErrShrinkRefused) {
@@ -113,7 +150,11 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 				return err
 			}
 		}
-	})
+	}
+	if request.SizeBytes >= file.Size || request.SizeBytes%base.BlockSize != 0 {
+		return resize()
+	}
+	return l.changeUnusedImage(ctx, request.Name, force, resize)
 }
 
 func (l leader) renameImage(ctx context.Context, request admin.RenameImageRequest) error {
@@ -121,8 +162,12 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	if err != nil {
 		return err
 	}
+	if _, err := l.lookupImage(request.NewName); err == nil && !request.Overwrite && request.NewName != request.Name {
+		return explainExistingImage(metadata.ErrExists, request.NewName)
+	}
 	// A guest reconnects to its image by name.
-	if err := l.retryWhileInUse(source.ID, func() error { return l.checkNotInUse(request.Name) }); err != nil {
+	err = l.changeUnusedImage(ctx, request.Name, request.Force && request.NewName != request.Name, func() error { return nil })
+	if err != nil {
 		return err
 	}
 	// An import ends with a rename. The image must not be pinned to, or taken over from, the administrator.
@@ -131,11 +176,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 			return err
 		}
 	}
-	target, _ := l.lookupImage(request.NewName)
-	return l.retryWhileInUse(target.ID, func() error {
-		if err := l.checkNotInUse(request.NewName); err != nil {
-			return err
-		}
+	return l.changeUnusedImage(ctx, request.NewName, request.Force, func() error {
 		return explainExistingImage(propose(l, metadata.Rename{
 			SourceDirectory: metadata.RootID, SourceName: request.Name,
 			TargetDirectory: metadata.RootID, TargetName: request.NewName,
@@ -152,16 +193,29 @@ func (l leader) moveImage(ctx context.Context, request admin.MoveImageRequest) e
 	if _, err := l.lookupHost(request.Host); err != nil {
 		return err
 	}
-	_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "move to "+request.Host, file.ID, metadata.MoveImage{File: file.ID, Host: request.Host})
+	ownership := l.GetOwnership(file.ID)
+	isSourceOnHost := ownership.IsSourceOn(request.Host)
+	if isSourceOnHost && !request.Force { // Its destination may have ended only just now.
+		_, err = l.AskMembers(ctx, file.ID)
+		if err != nil {
+			return err
+		}
+	}
+	command := metadata.MoveImage{File: file.ID, Host: request.Host, Force: isSourceOnHost && request.Force}
+	_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "move to "+request.Host, file.ID, command)
 	return err
 }
 
-func (l leader) pinImage(_ context.Context, request admin.PinImageRequest) error {
+func (l leader) pinImage(ctx context.Context, request admin.PinImageRequest) error {
 	file, err := l.lookupUnsharedImage(request.Name)
 	if err != nil {
 		return err
 	}
-	return propose(l, metadata.PinImage{File: file.ID, Pinned: request.IsPinned})
+	err = l.retryWhileInUse(ctx, file.ID, func() error { return propose(l, metadata.PinImage{File: file.ID, Pinned: request.IsPinned}) })
+	if errors.Is(err, metadata.ErrInUse) {
+		return fmt.Errorf("%w; finish or cancel its migration first", err)
+	}
+	return err
 }
 
 func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRequest) (progress admin.RelocationProgress, err error) {

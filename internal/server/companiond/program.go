@@ -67,6 +67,7 @@ var statusesByError = []struct {
 	{metadata.ErrStaleFile, companion.ERR_NOT_FOUND},
 	{metadata.ErrNotAttached, companion.ERR_NOT_FOUND},
 	{metadata.ErrOwnershipLost, companion.ERR_BARRED},
+	{metadata.ErrLiveMember, companion.ERR_IN_USE},
 	{metadata.ErrPinned, companion.ERR_PINNED},
 	{metadata.ErrPermission, companion.ERR_ACCESS},
 	{metadata.ErrHostRemoved, companion.ERR_ACCESS},

@@ -186,17 +186,11 @@ func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion
 func (s *service) CompanionV1AttachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.AttachResult, error) {
 	result := &companion.AttachResult{}
 	result.Status = s.serve(arguments.Client, func(c caller) error {
-		command := metadata.AttachImage{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner)}
-		c.View(func(state *metadata.State) {
-			for _, open := range state.ListOpens(command.File) {
-				if open.Client == command.Client && open.Owner == command.Owner && open.Access&metadata.ShareWrite != 0 {
-					command.Open = open.StateID
-				}
-			}
-		})
-		if command.Open.Number == 0 {
-			return metadata.ErrNotFound
+		open, err := c.findOpenForWriting(base.FileID(arguments.File), string(arguments.Owner))
+		if err != nil {
+			return err
 		}
+		command := metadata.AttachImage{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner), Open: open}
 		attachment, err := metastore.Propose(c.Leader, command)
 		c.View(func(state *metadata.State) {
 			file, _ := state.GetFile(command.File)

@@ -69,8 +69,21 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 	return a
 }
 
-// runAccess attempts a until nothing blocks it, or until Config.MaxWait has passed.
+// runAccess is queueAccess that first takes the image for a candidate whose write needs that.
 func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
+	err := c.queueAccess(ctx, a)
+	if !errors.Is(err, metadata.ErrMembersUnknown) || a.Attachment == 0 {
+		return err
+	}
+	err = c.takeForCandidate(ctx, a)
+	if err != nil {
+		return err
+	}
+	return c.queueAccess(ctx, a)
+}
+
+// queueAccess attempts a until nothing blocks it, or until Config.MaxWait has passed.
+func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 	if c.mayPassQueue(a) {
 		if err := c.attemptAccess(ctx, a); !c.isBlocked(err) {
 			return err
@@ -82,7 +95,7 @@ func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 	defer c.removeWaiter(w)
 	defer context.AfterFunc(c.Context(), func() { w.cancel(ErrTermEnded) })()
 
-	startTime := time.Now()
+	startTime := time.Now().Add(-a.waitTime)
 	if a.kind != accessRead && !c.isInsideOwnLayout(a) {
 		position := rangelock.Lock[string]{File: a.file, Range: a.required, IsExclusive: a.kind != accessReadLayout}
 		if err := c.queue.Acquire(ctx, &position); err != nil {

@@ -15,6 +15,7 @@ type Metrics struct {
 	grants, fences, takeovers, failovers                  prometheus.Counter
 	mediatedReadBytes, mediatedWriteBytes, relocatedBytes prometheus.Counter
 	recallSeconds, fenceSeconds, takeoverSeconds          prometheus.Histogram
+	revocations                                           *prometheus.CounterVec
 }
 
 // NewMetrics registers the metrics with registerer, which may be nil.
@@ -29,7 +30,14 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	mediatedBytes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "fencefs_server_mediated_bytes_total", Help: "File data that passed through the server.",
 	}, []string{"operation"})
+	revocations := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "fencefs_server_revocations_total", Help: "Attachments that were revoked or yielded their image.",
+	}, []string{"cause"})
+	for _, cause := range metadata.RevocationCauses {
+		revocations.WithLabelValues(string(cause))
+	}
 	return &Metrics{
+		revocations:        revocations,
 		grants:             newCounter("fencefs_server_layout_grants_total", "Layouts granted."),
 		fences:             newCounter("fencefs_server_fences_total", "Fences that every unit has confirmed."),
 		takeovers:          newCounter("fencefs_server_takeovers_total", "Images that moved to another host."),
@@ -65,6 +73,8 @@ func (m *Metrics) countEvent(event metadata.Event) {
 	case metadata.EventTakeover:
 		m.takeovers.Inc()
 		m.takeoverSeconds.Observe(event.Duration.Seconds())
+	case metadata.EventRevocation:
+		m.revocations.WithLabelValues(event.Cause).Inc()
 	case metadata.EventFailover:
 		m.failovers.Inc()
 	}

@@ -24,12 +24,14 @@ type Recall struct {
 // ErrNoMatchingLayout is a client's answer that it holds nothing of a Recall.
 var ErrNoMatchingLayout = errors.New("the client holds no matching layout")
 
-// Recaller delivers recalls.
+// Recaller calls clients.
 type Recaller interface {
 	// RecallLayout sends one CB_LAYOUTRECALL and waits for the answer. It returns
 	// nil if the client will return the layout, ErrNoMatchingLayout, or any other
 	// error to be called again.
 	RecallLayout(ctx context.Context, recall Recall) error
+	// QueryUsage asks client, once, about the attachment of owner to file.
+	QueryUsage(ctx context.Context, client base.ClientID, file base.FileID, owner string) (Usage, error)
 }
 
 const (
@@ -152,10 +154,7 @@ func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
 
 // enforceRecall fences the holder if r times out (safety rule 9).
 func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
-	silenceTimeout := c.config.RecallTimeout
-	if r.isStock {
-		silenceTimeout = c.config.LeaseTime
-	}
+	silenceTimeout := c.getSilenceTimeout(r.isStock)
 	for ctx.Err() == nil {
 		changed := c.WatchChange()
 		if !c.isHeld(r) {

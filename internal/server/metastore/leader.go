@@ -134,7 +134,8 @@ func isClusterChange(command any) bool {
 		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
-		metadata.CreateImage, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters:
+		metadata.CreateImage, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters,
+		metadata.OpenAttachment, metadata.TakeImage, metadata.ReleaseAttachment:
 		return false
 	default:
 		return true

@@ -119,6 +119,13 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 		if errors.Is(err, metadata.ErrExists) && requested.CreateMode == metadata.CreateUnchecked {
 			continue // Another client has just created the file.
 		}
+		if errors.Is(err, metadata.ErrMembersUnknown) {
+			err = c.coordinator.RunWithAnswers(c.session.lifetime, command.File, func(answers metadata.Answers) (err error) {
+				command.Answers = answers
+				result, err = propose(c, command)
+				return err
+			})
+		}
 		if errors.Is(err, metadata.ErrShareDenied) && c.coordinator.ExpireLapsedHolders(command.File) {
 			continue
 		}

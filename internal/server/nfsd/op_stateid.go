@@ -81,6 +81,9 @@ func (c *compound) resolveStateID(state *metadata.State, wire nfsv4.Stateid4) (m
 	if info.File != c.current.file {
 		return info, metadata.ErrBadStateID
 	}
+	if err == nil {
+		err = state.CheckNotRevoked(c.client, info)
+	}
 	return info, err
 }
 

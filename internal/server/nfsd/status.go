@@ -55,10 +55,12 @@ var commonStatuses = statusTable{
 
 	{metadata.ErrPermission, nfsv4.NFS4ERR_PERM},
 	{metadata.ErrOwnershipLost, nfsv4.NFS4ERR_ACCESS},
+	{metadata.ErrLiveMember, nfsv4.NFS4ERR_ACCESS},
 	{metadata.ErrPinned, nfsv4.NFS4ERR_ACCESS},
 	{metadata.ErrNotAttached, nfsv4.NFS4ERR_ACCESS},
 	{metadata.ErrHostRemoved, nfsv4.NFS4ERR_ACCESS},
 
+	{metadata.ErrMembersUnknown, nfsv4.NFS4ERR_DELAY},
 	{coordinator.ErrDelay, nfsv4.NFS4ERR_DELAY},
 	{coordinator.ErrOverloaded, nfsv4.NFS4ERR_DELAY},
 	{coordinator.ErrRecallConflict, nfsv4.NFS4ERR_DELAY},

@@ -1,0 +1,128 @@
+package companiond
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+var wireRoles = [...]companion.Role{
+	metadata.RoleLegacy:      companion.ROLE_CANDIDATE,
+	metadata.RoleCandidate:   companion.ROLE_CANDIDATE,
+	metadata.RoleDestination: companion.ROLE_DESTINATION,
+	metadata.RoleHolder:      companion.ROLE_HOLDER,
+	metadata.RoleReadOnly:    companion.ROLE_READ_ONLY,
+	metadata.RoleYielded:     companion.ROLE_YIELDED,
+	metadata.RoleRevoked:     companion.ROLE_REVOKED,
+}
+
+// serveRole runs handle, which returns an attachment of file, and describes the state that this attachment then has.
+func (s *service) serveRole(client uint64, file base.FileID, handle func(caller) (base.AttachmentID, error)) (*companion.RoleResult, error) {
+	result := &companion.RoleResult{}
+	result.Status = s.serve(client, func(c caller) error {
+		var version base.ClusterVersion
+		c.View(func(state *metadata.State) { version = state.GetClusterVersion() })
+		if version < base.ClusterVersion2 {
+			return companion.ERR_UNSUPPORTED
+		}
+		id, err := handle(c)
+		ownership := c.GetOwnership(file)
+		result.Attachment, result.Role = uint64(id), wireRoles[ownership.GetRole(id)]
+		result.IsWriteThrough, result.Host = ownership.IsWriteThrough(), []byte(ownership.Host)
+		result.IsPinnedElsewhere = ownership.CheckPin(s.host) != nil
+		return err
+	}, file)
+	return result, nil
+}
+
+// findOpenForWriting returns the stateid of the caller's open of file by owner.
+func (c caller) findOpenForWriting(file base.FileID, owner string) (id metadata.StateID, err error) {
+	c.View(func(state *metadata.State) {
+		for _, open := range state.ListOpens(file) {
+			if open.Client == c.client.ID && open.Owner == owner && open.Access&metadata.ShareWrite != 0 {
+				id = open.StateID
+			}
+		}
+	})
+	if id.Number == 0 {
+		return id, fmt.Errorf("open of file %d for writing: %w", file, metadata.ErrNotFound)
+	}
+	return id, nil
+}
+
+// checkAttachment fails unless the caller has the live key, and the attachment, if it still exists, is of its host.
+func (c caller) checkAttachment(reference companion.AttachmentReference) (err error) {
+	c.View(func(state *metadata.State) {
+		_, err = state.GetFile(base.FileID(reference.File))
+		attachment, found := state.FindAttachment(base.FileID(reference.File), base.AttachmentID(reference.Attachment))
+		if found && attachment.Host != c.client.Host {
+			err = metadata.ErrPermission
+		}
+	})
+	return errors.Join(c.checkKey(reference.Key), err)
+}
+
+// serveAttachment is serveRole for an attachment that the call names.
+func (s *service) serveAttachment(
+	reference companion.AttachmentReference, handle func(caller, base.FileID, base.AttachmentID) error,
+) (*companion.RoleResult, error) {
+	file, id := base.FileID(reference.File), base.AttachmentID(reference.Attachment)
+	return s.serveRole(reference.Client, file, func(c caller) (base.AttachmentID, error) {
+		if err := c.checkAttachment(reference); err != nil {
+			return id, err
+		}
+		return id, handle(c, file, id)
+	})
+}
+
+func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *companion.OpenArguments) (*companion.RoleResult, error) {
+	file, owner, intent := base.FileID(arguments.File), string(arguments.Owner), arguments.Intent
+	return s.serveRole(arguments.Client, file, func(c caller) (base.AttachmentID, error) {
+		open, err := c.findOpenForWriting(file, owner)
+		if err != nil {
+			return 0, err
+		}
+		attachment, err := c.OpenAttachment(ctx, metadata.OpenAttachment{
+			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: intent.MustResume,
+			Intent: metadata.Intent{
+				IsGuest: intent.IsGuest, GuestID: string(intent.GuestId), IsIncoming: intent.IsIncoming,
+				MayBeIncoming: intent.MayBeIncoming, RequireWritable: intent.RequireWritable, IsExclusive: intent.IsExclusive,
+			},
+		})
+		return attachment.ID, err
+	})
+}
+
+func (s *service) CompanionV1TakeAttachment(ctx context.Context, arguments *companion.TakeAttachmentArguments) (*companion.RoleResult, error) {
+	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
+		if arguments.Purpose == companion.TAKE_FOR_ENDED_REPLAY {
+			err := c.ReleaseEndedHolder(ctx, file, id)
+			if err != nil {
+				return err
+			}
+		}
+		requester := metadata.Requester{Client: c.client.ID, Attachment: id, Resume: arguments.Purpose != companion.TAKE_FOR_WRITE}
+		return c.grantRange(ctx, requester, arguments.Reference.Key, file, base.FileRange{End: 1})
+	})
+}
+
+func (s *service) CompanionV1CheckAttachment(_ context.Context, arguments *companion.CheckArguments) (*companion.RoleResult, error) {
+	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
+		if !arguments.HasWritten {
+			return nil
+		}
+		return c.RevokeExpiredDestinations(file, id)
+	})
+}
+
+func (s *service) CompanionV1ReleaseAttachment(_ context.Context, reference *companion.AttachmentReference) (*companion.RoleResult, error) {
+	return s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) error {
+		_, err := metastore.Propose(c.Leader, metadata.ReleaseAttachment{File: file, Attachment: id})
+		return err
+	})
+}

@@ -1,0 +1,159 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+// Usage is a client's answer about the user of one attachment.
+type Usage uint8
+
+const (
+	// UsageLive means that the user may send more requests.
+	UsageLive Usage = iota + 1
+	// UsageEnding means that the user has ended, and the client is still saving its writes.
+	UsageEnding
+	// UsageEnded means that the user has ended, and the client has closed the image.
+	UsageEnded
+)
+
+// ErrCannotAnswer means that a client does not implement Recaller.QueryUsage.
+var ErrCannotAnswer = errors.New("the client cannot report the usage of an attachment")
+
+const (
+	// closeTimeout is how long a client that cannot answer gets to close the image of a user that has just ended.
+	closeTimeout = 500 * time.Millisecond
+	// The time between two queries about one member doubles from minQueryInterval to maxQueryInterval.
+	minQueryInterval = time.Millisecond
+	maxQueryInterval = 50 * time.Millisecond
+	// maxConcurrentQueries bounds the members of one image that are asked at once.
+	maxConcurrentQueries = 16
+)
+
+type memberState uint8
+
+const (
+	memberUndecided memberState = iota
+	memberLive
+	memberSilent // And fenced.
+	memberGone
+)
+
+// AskMembers asks about every attachment of an image that may run a guest. It
+// releases those that have ended, and fences the hosts of those that stay silent.
+func (c *Coordinator) AskMembers(ctx context.Context, file base.FileID) (answers metadata.Answers, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	members := c.GetOwnership(file).ListAttachments(metadata.Role.MayRunGuest)
+	states := make([]memberState, len(members))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentQueries)
+	for index, member := range members {
+		group.Go(func() (err error) {
+			states[index], err = c.askMember(ctx, member)
+			return err
+		})
+	}
+	err = group.Wait()
+	for index, member := range members {
+		if states[index] == memberLive {
+			answers.Live = append(answers.Live, member.ID)
+		} else if states[index] == memberSilent {
+			answers.Silent = append(answers.Silent, member.ID)
+		}
+	}
+	return answers, err
+}
+
+func (c *Coordinator) askMember(ctx context.Context, member metadata.Attachment) (memberState, error) {
+	startTime := time.Now()
+	for interval := minQueryInterval; ctx.Err() == nil; interval = min(2*interval, maxQueryInterval) {
+		if c.Context().Err() != nil {
+			return memberUndecided, ErrTermEnded
+		}
+		state, err := c.queryMember(ctx, member, startTime)
+		if state != memberUndecided || err != nil {
+			return state, err
+		}
+		wait.Sleep(ctx, interval)
+	}
+	return memberUndecided, context.Cause(ctx)
+}
+
+// queryMember makes one attempt to decide the state of a member that has been asked about since startTime.
+func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachment, startTime time.Time) (memberState, error) {
+	var client metadata.Client
+	var exists, hasClient bool
+	c.View(func(state *metadata.State) {
+		member, exists = state.FindAttachment(member.File, member.ID)
+		client, hasClient = state.FindAttachmentClient(member)
+	})
+	untilSilent := c.getSilenceTimeout(client.Stock) - c.GetSilenceTime(client.ID)
+	switch {
+	case !exists || !member.Role.MayRunGuest():
+		return memberGone, nil
+	case !hasClient:
+		return memberSilent, nil
+	case untilSilent <= 0 && client.Key == 0:
+		return memberSilent, nil
+	case untilSilent <= 0:
+		return memberSilent, c.FenceKey(client.Key, fmt.Sprintf("silent for %v with an open waiting", c.getSilenceTimeout(client.Stock)))
+	}
+
+	usage, err := Usage(0), ErrCannotAnswer
+	if !client.Stock {
+		queryContext, cancel := context.WithTimeout(ctx, untilSilent)
+		defer cancel()
+		usage, err = c.config.Recaller.QueryUsage(queryContext, client.ID, member.File, member.Owner)
+	}
+	answerTimeout := min(c.config.LeaseTime, c.config.MaxWait/2)
+	if errors.Is(err, ErrCannotAnswer) {
+		answerTimeout = min(answerTimeout, closeTimeout)
+	}
+	// A host that renews its lease after the timeout is not silent, whatever keeps it from finishing.
+	isOverdue := time.Since(startTime)-c.GetSilenceTime(client.ID) > answerTimeout
+	switch {
+	case usage == UsageLive, err != nil && isOverdue:
+		return memberLive, nil
+	case usage == UsageEnded, usage == UsageEnding && isOverdue:
+		_, err := ProposeExclusive(ctx, c, "release", member.File, metadata.ReleaseAttachment{File: member.File, Attachment: member.ID, Force: isOverdue})
+		if !errors.Is(err, metadata.ErrInUse) {
+			return memberGone, err
+		}
+	}
+	return memberUndecided, nil
+}
+
+// ReleaseEndedMembers asks once about each member of an image, and releases those that have ended. It fences nobody.
+func (c *Coordinator) ReleaseEndedMembers(ctx context.Context, file base.FileID) {
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	for _, member := range c.GetOwnership(file).ListAttachments(metadata.Role.IsMember) {
+		var client metadata.Client
+		c.View(func(state *metadata.State) { client, _ = state.FindAttachmentClient(member) })
+		if member.Client != 0 || client.ID == 0 {
+			continue
+		}
+		// After a failure the member stays, and the caller's command reports it.
+		usage, _ := c.config.Recaller.QueryUsage(ctx, client.ID, file, member.Owner)
+		if usage == UsageEnded {
+			_, _ = ProposeExclusive(ctx, c, "release", file, metadata.ReleaseAttachment{File: file, Attachment: member.ID})
+		}
+	}
+}
+
+// getSilenceTimeout returns how long a client may be silent while another waits for it (safety rule 9).
+func (c *Coordinator) getSilenceTimeout(isStock bool) time.Duration {
+	if isStock {
+		return c.config.LeaseTime
+	}
+	return c.config.RecallTimeout
+}

@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// GetOwnership returns a copy of the ownership of an image.
+func (c *Coordinator) GetOwnership(file base.FileID) *metadata.Ownership {
+	var ownership metadata.Ownership
+	c.View(func(state *metadata.State) { ownership = state.GetOwnership(file) })
+	return &ownership
+}
+
+// RunWithAnswers calls attempt without answers, and then with fresh ones from
+// the members of file for as long as it fails with metadata.ErrMembersUnknown.
+func (c *Coordinator) RunWithAnswers(ctx context.Context, file base.FileID, attempt func(metadata.Answers) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	var answers metadata.Answers
+	for {
+		err := attempt(answers)
+		if !errors.Is(err, metadata.ErrMembersUnknown) {
+			return err
+		}
+		answers, err = c.AskMembers(ctx, file)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// OpenAttachment asks the members of an image, recalls the layouts that conflict, and replicates command.
+//
+// It queues as the server's own work, which no recall cancels. The opener's client
+// may itself hold the conflicting layout, and returns it while this call waits.
+func (c *Coordinator) OpenAttachment(ctx context.Context, command metadata.OpenAttachment) (attachment metadata.Attachment, err error) {
+	if command.MustResume { // It ends nothing that a layout or the server's I/O depends on.
+		return metastore.Propose(c.Leader, command)
+	}
+	a := c.newAccess(Requester{}, accessModify, "open", command.File, base.WholeFile())
+	a.attempt = func() (err error) {
+		c.View(func(state *metadata.State) { err = state.CheckOpenAttachment(command) })
+		if err == nil {
+			attachment, err = proposeFor(c, a, command)
+		}
+		return err
+	}
+	err = c.runAccessWithAnswers(ctx, a, &command.Answers)
+	return attachment, err
+}
+
+// takeForCandidate takes the image of a blocked access, unless one of its members is live.
+func (c *Coordinator) takeForCandidate(ctx context.Context, blocked *access) error {
+	command := metadata.TakeImage{Requester: blocked.Requester.Requester, File: blocked.file}
+	a := c.newAccess(Requester{Requester: command.Requester}, accessModify, "takeover", command.File, base.WholeFile())
+	a.attempt = func() error {
+		_, err := proposeFor(c, a, command)
+		return err
+	}
+	return c.runAccessWithAnswers(ctx, a, &command.Answers)
+}
+
+// runAccessWithAnswers runs an access whose attempts read answers.
+func (c *Coordinator) runAccessWithAnswers(ctx context.Context, a *access, answers *metadata.Answers) error {
+	startTime := time.Now()
+	return c.RunWithAnswers(ctx, a.file, func(fresh metadata.Answers) error {
+		*answers, a.waitTime = fresh, time.Since(startTime)
+		return c.queueAccess(ctx, a)
+	})
+}
+
+// ReleaseEndedHolder precedes the replay of a holder whose user has ended. If a
+// candidate was admitted while that holder was silent, it may have read what the
+// replay would overwrite. The holder is then released, and its unsynced writes are lost.
+func (c *Coordinator) ReleaseEndedHolder(ctx context.Context, file base.FileID, holder base.AttachmentID) error {
+	if !c.GetOwnership(file).HasOpenCandidate() {
+		return nil
+	}
+	_, err := ProposeExclusive(ctx, c, "release", file, metadata.ReleaseAttachment{File: file, Attachment: holder, Force: true})
+	return err
+}
+
+// RevokeExpiredDestinations follows a write of a write-through holder.
+func (c *Coordinator) RevokeExpiredDestinations(file base.FileID, holder base.AttachmentID) error {
+	var hasExpired bool
+	c.View(func(state *metadata.State) {
+		hasExpired = slices.ContainsFunc(state.ListAttachments(file), state.IsExpiredDestination)
+	})
+	if !hasExpired {
+		return nil
+	}
+	_, err := metastore.Propose(c.Leader, metadata.RevokeExpiredDestinations{File: file, Holder: holder})
+	return err
+}
