@@ -104,9 +104,9 @@ func (t *Grouped[G, K, V]) HasGroup(group G) bool {
 // ScanFrom iterates over the rows of group whose key is at least first.
 func (t *Grouped[G, K, V]) ScanFrom(group G, first K) iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		t.tree.Ascend(Row[G, K, V]{Group: group, Key: first}, func(row Row[G, K, V]) bool {
+		t.tree.Ascend(Row[G, K, V]{Group: group, Key: first}, keepOnStack(func(row Row[G, K, V]) bool {
 			return row.Group == group && yield(row.Key, row.Value)
-		})
+		}))
 	}
 }
 

@@ -64,11 +64,13 @@ func (m *Map[K, V]) notify(key K, value V, sign int64) {
 
 // ScanFrom iterates over the rows whose key is at least first.
 func (m *Map[K, V]) ScanFrom(first K) iter.Seq2[K, V] {
-	return func(yield func(K, V) bool) { m.tree.Ascend(first, yield) }
+	return func(yield func(K, V) bool) { m.tree.Ascend(first, keepOnStack(yield)) }
 }
 
 // All iterates over every row in key order.
-func (m *Map[K, V]) All() iter.Seq2[K, V] { return m.tree.Scan }
+func (m *Map[K, V]) All() iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) { m.tree.Scan(keepOnStack(yield)) }
+}
 
 // Keys returns a copy of the keys, in order.
 func (m *Map[K, V]) Keys() []K { return m.tree.Keys() }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 
@@ -32,6 +33,17 @@ type rowTree[R any] interface {
 	Scan(yield func(R) bool)
 	findFloor(key R) (R, bool)
 	findCeiling(key R) (R, bool)
+}
+
+// keepOnStack hides yield from escape analysis, which assumes that an interface's method
+// retains it. A B-tree does not. Otherwise each loop would allocate its body and its variables.
+// No call may move the stack between its two lines, so it is not instrumented.
+//
+//go:nocheckptr
+//go:norace
+func keepOnStack[F any](yield F) F {
+	address := uintptr(unsafe.Pointer(&yield))
+	return **(**F)(unsafe.Pointer(&address))
 }
 
 type rowBTree[R any] struct{ *btree.BTreeG[R] }
