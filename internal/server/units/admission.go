@@ -60,7 +60,7 @@ func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, processID u
 		HighestKey: state.HighestKey(),
 		Mirror:     getAssignment(unit, r.address),
 	}
-	status, err := r.client.Reconcile(ctx, request)
+	status, err := sendReconciliation(ctx, r.client, request, maxRangesPerRequest)
 	if err != nil {
 		return err
 	}
@@ -173,19 +173,16 @@ func (m *Manager) sendRanges(key base.Key, extents []base.Extent, send func(cont
 			}
 			primary.requestMutex.Lock()
 			defer primary.requestMutex.Unlock()
-			err := send(primary.client, ctx, []control.KeyRanges{{Key: key, Ranges: ranges}})
-			l.logFailure(ctx, "cannot change the writable ranges of a stock client", err)
-			return err == nil
+			for _, batch := range splitWritableRanges([]control.KeyRanges{{Key: key, Ranges: ranges}}, maxRangesPerRequest) {
+				err := send(primary.client, ctx, batch)
+				if err != nil {
+					l.logFailure(ctx, "cannot change the writable ranges of a stock client", err)
+					return false
+				}
+			}
+			return true
 		})
 		unitErrors = append(unitErrors, err)
 	}
 	return errors.Join(unitErrors...)
-}
-
-func groupByUnit(extents []base.Extent) map[base.UnitID][]base.DeviceRange {
-	ranges := map[base.UnitID][]base.DeviceRange{}
-	for _, extent := range extents {
-		ranges[extent.Unit] = append(ranges[extent.Unit], extent.StorageRange())
-	}
-	return ranges
 }
