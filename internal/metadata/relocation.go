@@ -70,6 +70,8 @@ type BeginRelocation struct {
 	MaxBytes uint64
 	// Destination, if not 0, receives the extents from all other units.
 	Destination base.UnitID
+	// Excluded are blocks that stay where they are, because they cannot be read.
+	Excluded RangeSet `since:"2"`
 }
 
 func (c BeginRelocation) apply(s *State) (Relocation, error) {
@@ -169,10 +171,12 @@ func (c BeginRelocation) selectSources(s *State) (sources []base.Extent) {
 		if extent.Unit == c.Destination || c.Destination == 0 && extent.Unit != c.Unit {
 			continue
 		}
-		extent = extent.Clip(base.NewRange(extent.Range.Start, remainingBytes))
-		sources, remainingBytes = append(sources, extent), remainingBytes-extent.Range.Length()
-		if remainingBytes == 0 || len(sources) == maxMovesPerRelocation {
-			break
+		for _, r := range (RangeSet{extent.Range}).Difference(c.Excluded) {
+			source := extent.Clip(r.Intersect(base.NewRange(r.Start, remainingBytes)))
+			sources, remainingBytes = append(sources, source), remainingBytes-source.Range.Length()
+			if remainingBytes == 0 || len(sources) == maxMovesPerRelocation {
+				return sources
+			}
 		}
 	}
 	return sources

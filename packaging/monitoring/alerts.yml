@@ -65,6 +65,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "At the current rate the pool is full within a day."
+      - alert: FencefsHostNearLimit
+        expr: fencefs_cluster_host_usage_ratio > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.host }} is near its limit of {{ $labels.resource }}."
+      - alert: FencefsBackgroundJobFailing
+        expr: fencefs_cluster_failing_jobs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.kind }} job keeps failing. 'fencefs status' shows its error."
       - alert: FencefsUnitFileSystemFilling
         expr: fencefs_unit_available_bytes < 0.1 * fencefs_unit_used_bytes
         for: 5m

@@ -22,6 +22,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	l := c.newLeader(current)
+	l.collectUsage(metrics)
 	status := l.summarizeCluster()
 	var labels prometheus.Labels
 	emitGauge := func(name, help string, value float64) {

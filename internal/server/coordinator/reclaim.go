@@ -3,52 +3,35 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"sync"
+	"fmt"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/jobs"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
-const (
-	// reclaimInterval is the time between searches for deleted files.
-	reclaimInterval = 100 * time.Millisecond
-	// maxConcurrentReclaims bounds the deleted files that are recalled or freed at one time.
-	maxConcurrentReclaims = 256
-)
+// reclaimInterval is the time between searches for deleted files.
+const reclaimInterval = 100 * time.Millisecond
+
+// reclaimJob has many workers because a step may wait for a recall. The cost
+// budget of package metastore decides how many of them free extents at a time.
+var reclaimJob = jobs.Kind{Name: "reclaim", WorkerCount: 256, MinBackoff: reclaimInterval, MaxBackoff: 10 * time.Second}
 
 // reclaimFiles frees the storage of deleted files, those of earlier terms included.
 func (c *Coordinator) reclaimFiles(ctx context.Context) {
-	var inProgress sync.Map
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentReclaims)
 	for ; ctx.Err() == nil; wait.Sleep(ctx, reclaimInterval) {
 		var files []base.FileID
 		c.View(func(state *metadata.State) { files = state.ListDeletedFiles() })
 		for _, id := range files {
-			if _, isRunning := inProgress.LoadOrStore(id, nil); isRunning {
-				continue
-			}
-			group.Go(func() error {
-				defer inProgress.Delete(id)
-				if err := c.reclaimFile(ctx, id); !errors.Is(err, ErrDelay) {
-					c.logFailure("cannot free a deleted file", err, "file", id)
+			c.Units.Jobs.Add(reclaimJob, fmt.Sprint("file ", id), func(ctx context.Context) (jobs.Progress, error) {
+				isDone, err := ProposeExclusive(ctx, c, "deletion", id, metadata.ReclaimFile{File: id})
+				if errors.Is(err, ErrDelay) {
+					err = fmt.Errorf("%w by a layout or a relocation", err)
 				}
-				return nil
+				return jobs.Progress{IsDone: isDone}, err
 			})
-		}
-	}
-	_ = group.Wait() // No goroutine returns an error.
-}
-
-func (c *Coordinator) reclaimFile(ctx context.Context, id base.FileID) error {
-	for {
-		isDone, err := ProposeExclusive(ctx, c, "deletion", id, metadata.ReclaimFile{File: id})
-		if isDone || err != nil {
-			return err
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,6 +82,29 @@ func TestDrainBacksOffFromACorruptBlock(t *testing.T) {
 	if recordCount := after.ZeroingCount - before.ZeroingCount; recordCount == 0 || recordCount > maxAttemptCount {
 		t.Fatalf("the drain used %d reuse log records in %v, expected 1 to %d", recordCount, time.Since(startTime), maxAttemptCount)
 	}
+}
+
+func TestDrainMovesEverythingAroundACorruptBlockAndReportsIt(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) { config.Logger = slog.New(slog.DiscardHandler) })
+	image := f.createImage()
+	writer, data := f.addHost("writer").attachImage(image), slices.Concat(newBlock(1), newBlock(2), newBlock(3))
+	f.check(writer.writeMediated(image, Segment{0, data}))
+	file, _ := f.Clone().GetFile(image)
+	corruptRange := f.Clone().MapExtents(file, base.NewRange(base.FileOffset(base.BlockSize), base.BlockSize), 1)[0].StorageRange()
+	f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(image).MetricsURL}.Corrupt(t.Context(), corruptRange))
+
+	apply(f, metadata.DrainUnit{Unit: file.HomeUnit, Draining: true})
+	f.waitUntil("only the corrupt block remains, and is reported", func(state *metadata.State) bool {
+		failures := f.Units.Jobs.ListFailures()
+		return state.GetUnitSpace(file.HomeUnit).Allocated == base.BlockSize &&
+			len(failures) == 1 && strings.Contains(failures[0].LastError.Error(), "bytes 4096 to 8192")
+	})
+	if _, _, err := f.ReadFile(t.Context(), image, base.BlockSize, newBlock(0)); !isMediumError(err) {
+		t.Fatalf("a read of the corrupt block returned %v, expected a medium error", err)
+	}
+	f.check(writer.writeMediated(image, Segment{base.BlockSize, newBlock(2)}))
+	f.waitUntil("the unit is empty", func(state *metadata.State) bool { return state.GetUnitSpace(file.HomeUnit).Allocated == 0 })
+	f.requireContents(image, 0, data)
 }
 
 // observedConn calls onWrite before each write.

@@ -20,6 +20,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/server/jobs"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
@@ -50,6 +51,9 @@ type Config struct {
 
 // Manager manages all units during one term.
 type Manager struct {
+	// Jobs is the term's queue of background work, which the coordinator shares.
+	Jobs *jobs.Queue
+
 	config Config
 	leader *metastore.Leader
 	// hostsVersion advances when a change of the hosts calls for a reconciliation.
@@ -61,12 +65,13 @@ type Manager struct {
 // NewManager returns the manager for the term of leader.
 func NewManager(config Config, leader *metastore.Leader) *Manager {
 	config.GetHistory = leader.GetHistory
-	return &Manager{config: config, leader: leader}
+	return &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader}
 }
 
 // Run manages the units of the replicated state until the term ends.
 func (m *Manager) Run(ctx context.Context) {
 	defer m.links.wait()
+	defer m.Jobs.Close()
 	var hosts []metadata.Host
 	flushRecorder := rate.Sometimes{Interval: flushRecordInterval}
 	m.leader.RunOnChange(ctx, pollInterval, func() {

@@ -2,11 +2,13 @@ package units
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/jobs"
 )
 
 const (
@@ -30,22 +32,34 @@ const (
 // be terabytes, and is zeroed only to refill the reserve.
 func (l *link) zeroFreeSpace(ctx context.Context) {
 	z := zeroer{link: l}
-	l.leader.RunOnChange(ctx, pollInterval, func() {
-		_ = l.leader.WaitUntil(ctx, busyPollInterval, func() (isIdle bool) { // An error also ends RunOnChange.
-			unit, isReady, err := l.getUnit(l.id)
-			if err != nil || !isReady || l.dataSession.Load() == nil {
-				return true
-			}
-			if ranges := z.listRangesToZero(unit); len(ranges) > 0 {
-				err = z.zeroBatch(ctx, ranges)
-				l.logFailure(ctx, "cannot zero free space", err)
-			}
-			return err != nil || time.Since(z.batchTime) > pollInterval
-		})
+	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
+		if isReady {
+			l.Jobs.Add(zeroingJob, "unit "+unit.Name, func(context.Context) (jobs.Progress, error) { return z.runStep(ctx) })
+		}
 	})
 }
 
-// zeroer is the state of zeroFreeSpace.
+// zeroingJob has a worker for each unit, and a short back-off because allocations wait for it.
+var zeroingJob = jobs.Kind{Name: "zeroing", WorkerCount: math.MaxInt, MinBackoff: pollInterval, MaxBackoff: 2 * time.Second}
+
+// runStep zeroes one batch. The job ends once the unit has needed none for pollInterval.
+func (z *zeroer) runStep(ctx context.Context) (jobs.Progress, error) {
+	unit, isReady, _ := z.getUnit(z.id) // A removed unit is not ready.
+	if !isReady || z.dataSession.Load() == nil {
+		return jobs.Progress{IsDone: true}, nil
+	}
+	var err error
+	previousBatchTime := z.batchTime
+	if ranges := z.listRangesToZero(unit); len(ranges) > 0 {
+		err = z.zeroBatch(ctx, ranges)
+	}
+	if z.batchTime != previousBatchTime {
+		return jobs.Progress{}, err
+	}
+	return jobs.Progress{IsDone: time.Since(z.batchTime) > pollInterval, Pause: busyPollInterval}, err
+}
+
+// zeroer is the state of a unit's zeroing job.
 type zeroer struct {
 	*link
 	// batchTime is when the last batch began, and recordTime when the last one with a new record did.
