@@ -117,7 +117,7 @@ func (c *Client) callLeader(ctx context.Context, path string, request []byte, is
 		}
 		time.Sleep(retryInterval)
 	}
-	return nil, fmt.Errorf("%w within %v (%s); check that a majority of the servers is running",
+	return nil, fmt.Errorf("%w within %v (%s); check that a majority of the servers is running, and run 'fencefs recover'",
 		ErrNoLeader, leaderTimeout, strings.Join(failures, ", "))
 }
 

@@ -53,7 +53,7 @@ var (
 	RemoveUnit        = Endpoint[NameRequest, Empty]{"/v1/unit/remove", false}
 	RecheckUnit       = Endpoint[NameRequest, Empty]{"/v1/unit/recheck", true}
 	AddUnitReplica    = Endpoint[AddUnitReplicaRequest, Empty]{"/v1/unit/add-replica", false}
-	RemoveUnitReplica = Endpoint[NameRequest, Empty]{"/v1/unit/remove-replica", false}
+	RemoveUnitReplica = Endpoint[RemoveReplicaRequest, Empty]{"/v1/unit/remove-replica", false}
 
 	AddServer    = Endpoint[config.Peer, Empty]{"/v1/server/add", false}
 	RemoveServer = Endpoint[NameRequest, Empty]{"/v1/server/remove", false}

@@ -85,6 +85,8 @@ type UnitReplica struct {
 	IsPrimary bool `json:"primary"`
 	IsUp      bool `json:"up"`
 	IsInSync  bool `json:"in_sync"`
+	// HasOldDisk means that the replica has shown an old or empty disk since it was last in sync.
+	HasOldDisk bool `json:"old_disk"`
 	// ResyncRemainingBytes is what a resynchronization has yet to compare or copy.
 	ResyncRemainingBytes uint64 `json:"resync_remaining_bytes"`
 }

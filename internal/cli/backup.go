@@ -5,15 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -21,50 +24,69 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save a snapshot of the metadata",
 		Long: `The backup holds the namespace and the extent maps, not the images' data. It is
-for the loss of a majority of the servers' disks while the units survive: see
-'fencefs server restore --help'.`,
+for the loss of every server's disk while the units survive: see 'fencefs server
+restore --help'. The units keep what a restore needs for at least a day.`,
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	serverName := command.Flags().String("server", "", "save what the server `NAME` has, which may be behind; it needs no leader")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		output, err := createOutputFile(s.arguments[0], *overwrite)
 		if err != nil {
 			return err
 		}
 		defer output.Discard()
-		if err := s.client.DownloadBackup(ctx, output); err != nil {
+		err = downloadBackup(ctx, s.client, *serverName, output)
+		if err != nil {
 			return err
 		}
 		return output.Commit()
 	})
 }
 
+func downloadBackup(ctx context.Context, client *admin.Client, serverName string, output io.Writer) error {
+	if serverName == "" {
+		return client.DownloadBackup(ctx, output)
+	}
+	for _, report := range client.ListServerReports(ctx) {
+		if report.Name == serverName {
+			return client.DownloadServerBackup(ctx, report, output)
+		}
+	}
+	return fmt.Errorf("no server that answers is called %q", serverName)
+}
+
 func newServerRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore BACKUP",
 		Short: "Rebuild the metadata from a backup",
-		Long: `Stop every server and empty its data directory. With the units running, run this
-once, with one server's configuration. Copy the file that it writes into the data
-directories of the other servers, and start them all.
+		Long: `Use it only if 'fencefs recover' advises it. Stop every server and empty its data
+directory. With the units running, run this once, with one server's configuration.
+Then start all servers.
+
+It uses the newest replica of each unit, and follows relocations and drains. If it
+would lose data that a disk may still hold, it changes nothing, and names the images
+and the flag that accepts the loss.
 
 Every host is fenced, and every guest must be restarted. Images and extents created
-after the backup are lost. Blocks that have been reused since then read as zeros,
+after the backup are lost. Blocks that have been freed since then read as zeros,
 never as another image's data, and the command names the images affected.`,
 		Example: "  fencefs server restore metadata.backup --config /etc/fencefs/server0/config.toml",
 	}
-	lostUnits := command.Flags().StringSlice("lost-unit", nil, "restore without the unit `NAME`, whose blocks then read as zeros; repeatable")
+	var options server.RestoreOptions
+	command.Flags().StringSliceVar(&options.LostUnits, "lost-unit", nil, "if the unit `NAME` is unusable, remove it; its blocks then read as zeros; repeatable")
+	command.Flags().StringSliceVar(&options.LostReplicas, "lost-replica", nil, "use the mirror of the replica `NAME`, although NAME may be newer; repeatable")
+	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "accept the other losses that the command has named")
 	restoreBackup := func(ctx context.Context, settings config.Server, node *daemon.Node) error {
 		backup, err := os.Open(command.Flags().Arg(0))
 		if err != nil {
 			return err
 		}
-		damagedPaths, err := server.Restore(ctx, settings, node, backup, *lostUnits)
-		if err := errors.Join(err, backup.Close()); err != nil {
+		plan, err := server.Restore(ctx, settings, node, backup, options)
+		if err = errors.Join(err, backup.Close()); err != nil {
 			return fmt.Errorf("restore %s: %w", backup.Name(), err)
 		}
-		for _, path := range damagedPaths {
-			fmt.Fprintf(command.OutOrStdout(), "%q has blocks that now read as zeros.\n", path)
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Copy %s into the empty data directory of every other server, then start all servers.\n",
+		printRestorePlan(command.OutOrStdout(), plan)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Start all servers, the others with empty data directories, and restart the guests.\n",
 			filepath.Join(settings.DataDirectory, server.RestoreFileName))
 		return nil
 	}
@@ -74,4 +96,19 @@ never as another image's data, and the command names the images affected.`,
 		// An interrupt is a normal end for a daemon, but a failure here.
 		return cmp.Or(runDaemon(command, pki.RoleServer, settings.Node, settings, restoreBackup), context.Cause(command.Context()))
 	})
+}
+
+func printRestorePlan(output io.Writer, plan units.RestorePlan) {
+	for _, note := range plan.Notes {
+		fmt.Fprintln(output, note)
+	}
+	for _, path := range plan.FollowedPaths {
+		fmt.Fprintf(output, "%q was relocated after the backup, and keeps its data.\n", path)
+	}
+	for _, path := range plan.ClearedPaths {
+		fmt.Fprintf(output, "%q has blocks that now read as zeros.\n", path)
+	}
+	for _, risk := range plan.Risks {
+		fmt.Fprintf(output, "Images %q may have lost data: %s.\n", risk.Paths, risk.Cause)
+	}
 }

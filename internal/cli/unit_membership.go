@@ -42,6 +42,8 @@ func describeReplica(replica admin.UnitReplica) string {
 	switch {
 	case !replica.IsUp:
 		return "down"
+	case replica.HasOldDisk:
+		return "old or empty disk"
 	case replica.IsPrimary:
 		return "primary"
 	case replica.IsInSync:
@@ -175,7 +177,12 @@ func newUnitRemoveReplicaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove-replica REPLICA",
 		Short: "Remove one replica of a mirrored unit",
-		Long:  "The other replica must be in sync.",
+		Long: `The other replica must be in sync, and must answer with a current disk. If nothing
+shows that it is current, as after its reboot, the command names the images at risk
+and needs --force. The removed replica's disk is left unchanged.`,
 	}
-	return newChangeCommand(command, admin.RemoveUnitReplica, buildNameRequest)
+	force := command.Flags().Bool("force", false, "remove it although the other replica may be older")
+	return newChangeCommand(command, admin.RemoveUnitReplica, func(arguments []string) admin.RemoveReplicaRequest {
+		return admin.RemoveReplicaRequest{Name: arguments[0], Force: *force}
+	})
 }

@@ -26,6 +26,20 @@ type MirrorState struct {
 // GetPrimary returns the replica that serves I/O.
 func (u Unit) GetPrimary() Replica { return u.Replicas[u.Mirror.PrimaryIndex] }
 
+// IsInSync reports whether replica is a member of the in-sync set.
+func (u Unit) IsInSync(replica Replica) bool {
+	return replica == u.GetPrimary() || u.Mirror.IsSecondaryInSync && slices.Contains(u.Replicas, replica)
+}
+
+// FindPeer returns the other replica of a pair.
+func (u Unit) FindPeer(replica Replica) (Replica, bool) {
+	index := slices.IndexFunc(u.Replicas, func(other Replica) bool { return other != replica })
+	if index < 0 {
+		return Replica{}, false
+	}
+	return u.Replicas[index], true
+}
+
 // ListPortals returns the portals of the replicas, the primary's first.
 func (u Unit) ListPortals() (portals []string) {
 	for offset := range u.Replicas {

@@ -161,3 +161,6 @@ func (RecordBackup) apply(s *State) (None, error) {
 	}
 	return None{}, nil
 }
+
+// GetHighestUnitID returns the id of the last unit that was added, even if it has been removed.
+func (s *State) GetHighestUnitID() base.UnitID { return s.last.Unit }

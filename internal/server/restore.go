@@ -12,10 +12,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -28,52 +30,122 @@ const (
 	restoreMagic = "fencefs-restore-1\n"
 )
 
-// Restore prepares a backup for the units as they are now, and writes the result
-// to RestoreFileName in the empty data directory of node. The cluster resumes
-// from it once every server has been started with only a copy of that file.
+// RestoreOptions lists the losses that an operator accepts. A unit or replica that is usable is used even if it is listed.
+type RestoreOptions struct {
+	LostUnits, LostReplicas []string
+	AcceptsDataLoss         bool
+}
+
+// Restore prepares a backup for the units as they are now, and writes the result to
+// RestoreFileName in the empty data directory of node, which founds a new history from it.
 //
-// Restore fences every host and deposes every server that still runs. Blocks
-// that have been reused since the backup, and those on lostUnits, become holes.
-// It returns the paths of the files that have such blocks.
-func Restore(ctx context.Context, settings config.Server, node *daemon.Node, backup io.Reader, lostUnits []string) (damagedPaths []string, err error) {
+// It first only reads, and refuses any loss that options does not accept. It then
+// fences every host, deposes every server that still runs, and reads again.
+func Restore(ctx context.Context, settings config.Server, node *daemon.Node, input io.Reader, options RestoreOptions) (plan units.RestorePlan, err error) {
 	s, err := newServer(settings, node)
 	if err != nil {
-		return nil, err
+		return plan, err
 	}
-	if entries, err := os.ReadDir(node.DataDirectory); err != nil {
-		return nil, err
-	} else if len(entries) > 0 {
-		return nil, fmt.Errorf("data directory %s is not empty; move its contents away first", node.DataDirectory)
-	}
-	state, err := metadata.ReadSnapshot(bufio.NewReader(backup))
+	err = s.checkNoStateRemains(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("%w; give a complete file from 'fencefs backup'", err)
+		return plan, err
 	}
-	for _, name := range lostUnits {
-		if _, err := state.LookupUnit(name); err != nil {
-			return nil, fmt.Errorf("--lost-unit %q is not a unit in the backup", name)
+	backup, err := metadata.ReadSnapshot(bufio.NewReader(input))
+	if err != nil {
+		return plan, fmt.Errorf("%w; give a complete file from 'fencefs backup'", err)
+	}
+	err = options.checkNames(backup, settings.Units)
+	if err != nil {
+		return plan, err
+	}
+	survey, err := s.newUnitsConfig().BeginSurvey(ctx, backup, settings.Units)
+	defer survey.Close(ctx)
+	if err == nil {
+		plan, err = options.makePlan(ctx, survey)
+	}
+	if err != nil {
+		return plan, fmt.Errorf("nothing was changed: %w", err)
+	}
+	err = survey.TakeOver(ctx, plan)
+	if err == nil {
+		plan, err = options.makePlan(ctx, survey)
+	}
+	if err == nil {
+		err = s.writeRestoreFile(plan.State)
+	}
+	if err != nil {
+		return plan, fmt.Errorf("the old cluster may have lost its units, so repeat the restore: %w", err)
+	}
+	return plan, nil
+}
+
+// checkNoStateRemains refuses to restore while a server's disk may be newer than the backup.
+func (s *server) checkNoStateRemains(ctx context.Context) error {
+	const advice = "run 'fencefs recover' with all servers running, which uses an intact disk first"
+	entries, err := os.ReadDir(s.node.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("data directory %s is not empty; %s, and move the contents away if it advises a restore", s.node.DataDirectory, advice)
+	}
+	peers := config.Admin{CredentialsFile: s.settings.CredentialsFile}
+	for _, peer := range s.settings.Peers {
+		peers.AdminAddresses = append(peers.AdminAddresses, peer.AdminAddress)
+	}
+	client, err := admin.NewClient(peers)
+	if err != nil {
+		return err
+	}
+	for _, report := range client.ListServerReports(ctx) {
+		if report.HasState() {
+			return fmt.Errorf("server %s still has its metadata; %s, and stop that server if it advises a restore", report.Name, advice)
 		}
 	}
-	units := slices.DeleteFunc(state.ListUnits(), func(unit metadata.Unit) bool { return slices.Contains(lostUnits, unit.Name) })
-	unitsConfig := s.newUnitsConfig()
-	unitsConfig.GetHistory = state.GetHistory
-	input, term, err := unitsConfig.Survey(ctx, state.Term(), units)
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+func (o RestoreOptions) checkNames(backup *metadata.State, configured []config.LogicalUnit) error {
+	for _, name := range o.LostUnits {
+		if _, err := backup.LookupUnit(name); err != nil {
+			return fmt.Errorf("--lost-unit %q is not a unit in the backup", name)
+		}
 	}
-	// The order dates the fences that PrepareRestore begins.
-	header := metadata.Header{Time: metadata.NewTimestamp(time.Now())}
-	if _, err := metadata.Execute(state, header, metadata.BeginTerm{Term: term, Leader: "restore"}); err != nil {
-		return nil, err
+	isReplica := map[string]bool{}
+	for _, unit := range backup.ListUnits() {
+		for _, replica := range unit.Replicas {
+			isReplica[replica.Name] = true
+		}
 	}
-	report, err := state.PrepareRestore(input)
-	if err != nil {
-		return nil, err
+	for _, unit := range configured {
+		for _, replica := range unit.Replicas {
+			isReplica[replica.Name] = true
+		}
 	}
-	for _, paths := range report.MissingPaths {
-		damagedPaths = append(damagedPaths, paths...)
+	for _, name := range o.LostReplicas {
+		if !isReplica[name] {
+			return fmt.Errorf("--lost-replica %q is not a replica in the backup or in the configuration", name)
+		}
 	}
-	return append(damagedPaths, report.ClearedPaths...), s.writeRestoreFile(state)
+	return nil
+}
+
+// makePlan fails if the plan has a risk that o does not accept.
+func (o RestoreOptions) makePlan(ctx context.Context, survey *units.Survey) (units.RestorePlan, error) {
+	plan, err := survey.Plan(ctx)
+	for _, risk := range plan.Risks {
+		flag, isAccepted := "--accept-data-loss", o.AcceptsDataLoss
+		switch risk.Kind {
+		case units.RiskLostUnit:
+			flag, isAccepted = "--lost-unit "+risk.Name, slices.Contains(o.LostUnits, risk.Name)
+		case units.RiskLostReplica:
+			flag, isAccepted = "--lost-replica "+risk.Name, slices.Contains(o.LostReplicas, risk.Name)
+		}
+		if !isAccepted {
+			err = errors.Join(err, fmt.Errorf("%s; correct that, or pass %s to risk the data of images %q", risk.Cause, flag, risk.Paths))
+		}
+	}
+	return plan, err
 }
 
 func (s *server) getRestorePath() string { return filepath.Join(s.node.DataDirectory, RestoreFileName) }

@@ -120,11 +120,14 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
 	adminConfig := adminapi.Config{
-		Name: s.settings.Name, Raft: s.raft, GetCoordinator: s.GetCoordinator, Logger: s.node.Logger,
+		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, Logger: s.node.Logger,
 		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
 		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
 	}
-	adminListener = tls.NewListener(adminListener, s.node.Credentials.NewServerConfig(pki.RoleAdmin))
+	for _, peer := range s.settings.Peers {
+		adminConfig.PeerNames = append(adminConfig.PeerNames, peer.Name)
+	}
+	adminListener = tls.NewListener(adminListener, s.node.Credentials.NewServerConfig(pki.RoleAdmin, pki.RoleServer))
 	s.node.Registry.MustRegister(adminapi.NewStatusCollector(adminConfig))
 	s.node.SetReadinessCheck(s.checkReadiness)
 

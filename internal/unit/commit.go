@@ -139,6 +139,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 			u.faults.landings.recordPreempt(reservation.Registration{Nexus: reservation.Nexus{InitiatorName: grant.InitiatorName}, Key: key})
 		}
 	}
+	u.state.IsResynchronizing = false
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
 	u.witness.designator = shared.Designator

@@ -18,6 +18,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
 	mux.Handle("POST "+control.SwitchPath, newChangeHandler(u, u.switchHistory))
+	mux.HandleFunc("POST "+control.ReadPath, u.serveBlocks)
 	return mux
 }
 
@@ -59,6 +60,7 @@ func (u *unit) getStatus() control.Status {
 	if status.Mirror.State == control.MirrorUnassigned {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
+	status.Mirror.IsResynchronizing = u.state.IsResynchronizing
 	status.Mirror.IsProvenCurrent = u.acknowledgedCounter.Load() != 0
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())

@@ -71,6 +71,7 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.assignment, u.reconciledTerm = assignment, 0
+	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch)
 	u.state.Epoch, u.state.IsSecondary = assignment.Epoch, assignment.IsSecondary
 	u.state.MissingCounter = 0 // A resynchronization raises the store's counter before it has copied the data.
 }

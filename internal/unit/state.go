@@ -49,6 +49,8 @@ type durableState struct {
 	Shared      sharedState   `json:"shared"`
 	Epoch       control.Epoch `json:"epoch"`
 	IsSecondary bool          `json:"is_secondary,omitempty"` // In Epoch.
+	// IsResynchronizing is set from a secondary's assignment to Epoch until its primary has synchronized it.
+	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while

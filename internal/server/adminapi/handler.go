@@ -1,5 +1,5 @@
-// Package adminapi serves the operations of package admin. Its listener admits
-// only certificates with the admin role.
+// Package adminapi serves the operations of package admin. All but one
+// require a certificate with the admin role.
 package adminapi
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 const (
@@ -29,7 +30,10 @@ const (
 type Config struct {
 	// Name is this server's name.
 	Name string
-	Raft *replication.Node
+	// PeerNames are the servers in its configuration.
+	PeerNames []string
+	Raft      *replication.Node
+	Store     *metastore.Store
 	// GetCoordinator returns nil unless this server is the leader.
 	GetCoordinator func() *coordinator.Coordinator
 	// FounderName is the server that founds the cluster, after CheckUnitsUnused has succeeded.
@@ -96,7 +100,11 @@ func NewHandler(config Config) http.Handler {
 	addEndpoint(r, admin.Bootstrap, config.bootstrap)
 
 	r.HandleFunc("POST "+admin.BackupPath, config.serveBackup)
-	return r
+
+	addQuery(r, admin.ListFindings, leader.listFindings)
+	addEndpoint(r, admin.GetServerReport, config.getServerReport)
+	r.HandleFunc("POST "+admin.ServerBackupPath, config.serveServerBackup)
+	return restrictServers(r)
 }
 
 // addEndpoint serves an operation on any server.

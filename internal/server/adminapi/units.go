@@ -2,12 +2,16 @@ package adminapi
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 func (l leader) getUnitName(id base.UnitID) string {
@@ -55,10 +59,11 @@ func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) ad
 		UnitReplica: config.UnitReplica{
 			Name: replica.Name, ISCSIAddress: replica.Portal, ControlAddress: replica.ControlAddress, MirrorAddress: replica.MirrorAddress,
 		},
-		IsPrimary: isPrimary,
-		IsInSync:  isPrimary || unit.Mirror.IsSecondaryInSync,
-		IsUp:      l.Units.GetReplicaStatus(unit.ID, replica.Name) != nil || unit.ThirdParty && l.Units.IsReachable(unit.ID),
+		IsPrimary:  isPrimary,
+		HasOldDisk: l.Units.HasOldDisk(unit, replica),
+		IsUp:       l.Units.GetReplicaStatus(unit.ID, replica.Name) != nil || unit.ThirdParty && l.Units.IsReachable(unit.ID),
 	}
+	result.IsInSync = unit.IsInSync(replica) && !result.HasOldDisk
 	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {
 		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(primary.Mirror.ResyncOffset))
 	}
@@ -108,13 +113,20 @@ func (l leader) addUnitReplica(ctx context.Context, request admin.AddUnitReplica
 	return l.Units.AddReplica(ctx, unit, request.Replica)
 }
 
-func (l leader) removeUnitReplica(_ context.Context, request admin.NameRequest) error {
+func (l leader) removeUnitReplica(ctx context.Context, request admin.RemoveReplicaRequest) error {
 	for _, unit := range l.state.ListUnits() {
-		for _, replica := range unit.Replicas {
-			if replica.Name == request.Name {
-				return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name})
-			}
+		index := slices.IndexFunc(unit.Replicas, func(replica metadata.Replica) bool { return replica.Name == request.Name })
+		if index < 0 {
+			continue
 		}
+		err := l.Units.CheckReplicaRemoval(ctx, unit, unit.Replicas[index])
+		switch isUnproven := errors.Is(err, units.ErrUnprovenCopy); {
+		case isUnproven && !request.Force:
+			return fmt.Errorf("%w; start both replicas, or pass --force to risk the writes of images %q", err, l.state.ListUnitPaths(unit.ID))
+		case err != nil && !isUnproven:
+			return err
+		}
+		return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name})
 	}
 	return newError(http.StatusNotFound, "no unit has a replica %q; see 'fencefs unit list'", request.Name)
 }

@@ -44,8 +44,8 @@ func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare
 	})
 }
 
-// IsZeroingPaced reports whether freed space of unit waits in order to keep a backup restorable.
-func IsZeroingPaced(state *metadata.State, unit metadata.Unit) bool {
+// isZeroingPaced reports whether freed space of unit waits in order to keep a backup restorable.
+func isZeroingPaced(state *metadata.State, unit metadata.Unit) bool {
 	return state.GetUnitSpace(unit.ID).Dirty > 0 && !hasRecordBudget(state, unit, openRecordShare, time.Now())
 }
 
@@ -53,6 +53,8 @@ func IsZeroingPaced(state *metadata.State, unit metadata.Unit) bool {
 type reuseWriter struct {
 	*Manager
 	id base.UnitID
+	// isAheadOfMetadata is set for the rest of the term once the log has shown the metadata to be old.
+	isAheadOfMetadata atomic.Bool
 	// lock guards the remaining fields, and is held from reading the unit's ZeroingCount until it has advanced.
 	lock *semaphore.Weighted
 	// isEndKnown is false while a record may exist that the metadata does not count.
@@ -70,39 +72,46 @@ func (w *reuseWriter) begin(ctx context.Context, run runner) (unit metadata.Unit
 	if err != nil {
 		return unit, err
 	}
-	for {
-		unit, _, err = w.getUnit(w.id)
-		if err == nil && w.isEndKnown {
-			return unit, nil
-		}
-		if err == nil {
-			err = w.countOrphanRecord(unit, run)
-		}
-		if err != nil {
-			w.end()
-			return unit, err
-		}
+	unit, _, err = w.getUnit(w.id)
+	if err == nil && !w.isEndKnown {
+		unit, err = w.findEnd(unit, run)
 	}
+	if err != nil {
+		w.end()
+	}
+	return unit, err
 }
 
 func (w *reuseWriter) end() { w.lock.Release(1) }
 
-// countOrphanRecord keeps the record of an interrupted batch, whose ranges may be zeroed already, from being overwritten.
-func (w *reuseWriter) countOrphanRecord(unit metadata.Unit, run runner) error {
-	block := make([]byte, recordSize)
-	if unit.ZeroingCount > 0 { // A new unit can hold the log of an earlier cluster.
+// findEnd counts the record of an interrupted batch, whose ranges may be zeroed
+// already, so that it is not overwritten. There can be only one such record.
+func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, error) {
+	var uncountedCount uint64
+	for unit.ZeroingCount > 0 && uncountedCount < 2 { // A new unit can hold the log of an earlier cluster.
+		block, sequence := make([]byte, recordSize), unit.ZeroingCount+uncountedCount
 		err := run(func(ctx context.Context, sessions extentio.Sessions) error {
-			return sessions.Read(ctx, mapDevice(unit.ID), getRecordOffset(unit, unit.ZeroingCount), block)
+			return sessions.Read(ctx, mapDevice(unit.ID), getRecordOffset(unit, sequence), block)
 		})
-		if err != nil && !isMediumError(err) {
-			return err
+		if err != nil && scsi.GetSense(err).Key != scsi.MediumError {
+			return unit, err
 		}
+		if record, isValid := decodeReuseRecord(block); !isValid || record.Sequence < sequence {
+			break
+		}
+		uncountedCount++
 	}
-	if record, isValid := decodeReuseRecord(block); isValid && record.Sequence == unit.ZeroingCount {
-		return w.commit(metadata.MarkZeroed{Unit: unit.ID}, false)
+	switch uncountedCount {
+	case 0:
+		w.isEndKnown = true
+		return unit, nil
+	case 1:
+		unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, 0
+		return unit, w.commit(metadata.MarkZeroed{Unit: unit.ID}, true)
+	default: // Writing here would destroy the records with which a restore repairs the metadata.
+		w.isAheadOfMetadata.Store(true)
+		return unit, fmt.Errorf("the reuse log of unit %q is ahead of record %d, so the metadata is old; see 'fencefs recover'", unit.Name, unit.ZeroingCount)
 	}
-	w.isEndKnown = true
-	return nil
 }
 
 // write durably stores record, which the caller then commits.
@@ -220,5 +229,3 @@ func (m *Manager) RunUnsettled(ctx context.Context, operation Operation) error {
 	}
 	return err
 }
-
-func isMediumError(err error) bool { return scsi.GetSense(err).Key == scsi.MediumError }

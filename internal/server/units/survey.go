@@ -6,141 +6,136 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/scsi"
-	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-// Survey asks the units of a metadata backup what has happened since it was made.
-// It runs without Raft, as the leader of a new term, which it returns. That
-// deposes every older leader, so the answers stay true.
-func (c Config) Survey(ctx context.Context, backupTerm base.Term, units []metadata.Unit) (input metadata.RestoreInput, term base.Term, err error) {
-	survey := survey{Config: c, term: backupTerm}
-	for index := range units {
-		if err := survey.inspectUnit(ctx, &units[index]); err != nil {
-			return input, 0, fmt.Errorf("unit %s: %w", units[index].Name, err)
-		}
-	}
-	survey.term += restoreTermGap
-	input = metadata.RestoreInput{HighestKey: survey.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
-	for _, unit := range units {
-		if input.Units[unit.ID], err = survey.takeOverUnit(ctx, unit); err != nil {
-			return input, 0, fmt.Errorf("unit %s: %w", unit.Name, err)
-		}
-	}
-	return input, survey.term, nil
+// Survey is a restore's view of the units. It runs without Raft. Nothing but
+// TakeOver changes a unit, so a restore that is refused leaves the old cluster usable.
+type Survey struct {
+	backup  *metadata.State
+	units   []*surveyedUnit
+	history base.History
+	term    base.Term
+	// highestKey is the highest host key that a unit knows.
+	highestKey base.Key
 }
 
-// restoreTermGap exceeds the elections that a forgotten server of the old cluster could still win.
-const restoreTermGap = 1 << 20
+// surveyedUnit is a unit of the backup, or one that only the configuration lists.
+type surveyedUnit struct {
+	metadata.Unit // Its ID is 0 unless the backup has it.
+	device
+	// failure says why the unit cannot be read.
+	failure error
+}
 
-type survey struct {
-	Config
+// device is the access of a restore to one unit.
+type device interface {
+	// inspect finds the newest copy of the data, and updates the replicas and the mirror state of unit for it.
+	inspect(ctx context.Context, unit *metadata.Unit) (inspection, error)
+	readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error)
+	// takeOver ends the access of every older host and server.
+	takeOver(ctx context.Context, history base.History, term base.Term) error
+	// listDoubts says why the copy that inspect has chosen may not be the newest.
+	listDoubts() []Risk
+	close(ctx context.Context)
+}
+
+// inspection is what the replicas of a unit remember of earlier clusters.
+type inspection struct {
+	histories  []base.History
 	term       base.Term
 	highestKey base.Key
 }
 
-// inspectUnit raises the term and the key to those that unit knows, and sets its mirror state for a new epoch.
-func (s *survey) inspectUnit(ctx context.Context, unit *metadata.Unit) error {
-	if unit.ThirdParty {
-		return s.inspectKeys(ctx, *unit)
-	}
-	var newest control.MirrorStatus
-	primaryIndex := 0
-	for index, address := range unit.Replicas {
-		client := s.newControlClient(s.term, address)
-		status, err := client.GetStatus(ctx)
-		client.HTTP.CloseIdleConnections()
-		if err != nil {
-			return err
-		}
-		s.term, s.highestKey = max(s.term, status.NewestTerm), max(s.highestKey, status.HighestKey)
-		if status.Mirror.Epoch > newest.Epoch {
-			if newest, primaryIndex = status.Mirror, index; newest.WasSecondary {
-				primaryIndex = 1 - index
+// errUpgradeRequired is no reason to give a unit up.
+var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
+
+// BeginSurvey inspects the units of backup and those in configured. The caller must call Close.
+func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configured []config.LogicalUnit) (*Survey, error) {
+	s := &Survey{backup: backup, term: backup.Term(), units: c.listCandidates(backup, configured)}
+	inspections := make([]inspection, len(s.units))
+	var group errgroup.Group
+	for index, unit := range s.units {
+		group.Go(func() error {
+			inspections[index], unit.failure = unit.inspect(ctx, &unit.Unit)
+			if errors.Is(unit.failure, errUpgradeRequired) {
+				return unit.failure
 			}
+			return ctx.Err()
+		})
+	}
+	err := group.Wait()
+	histories := []base.History{backup.GetHistory()}
+	for index, unit := range s.units { // The units of the backup come first.
+		if unit.ID == 0 && unit.failure == nil && !isRelated(inspections[index].histories, histories) {
+			unit.failure = errors.New("it belongs to another history")
+		}
+		if unit.ID != 0 || unit.failure == nil {
+			histories = append(histories, inspections[index].histories...)
+			s.term, s.highestKey = max(s.term, inspections[index].term), max(s.highestKey, inspections[index].highestKey)
 		}
 	}
-	if primaryIndex >= len(unit.Replicas) {
-		return errors.New("its primary is a replica that was added after the backup")
-	}
-	if newest.Epoch != 0 {
-		unit.Mirror = metadata.MirrorState{Epoch: uint64(newest.Epoch) + 1, PrimaryIndex: primaryIndex}
-	}
-	return nil
+	s.history, s.term = base.NewSuccessorHistory(histories...), s.term+metadata.RestoreTermGap
+	return s, err
 }
 
-func (s *survey) inspectKeys(ctx context.Context, unit metadata.Unit) error {
-	session, err := s.logIn(ctx, s.term+restoreTermGap, unit, fenceInitiatorName)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	keys, err := session.ReadKeys(ctx)
-	for _, key := range keys {
-		if term, isLeader := key.LeaderTerm(); isLeader {
-			s.term = max(s.term, term)
-		} else {
-			s.highestKey = max(s.highestKey, key)
+func (c Config) listCandidates(backup *metadata.State, configured []config.LogicalUnit) (candidates []*surveyedUnit) {
+	units := backup.ListUnits()
+	configuredReplicas := map[string][]metadata.Replica{}
+	for _, settings := range configured {
+		for _, replica := range settings.Replicas {
+			configuredReplicas[settings.Name] = append(configuredReplicas[settings.Name], NewReplica(replica))
+		}
+		if _, err := backup.LookupUnit(settings.Name); err != nil {
+			units = append(units, metadata.Unit{UnitSpec: metadata.UnitSpec{Name: settings.Name, TargetName: settings.TargetName}})
 		}
 	}
-	return err
+	for _, unit := range units {
+		candidate := &surveyedUnit{Unit: unit, device: &replicatedDevice{Config: c, configured: configuredReplicas[unit.Name]}}
+		if unit.ThirdParty {
+			candidate.device = &thirdPartyDevice{Config: c, backupTerm: backup.Term()}
+		}
+		candidates = append(candidates, candidate)
+	}
+	return candidates
 }
 
-// takeOverUnit preempts every other key on unit and reads its reuse log.
-func (s *survey) takeOverUnit(ctx context.Context, unit metadata.Unit) (restored metadata.RestoredUnit, err error) {
-	restored = metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror}
-	if !unit.ThirdParty {
-		if err := s.reconcilePrimary(ctx, unit); err != nil {
-			return restored, err
-		}
-	}
-	session, err := s.logIn(ctx, s.term, unit, fenceInitiatorName)
-	if err != nil {
-		return restored, err
-	}
-	defer session.Close()
-	key := base.LeaderKey(s.term)
-	if err := session.Register(ctx, key); err != nil {
-		return restored, err
-	}
-	keys, err := session.ReadKeys(ctx)
-	for _, victim := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		if victim != key {
-			err = errors.Join(err, session.PreemptAndAbort(ctx, key, victim))
-		}
-	}
-	if err != nil {
-		return restored, err
-	}
-	records, err := readReuseLog(unit, func(blocks base.DeviceRange) ([]byte, error) {
-		size := int(blocks.Length())
-		return session.Query(ctx, scsi.NewRead(blocks.Start.LBA(), uint32(size/base.SectorSize)), size, size)
+// isRelated reports whether one of candidates is one of known, or is connected to it by a restore.
+func isRelated(candidates, known []base.History) bool {
+	return slices.ContainsFunc(candidates, func(candidate base.History) bool {
+		return slices.ContainsFunc(known, func(other base.History) bool {
+			return candidate.IsSameAs(other) || candidate.Succeeds(other.ID) || other.Succeeds(candidate.ID)
+		})
 	})
-	for _, record := range records {
-		restored.Records = append(restored.Records, metadata.ReuseRecord{Ranges: record.Ranges})
-	}
-	return restored, err
 }
 
-func (s *survey) reconcilePrimary(ctx context.Context, unit metadata.Unit) error {
-	client := s.newControlClient(s.term, unit.GetPrimary())
-	defer client.HTTP.CloseIdleConnections()
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return err
+// TakeOver gives the new history to the units of the backup that answer, and to
+// the later units that plan uses. No block is reused from then on, so the next plan stays true.
+func (s *Survey) TakeOver(ctx context.Context, plan RestorePlan) error {
+	var group errgroup.Group
+	for _, unit := range s.units {
+		if _, err := plan.State.LookupUnit(unit.Name); unit.ID == 0 && err != nil {
+			unit.failure = errors.New("it was not needed")
+			continue
+		}
+		group.Go(func() error {
+			err := unit.takeOver(ctx, s.history, s.term)
+			if err != nil {
+				return fmt.Errorf("take over unit %s: %w", unit.Name, err)
+			}
+			return nil
+		})
 	}
-	status, err = client.Reconcile(ctx, control.ReconcileRequest{
-		ProcessID:  status.ProcessID,
-		Identity:   control.Identity{Designator: control.Designator(unit.Designator), MinimumFlushCounter: unit.FlushCounter},
-		ReceiptKey: s.deriveReceiptKey(unit),
-		Admissions: control.Admissions{Initiators: []control.Initiator{s.newServerInitiator(fenceInitiatorName)}},
-		HighestKey: s.highestKey,
-		Mirror:     getAssignment(unit, unit.GetPrimary()),
-	})
-	if err == nil && status.QuarantineReason != "" {
-		err = fmt.Errorf("%w: %s", metadata.ErrQuarantined, status.QuarantineReason)
+	return group.Wait()
+}
+
+// Close ends the connections to the units.
+func (s *Survey) Close(ctx context.Context) {
+	for _, unit := range s.units {
+		unit.close(context.WithoutCancel(ctx))
 	}
-	return err
 }

@@ -51,6 +51,9 @@ type MirrorStatus struct {
 	LocalFlushCounter base.FlushCounter `json:"local_flush_counter"`
 	// IsProvenCurrent says that the runtime directory shows the disk to hold every flush that it acknowledged.
 	IsProvenCurrent bool `json:"is_proven_current"`
+	// IsResynchronizing says that a secondary has not been synchronized in Epoch, so
+	// its blocks may be a mixture of old and new ones. It survives a restart.
+	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
 	// ResyncOffset is how far a primary in MirrorAlone has resynchronized its peer.
 	ResyncOffset base.DeviceOffset `json:"resync_offset"`
 	// CopiedBytes counts the data that resynchronizations by this process have sent.
@@ -82,11 +85,11 @@ func (r MirrorRecord) GetAssignment(replicas []Replica, index int) MirrorAssignm
 // only committed records. The secondary's status must be newer than the primary's latest start.
 func (r MirrorRecord) PlanNext(identity Identity, statuses [2]*Status) MirrorRecord {
 	primary, secondary := statuses[r.PrimaryIndex], statuses[1-r.PrimaryIndex]
-	canPromote := r.IsSecondaryInSync && r.hasCurrentData(identity, secondary)
+	canPromote := r.IsSecondaryInSync && r.HasCurrentData(identity, secondary)
 	promoted := MirrorRecord{Epoch: r.Epoch + 1, PrimaryIndex: 1 - r.PrimaryIndex}
 	degraded := MirrorRecord{Epoch: r.Epoch + 1, PrimaryIndex: r.PrimaryIndex}
 
-	if !r.hasCurrentData(identity, primary) {
+	if !r.HasCurrentData(identity, primary) {
 		if canPromote {
 			return promoted
 		}
@@ -113,8 +116,8 @@ func (r MirrorRecord) PlanNext(identity Identity, statuses [2]*Status) MirrorRec
 	return r
 }
 
-// hasCurrentData reports whether a member of the in-sync set answers, with no sign of an old or empty disk.
-func (r MirrorRecord) hasCurrentData(identity Identity, status *Status) bool {
+// HasCurrentData reports whether a member of the in-sync set answers, with no sign of an old or empty disk.
+func (r MirrorRecord) HasCurrentData(identity Identity, status *Status) bool {
 	return status != nil && status.QuarantineReason == "" &&
 		status.Designator == identity.Designator &&
 		(status.IsServing || status.Mirror.LocalFlushCounter >= identity.MinimumFlushCounter) &&

@@ -1,0 +1,109 @@
+package adminapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/server/units"
+)
+
+// restrictServers lets a server's certificate, with which a restore runs, call nothing but admin.GetServerReport.
+func restrictServers(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if peer := pki.GetPeerIdentity(request.TLS); peer.Role != pki.RoleAdmin && request.URL.Path != admin.GetServerReport.Path {
+			writeError(writer, request, newError(http.StatusForbidden, "the server refused the credentials of %v; set credentials_file to this cluster's admin.pem", peer))
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func (c Config) getServerReport(context.Context, admin.Empty) (admin.ServerReport, error) {
+	status := c.Raft.Status()
+	report := admin.ServerReport{Name: c.Name, Role: string(status.Role), History: status.History, AppliedIndex: status.AppliedIndex}
+	for _, member := range status.Members {
+		if member.IsVoter {
+			report.VoterNames = append(report.VoterNames, member.Name)
+		}
+	}
+	if len(report.VoterNames) == 0 {
+		report.VoterNames = c.PeerNames
+	}
+	if recovery := status.Recovery; recovery != nil {
+		report.IsRecovering, report.Reason = true, recovery.Reason
+		report.IsOld = recovery.HasLostData && status.AppliedIndex > 0
+		report.HasRestoreFile = status.AppliedIndex == 0 && c.Store.Clone().Term() != 0
+	}
+	return report, nil
+}
+
+func (c Config) serveServerBackup(writer http.ResponseWriter, request *http.Request) {
+	if c.Raft.Status().AppliedIndex == 0 {
+		writeError(writer, request, fmt.Errorf("%s has an empty disk", c.Name))
+		return
+	}
+	c.writeBackup(writer, c.Store.Clone())
+}
+
+func (l leader) listFindings(context.Context, admin.Empty) ([]admin.Finding, error) {
+	findings := []admin.Finding{}
+	for _, unit := range l.state.ListUnits() {
+		if finding, isWaiting := l.diagnoseUnit(unit); isWaiting {
+			finding.Images = l.state.ListUnitPaths(unit.ID)
+			findings = append(findings, finding)
+		}
+	}
+	return findings, nil
+}
+
+// listRecoveryWarnings returns the way on for each unit that waits.
+func (l leader) listRecoveryWarnings() (warnings []string) {
+	for _, unit := range l.state.ListUnits() {
+		finding, isWaiting := l.diagnoseUnit(unit)
+		if !isWaiting {
+			continue
+		}
+		warning := fmt.Sprintf("%s waits: %s; 'fencefs recover' gives the way on", finding.Subject, finding.Cause)
+		for _, step := range finding.Steps {
+			warning += fmt.Sprintf(", such as '%v'", step)
+		}
+		warnings = append(warnings, warning)
+	}
+	return warnings
+}
+
+// diagnoseUnit leaves out the images, which take a scan.
+func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiting bool) {
+	wait := l.Units.DiagnoseUnit(l.state, unit)
+	name, primary := wait.Replica.Name, unit.GetPrimary().Name
+	finding.Subject = "unit " + unit.Name
+	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, relocate those without data on it, and run 'fencefs unit remove %s'", unit.Name)
+	switch wait.Kind {
+	case units.WaitNone:
+		return finding, false
+	case units.WaitForReplica:
+		finding.Cause, finding.Remedy = fmt.Sprintf("replica %s does not answer, and no replica that answers is current", name), fmt.Sprintf("start %s on its own disk", name)
+	case units.WaitForDisk:
+		finding.Cause, finding.Remedy = joinDetail(fmt.Sprintf("replica %s has an old or empty disk", name), unit.Reason), fmt.Sprintf("restart %s on its newest disk", name)
+	case units.WaitForProof:
+		finding.Cause = fmt.Sprintf("replica %s has rebooted, and only %s, which does not answer, can show that its disk is current", primary, name)
+		finding.Remedy = fmt.Sprintf("if %[1]s can return, start it, which loses nothing. Otherwise remove %[1]s", name)
+		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", primary)
+		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
+	case units.WaitForPortal:
+		finding.Cause = fmt.Sprintf("the leader has not taken it over at %s", wait.Replica.Portal)
+		finding.Remedy, finding.Loss = fmt.Sprintf("let %s reach that address, and see its log", l.name), "nothing"
+	case units.WaitForReuseLog:
+		finding.Cause = "its freed space is reused slowly, so that the backups of the last day stay restorable"
+		finding.Remedy, finding.Loss = "wait, or relocate an image to another unit", "nothing"
+	case units.WaitForRestore:
+		finding.Cause = "it has reused blocks that the servers do not know of, so their disks are old"
+		finding.Remedy = "stop the guests and start a server that has a newer disk. Without one, restore from 'fencefs backup FILE': see 'fencefs server restore --help'"
+		finding.Loss = "with a restore, the images and extents that the servers have lost"
+	}
+	return finding, true
+}

@@ -1,0 +1,126 @@
+package units
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// ErrUnprovenCopy refuses to make a replica the only copy while the other may be newer.
+var ErrUnprovenCopy = errors.New("nothing shows that the remaining copy is the newest")
+
+// CheckReplicaRemoval fails unless the replica that would remain has every saved write.
+// The in-sync set is not enough: a member's disk can have come back old since it was recorded.
+func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, removed metadata.Replica) error {
+	remaining, hasPeer := unit.FindPeer(removed)
+	l, hasLink := m.links.find(unit.ID)
+	if !hasPeer || !unit.IsInSync(remaining) {
+		return nil // The metadata refuses it.
+	}
+	if !hasLink {
+		return fmt.Errorf("%w: %s", metadata.ErrUnitUnavailable, unit.Name)
+	}
+	// The counters are read first, so that none is newer than the statuses.
+	identity := l.getIdentity(unit, true)
+	other, own := m.fetchStatus(ctx, unit, removed), m.fetchStatus(ctx, unit, remaining)
+	switch isCurrent := getMirrorRecord(unit).HasCurrentData(identity, own); {
+	case own == nil:
+		return fmt.Errorf("%w: %s does not answer", ErrUnprovenCopy, remaining.Name)
+	case !isCurrent && unit.IsInSync(removed):
+		return fmt.Errorf("replica %q is %w: the disk of %s is old or empty, so it is the only current copy of unit %q", removed.Name, metadata.ErrInUse, remaining.Name, unit.Name)
+	case !isCurrent:
+		return fmt.Errorf("%w: the disk of %s is old or empty", ErrUnprovenCopy, remaining.Name)
+	case own.Mirror.IsProvenCurrent || other != nil && other.Mirror.LocalFlushCounter <= own.Mirror.LocalFlushCounter:
+		return nil
+	default:
+		return fmt.Errorf("%w: %s has rebooted, so its disk may be old", ErrUnprovenCopy, remaining.Name)
+	}
+}
+
+// fetchStatus returns the present status of a replica, or nil if it is silent or a stranger.
+func (m *Manager) fetchStatus(ctx context.Context, unit metadata.Unit, address metadata.Replica) *control.Status {
+	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
+	defer cancel()
+	client := m.config.newControlClient(m.leader.Term(), address)
+	defer client.HTTP.CloseIdleConnections()
+	status, err := client.GetStatus(ctx)
+	if err != nil || explainRefusal(status, unit.TargetName, m.leader.GetHistory()) != "" {
+		return nil
+	}
+	return &status
+}
+
+// HasOldDisk reports whether a member of the in-sync set has shown an old or empty disk.
+func (m *Manager) HasOldDisk(unit metadata.Unit, member metadata.Replica) bool {
+	l, found := m.links.find(unit.ID)
+	status := m.GetReplicaStatus(unit.ID, member.Name)
+	// While the primary serves, its counter runs ahead of the secondary's latest status.
+	return found && status != nil && unit.IsInSync(member) && l.findServingPrimary(unit) == nil &&
+		!getMirrorRecord(unit).HasCurrentData(l.getIdentity(unit, false), status)
+}
+
+// WaitKind says what a unit waits for.
+type WaitKind uint8
+
+const (
+	// WaitNone is a unit that serves.
+	WaitNone WaitKind = iota
+	// WaitForReplica is a silent replica that has the only current copy.
+	WaitForReplica
+	// WaitForProof is a silent secondary, without which a rebooted primary cannot be shown to be current.
+	WaitForProof
+	// WaitForDisk is a replica that runs on an old or empty disk, and has no current mirror.
+	WaitForDisk
+	// WaitForPortal is a unit that does not let the leader use it over iSCSI.
+	WaitForPortal
+	// WaitForReuseLog is freed space that is not zeroed yet, in order to keep a backup restorable.
+	WaitForReuseLog
+	// WaitForRestore is a unit whose reuse log is ahead of the metadata.
+	WaitForRestore
+)
+
+// Wait is the cause of a unit's wait, and the replica that it concerns.
+type Wait struct {
+	Kind    WaitKind
+	Replica metadata.Replica
+}
+
+// DiagnoseUnit returns what a unit of state waits for.
+func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
+	primary := unit.GetPrimary()
+	l, found := m.links.find(unit.ID)
+	switch {
+	case found && l.reuseLog.isAheadOfMetadata.Load():
+		return Wait{WaitForRestore, primary}
+	case !state.IsUnitReady(unit) || !m.IsReachable(unit.ID):
+		return m.diagnoseOutage(unit)
+	case state.GetUnitSpace(unit.ID).Zeroed == 0 && isZeroingPaced(state, unit):
+		return Wait{WaitForReuseLog, primary}
+	default:
+		return Wait{}
+	}
+}
+
+func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
+	primary := unit.GetPrimary()
+	status := m.GetReplicaStatus(unit.ID, primary.Name)
+	secondary, hasPeer := unit.FindPeer(primary)
+	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && m.GetReplicaStatus(unit.ID, secondary.Name) == nil
+	switch isOld := m.HasOldDisk(unit, primary) || unit.Status == metadata.UnitQuarantined; {
+	case unit.ThirdParty:
+		return Wait{WaitForPortal, primary}
+	case status == nil:
+		return Wait{WaitForReplica, primary}
+	case isOld && isSecondaryAwaited:
+		return Wait{WaitForReplica, secondary}
+	case isOld:
+		return Wait{WaitForDisk, primary}
+	case isSecondaryAwaited && status.Mirror.State == control.MirrorUnassigned && !status.Mirror.IsProvenCurrent:
+		return Wait{WaitForProof, secondary}
+	default:
+		return Wait{WaitForPortal, primary}
+	}
+}

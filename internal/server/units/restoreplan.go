@@ -1,0 +1,175 @@
+package units
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// RiskKind is a way in which a restore can lose data that a disk may still hold.
+type RiskKind uint8
+
+const (
+	// RiskLostUnit is a unit that cannot be read. The restore removes it.
+	RiskLostUnit RiskKind = iota
+	// RiskLostReplica is a replica that may be newer than the one that the restore uses.
+	RiskLostReplica
+	// RiskOther concerns no single node.
+	RiskOther
+)
+
+// Risk is a loss that an operator must accept.
+type Risk struct {
+	Kind RiskKind
+	// Name is that of the unit or the replica.
+	Name  string
+	Cause string
+	Paths []string
+}
+
+// RestorePlan is the outcome of a restore, for the reuse logs as they were when it was made.
+type RestorePlan struct {
+	State *metadata.State
+	metadata.RestoreReport
+	Risks []Risk
+	// Notes say which copies are used, and which units are added or removed.
+	Notes []string
+}
+
+// planner makes one RestorePlan.
+type planner struct {
+	*Survey
+	RestorePlan
+	present map[base.UnitID]*surveyedUnit
+	logs    map[base.UnitID][]reuseRecord
+	absent  map[base.UnitID]error
+}
+
+// Plan reads the reuse logs, and applies them to a copy of the backup.
+func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
+	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, logs: map[base.UnitID][]reuseRecord{}, absent: map[base.UnitID]error{}}
+	p.State = s.backup.Clone()
+	err := errors.Join(execute(p.State, metadata.RaiseClusterVersion{Version: base.NewestClusterVersion}),
+		execute(p.State, metadata.BeginTerm{Term: s.term, Leader: "restore"}))
+	for _, unit := range s.units {
+		err = errors.Join(err, p.addUnit(ctx, unit))
+	}
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return RestorePlan{}, err
+	}
+	p.State.SetHistory(s.history)
+	p.RestoreReport, err = p.State.PrepareRestore(p.buildInput(ctx))
+	if err != nil {
+		return RestorePlan{}, err
+	}
+	p.assessRisks()
+	return p.RestorePlan, nil
+}
+
+func execute(state *metadata.State, command metadata.Command[metadata.None]) error {
+	_, err := metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(time.Now())}, command)
+	return err
+}
+
+// addUnit reads the reuse log of unit. One that the backup lacks is added if a file of the backup has moved to it.
+func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
+	id, failure := unit.ID, unit.failure
+	var records []reuseRecord
+	if failure == nil {
+		records, failure = readReuseLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
+	}
+	switch {
+	case id != 0 && failure != nil:
+		p.absent[id] = failure
+		return nil
+	case id == 0 && !p.isLaterTarget(unit.Unit, records):
+		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errors.New("no image has moved to it"))))
+		return nil
+	case id == 0:
+		added, err := metadata.Execute(p.State, metadata.Header{Time: metadata.NewTimestamp(time.Now())}, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
+		if err != nil {
+			return err
+		}
+		id = added.ID
+		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was added after the backup, and is kept.", unit.Name))
+	}
+	p.present[id], p.logs[id] = unit, records
+	return nil
+}
+
+// isLaterTarget excludes a unit that was removed before the backup, whose records are older than that.
+func (p *planner) isLaterTarget(unit metadata.Unit, records []reuseRecord) bool {
+	tag := getUnitTag(unit)
+	return slices.ContainsFunc(records, func(record reuseRecord) bool {
+		return slices.ContainsFunc(record.Moves, func(move storedMove) bool {
+			_, err := p.backup.GetFile(move.File)
+			return err == nil && move.Target.Tag == tag && move.Term >= p.backup.Term() && move.Target.Unit > p.backup.GetHighestUnitID()
+		})
+	})
+}
+
+func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
+	ids := map[unitTag]base.UnitID{}
+	for _, unit := range p.State.ListUnits() {
+		ids[getUnitTag(unit)] = unit.ID
+	}
+	input := metadata.RestoreInput{HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
+	for id, unit := range p.present {
+		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror}
+		for _, record := range p.logs[id] {
+			restored.Records = append(restored.Records, record.resolveUnits(ids))
+		}
+		input.Units[id] = restored
+	}
+	input.ComputeChecksum = func(extent base.Extent) (checksum uint32, err error) {
+		unit := p.present[extent.Unit]
+		for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += maxReadSize {
+			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, maxReadSize)))
+			if err != nil {
+				return 0, fmt.Errorf("compare the copies of a relocation on unit %s: %w", unit.Name, err)
+			}
+			checksum = UpdateCopyChecksum(checksum, data)
+		}
+		return checksum, nil
+	}
+	return input
+}
+
+func (p *planner) assessRisks() {
+	for _, id := range slices.Sorted(maps.Keys(p.absent)) {
+		unit, _ := p.backup.GetUnit(id)
+		if paths := p.MissingPaths[id]; len(paths) > 0 || len(p.present) == 0 {
+			p.Risks = append(p.Risks, Risk{RiskLostUnit, unit.Name, fmt.Sprintf("unit %s cannot be used: %v", unit.Name, p.absent[id]), paths})
+		}
+		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is removed, and its data is left unchanged: %v.", unit.Name, p.absent[id]))
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.present)) {
+		unit := p.present[id]
+		if paths := p.MissingPaths[id]; len(paths) > 0 {
+			p.Risks = append(p.Risks, Risk{RiskOther, "", fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), paths})
+		}
+		for _, doubt := range unit.listDoubts() {
+			if doubt.Paths = p.State.ListUnitPaths(id); len(doubt.Paths) > 0 {
+				p.Risks = append(p.Risks, doubt)
+			}
+		}
+		if len(unit.Replicas) > 1 {
+			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s uses replica %s, which will overwrite the other.", unit.Name, unit.GetPrimary().Name))
+		}
+	}
+	if paths := p.MissingPaths[0]; len(paths) > 0 {
+		const cause = "data was moved to a unit that is not in the backup; start that unit, and restore with a server configuration that lists it"
+		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, paths})
+	}
+	if p.backup.GetClusterVersion() == base.ClusterVersion1 && len(p.ClearedPaths) > 0 {
+		const cause = "blocks were freed after the backup, and a cluster of version 1 did not record whether their data was relocated"
+		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.ClearedPaths})
+	}
+}

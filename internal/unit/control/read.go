@@ -1,0 +1,27 @@
+package control
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// ReadPath is the URL path of Client.ReadBlocks.
+const ReadPath = "/v1/read"
+
+// MaxReadSize bounds ReadRequest.Range, in bytes.
+const MaxReadSize = 1 << 20
+
+// ReadRequest selects whole blocks of one replica's own store.
+type ReadRequest struct {
+	// ProcessID is that of the Status that the caller judged. Any other process refuses the request.
+	ProcessID uint64           `json:"process_id"`
+	Range     base.DeviceRange `json:"range"`
+}
+
+// ReadBlocks reads a replica in any role and of any history, and changes nothing. A restore uses it before it decides.
+func (c Client) ReadBlocks(ctx context.Context, request ReadRequest) (data []byte, err error) {
+	err = callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(ReadPath), request, &data)
+	return data, err
+}
