@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Only an operator founds a cluster, by Bootstrap or by restoring a backup. The
@@ -15,6 +17,8 @@ import (
 
 // initialIndex is the index of the snapshot with which a founder starts its cluster.
 const initialIndex = 1
+
+const peerAnswerTimeout = 2 * time.Second
 
 var (
 	// ErrClusterExists means that some server has a log. Bootstrap had no effect.
@@ -55,12 +59,24 @@ func (c *Core) Bootstrap(history base.History) error {
 	return nil
 }
 
-// Bootstrap founds a cluster with a new history; see Core.Bootstrap.
+// discardReplies makes a blank server ask its peers again, since they may have changed their disks.
+func (c *Core) discardReplies() {
+	if c.isBlank() && !c.recovery.isFinished {
+		c.recovery = c.newRecovery(c.recovery.proof)
+	}
+}
+
+// Bootstrap founds a cluster with a new history, on answers that the peers give during the call; see Core.Bootstrap.
 func (n *Node) Bootstrap(ctx context.Context) error {
-	_, err := callCore(ctx, n, func(complete func(struct{}, error)) {
-		complete(struct{}{}, n.core.Bootstrap(base.History{ID: base.NewHistoryID()}))
-	})
-	return err
+	history, deadline := base.History{ID: base.NewHistoryID()}, time.Now().Add(peerAnswerTimeout)
+	n.postAction(n.core.discardReplies)
+	for {
+		_, err := callCore(ctx, n, func(complete func(struct{}, error)) { complete(struct{}{}, n.core.Bootstrap(history)) })
+		if !errors.Is(err, ErrPeersSilent) || time.Now().After(deadline) {
+			return err
+		}
+		wait.Sleep(ctx, TickInterval)
+	}
 }
 
 func (c *Core) getInitialEntry() EntryID {

@@ -3,6 +3,7 @@ package replication
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -25,4 +26,26 @@ func TestProofOfVersion1IsReadableOnlyInItsBoot(t *testing.T) {
 		}
 		require.NoError(t, proofs.file.Close())
 	}
+}
+
+func TestProofWithAFlippedBitIsIgnored(t *testing.T) {
+	proofs, err := openProofFile(t.TempDir())
+	require.NoError(t, err)
+	expected := Proof{Term: 7, Vote: 3, LastEntry: EntryID{Term: 6, Index: 1234}, History: 9}
+	require.NoError(t, proofs.store(expected))
+	if proof := proofs.load(); proof == nil || *proof != expected {
+		t.Fatalf("loaded %+v, expected %+v", proof, expected)
+	}
+	stored, err := os.ReadFile(proofs.file.Name())
+	require.NoError(t, err)
+	for bitIndex := range 8 * len(stored) {
+		damaged := slices.Clone(stored)
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		_, err = proofs.file.WriteAt(damaged, 0)
+		require.NoError(t, err)
+		if proof := proofs.load(); proof != nil {
+			t.Errorf("loaded %+v with bit %d flipped", proof, bitIndex)
+		}
+	}
+	require.NoError(t, proofs.file.Close())
 }

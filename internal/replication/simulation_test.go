@@ -26,6 +26,7 @@ type simulation struct {
 	states   map[string]*commandList
 	network  []replicationtest.Packet
 	isolated map[string]bool
+	backups  map[string]historyBackup // What each server restores on an empty disk.
 	// These two are optional, and apply to exchangePackets.
 	stalledReplica *replicationtest.Replica // Its disk completes no write.
 	isDropped      func(replicationtest.Packet) bool
@@ -61,7 +62,7 @@ func newBlankSimulation(t *testing.T, seed uint64, size int) *simulation {
 	for _, name := range names {
 		s.replicas = append(s.replicas, replicationtest.NewReplica(name, names, seed, func() replication.StateMachine {
 			s.states[name] = new(commandList)
-			return s.states[name]
+			return newHistoryList(s.states[name], s.backups[name])
 		}))
 		s.replicas[len(s.replicas)-1].Start()
 	}
@@ -229,13 +230,13 @@ func (s *simulation) runRandomStep() {
 	}
 }
 
-// TestRandomFaults lets one server at a time lose or roll back its disk, among any other faults.
+// TestRandomFaults lets one server at a time lose or roll back its disk, and all boot without theirs, among any other faults.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSimulation(t, seed, 3+int(seed%3))
-			for range 3 {
+			for round := range 3 {
 				victim := s.replicas[s.random.IntN(len(s.replicas))]
 				disks := []replicationtest.Disk{{}, victim.CopyDisk()}
 				for range 3000 {
@@ -250,7 +251,9 @@ func TestRandomFaults(t *testing.T) {
 					}
 				}
 				s.requireConvergence()
+				s.bootWithoutDisks(base.History{ID: base.HistoryID(2 + round)})
 			}
+			s.requireConvergence()
 		})
 	}
 }

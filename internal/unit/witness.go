@@ -53,7 +53,10 @@ func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
 		low, high = 0, 0 // The designator exposes an empty or another disk to the leader.
 	}
 	u.reviewRollbackLocked()
-	u.recordRollbackLocked("the previous process", low)
+	isLowMissing, isHighMissing := u.findRollbackLocked("", low) != "", u.findRollbackLocked("", high) != ""
+	if isLowMissing && isHighMissing { // One copy alone may be corrupt.
+		u.recordRollbackLocked("the previous process", low)
+	}
 	if u.state.RollbackEvidence != "" {
 		u.node.Logger.Error("unit is quarantined", "reason", u.state.RollbackEvidence)
 		err = u.saveState()
@@ -61,7 +64,7 @@ func (u *unit) checkRuntimeWitness(isNew bool) (err error) {
 			return err
 		}
 	}
-	if u.state.RollbackEvidence != "" || u.witness.bootID != bootID || u.findRollbackLocked("", high) != "" {
+	if u.state.RollbackEvidence != "" || u.witness.bootID != bootID || isLowMissing || isHighMissing {
 		low = 0
 	}
 	u.acknowledgedCounter.Store(uint64(low))

@@ -67,7 +67,7 @@ func TestTrustDiskRestoresAQuorumAfterReboots(t *testing.T) {
 	}
 	testcluster.WaitUntil(t, "status reports both servers as recovering", func() bool {
 		_, err := cluster.TryCLI("status")
-		return strings.Count(fmt.Sprint(err), "(recovering)") == 2
+		return strings.Count(fmt.Sprint(err), "(recovering: it cannot prove its disk current") == 2
 	})
 	for _, node := range survivors {
 		cluster.RunCLI("server", "trust-disk", node.Name)
@@ -108,9 +108,13 @@ func TestServersWithEmptyDisksLeaveUsedUnitsAlone(t *testing.T) {
 	server := cluster.Servers[0]
 	server.Kill()
 	require.NoError(t, errors.Join(server.Wipe(), server.Start()))
-	testcluster.WaitUntil(t, "the new cluster refuses the unit", func() bool {
-		return strings.Contains(string(server.ReadLogTail(4096)), "holds the data of a cluster")
-	})
+	requireFailure(t, cluster.CLI, "holds the data of a cluster", "bootstrap")
+
+	// A unit that is down during the founding is refused when it returns.
+	cluster.Units[0].Kill()
+	cluster.RunCLI("bootstrap")
+	require.NoError(t, cluster.Units[0].Start())
+	waitUntilListening(t, cluster.Units[0])
 	requireFailure(t, cluster.CLI, "server restore", "unit", "add", "unit0")
 
 	server.Kill()

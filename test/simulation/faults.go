@@ -3,6 +3,9 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/replication/replicationtest"
 )
 
 const (
@@ -52,8 +55,10 @@ func (n *node) injectFault() {
 		n.record("partition", n.name, duration)
 		n.partitionedUntil = n.now + duration
 		n.unreachableNodes = slices.DeleteFunc(slices.Clone(n.nodes), func(*node) bool { return n.drawChance(0.3) })
-	case percentile < 98:
+	case percentile < 96:
 		n.crashFor(duration)
+	case percentile < 98:
+		n.bootServersEmpty(duration)
 	default:
 		n.record("crash of all nodes")
 		for _, victim := range n.nodes {
@@ -70,4 +75,27 @@ func (n *node) crashFor(duration time.Duration) {
 	n.crash()
 	n.killProcesses()
 	n.schedule(duration, n.start)
+}
+
+// bootServersEmpty restarts all servers without their disks, and after duration with them.
+func (s *simulation) bootServersEmpty(duration time.Duration) {
+	if s.servers[0].detachedDisk != nil {
+		return
+	}
+	s.record("all servers boot empty", duration)
+	for _, v := range s.servers {
+		v.crashFor(s.drawDuration(duration/2 + 1))
+		v.detachedDisk = new(v.replica.CopyDisk())
+		v.replica.ReplaceDisk(replicationtest.Disk{})
+	}
+	s.schedule(duration, func() {
+		for _, v := range s.servers {
+			if core := v.replica.Core(); core != nil && core.Status().Role != replication.RoleRecovering {
+				s.reportFailure("%s takes part in a cluster that empty servers have founded", v.name)
+			}
+			v.crashFor(s.drawDuration(duration + 1))
+			v.replica.ReplaceDisk(*v.detachedDisk)
+			v.detachedDisk = nil
+		}
+	})
 }

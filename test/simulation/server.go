@@ -23,6 +23,8 @@ type server struct {
 	// oldDisk is the disk that the next crash may bring back. Only one server
 	// has one, because no protocol survives the rollback of a majority.
 	oldDisk *replicationtest.Disk
+	// detachedDisk is the server's own disk while it runs on an empty one.
+	detachedDisk *replicationtest.Disk
 }
 
 func newServer(s *simulation, name string, peerNames []string) *server {
@@ -51,7 +53,7 @@ func (v *server) crashDaemon() {
 		v.record("server power loss", v.name)
 		v.replica.CutPower()
 	}
-	if v.oldDisk != nil && v.drawChance(0.4) {
+	if v.oldDisk != nil && v.detachedDisk == nil && v.drawChance(0.4) {
 		v.record("old or empty server disk", v.name)
 		v.replica.ReplaceDisk(*v.oldDisk)
 	}

@@ -24,7 +24,7 @@ var (
 
 // requiredSituations must each occur in TestSeeds, or it would prove little.
 var requiredSituations = []string{
-	"I/O refused", "block relocated", "crash of all nodes", "fence after recall timeout",
+	"I/O refused", "all servers boot empty", "block relocated", "crash of all nodes", "fence after recall timeout",
 	"fenced key registered but not confirmed", "file reclaimed", "handle failed", "layout returned",
 	"mediated read", "mediated write", "old or empty server disk", "partition", "pause",
 	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",

@@ -47,6 +47,11 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 	switch action {
 	case workload.PowerCycleAllServers: // With fault injection, a killed server loses what it has not synced.
 		return faultSteps{[]step{i.killNode, reboot}, restart}
+	case workload.BootAllServersEmpty: // An empty server that met a running cluster would join it.
+		return faultSteps{
+			i.repeatForAllServers(append([]step{i.killNode, newStep((*node).HideDisk)}, restart...)),
+			i.repeatForAllServers(append([]step{i.killNode, newStep((*node).RevealDisk)}, restart...)),
+		}
 	case workload.PowerCycleUnit:
 		return faultSteps{[]step{i.cutPower, i.killNode, reboot}, restart}
 	case workload.WipeFollower, workload.WipeUnitReplica:
@@ -65,6 +70,16 @@ func runSteps(ctx context.Context, victim *node, steps []step) error {
 		}
 	}
 	return nil
+}
+
+// repeatForAllServers returns steps that each finish on every server before the next begins.
+func (i *Injector) repeatForAllServers(steps []step) (repeated []step) {
+	for _, run := range steps {
+		for _, server := range i.cluster.Servers {
+			repeated = append(repeated, func(ctx context.Context, _ *node) error { return runSteps(ctx, server, []step{run}) })
+		}
+	}
+	return repeated
 }
 
 func newStep(method func(*node) error) step {

@@ -36,6 +36,8 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 			selectors = append(selectors, selectNode(server))
 		}
 		return selectors
+	case workload.BootAllServersEmpty:
+		selectVictim = func(context.Context) ([][]*node, error) { return [][]*node{i.cluster.Servers}, nil }
 	case workload.KillAgent:
 		selectVictim = selectAny(i.cluster.Agents)
 	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader:

@@ -24,6 +24,7 @@ const (
 	WipeFollower             Action = "wipe_follower"
 	KillAllServers           Action = "kill_all_servers"
 	PowerCycleAllServers     Action = "power_cycle_all_servers"
+	BootAllServersEmpty      Action = "boot_all_servers_empty"
 	KillUnit                 Action = "kill_unit"
 	PowerCycleUnit           Action = "power_cycle_unit"
 	PauseUnit                Action = "pause_unit"
@@ -45,7 +46,7 @@ const (
 
 var (
 	hostActions   = []Action{KillHost, PauseHost, PartitionHostFromServers, PartitionHostFromUnits}
-	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers, PowerCycleAllServers}
+	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers, PowerCycleAllServers, BootAllServersEmpty}
 	unitActions   = []Action{KillUnit, PowerCycleUnit, PauseUnit, StallUnitQueue, PartitionUnitFromHosts, PartitionUnitFromServers}
 	mirrorActions = []Action{PartitionUnitFromMirror, WipeUnitReplica, RollBackUnitReplica}
 	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages}
@@ -113,7 +114,7 @@ const ServerCount = 3
 func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents bool) {
 	random := w.NewRandom("faults")
 	actions := slices.DeleteFunc(slices.Concat(hostActions, allActions), func(action Action) bool {
-		return action == RelocateImages || action.NeedsMirrors() && !hasMirrors || action == KillAgent && !hasAgents
+		return action == RelocateImages || action == BootAllServersEmpty || action.NeedsMirrors() && !hasMirrors || action == KillAgent && !hasAgents
 	})
 	drawInterval := func() Seconds { return Seconds(random.ExpFloat64()) * meanInterval }
 	maxDurations := []Seconds{0.5, 3, 3, 6, 15}
@@ -133,6 +134,8 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 	for at := drawInterval(); at < w.Duration; at += faultsPerRelocation * drawInterval() {
 		w.Events = append(w.Events, Event{At: at, Action: RelocateImages, VictimCount: 1, ImageCount: new(min(2, w.ImageCount))})
 	}
+	// An empty boot waits until no server has a fault, and one per run suffices.
+	w.Events = append(w.Events, Event{At: w.Duration * Seconds(random.Float64()), Action: BootAllServersEmpty, VictimCount: 1, Duration: new(Seconds(1))})
 }
 
 // GetHealTime returns when a fault that is injected now ends, in a run that ends at endTime.

@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/replication"
 )
 
@@ -40,8 +41,9 @@ type Disk struct {
 // Replica is one simulated server. Except for Start, its methods do nothing
 // while it is not running. It panics when the Core reports a fatal error.
 type Replica struct {
-	// SnapshotLogBytes takes effect at the next Start.
+	// SnapshotLogBytes and InitialTerm take effect at the next Start.
 	SnapshotLogBytes uint64
+	InitialTerm      base.Term
 
 	name            string
 	peers           []replication.Member
@@ -98,7 +100,7 @@ func (r *Replica) checkError(err error) {
 func (r *Replica) Start() {
 	r.syncWrites()
 	core, err := replication.NewCore(replication.CoreConfig{
-		Name: r.name, Peers: r.peers, StateMachine: r.newStateMachine(), Random: r.random,
+		Name: r.name, Peers: r.peers, StateMachine: r.newStateMachine(), Random: r.random, InitialTerm: r.InitialTerm,
 		SnapshotLogBytes: r.SnapshotLogBytes, RetainedEntryCount: retainedEntryCount,
 		OpenSnapshot: func(index uint64) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(r.disk.snapshots[index])), nil

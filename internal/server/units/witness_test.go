@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyAuthenticReceiptsRaiseTheExpectedCounter(t *testing.T) {
-	m := NewManager(Config{Secret: []byte("secret")}, nil)
+	m := &Manager{config: Config{Secret: []byte("secret")}}
 	unit, other := metadata.Unit{UnitSpec: metadata.UnitSpec{Designator: []byte{1}}}, metadata.Unit{UnitSpec: metadata.UnitSpec{Designator: []byte{2}}}
 	l := &link{Manager: m, receiptSigner: m.config.deriveReceiptKey(unit).NewSigner()}
 	m.links.workers = map[base.UnitID]runningWorker[*link]{1: {worker: l}}

@@ -117,6 +117,7 @@ type Unit struct {
 	Processes []*Process
 	Replicas  []control.Replica
 	Term      base.Term
+	History   base.History
 	Record    control.MirrorRecord
 	// Request is what Reconcile sends, apart from the mirror assignment.
 	Request control.ReconcileRequest
@@ -127,9 +128,14 @@ type Unit struct {
 
 // StartUnit starts a unit of one or two replicas, and waits until it serves with all of them in sync.
 func StartUnit(t testing.TB, replicaCount int) *Unit {
+	return StartUnitInHistory(t, replicaCount, base.History{})
+}
+
+// StartUnitInHistory is StartUnit for a leader of history.
+func StartUnitInHistory(t testing.TB, replicaCount int, history base.History) *Unit {
 	authority := pkitest.NewAuthority(t)
 	tlsConfig := authority.IssueCredentials(pki.RoleServer, "server").NewClientConfig(pki.RoleUnit, "")
-	u := &Unit{Term: 1, t: t, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}}
+	u := &Unit{Term: 1, History: history, t: t, http: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}}
 	for index := range replicaCount {
 		p := newProcess(t)
 		settings := &p.Settings
@@ -155,7 +161,7 @@ func StartUnit(t testing.TB, replicaCount int) *Unit {
 
 // GetClient returns the control client of one replica.
 func (u *Unit) GetClient(index int) control.Client {
-	return control.Client{HTTP: u.http, Address: u.Processes[index].Settings.ControlAddress, Term: u.Term}
+	return control.Client{HTTP: u.http, Address: u.Processes[index].Settings.ControlAddress, Term: u.Term, GetHistory: func() base.History { return u.History }}
 }
 
 // GetStatus returns the status of one replica, or nil if it is stopped.

@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+// messageRecorder is a messageReceiver that accepts one history.
+type messageRecorder struct {
+	history  base.HistoryID
+	messages []Message
+}
+
+func (r *messageRecorder) receiveMessage(message Message) { r.messages = append(r.messages, message) }
+
+func (r *messageRecorder) reportDisconnected(MemberID) {}
+
+func (r *messageRecorder) acceptsSender(_ context.Context, message Message) bool {
+	return message.History.ID == r.history
+}
+
+var testSender = Member{Name: "server1"}
+
+func newTestTransport(t *testing.T) (*transport, *messageRecorder) {
+	snapshots, err := openSnapshotStore(t.TempDir())
+	require.NoError(t, err)
+	recorder := &messageRecorder{history: 1}
+	return newTransport(Config{}, Member{Name: "server0"}, 1, snapshots, recorder), recorder
+}
+
+func encodeRequest(t *testing.T, nonce uint64) *bytes.Buffer {
+	var stream bytes.Buffer
+	require.NoError(t, writeMessage(&stream, Message{RecoveryRequest: &RecoveryRequest{Nonce: nonce}}))
+	return &stream
+}
+
+// A message of a server's earlier process, delivered after one of its successor,
+// could acknowledge entries that the successor has reported as lost.
+func TestReplacedConnectionDeliversNothing(t *testing.T) {
+	t.Parallel()
+	receiver, recorder := newTestTransport(t)
+	for _, connectionNumber := range []uint64{1, 3, 2} {
+		_ = receiver.receiveMessages(encodeRequest(t, connectionNumber), testSender, hello{}, connectionNumber) // It ends with the stream.
+	}
+	var nonces []uint64
+	for _, message := range recorder.messages {
+		nonces = append(nonces, message.RecoveryRequest.Nonce)
+	}
+	if !slices.Equal(nonces, []uint64{1, 3}) {
+		t.Errorf("the connections %v delivered a message, expected 1 and 3", nonces)
+	}
+}
+
+func TestRepeatedHelloChangesTheHistoryOfLaterMessages(t *testing.T) {
+	t.Parallel()
+	receiver, recorder := newTestTransport(t)
+	stream := encodeRequest(t, 1)
+	require.NoError(t, writeFrame(stream, frameHello, receiver.newGreeting(Message{History: base.History{ID: 5}}, 0)))
+	_ = receiver.receiveMessages(io.MultiReader(stream, encodeRequest(t, 2)), testSender, hello{}, 1) // It ends with the stream.
+	if messages := recorder.messages; len(messages) != 2 || messages[0].History.ID != 0 || !messages[0].IsOutdated || messages[1].History.ID != 5 || messages[1].IsOutdated {
+		t.Errorf("received %+v, expected one message of release 0.2.0 and one of history 5", messages)
+	}
+}
+
+// Every history has a snapshot with index 1.
+func TestSnapshotOfAStrangerReplacesNoFile(t *testing.T) {
+	t.Parallel()
+	receiver, _ := newTestTransport(t)
+	sender, _ := newTestTransport(t)
+	for _, history := range []base.HistoryID{1, 2} {
+		_, err := sender.snapshots.saveState(initialIndex, strings.NewReader(history.String()))
+		require.NoError(t, err)
+		file, err := os.ReadFile(sender.snapshots.directory + "/" + formatSnapshotName(initialIndex))
+		require.NoError(t, err)
+		message := Message{History: base.History{ID: history}, Raft: &pb.Message{
+			Type: pb.MsgSnap.Enum(), From: new(uint64(testSender.id())), Term: new(uint64(1)),
+			Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(initialIndex))}},
+		}}
+		var stream bytes.Buffer
+		require.NoError(t, writeMessage(&stream, message))
+		stream.Write(file)
+		err = receiver.receiveSnapshot(t.Context(), &stream, testSender, sender.newGreeting(message, int64(len(file))))
+		if (err == nil) != (history == 1) {
+			t.Errorf("receiving a snapshot of history %v returned %v", history, err)
+		}
+	}
+	state, err := receiver.snapshots.openState(initialIndex)
+	require.NoError(t, err)
+	content, err := io.ReadAll(state)
+	require.NoError(t, err)
+	require.NoError(t, state.Close())
+	if expected := base.HistoryID(1).String(); string(content) != expected {
+		t.Errorf("the snapshot holds %q, expected %q", content, expected)
+	}
+}

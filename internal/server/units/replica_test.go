@@ -1,0 +1,75 @@
+package units
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// The secondary's earlier status lacks the flushes that only it still holds, so the primary's old disk would look current.
+func TestSecondaryStatusFromBeforeThePrimaryRestartedDecidesNothing(t *testing.T) {
+	unit := metadata.Unit{Replicas: []metadata.Replica{{Name: "a"}, {Name: "b"}}, Mirror: metadata.MirrorState{Epoch: 1, IsSecondaryInSync: true}}
+	restartTime := time.Now()
+	for _, delay := range []time.Duration{-time.Millisecond, time.Millisecond} {
+		l := &link{}
+		l.replicas.workers = map[metadata.Replica]runningWorker[*replica]{}
+		for index, latest := range []observation{{restartTime: restartTime}, {requestTime: restartTime.Add(delay)}} {
+			latest.status = &control.Status{}
+			l.replicas.workers[unit.Replicas[index]] = runningWorker[*replica]{worker: &replica{observation: latest, answerTime: restartTime.Add(time.Hour)}}
+		}
+		if _, areKnown := l.listStatuses(unit); areKnown != (delay > 0) {
+			t.Errorf("areKnown = %t for a status requested %v after the restart", areKnown, delay)
+		}
+	}
+}
+
+func TestExplainRefusal(t *testing.T) {
+	newStatus := func(id base.HistoryID) control.Status {
+		return control.Status{TargetName: "unit", SupportedVersion: base.ClusterVersion2, NewestTerm: 1, History: base.History{ID: id}}
+	}
+	founded, upgraded, oldRelease := base.History{ID: 1}, base.History{ID: 1, IsUpgraded: true}, control.Status{TargetName: "unit", NewestTerm: 1}
+	for name, testCase := range map[string]struct {
+		status   control.Status
+		history  base.History
+		expected string
+	}{
+		"own":                       {newStatus(1), founded, ""},
+		"unused":                    {control.Status{TargetName: "unit", SupportedVersion: base.ClusterVersion2}, founded, ""},
+		"predecessor":               {newStatus(1), base.NewSuccessorHistory(founded), ""},
+		"before the upgrade":        {newStatus(0), upgraded, ""},
+		"old release at version 1":  {oldRelease, base.History{}, ""},
+		"old release at version 2":  {oldRelease, upgraded, "too old"},
+		"another unit":              {control.Status{TargetName: "other"}, founded, "serves target"},
+		"stranger":                  {newStatus(2), founded, "belongs to history"},
+		"stranger of version 1":     {newStatus(0), founded, "belongs to history"},
+		"successor of this history": {newStatus(2), base.History{}, "belongs to history"},
+	} {
+		actual := explainRefusal(testCase.status, "unit", testCase.history)
+		if !strings.Contains(actual, testCase.expected) || (actual == "") != (testCase.expected == "") {
+			t.Errorf("%s: refusal = %q, expected %q", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestSecretsDifferBetweenHistoriesButSurviveAnUpgrade(t *testing.T) {
+	deriveSecrets := func(history base.History) [4]any {
+		m := &Manager{config: Config{Secret: []byte("secret"), GetHistory: func() base.History { return history }}}
+		return [4]any{
+			m.GetHostLogin(metadata.Host{Name: "host0", Stock: true}), m.GetHostLogin(metadata.Host{Name: "host0"}),
+			m.config.newServerInitiator(dataInitiatorName), m.config.deriveReceiptKey(metadata.Unit{}),
+		}
+	}
+	if deriveSecrets(base.History{}) != deriveSecrets(base.History{ID: 1, IsUpgraded: true}) {
+		t.Error("an upgrade changed a secret")
+	}
+	first, second := deriveSecrets(base.History{ID: 1}), deriveSecrets(base.History{ID: 2})
+	for index := range first {
+		if isShared, isStock := first[index] == second[index], index == 0; isShared != isStock {
+			t.Errorf("isShared = %t for secret %d of two histories", isShared, index)
+		}
+	}
+}

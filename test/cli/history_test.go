@@ -1,0 +1,167 @@
+package cli_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// restartWithDisks kills nodes, applies changeDisk to each, and starts them again. Their runtime directories stay.
+func restartWithDisks(t *testing.T, changeDisk func(*localcluster.Node) error, nodes ...*localcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		require.NoError(t, changeDisk(node))
+		require.NoError(t, node.Start())
+	}
+}
+
+func getStatus(cluster *testcluster.Cluster) admin.Status {
+	return testcluster.CallAdmin(cluster, admin.GetStatus, admin.Empty{})
+}
+
+func waitForWarning(t *testing.T, cluster *testcluster.Cluster, warning string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "status warns: "+warning, func() bool {
+		return strings.Contains(strings.Join(getStatus(cluster).Warnings, "\n"), warning)
+	})
+}
+
+// foundOnEmptyDisks founds a second cluster on the same nodes, and hides the disks of the first.
+func foundOnEmptyDisks(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	restartWithDisks(t, (*localcluster.Node).HideDisk, slices.Concat(cluster.Servers, cluster.Units)...)
+	cluster.RunCLI("bootstrap")
+	cluster.RequireHealthy()
+}
+
+func TestOnlyBootstrapFoundsACluster(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Open(t, testcluster.Options{UnitCount: 1})
+	result := make(chan error, 1)
+	go func() { // It waits for the servers.
+		_, err := cluster.TryCLI("bootstrap")
+		result <- err
+	}()
+	for _, node := range cluster.Nodes() {
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, <-result)
+	cluster.RequireHealthy()
+	if status := getStatus(cluster); status.History == 0 || len(status.Warnings) > 0 {
+		t.Errorf("a new cluster has the history %v and the warnings %q", status.History, status.Warnings)
+	}
+	requireFailure(t, cluster.CLI, "the cluster exists", "bootstrap")
+
+	restartWithDisks(t, (*localcluster.Node).HideDisk, cluster.Servers...)
+	requireFailure(t, cluster.CLI, "the data directory of every server is empty; mount the data disks, or run 'fencefs bootstrap'", "status")
+	requireFailure(t, cluster.CLI, "no log to trust", "server", "trust-disk", "server0")
+	requireFailure(t, cluster.CLI, "holds the data of a cluster", "bootstrap")
+	restartWithDisks(t, (*localcluster.Node).RevealDisk, cluster.Servers[2])
+	cluster.Units[0].Kill()
+	requireFailure(t, cluster.CLI, "the cluster exists", "bootstrap")
+	require.NoError(t, cluster.Units[0].Start())
+	restartWithDisks(t, (*localcluster.Node).RevealDisk, cluster.Servers[:2]...)
+	cluster.RequireHealthy()
+}
+
+func TestStrangersAreRefusedAndNamed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2, UnitSize: 64 * config.MiB})
+	data := generateData(1, mebibyte)
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	history := getStatus(cluster).History
+	foundOnEmptyDisks(t, cluster)
+	stranger := getStatus(cluster).History
+	for range 2 { // The stranger gets higher terms and flush counters.
+		for _, node := range slices.Concat(cluster.Servers, cluster.Units) {
+			node.Kill()
+		}
+		cluster.StartAll()
+	}
+
+	server, replica := cluster.Servers[0], cluster.Units[1]
+	server.Kill()
+	replica.Kill()
+	restartWithDisks(t, (*localcluster.Node).SwapDisks, slices.Concat(cluster.Servers[1:], cluster.Units[:1])...)
+	require.NoError(t, server.Start())
+	require.NoError(t, replica.Start())
+	for _, subject := range []string{"server " + server.Name, "replica " + replica.Name} {
+		waitForWarning(t, cluster, fmt.Sprintf("%s is refused: its disk belongs to history %v, not %v", subject, stranger, history))
+	}
+	if getStatus(cluster).IsHealthy {
+		t.Error("the cluster is healthy with two strangers")
+	}
+
+	restartWithDisks(t, (*localcluster.Node).SwapDisks, server, replica)
+	cluster.RequireHealthy()
+	requireImageContents(t, cluster.CLI, "vm1", data)
+	if warnings := getStatus(cluster).Warnings; len(warnings) > 0 {
+		t.Errorf("warnings = %q with every disk back", warnings)
+	}
+}
+
+func TestEmptyNodeIsReportedUntilAcknowledged(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2, UnitSize: 64 * config.MiB})
+	cluster.CreateImage("vm1", config.MiB)
+	for _, node := range []*localcluster.Node{cluster.Servers[1], cluster.Units[1]} {
+		warning := node.Name + " joined with an empty or replaced data directory"
+		restartWithDisks(t, (*localcluster.Node).Wipe, node)
+		waitForWarning(t, cluster, warning)
+		cluster.RequireHealthy()
+		leader := cluster.GetLeader()
+		leader.Stop()
+		cluster.StartNode(leader)
+		cluster.RequireHealthy()
+		requireText(t, cluster.RunCLI("status"), warning)
+		requireText(t, cluster.RunCLI("events"), "disk "+node.Name)
+
+		cluster.RunCLI("acknowledge", node.Name)
+		if warnings := strings.Join(getStatus(cluster).Warnings, "\n"); strings.Contains(warnings, "joined with") {
+			t.Errorf("warnings = %q after the acknowledgement", warnings)
+		}
+	}
+	requireFailure(t, cluster.CLI, `"unit9"`, "acknowledge", "unit9")
+}
+
+func TestReplicaOfAnotherUnitIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, UnitSize: 64 * config.MiB})
+	data, other := generateData(1, mebibyte), cluster.Units[1]
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	cluster.RunCLI("image", "relocate", "vm1", "--to", "unit0")
+	for range 2 { // Each restart raises the flush counter by at least 2^40.
+		other.Stop()
+		cluster.StartNode(other)
+		cluster.RequireHealthy()
+	}
+	addReplica := func(replica config.UnitReplica) error {
+		_, err := admin.AddUnitReplica.Call(newTimeoutContext(t), cluster.Admin, admin.AddUnitReplicaRequest{Unit: "unit0", Replica: replica})
+		return err
+	}
+	foreign := getStatus(cluster).Units[1].Replicas[0].UnitReplica
+	requireText(t, fmt.Sprint(addReplica(foreign)), `belongs to unit "unit1"`)
+
+	// Once its unit is removed, only the process itself can tell what it holds.
+	cluster.RunCLI("unit", "remove", "unit1")
+	requireText(t, fmt.Sprint(addReplica(foreign)), "serves target")
+	other.Stop()
+	require.NoError(t, addReplica(foreign))
+	require.NoError(t, other.Start())
+	waitForWarning(t, cluster, "replica unit1 is refused: it serves target")
+	cluster.RunCLI("unit", "remove-replica", "unit1")
+	cluster.Units[0].Stop()
+	cluster.StartNode(cluster.Units[0])
+	cluster.RequireHealthy()
+	requireImageContents(t, cluster.CLI, "vm1", data)
+}
