@@ -42,18 +42,17 @@ func startAttachedCluster(t *testing.T) (*testcluster.Cluster, *localcluster.Nod
 }
 
 func dialImage(t *testing.T, agent *localcluster.Node) (*nbd.Client, error) {
-	return nbd.Dial(t.Context(), nbd.ClientConfig{Network: "unix", Address: agent.NBDSocket, ExportName: imageName})
+	return dialSocket(t, agent.NBDSocket, imageName)
 }
 
 func requireRefusal(t *testing.T, agent *localcluster.Node, expected string) {
 	t.Helper()
-	if _, err := dialImage(t, agent); err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("Dial returned %v, expected an error that contains %q", err, expected)
-	}
+	_, err := dialImage(t, agent)
+	requireErrorText(t, err, expected)
 }
 
 func formatURL(agent *localcluster.Node, name string) string {
-	return fmt.Sprintf("nbd+unix:///%s?socket=%s", name, agent.NBDSocket)
+	return formatSocketURL(agent.NBDSocket, name)
 }
 
 func newToolCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
@@ -76,8 +75,12 @@ type qemuIO struct {
 }
 
 func startQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
+	return startQEMUIOOnSocket(t, agent.NBDSocket, imageName)
+}
+
+func startQEMUIOOnSocket(t *testing.T, socketPath, exportName string) *qemuIO {
 	command := newToolCommand(t, "qemu-io", "--cache=writeback", "--discard=unmap", "--image-opts",
-		"driver=nbd,server.type=unix,reconnect-delay=90,export="+imageName+",server.path="+agent.NBDSocket)
+		"driver=nbd,server.type=unix,reconnect-delay=90,export="+exportName+",server.path="+socketPath)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()
