@@ -94,6 +94,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sends its I/O through the server. Check its route to the units."
+      - alert: FencefsSharedSocket
+        expr: fencefs_agent_shared_socket == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Every QEMU on {{ $labels.instance }} can reach every image. Give each its own socket, then set nbd_socket_access."
       - alert: FencefsSlowRaftLog
         expr: histogram_quantile(0.99, rate(fencefs_raft_log_sync_seconds_bucket[5m])) > 0.05
         for: 15m

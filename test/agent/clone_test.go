@@ -53,7 +53,8 @@ func bootCopy(t *testing.T, original *localcluster.Node, hardwareAddress string)
 
 func (c *bootedCopy) kill() {
 	_ = c.command.Process.Kill() // It may have exited.
-	<-c.exit
+	for range c.exit {
+	}
 }
 
 // waitForVerdict reports whether the servers have admitted the copy.
