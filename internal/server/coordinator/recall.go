@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -60,7 +61,9 @@ func (c *Coordinator) startRecall(file *contention, conflict metadata.Conflict) 
 		Recall: Recall{layout.Client, layout.File, layout.StateID, conflict.Range, conflict.Mode},
 		key:    layout.Key, host: layout.Host, isStock: layout.Stock, startTime: time.Now(),
 	}
-	if r.isStock {
+	var canSplit bool
+	c.View(func(state *metadata.State) { canSplit = state.CanSplitLayout(layout) })
+	if r.isStock || !canSplit {
 		// Linux keeps using its cached extents until it has returned the last range of a file.
 		r.Range, r.Mode = base.WholeFile(), base.IOModeAny
 	}
@@ -154,14 +157,22 @@ func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
 
 // enforceRecall fences the holder if r times out (safety rule 9).
 func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
-	silenceTimeout := c.getSilenceTimeout(r.isStock)
+	silenceTimeout, returnDeadline := c.getSilenceTimeout(r.isStock), r.startTime.Add(c.config.LeaseTime)
 	for ctx.Err() == nil {
 		changed := c.WatchChange()
-		if !c.isHeld(r) {
-			c.finishRecalls(r.File) // The key has been fenced.
+		if time.Now().After(returnDeadline) {
+			// A stall of the log delays the holder's commit and return, so it is not the holder's fault.
+			logDelay := c.measureLogDelay()
+			if logDelay > c.config.LeaseTime/4 {
+				returnDeadline = time.Now().Add(c.config.LeaseTime)
+			}
 		}
-		untilSilent, untilOverdue := silenceTimeout-c.GetSilenceTime(r.Client), c.config.LeaseTime-time.Since(r.startTime)
-		timeout := min(untilSilent, untilOverdue)
+		if !c.isHeld(r) {
+			c.finishRecalls(r.File) // The key has been fenced, or the return applied.
+			continue
+		}
+		untilSilent := silenceTimeout - c.GetSilenceTime(r.Client)
+		timeout := min(untilSilent, time.Until(returnDeadline))
 		if timeout <= 0 {
 			cause := fmt.Sprintf("silent for %v with a recall waiting", silenceTimeout)
 			if untilSilent > 0 {
@@ -176,4 +187,11 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// measureLogDelay waits until every earlier proposal has been applied, and returns how long that took.
+func (c *Coordinator) measureLogDelay() time.Duration {
+	startTime := time.Now()
+	_, _ = metastore.Propose(c.Leader, metadata.RecordFlushCounters{}) // It changes nothing. If it fails, so would a fence.
+	return time.Since(startTime)
 }
