@@ -75,6 +75,7 @@ var statusesByError = []struct {
 	{metadata.ErrQuarantined, companion.ERR_QUARANTINED},
 	{metadata.ErrExists, companion.ERR_EXISTS},
 	{metadata.ErrNoSpace, companion.ERR_NO_SPACE},
+	{metadata.ErrLimit, companion.ERR_NO_SPACE},
 }
 
 func getStatus(err error) companion.Status {

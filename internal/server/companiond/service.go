@@ -175,10 +175,14 @@ func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion
 		if err != nil {
 			return err
 		}
-		_, err = metastore.Propose(c.Leader, metadata.CreateImage{
+		command := metadata.CreateImage{
 			Verifier:  new(metadata.Verifier(arguments.Verifier)),
 			Directory: metadata.RootID, Name: name, Size: arguments.Size, Shared: arguments.IsShared,
-		})
+		}
+		_, err = metastore.Propose(c.Leader, metadata.CreateImageForHost{Host: s.host, Image: command})
+		if errors.Is(err, metadata.ErrClusterVersion) {
+			_, err = metastore.Propose(c.Leader, command)
+		}
 		return err
 	})
 }

@@ -31,7 +31,8 @@ type Log interface {
 // proposal that has returned. ReadIndex is needed to rule out a newer leader.
 type Leader struct {
 	*Store
-	log Log
+	log    Log
+	budget *costBudget
 	// Every proposal and ReadIndex takes a number when it starts. Its success shows
 	// that this server still led at that time.
 	startedRound, confirmedRound atomic.Uint64
@@ -42,7 +43,7 @@ type Leader struct {
 
 // NewLeader returns the leader that writes to store through log.
 func NewLeader(store *Store, log Log) *Leader {
-	return &Leader{Store: store, log: log, changed: make(chan struct{})}
+	return &Leader{Store: store, log: log, budget: newCostBudget(), changed: make(chan struct{})}
 }
 
 // Term returns the term of this leadership.
@@ -95,11 +96,12 @@ func ProposeWithHeader[R any](l *Leader, header metadata.Header, command metadat
 
 // ProposeAndNotify is ProposeWithHeader that calls onQueued once command precedes every later proposal.
 func ProposeAndNotify[R any](l *Leader, header metadata.Header, command metadata.Command[R], onQueued func()) (result R, err error) {
-	l.View(func(state *metadata.State) { err = state.CheckEnabled(command) })
+	release, err := l.admitCommand(header.Request, command)
 	if err != nil {
 		onQueued()
 		return result, err
 	}
+	defer release()
 	header.Time = metadata.NewTimestamp(time.Now())
 	round := l.startedRound.Add(1)
 	wait := l.log.StartProposal(l.Context(), metadata.Encode(header, command))
@@ -134,7 +136,7 @@ func isClusterChange(command any) bool {
 		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
-		metadata.CreateImage, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters,
+		metadata.CreateImage, metadata.CreateImageForHost, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters,
 		metadata.OpenAttachment, metadata.TakeImage, metadata.ReleaseAttachment:
 		return false
 	default:
