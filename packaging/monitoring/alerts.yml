@@ -20,6 +20,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} is down or behind."
+      - alert: FencefsDiskReplaced
+        expr: fencefs_cluster_replaced_disks > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A node joined with an empty data directory. Check its mount, then run fencefs acknowledge."
       - alert: FencefsUnitNotInService
         expr: fencefs_cluster_unit_in_service == 0
         for: 30s
