@@ -87,7 +87,7 @@ func (s *simulation) bootWithoutDisks(history base.History) {
 	_, attachDisks := s.detachDisks()
 	isFounding := s.random.IntN(2) == 0
 	for range 2000 {
-		s.runRandomStep()
+		s.runRandomStep(s.submitRequests)
 		if founder := s.replicas[0].Core(); isFounding && founder != nil {
 			_ = founder.Bootstrap(history) // It fails until every server has answered, and once the cluster exists.
 		}

@@ -31,9 +31,10 @@ type simulation struct {
 	stalledReplica *replicationtest.Replica // Its disk completes no write.
 	isDropped      func(replicationtest.Packet) bool
 
-	proposalCount int
-	acknowledged  []string // The longest prefix that a proposer saw committed.
-	leaders       map[base.Term]string
+	proposalCount  int
+	acknowledged   []string // The longest prefix that a proposer saw committed.
+	leaders        map[base.Term]string
+	mayRepeatTerms bool // A reverted server can vote twice.
 }
 
 func newSimulation(t *testing.T, seed uint64, size int) *simulation {
@@ -108,7 +109,7 @@ func (s *simulation) advance(replica *replicationtest.Replica) {
 		return
 	}
 	if term, isLeader := replica.Core().LeaderTerm(); isLeader {
-		if other := s.leaders[term]; other != "" && other != replica.Name() {
+		if other := s.leaders[term]; other != "" && other != replica.Name() && !s.mayRepeatTerms {
 			s.t.Fatalf("%s and %s both lead term %d", other, replica.Name(), term)
 		}
 		s.leaders[term] = replica.Name()
@@ -196,7 +197,7 @@ func (s *simulation) requireConvergence() {
 	s.t.Fatal("the cluster did not converge")
 }
 
-func (s *simulation) runRandomStep() {
+func (s *simulation) runRandomStep(submitRequests func(*replicationtest.Replica)) {
 	replica := s.replicas[s.random.IntN(len(s.replicas))]
 	switch draw := s.random.IntN(1000); {
 	case draw < 400 && len(s.network) > 0:
@@ -214,7 +215,7 @@ func (s *simulation) runRandomStep() {
 	case draw < 950:
 		replica.SyncDisk()
 	case draw < 980:
-		s.submitRequests(replica)
+		submitRequests(replica)
 	case replica.Core() == nil:
 		replica.Start()
 	case draw < 982:
@@ -240,7 +241,7 @@ func TestRandomFaults(t *testing.T) {
 				victim := s.replicas[s.random.IntN(len(s.replicas))]
 				disks := []replicationtest.Disk{{}, victim.CopyDisk()}
 				for range 3000 {
-					s.runRandomStep()
+					s.runRandomStep(s.submitRequests)
 					switch draw := s.random.IntN(1500); draw {
 					case 0:
 						disks = append(disks, victim.CopyDisk())

@@ -19,6 +19,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
 	mux.Handle("POST "+control.SwitchPath, newChangeHandler(u, u.switchHistory))
 	mux.HandleFunc("POST "+control.ReadPath, u.serveBlocks)
+	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	return mux
 }
 
@@ -54,7 +55,7 @@ func (u *unit) getStatus() control.Status {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	status.Designator, status.History, status.DiskID = u.state.Shared.Designator, u.state.History, u.state.DiskID
-	status.ReconciledTerm = u.reconciledTerm
+	status.ReconciledTerm, status.Mark = u.reconciledTerm, u.state.Shared.Mark
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason = u.getQuarantineReasonLocked()
 	if status.Mirror.State == control.MirrorUnassigned {
@@ -72,10 +73,7 @@ func (u *unit) getStatus() control.Status {
 func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	err := u.checkHistoryLocked(stamp.History)
-	if err == nil {
-		err = u.state.Shared.Keys.ObserveTerm(stamp.Term)
-	}
+	err := u.observeLeaderLocked(stamp)
 	if err != nil {
 		return err
 	}
@@ -84,6 +82,15 @@ func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
 	}
 	u.lastStamp = stamp
 	return change()
+}
+
+// observeLeaderLocked refuses a stranger, and the leader of an older term.
+func (u *unit) observeLeaderLocked(stamp control.Stamp) error {
+	err := u.checkHistoryLocked(stamp.History)
+	if err != nil {
+		return err
+	}
+	return u.state.Shared.Keys.ObserveTerm(stamp.Term)
 }
 
 func (u *unit) reconcile(request *control.ReconcileRequest) error {

@@ -58,7 +58,7 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 		return err
 	}
 	u.mutex.Lock()
-	u.state.History, u.lastStamp = stamp.History, stamp
+	u.state.History, u.lastStamp, u.state.Shared.Mark = stamp.History, stamp, base.Mark{}
 	u.state.Shared.Keys = admission.State{Term: stamp.Term, Watermark: request.Watermark}
 	u.initiators, u.writableRanges, u.identityError = nil, nil, ""
 	u.mutex.Unlock()

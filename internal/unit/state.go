@@ -34,6 +34,8 @@ const (
 type sharedState struct {
 	Designator control.Designator `json:"designator"`
 	Keys       admission.State    `json:"keys"`
+	// Mark is a committed entry of the servers' log, which every later leader must have (safety rule 15).
+	Mark base.Mark `json:"mark,omitzero"`
 	// SkippedCounters lists flush counters that this copy of the data never issued.
 	SkippedCounters []counterGap `json:"skipped_counters"`
 }

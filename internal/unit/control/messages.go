@@ -66,6 +66,8 @@ type Status struct {
 	// NewestTerm and HighestKey are the highest values that any leader has sent. They survive a restart.
 	NewestTerm base.Term `json:"newest_term"`
 	HighestKey base.Key  `json:"highest_key"`
+	// Mark is the latest that a leader has given the unit; see Client.SwapMark.
+	Mark base.Mark `json:"mark,omitzero"`
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
