@@ -40,3 +40,35 @@ not by a list of names. Our own units keep one name per host: they track the nex
 
 The 2 MiB limit first applied to our own units too. Their log store commits once per large WRITE SAME, so 1 GiB took 512
 commits, and on a saturated disk a new cluster's first allocation took 20-60 s. They now get one command per range.
+
+## Trusting less
+
+Independent checks then ran LIO with large writes, a thin volume and restarts. `TestLIO` now has each case.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An overwrite of a 128 KiB write was lost | ORDERED applies only once a write's data has arrived | The initiator defers an ordered command until earlier writes have completed |
+| Zeroed ranges kept their data on dm-thin | WRITE SAME with UNMAP becomes a discard | The UNMAP bit is cleared |
+| A fenced host wrote after a restart | A restored registration is invisible until its initiator logs in | Below |
+| A removed host could still log in | All hosts had the CHAP secret | The leader answers each challenge |
+
+The first two live in the initiator, so the client and the leader cannot differ. It recognizes our own units by the private login key that they
+answer, and their path gains one predictable branch. Making every ordered command a full barrier would have stalled all of a host's images at each
+flush, so only the ordered command waits, and only for writes. Keeping UNMAP where the target reports LBPRZ was rejected: it is one more claim to
+trust, and a rule with two variants has one that is rarely tested. The price is that a thin third-party unit no longer gets space back.
+
+A restart can also lose the reservation, and then a preempt excludes nobody. Three changes cover both cases:
+
+- A host registers and confirms its key at every login. This alone stops a fenced host of this release. It means that direct I/O needs a server after a target's restart.
+- The leader reserves again on every new session, before it confirms a fence.
+- The leader logs in under the victim's name before a preempt. That activates a hidden registration, also for an older agent, and ends the victim's session.
+
+A secret per host would need an account per host on the target, which no standard command creates. Sending all data through the server would make
+removal perfect and the unit useless. With the leader answering challenges, a removed host cannot log in again. A response does not name the
+initiator, so a host that was already malicious can keep a session under another name; security.md says so.
+
+## A deposed leader's probe
+
+`unit add --overwrite` sent CLEAR and wrote the first blocks, so a leader that was paused in it could erase the unit after its successor had added it.
+Logging the unit before the probe would have needed a new state for a unit that may still be refused. The probe instead follows safety rule 3: it
+registers, confirms its term, and changes nothing except under that registration, which a successor's probe removes. A test pauses it before each command in turn.
