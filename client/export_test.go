@@ -12,9 +12,10 @@ func IsDeallocating(file *File) bool {
 	return file.inode.isDeallocating()
 }
 
-// EstablishKey registers the current key of c through session. Unlike c, it learns of a fence only from its own calls.
-func EstablishKey(c *Client, unit base.UnitID, session *initiator.Session) error {
+// NewKeyEstablisher returns the function that prepares successive sessions to unit
+// for the current key of c. Unlike c, it learns of a fence only from its own calls.
+func NewKeyEstablisher(c *Client, unit base.UnitID) func(*initiator.Session) error {
 	current := c.getEpoch()
 	detached := &epoch{client: c, session: current.session, key: current.key, lifetime: c.lifetime}
-	return (&nexus{epoch: detached, id: unit}).establishKey(session)
+	return (&nexus{epoch: detached, id: unit}).establishKey
 }

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/client"
@@ -24,18 +26,37 @@ func startPlainUnit(t *testing.T) (cluster *testcluster.Cluster, portal string) 
 	return cluster, portal
 }
 
+// disguisedConn renames the private login key, so that a fencefs unit appears as a third-party target.
+type disguisedConn struct{ net.Conn }
+
+func (c disguisedConn) Write(data []byte) (int, error) {
+	return c.Conn.Write(bytes.ReplaceAll(data, []byte(iscsi.KeyFlushReceipt), []byte(strings.ToUpper(iscsi.KeyFlushReceipt))))
+}
+
 func TestKeyThatIsFencedBeforeItsRegistrationIsNotUsed(t *testing.T) {
 	cluster, portal := startPlainUnit(t)
-	host, tap := startHost(t, cluster, client.Config{}), &commandTap{}
-	host.openFile(host.createFile(imageOptions)).save(0, firstData)
-	session, err := initiator.Login(newContext(t), initiator.Config{
-		InitiatorName: "iqn.2027-01.test:late", TargetName: unittest.TargetName, Portals: []string{portal},
-		Dial: tap.wrapDialer(new(net.Dialer).DialContext),
-	})
-	require.NoError(t, err)
-	defer session.Close()
-	tap.interceptNext(scsi.OpPersistentReserveOut, func(*iscsi.Header) { host.fence() })
-	require.ErrorIs(t, client.EstablishKey(host.Client, 1, session), companion.ERR_KEY_REVOKED)
+	for _, hasEarlierSession := range []bool{false, true} {
+		host, tap := startHost(t, cluster, client.Config{}), &commandTap{}
+		host.openFile(host.createFile(imageOptions)).save(0, firstData)
+		establishKey := client.NewKeyEstablisher(host.Client, 1)
+		logIn := func() error {
+			session, err := initiator.Login(newContext(t), initiator.Config{
+				InitiatorName: "iqn.2027-01.test:" + host.name, TargetName: unittest.TargetName, Portals: []string{portal},
+				Dial: tap.wrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+					conn, err := host.dial(ctx, network, address)
+					return disguisedConn{conn}, err
+				}),
+			})
+			require.NoError(t, err)
+			defer session.Close()
+			return establishKey(session)
+		}
+		if hasEarlierSession {
+			require.NoError(t, logIn())
+		}
+		tap.interceptNext(scsi.OpPersistentReserveOut, func(*iscsi.Header) { host.fence() })
+		require.ErrorIs(t, logIn(), companion.ERR_KEY_REVOKED)
+	}
 }
 
 func TestLoginThatReachesAnotherLogicalUnitIsNotUsed(t *testing.T) {

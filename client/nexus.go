@@ -232,6 +232,7 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		LUN:            uint16(x.parameters.Lun),
 		ISID:           iscsi.NewISID(x.epoch.key),
 		CHAP:           initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
+		Responder:      x.getResponder(),
 		FlushReceipt:   x.unit.getFlushReceipt().Latest(base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}),
 		SilenceTimeout: unitSilenceTimeout,
 		Dial:           x.epoch.client.config.DialUnit,
@@ -248,6 +249,16 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		}
 	}()
 	return session, nil
+}
+
+// getResponder returns nil unless the unit needs CHAP and the server keeps its secret.
+func (x *nexus) getResponder() initiator.Responder {
+	if x.parameters.ChapName == "" || len(x.parameters.ChapSecret) > 0 {
+		return nil
+	}
+	return func(ctx context.Context, identifier byte, challenge []byte) ([]byte, error) {
+		return x.epoch.session.Companion.AnswerChallenge(ctx, x.epoch.session.ClientID, x.epoch.key, x.id, identifier, challenge)
+	}
 }
 
 // cancelOnPromotion ends a login at a silent primary once its mirror has replaced it.

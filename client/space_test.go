@@ -50,3 +50,33 @@ func TestDeferredDiscardDoesNotBlockOverwritesWithoutAServer(t *testing.T) {
 	file.sync()
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(offset, slices.Concat(firstData, make([]byte, size-blockSize)))
 }
+
+func TestFencedWritesKeepTheirSpaceInAFullPool(t *testing.T) {
+	t.Parallel()
+	const offset = 32 * mebibyte
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitSize: 64 * mebibyte, ConfigureServer: preventFences})
+	host, other := startRetainingHost(t, cluster), startHost(t, cluster, client.Config{})
+	files := []testFile{host.openFileAs(host.createFile(imageOptions), "vm"), host.openFileAs(host.createFile(sharedOptions), "vm")}
+	for _, file := range files {
+		file.write(offset, firstData)
+	}
+	filler, fillerSize := other.openFile(other.createFile(imageOptions)), int64(0)
+	fillPool := func() {
+		for _, stepSize := range []int64{4 * mebibyte, 64 * blockSize, blockSize} {
+			for filler.Allocate(newContext(t), fillerSize, stepSize) == nil {
+				fillerSize += stepSize
+			}
+		}
+	}
+	fillPool()
+	host.crash()
+	host.fence()
+	fillPool()
+
+	host.connect()
+	for _, file := range files {
+		host.openFileAs(file.Name(), "vm").sync()
+		other.openFile(file.Name()).requireData(offset, firstData)
+	}
+	cluster.RunCLI("check")
+}

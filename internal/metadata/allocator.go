@@ -14,7 +14,7 @@ import (
 //
 //	dirty --MarkZeroed--> zeroed --grant--> provisional --commit--> committed
 //	  ^                                          |                      |
-//	  +----------- return, fence ----------------+---- free ------------+
+//	  +------- return, or see orphan.go ---------+---- free ------------+
 //
 // A new unit is entirely dirty. Only zeroed blocks are allocated, so a block
 // that a file owns holds either zeros or data written to that file, whatever

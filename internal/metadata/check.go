@@ -132,7 +132,7 @@ func (c *checker) checkLayouts() {
 		for _, layout := range c.layouts.Scan(row.Group) {
 			isHeld = isHeld || layout.Write.Covers(row.Value.toExtent(row.Key).Range)
 		}
-		if !isHeld {
+		if !isHeld && !c.canBeOrphan(row.Group, row.Value.toExtent(row.Key).Range) {
 			c.report("provisional extent at offset %d of file %d is leaked: no layout covers it", row.Key, row.Group)
 		}
 	}

@@ -57,6 +57,9 @@ func (s *State) findClaimOwners(id base.FileID, r base.FileRange, writer ownerID
 func (s *State) breakClaims(id base.FileID, r base.FileRange, writer ownerID) {
 	for _, owner := range s.findClaimOwners(id, r, writer) {
 		broken, _ := s.claims.Get(id, owner)
+		for _, lost := range broken.Ranges.Intersect(r) {
+			s.freeOrphans(id, lost)
+		}
 		switch remaining := broken.Ranges.Subtract(r); {
 		case broken.Stock:
 			s.claims.Set(id, owner, claim{Stock: true})

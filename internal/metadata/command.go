@@ -81,6 +81,8 @@ var commandTypes = [...]commandType{
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 
+	190: describe[SetUnitCredentials]().since(base.ClusterVersion2),
+
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 }
 

@@ -66,6 +66,10 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	if c.PageSize != 0 {
 		window = window.Intersect(s.getDirectBounds(c, a.file))
 	}
+	if isWrite {
+		abandoned := s.resolveOrphans(a, window)
+		defer s.releaseStorage(c.File, abandoned)
+	}
 	if isWrite && !c.SkipAllocation {
 		err = s.allocateForGrant(a, window)
 		if err != nil {
@@ -221,16 +225,19 @@ func (s *State) extendLayout(a access, grant Grant) (_ StateID, err error) {
 		if layout.Stock && s.enforcesLimits() && !layout.Write.Covers(held) {
 			layout.WritableExtentCount += int64(len(grant.Extents))
 		}
-		s.recordWriter(&a, held)
-		if len(layout.Write) == 0 {
-			s.storeChanged(&a.file) // Overwrites are never reported to the server.
-		}
 		layout.Write, layout.Attachment = layout.Write.Add(held), a.Attachment
 	} else {
 		layout.Read = layout.Read.Add(held)
 	}
 	err = s.checkLayoutGrowth(previous, layout)
-	return s.advanceLayout(layout), err
+	stateID := s.advanceLayout(layout) // Until then, recordWriter would take the new extents for orphans.
+	if a.kind == accessWriteLayout {
+		s.recordWriter(&a, held)
+		if len(previous.Write) == 0 {
+			s.storeChanged(&a.file) // Overwrites are never reported to the server.
+		}
+	}
+	return stateID, err
 }
 
 // checkLayoutGrowth fails if replacing the stored previous with next exceeds a limit.

@@ -179,6 +179,9 @@ func (s *State) transferImage(file *File, writer base.AttachmentID, host, cause 
 	if previous := file.Image.Host; previous != "" && host != "" && previous != host {
 		s.logEvent(Event{Kind: EventTakeover, Subject: file.Image.Name, Cause: cause, Detail: fmt.Sprintf("from %s to %s", previous, host)})
 	}
+	if writer != file.Image.Writer {
+		s.freeOrphans(file.ID, allBlocks)
+	}
 	file.Image.Writer, file.Image.Host = writer, host
 	s.files.Set(file.ID, *file)
 }

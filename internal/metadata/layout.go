@@ -197,10 +197,12 @@ func (s *State) deleteLayout(layout Layout) {
 	s.deleteStateID(layout.Client, layout.StateID)
 }
 
-// endWriteAccess frees the provisional extents in ranges that layout no longer holds.
+// endWriteAccess frees the provisional extents in ranges that layout no longer holds, unless they await a replay.
 func (s *State) endWriteAccess(layout Layout, ranges RangeSet) {
 	for _, r := range ranges {
-		s.releaseStorage(layout.File, s.provisional.remove(layout.File, r))
+		if !s.leavesOrphans(layout, r) {
+			s.releaseStorage(layout.File, s.provisional.remove(layout.File, r))
+		}
 	}
 	// The holder may have written without a LAYOUTCOMMIT, and other caches must notice.
 	if file, found := s.files.Get(layout.File); found && len(ranges) > 0 {

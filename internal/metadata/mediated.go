@@ -27,6 +27,8 @@ func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
 	if err != nil {
 		return nil, err
 	}
+	abandoned := s.resolveOrphans(a, a.blocks)
+	defer s.releaseStorage(c.File, abandoned)
 	s.recordWriter(&a, a.blocks)
 	s.commitExtents(c.File, a.blocks)
 	if !c.SkipAllocation {

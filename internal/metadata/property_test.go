@@ -77,6 +77,8 @@ type modelBlock struct {
 	writer      base.ClientID
 }
 
+func (b modelBlock) isOrphan() bool { return !b.isHole() && !b.isCommitted && b.writer == 0 }
+
 func (b modelBlock) isHole() bool { return b.address.unit == 0 }
 
 func TestStorageMatchesBlockModel(t *testing.T) {
@@ -128,7 +130,8 @@ func (m *storageModel) allocateBlocks(t *rapid.T, isMediated bool) {
 	}
 	m.checkOutcome(client, m.blocks[first:end], err)
 	if !errors.As(err, new(*ConflictError)) {
-		holeCount := end - first - len(slices.DeleteFunc(slices.Clone(m.blocks[first:end]), modelBlock.isHole))
+		needsSpace := func(block modelBlock) bool { return block.isHole() || block.isOrphan() }
+		holeCount := end - first - len(slices.DeleteFunc(slices.Clone(m.blocks[first:end]), needsSpace))
 		requireEqual(m.fixture, "ErrNoSpace", errors.Is(err, ErrNoSpace), holeCount > len(m.isZeroed))
 	}
 	if err != nil {
@@ -137,6 +140,9 @@ func (m *storageModel) allocateBlocks(t *rapid.T, isMediated bool) {
 	}
 	for index, address := range listAddresses(grant.Extents) {
 		block := &m.blocks[first+index]
+		if block.isOrphan() {
+			m.freeBlock(block)
+		}
 		requireEqual(m.fixture, "block is its own or zeroed", block.address == address || block.isHole() && m.isZeroed[address], true)
 		delete(m.isZeroed, address)
 		if block.address = address; isMediated {
@@ -185,7 +191,11 @@ func (m *storageModel) fenceWriter(t *rapid.T) {
 	client := m.drawClient(t)
 	mustApply(m.fixture, RenewKey{client.ID, client.Key})
 	m.confirmFences()
-	m.releaseBlocks(client, m.blocks[:])
+	for index := range m.blocks {
+		if block := &m.blocks[index]; block.writer == client.ID {
+			block.writer = 0
+		}
+	}
 }
 
 func (m *storageModel) releaseBlocks(client Client, blocks []modelBlock) {

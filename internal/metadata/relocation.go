@@ -83,6 +83,7 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	if err := cmp.Or(c.checkUnits(s, file), s.checkAvailable(file), s.checkNoLayouts(c.File, base.WholeFile())); err != nil {
 		return Relocation{}, err
 	}
+	s.freeOrphans(c.File, allBlocks) // They would keep the file on its old unit.
 	nextHome, err := c.selectHome(s, file)
 	if err != nil {
 		return Relocation{}, err

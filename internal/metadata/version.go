@@ -49,4 +49,5 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 
 // migrateToVersion2 converts the rows of version 1.
 func (s *State) migrateToVersion2() {
+	s.distrustThirdPartyZeroing()
 }

@@ -22,6 +22,9 @@ const (
 // CHAP is an initiator's credentials. The zero value logs in without authentication.
 type CHAP struct{ Name, Secret string }
 
+// Responder computes the CHAP response to a challenge.
+type Responder func(ctx context.Context, identifier byte, challenge []byte) ([]byte, error)
+
 // Config describes one session.
 type Config struct {
 	InitiatorName string
@@ -32,6 +35,8 @@ type Config struct {
 	LUN     uint16
 	ISID    iscsi.ISID
 	CHAP    CHAP
+	// Responder, if set, replaces CHAP.Secret.
+	Responder Responder
 	// FlushReceipt is the latest one received from this unit on earlier sessions.
 	FlushReceipt base.FlushReceipt
 	// SilenceTimeout ends a session whose target answers neither commands nor
@@ -81,7 +86,7 @@ func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session
 	r := &receiver{Session: session, reader: bufio.NewReaderSize(session.conn, receiveBufferSize)}
 
 	stopWatching := context.AfterFunc(ctx, func() { conn.Close() })
-	err = (&negotiator{receiver: r, config: config}).negotiate()
+	err = (&negotiator{receiver: r, config: config}).negotiate(ctx)
 	if !stopWatching() {
 		err = context.Cause(ctx)
 	}

@@ -1,6 +1,7 @@
 package initiator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,8 +50,8 @@ var proposalAnswers = map[string]string{
 	"OFMarkInt":                "Reject",
 }
 
-func (n *negotiator) negotiate() error {
-	if err := n.authenticate(); err != nil {
+func (n *negotiator) negotiate(ctx context.Context) error {
+	if err := n.authenticate(ctx); err != nil {
 		return err
 	}
 	var offer iscsi.Text
@@ -100,12 +101,12 @@ func getLength(answer iscsi.Text, key string, defaultLength int) int {
 	return int(min(max(length, minSegmentLength), maxSegmentLength))
 }
 
-func (n *negotiator) authenticate() error {
+func (n *negotiator) authenticate(ctx context.Context) error {
 	var request iscsi.Text
 	request.Add("InitiatorName", n.config.InitiatorName)
 	request.Add("TargetName", n.config.TargetName)
 	request.Add("SessionType", "Normal")
-	if n.config.CHAP.Secret == "" {
+	if n.config.CHAP.Secret == "" && n.config.Responder == nil {
 		request.Add("AuthMethod", "None")
 	} else {
 		request.Add("AuthMethod", "CHAP,None")
@@ -116,7 +117,7 @@ func (n *negotiator) authenticate() error {
 	}
 	var credentials iscsi.Text
 	if answer.Get("AuthMethod") == "CHAP" {
-		if credentials, err = n.answerChallenge(); err != nil {
+		if credentials, err = n.answerChallenge(ctx); err != nil {
 			return err
 		}
 	}
@@ -125,7 +126,7 @@ func (n *negotiator) authenticate() error {
 }
 
 // answerChallenge fetches a CHAP challenge and returns the keys that answer it (§12.1.3).
-func (n *negotiator) answerChallenge() (iscsi.Text, error) {
+func (n *negotiator) answerChallenge(ctx context.Context) (iscsi.Text, error) {
 	answer, err := n.exchange(n.stage, iscsi.Text{{Key: "CHAP_A", Value: iscsi.CHAPAlgorithmMD5}})
 	if err != nil {
 		return nil, err
@@ -136,6 +137,12 @@ func (n *negotiator) answerChallenge() (iscsi.Text, error) {
 		return nil, fmt.Errorf("malformed CHAP_I or CHAP_C: %w", err)
 	}
 	response := iscsi.ComputeCHAPResponse(byte(identifier), n.config.CHAP.Secret, challenge)
+	if n.config.Responder != nil {
+		response, err = n.config.Responder(ctx, byte(identifier), challenge)
+		if err != nil {
+			return nil, fmt.Errorf("answer the CHAP challenge: %w", err)
+		}
+	}
 	return iscsi.Text{{Key: "CHAP_N", Value: n.config.CHAP.Name}, {Key: "CHAP_R", Value: iscsi.FormatBinary(response)}}, nil
 }
 

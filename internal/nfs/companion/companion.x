@@ -97,7 +97,7 @@ struct unit_login {
     string target_name<MAX_NAME_LENGTH>;
     address portals<MAX_PORTAL_COUNT>;
     unsigned int lun;
-    /* Both empty if the target needs no authentication. */
+    /* Both empty if the target needs no authentication. A name alone calls for ANSWER_CHALLENGE. */
     string chap_name<MAX_NAME_LENGTH>;
     opaque chap_secret<MAX_NAME_LENGTH>;
     /* The highest flush counter that the leader knows of, and its signature. */
@@ -235,6 +235,22 @@ struct usage_result {
     usage usage;
 };
 
+const MAX_CHALLENGE_LENGTH = 1024;
+
+struct challenge_arguments {
+    unsigned hyper client;
+    unsigned hyper key;
+    unsigned int unit;
+    /* CHAP_I and CHAP_C of RFC 7143 section 12.1.3. */
+    unsigned int identifier;
+    opaque challenge<MAX_CHALLENGE_LENGTH>;
+};
+
+struct challenge_result {
+    status status;
+    opaque response<MAX_CHALLENGE_LENGTH>;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -253,5 +269,6 @@ program COMPANION_PROGRAM {
         role_result TAKE_ATTACHMENT(take_attachment_arguments) = 21;
         role_result CHECK_ATTACHMENT(check_arguments) = 22;
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
+        challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
     } = 1;
 } = 543581542;

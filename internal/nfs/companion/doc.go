@@ -21,7 +21,8 @@
 //  5. Per unit, eagerly or on first use: GET_UNITS, log in with the key's ISID,
 //     REGISTER once, CONFIRM_KEY, and only then send I/O (safety rule 3). One
 //     CONFIRM_KEY covers every registration that completed before it was sent. A
-//     later session to that unit reuses the ISID and never registers again.
+//     later session to that unit reuses the ISID and never registers again, except
+//     at a third-party target, where it repeats REGISTER and CONFIRM_KEY.
 //
 // # Opening a file
 //
@@ -87,7 +88,7 @@
 // ABORTED at a unit, ERR_KEY_REVOKED, or an NFS error on a layout stateid, and then:
 //
 //  1. Stops using the key: closes its iSCSI sessions and forgets all layouts.
-//     Uncommitted extents are gone, so the writes in them count as unsent.
+//     Uncommitted extents keep only their space, so the writes in them count as unsent.
 //  2. RETIRE_KEY, which starts a fence if none has started. A client also uses it
 //     to settle I/O on a unit that it cannot reach (safety rule 6).
 //  3. ISSUE_KEY, then step 5 of start-up.

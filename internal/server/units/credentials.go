@@ -70,8 +70,13 @@ func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 }
 
 // GetUnitLogin returns the parameters with which host logs in to unit in order to use key.
+// They lack the CHAP secret of a third-party unit, which all initiators share.
 func (m *Manager) GetUnitLogin(unit metadata.Unit, host metadata.Host, key base.Key) initiator.Config {
-	return m.config.newLoginConfig(unit, m.GetHostLogin(host), key)
+	login := m.config.newLoginConfig(unit, m.GetHostLogin(host), key)
+	if unit.ThirdParty {
+		login.CHAP.Secret = ""
+	}
+	return login
 }
 
 func (c Config) newLoginConfig(unit metadata.Unit, identity control.Initiator, key base.Key) initiator.Config {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -21,7 +22,7 @@ var additionMutex sync.Mutex
 // AddExternalUnit adds the logical unit of a third-party target, after trying
 // everything that fencing and zeroing need of it. url has the form
 // iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN. Without overwrite, it refuses a
-// device that has data or registrations.
+// device that has data or registrations. For a unit that it has already added, it only replaces the CHAP credentials.
 func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwrite bool) error {
 	unit, err := parseUnitURL(url)
 	if err != nil {
@@ -45,6 +46,10 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 		},
 	}
 	unit.Designator, unit.HasEUI64Designator, err = readDesignator(ctx, session)
+	if existing, found := m.findWithOtherCredentials(unit); err == nil && found {
+		_, err = metastore.Propose(m.leader, metadata.SetUnitCredentials{Unit: existing, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})
+		return err
+	}
 	if err == nil {
 		err = m.checkAddable(unit)
 	}
@@ -56,6 +61,15 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 	}
 	_, err = metastore.Propose(m.leader, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
 	return err
+}
+
+// findWithOtherCredentials returns the third-party unit that is the same as unit, except for its CHAP credentials.
+func (m *Manager) findWithOtherCredentials(unit metadata.Unit) (id base.UnitID, found bool) {
+	var existing metadata.Unit
+	m.leader.View(func(state *metadata.State) { existing, _ = state.LookupUnit(unit.Name) })
+	isSame := existing.ThirdParty && slices.Equal(existing.Designator, unit.Designator) &&
+		existing.TargetName == unit.TargetName && existing.LUN == unit.LUN && slices.Equal(existing.ListPortals(), unit.ListPortals())
+	return existing.ID, isSame && (existing.CHAPUser != unit.CHAPUser || existing.CHAPSecret != unit.CHAPSecret)
 }
 
 // checkAddable keeps a probe away from a unit that is in use.

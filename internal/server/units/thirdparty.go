@@ -35,7 +35,7 @@ func (d thirdPartyFenceDevice) PreemptAndAbort(ctx context.Context, victim base.
 		unit, _ = state.GetUnit(d.link.id)
 	})
 	if host.Name != "" && !host.IsOperatorDefined() { // A stock client gets no layouts here.
-		login := d.link.GetUnitLogin(unit, host, victim)
+		login := d.link.config.newLoginConfig(unit, d.link.GetHostLogin(host), victim)
 		login.Dial, login.SilenceTimeout = d.link.config.Dial, requestTimeout
 		session, err := initiator.Login(ctx, login)
 		if err != nil {

@@ -26,6 +26,7 @@ func TestLIO(t *testing.T) {
 	t.Run("LateWriteOfAFencedHost", func(t *testing.T) { testLateWriteOfAFencedHost(t, machine) })
 	t.Run("OrderingAndZeroing", func(t *testing.T) { testOrderingAndZeroing(t, machine) })
 	t.Run("FenceAfterARestart", func(t *testing.T) { testFenceAfterARestart(t, machine) })
+	t.Run("RemovedHostHasNoSecret", func(t *testing.T) { testRemovedHostHasNoSecret(t, machine) })
 	t.Run("PromisesAcrossRestarts", func(t *testing.T) { testPromisesAcrossRestarts(t, machine) })
 }
 

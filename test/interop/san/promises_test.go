@@ -134,7 +134,7 @@ func testFenceAfterARestart(t *testing.T, machine lioMachine) {
 // testPromisesAcrossRestarts runs the promise checker with every size of request, while LIO restarts and hosts fail.
 func testPromisesAcrossRestarts(t *testing.T, machine lioMachine) {
 	target := machine.newFileTarget("promises", 192)
-	target.requiresCHAP = true
+	target.chapSecret = "0123456789abcdef"
 	cluster := startCluster(t, target, testcluster.Options{})
 	w, err := workload.Load("../../faults/testdata/mixed-sizes.json",
 		"hosts=4", "units=1", "images=4", "duration_s=25", "rate_ops_per_s=150", "allocations_per_minute=20", "migrations_per_hour=1800",

@@ -9,10 +9,7 @@ import (
 	"github.com/fencefs/fencefs/test/interop/guest"
 )
 
-const (
-	targetPrefix         = "iqn.2003-01.org.linux-iscsi.test:"
-	chapUser, chapSecret = "user", "0123456789abcdef"
-)
+const targetPrefix, chapUser = "iqn.2003-01.org.linux-iscsi.test:", "user"
 
 // lioMachine is a Linux guest that exports logical units through LIO.
 type lioMachine struct {
@@ -44,7 +41,7 @@ type lioTarget struct {
 	// backstore is a directory of LIO's core, and control the parameters of a device in it.
 	backstore, control string
 	attribute          string // NAME=VALUE, or empty.
-	requiresCHAP       bool
+	chapSecret         string // Empty for no authentication.
 }
 
 // newFileTarget returns a target on a file that starts with data, and whose writes go through the page cache.
@@ -66,16 +63,16 @@ func (m lioMachine) newThinTarget(name string) *lioTarget {
 
 func (l *lioTarget) getURL() string {
 	credentials := ""
-	if l.requiresCHAP {
-		credentials = chapUser + "%" + chapSecret + "@"
+	if l.chapSecret != "" {
+		credentials = chapUser + "%" + l.chapSecret + "@"
 	}
 	return fmt.Sprintf("iscsi://%s%s/%s%s/0", credentials, l.machine.portal, targetPrefix, l.name)
 }
 
 func (l *lioTarget) runScript(script string) error {
 	_, err := l.machine.Try(fmt.Sprintf(`cd /sys/kernel/config/target
-		serial=%x disk=$PWD/core/%s/%s group=$PWD/iscsi/%s%[3]s/tpgt_1 control=%[5]s attribute=%s chap=%t user=%s secret=%s
-		%s`, l.name, l.backstore, l.name, targetPrefix, l.control, l.attribute, l.requiresCHAP, chapUser, chapSecret, script))
+		serial=%x disk=$PWD/core/%s/%s group=$PWD/iscsi/%s%[3]s/tpgt_1 control=%[5]s attribute=%s user=%s secret=%s
+		%s`, l.name, l.backstore, l.name, targetPrefix, l.control, l.attribute, chapUser, l.chapSecret, script))
 	return err
 }
 
@@ -93,7 +90,7 @@ func (l *lioTarget) start() error {
 		ln -s $disk $group/lun/lun_0/disk
 		cd $group
 		echo 0 | tee attrib/authentication attrib/demo_mode_write_protect
-		if $chap; then printf $user > auth/userid; printf $secret > auth/password; echo 1 > attrib/authentication; fi
+		if [ $secret ]; then printf $user > auth/userid; printf $secret > auth/password; echo 1 > attrib/authentication; fi
 		echo 1 | tee attrib/generate_node_acls attrib/cache_dynamic_acls enable`)
 }
 

@@ -1,0 +1,77 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// An orphan is a provisional extent whose layout has been fenced. Writes into it have
+// completed, so it keeps its space for their replay, even in a full pool (safety rule 10).
+// It may hold some of those writes, and so stays a hole to everyone (safety rule 11)
+// until its writer resumes and commits it, or another writer frees it.
+//
+// The orphans of an image belong to Image.Writer. Those of an ordinary file lie inside a claim.
+
+// leavesOrphans reports whether the provisional extents in r outlive layout.
+func (s *State) leavesOrphans(layout Layout, r base.FileRange) bool {
+	file, found := s.files.Get(layout.File)
+	switch {
+	case !layout.Revoked || !found || s.GetClusterVersion() < base.ClusterVersion2:
+		return false
+	case file.IsImage:
+		return layout.Attachment == file.Image.Writer
+	default:
+		return s.isClaimed(file.ID, r)
+	}
+}
+
+func (s *State) isClaimed(id base.FileID, r base.FileRange) bool {
+	for _, other := range s.claims.Scan(id) {
+		if other.Ranges.Covers(r) {
+			return true
+		}
+	}
+	return false
+}
+
+// canBeOrphan reports whether a provisional extent in r may lie outside every layout.
+func (s *State) canBeOrphan(id base.FileID, r base.FileRange) bool {
+	file, found := s.files.Get(id)
+	return s.GetClusterVersion() >= base.ClusterVersion2 && (!found || file.IsImage && file.Image.Writer != 0 || s.isClaimed(id, r))
+}
+
+// removeOrphans unmaps and returns the orphans in blocks.
+func (s *State) removeOrphans(id base.FileID, blocks base.FileRange) (orphans []base.Extent) {
+	if !s.provisional.rows.HasGroup(id) {
+		return nil
+	}
+	unheld := RangeSet{blocks}
+	for _, layout := range s.layouts.Scan(id) {
+		unheld = unheld.Difference(layout.Write.Intersect(blocks))
+	}
+	for _, r := range unheld {
+		orphans = slices.Concat(orphans, s.provisional.remove(id, r))
+	}
+	return orphans
+}
+
+func (s *State) freeOrphans(id base.FileID, blocks base.FileRange) {
+	s.releaseStorage(id, s.removeOrphans(id, blocks))
+}
+
+// resolveOrphans precedes a checked write access that lists, commits or allocates the extents in window.
+// It returns the orphans that it has unmapped. The caller releases them after it allocates: otherwise, in a
+// full pool, it would fail with ErrZeroingPending for ever, since the failure undoes their release.
+func (s *State) resolveOrphans(a access, window base.FileRange) (abandoned []base.Extent) {
+	resumed, isResuming := a.blocks, a.Resume
+	if a.file.IsImage {
+		window, resumed, isResuming = allBlocks, allBlocks, a.Attachment == a.file.Image.Writer
+	}
+	if isResuming {
+		for _, orphan := range s.removeOrphans(a.file.ID, resumed) {
+			s.committed.insertMerged(a.file.ID, orphan)
+		}
+	}
+	return s.removeOrphans(a.file.ID, window)
+}

@@ -1,0 +1,38 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// SetUnitCredentials replaces the CHAP credentials of a third-party unit.
+type SetUnitCredentials struct {
+	Unit                 base.UnitID
+	CHAPUser, CHAPSecret string
+}
+
+func (c SetUnitCredentials) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		if !unit.ThirdParty {
+			return fmt.Errorf("%w: unit %q is not a third-party unit", ErrInvalid, unit.Name)
+		}
+		unit.CHAPUser, unit.CHAPSecret = c.CHAPUser, c.CHAPSecret
+		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "CHAP credentials replaced"})
+		return nil
+	})
+}
+
+// distrustThirdPartyZeroing makes the free space of third-party units dirty.
+// Release 0.2.0 zeroed it with the UNMAP bit, which can leave another file's data.
+func (s *State) distrustThirdPartyZeroing() {
+	for _, unit := range s.units.Values() {
+		if !unit.ThirdParty {
+			continue
+		}
+		for start, end := range s.zeroed.runs.Scan(unit.ID) {
+			s.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
+		}
+		s.zeroed.removeUnit(unit.ID)
+	}
+}
