@@ -118,7 +118,7 @@ func TestFullDiskKeepsCompletedWrites(t *testing.T) {
 	}
 }
 
-func TestRelocationSavesTheWritesThatAFullDiskRejects(t *testing.T) {
+func TestRecallKeepsTheRejectedWritesOfAnImage(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, ConfigureServer: preventFences})
 	host := startHost(t, cluster, client.Config{})
@@ -131,6 +131,11 @@ func TestRelocationSavesTheWritesThatAFullDiskRejects(t *testing.T) {
 	require.NoError(t, control.FaultClient{MetricsURL: full.MetricsURL}.SetFaults(newContext(t), control.Faults{IsDiskFull: true}))
 	file.write(0, secondData)
 	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrNoSpace)
+	_, _ = cluster.TryCLI("image", "relocate", file.Name(), "--to", spare.Name) // It recalls, and then needs a block of the full disk.
+	if host.Statistics().RecallCount == 0 {
+		t.Error("the relocation recalled nothing")
+	}
+	setUnitFaults(t, cluster, control.Faults{})
 	cluster.RunCLI("image", "relocate", file.Name(), "--to", spare.Name)
 	file.sync()
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, secondData)

@@ -26,7 +26,7 @@ to cut the head off a record, so a crash could misplace data. The log is instead
 
 - It dropped the records when their File closed. A restarted agent replays a log and closes the File before the guest has reconnected,
   so a restart turned a paused guest into a failed one. Such a File now stays open for two minutes.
-- Dropping them at a recall would have made `image relocate`, the remedy for a full disk, destroy them. An image now returns its
+- Dropping them at a recall would have let `image relocate` or a drain destroy them. An image now returns its
   layout and keeps the log, which is safe because the server checks the attachment. An ordinary file has no such check, and reports the loss.
 
 ## Which errors
