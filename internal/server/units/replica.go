@@ -39,7 +39,7 @@ type observation struct {
 }
 
 func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
-	transport := &http.Transport{DialContext: c.Dial, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
+	transport := &http.Transport{DialContext: c.dialControlPort, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
 	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term, GetHistory: c.GetHistory}
 }
 
