@@ -25,8 +25,7 @@ type attachmentPhase int
 
 const (
 	phaseActive attachmentPhase = iota
-	phaseEnding                 // Its file is being closed and detached.
-	phaseEnded                  // It is no longer in the table.
+	phaseEnding                 // Its file is being closed and detached, or has been.
 )
 
 // attachment is one process's use of one image.
@@ -55,12 +54,6 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 		a.phase = phaseEnding
 	}
 	return a
-}
-
-func (a *attachment) getPhase() attachmentPhase {
-	a.table.mutex.Lock()
-	defer a.table.mutex.Unlock()
-	return a.phase
 }
 
 // updateState runs update under the lock that isLive takes. The caller holds a.mutex.
@@ -98,10 +91,7 @@ func (a *attachment) resumeAndUnlock() {
 	t := a.table
 	if a.imageID != 0 {
 		// The open waits for the replay of retained writes, which must precede a detach.
-		imageID, err := t.cluster.LookUpID(t.ctx, a.key.Image)
-		if err == nil {
-			err = a.reopenLocked(imageID)
-		}
+		err := a.reopenLocked()
 		a.logFailure("cannot resume an attachment", ignoreIfDone(t.ctx, err))
 	}
 	if a.record.IsEnding {
@@ -111,14 +101,14 @@ func (a *attachment) resumeAndUnlock() {
 	}
 }
 
-// addConnectionLocked opens the file unless it is open. imageID is what the image's name denotes now.
-func (a *attachment) addConnectionLocked(request openRequest, imageID uint64) (err error) {
+// addConnectionLocked opens the file unless it is open.
+func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	a.updateState(func() { a.connections = append(a.connections, request.connection) })
 	switch {
 	case a.record.ImageID == 0:
 		err = a.openFirstLocked(request)
 	case a.file.Load() == nil:
-		err = a.reopenLocked(imageID)
+		err = a.reopenLocked()
 	}
 	if err != nil {
 		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
@@ -150,10 +140,14 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 }
 
 // reopenLocked resumes the attachment with its role. It never creates one, since the process's view may be outdated.
-func (a *attachment) reopenLocked(imageID uint64) error {
-	switch {
-	case a.record.HasLostWrites:
+func (a *attachment) reopenLocked() error {
+	if a.record.HasLostWrites {
 		return fmt.Errorf("unsynced writes of pid %d to image %q were deleted with the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
+	}
+	imageID, err := a.table.cluster.LookUpID(a.table.ctx, a.key.Image)
+	switch {
+	case err != nil:
+		return err
 	case imageID != a.imageID:
 		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
 	}
@@ -237,10 +231,7 @@ func (a *attachment) endLocked() {
 		return // The record stays, so the next agent finishes this.
 	}
 	a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
-	a.updateState(func() {
-		a.phase = phaseEnded
-		delete(t.byKey, a.key)
-	})
+	a.updateState(func() { delete(t.byKey, a.key) })
 }
 
 func (a *attachment) detach() {

@@ -79,51 +79,59 @@ type openRequest struct {
 
 // addConnection opens or resumes the attachment of request. A refusal of a new attachment leaves nothing behind.
 func (t *attachmentTable) addConnection(request openRequest) (*attachment, error) {
-	imageID, err := t.cluster.LookUpID(t.ctx, request.key.Image)
-	if err != nil && t.findOpenFile(request.key) == nil {
-		return nil, err
-	}
-	a, err := t.lockAttachment(request, imageID)
+	a, err := t.lockAttachment(request)
 	if err != nil {
 		return nil, err
 	}
 	defer a.mutex.Unlock()
-	err = a.addConnectionLocked(request, imageID)
+	err = a.addConnectionLocked(request)
 	if err != nil {
 		return nil, err
 	}
 	return a, nil
 }
 
-func (t *attachmentTable) lockAttachment(request openRequest, imageID uint64) (*attachment, error) {
+// lockAttachment returns the attachment of request. It calls the servers only for a new one.
+func (t *attachmentTable) lockAttachment(request openRequest) (*attachment, error) {
 	for {
-		a, isNew, err := t.findOrAddAttachment(request, imageID)
-		if err != nil || isNew {
-			return a, err
+		a := t.findAttachment(request.key)
+		if a == nil {
+			imageID, err := t.cluster.LookUpID(t.ctx, request.key.Image)
+			if err != nil {
+				return nil, err
+			}
+			a, err = t.addLockedAttachment(request, imageID)
+			if err != nil || a != nil {
+				return a, err
+			}
+			continue
 		}
 		a.mutex.Lock()
-		if a.getPhase() != phaseEnded {
+		if a.phase == phaseActive {
 			return a, nil
 		}
 		a.mutex.Unlock()
+		if t.ctx.Err() != nil { // An ending attachment then stays in the table.
+			return nil, context.Cause(t.ctx)
+		}
 	}
 }
 
-// findOrAddAttachment returns a new attachment locked.
-func (t *attachmentTable) findOrAddAttachment(request openRequest, imageID uint64) (a *attachment, isNew bool, err error) {
+// addLockedAttachment returns nil if another connection has added the attachment meanwhile.
+func (t *attachmentTable) addLockedAttachment(request openRequest, imageID uint64) (*attachment, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if a = t.byKey[request.key]; a != nil {
-		return a, false, nil
+	if t.byKey[request.key] != nil {
+		return nil, nil
 	}
-	err = t.checkNewAttachment(request, imageID)
+	err := t.checkNewAttachment(request, imageID)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	a = newAttachment(t, attachmentRecord{attachmentKey: request.key, IsReadOnlyExport: request.options.ReadOnly}, imageID)
+	a := newAttachment(t, attachmentRecord{attachmentKey: request.key, IsReadOnlyExport: request.options.ReadOnly}, imageID)
 	a.mutex.Lock() // Uncontended: a is not published yet.
 	t.byKey[request.key] = a
-	return a, true, nil
+	return a, nil
 }
 
 func (t *attachmentTable) checkNewAttachment(request openRequest, imageID uint64) error {
@@ -148,11 +156,15 @@ func (t *attachmentTable) checkNewAttachment(request openRequest, imageID uint64
 	return nil
 }
 
-// findOpenFile returns the file of the attachment for key, or nil.
-func (t *attachmentTable) findOpenFile(key attachmentKey) *client.File {
+func (t *attachmentTable) findAttachment(key attachmentKey) *attachment {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if a := t.byKey[key]; a != nil {
+	return t.byKey[key]
+}
+
+// findOpenFile returns the file of the attachment for key, or nil.
+func (t *attachmentTable) findOpenFile(key attachmentKey) *client.File {
+	if a := t.findAttachment(key); a != nil {
 		return a.file.Load()
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -85,6 +86,7 @@ func openExport(t *testing.T, socketPath, name string) (rawExport, error) {
 	conn, err := net.Dial("unix", socketPath)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(testcluster.Timeout)))
 	// The client flags, then NBD_OPT_EXPORT_NAME.
 	_, err = conn.Write(append(binary.BigEndian.AppendUint32([]byte("\x00\x00\x00\x03IHAVEOPT\x00\x00\x00\x01"), uint32(len(name))), name...))
 	if err == nil {
@@ -152,6 +154,16 @@ func TestReadsDuringAnOutageWaitForMemoryAndThenComplete(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestReconnectNeedsNoServer(t *testing.T) {
+	cluster, agent := startTenantCluster(t)
+	conn, err := openExport(t, agent.NBDSocket, imageName)
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	cluster.Servers[0].Kill()
+	_, err = openExport(t, agent.NBDSocket, imageName)
+	require.NoError(t, err)
 }
 
 func TestCorruptRecordStopsOnlyItsOwnGuest(t *testing.T) {
