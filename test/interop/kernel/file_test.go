@@ -33,8 +33,19 @@ type guestFile struct {
 // openFile opens or creates a file on the mount for reading and writing.
 func (h *linuxHost) openFile(name string, flags int) guestFile {
 	h.t.Helper()
+	return h.openWithFlags(name, flags|unix.O_RDWR|unix.O_CREAT)
+}
+
+// openReadOnly opens a file on the mount for unbuffered reading.
+func (h *linuxHost) openReadOnly(name string) guestFile {
+	h.t.Helper()
+	return h.openWithFlags(name, unix.O_RDONLY|unix.O_DIRECT)
+}
+
+func (h *linuxHost) openWithFlags(name string, flags int) guestFile {
+	h.t.Helper()
 	result := guestFile{host: h}.call("Open", fileservice.Call{
-		Path: "/mnt/" + name, Flags: flags&^unix.O_DIRECT | unix.O_RDWR | unix.O_CREAT, IsDirect: flags&unix.O_DIRECT != 0,
+		Path: "/mnt/" + name, Flags: flags &^ unix.O_DIRECT, IsDirect: flags&unix.O_DIRECT != 0,
 	})
 	return guestFile{h, int(result.Value)}
 }

@@ -31,6 +31,7 @@ func TestFileWork(t *testing.T) {
 		h.runSubtest("RecordsInOneBlock", testRecordsInOneBlock)
 		h.runSubtest("ModificationTime", testModificationTime)
 		h.runSubtest("Handoff", testHandoff)
+		h.runSubtest("ImageOfARunningGuest", testImageOfARunningGuest)
 		h.runSubtest("LargeDirectory", testLargeDirectory)
 		h.runSubtest("RefusedDirectIO", testRefusedDirectIO)
 		if *fsxPath != "" {
@@ -205,7 +206,8 @@ func testLocks(h *linuxHost) {
 }
 
 // testHandoff passes a file and an image back and forth. Every recall must end
-// in a return, and no reply may send the kernel into its retry backoff.
+// in a return, and no reply may send the kernel into its retry backoff. An image's
+// writer closes it first; the guest's reader keeps it open, and so keeps its layout.
 func testHandoff(h *linuxHost) {
 	const roundCount = 10
 	h.cluster.CreateImage("image", 64*mebibyte)
@@ -213,6 +215,7 @@ func testHandoff(h *linuxHost) {
 	delaysBefore := h.countRetryStatuses()
 	for _, name := range []string{"image", "shared"} {
 		var toGuestTime, fromGuestTime time.Duration
+		reader := h.openReadOnly(name)
 		for round := range byte(roundCount) {
 			guestData, nativeData := generateData(2*round, blockSize), generateData(2*round+1, blockSize)
 			file := h.openFile(name, unix.O_DIRECT)
@@ -220,17 +223,23 @@ func testHandoff(h *linuxHost) {
 				toGuestTime += measureTime(func() { file.write(0, guestData); file.sync() })
 			})
 			h.expectSavedData(name, 0, guestData)
+			file.close()
 			nativeFile := h.openNatively(name, client.OpenOptions{})
 			fromGuestTime += measureTime(func() { require.NoError(h.t, saveData(h.t.Context(), nativeFile, nativeData)) })
-			file.expectData(0, nativeData)
-			file.close()
+			reader.expectData(0, nativeData)
+			if name == "image" {
+				require.NoError(h.t, nativeFile.Close(h.t.Context()))
+			}
 		}
+		reader.close()
 		h.t.Logf("%s: mean handoff %v to the guest, %v from it", name, toGuestTime/roundCount, fromGuestTime/roundCount)
 	}
 	for pattern := range byte(3) {
 		file := h.openFile("image", unix.O_DIRECT)
 		h.expectDirectIO(blockSize, func() { file.write(0, bytes.Repeat([]byte{pattern}, blockSize)) })
+		file.close()
 		h.runThroughAgent("image", fmt.Sprintf("read -P %d 0 4k", pattern), "write -P 255 0 4k", "flush")
+		file = h.openReadOnly("image")
 		file.expectData(0, bytes.Repeat([]byte{255}, blockSize))
 		file.close()
 	}

@@ -69,12 +69,12 @@ func newClusterOptions(unitCount int, leaseTime time.Duration) testcluster.Optio
 func startLinuxHost(t *testing.T, options testcluster.Options, kernel guest.Kernel, nfsVersion string) *linuxHost {
 	programs := []string{"iscsid", "iscsiadm", buildFileServer(t, kernel)}
 	if kernel != guest.Linux612LargePages {
-		programs = append(programs, "setpriv", "fallocate")
+		programs = append(programs, "setpriv", "fallocate", "losetup", "mke2fs")
 	}
 	if *fsxPath != "" {
 		programs = append(programs, *fsxPath)
 	}
-	image := guest.BuildImage(t, kernel, guest.Contents{Modules: []string{"sd_mod", "iscsi_tcp", "nfsv4", "blocklayoutdriver"}, Programs: programs})
+	image := guest.BuildImage(t, kernel, guest.Contents{Modules: []string{"sd_mod", "iscsi_tcp", "nfsv4", "blocklayoutdriver", "loop", "ext4"}, Programs: programs})
 	h := &linuxHost{t: t, cluster: testcluster.Start(t, options), machine: guest.Start(t, image, guest.Options{})}
 	testcluster.CallAdmin(h.cluster, admin.AddStockHost, config.StockHost{
 		Name: hostName, Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, InitiatorName: initiatorName,

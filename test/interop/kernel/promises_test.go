@@ -167,6 +167,13 @@ func testPauseWithQueuedWrites(h *linuxHost, waitsForExpiry bool) {
 	}
 	for index, file := range files {
 		expectRefusal(file)
+		if names[index] == "image" { // A revoked attachment cannot read either.
+			if _, err := file.tryCall("Read", fileservice.Call{Length: blockSize}); err == nil {
+				h.t.Error("the fenced guest read an image through its revoked attachment")
+			}
+			_, _ = file.tryCall("Close", fileservice.Call{}) // It may report the refused writes.
+			file = h.openReadOnly("image")
+		}
 		file.expectData(0, newData)
 		h.expectSavedData(names[index], 0, newData)
 	}

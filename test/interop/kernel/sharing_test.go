@@ -67,4 +67,10 @@ func testRefusedDirectIO(h *linuxHost) {
 	moved.write(0, block.Data)
 	h.cluster.RunCLI("image", "move", "moved", "--to", "native")
 	moved.expectError("Write", block, unix.EACCES)
+
+	h.cluster.RunCLI("image", "create", "deleted", "--size", "1MiB", "--shared")
+	deleted := h.openFile("deleted", unix.O_DIRECT)
+	defer func() { _, _ = deleted.tryCall("Close", fileservice.Call{}) }() // Its file handle is stale.
+	h.cluster.RunCLI("image", "delete", "deleted", "--force")
+	deleted.expectError("Read", block, unix.ESTALE)
 }
