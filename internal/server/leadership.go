@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/replication"
@@ -102,6 +103,14 @@ func (s *server) GetCoordinator() *coordinator.Coordinator {
 
 // GetRaftStatus returns this server's view of the leader and the members.
 func (s *server) GetRaftStatus() replication.Status { return s.raft.Status() }
+
+// GetHistory implements companiond.Leadership.
+func (s *server) GetHistory() base.History { return s.store.GetHistory() }
+
+// RecordStranger implements companiond.Leadership.
+func (s *server) RecordStranger(host string, history base.HistoryID) {
+	s.strangerHosts.Record(host, history)
+}
 
 func (s *server) getRemoteLeaderAddress() string {
 	if leader := s.raft.Status().Leader; leader.Name != s.settings.Name {

@@ -26,6 +26,7 @@ import (
 	"github.com/fencefs/fencefs/internal/server/adminapi"
 	"github.com/fencefs/fencefs/internal/server/companiond"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/identity"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/nfsd"
 	"github.com/fencefs/fencefs/internal/server/units"
@@ -47,7 +48,8 @@ type server struct {
 	// restoredTerm is the term of the restore file, or 0 without one.
 	restoredTerm base.Term
 
-	coordinator atomic.Pointer[coordinator.Coordinator] // nil unless this server leads.
+	coordinator   atomic.Pointer[coordinator.Coordinator] // nil unless this server leads.
+	strangerHosts identity.StrangerHosts
 }
 
 func newServer(settings config.Server, node *daemon.Node) (*server, error) {
@@ -120,7 +122,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
 	adminConfig := adminapi.Config{
-		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, Logger: s.node.Logger,
+		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, StrangerHosts: &s.strangerHosts, Logger: s.node.Logger,
 		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
 		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
 	}

@@ -13,35 +13,8 @@ import (
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
-// restartWithDisks kills nodes, applies changeDisk to each, and starts them again. Their runtime directories stay.
-func restartWithDisks(t *testing.T, changeDisk func(*localcluster.Node) error, nodes ...*localcluster.Node) {
-	t.Helper()
-	for _, node := range nodes {
-		node.Kill()
-	}
-	for _, node := range nodes {
-		require.NoError(t, changeDisk(node))
-		require.NoError(t, node.Start())
-	}
-}
-
 func getStatus(cluster *testcluster.Cluster) admin.Status {
 	return testcluster.CallAdmin(cluster, admin.GetStatus, admin.Empty{})
-}
-
-func waitForWarning(t *testing.T, cluster *testcluster.Cluster, warning string) {
-	t.Helper()
-	testcluster.WaitUntil(t, "status warns: "+warning, func() bool {
-		return strings.Contains(strings.Join(getStatus(cluster).Warnings, "\n"), warning)
-	})
-}
-
-// foundOnEmptyDisks founds a second cluster on the same nodes, and hides the disks of the first.
-func foundOnEmptyDisks(t *testing.T, cluster *testcluster.Cluster) {
-	t.Helper()
-	restartWithDisks(t, (*localcluster.Node).HideDisk, slices.Concat(cluster.Servers, cluster.Units)...)
-	cluster.RunCLI("bootstrap")
-	cluster.RequireHealthy()
 }
 
 func TestOnlyBootstrapFoundsACluster(t *testing.T) {
@@ -62,15 +35,15 @@ func TestOnlyBootstrapFoundsACluster(t *testing.T) {
 	}
 	requireFailure(t, cluster.CLI, "the cluster exists", "bootstrap")
 
-	restartWithDisks(t, (*localcluster.Node).HideDisk, cluster.Servers...)
+	cluster.RestartWithDisks((*localcluster.Node).HideDisk, cluster.Servers...)
 	requireFailure(t, cluster.CLI, "the data directory of every server is empty; mount the data disks, or run 'fencefs bootstrap'", "status")
 	requireFailure(t, cluster.CLI, "no log to trust", "server", "trust-disk", "server0")
 	requireFailure(t, cluster.CLI, "holds the data of a cluster", "bootstrap")
-	restartWithDisks(t, (*localcluster.Node).RevealDisk, cluster.Servers[2])
+	cluster.RestartWithDisks((*localcluster.Node).RevealDisk, cluster.Servers[2])
 	cluster.Units[0].Kill()
 	requireFailure(t, cluster.CLI, "the cluster exists", "bootstrap")
 	require.NoError(t, cluster.Units[0].Start())
-	restartWithDisks(t, (*localcluster.Node).RevealDisk, cluster.Servers[:2]...)
+	cluster.RestartWithDisks((*localcluster.Node).RevealDisk, cluster.Servers[:2]...)
 	cluster.RequireHealthy()
 }
 
@@ -80,7 +53,7 @@ func TestStrangersAreRefusedAndNamed(t *testing.T) {
 	data := generateData(1, mebibyte)
 	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
 	history := getStatus(cluster).History
-	foundOnEmptyDisks(t, cluster)
+	cluster.FoundOnEmptyDisks()
 	stranger := getStatus(cluster).History
 	for range 2 { // The stranger gets higher terms and flush counters.
 		for _, node := range slices.Concat(cluster.Servers, cluster.Units) {
@@ -92,17 +65,17 @@ func TestStrangersAreRefusedAndNamed(t *testing.T) {
 	server, replica := cluster.Servers[0], cluster.Units[1]
 	server.Kill()
 	replica.Kill()
-	restartWithDisks(t, (*localcluster.Node).SwapDisks, slices.Concat(cluster.Servers[1:], cluster.Units[:1])...)
+	cluster.RestartWithDisks((*localcluster.Node).SwapDisks, slices.Concat(cluster.Servers[1:], cluster.Units[:1])...)
 	require.NoError(t, server.Start())
 	require.NoError(t, replica.Start())
 	for _, subject := range []string{"server " + server.Name, "replica " + replica.Name} {
-		waitForWarning(t, cluster, fmt.Sprintf("%s is refused: its disk belongs to history %v, not %v", subject, stranger, history))
+		cluster.WaitForWarning(fmt.Sprintf("%s is refused: its disk belongs to history %v, not %v", subject, stranger, history))
 	}
 	if getStatus(cluster).IsHealthy {
 		t.Error("the cluster is healthy with two strangers")
 	}
 
-	restartWithDisks(t, (*localcluster.Node).SwapDisks, server, replica)
+	cluster.RestartWithDisks((*localcluster.Node).SwapDisks, server, replica)
 	cluster.RequireHealthy()
 	requireImageContents(t, cluster.CLI, "vm1", data)
 	if warnings := getStatus(cluster).Warnings; len(warnings) > 0 {
@@ -116,8 +89,8 @@ func TestEmptyNodeIsReportedUntilAcknowledged(t *testing.T) {
 	cluster.CreateImage("vm1", config.MiB)
 	for _, node := range []*localcluster.Node{cluster.Servers[1], cluster.Units[1]} {
 		warning := node.Name + " joined with an empty or replaced data directory"
-		restartWithDisks(t, (*localcluster.Node).Wipe, node)
-		waitForWarning(t, cluster, warning)
+		cluster.RestartWithDisks((*localcluster.Node).Wipe, node)
+		cluster.WaitForWarning(warning)
 		cluster.RequireHealthy()
 		leader := cluster.GetLeader()
 		leader.Stop()
@@ -158,7 +131,7 @@ func TestReplicaOfAnotherUnitIsRefused(t *testing.T) {
 	other.Stop()
 	require.NoError(t, addReplica(foreign))
 	require.NoError(t, other.Start())
-	waitForWarning(t, cluster, "replica unit1 is refused: it serves target")
+	cluster.WaitForWarning("replica unit1 is refused: it serves target")
 	cluster.RunCLI("unit", "remove-replica", "unit1")
 	cluster.Units[0].Stop()
 	cluster.StartNode(cluster.Units[0])

@@ -5,6 +5,7 @@ const MAX_OWNER_LENGTH = 1024;
 const MAX_SERVER_COUNT = 64;
 const MAX_PORTAL_COUNT = 8;
 const MAX_UNIT_COUNT = 1024;
+const MAX_PREDECESSOR_COUNT = 256;
 
 enum status {
     OK = 0,
@@ -251,6 +252,21 @@ struct challenge_result {
     opaque response<MAX_CHALLENGE_LENGTH>;
 };
 
+struct history_arguments {
+    /* False before the client has joined any cluster. */
+    bool has_history;
+    unsigned hyper history;
+};
+
+struct history_result {
+    /* 0 at cluster version 1. */
+    unsigned hyper history;
+    /* The histories that restores have replaced with this one. */
+    unsigned hyper predecessors<MAX_PREDECESSOR_COUNT>;
+    /* The history began as 0. */
+    bool is_upgraded;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -270,5 +286,6 @@ program COMPANION_PROGRAM {
         role_result CHECK_ATTACHMENT(check_arguments) = 22;
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
+        history_result EXCHANGE_HISTORY(history_arguments) = 40;
     } = 1;
 } = 543581542;

@@ -19,6 +19,8 @@ const MAX_PORTAL_COUNT = 8
 
 const MAX_UNIT_COUNT = 1024
 
+const MAX_PREDECESSOR_COUNT = 256
+
 // Type definition "status".
 
 type Status int32
@@ -2578,6 +2580,174 @@ func (m *ChallengeResult) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "history_arguments".
+
+type HistoryArguments struct {
+	HasHistory bool
+	History    uint64
+}
+
+func (m *HistoryArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.HasHistory
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.History
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *HistoryArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.HasHistory
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.History
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const HistoryArgumentsEncodedSizeBytes = 12
+
+// Type definition "history_result".
+
+type HistoryResult struct {
+	History      uint64
+	Predecessors []uint64
+	IsUpgraded   bool
+}
+
+func (m *HistoryResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.History
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Predecessors
+		var m []uint64
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 256 {
+			err = fmt.Errorf("size of %d elements exceeds history_result.predecessors's maximum of 256 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			mParent := &m
+			var m uint64
+			m, nField, err = runtime.ReadUnsignedHyper(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+			*mParent = append(*mParent, m)
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsUpgraded
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *HistoryResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.History
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Predecessors
+		if uint(len(m)) > 256 {
+			err = fmt.Errorf("size of %d elements exceeds history_result.predecessors's maximum of 256 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = runtime.WriteUnsignedHyper(w, m)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+	{
+		m := m.IsUpgraded
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *HistoryResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	{
+		m := m.Predecessors
+		nTotal += 4 + 8*len(m)
+	}
+	nTotal += 4
+	return
+}
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -2598,6 +2768,7 @@ type CompanionProgram interface {
 	CompanionV1CheckAttachment(context.Context, *CheckArguments) (*RoleResult, error)
 	CompanionV1ReleaseAttachment(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
+	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -3019,6 +3190,34 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1AnswerChallenge(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 40:
+				var a0 HistoryArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1ExchangeHistory(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

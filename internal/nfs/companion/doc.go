@@ -11,7 +11,9 @@
 //
 // # Start-up
 //
-//  1. GET_LEADER on the configured servers until one is the leader.
+//  1. GET_LEADER on the configured servers until one is the leader, and
+//     EXCHANGE_HISTORY with it. Once a client has joined a history, it ignores the
+//     leader of any other, except of a restore that names that one as a predecessor.
 //  2. EXCHANGE_ID, CREATE_SESSION with a back channel, RECLAIM_COMPLETE. The
 //     verifier is new in every process. The client owner is constant for a client
 //     that resumes after a restart, and random for any other.

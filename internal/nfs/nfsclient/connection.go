@@ -43,7 +43,11 @@ type Config struct {
 	Handler Handler
 	// GetUsage may be nil. The leader then counts every open attachment as live.
 	GetUsage UsageHandler
-	Logger   *slog.Logger
+	// History is the one that an earlier process has joined, or nil.
+	History *base.HistoryID
+	// StoreHistory, if not nil, runs before the first request to a leader of a new history.
+	StoreHistory func(HistoryChange) error
+	Logger       *slog.Logger
 }
 
 // Connection carries calls to whichever server leads. A call that loses its
@@ -54,6 +58,7 @@ type Connection struct {
 	cancel      context.CancelCauseFunc
 	monitorDone chan struct{}
 	servers     serverList
+	history     *historyBinding
 	session     atomic.Pointer[Session] // The newest session, or nil.
 
 	mutex       sync.Mutex
@@ -63,10 +68,10 @@ type Connection struct {
 
 // Dial connects to the leader, and waits for one to be elected until ctx ends.
 func Dial(ctx context.Context, config Config) (*Connection, error) {
-	c := &Connection{config: config, monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
+	c := &Connection{config: config, history: newHistoryBinding(config.History), monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
 	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1)}
 	var err error
-	if c.leader, err = c.findLeader(ctx); err != nil {
+	if c.leader, err = c.joinLeader(ctx); err != nil {
 		return nil, err
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
@@ -169,7 +174,7 @@ func (c *Connection) checkLeader(leader *oncrpc.Conn) *oncrpc.Conn {
 	case <-time.After(companion.FailoverTimeout):
 	}
 	for {
-		successor, err := c.findLeader(unanswered)
+		successor, err := c.joinLeader(unanswered)
 		if err == nil || unanswered.Err() != nil {
 			return successor
 		}

@@ -83,7 +83,7 @@ func (c *Connection) waitForLeadership(ctx context.Context, address string) (tra
 		}
 		wait.Sleep(ctx, probeInterval)
 		isFinal := ctx.Err() != nil || isCertificateError(err)
-		if transport != nil && (isFinal || !errors.Is(err, companion.ERR_NOT_LEADER)) {
+		if transport != nil && (isFinal || !errors.Is(err, companion.ERR_NOT_LEADER) && !errors.Is(err, ErrOtherHistory)) {
 			transport.Close()
 			transport = nil
 		}
@@ -93,7 +93,7 @@ func (c *Connection) waitForLeadership(ctx context.Context, address string) (tra
 	}
 }
 
-// probeServer connects unless transport is set, and checks that the server leads.
+// probeServer connects unless transport is set, and checks that the server leads this client's cluster.
 func (c *Connection) probeServer(ctx context.Context, address string, transport *oncrpc.Conn) (*oncrpc.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -114,6 +114,9 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 
 func (c *Connection) checkLeadership(ctx context.Context, server companion.Client) error {
 	result, err := server.GetLeader(ctx)
+	if err == nil && result.IsLeader {
+		_, err = c.checkHistory(ctx, server)
+	}
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/identity"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
@@ -36,6 +37,7 @@ type Config struct {
 	Store     *metastore.Store
 	// GetCoordinator returns nil unless this server is the leader.
 	GetCoordinator func() *coordinator.Coordinator
+	StrangerHosts  *identity.StrangerHosts
 	// FounderName is the server that founds the cluster, after CheckUnitsUnused has succeeded.
 	FounderName      string
 	CheckUnitsUnused func(context.Context) error
@@ -45,8 +47,9 @@ type Config struct {
 // leader is the context of one operation.
 type leader struct {
 	*coordinator.Coordinator
-	name string
-	raft *replication.Node
+	name          string
+	raft          *replication.Node
+	strangerHosts *identity.StrangerHosts
 	// state is a private copy that reflects every change completed before the request arrived.
 	state *metadata.State
 }
@@ -147,7 +150,7 @@ func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Emp
 }
 
 func (c Config) newLeader(current *coordinator.Coordinator) leader {
-	return leader{current, c.Name, c.Raft, current.Clone()}
+	return leader{current, c.Name, c.Raft, c.StrangerHosts, current.Clone()}
 }
 
 func (c Config) confirmLeadership(ctx context.Context) (leader, error) {

@@ -3,6 +3,7 @@ package adminapi
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,11 @@ func (l leader) listIdentityWarnings() (warnings []string) {
 		warnings = append(warnings, describeStranger(stranger, status))
 	}
 	warnings = append(warnings, l.Units.ListRefusals()...)
+	histories := l.strangerHosts.List()
+	for _, host := range slices.Sorted(maps.Keys(histories)) {
+		warnings = append(warnings, fmt.Sprintf("host %s waits for history %v, not %v; start the servers on its disks, or end the host's guests and reboot it",
+			host, histories[host], status.History.ID))
+	}
 	for _, disk := range l.listReplacedDisks() {
 		warnings = append(warnings, fmt.Sprintf("%[1]s joined with an empty or replaced data directory at %[2]s; check that its disk is mounted, then run 'fencefs acknowledge %[1]s'",
 			disk.Node, disk.ReplacementTime.Time().UTC().Format(time.RFC3339)))

@@ -53,7 +53,7 @@ func (l fixedLeader) GetCoordinator() *coordinator.Coordinator { return l.leader
 // Every procedure's arguments start with the client id, and its result with the status. Most have the key next.
 func TestLeaderWithoutQuorumAnswersOnlyHeartbeats(t *testing.T) {
 	t.Parallel()
-	const heartbeatProcedure, confirmKeyProcedure, procedureLimit = 2, 4, 64
+	const heartbeatProcedure, confirmKeyProcedure, exchangeHistoryProcedure, procedureLimit = 2, 4, 40, 64
 	log := &partitionedLog{store: metastore.NewStore(metadata.NewState())}
 	config := coordinator.Config{Logger: slog.New(slog.DiscardHandler), Metrics: coordinator.NewMetrics(nil)}
 	leader, err := coordinator.Begin(config, metastore.NewLeader(log.store, log), 0)
@@ -83,6 +83,9 @@ func TestLeaderWithoutQuorumAnswersOnlyHeartbeats(t *testing.T) {
 
 	log.hasNoQuorum = true
 	for procedure := uint32(heartbeatProcedure); procedure < procedureLimit; procedure++ {
+		if procedure == exchangeHistoryProcedure {
+			continue // Like GET_LEADER, any server answers it, and its result has no status.
+		}
 		for _, key := range []base.Key{0, client.Key, client.Key + 1} {
 			expected := companion.ERR_NOT_LEADER
 			if procedure == heartbeatProcedure && key <= client.Key {

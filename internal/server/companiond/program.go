@@ -10,6 +10,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/rpcv2"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
@@ -23,6 +24,10 @@ type Leadership interface {
 	GetCoordinator() *coordinator.Coordinator
 	// GetRaftStatus returns this server's view of the leader and the members.
 	GetRaftStatus() replication.Status
+	// GetHistory returns the history of this server's metadata.
+	GetHistory() base.History
+	// RecordStranger notes that a client on host belongs to another history.
+	RecordStranger(host string, history base.HistoryID)
 }
 
 // NewProgram returns the program for one connection, whose peer is the authenticated host.
