@@ -55,6 +55,11 @@ func (n *inode) keepRejectedRecords(cause error) {
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
 	n.mustRecover, n.mustRegrant = false, false
+	for record := range n.log.All() { // After a restart, nothing else knows how far they extend the file.
+		if record.Data != nil {
+			n.size = max(n.size, record.Range.End-base.FileOffset(record.PaddingSize))
+		}
+	}
 	n.recordRejection(cause)
 }
 

@@ -75,8 +75,14 @@ func TestClosingAFileWithRejectedWritesReportsTheirLoss(t *testing.T) {
 }
 
 func TestRejectedWritesSurviveARestart(t *testing.T) {
-	host, tap := startTappedHost(t, startOneUnit(t), client.Config{Instance: "agent", RetentionDirectory: t.TempDir()})
-	file := host.openFileAs(host.createFile(imageOptions), "vm")
+	cluster := startOneUnit(t)
+	testRejectedWritesSurviveARestart(t, cluster, imageOptions)
+	testRejectedWritesSurviveARestart(t, cluster, sharedOptions)
+}
+
+func testRejectedWritesSurviveARestart(t *testing.T, cluster *testcluster.Cluster, options client.CreateOptions) {
+	host, tap := startTappedHost(t, cluster, client.Config{Instance: "agent", RetentionDirectory: t.TempDir()})
+	file := host.openFileAs(host.createFile(options), "vm")
 	rejectPartialWrite(t, host, tap, file)
 	file.write(blockSize, firstData) // It rewrites the log.
 	closeHost := func() { require.ErrorIs(t, host.Close(newContext(t)), client.ErrWriteRejected) }
@@ -88,7 +94,7 @@ func TestRejectedWritesSurviveARestart(t *testing.T) {
 		file.requireData(blockSize, slices.Concat(firstData, thirdData))
 	}
 	file.save(0, secondData)
-	startHost(t, host.cluster, client.Config{}).openFile(file.Name()).requireData(0, slices.Concat(secondData, firstData, thirdData))
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, slices.Concat(secondData, firstData, thirdData))
 }
 
 func TestFullDiskKeepsCompletedWrites(t *testing.T) {

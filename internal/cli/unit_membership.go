@@ -61,7 +61,8 @@ func newUnitAddCommand() *cobra.Command {
 start its replicas.
 
 With --url, adds a logical unit of a third-party iSCSI target instead. The target
-must support PREEMPT AND ABORT and reservations that persist through power loss.`,
+must support PREEMPT AND ABORT and reservations that persist through power loss.
+Repeating the command with other CHAP credentials in the URL replaces them.`,
 		Example: "  fencefs unit add unit4\n  fencefs unit add san0 --url iscsi://192.0.2.9/iqn.2003-01.org.linux-iscsi.san:disk/0",
 	}
 	var external admin.AddExternalUnitRequest

@@ -154,6 +154,9 @@ func testPromisesAcrossRestarts(t *testing.T, machine lioMachine) {
 			if err := errors.Join(target.stop(), target.start()); err != nil {
 				t.Error(err)
 			}
+			if restartCount == 2 { // The next leader may not see its predecessor's reservation.
+				restartLeader(t, cluster)
+			}
 		}
 	})
 	options := bench.Options{
@@ -171,5 +174,16 @@ func testPromisesAcrossRestarts(t *testing.T, machine lioMachine) {
 	}
 	if report := testcluster.CallAdmin(cluster, admin.CheckCluster, admin.Empty{}); !report.IsConsistent {
 		t.Error(report.Problems)
+	}
+}
+
+func restartLeader(t *testing.T, cluster *testcluster.Cluster) {
+	leader, err := cluster.FindLeader(t.Context())
+	if err == nil {
+		leader.Kill()
+		err = leader.Start()
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }
