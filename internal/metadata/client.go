@@ -105,9 +105,15 @@ func (c ExchangeID) apply(s *State) (Client, error) {
 	return s.createClient(c.ClientIdentity)            // Cases 1 and 5.
 }
 
+// HasSeenStockClient reports whether a stock client has connected since cluster version 2.
+func (s *State) HasSeenStockClient() bool { return s.last.HasSeenStockClient }
+
 func (s *State) createClient(identity ClientIdentity) (Client, error) {
 	if s.adjustClientCount(identity.Host, +1) > MaxClientsPerHost || s.clients.Len() >= MaxClients {
 		return Client{}, fmt.Errorf("%w: %d clients per host, %d in total", ErrLimit, MaxClientsPerHost, MaxClients)
+	}
+	if identity.Stock && s.GetClusterVersion() >= base.ClusterVersion2 {
+		s.last.HasSeenStockClient = true
 	}
 	s.last.Client++
 	client := Client{ClientIdentity: identity, ID: s.last.Client, CreateTime: s.now}

@@ -175,13 +175,13 @@ func executeDurably(ctx context.Context, sessions extentio.Sessions, list *exten
 }
 
 // finishWrite records a write that ended at end. An overwrite needs a log entry
-// only for stock clients: they validate a cache by the change attribute, and
+// only for stock clients: they validate a cache or a backup by the attributes, and
 // their delayed requests can reach a later term through a follower.
 func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
 	needsEntry, err := Query(c, func(state *metadata.State) (bool, error) {
 		client, _ := state.GetClient(a.Client)
 		file, err := state.GetFile(a.file)
-		return uint64(end) > file.Size || client.Stock || c.Units.HasStockHosts(), err
+		return uint64(end) > file.Size || client.Stock || state.HasSeenStockClient() || c.Units.HasStockHosts(), err
 	})
 	if err == nil && needsEntry {
 		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end)})

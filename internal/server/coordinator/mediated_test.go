@@ -108,6 +108,22 @@ func TestDelayedCopyOfAStockWriteIsNotWrittenAgain(t *testing.T) {
 	f.requireContents(file, 0, newBlock(2))
 }
 
+func TestOverwriteChangesTheAttributesOnceAStockClientHasConnected(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, writer := f.createFile("file"), f.addHost("writer")
+	f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
+	for _, isChangeExpected := range []bool{false, true} {
+		if isChangeExpected { // A kernel that mounts with its host's certificate.
+			f.addClient(metadata.ClientIdentity{Host: "writer", Owner: "kernel", Stock: true})
+		}
+		before, _ := f.getFile(file)
+		f.check(writer.writeMediated(file, Segment{0, newBlock(2)}))
+		if after, _ := f.getFile(file); (after.ModifyTime != before.ModifyTime) != isChangeExpected {
+			t.Errorf("modification time went from %d to %d, expected a change: %t", before.ModifyTime, after.ModifyTime, isChangeExpected)
+		}
+	}
+}
+
 func TestFullPoolRecoversAfterDeletionAndShowsOnlyZeros(t *testing.T) {
 	f := newDefaultFixture(t)
 	first, second, writer := f.createFile("first"), f.createFile("second"), f.addHost("writer")
