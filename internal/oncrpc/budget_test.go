@@ -30,7 +30,10 @@ func TestUnreadRepliesAreLimitedPerPeerAndTimeOut(t *testing.T) {
 		const replySize = 2 * minRequestCost
 		var replyCount atomic.Int64
 		handle := func(_ context.Context, request *Request) ([]byte, error) {
-			request.ReserveReply(replySize)
+			err := request.ReserveReply(replySize)
+			if err != nil {
+				return nil, err
+			}
 			replyCount.Add(1)
 			return make([]byte, replySize), nil
 		}

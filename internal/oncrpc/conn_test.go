@@ -136,7 +136,10 @@ func TestLargeRepliesToAPeerThatDoesNotReadAreBounded(t *testing.T) {
 		var replyCount atomic.Int32
 		clientEnd, serverEnd := net.Pipe()
 		newTestConn(t, serverEnd, func(_ context.Context, request *Request) ([]byte, error) {
-			request.ReserveReply(replySize)
+			err := request.ReserveReply(replySize)
+			if err != nil {
+				return nil, err
+			}
 			replyCount.Add(1)
 			return make([]byte, replySize), nil
 		})

@@ -25,12 +25,17 @@ type Request struct {
 // ReserveReply is called before a handler allocates results of size bytes. It
 // waits while the connection or its Peer has too many large replies, so that
 // small requests from a client that does not read cannot exhaust memory.
-func (r *Request) ReserveReply(size int) {
-	if size > minRequestCost && !r.hasLargeReply {
-		// The end of the connection must not admit all waiting handlers at once.
-		_ = r.Conn.largeReplies.acquire(context.Background(), 1)
-		r.hasLargeReply = true
+// It fails with ErrClosed if the connection has ended.
+func (r *Request) ReserveReply(size int) error {
+	if size <= minRequestCost || r.hasLargeReply {
+		return nil
 	}
+	err := r.Conn.largeReplies.acquire(r.Conn.lifetime, 1)
+	if err != nil {
+		return r.Conn.Err()
+	}
+	r.hasLargeReply = true
+	return nil
 }
 
 func (r *Request) releaseReply() {

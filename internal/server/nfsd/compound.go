@@ -135,10 +135,12 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 		opcode = nfsv4.OP_ILLEGAL
 	}
 	statusOffset := c.beginResult(opcode)
-	err := c.dispatch(opcode)
+	err := c.request.ReserveReply(len(c.results)) // Many small results make a large reply too.
+	if err == nil {
+		err = c.dispatch(opcode)
+	}
 	if err == nil && c.slot != nil {
 		err = c.checkReplySize(0)
-		c.request.ReserveReply(len(c.results)) // Many small results make a large reply too.
 	}
 	if err != nil && (errors.Is(err, coordinator.ErrTermEnded) || c.coordinator.Context().Err() != nil) {
 		return 0, coordinator.ErrTermEnded

@@ -81,7 +81,10 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 	}
 	const headerSize = 2 * wordSize
 	maxCount := int(min(arguments.Count, nfs.MaxIOSize))
-	c.request.ReserveReply(len(c.results) + maxCount)
+	err := c.request.ReserveReply(len(c.results) + maxCount)
+	if err != nil {
+		return err
+	}
 	c.results = slices.Grow(c.results, headerSize+maxCount+wordSize)
 	data := c.results[len(c.results)+headerSize : len(c.results)+headerSize+maxCount]
 	count, isAtEnd, err := c.coordinator.ReadFile(c.session.lifetime, c.current.file, base.FileOffset(arguments.Offset), data)

@@ -120,7 +120,10 @@ func (c *compound) readDirectory(arguments *nfsv4.Readdir4args) error {
 	const trailerSize = 2 * wordSize
 	sizeLimit := len(c.results) + int(min(arguments.Maxcount, maxDirectoryReplySize))
 	sizeLimit = min(sizeLimit, int(c.session.fore.MaxResponseSize)-rpcReplyHeaderSize) - trailerSize
-	c.request.ReserveReply(sizeLimit)
+	err = c.request.ReserveReply(sizeLimit)
+	if err != nil {
+		return err
+	}
 	c.results.PutUint64(0) // Cookie verifier.
 	return c.view(func(state *metadata.State) error {
 		if _, err := c.user.getDirectory(state, c.current.file, mayRead); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
@@ -61,6 +62,7 @@ var commonStatuses = statusTable{
 	{metadata.ErrHostRemoved, nfsv4.NFS4ERR_ACCESS},
 
 	{metadata.ErrMembersUnknown, nfsv4.NFS4ERR_DELAY},
+	{oncrpc.ErrClosed, nfsv4.NFS4ERR_DELAY}, // Only a retransmission sees it.
 	{coordinator.ErrDelay, nfsv4.NFS4ERR_DELAY},
 	{coordinator.ErrOverloaded, nfsv4.NFS4ERR_DELAY},
 	{coordinator.ErrRecallConflict, nfsv4.NFS4ERR_DELAY},
