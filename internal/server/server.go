@@ -142,6 +142,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	})()
 	group, ctx := errgroup.WithContext(running)
 	group.Go(func() error { return s.raft.Run(ctx) })
+	group.Go(func() error { return s.resolveConflicts(ctx) })
 	group.Go(func() error { return s.nfs.Serve(ctx, nfsListener) })
 	group.Go(func() error { return s.node.RunHTTPServer(ctx, adminListener, adminapi.NewHandler(adminConfig)) })
 	if s.restoredTerm != 0 {
@@ -155,6 +156,9 @@ func (s *server) checkReadiness(context.Context) (err error) {
 	status := s.raft.Status()
 	if status.Recovery != nil {
 		return errors.New("this server waits: " + status.Recovery.Reason)
+	}
+	if status.Conflict != nil {
+		return errors.New("this server waits: " + status.Conflict.Reason)
 	}
 	if status.Leader.Name == "" {
 		return errors.New("this server follows no leader")

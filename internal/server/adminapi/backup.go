@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -11,13 +12,25 @@ import (
 func (c Config) serveBackup(writer http.ResponseWriter, request *http.Request) {
 	l, err := c.confirmLeadership(request.Context())
 	if err == nil {
-		err = l.recordBackup()
+		err = l.captureBackup(request.Context())
 	}
 	if err != nil {
 		writeError(writer, request, err)
 		return
 	}
 	c.writeBackup(writer, l.state)
+}
+
+// captureBackup replaces l.state with the state to save, once no reverted server can undo it (safety rule 15).
+func (l *leader) captureBackup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	start := l.BeginRead()
+	err := l.recordBackup()
+	if err != nil {
+		return err
+	}
+	return l.Units.ConfirmUnits(ctx, start, convertSlice(l.state.ListUnits(), func(unit metadata.Unit) base.UnitID { return unit.ID }))
 }
 
 // recordBackup makes the reuse logs keep what the backup needs, and replaces l.state with the state to save.

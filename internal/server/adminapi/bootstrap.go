@@ -40,6 +40,9 @@ func describeRole(status replication.Status) string {
 	if status.Recovery != nil {
 		description += ": " + status.Recovery.Reason
 	}
+	if status.Conflict != nil {
+		description += ": " + status.Conflict.Reason
+	}
 	for _, stranger := range status.Strangers {
 		description += "; " + describeStranger(stranger, status)
 	}

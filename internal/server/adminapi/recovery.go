@@ -38,6 +38,9 @@ func (c Config) getServerReport(context.Context, admin.Empty) (admin.ServerRepor
 		report.IsOld = recovery.HasLostData && status.AppliedIndex > 0
 		report.HasRestoreFile = status.AppliedIndex == 0 && c.Store.Clone().Term() != 0
 	}
+	if conflict := status.Conflict; conflict != nil && len(conflict.MissingMarkUnits) > 0 {
+		report.HasConflict, report.Reason = true, conflict.Reason
+	}
 	return report, nil
 }
 

@@ -42,7 +42,7 @@ func (s *service) runAsClient(c *coordinator.Coordinator, id uint64, handle func
 }
 
 // serve runs handle on the leader. A client acts on every status, so none is returned before the state that
-// it came from is confirmed (safety rule 5). files lists those whose extents or holder the reply describes.
+// it came from is confirmed (safety rules 5 and 15). files lists those whose extents or holder the reply describes.
 func (s *service) serve(id uint64, handle func(caller) error, files ...base.FileID) companion.Status {
 	c := s.leadership.GetCoordinator()
 	if c == nil {
@@ -50,7 +50,7 @@ func (s *service) serve(id uint64, handle func(caller) error, files ...base.File
 	}
 	mark := c.BeginRead()
 	status := getStatus(s.runAsClient(c, id, handle))
-	err := c.ConfirmRead(mark, files...)
+	err := c.ConfirmWithinMaxWait(mark, files...)
 	if err != nil {
 		return getStatus(err)
 	}

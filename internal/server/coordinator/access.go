@@ -177,6 +177,10 @@ func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation stri
 		result, err = proposeFor(c, a, command)
 		return err
 	}
+	start, units := c.BeginRead(), c.listUnitsOfFiles(file) // The command may free all of the file's storage.
 	err = c.runAccess(ctx, a)
+	if err == nil {
+		err = c.Units.ConfirmUnits(ctx, start, units)
+	}
 	return result, err
 }

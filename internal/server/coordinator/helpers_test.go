@@ -43,6 +43,7 @@ type localLog struct {
 	ctx   context.Context
 	// isPartitioned makes the leader lose its quorum without learning of it.
 	isPartitioned atomic.Bool
+	isReadBlocked atomic.Bool  // It has that effect only on ReadIndex.
 	rounds        sync.RWMutex // Locked to delay commits.
 	mutex         sync.Mutex
 	queue         []func()
@@ -51,15 +52,17 @@ type localLog struct {
 func (l *localLog) Term() base.Term          { return l.term }
 func (l *localLog) Context() context.Context { return l.ctx }
 
-func (l *localLog) ReadIndex(context.Context) error {
-	if l.isPartitioned.Load() {
+func (l *localLog) ReadIndex(context.Context) error { return l.waitForQuorum(l.isReadBlocked.Load()) }
+
+func (l *localLog) waitForQuorum(isBlocked bool) error {
+	if isBlocked || l.isPartitioned.Load() {
 		<-l.ctx.Done()
 	}
 	return l.ctx.Err()
 }
 
 // StartProposal only queues command. A wait applies the queue, as one Raft round would.
-func (l *localLog) StartProposal(ctx context.Context, command []byte) func() (any, error) {
+func (l *localLog) StartProposal(_ context.Context, command []byte) func() (any, error) {
 	var result any
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -67,7 +70,7 @@ func (l *localLog) StartProposal(ctx context.Context, command []byte) func() (an
 	return func() (any, error) {
 		l.rounds.RLock()
 		defer l.rounds.RUnlock()
-		if err := l.ReadIndex(ctx); err != nil {
+		if err := l.waitForQuorum(false); err != nil {
 			return nil, err
 		}
 		l.mutex.Lock()
@@ -92,6 +95,8 @@ type fixture struct {
 	cluster *testcluster.Cluster
 	log     *localLog
 	endTerm func()
+	// witnesses outlasts a term.
+	witnesses scriptedWitnesses
 
 	recallMutex sync.Mutex
 	recalls     []Recall
@@ -136,7 +141,11 @@ func newDefaultFixture(t *testing.T) *fixture { return newFixture(t, testcluster
 func (f *fixture) beginTerm(config Config, state *metadata.State) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	f.log = &localLog{store: metastore.NewStore(state), term: state.Term() + 1, ctx: ctx}
-	c, err := Begin(config, metastore.NewLeader(f.log.store, f.log), 0)
+	log := struct {
+		*localLog
+		*scriptedWitnesses
+	}{f.log, &f.witnesses}
+	c, err := Begin(config, metastore.NewLeader(f.log.store, log), 0)
 	f.check(err)
 	var group sync.WaitGroup
 	group.Go(c.Run)

@@ -14,7 +14,7 @@ import (
 // GetLayout grants a layout. A write layout waits, in order, until the
 // conflicting layouts have been returned or fenced. A read layout that conflicts
 // fails with ErrHasWriter. Extents that the client already holds are listed
-// without a log entry, so the caller follows with ConfirmRead.
+// without a log entry, so the caller follows with ConfirmFiles.
 func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID, command metadata.GetLayout) (grant metadata.Grant, err error) {
 	kind := accessReadLayout
 	if command.Mode == base.IOModeReadWrite {
@@ -113,13 +113,19 @@ func (c *Coordinator) ReturnAllLayouts(ctx context.Context, id base.ClientID, mo
 		client, err := state.GetClient(id)
 		return state.ListKeyLayouts(client.Key), err
 	})
+	start := c.BeginRead()
+	var files []base.FileID
 	for _, layout := range layouts {
+		files = append(files, layout.File)
 		command := metadata.ReturnLayout{Client: id, File: layout.File, StateID: layout.StateID, Range: base.WholeFile(), Mode: mode}
 		if _, err := c.ReturnLayout(ctx, metadata.RequestID{}, command); err != nil {
 			return err
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.ConfirmFiles(ctx, start, files...)
 }
 
 // GetDevice returns the unit that a device id of client names, once that unit

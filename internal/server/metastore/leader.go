@@ -31,11 +31,14 @@ type Log interface {
 // proposal that has returned. ReadIndex is needed to rule out a newer leader.
 type Leader struct {
 	*Store
+	HashedLog
 	log    Log
 	budget *costBudget
 	// Every proposal and ReadIndex takes a number when it starts. Its success shows
 	// that this server still led at that time.
 	startedRound, confirmedRound atomic.Uint64
+	// earlierProposals is set by ObserveConnection until they have been applied.
+	earlierProposals atomic.Pointer[<-chan struct{}]
 
 	mutex   sync.Mutex
 	changed chan struct{} // Closed and replaced by NotifyChange.
@@ -43,7 +46,7 @@ type Leader struct {
 
 // NewLeader returns the leader that writes to store through log.
 func NewLeader(store *Store, log Log) *Leader {
-	return &Leader{Store: store, log: log, budget: newCostBudget(), changed: make(chan struct{})}
+	return &Leader{Store: store, HashedLog: findHashedLog(log), log: log, budget: newCostBudget(), changed: make(chan struct{})}
 }
 
 // Term returns the term of this leadership.
@@ -67,17 +70,23 @@ func (l *Leader) ReadIndex(ctx context.Context) error {
 }
 
 // ReadMark is the moment at which a request began.
-type ReadMark uint64
+type ReadMark struct {
+	// Round is the first whose messages were all sent later.
+	Round        replication.Round
+	startedRound uint64
+}
 
 // BeginRead returns the present moment, for ConfirmRead.
-func (l *Leader) BeginRead() ReadMark { return ReadMark(l.startedRound.Load()) }
+func (l *Leader) BeginRead() ReadMark {
+	l.waitForEarlierProposals()
+	return ReadMark{l.GetRound(), l.startedRound.Load()}
+}
 
 // ConfirmRead succeeds if this server still led at mark, which makes every View
 // since then linearizable. It needs no Raft round of its own if one that started
-// after mark has succeeded, such as a proposal of the same request. files lists those
-// whose extents or holder the reply describes.
-func (l *Leader) ConfirmRead(mark ReadMark, files ...base.FileID) error {
-	if l.confirmedRound.Load() > uint64(mark) {
+// after mark has succeeded, such as a proposal of the same request.
+func (l *Leader) ConfirmRead(mark ReadMark) error {
+	if l.confirmedRound.Load() > mark.startedRound {
 		return nil
 	}
 	return l.ReadIndex(l.Context())

@@ -44,6 +44,9 @@ func (s *Server) serveConnection(ctx context.Context, scope *termScope, transpor
 	if !peer.hasCertificate() && !peer.isRelayed && s.relayIfFollowing(ctx, stream) {
 		return nil
 	}
+	if t := scope.term.Load(); t != nil {
+		t.coordinator.ObserveConnection()
+	}
 	err = s.hosts.getPeer(peer.Host).NewConn(stream, s.newPrograms(scope, peer)...).Wait()
 	s.config.Logger.Debug("NFS connection ended", "host", peer.Host, "error", err)
 	return nil

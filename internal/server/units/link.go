@@ -23,6 +23,7 @@ type link struct {
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
 	replicas   workerSet[metadata.Replica, *replica] // Empty for a third-party unit.
+	swaps      *swapQueue
 	// A fence has a session of its own, so that it never waits behind data
 	// commands (safety rule 2). Each is nil while there is none.
 	fenceSession, dataSession atomic.Pointer[initiator.Session]
@@ -48,6 +49,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 	unit, _, _ := m.getUnit(id)
 	return &link{
 		Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
+		swaps:         newSwapQueue(),
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
 		reuseLog:      reuseWriter{Manager: m, id: id, lock: semaphore.NewWeighted(1)},
 	}
@@ -55,7 +57,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.zeroFreeSpace} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.zeroFreeSpace} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

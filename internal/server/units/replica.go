@@ -75,7 +75,12 @@ func (r *replica) pollStatus(ctx context.Context) {
 		r.setRefusal("")
 		return
 	}
-	if r.admitStatus(ctx, status) {
+	unit, _, _ := r.link.getUnit(r.link.id)
+	if !r.admitStatus(ctx, status) {
+		return
+	}
+	err = r.link.checkMark(ctx, unit, status) // A leader that lacks the mark must not reconcile the replica.
+	if err == nil {
 		r.recordStatus(status, requestTime)
 	}
 }

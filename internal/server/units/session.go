@@ -119,11 +119,14 @@ func (l *link) keepDataSession(ctx context.Context) {
 
 // publishDataSession registers the leader's key, confirms the term, and only
 // then lets session be used (safety rule 3). The login has ended the commands of
-// earlier sessions, so the registration revives none.
+// earlier sessions, so the registration revives none. A swap opens the session (safety rule 15).
 func (l *link) publishDataSession(ctx context.Context, session *initiator.Session) {
 	err := session.Register(ctx, base.LeaderKey(l.leader.Term()))
 	if err == nil {
 		err = l.leader.ReadIndex(ctx)
+	}
+	if err == nil {
+		err = l.waitForSwap(ctx)
 	}
 	if err != nil {
 		l.logFailure(ctx, "cannot register the data session", err)

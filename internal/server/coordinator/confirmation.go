@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// ConfirmFiles precedes a reply that describes the extents or the holder of files, as View has
+// shown them since start. Without files it is ConfirmRead. See units.Manager.ConfirmUnits.
+func (c *Coordinator) ConfirmFiles(ctx context.Context, start metastore.ReadMark, files ...base.FileID) error {
+	if len(files) == 0 {
+		return c.ConfirmRead(start)
+	}
+	return c.Units.ConfirmUnits(ctx, start, c.listUnitsOfFiles(files...))
+}
+
+// ConfirmWithinMaxWait is ConfirmFiles that fails with ErrDelay after Config.MaxWait.
+func (c *Coordinator) ConfirmWithinMaxWait(start metastore.ReadMark, files ...base.FileID) error {
+	ctx, cancel := context.WithTimeoutCause(c.Context(), c.config.MaxWait, ErrDelay)
+	defer cancel()
+	return c.ConfirmFiles(ctx, start, files...)
+}
+
+// listUnitsOfFiles returns the home and extent units of those files that exist.
+func (c *Coordinator) listUnitsOfFiles(files ...base.FileID) (ids []base.UnitID) {
+	c.View(func(state *metadata.State) {
+		for _, id := range files {
+			if file, err := state.GetFile(id); err == nil {
+				ids = append(ids, state.ListFileUnits(file)...)
+			}
+		}
+	})
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

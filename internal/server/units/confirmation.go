@@ -1,0 +1,133 @@
+package units
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// unanimityTimeout is how long a reply waits for the slowest server before it also asks the units.
+const unanimityTimeout = 5 * time.Millisecond
+
+// ConfirmUnits returns once no single reverted server can undo what View has shown since start about
+// the storage of units (safety rule 15): every server has confirmed the log, or a majority has and each
+// unit has its mark. While all servers keep up, the Raft round of the request is enough.
+func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, ids []base.UnitID) error {
+	err := m.leader.ConfirmRead(start)
+	committed := m.leader.GetCommittedMark()
+	if err != nil || committed.Hash == 0 { // A cluster of version 1 has only Raft's own proof.
+		return err
+	}
+	var pending []pendingSwap
+	for _, id := range ids {
+		pending = append(pending, pendingSwap{id: id})
+	}
+	var timeout <-chan time.Time
+	isOverdue := false
+	for {
+		pending = slices.DeleteFunc(pending, m.isSettled)
+		agreement, changed := m.leader.WatchAgreement(start.Round, committed.Index)
+		switch {
+		case len(pending) == 0 && agreement != replication.AgreementNone,
+			agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap):
+			return nil
+		case isOverdue || agreement >= replication.AgreementDegraded:
+			m.requestSwaps(pending)
+		}
+		if timeout == nil {
+			timeout = time.After(unanimityTimeout)
+		}
+		var completion <-chan struct{}
+		if len(pending) > 0 {
+			completion = pending[0].completion
+		}
+		select {
+		case <-changed:
+		case <-completion:
+		case <-timeout:
+			isOverdue, timeout = true, time.After(pollInterval)
+		case <-m.leader.Context().Done():
+			return metastore.ErrTermEnded
+		case <-ctx.Done():
+			if m.leader.Context().Err() == nil {
+				return context.Cause(ctx)
+			}
+		}
+	}
+}
+
+// pendingSwap is a unit for which a reply may have to wait.
+type pendingSwap struct {
+	id         base.UnitID
+	completion <-chan struct{} // Nil until the swap is requested.
+}
+
+// isSettled reports whether the swap has succeeded, or the unit takes none.
+func (m *Manager) isSettled(swap pendingSwap) bool {
+	select {
+	case <-swap.completion:
+		return true
+	default:
+		unit, _, err := m.getUnit(swap.id)
+		return err != nil || !m.needsMark(unit)
+	}
+}
+
+// needsFirstSwap reports whether the unit may hold a mark that this leader has not compared. The other servers
+// cannot vouch for that: the leader may have truncated its entry. A unit that is out of service is exempt, or
+// its images could be neither closed nor backed up. It gets no grant and no I/O until the leader has its mark.
+func (m *Manager) needsFirstSwap(swap pendingSwap) bool {
+	if l, found := m.links.find(swap.id); found && l.swaps.hasSwapped.Load() {
+		return false
+	}
+	unit, _, _ := m.getUnit(swap.id)
+	return unit.Status == metadata.UnitInService
+}
+
+func (m *Manager) requestSwaps(swaps []pendingSwap) {
+	for index, swap := range swaps {
+		if l, found := m.links.find(swap.id); found && swap.completion == nil {
+			swaps[index].completion = l.swaps.requestSwap()
+		}
+	}
+}
+
+// withConfirmation makes operation wait for ConfirmUnits before it uses a unit. The session comes first and
+// the round second: a leader that is reverted to a moment after the round has lost that session.
+func (m *Manager) withConfirmation(ctx context.Context, operation Operation) Operation {
+	return func(termContext context.Context, sessions extentio.Sessions) error {
+		var confirmed []base.UnitID
+		return operation(termContext, func(sessionContext context.Context, id base.UnitID) (*initiator.Session, error) {
+			session, err := sessions(sessionContext, id)
+			if err != nil || slices.Contains(confirmed, id) {
+				return session, err
+			}
+			err = m.confirmSession(ctx, id, session)
+			if err != nil {
+				return nil, err
+			}
+			confirmed = append(confirmed, id)
+			return session, nil
+		})
+	}
+}
+
+func (m *Manager) confirmSession(ctx context.Context, id base.UnitID, session *initiator.Session) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-session.Done():
+			cancel(initiator.ErrSessionLost)
+		case <-ctx.Done():
+		}
+	}()
+	return m.ConfirmUnits(ctx, m.leader.BeginRead(), []base.UnitID{id})
+}

@@ -1,0 +1,171 @@
+package units
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+const (
+	// markWindowLength is the number of log entries for which one metadata.SetMarkWindow permits
+	// swaps. A unit that stops answering therefore makes the servers keep only that many hashes.
+	markWindowLength = 1 << 14
+	// idleSwapInterval bounds the age of a mark while no reply needs a swap. Those marks
+	// expose a rollback of a majority of the servers, which their confirmations cannot.
+	idleSwapInterval = 10 * time.Second
+)
+
+// swapQueue lets all the requests that arrive during one swap share the next.
+type swapQueue struct {
+	mutex sync.Mutex
+	// nextSwap is closed when the next swap to start has succeeded. It is nil while nobody waits for that.
+	nextSwap chan struct{}
+	wake     chan struct{}
+
+	hasSwapped atomic.Bool // In this term.
+	// verifiedMark is the latest mark of the unit that is known to be in the log.
+	verifiedMark atomic.Pointer[base.Mark]
+}
+
+func newSwapQueue() *swapQueue {
+	q := &swapQueue{wake: make(chan struct{}, 1)}
+	q.verifiedMark.Store(&base.Mark{})
+	return q
+}
+
+// requestSwap returns a channel that is closed when a swap that starts after the call has succeeded.
+func (q *swapQueue) requestSwap() <-chan struct{} {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.nextSwap == nil {
+		q.nextSwap = make(chan struct{})
+		q.wake <- struct{}{} // takeRequests follows each receive, so the channel is empty.
+	}
+	return q.nextSwap
+}
+
+func (q *swapQueue) takeRequests() (completion chan struct{}) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	completion, q.nextSwap = q.nextSwap, nil
+	return completion
+}
+
+// keepMark performs the swaps of the unit (safety rule 15).
+func (l *link) keepMark(ctx context.Context) {
+	ticker := time.NewTicker(idleSwapInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			if unit, _, _ := l.getUnit(l.id); l.needsMark(unit) && l.leader.GetCommittedMark() != *l.swaps.verifiedMark.Load() {
+				l.swaps.requestSwap()
+			}
+		case <-l.swaps.wake:
+			completion := l.swaps.takeRequests()
+			err := l.leader.WaitUntil(ctx, pollInterval, func() bool { return l.attemptSwap(ctx) })
+			if err == nil {
+				l.swaps.hasSwapped.Store(true)
+				close(completion)
+			}
+		}
+	}
+}
+
+// needsMark is false for a third-party unit, and for every unit at cluster version 1.
+func (m *Manager) needsMark(unit metadata.Unit) bool {
+	return !unit.ThirdParty && m.leader.GetCommittedMark().Hash != 0
+}
+
+// attemptSwap reports whether it has given the unit the leader's committed mark.
+func (l *link) attemptSwap(ctx context.Context) bool {
+	unit, _, err := l.getUnit(l.id)
+	if err != nil {
+		return false
+	}
+	primary := l.findServingPrimary(unit)
+	if primary == nil {
+		return false
+	}
+	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.GetPrimary() == unit.GetPrimary() })
+	defer cancel()
+	err = l.swapMark(ctx, unit, primary.client, *l.swaps.verifiedMark.Load())
+	if errors.Is(err, control.ErrOutOfOrder) {
+		err = l.swapCurrentMark(ctx, unit, primary.client)
+	}
+	l.logFailure(ctx, "cannot swap the unit's mark", err)
+	return err == nil
+}
+
+// swapCurrentMark reads the unit's mark, and replaces it if the log contains it.
+func (l *link) swapCurrentMark(ctx context.Context, unit metadata.Unit, client control.Client) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	err = l.checkMark(ctx, unit, status)
+	if err != nil {
+		return err
+	}
+	return l.swapMark(ctx, unit, client, status.Mark)
+}
+
+// swapMark replaces expected, which the log contains.
+func (l *link) swapMark(ctx context.Context, unit metadata.Unit, client control.Client, expected base.Mark) error {
+	next := l.leader.GetCommittedMark()
+	if window := l.leader.ListMarkWindows()[unit.ID]; next.Index > window.Last {
+		window = base.MarkWindow{First: cmp.Or(expected.Index, window.First, next.Index), Last: next.Index + markWindowLength}
+		_, err := metastore.Propose(l.leader, metadata.SetMarkWindow{Unit: l.id, Window: window})
+		if err != nil {
+			return err
+		}
+		return l.swapMark(ctx, unit, client, expected) // A snapshot before the new window may have dropped the hash of next.
+	}
+	err := client.SwapMark(ctx, expected, next)
+	if err == nil {
+		l.swaps.verifiedMark.Store(&next)
+	}
+	return err
+}
+
+// holdsDataOf reports whether status is that of a disk of unit. The mark of any other disk says nothing about unit.
+func holdsDataOf(status control.Status, unit metadata.Unit) bool {
+	return bytes.Equal(status.Designator[:], unit.Designator)
+}
+
+// checkMark fails, and ends the term, if the log lacks the mark of a replica.
+func (l *link) checkMark(ctx context.Context, unit metadata.Unit, status control.Status) error {
+	verified := l.swaps.verifiedMark.Load()
+	if status.Mark == *verified || !holdsDataOf(status, unit) {
+		return nil
+	}
+	err := l.leader.CheckMark(ctx, l.id, status.Mark)
+	if err == nil && status.Mark.Index > verified.Index {
+		l.swaps.verifiedMark.CompareAndSwap(verified, &status.Mark)
+	}
+	return err
+}
+
+// waitForSwap returns once a swap that starts after the call has succeeded, if the unit needs any.
+func (l *link) waitForSwap(ctx context.Context) error {
+	if unit, _, _ := l.getUnit(l.id); !l.needsMark(unit) {
+		return nil
+	}
+	select {
+	case <-l.swaps.requestSwap():
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

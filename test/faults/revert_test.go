@@ -1,0 +1,46 @@
+package faults
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// A follower is reverted while the other is behind and the leader is down. The two form a quorum without the allocations of vm0.
+func TestRevertedServerGrantsNoExtentTwice(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2, AgentCount: 2})
+	cluster.CreateImage("vm0", config.GiB)
+	cluster.CreateImage("vm1", config.GiB)
+	cluster.RequireHealthy()
+	leader := cluster.GetLeader()
+	followers := slices.DeleteFunc(slices.Clone(cluster.Servers), func(server *localcluster.Node) bool { return server == leader })
+	reverted, lagging := followers[0], followers[1]
+	second := testcluster.StartGuest(t, cluster.Agents[1].NBDSocket, "vm1", 1)
+	lagging.Kill()
+	require.NoError(t, reverted.TakeSnapshot(t.Context()))
+	first := testcluster.StartGuest(t, cluster.Agents[0].NBDSocket, "vm0", 2)
+	first.WaitForProgress()
+
+	leader.Kill()
+	require.NoError(t, reverted.RevertToSnapshot())
+	for _, follower := range followers {
+		require.NoError(t, follower.Start())
+	}
+	testcluster.WaitUntil(t, "status names the server to start", func() bool {
+		output, err := cluster.TryCLI("status")
+		return err != nil && strings.Contains(output+err.Error(), "start "+leader.Name)
+	})
+	require.NoError(t, leader.Start())
+	cluster.RequireHealthy()
+	first.WaitForProgress()
+	second.WaitForProgress()
+	first.VerifyAll(cluster.Agents[1].NBDSocket)
+	second.VerifyAll(cluster.Agents[0].NBDSocket)
+	cluster.RunCLI("check")
+}
