@@ -184,6 +184,24 @@ func TestBootstrapResumesAfterAPowerLossAtAnyStep(t *testing.T) {
 	}
 }
 
+// The two empty servers could be ones that were far ahead of the founder, and have booted without their disks.
+func TestEmptyServersJoinOnlyAFounderThatAnOperatorStarted(t *testing.T) {
+	t.Parallel()
+	s := newBlankSimulation(t, 1, 3)
+	s.runTicks(10)
+	founder := s.replicas[0]
+	require.NoError(t, founder.Core().Bootstrap(base.History{ID: 1}))
+	s.isolated[founder.Name()] = true
+	s.runTicks(10)
+	clear(s.isolated)
+	s.startAll()
+	s.runTicks(300)
+	if len(s.leaders) > 0 {
+		t.Fatalf("the servers elected %v", s.leaders)
+	}
+	s.bootstrap(base.History{ID: 2})
+}
+
 // The stranger's log is longer than the cluster's and has a higher term. Raft
 // alone would elect it, or take its commit index for an acknowledgement.
 func TestStrangerCountsInNoQuorumAndGivesNoTerm(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -24,6 +26,20 @@ func TestSecondaryStatusFromBeforeThePrimaryRestartedDecidesNothing(t *testing.T
 		if _, areKnown := l.listStatuses(unit); areKnown != (delay > 0) {
 			t.Errorf("areKnown = %t for a status requested %v after the restart", areKnown, delay)
 		}
+	}
+}
+
+// At cluster version 1, only the designator tells a stranger's serving replica from this unit's.
+func TestCounterOfAnotherDesignatorIsNotRecorded(t *testing.T) {
+	state, designator := metadata.NewVersion1State(), control.Designator{1}
+	spec := metadata.UnitSpec{Name: "unit", Size: 1 << 30, Designator: designator[:]}
+	unit, err := metadata.Execute(state, metadata.Header{}, metadata.AddUnit{UnitSpec: spec, Replicas: []metadata.Replica{{Name: "a"}}})
+	require.NoError(t, err)
+	r := &replica{link: &link{Manager: &Manager{leader: metastore.NewLeader(metastore.NewStore(state), nil)}, id: unit.ID}}
+	r.recordStatus(control.Status{Designator: designator, FlushCounter: 5}, time.Now())
+	r.recordStatus(control.Status{Designator: control.Designator{2}, FlushCounter: 9}, time.Now())
+	if counter := r.link.getIdentity(unit, false).MinimumFlushCounter; counter != 5 {
+		t.Errorf("the expected flush counter is %d, but the unit has issued only 5", counter)
 	}
 }
 
