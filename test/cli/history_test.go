@@ -83,6 +83,27 @@ func TestStrangersAreRefusedAndNamed(t *testing.T) {
 	}
 }
 
+func TestPairThatBootedEmptyServesOnceEitherDiskReturns(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, UnitSize: 64 * config.MiB})
+	data := generateData(1, mebibyte)
+	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
+	for _, isPrimaryFirst := range []bool{false, true} {
+		replicas := slices.Clone(cluster.Units)
+		if getStatus(cluster).Units[0].Replicas[0].IsPrimary != isPrimaryFirst {
+			slices.Reverse(replicas)
+		}
+		cluster.RestartWithDisks((*localcluster.Node).HideDisk, replicas...)
+		cluster.WaitForWarning("unit unit0 is quarantined")
+		for _, replica := range replicas {
+			cluster.RestartWithDisks((*localcluster.Node).RevealDisk, replica)
+			testcluster.WaitUntil(t, "the unit is in service", func() bool { return getStatus(cluster).Units[0].State == admin.UnitInService })
+			requireImageContents(t, cluster.CLI, "vm1", data)
+		}
+		cluster.RequireHealthy()
+	}
+}
+
 func TestEmptyNodeIsReportedUntilAcknowledged(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2, UnitSize: 64 * config.MiB})
