@@ -57,6 +57,8 @@ func (s *State) EstimateCost(command any) (Cost, error) {
 		return s.estimateFree(c.File, rangeFrom(base.FileOffset(*c.Attributes.Size))), nil
 	case Rename:
 		return s.estimateRename(c)
+	case RemoveUnit:
+		return s.estimateUnitRemoval()
 	case OpenFile:
 		entry, _ := s.entriesByName.Get(c.Directory, c.Name)
 		return s.estimateStateScan(max(c.File, entry.File)), nil
@@ -147,6 +149,23 @@ func (s *State) estimateRename(c Rename) (Cost, error) {
 	}
 	const lookupsPerCost = 32
 	return depth / lookupsPerCost, nil
+}
+
+// estimateUnitRemoval counts the extents of deleted files, which the command scans and may free.
+func (s *State) estimateUnitRemoval() (Cost, error) {
+	var extentCount Cost
+	for id := range s.deletedFiles.All() {
+		if s.layouts.HasGroup(id) {
+			continue // Its reclaim may wait for a fence on the unit, and so for this command.
+		}
+		for range s.committed.rows.Scan(id) {
+			extentCount++
+			if extentCount > MaxExtentsPerGrant {
+				return 0, fmt.Errorf("the unit may be %w by deleted files that are still being freed; repeat the command shortly", ErrInUse)
+			}
+		}
+	}
+	return extentCount, nil
 }
 
 // mayAddProvisionalExtents reports whether host is below maxProvisionalExtentsPerHost.

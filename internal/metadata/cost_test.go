@@ -142,6 +142,29 @@ func TestMoveIntoAVeryDeepDirectoryIsRefused(t *testing.T) {
 	f.requireEstimateError(rename, nil)
 }
 
+func TestScansOfAFragmentedFileAreBounded(t *testing.T) {
+	const blockCount = MaxExtentsPerGrant + MaxNewExtentsPerCommand
+	f := newLargeFixture(t, NewState())
+	file, writer := f.createStripedFile(true), newRequester(f.connectNative("host0"))
+	for block := 0; block < blockCount; block += MaxNewExtentsPerCommand {
+		mustApply(f, newMediatedWrite(writer, file, block, block+MaxNewExtentsPerCommand))
+	}
+	offset, isFinal, stepCount := base.FileOffset(0), false, 0
+	for ; !isFinal; stepCount++ {
+		offset, isFinal = f.Seek(f.mustGetFile(file), offset, false)
+	}
+	requireEqual(f, "hole and steps", []int{int(offset), stepCount}, []int{blockCount * base.BlockSize, blockCount / maxExtentsPerStep})
+	err := f.CheckGetLayout(newReadLayout(f.connectStock(1), file, 0, blockCount))
+	requireEqual(f, "a read layout is refused", errors.Is(err, ErrTooManyExtents), true)
+
+	mustApply(f, Remove{Directory: RootID, Name: "striped"})
+	f.requireEstimateError(RemoveUnit{Unit: 1}, ErrInUse)
+	for range MaxNewExtentsPerCommand / maxExtentsPerStep {
+		mustApply(f, ReclaimFile{file})
+	}
+	f.requireEstimateError(RemoveUnit{Unit: 1}, nil)
+}
+
 // BenchmarkWorstCommands applies the costliest command of each kind that one host can cause.
 func BenchmarkWorstCommands(b *testing.B) {
 	openCount := int(ResourceOpens.Limit()/2 - 1)

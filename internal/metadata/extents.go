@@ -54,15 +54,18 @@ func (s *State) MapExtents(file File, r base.FileRange, maxExtents int) []base.E
 
 // Seek returns the first offset from start that holds data, or else that lies
 // in a hole; it returns the file's size if there is none (RFC 7862 §15.11).
-// Provisional extents count as data.
-func (s *State) Seek(file File, start base.FileOffset, findData bool) base.FileOffset {
-	size := base.FileOffset(file.Size)
+// Provisional extents count as data. A search for a hole stops after maxExtentsPerStep
+// extents; the caller then continues from the result, since isFinal is false.
+func (s *State) Seek(file File, start base.FileOffset, findData bool) (offset base.FileOffset, isFinal bool) {
+	size, extentCount := base.FileOffset(file.Size), 0
 	for extent := range s.scanFile(file, base.FileRange{Start: start, End: size}, true) {
-		if (extent.State != base.NoneData) == findData {
-			return max(start, extent.Range.Start)
+		isFinal = (extent.State != base.NoneData) == findData
+		if isFinal || extentCount == maxExtentsPerStep {
+			return max(start, extent.Range.Start), isFinal
 		}
+		extentCount++
 	}
-	return size
+	return size, true
 }
 
 // GetAllocatedBytes returns the storage that a file owns.

@@ -125,6 +125,11 @@ func (c GetLayout) getExtentLimit() int {
 // CheckGetLayout returns the error that command would fail with before it
 // allocates, so that a recall can start without a log entry.
 func (s *State) CheckGetLayout(command GetLayout) error {
+	if command.Required.Length() > MaxExtentsPerGrant*base.BlockSize { // The checks below may scan all of it.
+		if _, err := s.EstimateCost(command); err != nil {
+			return err
+		}
+	}
 	_, err := s.checkGetLayout(command)
 	return err
 }

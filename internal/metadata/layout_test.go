@@ -39,7 +39,8 @@ func TestExtentIsHiddenUntilCommittedWhole(t *testing.T) {
 		mustApply(f, newCommit(client, image, 5, 6))
 		requireEqual(f, "state of an unwritten block", f.getReadState(image, 1023), base.ReadWriteData)
 	}
-	requireEqual(f, "first hole", f.Seek(f.mustGetFile(image), 0, false), DefaultExtentSize)
+	hole, _ := f.Seek(f.mustGetFile(image), 0, false)
+	requireEqual(f, "first hole", hole, DefaultExtentSize)
 }
 
 func TestCommitGrowsFileOnlyInsideLayout(t *testing.T) {

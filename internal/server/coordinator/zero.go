@@ -46,7 +46,7 @@ func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id bas
 
 // zeroLeadingBlocks zeroes the hole at the start of blocks and one step of data after it, and returns where it ended.
 func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks base.FileRange) (end base.FileOffset, err error) {
-	c.View(func(state *metadata.State) { end = state.Seek(file, blocks.Start, true) })
+	c.View(func(state *metadata.State) { end, _ = state.Seek(file, blocks.Start, true) })
 	blocks = metadata.GetWholeBlocks(blocks.Intersect(base.FileRange{End: end + maxZeroingStepSize}))
 	extents, err := c.prepareWrite(a, blocks, true)
 	if err != nil {

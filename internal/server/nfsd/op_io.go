@@ -181,13 +181,22 @@ func (c *compound) seekContent(arguments *nfsv4.Seek4args) error {
 	if _, err := c.authorizeIO(arguments.SaStateid, metadata.ShareRead); err != nil {
 		return err
 	}
-	return c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
-		if arguments.SaOffset >= file.Size {
-			return nfs.Error(nfsv4.NFS4ERR_NXIO)
+	var size uint64
+	offset, isFinal := base.FileOffset(arguments.SaOffset), false
+	for !isFinal { // Commands are applied between the steps.
+		err := c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
+			if arguments.SaOffset >= file.Size {
+				return nfs.Error(nfsv4.NFS4ERR_NXIO)
+			}
+			size = file.Size
+			offset, isFinal = state.Seek(file, offset, findsData)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		found := uint64(state.Seek(file, base.FileOffset(arguments.SaOffset), findsData))
-		c.results.PutBool(found >= file.Size)
-		c.results.PutUint64(found)
-		return nil
-	})
+	}
+	c.results.PutBool(uint64(offset) >= size)
+	c.results.PutUint64(uint64(offset))
+	return nil
 }
