@@ -19,3 +19,10 @@ func NewKeyEstablisher(c *Client, unit base.UnitID) func(*initiator.Session) err
 	detached := &epoch{client: c, session: current.session, key: current.key, lifetime: c.lifetime}
 	return (&nexus{epoch: detached, id: unit}).establishKey
 }
+
+// SimulateDeallocation makes file behave as if a deallocation were in flight until done is closed.
+func SimulateDeallocation(file *File, done chan struct{}) {
+	file.inode.mutex.Lock()
+	defer file.inode.mutex.Unlock()
+	file.inode.deallocationDone = done
+}

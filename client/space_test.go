@@ -80,3 +80,24 @@ func TestFencedWritesKeepTheirSpaceInAFullPool(t *testing.T) {
 	}
 	cluster.RunCLI("check")
 }
+
+func TestNothingIsAllocatedDuringADeallocation(t *testing.T) {
+	cluster := startOneUnit(t)
+	for _, operation := range []client.Operation{client.OperationWrite, client.OperationAllocate} {
+		host, done := startHost(t, cluster, client.Config{}), make(chan struct{})
+		file := host.openFile(host.createFile(imageOptions))
+		file.save(0, firstData)
+		client.SimulateDeallocation(file.File, done)
+		result := make(chan error, 1)
+		file.Submit(&client.Request{
+			Operation: operation, Offset: 64 * mebibyte, Length: blockSize, Data: firstData,
+			OnComplete: func(_ *client.Request, err error) { result <- err },
+		})
+		time.Sleep(300 * time.Millisecond)
+		if len(result) > 0 {
+			t.Errorf("%v got an extent that the deallocation could still free", operation)
+		}
+		close(done)
+		require.NoError(t, <-result)
+	}
+}
