@@ -38,6 +38,8 @@ type RestoreReport struct {
 	ClearedPaths []string
 	// FollowedPaths were relocated after the backup, and now map their new blocks.
 	FollowedPaths []string
+	// UncertainPaths keep the source of a relocation whose outcome is unknown, although the target may be newer.
+	UncertainPaths []string
 	// MissingPaths have, or may have, their newest data on a unit that is not in RestoreInput.Units.
 	// That is unit 0 if the state does not know it, and a present unit if that lacks the record of a move.
 	MissingPaths map[base.UnitID][]string
@@ -114,6 +116,9 @@ func (r *storageRestore) buildReport() RestoreReport {
 	r.walkFiles(RootID, "", func(filePath string, file File) {
 		if r.cleared.rows.HasGroup(file.ID) {
 			report.ClearedPaths = append(report.ClearedPaths, filePath)
+		}
+		if r.uncertain.rows.HasGroup(file.ID) {
+			report.UncertainPaths = append(report.UncertainPaths, filePath)
 		}
 		if r.followedFiles[file.ID] {
 			report.FollowedPaths = append(report.FollowedPaths, filePath)

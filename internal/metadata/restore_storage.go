@@ -18,17 +18,19 @@ type storageRestore struct {
 	*State
 	input RestoreInput
 	// reused holds the blocks that the records read so far name as zeroed.
-	reused spacePool
-	moves  map[moveID]*tracedMove
+	reused      spacePool
+	moves       map[moveID]*tracedMove
+	isCommitted map[RelocationID]bool
 	// cleared holds the file ranges that became holes because their blocks were reused.
 	// missing holds those whose newest data may be on a unit that is not in input.
-	cleared, missing extentMap
-	followedFiles    map[base.FileID]bool
+	// uncertain holds those of which two copies are left, and either may be the newer.
+	cleared, missing, uncertain extentMap
+	followedFiles               map[base.FileID]bool
 }
 
 type moveID struct {
-	term   base.Term
-	number uint64
+	relocation RelocationID
+	start      base.FileOffset
 }
 
 // tracedMove is a move, with what the reuse logs say about the time after it.
@@ -36,19 +38,19 @@ type tracedMove struct {
 	RecordedMove
 	// isTargetKnown is set if the reuse log of the target unit covers all the time since the move.
 	isTargetKnown bool
-	// intactTarget lists the parts of the target that have not been zeroed since.
-	intactTarget []base.DeviceRange
-	// isSourceIntact is set if no part of the source has been zeroed since.
-	isSourceIntact bool
+	// These list the parts that are known not to have been zeroed since.
+	intactSource, intactTarget []base.DeviceRange
 }
 
 func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
 	r := &storageRestore{State: s, input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
+	r.isCommitted = map[RelocationID]bool{}
 	table.OfGrouped(&r.reused.runs).Init(&s.undo)
 	table.OfGrouped(&r.reused.runsBySize).Init(&s.undo)
 	table.OfMap(&r.reused.totals).Init(&s.undo)
 	table.OfGrouped(&r.cleared.rows).Init(&s.undo)
 	table.OfGrouped(&r.missing.rows).Init(&s.undo)
+	table.OfGrouped(&r.uncertain.rows).Init(&s.undo)
 	return r
 }
 
@@ -57,7 +59,7 @@ func (r *storageRestore) run() error {
 		r.traceRecords(id, restored.Records)
 	}
 	moves := append(r.endUnrecordedRelocations(), slices.SortedFunc(maps.Values(r.moves), func(a, b *tracedMove) int {
-		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Number, b.Number))
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Source.Range.Start, b.Source.Range.Start))
 	})...)
 	r.unmapReusedStorage()
 	r.markFreeSpaceDirty()
@@ -73,15 +75,18 @@ func (r *storageRestore) run() error {
 // traceRecords reads the records of one unit, newest first, so that reused holds what was zeroed after each.
 func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 	for _, record := range slices.Backward(records) {
+		for _, id := range record.Commits {
+			r.isCommitted[id] = true
+		}
 		for _, recorded := range record.Moves {
-			id := moveID{recorded.Term, recorded.Number}
+			id := moveID{recorded.RelocationID, recorded.Source.Range.Start}
 			move := cmp.Or(r.moves[id], &tracedMove{RecordedMove: recorded})
 			r.moves[id] = move
 			if move.Target.Unit == unit {
 				r.traceTarget(move)
 			}
-			if source := move.Source.StorageRange(); move.Source.Unit == unit {
-				move.isSourceIntact = slices.Contains(r.reused.listGaps(unit, source), source)
+			if move.Source.Unit == unit {
+				move.intactSource = r.reused.listGaps(unit, move.Source.StorageRange())
 			}
 		}
 		for _, zeroed := range record.Ranges {
@@ -170,10 +175,14 @@ func (r *storageRestore) followMove(move *tracedMove) error {
 		return nil
 	}
 	bounds := AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)})
+	for _, storage := range move.intactSource { // The file was there, whatever the outcome of its earlier moves.
+		if source := clipToStorage(move.Source, storage); source.Range.Overlaps(bounds) {
+			r.mapStorage(file.ID, source.Clip(bounds))
+		}
+	}
 	if !move.isTargetKnown {
 		if move.Target.Range.Overlaps(bounds) {
-			r.missing.remove(file.ID, move.Target.Range)
-			r.missing.insert(file.ID, move.Target.Clip(bounds))
+			r.missing.replace(file.ID, move.Target.Clip(bounds))
 		}
 		return nil
 	}
@@ -189,48 +198,91 @@ func (r *storageRestore) followMove(move *tracedMove) error {
 			}
 		}
 	}
-	if len(atSource) > 0 {
-		isCommitted, err := r.isTargetNewest(move)
-		if err != nil {
-			return err
-		}
-		if isCommitted {
-			replaced = append(replaced, atSource...)
+	_, isSourcePresent := r.input.Units[move.Source.Unit]
+	outcome, err := moveCommitted, error(nil)
+	if len(atSource) > 0 || !isSourcePresent && len(replaced) > 0 {
+		outcome, err = r.inferOutcome(move)
+	}
+	for _, blocks := range atSource {
+		switch outcome {
+		case moveCommitted:
+			r.mapStorage(file.ID, move.Target.Clip(blocks))
+		case moveUndecided:
+			r.uncertain.replace(file.ID, move.Source.Clip(blocks))
 		}
 	}
 	for _, blocks := range replaced {
-		r.mapTarget(file.ID, move.Target.Clip(blocks))
+		r.mapStorage(file.ID, move.Target.Clip(blocks))
+		if outcome != moveCommitted && !isSourcePresent { // The file may have kept the source, and written to it.
+			r.missing.replace(file.ID, move.Source.Clip(blocks))
+		}
 	}
-	return nil
+	return err
 }
 
-// isTargetNewest decides a move of which both copies are left. No record says
-// whether it was committed, but only the copy that the file kept can have changed.
-func (r *storageRestore) isTargetNewest(move *tracedMove) (bool, error) {
+func (m *extentMap) replace(id base.FileID, extent base.Extent) {
+	m.remove(id, extent.Range)
+	m.insert(id, extent)
+}
+
+// moveOutcome says which copy of a move a file may use.
+type moveOutcome uint8
+
+const (
+	// moveCommitted means that the target is at least as new as the source.
+	moveCommitted moveOutcome = iota
+	// moveAbandoned means that the source is at least as new as the target.
+	moveAbandoned
+	moveUndecided
+)
+
+// inferOutcome needs no record of the commit: only the copy that the file has kept can have changed.
+func (r *storageRestore) inferOutcome(move *tracedMove) (moveOutcome, error) {
+	compareCopy := func(extent base.Extent, ifUnchanged, ifChanged moveOutcome) (moveOutcome, error) {
+		checksum, err := r.input.ComputeChecksum(extent)
+		if checksum == move.Checksum {
+			return ifUnchanged, err
+		}
+		return ifChanged, err
+	}
 	switch {
-	case move.Term == 0: // It has no record, so the copy may be incomplete.
-		return false, nil
+	case move.Term == 0:
+		return r.compareUnrecordedCopies(move)
+	case r.isCommitted[move.RelocationID]:
+		return moveCommitted, nil
 	case slices.Contains(move.intactTarget, move.Target.StorageRange()):
-		checksum, err := r.input.ComputeChecksum(move.Target)
-		return checksum != move.Checksum, err
-	case move.isSourceIntact:
-		checksum, err := r.input.ComputeChecksum(move.Source)
-		return checksum == move.Checksum, err
+		return compareCopy(move.Target, moveAbandoned, moveCommitted)
+	case slices.Contains(move.intactSource, move.Source.StorageRange()):
+		return compareCopy(move.Source, moveCommitted, moveAbandoned)
 	default:
-		return false, nil
+		return moveUndecided, nil
 	}
 }
 
-// mapTarget makes target the storage of its range, unless a file owns it already.
-func (r *storageRestore) mapTarget(id base.FileID, target base.Extent) {
-	isFree := r.dirty.remove(target.Unit, target.StorageRange())
-	if !isFree {
-		return
+// compareUnrecordedCopies decides a move without a checksum. Copies that differ may be an incomplete one, or a changed one.
+func (r *storageRestore) compareUnrecordedCopies(move *tracedMove) (moveOutcome, error) {
+	if _, isSourcePresent := r.input.Units[move.Source.Unit]; !isSourcePresent {
+		return moveUndecided, nil
 	}
-	r.freeExtents(id, target.Range)
-	r.chargeStorage(id, target.Unit, target.Range.Length())
-	r.committed.insertMerged(id, target)
-	r.cleared.remove(id, target.Range)
-	r.missing.remove(id, target.Range)
-	r.followedFiles[id] = true
+	source, sourceErr := r.input.ComputeChecksum(move.Source)
+	target, targetErr := r.input.ComputeChecksum(move.Target)
+	if source != target {
+		return moveUndecided, cmp.Or(sourceErr, targetErr)
+	}
+	return moveAbandoned, cmp.Or(sourceErr, targetErr)
+}
+
+// mapStorage maps the file to the parts of extent that no file owns.
+func (r *storageRestore) mapStorage(id base.FileID, extent base.Extent) {
+	for _, storage := range slices.Collect(r.dirty.scan(extent.Unit, extent.StorageRange())) {
+		part := clipToStorage(extent, storage)
+		r.dirty.remove(part.Unit, storage)
+		r.freeExtents(id, part.Range)
+		r.chargeStorage(id, part.Unit, storage.Length())
+		r.committed.insertMerged(id, part)
+		for _, doubts := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain} {
+			doubts.remove(id, part.Range)
+		}
+		r.followedFiles[id] = true
+	}
 }

@@ -1,6 +1,14 @@
 package metadata
 
 import (
+	"fmt"
+	"hash/crc32"
+	"iter"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -11,4 +19,223 @@ func (f *fixture) newRestoreInput(records map[base.UnitID][]ReuseRecord) Restore
 		input.Units[unit.ID] = RestoredUnit{Records: records[unit.ID], Replicas: unit.Replicas, Mirror: unit.Mirror}
 	}
 	return input
+}
+
+const (
+	restoreModelFileCount  = 3
+	restoreModelBlockCount = 8
+	restoreModelUnitSize   = 32 * base.BlockSize
+)
+
+// blockContent identifies a write. The zero value is a zeroed block.
+type blockContent struct {
+	file    base.FileID
+	offset  base.FileOffset
+	version uint32
+}
+
+type deviceBlock struct {
+	unit   base.UnitID
+	offset base.DeviceOffset
+}
+
+type fileBlock struct {
+	file   base.FileID
+	offset base.FileOffset
+}
+
+// restoreModel runs a cluster on simulated units, and remembers what a restore of its backup owes the guests.
+type restoreModel struct {
+	*fixture
+	t         *rapid.T
+	requester Requester
+	fileIDs   []base.FileID
+	devices   map[deviceBlock]blockContent
+	logs      map[base.UnitID][]ReuseRecord
+	lastValue uint32
+	backup    *State
+	// expected has the newest content of each block that the backup maps, until the block is discarded.
+	expected map[fileBlock]blockContent
+}
+
+func newRestoreModel(t *rapid.T) *restoreModel {
+	m := &restoreModel{fixture: newFixture(t, 0), t: t, devices: map[deviceBlock]blockContent{}, logs: map[base.UnitID][]ReuseRecord{}}
+	for range 3 {
+		m.zeroUnit(m.addUnit(restoreModelUnitSize), restoreModelUnitSize)
+	}
+	m.requester = newRequester(m.connectNative("host0"))
+	for index := range restoreModelFileCount {
+		id := mustApply(m.fixture, CreateImage{
+			Directory: RootID, Name: fmt.Sprint("file", index), Size: restoreModelBlockCount * base.BlockSize, Shared: true, Placement: Placement{ExtentSize: base.BlockSize},
+		}).ID
+		m.fileIDs = append(m.fileIDs, id)
+		m.writeBlocks(id, 0, restoreModelBlockCount)
+	}
+	return m
+}
+
+func scanBlocks(extents ...base.Extent) iter.Seq2[base.FileOffset, deviceBlock] {
+	return func(yield func(base.FileOffset, deviceBlock) bool) {
+		for _, extent := range extents {
+			for offset := extent.Range.Start; offset < extent.Range.End && extent.State != base.NoneData; offset += base.BlockSize {
+				if !yield(offset, deviceBlock{extent.Unit, extent.Clip(base.NewRange(offset, base.BlockSize)).Storage}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m *restoreModel) computeChecksum(extent base.Extent) (uint32, error) {
+	hash := crc32.NewIEEE()
+	for _, block := range scanBlocks(extent) {
+		fmt.Fprint(hash, m.devices[block])
+	}
+	return hash.Sum32(), nil
+}
+
+func (m *restoreModel) appendRecord(unit base.UnitID, record ReuseRecord) {
+	m.logs[unit] = append(m.logs[unit], record)
+	mustApply(m.fixture, MarkZeroed{Unit: unit, Ranges: record.Ranges})
+}
+
+func (m *restoreModel) zeroUnit(unit base.UnitID, maxBytes uint64) {
+	ranges := m.ListDirtyRanges(unit, restoreModelUnitSize, maxBytes)
+	for _, r := range ranges {
+		for offset := r.Start; offset < r.End; offset += base.BlockSize {
+			delete(m.devices, deviceBlock{unit, offset})
+		}
+	}
+	m.appendRecord(unit, ReuseRecord{Ranges: ranges})
+}
+
+func (m *restoreModel) writeBlocks(file base.FileID, first, end int) {
+	extents, _ := tryApply(m.fixture, newMediatedWrite(m.requester, file, first, end)) // It can lack zeroed space.
+	m.lastValue++
+	for offset, block := range scanBlocks(extents...) {
+		m.devices[block] = blockContent{file, offset, m.lastValue}
+		if _, isExpected := m.expected[fileBlock{file, offset}]; isExpected {
+			m.expected[fileBlock{file, offset}] = m.devices[block]
+		}
+	}
+}
+
+func (m *restoreModel) takeBackup() {
+	m.backup, m.expected = m.Clone(), map[fileBlock]blockContent{}
+	for _, id := range m.fileIDs {
+		for offset, block := range scanBlocks(m.MapExtents(m.mustGetFile(id), allBlocks, 0)...) {
+			m.expected[fileBlock{id, offset}] = m.devices[block]
+		}
+	}
+}
+
+func (m *restoreModel) relocate(file base.FileID, destination base.UnitID, maxBytes uint64) {
+	relocation, _ := tryApply(m.fixture, BeginRelocation{File: file, Destination: destination, MaxBytes: maxBytes})
+	backupStage := rapid.IntRange(0, 19).Draw(m.t, "backupStage")
+	if backupStage == 18 {
+		m.takeBackup()
+	}
+	m.lastValue++
+	id := RelocationID{1, uint64(m.lastValue)}
+	for _, move := range relocation.Moves {
+		for offset, source := range scanBlocks(move.Source) {
+			for _, target := range scanBlocks(move.Target.Clip(base.NewRange(offset, base.BlockSize))) {
+				m.devices[target] = m.devices[source]
+			}
+		}
+		checksum, _ := m.computeChecksum(move.Source)
+		record := ReuseRecord{Moves: []RecordedMove{{Move: move, File: file, RelocationID: id, Checksum: checksum}}}
+		m.appendRecord(move.Target.Unit, record)
+		m.appendRecord(move.Source.Unit, record)
+	}
+	if backupStage == 19 {
+		m.takeBackup()
+	}
+	outcome := rapid.SampledFrom([]string{"recorded commit", "commit", "abandoned"}).Draw(m.t, "outcome")
+	mustApply(m.fixture, EndRelocation{File: file, Commit: outcome != "abandoned"})
+	if outcome == "recorded commit" {
+		m.appendRecord(destination, ReuseRecord{Commits: []RelocationID{id}})
+	}
+}
+
+func (m *restoreModel) runStep() {
+	file, unit := rapid.SampledFrom(m.fileIDs).Draw(m.t, "file"), rapid.SampledFrom(m.units.Keys()).Draw(m.t, "unit")
+	first := rapid.IntRange(0, restoreModelBlockCount-1).Draw(m.t, "first")
+	end := rapid.IntRange(first+1, restoreModelBlockCount).Draw(m.t, "end")
+	switch rapid.SampledFrom([]string{"write", "write", "relocate", "relocate", "zero", "zero", "discard"}).Draw(m.t, "step") {
+	case "write":
+		m.writeBlocks(file, first, end)
+	case "relocate":
+		m.relocate(file, unit, uint64(end)*base.BlockSize)
+	case "zero":
+		m.zeroUnit(unit, uint64(end)*2*base.BlockSize)
+	case "discard":
+		mustApply(m.fixture, Deallocate{Requester: m.requester, File: file, Range: newBlockRange(first, first+1)})
+		delete(m.expected, fileBlock{file, newBlockRange(first, end).Start})
+	}
+}
+
+// A restored file has the newest data of every block that it has held since the backup, or
+// is reported. It never has another's, whichever relocations were committed or abandoned.
+func TestRestoreKeepsTheNewestCopyOfEveryBlock(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newRestoreModel(t)
+		m.takeBackup()
+		for range rapid.IntRange(1, 40).Draw(t, "stepCount") {
+			m.runStep()
+		}
+		restored := &fixture{m.backup, t}
+		records := map[base.UnitID][]ReuseRecord{}
+		for _, unit := range restored.ListUnits() {
+			records[unit.ID] = m.logs[unit.ID][unit.GetReuseLogStart():]
+		}
+		input := restored.newRestoreInput(records)
+		lostUnit := base.UnitID(rapid.IntRange(1, 9).Draw(t, "lostUnit"))
+		delete(input.Units, lostUnit)
+		input.ComputeChecksum = m.computeChecksum
+		report, err := restored.PrepareRestore(input)
+		requireEqual(restored, "PrepareRestore error", err, nil)
+		restored.requireConsistent()
+		for unit := range report.MissingPaths {
+			requireEqual(restored, "unit with missing data", unit, lostUnit)
+		}
+
+		for index, id := range m.fileIDs {
+			actual := map[base.FileOffset]blockContent{}
+			for offset, block := range scanBlocks(restored.MapExtents(restored.mustGetFile(id), allBlocks, 0)...) {
+				if actual[offset] = m.devices[block]; actual[offset] != (blockContent{}) && (actual[offset].file != id || actual[offset].offset != offset) {
+					t.Fatalf("offset %d of file %d shows %+v", offset, id, actual[offset])
+				}
+			}
+			for block, expected := range m.expected {
+				if block.file == id && !slices.Contains(slices.Concat(report.MissingPaths[lostUnit], report.UncertainPaths), fmt.Sprint("file", index)) {
+					requireEqual(restored, fmt.Sprintf("content of %+v", block), actual[block.offset], expected)
+				}
+			}
+		}
+	})
+}
+
+func TestRelocationLeavesAQuarantinedHomeWithoutData(t *testing.T) {
+	f := newFixture(t, 2)
+	file := f.createImage("image")
+	home := f.mustGetFile(file).HomeUnit
+	mustApply(f, QuarantineUnit{Unit: home})
+	mustApply(f, BeginRelocation{File: file, Destination: 3 - home})
+	mustApply(f, RemoveUnit{Unit: home})
+}
+
+func TestAbandonedRelocationKeepsTheHomeUnit(t *testing.T) {
+	f := newFixture(t, 2)
+	file := f.createSharedFile("file")
+	mustApply(f, newMediatedWrite(newRequester(f.connectNative("host0")), file, 0, 1))
+	home := f.mustGetFile(file).HomeUnit
+	mustApply(f, DrainUnit{Unit: home, Draining: true})
+	for _, begin := range []BeginRelocation{{File: file, Destination: 3 - home}, {File: file, Unit: home}} {
+		mustApply(f, begin)
+		mustApply(f, BeginTerm{Term: f.Term() + 1})
+		requireEqual(f, "units of the file", f.ListFileUnits(f.mustGetFile(file)), []base.UnitID{home})
+		mustApply(f, ActivateUnit{Unit: 1})
+		mustApply(f, ActivateUnit{Unit: 2})
+	}
 }

@@ -19,15 +19,21 @@ type ReuseRecord struct {
 	Ranges []base.DeviceRange
 	// Moves are copies from or to the unit. They were durable, but not yet committed, when the record was written.
 	Moves []RecordedMove
+	// Commits are relocations to the unit that were committed. A leader that fails can omit one.
+	Commits []RelocationID
+}
+
+// RelocationID identifies a Relocation in every history, and orders those of one file.
+type RelocationID struct {
+	Term   base.Term
+	Number uint64
 }
 
 // RecordedMove is a Move in a reuse log. A unit id of 0 is a unit that the reader does not know.
 type RecordedMove struct {
 	Move
+	RelocationID
 	File base.FileID
-	// Term and Number identify the move, and order the moves of one file.
-	Term   base.Term
-	Number uint64
 	// Checksum is that of the copied data.
 	Checksum uint32
 }

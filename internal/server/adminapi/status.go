@@ -51,6 +51,7 @@ func (l leader) summarizeCluster() admin.Status {
 	}
 	status.IsHealthy = len(status.Warnings) == 0
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
+	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
 	if status.ClusterVersion < base.NewestClusterVersion {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
 			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))

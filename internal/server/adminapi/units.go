@@ -100,9 +100,13 @@ func (l leader) removeUnit(_ context.Context, request admin.NameRequest) error {
 }
 
 func (l leader) recheckUnit(_ context.Context, request admin.NameRequest) error {
-	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
+	err := changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
 		return metadata.LiftQuarantine{Unit: id}
 	})
+	if errors.Is(err, metadata.ErrInvalid) { // It is not quarantined: the leader may just have lifted that.
+		return nil
+	}
+	return err
 }
 
 func (l leader) addUnitReplica(ctx context.Context, request admin.AddUnitReplicaRequest) error {

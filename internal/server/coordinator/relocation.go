@@ -53,16 +53,19 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 	}
 	defer c.relocationSlots.Release(1)
 	var failure error
+	var relocation metadata.Relocation
+	var id metadata.RelocationID
 	a := c.newAccess(Requester{}, accessModify, "relocation", command.File, base.WholeFile())
-	a.attempt = func() error {
-		relocation, err := proposeFor(c, a, command)
+	a.attempt = func() (err error) {
+		relocation, err = proposeFor(c, a, command)
 		if metadata.IsTemporary(err) {
 			failure, err = err, nil
 		}
 		if moveCount = len(relocation.Moves); moveCount == 0 {
 			return err
 		}
-		failure = c.copyRelocation(relocation)
+		id = c.Units.NewRelocationID()
+		failure = c.copyRelocation(id, relocation)
 		// The file stays blocked until the relocation ends, so only the end of the term may prevent that.
 		return c.WaitUntil(c.Context(), retryInterval, func() bool {
 			_, err := proposeFor(c, a, metadata.EndRelocation{File: command.File, Commit: failure == nil})
@@ -70,12 +73,17 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 		})
 	}
 	err = c.runAccess(ctx, a)
-	return moveCount, cmp.Or(err, failure)
+	if err = cmp.Or(err, failure); err == nil {
+		recordContext, cancel := context.WithTimeoutCause(c.Context(), copyTimeout, errCopyTimeout)
+		defer cancel()
+		c.logFailure("cannot record the commit of a relocation", c.Units.RecordCommit(recordContext, id, relocation), "file", command.File)
+	}
+	return moveCount, err
 }
 
 // copyRelocation makes the targets, and the records with which a restore finds
 // them, durable. It never waits for a unit to return, since the file is blocked.
-func (c *Coordinator) copyRelocation(relocation metadata.Relocation) error {
+func (c *Coordinator) copyRelocation(id metadata.RelocationID, relocation metadata.Relocation) error {
 	ctx, cancel := context.WithTimeoutCause(c.Context(), copyTimeout, errCopyTimeout)
 	defer cancel()
 	contents, checksums := make([][]byte, len(relocation.Moves)), make([]uint32, len(relocation.Moves))
@@ -101,7 +109,7 @@ func (c *Coordinator) copyRelocation(relocation metadata.Relocation) error {
 	if err != nil {
 		return err
 	}
-	return c.Units.RecordMoves(ctx, relocation, checksums)
+	return c.Units.RecordMoves(ctx, id, relocation, checksums)
 }
 
 func (c *Coordinator) readSource(ctx context.Context, source base.Extent, data []byte) error {

@@ -161,3 +161,21 @@ func (f *fixture) cutPower(node *localcluster.Node) {
 	node.Kill()
 	f.check(node.Start())
 }
+
+func TestRelocationRelievesAFullDisk(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	image := f.createImage()
+	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	destination, _ := f.getOtherUnit(image)
+	source := control.FaultClient{MetricsURL: f.getPrimaryNode(image).MetricsURL}
+	fullDigest, err := source.GetDigest(t.Context())
+	f.check(errors.Join(err, source.SetFaults(t.Context(), control.Faults{IsDiskFull: true})))
+
+	f.check(<-f.startRelocation(image, destination.ID))
+	f.requireContents(image, 0, newBlock(1))
+	testcluster.WaitUntil(t, "the source is zeroed although it accepts no record", func() bool {
+		digest, err := source.GetDigest(t.Context())
+		return err == nil && digest != fullDigest
+	})
+}

@@ -110,7 +110,7 @@ func (p *planner) isLaterTarget(unit metadata.Unit, records []reuseRecord) bool 
 	return slices.ContainsFunc(records, func(record reuseRecord) bool {
 		return slices.ContainsFunc(record.Moves, func(move storedMove) bool {
 			_, err := p.backup.GetFile(move.File)
-			return err == nil && move.Target.Tag == tag && move.Term >= p.backup.Term() && move.Target.Unit > p.backup.GetHighestUnitID()
+			return err == nil && move.Target.Tag == tag && move.Relocation.Term >= p.backup.Term() && move.Target.Unit > p.backup.GetHighestUnitID()
 		})
 	})
 }
@@ -167,6 +167,9 @@ func (p *planner) assessRisks() {
 	if paths := p.MissingPaths[0]; len(paths) > 0 {
 		const cause = "data was moved to a unit that is not in the backup; start that unit, and restore with a server configuration that lists it"
 		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, paths})
+	}
+	if len(p.UncertainPaths) > 0 {
+		p.Risks = append(p.Risks, Risk{RiskOther, "", "no record says which of the two copies of an interrupted relocation is the newer", p.UncertainPaths})
 	}
 	if p.backup.GetClusterVersion() == base.ClusterVersion1 && len(p.ClearedPaths) > 0 {
 		const cause = "blocks were freed after the backup, and a cluster of version 1 did not record whether their data was relocated"

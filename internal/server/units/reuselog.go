@@ -18,7 +18,7 @@ import (
 // A block changes its owner only by being zeroed, so each zeroing batch first
 // records its ranges, under the unit's ZeroingCount, in a ring of blocks after the
 // unit's allocatable space. A relocation records its moves on their source and
-// target units before it commits them, so that a restore can follow it.
+// target units before it commits them, and then the commit, so that a restore can follow it.
 //
 // A record is one block: recordMagic, which ends with the format version, the
 // sequence number, the range count, the ranges as pairs of offsets, the move count,
@@ -50,11 +50,10 @@ type reuseRecord struct {
 	Moves    []storedMove
 }
 
-// storedMove is the stored form of a metadata.RecordedMove.
+// storedMove is the stored form of a metadata.RecordedMove, or with Length 0 of the commit of its relocation.
 type storedMove struct {
 	File           base.FileID
-	Term           base.Term
-	Number         uint64
+	Relocation     metadata.RelocationID
 	Start          base.FileOffset
 	Length         uint64
 	Source, Target storedLocation
@@ -80,12 +79,16 @@ func getUnitTag(unit metadata.Unit) unitTag {
 func (r reuseRecord) resolveUnits(ids map[unitTag]base.UnitID) metadata.ReuseRecord {
 	record := metadata.ReuseRecord{Ranges: r.Ranges}
 	for _, stored := range r.Moves {
+		if stored.Length == 0 {
+			record.Commits = append(record.Commits, stored.Relocation)
+			continue
+		}
 		newExtent := func(location storedLocation) base.Extent {
 			return base.Extent{Range: base.NewRange(stored.Start, stored.Length), Storage: location.Storage, Unit: ids[location.Tag]}
 		}
 		record.Moves = append(record.Moves, metadata.RecordedMove{
 			Move: metadata.Move{Source: newExtent(stored.Source), Target: newExtent(stored.Target)},
-			File: stored.File, Term: stored.Term, Number: stored.Number, Checksum: stored.Checksum,
+			File: stored.File, RelocationID: stored.Relocation, Checksum: stored.Checksum,
 		})
 	}
 	return record

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -107,7 +105,7 @@ func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, er
 		return unit, nil
 	case 1:
 		unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, 0
-		return unit, w.commit(metadata.MarkZeroed{Unit: unit.ID}, true)
+		return unit, w.commit(metadata.MarkZeroed{Unit: unit.ID})
 	default: // Writing here would destroy the records with which a restore repairs the metadata.
 		w.isAheadOfMetadata.Store(true)
 		return unit, fmt.Errorf("the reuse log of unit %q is ahead of record %d, so the metadata is old; see 'fencefs recover'", unit.Name, unit.ZeroingCount)
@@ -126,9 +124,9 @@ func (w *reuseWriter) write(unit metadata.Unit, record reuseRecord, run runner) 
 	})
 }
 
-func (w *reuseWriter) commit(command metadata.MarkZeroed, isLastRecord bool) error {
+func (w *reuseWriter) commit(command metadata.MarkZeroed) error {
 	_, err := metastore.Propose(w.leader, command)
-	w.isEndKnown = isLastRecord && err == nil
+	w.isEndKnown = err == nil
 	return err
 }
 
@@ -158,51 +156,7 @@ func (w *reuseWriter) appendMoves(ctx context.Context, moves []storedMove) error
 	if err != nil {
 		return err
 	}
-	return w.commit(metadata.MarkZeroed{Unit: unit.ID}, true)
-}
-
-// lastMoveNumber is shared by all managers, because a term belongs to one process.
-var lastMoveNumber atomic.Uint64
-
-var copyChecksumTable = crc32.MakeTable(crc32.Castagnoli)
-
-// UpdateCopyChecksum extends the checksum of a move, which starts at 0, by data.
-func UpdateCopyChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, copyChecksumTable, data)
-}
-
-// RecordMoves adds the moves of a relocation, whose copies are durable and have the
-// given checksums, to the reuse logs of their units. It precedes the commit.
-func (m *Manager) RecordMoves(ctx context.Context, relocation metadata.Relocation, checksums []uint32) error {
-	locate := func(extent base.Extent) storedLocation {
-		unit, _, _ := m.getUnit(extent.Unit)
-		return storedLocation{getUnitTag(unit), unit.ID, extent.Storage}
-	}
-	byTarget, bySource := map[base.UnitID][]storedMove{}, map[base.UnitID][]storedMove{}
-	for index, move := range relocation.Moves {
-		stored := storedMove{
-			File: relocation.File, Term: m.leader.Term(), Number: lastMoveNumber.Add(1), Checksum: checksums[index],
-			Start: move.Source.Range.Start, Length: move.Source.Range.Length(), Source: locate(move.Source), Target: locate(move.Target),
-		}
-		byTarget[move.Target.Unit] = append(byTarget[move.Target.Unit], stored)
-		bySource[move.Source.Unit] = append(bySource[move.Source.Unit], stored)
-	}
-	// A move that only its source has recorded would tell a restore that the target has lost data.
-	for _, movesByUnit := range []map[base.UnitID][]storedMove{byTarget, bySource} {
-		for _, id := range slices.Sorted(maps.Keys(movesByUnit)) {
-			l, found := m.links.find(id)
-			if !found {
-				return fmt.Errorf("%w: unit %d", metadata.ErrUnitUnavailable, id)
-			}
-			for moves := range slices.Chunk(movesByUnit[id], maxMovesPerRecord) {
-				err := l.reuseLog.appendMoves(ctx, moves)
-				if err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
+	return w.commit(metadata.MarkZeroed{Unit: unit.ID})
 }
 
 // RunUnsettled runs an operation that reads, or that writes only blocks that no file

@@ -2,6 +2,7 @@ package units
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -50,7 +51,7 @@ func (z *zeroer) runStep(ctx context.Context) (jobs.Progress, error) {
 	}
 	var err error
 	previousBatchTime := z.batchTime
-	if ranges := z.listRangesToZero(unit); len(ranges) > 0 {
+	if ranges := z.listRangesToZero(unit); len(ranges) > 0 || !z.hasCheckedLog {
 		err = z.zeroBatch(ctx, ranges)
 	}
 	if z.batchTime != previousBatchTime {
@@ -64,6 +65,8 @@ type zeroer struct {
 	*link
 	// batchTime is when the last batch began, and recordTime when the last one with a new record did.
 	batchTime, recordTime time.Time
+	// hasCheckedLog is set once this term has compared the end of the reuse log with the metadata.
+	hasCheckedLog bool
 }
 
 // listRangesToZero returns the next batch, which is empty if the reserve is full and no release is due.
@@ -119,6 +122,7 @@ func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error
 		return err
 	}
 	defer z.reuseLog.end()
+	z.hasCheckedLog = true
 	var batch metadata.MarkZeroed
 	z.leader.View(func(state *metadata.State) { batch = z.planBatch(state, unit, ranges) })
 	if len(batch.Ranges) == 0 {
@@ -126,19 +130,31 @@ func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error
 	}
 	z.batchTime = time.Now()
 	record := reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}
-	if batch.Record != metadata.RecordExisting {
-		// The record is durable first, or a restore could take a zeroed source of a move for the file's data.
-		z.recordTime = z.batchTime
-		err = z.reuseLog.write(unit, record, z.RunWrite)
-	}
-	if err == nil {
+	if batch.Record == metadata.RecordExisting {
 		err = z.zeroRanges(unit, batch.Ranges)
+	} else {
+		z.recordTime = z.batchTime
+		err = z.recordAndZero(unit, record)
 	}
 	if err == nil {
-		err = z.reuseLog.commit(batch, true)
+		err = z.reuseLog.commit(batch)
 	}
 	if err == nil && batch.Record == metadata.RecordOpen {
 		z.reuseLog.openRecords = append(z.reuseLog.openRecords, record)
+	}
+	return err
+}
+
+// recordAndZero makes the record durable first, or a restore could take the zeroed
+// source of a move for the file's data. On a full disk, only the zeroing makes room for it.
+func (z *zeroer) recordAndZero(unit metadata.Unit, record reuseRecord) error {
+	recordErr := z.reuseLog.write(unit, record, z.RunWrite)
+	if recordErr != nil && !errors.Is(recordErr, metadata.ErrNoSpace) {
+		return recordErr
+	}
+	err := z.zeroRanges(unit, record.Ranges)
+	if err == nil && recordErr != nil {
+		err = z.reuseLog.write(unit, record, z.RunWrite)
 	}
 	return err
 }

@@ -1,0 +1,85 @@
+package units
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// lastRelocationNumber is shared by all managers, because a term belongs to one process.
+var lastRelocationNumber atomic.Uint64
+
+var copyChecksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// UpdateCopyChecksum extends the checksum of a move, which starts at 0, by data.
+func UpdateCopyChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, copyChecksumTable, data)
+}
+
+// NewRelocationID returns an id above all earlier ones.
+func (m *Manager) NewRelocationID() metadata.RelocationID {
+	return metadata.RelocationID{Term: m.leader.Term(), Number: lastRelocationNumber.Add(1)}
+}
+
+// RecordMoves adds the moves of a relocation, whose copies are durable and have the
+// given checksums, to the reuse logs of their units. It precedes the commit.
+func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation, checksums []uint32) error {
+	locate := func(extent base.Extent) storedLocation {
+		unit, _, _ := m.getUnit(extent.Unit)
+		return storedLocation{getUnitTag(unit), unit.ID, extent.Storage}
+	}
+	byTarget, bySource := map[base.UnitID][]storedMove{}, map[base.UnitID][]storedMove{}
+	for index, move := range relocation.Moves {
+		stored := storedMove{
+			File: relocation.File, Relocation: id, Checksum: checksums[index],
+			Start: move.Source.Range.Start, Length: move.Source.Range.Length(), Source: locate(move.Source), Target: locate(move.Target),
+		}
+		byTarget[move.Target.Unit] = append(byTarget[move.Target.Unit], stored)
+		bySource[move.Source.Unit] = append(bySource[move.Source.Unit], stored)
+	}
+	// A move that only its source has recorded would tell a restore that the target has lost data.
+	err := m.appendToUnits(ctx, byTarget)
+	if err != nil {
+		return err
+	}
+	for source, moves := range bySource {
+		// A full disk must not prevent the move that relieves it. A restore needs this record only if it lacks the target.
+		err = m.appendToUnits(ctx, map[base.UnitID][]storedMove{source: moves})
+		if err != nil && !errors.Is(err, metadata.ErrNoSpace) {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecordCommit tells the targets of a relocation that it is committed. A restore then needs nothing from its sources.
+func (m *Manager) RecordCommit(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation) error {
+	commits := map[base.UnitID][]storedMove{}
+	for _, move := range relocation.Moves {
+		commits[move.Target.Unit] = []storedMove{{Relocation: id}}
+	}
+	return m.appendToUnits(ctx, commits)
+}
+
+func (m *Manager) appendToUnits(ctx context.Context, movesByUnit map[base.UnitID][]storedMove) error {
+	for _, id := range slices.Sorted(maps.Keys(movesByUnit)) {
+		l, found := m.links.find(id)
+		if !found {
+			return fmt.Errorf("%w: unit %d", metadata.ErrUnitUnavailable, id)
+		}
+		for moves := range slices.Chunk(movesByUnit[id], maxMovesPerRecord) {
+			err := l.reuseLog.appendMoves(ctx, moves)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// getReplicas returns the processes of the only unit, once both are in sync.
+func (o operator) getReplicas() (primary, secondary *localcluster.Node) {
+	o.RequireHealthy()
+	if testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).Units[0].Replicas[0].IsPrimary {
+		return o.Units[0], o.Units[1]
+	}
+	return o.Units[1], o.Units[0]
+}
+
+// copyDisk copies the data directory of a running node. revert stops the node and puts the copy in its place.
+func (o operator) copyDisk(node *localcluster.Node) (revert func()) {
+	saved := filepath.Join(o.t.TempDir(), "data")
+	require.NoError(o.t, node.Pause())
+	testcluster.RunTool(o.t, exec.Command("cp", "-a", "--sparse=always", node.DataDirectory, saved))
+	require.NoError(o.t, node.Resume())
+	return func() {
+		node.Kill()
+		require.NoError(o.t, errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(saved, node.DataDirectory)))
+	}
+}
+
+func (o operator) newRestoreCommand(flags ...string) []string {
+	return append([]string{"server", "restore", o.getBackupPath(), "--config", o.Servers[0].ConfigPath}, flags...)
+}
+
+func TestRestoreUsesTheSurvivingReplica(t *testing.T) {
+	for _, lostRole := range []string{"primary", "secondary"} {
+		t.Run(lostRole, func(t *testing.T) {
+			o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+			o.importImage("vm1", "unit0", data)
+			o.takeBackup()
+			o.overwriteImage("vm1", data, 2)
+			lost, survivor := o.getReplicas()
+			if lostRole == "secondary" {
+				lost, survivor = survivor, lost
+			}
+			o.eraseNodes(o.Servers[0], lost)
+			survivor.Kill()
+			require.NoError(t, errors.Join(survivor.ClearRuntimeDirectory(), survivor.Start()))
+			waitUntilListening(t, survivor)
+
+			requireFailure(t, o.CLI, "--lost-replica "+lost.Name+` to risk the data of images ["vm1"]`, o.newRestoreCommand("--lost-unit", "unit0")...)
+			o.RunCLI(o.newRestoreCommand("--lost-unit", "unit0", "--lost-replica", lost.Name)...)
+			o.StartAll()
+			requireImageContents(t, o.CLI, "vm1", data)
+		})
+	}
+}
+
+func TestRestorePrefersTheNewerOfTwoReplicas(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.takeBackup()
+	primary, secondary := o.getReplicas()
+	revert := o.copyDisk(primary)
+	o.overwriteImage("vm1", data, 2)
+	o.eraseNodes(o.Servers[0])
+	revert()
+	require.NoError(t, errors.Join(primary.ClearRuntimeDirectory(), primary.Start()))
+	waitUntilListening(t, primary)
+
+	requireText(t, o.RunCLI(o.newRestoreCommand()...), "uses replica "+secondary.Name)
+	o.StartAll()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreNamesAnUnfinishedResynchronization(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, ConfigureUnit: func(unit *config.Unit) { unit.ResyncRate = config.MiB }})
+	o.RequireHealthy()
+	o.importImage("vm1", "unit0", generateData(1, 96*mebibyte)) // Comparing it takes longer than any timeout of the test.
+	o.takeBackup()
+	primary, secondary := o.getReplicas()
+	primary.Kill() // After a promotion, all data is compared.
+	testcluster.WaitUntil(t, "the secondary is promoted", func() bool { return strings.Contains(o.RunCLI("unit", "list"), " primary ") })
+	o.startNodes(primary)
+	testcluster.WaitUntil(t, "the former primary has its new role", func() bool { return strings.Contains(string(primary.ReadLogTail(4096)), "is_secondary=true") })
+	o.overwriteImage("vm1", make([]byte, mebibyte), 2)
+	o.eraseNodes(o.Servers[0], secondary)
+	requireFailure(t, o.CLI, "has not finished a resynchronization", o.newRestoreCommand("--lost-replica", secondary.Name)...)
+}
+
+func TestRefusedRestoreLeavesTheOldClusterUsable(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o.importImage("kept", "unit0", data)
+	o.importImage("moved", "unit0", data)
+	o.takeBackup()
+	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
+	o.waitForZeroing()
+	server, destination, saved := o.Servers[0], o.Units[1], filepath.Join(t.TempDir(), "data")
+	server.Kill()
+	destination.Kill()
+	require.NoError(t, os.Rename(server.DataDirectory, saved))
+	requireFailure(t, o.CLI, `--lost-unit unit1 to risk the data of images ["moved"]`, o.newRestoreCommand()...)
+
+	require.NoError(t, errors.Join(os.Remove(server.DataDirectory), os.Rename(saved, server.DataDirectory)))
+	o.StartAll()
+	requireImageContents(t, o.CLI, "kept", data)
+	requireImageContents(t, o.CLI, "moved", data)
+}
+
+func TestUnitThatARestoreGaveUpKeepsItsData(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit1", data)
+	o.takeBackup()
+	o.eraseNodes(o.Servers[0])
+	o.Units[1].Kill()
+	requireText(t, o.RunCLI(o.newRestoreCommand("--lost-unit", "unit1")...), `Images ["vm1"] may have lost data`)
+	o.StartAll()
+	requireImageContents(t, o.CLI, "vm1", make([]byte, len(data)))
+
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreEndsEveryOlderOpen(t *testing.T) {
+	const laterOffset = 64 * mebibyte
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, 4096)
+	ctx, files := newTimeoutContext(t), map[string]*client.File{}
+	for _, name := range []string{"attached-before", "attached-after"} {
+		o.RunCLI("image", "create", name, "--size", "128MiB")
+	}
+	files["attached-before"] = attachImage(t, o.Cluster, "alpha", "attached-before")
+	require.NoError(t, saveData(ctx, files["attached-before"], data, 0))
+	o.takeBackup()
+	files["attached-after"] = attachImage(t, o.Cluster, "beta", "attached-after")
+	for _, file := range files {
+		require.NoError(t, saveData(ctx, file, data, laterOffset))
+	}
+
+	o.restoreBackup()
+	for name, file := range files {
+		_, readErr := file.ReadAt(make([]byte, len(data)), laterOffset)
+		if writeErr := saveData(ctx, file, data, 0); readErr == nil || writeErr == nil || ctx.Err() != nil {
+			t.Errorf("%s: the read returned %v and the write %v, expected both to fail", name, readErr, writeErr)
+		}
+	}
+}
+
+func TestRemoveReplicaKeepsTheOnlyCurrentCopy(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	primary, secondary := o.getReplicas()
+	revert := o.copyDisk(secondary)
+	o.overwriteImage("vm1", data, 2)
+	require.NoError(t, o.Servers[0].Pause()) // The in-sync set cannot shrink meanwhile.
+	primary.Kill()
+	revert()
+	require.NoError(t, o.Servers[0].Resume())
+	requireFailure(t, o.CLI, secondary.Name+` does not answer; start both replicas, or pass --force`, "unit", "remove-replica", primary.Name)
+
+	o.startNodes(secondary)
+	testcluster.WaitUntil(t, "the secondary is listed as old", func() bool { return strings.Contains(o.RunCLI("unit", "list"), "old or empty disk") })
+	requireFailure(t, o.CLI, "the only current copy", "unit", "remove-replica", "--force", primary.Name)
+	requireText(t, o.diagnose(), fmt.Sprintf("start %s on its own disk", primary.Name))
+	o.StartAll()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
