@@ -59,8 +59,8 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, inp
 		return plan, err
 	}
 	survey, err := s.newUnitsConfig().BeginSurvey(ctx, backup, settings.Units)
-	defer survey.Close(ctx)
 	if err == nil {
+		defer survey.Close(ctx)
 		plan, err = options.makePlan(ctx, survey)
 	}
 	if err != nil {

@@ -73,8 +73,10 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	return p.RestorePlan, nil
 }
 
+func newHeader() metadata.Header { return metadata.Header{Time: metadata.NewTimestamp(time.Now())} }
+
 func execute(state *metadata.State, command metadata.Command[metadata.None]) error {
-	_, err := metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(time.Now())}, command)
+	_, err := metadata.Execute(state, newHeader(), command)
 	return err
 }
 
@@ -88,19 +90,16 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	switch {
 	case id != 0 && failure != nil:
 		p.absent[id] = failure
-		return nil
-	case id == 0 && !p.isLaterTarget(unit.Unit, records):
-		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errors.New("no image has moved to it"))))
-		return nil
-	case id == 0:
-		added, err := metadata.Execute(p.State, metadata.Header{Time: metadata.NewTimestamp(time.Now())}, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
-		if err != nil {
-			return err
-		}
-		id = added.ID
+	case id != 0:
+		p.present[id], p.logs[id] = unit, records
+	case p.isLaterTarget(unit.Unit, records):
+		added, err := metadata.Execute(p.State, newHeader(), metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
+		p.present[added.ID], p.logs[added.ID] = unit, records
 		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was added after the backup, and is kept.", unit.Name))
+		return err
+	default:
+		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errors.New("no image has moved to it"))))
 	}
-	p.present[id], p.logs[id] = unit, records
 	return nil
 }
 

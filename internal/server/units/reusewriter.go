@@ -163,6 +163,7 @@ func (w *reuseWriter) appendMoves(ctx context.Context, moves []storedMove) error
 // maps. It fails as soon as a session is lost, and closes its sessions when ctx ends.
 // A write may land after a failure, but not after the next login to its unit.
 func (m *Manager) RunUnsettled(ctx context.Context, operation Operation) error {
+	operation = m.withConfirmation(ctx, operation)
 	err := m.RunRead(func(termContext context.Context, sessions extentio.Sessions) error {
 		var stops []func() bool
 		defer func() {

@@ -54,7 +54,7 @@ type inspection struct {
 // errUpgradeRequired is no reason to give a unit up.
 var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
 
-// BeginSurvey inspects the units of backup and those in configured. The caller must call Close.
+// BeginSurvey inspects the units of backup and those in configured. Unless it fails, the caller calls Close.
 func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configured []config.LogicalUnit) (*Survey, error) {
 	s := &Survey{backup: backup, term: backup.Term(), units: c.listCandidates(backup, configured)}
 	inspections := make([]inspection, len(s.units))
@@ -69,6 +69,10 @@ func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configu
 		})
 	}
 	err := group.Wait()
+	if err != nil {
+		s.Close(ctx)
+		return nil, err
+	}
 	histories := []base.History{backup.GetHistory()}
 	for index, unit := range s.units { // The units of the backup come first.
 		if unit.ID == 0 && unit.failure == nil && !isRelated(inspections[index].histories, histories) {
@@ -80,7 +84,7 @@ func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configu
 		}
 	}
 	s.history, s.term = base.NewSuccessorHistory(histories...), s.term+metadata.RestoreTermGap
-	return s, err
+	return s, nil
 }
 
 func (c Config) listCandidates(backup *metadata.State, configured []config.LogicalUnit) (candidates []*surveyedUnit) {
