@@ -28,6 +28,7 @@ type Client struct {
 	cancel           context.CancelCauseFunc
 	background       sync.WaitGroup
 
+	hasStarted     atomic.Bool // Every File of an earlier process's retention logs exists.
 	counters       counters
 	busyInodeCount atomic.Int32 // Inodes with commands in flight.
 
@@ -77,6 +78,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(translateError(err), c.stop())
 	}
+	c.hasStarted.Store(true)
 	return c, nil
 }
 
@@ -85,12 +87,13 @@ func (c *Client) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
-		Servers: c.config.Servers,
-		TLS:     c.config.TLS,
-		Dial:    c.config.DialServer,
-		Owner:   c.config.Instance,
-		Handler: serverEvents{c},
-		Logger:  c.config.Logger,
+		Servers:  c.config.Servers,
+		TLS:      c.config.TLS,
+		Dial:     c.config.DialServer,
+		Owner:    c.config.Instance,
+		Handler:  serverEvents{c},
+		GetUsage: c.getUsage,
+		Logger:   c.config.Logger,
 	})
 	if err != nil {
 		return err

@@ -121,7 +121,7 @@ func testListRegions(t *testing.T, cluster *testcluster.Cluster) {
 	const size, dataOffset = 16 << 40, 1 << 40
 	host := startHost(t, cluster, client.Config{})
 	writer := host.openFile(host.createFile(client.CreateOptions{Size: size}))
-	reader := startHost(t, cluster, client.Config{}).openFile(writer.Name())
+	reader := startHost(t, cluster, client.Config{}).openReadOnly(writer.Name())
 	listData := func(file testFile) (dataRegions []client.Region) {
 		for offset := int64(0); offset < size; {
 			regions, err := file.ListRegions(newContext(t), offset, size-offset)

@@ -54,7 +54,7 @@ type Config struct {
 	// its restarts, and may have exited before it has closed their File. After a
 	// result of false the program must close that File, if it is open.
 	//
-	// It may be called concurrently, before Dial returns, and during any Open or Close.
+	// It may be called concurrently, before Dial returns, and during any request.
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
 	// DialServer and DialUnit open connections. The default is a net.Dialer.
 	DialServer, DialUnit DialFunc

@@ -30,7 +30,7 @@ const (
 // zeroing, and its range is freed later unless it has been written by then.
 //
 // The deferred ranges read as zeros only while no other attachment can have
-// written them, so the policy is reset whenever hasTakenImage is cleared.
+// written them, so the policy is reset whenever inode.holder is cleared.
 type discardPolicy struct {
 	deferred      extentio.Map
 	lastFreed     base.FileRange
@@ -94,7 +94,7 @@ func (n *inode) isWorthFreeing(discarded base.FileRange) bool {
 
 // deferDeallocation follows a discard that has been retained as a zeroing.
 func (n *inode) deferDeallocation(file *File) {
-	if n.hasTakenImage && n.isWorthFreeing(file.run.fileRange) {
+	if n.isImageTaken() && n.isWorthFreeing(file.run.fileRange) {
 		n.discards.deferred.Insert(base.Extent{Range: file.run.fileRange, State: base.NoneData})
 	}
 }

@@ -20,14 +20,16 @@ import (
 // existing one fs.ErrExist, a write to a read-only File fs.ErrPermission, and
 // a closed File or Client fs.ErrClosed.
 var (
-	// ErrOwnershipLost means that a newer attachment has taken the image. Every
-	// later write fails too. If the File had unsynced writes, so does every other request.
+	// ErrOwnershipLost means that another attachment has taken the image. Later writes and
+	// syncs fail too. So do reads, unless the File yielded with all its writes saved.
 	ErrOwnershipLost = errors.New("image is owned by another attachment")
+	// ErrInUse means that another attachment of the image is live.
+	ErrInUse = errors.New("image is in use by another attachment")
 	// ErrDataLost means that a unit is quarantined, or that completed writes
 	// cannot be saved, for example because another host wrote their range while
 	// this one was fenced. Once writes are lost, every request on the File fails.
 	ErrDataLost = errors.New("data was lost")
-	// ErrPinned means that a write cannot take an image that is pinned to another host.
+	// ErrPinned refuses a write, or a destination, on a host that the image is not pinned to.
 	ErrPinned = errors.New("image is pinned to another host")
 	// ErrNoSpace means that the pool has no space for a write. The File stays usable.
 	ErrNoSpace = errors.New("no space left in the storage pool")
@@ -58,6 +60,7 @@ var publicErrors = []struct{ cause, public error }{
 	{companion.ERR_INVALID, fs.ErrInvalid},
 	{companion.ERR_ACCESS, fs.ErrPermission},
 	{companion.ERR_BARRED, ErrOwnershipLost},
+	{companion.ERR_IN_USE, ErrInUse},
 	{companion.ERR_PINNED, ErrPinned},
 	{companion.ERR_QUARANTINED, ErrDataLost},
 }

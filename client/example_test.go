@@ -68,9 +68,9 @@ func ExampleClient_Open_migration() {
 	defer stopCluster()
 	ctx := context.Background()
 
-	source, err := host.Open(ctx, "disk", client.OpenOptions{})
+	source, err := host.Open(ctx, "disk", client.OpenOptions{Guest: true})
 	check(err)
-	destination, err := host.Open(ctx, "disk", client.OpenOptions{})
+	destination, err := host.Open(ctx, "disk", client.OpenOptions{Guest: true, Incoming: true})
 	check(err)
 	for _, image := range []*client.File{source, destination, source} {
 		_, err := image.WriteAt(make([]byte, 4096), 0)

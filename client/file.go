@@ -5,14 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -20,29 +19,32 @@ import (
 // File is an open file or image.
 //
 // Many hosts may write disjoint ranges of an ordinary file at once. An image
-// has one writing attachment: opening it takes nothing, the first write takes
-// it from its holder, and every older attachment then gets ErrOwnershipLost.
+// has one holder at a time, which only a migration or the operator can take it
+// from while it is live. See OpenOptions, and docs/ownership.md for the whole rule.
 type File struct {
 	// Constant.
 	inode       *inode
 	name        string
 	owner       string
 	isAnonymous bool
-	isReadOnly  bool
+	isReadOnly  bool                // It was opened with OpenOptions.ReadOnly.
+	openLock    *semaphore.Weighted // Held by each Open.
 
 	closed     chan struct{}
 	closeError error // Set before closed is closed.
 
 	// Guarded by inode.mutex.
-	session    *nfsclient.Session // In which the file is open, or nil.
-	stateID    nfsclient.StateID
-	attachment base.AttachmentID // 0 unless the file is an image that may be written.
-	isWriter   bool              // Listed in inode.writers.
-	run        sequentialRun
-	isBarred   bool
-	isClosed   bool
-	lossError  error // Why completed writes were dropped.
-	openCount  int   // 0 once the close request is queued.
+	session         *nfsclient.Session // In which the file is open, or nil.
+	stateID         nfsclient.StateID
+	kind            fileKind
+	attachment      attachment // Valid for kindImage.
+	writeRefusal    error      // Why the File can never write, or nil.
+	isWriter        bool       // Listed in inode.writers.
+	isOnlyForReplay bool       // It holds the log of an earlier process, and its Owner has not opened it.
+	run             sequentialRun
+	isClosed        bool
+	lossError       error // Why completed writes were dropped.
+	openCount       int   // 0 once the close request is queued.
 }
 
 // Open opens an existing file or image. While an Owner has it open, opening it
@@ -56,8 +58,8 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 		return nil, newPathError("open", name, err)
 	}
 	file := c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options)
-	request := file.newInternalRequest(operationOpen, int64(attributes.Size), 0)
-	if err := file.waitFor(ctx, request); err != nil {
+	err = file.openAndAttach(ctx, attributes.Size, options)
+	if err != nil {
 		if file.release() == 0 { // Otherwise Client.Close could report the same error again.
 			select {
 			case <-file.closed:
@@ -78,6 +80,7 @@ func (n *inode) acquireFile(name string, options OpenOptions) *File {
 	for _, file := range n.files {
 		if file.owner == options.Owner && file.openCount > 0 {
 			file.openCount++
+			file.isOnlyForReplay = false
 			n.mutex.Unlock()
 			n.client.releaseInode(n)
 			return file
@@ -91,13 +94,15 @@ func (n *inode) acquireFile(name string, options OpenOptions) *File {
 		isAnonymous: options.Owner == "",
 		isReadOnly:  options.ReadOnly,
 		closed:      make(chan struct{}),
+		openLock:    semaphore.NewWeighted(1),
 		openCount:   1,
+	}
+	if options.ReadOnly {
+		file.kind, file.writeRefusal = kindUnattached, fs.ErrPermission
 	}
 	n.files = append(n.files, file)
 	return file
 }
-
-func (f *File) isImage() bool { return f.attachment != 0 }
 
 // checkAccess finishes a request that the state of f decides.
 func (f *File) checkAccess(request *Request) {
@@ -109,16 +114,14 @@ func (f *File) checkAccess(request *Request) {
 		request.finish(context.Canceled)
 	case f.lossError != nil:
 		request.finish(f.lossError)
-	case f.isReadOnly && isModifying:
-		request.finish(fs.ErrPermission)
-	case f.isBarred && (isModifying || request.Operation == operationOpen):
+	case f.writeRefusal != nil && isModifying:
+		request.finish(f.writeRefusal)
+	case f.hasRole(companion.ROLE_REVOKED):
 		request.finish(ErrOwnershipLost)
-	case f.isBarred && request.Operation == OperationSync:
-		request.finish(nil)
 	}
 }
 
-// detectBarring translates the status with which NFS operations refuse a barred attachment.
+// detectBarring translates the status with which NFS operations refuse a revoked attachment.
 func (f *File) detectBarring(err error) error {
 	if f.isImage() && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
 		return companion.ERR_BARRED
@@ -126,43 +129,36 @@ func (f *File) detectBarring(err error) error {
 	return err
 }
 
-// recordError makes the loss of an image permanent.
-func (f *File) recordError(err error) {
-	f.isBarred = f.isBarred || errors.Is(err, companion.ERR_BARRED)
-}
-
 // openFile is the step for a File that is not open in the current NFS session.
 func (n *inode) openFile(request *Request) error {
 	if err := request.file.checkLossMarker(); err != nil {
 		return err
 	}
-	_, err := request.file.open()
-	return err
+	return request.file.open()
 }
 
-// open opens and attaches f. It is idempotent, and is called by a step.
-func (f *File) open() (isImageWriter bool, err error) {
+// open opens f, and resumes its attachment if it has had one. It is idempotent, and is called by a step.
+func (f *File) open() error {
 	n := f.inode
-	ctx, session := n.client.lifetime, n.epoch.session
-	stateID, err := session.Open(ctx, n.id, f.owner, f.isReadOnly)
+	session := n.epoch.session
+	stateID, err := session.Open(n.client.lifetime, n.id, f.owner, f.isReadOnly)
 	if err != nil {
-		return false, err
+		return err
 	}
-	if !f.isReadOnly && !f.isBarred {
-		var attachment base.AttachmentID
-		attachment, isImageWriter, err = session.Companion.AttachImage(ctx, session.ClientID, n.id, []byte(f.owner))
-		switch {
-		case errors.Is(err, companion.ERR_BARRED), err == nil && f.isImage() && attachment != f.attachment:
-			f.isBarred = true
-		case err == nil:
-			f.attachment = attachment
-		case !errors.Is(err, companion.ERR_NOT_IMAGE):
-			return false, fmt.Errorf("attach image: %w", err)
-		}
+	n.mutex.Lock()
+	mustResume := f.isImage() && !f.hasRole(companion.ROLE_REVOKED) || f.kind == kindUnknown && slices.Contains(n.writers, f)
+	n.mutex.Unlock()
+	if mustResume {
+		err = f.resumeAttachment(session)
 	}
+	if err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	stateID.Sequence = 0 // Always the current version (RFC 8881 §8.2.2).
 	f.session, f.stateID = session, stateID
-	return isImageWriter, nil
+	return nil
 }
 
 // Close syncs the File and, for the last Open of it, closes it. If ctx ends
@@ -227,7 +223,9 @@ func (f *File) queueClose() {
 // closeFile is the step of Close, once the inode is drained.
 func (n *inode) closeFile(request *Request) error {
 	ctx, session, file := n.client.lifetime, n.epoch.session, request.file
+	n.mutex.Lock()
 	file.isClosed = true
+	n.mutex.Unlock()
 	// The layouts stay only for another File's writes.
 	if len(n.writers) == 0 || slices.Contains(n.writers, file) {
 		for len(n.discards.deferred) > 0 {
@@ -248,19 +246,20 @@ func (n *inode) closeFile(request *Request) error {
 		if err := session.Close(ctx, n.id, file.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
 			return err
 		}
+		n.mutex.Lock()
 		file.session = nil
+		n.mutex.Unlock()
 	}
-	if file.isAnonymous && file.isImage() {
-		if err := session.Companion.DetachImage(ctx, session.ClientID, n.id, []byte(file.owner)); isTransient(err) {
-			return err
-		}
+	err := file.endAttachment()
+	if err != nil {
+		return err
 	}
 	request.finish(file.lossError)
 	return nil
 }
 
 // Detach ends the attachment of a named Owner, which must be closed. It forgets
-// that the Owner was barred, so call it only once the Owner cannot return.
+// that the Owner was revoked, so call it only once the Owner cannot return.
 func (c *Client) Detach(ctx context.Context, name, owner string) error {
 	attributes, err := c.resolvePath(ctx, name)
 	if err == nil {

@@ -154,7 +154,22 @@ func (h *testHost) openFile(name string) testFile {
 
 func (h *testHost) openFileAs(name, owner string) testFile {
 	h.t.Helper()
-	file, err := h.Open(newContext(h.t), name, client.OpenOptions{Owner: owner})
+	return h.openWithOptions(name, client.OpenOptions{Owner: owner})
+}
+
+func (h *testHost) openDestination(name string) testFile {
+	h.t.Helper()
+	return h.openWithOptions(name, client.OpenOptions{Incoming: true})
+}
+
+func (h *testHost) openReadOnly(name string) testFile {
+	h.t.Helper()
+	return h.openWithOptions(name, client.OpenOptions{ReadOnly: true})
+}
+
+func (h *testHost) openWithOptions(name string, options client.OpenOptions) testFile {
+	h.t.Helper()
+	file, err := h.Open(newContext(h.t), name, options)
 	require.NoError(h.t, err)
 	return testFile{file, h.t}
 }
@@ -167,6 +182,11 @@ type testFile struct {
 
 func (f testFile) tryWrite(offset int64, data []byte) error {
 	_, err := f.Execute(newContext(f.t), client.Request{Operation: client.OperationWrite, Offset: offset, Data: data})
+	return err
+}
+
+func (f testFile) tryRead() error {
+	_, err := f.Execute(newContext(f.t), client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)})
 	return err
 }
 

@@ -51,7 +51,7 @@ type inode struct {
 	epoch         *epoch
 	extents       extentio.Map
 	links         []link
-	hasTakenImage bool // writers[0] owns the image, and for direct I/O holds a layout of all of it.
+	holder        *File // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
 	layoutStateID nfsclient.StateID
 	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
 
@@ -152,6 +152,7 @@ func (n *inode) isUsable() bool { return !n.mustRecover && !n.epoch.isRevoked.Lo
 // startWaitingRequests returns the first request that cannot start, and its
 // step. The step is nil if the request waits for a completion instead.
 func (n *inode) startWaitingRequests() (step, *Request) {
+	defer n.flushUnacknowledgedMutations()
 	for request := n.waiting.pop(); request != nil; request = n.waiting.pop() {
 		if prerequisite, isStarted := n.startRequest(request); !isStarted {
 			n.waiting.pushFront(request)
@@ -177,15 +178,17 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		return n.afterDrain((*inode).closeFile), false
 	case file.session != n.epoch.session:
 		return (*inode).openFile, false
+	case request.Operation == operationTruncate && file.isImage() && n.holder != file:
+		return n.afterDrain((*inode).addWriter), false
 	case request.Operation == operationTruncate:
 		return n.afterDrain((*inode).truncate), false
-	case request.Operation == OperationSync && n.isLogMediated:
-		return (*inode).saveMediatedLog, false
 	case request.Operation == OperationSync:
-		n.startSync(request)
-		return nil, true
+		return n.startSyncRequest(request)
 	case request.remaining.End > n.size && (request.Operation != OperationWrite || file.isImage()):
 		return n.startRequestPastEnd(request)
+	case request.remaining.IsEmpty() && request.isMutation():
+		n.acknowledgeMutation(request)
+		return nil, true
 	case request.remaining.IsEmpty():
 		n.complete(request, nil)
 		return nil, true
@@ -202,7 +205,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 func (n *inode) complete(request *Request, err error) {
 	if err != nil {
 		request.file.run = sequentialRun{} // A later discard must not be widened to a failed one.
-		err = newPathError(request.Operation.String(), request.file.name, err)
+		err = newPathError(request.Operation.String(), request.file.name, request.file.detectBarring(err))
 	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {
 		err = io.EOF
 	}
@@ -250,7 +253,6 @@ func (n *inode) runStep(current step, request *Request) {
 	n.isStepRunning = false
 	if request != nil {
 		if err != nil {
-			request.file.recordError(err)
 			request.finish(err)
 		}
 		if len(n.recalls) > 0 && n.isUsable() {

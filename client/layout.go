@@ -59,6 +59,12 @@ func (n *inode) prepareDirectIO(request *Request) error {
 	switch retryTime := time.Now().Add(reachabilityProbeInterval); {
 	case request.isMutation() && isRefused:
 		n.mediateWritesUntil = retryTime
+	case !request.isMutation() && request.file.isImage() && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS):
+		err = n.checkRole(request)
+		if err != nil || request.file.hasRole(companion.ROLE_REVOKED) {
+			return err
+		}
+		n.mediateReadsUntil = retryTime
 	case !request.isMutation() && (isRefused || nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS)):
 		n.mediateReadsUntil = retryTime
 	default:
@@ -97,13 +103,13 @@ func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutReques
 	plan = nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: blocks}
 	if request.Operation == OperationWrite {
 		plan.MinLength = blocks.Length()
-	} else if !n.hasTakenImage {
+	} else if !n.isImageTaken() {
 		plan.Mode = base.IOModeRead
 	}
 	switch _, isCached := n.extents.Find(blocks.Start); {
-	case n.hasTakenImage && isCached:
+	case n.isImageTaken() && isCached:
 		plan.Range.End += maxGrantSize // Enough for the new extent; the rest is known.
-	case n.hasTakenImage || plan.Mode == base.IOModeRead && (request.file.isImage() || n.grant.size >= initialGrantSize):
+	case n.isImageTaken() || plan.Mode == base.IOModeRead && (request.file.isImage() || n.grant.size >= initialGrantSize):
 		plan.Range.End += unlimitedGrantSize
 	default:
 		plan.Range.End = n.grant.chooseEnd(blocks)
@@ -119,7 +125,7 @@ func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest
 	plans := []nfsclient.LayoutRequest{headPlan}
 	preallocated := base.NewRange(head.remaining.End, uint64(head.file.run.getPreallocationSize()))
 	request := head.next
-	for count := 0; n.hasTakenImage && request != nil && count < maxConcurrentAllocations; request, count = request.next, count+1 {
+	for count := 0; n.isImageTaken() && request != nil && count < maxConcurrentAllocations; request, count = request.next, count+1 {
 		if request.Operation != OperationWrite || request.file != head.file || request.isFinished || request.remaining.End > n.size {
 			continue
 		}
@@ -138,7 +144,7 @@ func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error
 	n.mutex.Lock()
 	size := file.run.getPreallocationSize()
 	n.mutex.Unlock()
-	if size > 0 && plan.MinLength > 0 && n.hasTakenImage {
+	if size > 0 && plan.MinLength > 0 && n.isImageTaken() {
 		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: base.FileOffset(file.Size())})
 		enlarged := plan
 		enlarged.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
@@ -157,6 +163,9 @@ func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
 	n.mutex.Lock()
 	stateID := n.layoutStateID
 	n.mutex.Unlock()
+	if n.isImageTaken() { // A read-write layout under another File's stateid would take the image for that File.
+		file = n.holder
+	}
 	if stateID.IsZero() {
 		stateID = file.stateID
 	}

@@ -29,7 +29,7 @@ const mediatedHoldFactor = 5
 
 // startMediatedMutation retains a mutation for the server if it can, and otherwise sends it at once.
 func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isStarted bool) {
-	canHold := request.Operation == OperationWrite && n.hasTakenImage && n.client.config.HoldTimeout > 0 &&
+	canHold := request.Operation == OperationWrite && n.isImageTaken() && n.client.config.HoldTimeout > 0 && !request.file.attachment.isWriteThrough &&
 		extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
 	_, hasGap := n.extents.FindGap(request.remaining)
 	if canHold && hasGap && !request.hasListedExtents {

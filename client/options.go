@@ -8,9 +8,6 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
 
-// ErrInUse means that another attachment of the image is live.
-var ErrInUse = errors.New("image is in use by another attachment")
-
 // errReplaced refuses an Open whose ExpectedID is another file's.
 var errReplaced = errors.New("the name now denotes another file")
 
@@ -62,10 +59,17 @@ func (o OpenOptions) validate(id uint64) error {
 	}
 }
 
+func (o OpenOptions) newIntent() companion.Intent {
+	return companion.Intent{
+		MustResume: o.Resume, IsGuest: o.Guest, GuestId: []byte(o.GuestID), IsIncoming: o.Incoming,
+		MayBeIncoming: o.MayBeIncoming, RequireWritable: o.RequireWritable, IsExclusive: o.Exclusive,
+	}
+}
+
 // IsReadOnly reports whether the File can never write: it was opened with ReadOnly,
 // beside a live member of its image, or on a host that the image is not pinned to.
 func (f *File) IsReadOnly() bool {
 	f.inode.mutex.Lock()
 	defer f.inode.mutex.Unlock()
-	return f.isReadOnly
+	return f.writeRefusal != nil
 }

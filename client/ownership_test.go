@@ -25,14 +25,14 @@ var (
 
 func TestOwnership(t *testing.T) {
 	runOnCluster(t, preventFences, map[string]func(*testing.T, *testcluster.Cluster){
-		"DisjointWriters":            testDisjointWriters,
-		"InterleavedWriters":         testInterleavedWriters,
-		"ConflictRecallsOverlap":     testConflictRecallsOverlap,
-		"ReaderRecallsNothing":       testReaderRecallsNothing,
-		"HandoffBarsOlderAttachment": testHandoffBarsOlderAttachments,
-		"NamedOwnerStaysBarred":      testNamedOwnerStaysBarred,
-		"HeldMediatedWrites":         testHeldMediatedWrites,
-		"PinnedImage":                testPinnedImage,
+		"DisjointWriters":        testDisjointWriters,
+		"InterleavedWriters":     testInterleavedWriters,
+		"ConflictRecallsOverlap": testConflictRecallsOverlap,
+		"ReaderRecallsNothing":   testReaderRecallsNothing,
+		"HandoffRevokesOthers":   testHandoffRevokesOtherAttachments,
+		"NamedOwnerStaysRevoked": testNamedOwnerStaysRevoked,
+		"HeldMediatedWrites":     testHeldMediatedWrites,
+		"PinnedImage":            testPinnedImage,
 	})
 }
 
@@ -53,7 +53,9 @@ func testHeldMediatedWrites(t *testing.T, cluster *testcluster.Cluster) {
 		func(data []byte) { file.requireData(0, data) },
 		func([]byte) { file.sync() },
 		func([]byte) { host.fence(); file.sync() },
-		func([]byte) { startHost(t, cluster, client.Config{}).openFile(file.Name()).save(blockSize, secondData) },
+		func([]byte) {
+			startHost(t, cluster, client.Config{}).openDestination(file.Name()).save(blockSize, secondData)
+		},
 	} {
 		data, sentBytes := newRandomBytes(byte(10+index), blockSize), host.Statistics().MediatedWriteBytes
 		if file.write(0, data); host.Statistics().MediatedWriteBytes != sentBytes {
@@ -125,7 +127,7 @@ func testConflictRecallsOverlap(t *testing.T, cluster *testcluster.Cluster) {
 func testReaderRecallsNothing(t *testing.T, cluster *testcluster.Cluster) {
 	writer, reader := startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{})
 	written := writer.openFile(writer.createFile(imageOptions))
-	read := reader.openFile(written.Name())
+	read := reader.openReadOnly(written.Name())
 	read.requireData(0, make([]byte, blockSize)) // Caches a hole, which the write has to recall.
 	for _, data := range [][]byte{firstData, secondData} {
 		written.save(0, data)
@@ -157,25 +159,28 @@ func testIgnoredRecallIsPreempted(t *testing.T, cluster *testcluster.Cluster) {
 	holder.openFile(file.Name()).requireData(0, secondData)
 }
 
-func testHandoffBarsOlderAttachments(t *testing.T, cluster *testcluster.Cluster) {
+func testHandoffRevokesOtherAttachments(t *testing.T, cluster *testcluster.Cluster) {
 	source := startHost(t, cluster, client.Config{})
 	for _, destination := range []*testHost{source, startHost(t, cluster, client.Config{}), startHost(t, cluster, client.Config{DisableDirectIO: true})} {
 		idle := source.openFile(source.createFile(imageOptions))
+		idle.requireData(0, make([]byte, blockSize))
 		old := source.openFile(idle.Name())
 		old.write(0, firstData)
-		current := destination.openFile(old.Name())
+		require.ErrorIs(t, idle.tryRead(), client.ErrOwnershipLost)
+		current := destination.openDestination(old.Name())
 		old.write(blockSize, firstData) // Opening took nothing.
 
 		current.save(0, secondData)
-		for _, barred := range []testFile{old, idle} {
-			require.ErrorIs(t, barred.tryWrite(0, thirdData), client.ErrOwnershipLost)
-			require.ErrorIs(t, barred.Discard(newContext(t), 0, imageOptions.Size), client.ErrOwnershipLost)
-			barred.sync()
-			barred.requireData(0, secondData)
+		for _, revoked := range []testFile{old, idle} {
+			require.ErrorIs(t, revoked.Sync(newContext(t)), client.ErrOwnershipLost)
+			require.ErrorIs(t, revoked.tryWrite(0, thirdData), client.ErrOwnershipLost)
+			require.ErrorIs(t, revoked.Discard(newContext(t), 0, imageOptions.Size), client.ErrOwnershipLost)
+			require.ErrorIs(t, revoked.Truncate(newContext(t), 2*imageOptions.Size), client.ErrOwnershipLost)
 		}
+		old.requireData(0, secondData) // It has yielded.
 		current.requireData(0, slices.Concat(secondData, firstData))
 
-		source.openFile(old.Name()).save(0, thirdData) // Migrating back is a new attachment.
+		source.openDestination(old.Name()).save(0, thirdData) // Migrating back is a new attachment.
 		require.ErrorIs(t, current.tryWrite(0, firstData), client.ErrOwnershipLost)
 	}
 }
@@ -199,7 +204,7 @@ func testTakeoverFromPausedHost(t *testing.T, cluster *testcluster.Cluster) {
 
 func testFencedHostReadsNoStaleHole(t *testing.T, cluster *testcluster.Cluster) {
 	paused := startHost(t, cluster, client.Config{})
-	file := paused.openFile(paused.createFile(imageOptions))
+	file := paused.openReadOnly(paused.createFile(imageOptions))
 	data := make([]byte, blockSize)
 	file.requireData(0, data)
 	paused.isolate()
@@ -211,7 +216,7 @@ func testFencedHostReadsNoStaleHole(t *testing.T, cluster *testcluster.Cluster) 
 	requireEqualBytes(t, 0, data, firstData)
 }
 
-func testNamedOwnerStaysBarred(t *testing.T, cluster *testcluster.Cluster) {
+func testNamedOwnerStaysRevoked(t *testing.T, cluster *testcluster.Cluster) {
 	host, ctx := startHost(t, cluster, client.Config{}), newContext(t)
 	file := host.openFileAs(host.createFile(imageOptions), "vm")
 	if again := host.openFileAs(file.Name(), "vm"); again.File != file.File {
@@ -220,7 +225,13 @@ func testNamedOwnerStaysBarred(t *testing.T, cluster *testcluster.Cluster) {
 	require.NoError(t, file.Close(ctx))
 	file.save(0, firstData)
 	require.NoError(t, file.Close(ctx))
-	startHost(t, cluster, client.Config{}).openFile(file.Name()).save(0, secondData)
+	host.openFileAs(file.Name(), "reader").requireData(0, firstData) // That takes nothing from the closed Owner.
+	file = host.openFileAs(file.Name(), "vm")
+	file.save(0, firstData)
+	require.NoError(t, file.Close(ctx))
+	successor := startHost(t, cluster, client.Config{}).openFile(file.Name())
+	successor.save(0, secondData)
+	require.NoError(t, successor.Close(ctx))
 
 	_, err := host.Open(ctx, file.Name(), client.OpenOptions{Owner: "vm"})
 	require.ErrorIs(t, err, client.ErrOwnershipLost)
@@ -233,6 +244,9 @@ func testPinnedImage(t *testing.T, cluster *testcluster.Cluster) {
 	file := holder.openFile(holder.createFile(imageOptions))
 	file.save(0, firstData)
 	testcluster.CallAdmin(cluster, admin.PinImage, admin.PinImageRequest{Name: file.Name(), IsPinned: true})
-	require.ErrorIs(t, startHost(t, cluster, client.Config{}).openFile(file.Name()).tryWrite(0, secondData), client.ErrPinned)
+	other := startHost(t, cluster, client.Config{})
+	require.ErrorIs(t, other.openFile(file.Name()).tryWrite(0, secondData), client.ErrPinned)
+	_, err := other.Open(newContext(t), file.Name(), client.OpenOptions{Incoming: true})
+	require.ErrorIs(t, err, client.ErrPinned)
 	file.save(0, thirdData)
 }

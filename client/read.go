@@ -5,6 +5,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/scsi"
 )
 
@@ -38,10 +39,13 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	}
 	required := getRequiredRange(request)
 	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.appendUnlinkedUnits(nil, required)) > 0 {
-		if n.mustMediate(n.mediateReadsUntil) || request.file.isBarred {
+		if n.mustMediate(n.mediateReadsUntil) || request.file.hasRole(companion.ROLE_YIELDED) {
 			return n.startMediatedRead(request)
 		}
 		return (*inode).prepareDirectIO, false
+	}
+	if request.file.isImage() && !request.file.attachment.isCurrent {
+		return (*inode).checkRole, false
 	}
 	if n.isLogMediated && n.rejection == nil {
 		return n.startSaving(), false

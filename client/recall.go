@@ -12,7 +12,8 @@ func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.extents.Remove(fileRange)
-	n.hasTakenImage, n.discards = false, discardPolicy{}
+	n.discards = discardPolicy{}
+	n.forgetRoles()
 }
 
 func (n *inode) returnRecalledLayout(*Request) error {

@@ -66,7 +66,8 @@ func (n *inode) adoptCurrentEpoch() error {
 	n.links = nil
 	if n.epoch != current {
 		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
-		n.extents, n.hasTakenImage, n.layoutStateID, n.unnamedGrant = nil, false, nfsclient.StateID{}, nil
+		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
+		n.forgetRoles()
 		n.discards = discardPolicy{}
 	}
 	return nil
@@ -145,18 +146,12 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 		// The server would not count the writes of that other client as another writer's.
 		return errors.New("another client with the same Instance may have replaced this one")
 	}
-	isImageWriter, err := file.open()
-	switch {
-	case err != nil:
+	err := file.open()
+	if err != nil {
 		return err
-	case file.isBarred:
-		return companion.ERR_BARRED
-	case file.isImage() && !isImageWriter && !mutation.IsDisabled(mutation.BarOlderAttachments):
-		return ErrOwnershipLost // The server has forgotten the attachment that the writes belong to.
-	case n.hasTakenImage:
-		return nil
-	case file.isImage():
-		return n.takeImage(file)
+	}
+	if file.isImage() {
+		return n.retakeImage(file)
 	}
 	var ranges extentio.Map
 	for record := range n.log.All() {
@@ -193,7 +188,7 @@ func (n *inode) dropRetainedWrites(cause error) error {
 	}
 	for _, file := range n.writers {
 		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)
-		if errors.Is(cause, companion.ERR_BARRED) {
+		if file.hasRole(companion.ROLE_REVOKED) {
 			continue // The server keeps the owner from resuming.
 		}
 		if err := file.createLossMarker(); err != nil {

@@ -88,6 +88,9 @@ func (c *Client) resumeRetainedWrites() error {
 		n := files[0].inode
 		n.mutex.Lock()
 		n.log, n.writers, n.mustRecover, n.mustRegrant = log, files, true, true
+		for _, file := range files {
+			file.isOnlyForReplay = true
+		}
 		n.mutex.Unlock()
 		for _, file := range files {
 			file.releaseAfterReplay()

@@ -1,16 +1,22 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
+
+// isImageTaken reports whether one of the Files is known to hold the image.
+func (n *inode) isImageTaken() bool { return n.holder != nil }
 
 // canModify reports whether addWriter has nothing to do for file.
 func (n *inode) canModify(file *File) bool {
-	return file.isWriter && (n.hasTakenImage || !file.isImage())
+	return file.isWriter && (n.holder == file || !file.isImage())
 }
 
 // addWriter prepares the log for the writes of a File, and takes the image if it is one.
@@ -18,7 +24,8 @@ func (n *inode) addWriter(request *Request) error {
 	file := request.file
 	writers := append(slices.Clip(n.writers), file)
 	if file.isImage() {
-		if err := n.takeImageForWrite(file); err != nil {
+		err := n.takeImageForWrite(request)
+		if err != nil {
 			return err
 		}
 		writers = []*File{file}
@@ -31,37 +38,68 @@ func (n *inode) addWriter(request *Request) error {
 	return n.setWriters(writers)
 }
 
-// takeImageForWrite makes a handoff one request where it can: a read-write
-// LAYOUTGET under the attachment's open stateid takes the image and lists its
-// extents. If that is refused, takeImage tells why.
-func (n *inode) takeImageForWrite(file *File) error {
-	if !n.hasTakenImage && n.layoutStateID.IsZero() && !n.mustMediate(n.mediateWritesUntil) {
-		err := n.fetchLayout(file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.FileRange{End: unlimitedGrantSize}})
-		if n.hasTakenImage = err == nil; err == nil || isTransient(err) {
+func (n *inode) takeImageForWrite(request *Request) error {
+	if n.isImageTaken() && n.holder != request.file {
+		// A write layout belongs to one attachment. One that cannot take the image must not disturb it.
+		err := n.checkWritable(request)
+		if err == nil {
+			err = n.returnAllLayouts()
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return n.takeImage(file)
+	return n.takeImage(request.file, companion.TAKE_FOR_WRITE)
 }
 
-// takeImage makes file the writing attachment, which bars all older ones (safety rule 8).
-func (n *inode) takeImage(file *File) error {
-	if n.hasTakenImage && !file.isWriter { // A write layout belongs to one attachment.
-		if err := n.returnAllLayouts(); err != nil {
-			return err
-		}
-	}
+// takeImage makes file the holder, which revokes the other writable attachments (safety rule 8).
+func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 	n.forgetLayout(base.WholeFile())
-	session, layoutKey := n.epoch.session, n.epoch.key
-	if n.client.config.DisableDirectIO {
-		layoutKey = 0
+	ctx, e := n.client.lifetime, n.epoch
+	reference, grant := file.newReference(e), &unnamedGrant{file: file}
+	if config := &n.client.config; config.DisableDirectIO && config.HoldTimeout < 0 && n.log.IsEmpty() {
+		reference.Key, grant = 0, nil // It saves each write before that completes, so it needs no layout.
 	}
-	if err := session.Companion.TakeImage(n.client.lifetime, session.ClientID, layoutKey, n.id, file.attachment); err != nil {
+	result, err := e.session.Companion.TakeAttachment(ctx, reference, purpose)
+	if errors.Is(err, companion.ERR_UNSUPPORTED) {
+		err = e.session.Companion.TakeImage(ctx, e.session.ClientID, base.Key(reference.Key), n.id, file.attachment.id)
+		result = companion.RoleResult{Role: companion.ROLE_YIELDED}
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	taker := &file.attachment
+	if errors.Is(err, companion.ERR_BARRED) {
+		taker.role = result.Role
+	}
+	if err != nil {
 		return fmt.Errorf("take image: %w", err)
 	}
-	n.hasTakenImage = true
-	if layoutKey != 0 {
-		n.unnamedGrant = &unnamedGrant{file: file}
-	}
+	taker.role, taker.isCurrent = companion.ROLE_HOLDER, true
+	taker.takeCount++
+	taker.isWriteThrough, taker.nextCheckTime = result.IsWriteThrough, time.Time{}
+	n.holder, n.unnamedGrant = file, grant
 	return nil
+}
+
+// retakeImage precedes the replay of the records of file.
+func (n *inode) retakeImage(file *File) error {
+	switch {
+	case !file.hasRole(companion.ROLE_HOLDER) && !mutation.IsDisabled(mutation.BarOlderAttachments):
+		return ErrOwnershipLost
+	case n.holder == file:
+		return nil
+	case file.hasUserEnded():
+		return n.takeImage(file, companion.TAKE_FOR_ENDED_REPLAY)
+	default:
+		return n.takeImage(file, companion.TAKE_FOR_REPLAY)
+	}
+}
+
+// forgetRoles follows the loss of a layout, which no longer protects what the Files know about their attachments.
+func (n *inode) forgetRoles() {
+	n.holder = nil
+	for _, file := range n.files {
+		file.attachment.isCurrent = false
+	}
 }

@@ -32,7 +32,11 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if !n.canModify(request.file) {
 		return n.afterDrain((*inode).addWriter), false
 	}
-	if request.file.run.include(request); request.Operation == OperationDiscard && n.planDeallocation(request) {
+	if request.file.attachment.isWriteThrough {
+		n.checkDestinations(request.file)
+	}
+	request.file.run.include(request)
+	if request.Operation == OperationDiscard && n.planDeallocation(request) {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	} else if request.Operation == OperationWrite {
 		n.discards.recordUse(request.remaining)
@@ -40,7 +44,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	for !request.remaining.IsEmpty() {
 		extent, isCached := n.extents.Find(request.remaining.Start)
 		if !isCached || !n.canMutate(request, extent) || n.findLink(extent.Unit) == nil {
-			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.hasTakenImage {
+			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.isImageTaken() {
 				return n.startMediatedMutation(request)
 			}
 			return (*inode).prepareDirectIO, false
@@ -63,14 +67,14 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if request.Operation == OperationDiscard {
 		n.deferDeallocation(request.file)
 	}
-	n.complete(request, nil)
+	n.acknowledgeMutation(request)
 	return nil, true
 }
 
 // canMutate reports whether the layout of extent permits request. A cached hole
 // is known to be under a read-write layout only in an image that has been taken.
 func (n *inode) canMutate(request *Request, extent base.Extent) bool {
-	return extentio.IsWritable(extent) || request.isZeroing() && n.hasTakenImage
+	return extentio.IsWritable(extent) || request.isZeroing() && n.isImageTaken()
 }
 
 // getNextRecordRange returns the whole sectors at the start of the request that

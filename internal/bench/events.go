@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/wait"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 )
@@ -85,24 +84,34 @@ func (r *runner) runStorm(ctx context.Context, event workload.Event) error {
 	return nil
 }
 
-// prepareMoves opens claimed images on destinations, round-robin. The function
-// that it returns starts all moves, each of which releases its image.
+// prepareMoves assigns claimed images to destinations, round-robin. The function that it returns
+// starts all moves, each of which releases its image. A handoff's destination opens beforehand.
+// A takeover's opens only then, so that the old owner still has unsynced writes at its fault.
 func (r *runner) prepareMoves(ctx context.Context, images []*image, destinations []int, kind moveKind) (startMoves func(), err error) {
 	r.placement.markInvolved(destinations)
-	attachments := make([]host.Attachment, len(images))
-	err = forEachConcurrently(images, func(index int, claimed *image) (err error) {
+	successors := make([]successor, len(images))
+	openSuccessor := func(index int, claimed *image) (err error) {
 		destination := destinations[index%len(destinations)]
 		if destination == claimed.owner.HostIndex {
 			destination = destinations[(index+1)%len(destinations)]
 		}
-		attachments[index], err = r.openImage(ctx, claimed, destination, host.Open)
+		successors[index], err = r.openSuccessor(ctx, claimed, destination, kind)
 		return err
-	})
+	}
+	if !kind.isTakeover() {
+		err = forEachConcurrently(images, openSuccessor)
+	}
 	return func() {
 		for index, claimed := range images {
-			r.startTask(func() error {
+			r.startTask(func() (err error) {
 				defer r.placement.releaseImage(claimed)
-				return r.switchOwner(ctx, claimed, attachments[index], kind, minRetirementDelay+time.Duration(index)*retirementInterval)
+				if kind.isTakeover() {
+					err = openSuccessor(index, claimed)
+				}
+				if err != nil {
+					return err
+				}
+				return r.switchOwner(ctx, claimed, successors[index], kind, minRetirementDelay+time.Duration(index)*retirementInterval)
 			})
 		}
 	}, err

@@ -52,7 +52,11 @@ func (r *runner) disableHost(ctx context.Context, event workload.Event, victim i
 		}
 		images = nil
 	}
-	startTakeovers, err := r.prepareMoves(ctx, images, destinations, takeover)
+	kind := takeover
+	if event.Action == workload.PartitionHostFromUnits {
+		kind = declaredTakeover
+	}
+	startTakeovers, err := r.prepareMoves(ctx, images, destinations, kind)
 	if err := errors.Join(err, r.waitForEvent(ctx, event, 0)); err != nil {
 		return err
 	}

@@ -52,17 +52,40 @@ const (
 	handoff moveKind = iota
 	// A preparation is a handoff that sets up an event, and is not measured.
 	preparation
-	// In a takeover the old owner is not told.
+	// In a takeover the old owner is not told, and the successor opens the image as a guest.
 	takeover
+	// A declaredTakeover is a takeover from a host that still reaches the servers, so the successor is a destination.
+	declaredTakeover
 )
+
+func (k moveKind) isTakeover() bool { return k == takeover || k == declaredTakeover }
+
+// successor is the attachment that an image moves to.
+type successor struct {
+	host.Attachment
+	// openLatency is how long its open took, if that counts as part of the move.
+	openLatency time.Duration
+}
 
 // moveImage makes destination the owner of an image that the caller has claimed.
 func (r *runner) moveImage(ctx context.Context, claimed *image, destination int, kind moveKind) error {
-	next, err := r.openImage(ctx, claimed, destination, host.Open)
+	next, err := r.openSuccessor(ctx, claimed, destination, kind)
 	if err != nil {
 		return err
 	}
 	return r.switchOwner(ctx, claimed, next, kind, 0)
+}
+
+func (r *runner) openSuccessor(ctx context.Context, claimed *image, destination int, kind moveKind) (next successor, err error) {
+	verb, startTime := host.OpenIncoming, time.Now()
+	if kind == takeover {
+		verb = host.Open
+	}
+	next.Attachment, err = r.openImage(ctx, claimed, destination, verb)
+	if kind.isTakeover() {
+		next.openLatency = time.Since(startTime)
+	}
+	return next, err
 }
 
 // openImage opens the next attachment. If its host is killed, later commands report that.
@@ -77,9 +100,9 @@ func (r *runner) openImage(ctx context.Context, claimed *image, hostIndex int, v
 }
 
 // switchOwner makes next take the image. If its host is killed meanwhile, another host does.
-func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Attachment, kind moveKind, retirementDelay time.Duration) error {
+func (r *runner) switchOwner(ctx context.Context, claimed *image, next successor, kind moveKind, retirementDelay time.Duration) error {
 	previous := claimed.owner
-	if kind != takeover {
+	if !kind.isTakeover() {
 		reply, err := r.executeVerbs(ctx, previous, host.Stop)
 		if err != nil {
 			return err
@@ -89,8 +112,8 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Atta
 		}
 	}
 	claimed.predecessors = append(claimed.predecessors, previous)
-	r.placement.update(func() { claimed.owner = next })
-	reply, err := r.executeVerbs(ctx, next, host.Take)
+	r.placement.update(func() { claimed.owner = next.Attachment })
+	reply, err := r.executeVerbs(ctx, next.Attachment, host.Take)
 	switch {
 	case err != nil || reply.HasFailed: // The journal holds the unexpected error of a failed request.
 		return err
@@ -101,7 +124,7 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next host.Atta
 		}
 		return r.moveImage(ctx, claimed, destinations[0], takeover)
 	}
-	r.recordMove(previous, next, kind, reply.Latency)
+	r.recordMove(previous, next.Attachment, kind, next.openLatency+reply.Latency)
 	return r.supersedePredecessors(ctx, claimed, time.Now().Add(retirementDelay))
 }
 
@@ -109,7 +132,7 @@ func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, laten
 	p := r.placement
 	p.update(func() {
 		switch {
-		case kind == takeover:
+		case kind.isTakeover():
 			if p.takeoverLatency.Record(latency); !p.images[next.Image.Index].isInvolved {
 				p.uninvolvedTakeoverLatency.Record(latency)
 			}

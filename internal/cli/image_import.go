@@ -18,7 +18,10 @@ import (
 	"github.com/fencefs/fencefs/internal/transfer"
 )
 
-type importOptions struct{ isRaw, overwrite bool }
+type importOptions struct {
+	isRaw, overwrite bool
+	force            *bool
+}
 
 func newImageImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -34,6 +37,7 @@ A qcow2, VMDK, compressed or archive file is refused, with the step that convert
 	var options importOptions
 	command.Flags().BoolVar(&options.isRaw, "raw", false, "copy FILE byte for byte, whatever its format")
 	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "replace the image NAME, unless it is attached")
+	options.force = addForceFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		source, err := transfer.OpenSource(s.arguments[0])
 		if err != nil {
@@ -45,7 +49,7 @@ A qcow2, VMDK, compressed or archive file is refused, with the step that convert
 
 // importImage fills a temporary image and renames it.
 func (s *session) importImage(ctx context.Context, source *transfer.Source, name string, options importOptions) (err error) {
-	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite}
+	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite, Force: *options.force}
 	err = cmp.Or(checkSource(source, name, options.isRaw), config.Validate(rename, ""))
 	if err != nil {
 		return err
@@ -60,7 +64,7 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 		}
 	}()
 	err = s.runWithClient(ctx, instance, func(connection *client.Client) error {
-		if err := s.prepareImport(ctx, name, instance, options.overwrite); err != nil {
+		if err := s.prepareImport(ctx, rename, instance); err != nil {
 			return err
 		}
 		if err := connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size}); err != nil {
@@ -112,13 +116,14 @@ func quoteQEMUPath(path string) string {
 
 // prepareImport deletes what killed imports left, and fails before any data is
 // copied if the final rename would be refused.
-func (s *session) prepareImport(ctx context.Context, name, temporaryPrefix string, overwrite bool) error {
+func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageRequest, temporaryPrefix string) error {
+	name := rename.NewName
 	images, err := admin.ListImages.Call(ctx, s.client, admin.Empty{})
 	for _, image := range images {
 		switch {
-		case image.Name == name && len(image.AttachedHosts) > 0:
-			return fmt.Errorf("image %q is attached on host %q; stop its guest and pass --overwrite, or choose another name", name, image.AttachedHosts[0])
-		case image.Name == name && !overwrite:
+		case image.Name == name && len(image.AttachedHosts) > 0 && !rename.Force:
+			return fmt.Errorf("image %q is attached on host %q; stop its guest and pass --overwrite, or also --force, or choose another name", name, image.AttachedHosts[0])
+		case image.Name == name && !rename.Overwrite:
 			return fmt.Errorf("image %q already exists; pass --overwrite to replace it", name)
 		case strings.HasPrefix(image.Name, temporaryPrefix):
 			s.discardImage(ctx, image.Name)
@@ -131,5 +136,5 @@ func (s *session) prepareImport(ctx context.Context, name, temporaryPrefix strin
 func (s *session) discardImage(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = admin.DeleteImage.Call(ctx, s.client, admin.NameRequest{Name: name})
+	_, _ = admin.DeleteImage.Call(ctx, s.client, admin.NameRequest{Name: name, Force: true})
 }

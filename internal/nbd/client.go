@@ -69,6 +69,9 @@ func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
 // Size returns the size of the export in bytes.
 func (c *Client) Size() int64 { return c.export.size }
 
+// IsReadOnly reports whether the server refuses every write.
+func (c *Client) IsReadOnly() bool { return c.export.flags&flagReadOnly != 0 }
+
 // Submit starts call without blocking. A command that the server has not advertised fails with errors.ErrUnsupported.
 func (c *Client) Submit(call Call) {
 	if !c.export.isSupported(call.Command) {

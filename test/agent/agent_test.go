@@ -78,9 +78,13 @@ func startQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
 	return startQEMUIOOnSocket(t, agent.NBDSocket, imageName)
 }
 
-func startQEMUIOOnSocket(t *testing.T, socketPath, exportName string) *qemuIO {
-	command := newToolCommand(t, "qemu-io", "--cache=writeback", "--discard=unmap", "--image-opts",
-		"driver=nbd,server.type=unix,reconnect-delay=90,export="+exportName+",server.path="+socketPath)
+func startReadOnlyQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
+	return startQEMUIOOnSocket(t, agent.NBDSocket, imageName, "--read-only")
+}
+
+func startQEMUIOOnSocket(t *testing.T, socketPath, exportName string, flags ...string) *qemuIO {
+	command := newToolCommand(t, "qemu-io", append(flags, "--cache=writeback", "--discard=unmap", "--image-opts",
+		"driver=nbd,server.type=unix,reconnect-delay=90,export="+exportName+",server.path="+socketPath)...)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()
@@ -163,7 +167,7 @@ func TestTrimZeroingAndBlockStatus(t *testing.T) {
 	startQEMUIO(t, cluster.Agents[0]).runCommands(
 		"write -P 1 0 24M", "write -f -P 2 100 1000", "write -z 1M 4097", "discard 8M 16M", "write -P 3 512M 1",
 		"write -z 600M 8M", "write -z -u 700M 8M", "flush")
-	startQEMUIO(t, cluster.Agents[1]).runCommands(
+	startReadOnlyQEMUIO(t, cluster.Agents[1]).runCommands(
 		"read -P 1 0 100", "read -P 2 100 1000", "read -P 0 1M 4097", "read -P 1 1052673 9", "read -P 0 8M 16M", "read -P 3 512M 1",
 		"read -P 0 600M 8M")
 
@@ -245,13 +249,13 @@ func TestExportNames(t *testing.T) {
 	}
 }
 
-func TestFirstWriteTakesTheImageAndBarsOlderAttachments(t *testing.T) {
+func TestFirstWriteOfADestinationTakesTheImage(t *testing.T) {
 	for name, destinationIndex := range map[string]int{"same host": 0, "other host": 1} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, config.GiB)
 			source := startQEMUIO(t, cluster.Agents[0])
 			source.runCommands("write -P 1 0 8k", "flush")
-			destination := startQEMUIO(t, cluster.Agents[destinationIndex])
+			destination := startQEMUIOOnSocket(t, cluster.Agents[destinationIndex].NBDSocket, imageName+"//incoming")
 			destination.runCommands("read -P 1 0 8k")
 			source.runCommands("write -P 2 0 8k")
 			destination.runCommands("write -P 3 4k 4k", "read -P 2 0 4k")
@@ -271,7 +275,7 @@ func TestAgentRestartKeepsAcknowledgedWrites(t *testing.T) {
 		cluster.StartNode(agent)
 		guest.runCommands(fmt.Sprintf("write -f -P 8 %dM 512", 100*index))
 	}
-	reader := startQEMUIO(t, cluster.Agents[1])
+	reader := startReadOnlyQEMUIO(t, cluster.Agents[1])
 	for _, offset := range []int{0, 100 << 20, 200 << 20} {
 		reader.runCommands(fmt.Sprintf("read -P 8 %d 512", offset), fmt.Sprintf("read -P 7 %d 3584", offset+512))
 	}
@@ -306,6 +310,7 @@ func TestPausedAgentCannotWriteAnImageThatMoved(t *testing.T) {
 	require.NoError(t, cluster.Agents[0].Resume())
 	source.expectFailure("write -f -P 4 0 4k")
 	destination.runCommands("read -P 3 0 4k")
+	destination.kill()
 	startQEMUIO(t, cluster.Agents[0]).runCommands("read -P 3 0 4k", "write -f -P 5 0 4k")
 }
 

@@ -87,7 +87,8 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 		t.Fatal("another host wrote a pinned image")
 	}
 	cluster.RunCLI("image", "move", "vm1", "--to", "beta")
-	require.NoError(t, saveData(ctx, attachImage(t, cluster, "beta", "vm1"), data[4096:], 4096))
+	successor := attachImage(t, cluster, "beta", "vm1")
+	require.NoError(t, saveData(ctx, successor, data[4096:], 4096))
 	if err := saveData(ctx, source, data[:4096], 4096); !errors.Is(err, client.ErrOwnershipLost) {
 		t.Fatalf("the previous holder's write returned %v", err)
 	}
@@ -98,6 +99,7 @@ func TestPinnedImageMovesOnlyByCommand(t *testing.T) {
 	requireFailure(t, cluster.CLI, `host "gamma" does not exist`, "image", "move", "vm1", "--to", "gamma")
 	requireFailure(t, cluster.CLI, "the administrator, not a host", "image", "move", "vm1", "--to", "admin")
 	cluster.RunCLI("image", "unpin", "vm1")
+	require.NoError(t, successor.Close(ctx))
 	require.NoError(t, saveData(ctx, attachImage(t, cluster, "gamma", "vm1"), data, 0))
 }
 

@@ -152,7 +152,7 @@ func delayMediatedWrite(s *scenario) {
 func takeImageDuringMediatedWrite(s *scenario) attachment {
 	holder := s.openOnNewHost(testImage, client.Config{DisableDirectIO: true, HoldTimeout: -1})
 	s.waitFor(holder.startSave(firstBlock, nextBlocks))
-	successor := s.openOnNewHost(testImage, client.Config{})
+	successor := s.openDestination(testImage)
 	s.journal.Depose(holder.Handle())
 	s.proxyGate.Hold()
 	expectedBytes := s.proxiedBytes.Load() + int64(nextBlocks.GranuleCount)*4096
@@ -167,7 +167,7 @@ func takeImageDuringMediatedWrite(s *scenario) attachment {
 
 func writeAfterHandoff(s *scenario) {
 	holder := s.openOnAgent(testImage)
-	s.waitFor(s.openOnNewHost(testImage, client.Config{}).startSave(firstBlock))
+	s.waitFor(s.openDestination(testImage).startSave(firstBlock))
 	s.journal.Supersede(holder.Handle(), firstBlock)
 	s.waitFor(holder.startSave(firstBlock))
 }

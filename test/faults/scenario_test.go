@@ -203,7 +203,15 @@ func (s *scenario) dialNewHost(settings client.Config) *client.Client {
 }
 
 func (s *scenario) openOnNewHost(image history.ImageID, settings client.Config) attachment {
-	file, err := s.dialNewHost(settings).Open(s.t.Context(), image.String(), client.OpenOptions{})
+	return s.openWithOptions(image, settings, client.OpenOptions{})
+}
+
+func (s *scenario) openDestination(image history.ImageID) attachment {
+	return s.openWithOptions(image, client.Config{}, client.OpenOptions{Incoming: true})
+}
+
+func (s *scenario) openWithOptions(image history.ImageID, settings client.Config, options client.OpenOptions) attachment {
+	file, err := s.dialNewHost(settings).Open(s.t.Context(), image.String(), options)
 	s.requireSuccess(err)
 	return s.newAttachment(image, load.FileDevice{File: file})
 }

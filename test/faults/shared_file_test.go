@@ -127,6 +127,7 @@ func runRegisterWorkload(t *testing.T, isShared bool) {
 	file, err := hosts[0].Open(ctx, sharedFileName, client.OpenOptions{})
 	s.requireSuccess(err)
 	s.requireSuccess(h.saveRegister(ctx, file, 0)) // The faults start once the pool has zeroed space.
+	s.requireSuccess(file.Close(ctx))
 	endTime := time.Now().Add(duration)
 	var group errgroup.Group
 	for index, host := range hosts {

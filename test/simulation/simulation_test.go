@@ -26,7 +26,8 @@ var (
 var requiredSituations = []string{
 	"I/O refused", "all servers boot empty", "block relocated", "crash of all nodes", "fence after recall timeout",
 	"fenced key registered but not confirmed", "file reclaimed", "handle failed", "layout returned",
-	"mediated read", "mediated write", "old or empty server disk", "partition", "pause",
+	"mediated read", "mediated write", "opened as candidate", "opened as destination", "opened as holder", "opened as read-only",
+	"old or empty server disk", "partition", "pause",
 	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",
 	"unit replica wiped", "write resumed after a fence",
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -16,6 +15,8 @@ const operationInterval = 120 * time.Millisecond
 type handle struct {
 	file       base.FileID
 	attachment base.AttachmentID
+	// viewTime is when it was opened. A destination has no view of its own until it writes.
+	viewTime time.Duration
 }
 
 // target is the block that an operation addresses, and the requester that it uses.
@@ -30,6 +31,8 @@ func (c *client) runWorkload(t *task) {
 	for ; !c.isStopping; t.sleep(c.drawDuration(operationInterval)) {
 		name, index := drawElement(c.simulation, fileNames), c.random.IntN(1+c.random.IntN(blocksPerFile))
 		switch percentile := c.random.IntN(100); {
+		case percentile < 3:
+			c.endUser(name)
 		case percentile < 30:
 			c.readCachedHoles()
 		case percentile < 60:
@@ -55,17 +58,20 @@ func (c *client) runOperation(name string, index int, attempt func(target) error
 	var opened handle
 	c.task.retry(func() error {
 		current, err := c.openFile(name)
-		if err == nil && opened != (handle{}) && opened != current {
+		if err == nil && opened.file != 0 && (opened.file != current.file || opened.attachment != current.attachment) {
 			return nil // The file has been deleted and created again.
 		}
 		if err == nil {
 			opened = current
-			err = attempt(target{blockAddress{opened.file, index}, metadata.Requester{Client: c.id, Attachment: opened.attachment}})
+			block := target{blockAddress{opened.file, index}, metadata.Requester{Client: c.id, Attachment: opened.attachment}}
+			err = attempt(block)
+			if errors.Is(err, metadata.ErrMembersUnknown) {
+				err = errors.Join(err, c.takeImage(block))
+			}
 		}
-		if errors.Is(err, metadata.ErrOwnershipLost) || errors.Is(err, metadata.ErrStaleFile) {
+		if isRefusal(err) {
 			c.record("handle failed", c.name, name, err)
-			delete(c.handles, name)
-			c.host.attachmentOwners[name]++
+			c.endUser(name)
 			return nil
 		}
 		c.recoverFrom(err)
@@ -80,9 +86,7 @@ func (c *client) openFile(name string) (handle, error) {
 	result, err := sendCommand(c, 0, metadata.OpenFile{Client: c.id, Owner: name, Access: metadata.ShareBoth, Directory: metadata.RootID, Name: name})
 	opened := handle{file: result.File.ID}
 	if err == nil && result.File.IsImage {
-		var attachment metadata.Attachment
-		attachment, err = sendCommand(c, 0, metadata.AttachImage{Client: c.id, File: opened.file, Owner: fmt.Sprint("guest", c.host.attachmentOwners[name])})
-		opened.attachment = attachment.ID
+		opened, err = c.attachImage(name, opened.file)
 	}
 	if err == nil {
 		c.handles[name] = opened
@@ -183,6 +187,9 @@ func (c *client) writeBlock(name string, index int, isDiscard bool) {
 			err = c.writeDirect(block, data, &sentKey)
 		}
 		if err == nil {
+			if block.requester.Attachment != 0 {
+				c.checker.checkView(data, c.handles[name].viewTime)
+			}
 			c.checker.recordSave(data, block.requester.Resume)
 			c.host.lastSaveTime = c.now
 		}

@@ -24,24 +24,40 @@ import (
 // ImagePlaceholder stands for the index of an image in an NBD URL of MachineOptions.PeerURLs.
 const ImagePlaceholder = "{image}"
 
+// exportTags holds the prefix by which an NBD export declares how it is opened.
+var exportTags = map[Verb]string{Open: "guest", OpenIncoming: "incoming", OpenReadOnly: "readonly"}
+
 func (h *loadHost) openDevice(ctx context.Context, command Command) (load.Device, error) {
-	if h.client != nil {
-		file, err := h.client.Open(ctx, command.Image.Name, client.OpenOptions{ReadOnly: command.Verb == OpenReadOnly})
-		return load.FileDevice{File: file}, err
-	}
-	if len(h.config.Machine.PeerURLs) > 0 {
+	if h.client == nil && len(h.config.Machine.PeerURLs) > 0 {
 		return h.openPeerDevice(ctx, command.Image.Index)
 	}
-	return h.openOnAgent(ctx, command.Attachment)
+	device, err := h.openAttachment(ctx, command)
+	if err != nil || command.Verb != Open || !device.(interface{ IsReadOnly() bool }).IsReadOnly() {
+		return device, err
+	}
+	h.logger.Info("a member is live, so the successor opens as a destination", "image", command.Image.Name, "epoch", command.Epoch)
+	_ = device.Close(ctx) // It has written nothing.
+	command.Verb = OpenIncoming
+	return h.openAttachment(ctx, command)
+}
+
+func (h *loadHost) openAttachment(ctx context.Context, command Command) (load.Device, error) {
+	if h.client == nil {
+		return h.openOnAgent(ctx, command.Attachment, exportTags[command.Verb])
+	}
+	file, err := h.client.Open(ctx, command.Image.Name, client.OpenOptions{
+		ReadOnly: command.Verb == OpenReadOnly, Guest: command.Verb != OpenReadOnly, Incoming: command.Verb == OpenIncoming,
+	})
+	return load.FileDevice{File: file}, err
 }
 
 // openOnAgent waits for an agent that is restarting.
-func (h *loadHost) openOnAgent(ctx context.Context, attachment Attachment) (device load.Device, err error) {
+func (h *loadHost) openOnAgent(ctx context.Context, attachment Attachment, tag string) (device load.Device, err error) {
 	sockets := h.config.Machine.AgentSockets
 	config := nbd.ClientConfig{
 		Network: "unix", Address: sockets[attachment.HostIndex%len(sockets)],
 		// The tag makes each opening a new attachment, as a new QEMU process would be.
-		ExportName:       fmt.Sprintf("%s//%d", attachment.Image.Name, attachment.Epoch),
+		ExportName:       fmt.Sprintf("%s//%s%d", attachment.Image.Name, tag, attachment.Epoch),
 		ReconnectTimeout: h.config.Settings.Workload.Duration.Duration() + time.Minute,
 	}
 	waitError := wait.UntilSuccess(ctx, func() error {

@@ -71,7 +71,7 @@ func (h *loadHost) executeCommand(ctx context.Context, command Command, reply *R
 	case HealPartition:
 		h.serverGate.Release()
 		h.unitGate.Release()
-	case Open, OpenReadOnly:
+	case Open, OpenIncoming, OpenReadOnly:
 		reply.Handle, err = h.openImage(ctx, command)
 	default:
 		image, ok := h.imagesByHandle.Load(command.Handle)

@@ -61,8 +61,11 @@ const (
 // Verbs for an attachment. The failure of an I/O request is recorded in the
 // host's journal, and is not an error of the Command.
 const (
-	// Open opens the image, and sets Reply.Handle.
+	// Open opens the image as a guest, and sets Reply.Handle. If a member is
+	// still live, as after a fault that has already ended, it is OpenIncoming.
 	Open Verb = "open"
+	// OpenIncoming is Open for a declared migration destination.
+	OpenIncoming Verb = "open incoming"
 	// OpenReadOnly is Open for ReadBack.
 	OpenReadOnly Verb = "open read-only"
 	// Prefill writes and syncs the prefilled part of the working set.

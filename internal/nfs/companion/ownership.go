@@ -35,7 +35,7 @@ func (c Client) OpenAttachment(ctx context.Context, client base.ClientID, file b
 	return c.callForRole(ctx, procedureOpenAttachment, &OpenArguments{uint64(client), uint64(file), owner, intent})
 }
 
-// TakeAttachment makes an attachment the holder, and grants a read-write layout of the whole image.
+// TakeAttachment makes an attachment the holder, and unless the key is 0 grants a read-write layout of the whole image.
 func (c Client) TakeAttachment(ctx context.Context, reference AttachmentReference, purpose TakePurpose) (RoleResult, error) {
 	return c.callForRole(ctx, procedureTakeAttachment, &TakeAttachmentArguments{reference, purpose})
 }

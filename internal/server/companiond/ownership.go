@@ -2,7 +2,6 @@ package companiond
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -55,7 +54,7 @@ func (c caller) findOpenForWriting(file base.FileID, owner string) (id metadata.
 	return id, nil
 }
 
-// checkAttachment fails unless the caller has the live key, and the attachment, if it still exists, is of its host.
+// checkAttachment fails unless the image exists, and the attachment, if it still does, is of the caller's host.
 func (c caller) checkAttachment(reference companion.AttachmentReference) (err error) {
 	c.View(func(state *metadata.State) {
 		_, err = state.GetFile(base.FileID(reference.File))
@@ -64,7 +63,7 @@ func (c caller) checkAttachment(reference companion.AttachmentReference) (err er
 			err = metadata.ErrPermission
 		}
 	})
-	return errors.Join(c.checkKey(reference.Key), err)
+	return err
 }
 
 // serveAttachment is serveRole for an attachment that the call names.
@@ -100,7 +99,10 @@ func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *comp
 
 func (s *service) CompanionV1TakeAttachment(ctx context.Context, arguments *companion.TakeAttachmentArguments) (*companion.RoleResult, error) {
 	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		if arguments.Purpose == companion.TAKE_FOR_ENDED_REPLAY {
+		if arguments.Reference.Key == 0 { // As in TAKE_IMAGE.
+			return c.TakeImage(ctx, metadata.Requester{Client: c.client.ID, Attachment: id}, file)
+		}
+		if arguments.Purpose == companion.TAKE_FOR_ENDED_REPLAY && c.checkKey(arguments.Reference.Key) == nil {
 			err := c.ReleaseEndedHolder(ctx, file, id)
 			if err != nil {
 				return err
@@ -113,8 +115,8 @@ func (s *service) CompanionV1TakeAttachment(ctx context.Context, arguments *comp
 
 func (s *service) CompanionV1CheckAttachment(_ context.Context, arguments *companion.CheckArguments) (*companion.RoleResult, error) {
 	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		if !arguments.HasWritten {
-			return nil
+		if err := c.checkKey(arguments.Reference.Key); err != nil || !arguments.HasWritten {
+			return err
 		}
 		return c.RevokeExpiredDestinations(file, id)
 	})

@@ -64,10 +64,12 @@ func (c *Coordinator) AskMembers(ctx context.Context, file base.FileID) (answers
 	}
 	err = group.Wait()
 	for index, member := range members {
-		if states[index] == memberLive {
+		switch states[index] {
+		case memberLive:
 			answers.Live = append(answers.Live, member.ID)
-		} else if states[index] == memberSilent {
+		case memberSilent:
 			answers.Silent = append(answers.Silent, member.ID)
+		default:
 		}
 	}
 	return answers, err

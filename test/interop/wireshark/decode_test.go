@@ -3,6 +3,7 @@ package wireshark
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -142,12 +143,16 @@ func (r *recorder) writeCapture() string {
 func (r *recorder) runMigration() {
 	t, ctx := r.t, r.t.Context()
 	r.cluster.CreateImage("image", 64<<20)
+	var source *client.File
 	for _, host := range []string{"source", "destination"} {
 		connected := r.dialClient(host)
 		defer func() { require.NoError(t, connected.Close(ctx)) }()
-		file, err := connected.Open(ctx, "image", client.OpenOptions{})
+		file, err := connected.Open(ctx, "image", client.OpenOptions{Incoming: host == "destination"})
 		require.NoError(t, err)
 		data := bytes.Repeat([]byte(host[:4]), 16<<10)
+		source = cmp.Or(source, file)
+		_, err = source.WriteAt(data, 0) // The source goes on writing, so the destination first reads through the server.
+		require.NoError(t, err)
 		for _, transfer := range []func([]byte, int64) (int, error){file.ReadAt, file.WriteAt, file.ReadAt} {
 			_, err := transfer(slices.Clone(data), 0)
 			require.NoError(t, err)

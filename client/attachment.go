@@ -1,0 +1,197 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// fileKind tells whether a File has an attachment.
+type fileKind uint8
+
+const (
+	// kindUnknown lasts until the server has answered the first attempt to attach.
+	kindUnknown fileKind = iota
+	// kindUnattached is an ordinary file, or any File with OpenOptions.ReadOnly.
+	kindUnattached
+	kindImage
+)
+
+// attachment is what one File knows about its part in the ownership of an image
+// (safety rule 8). The servers decide; only ROLE_REVOKED and ROLE_READ_ONLY are final.
+type attachment struct {
+	id   base.AttachmentID
+	role companion.Role
+	// isCurrent means that role was learned under a layout that the client has held ever
+	// since. The server recalls that layout, or fences its key, before it changes the role.
+	isCurrent bool
+
+	// These describe the File's latest take, and are valid while it is inode.holder.
+	takeCount      uint64
+	isWriteThrough bool
+	nextCheckTime  time.Time // When a write next asks whether a destination is still attached.
+}
+
+func (f *File) isImage() bool { return f.kind == kindImage }
+
+func (f *File) hasRole(role companion.Role) bool { return f.isImage() && f.attachment.role == role }
+
+func (f *File) newReference(e *epoch) companion.AttachmentReference {
+	return companion.AttachmentReference{
+		Client: uint64(e.session.ClientID), Key: uint64(e.key), File: uint64(f.inode.id), Attachment: uint64(f.attachment.id),
+	}
+}
+
+// openAndAttach completes a Client.Open of a file that had the given size.
+func (f *File) openAndAttach(ctx context.Context, size base.FileOffset, options OpenOptions) error {
+	err := f.openLock.Acquire(ctx, 1)
+	if err != nil {
+		return newPathError("open", f.name, context.Cause(ctx))
+	}
+	defer f.openLock.Release(1)
+	return retry(ctx, func() error {
+		err := f.waitFor(ctx, f.newInternalRequest(operationOpen, int64(size), 0))
+		if err != nil {
+			return err
+		}
+		return newPathError("open", f.name, f.attachOnce(ctx, options))
+	})
+}
+
+// attachOnce attaches a File that is open, unless that is done. It is not a step: the server
+// may need this inode to save an ended member's writes, or to return a layout, before it answers.
+func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) {
+	n := f.inode
+	n.mutex.Lock()
+	session, kind := f.session, f.kind
+	n.mutex.Unlock()
+	if session == nil {
+		return fs.ErrClosed
+	}
+	var result companion.RoleResult
+	if kind == kindUnknown {
+		result, err = f.callAttach(ctx, session, options.newIntent())
+	}
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch {
+	case kind != kindUnknown:
+	case f.isClosed: // By Client.Close.
+		return fs.ErrClosed
+	case errors.Is(err, companion.ERR_NOT_IMAGE):
+		f.kind = kindUnattached
+	case errors.Is(err, companion.ERR_IN_USE), errors.Is(err, companion.ERR_PINNED):
+		return fmt.Errorf("the image belongs to host %q: %w", result.Host, err)
+	case err != nil:
+		return fmt.Errorf("attach image: %w", err)
+	default:
+		f.recordAttachment(result)
+	}
+	if options.RequireWritable {
+		return f.writeRefusal
+	}
+	return nil
+}
+
+// callAttach resumes or creates the attachment of f, by the rule of the cluster's version.
+func (f *File) callAttach(ctx context.Context, session *nfsclient.Session, intent companion.Intent) (companion.RoleResult, error) {
+	result, err := session.Companion.OpenAttachment(ctx, session.ClientID, f.inode.id, []byte(f.owner), intent)
+	if !errors.Is(err, companion.ERR_UNSUPPORTED) {
+		return result, err
+	}
+	id, isWriter, err := session.Companion.AttachImage(ctx, session.ClientID, f.inode.id, []byte(f.owner))
+	result = companion.RoleResult{Attachment: uint64(id), Role: companion.ROLE_CANDIDATE}
+	if isWriter {
+		result.Role = companion.ROLE_HOLDER
+	} else if errors.Is(err, companion.ERR_BARRED) {
+		result.Role = companion.ROLE_YIELDED // Version 1 lets every barred attachment read.
+	}
+	return result, err
+}
+
+// recordAttachment stores the result of the first attach.
+func (f *File) recordAttachment(result companion.RoleResult) {
+	f.kind, f.attachment = kindImage, attachment{id: base.AttachmentID(result.Attachment), role: result.Role}
+	if result.Role != companion.ROLE_READ_ONLY {
+		return
+	}
+	cause := ErrInUse
+	if result.IsPinnedElsewhere {
+		cause = ErrPinned
+	}
+	f.writeRefusal = fmt.Errorf("%w: opened read-only: %w (host %q)", fs.ErrPermission, cause, result.Host)
+}
+
+// resumeAttachment binds an existing attachment to the open of f in session, and learns its role.
+// It is called by a step.
+func (f *File) resumeAttachment(session *nfsclient.Session) error {
+	n := f.inode
+	result, err := f.callAttach(n.client.lifetime, session, companion.Intent{MustResume: true})
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch {
+	case errors.Is(err, companion.ERR_NOT_IMAGE):
+		f.kind = kindUnattached
+	case err != nil && !errors.Is(err, companion.ERR_BARRED):
+		return fmt.Errorf("attach image: %w", err)
+	case f.kind == kindUnknown:
+		f.recordAttachment(result)
+	case err == nil && base.AttachmentID(result.Attachment) != f.attachment.id: // Version 1 replaces a forgotten attachment.
+		f.attachment.role = companion.ROLE_REVOKED
+	default:
+		f.attachment.role = result.Role
+	}
+	return nil
+}
+
+// checkRole is the step that learns the present role of a request's File.
+func (n *inode) checkRole(request *Request) error {
+	file, e := request.file, n.epoch
+	result, err := e.session.Companion.CheckAttachment(n.client.lifetime, file.newReference(e), false)
+	isLegacy := errors.Is(err, companion.ERR_UNSUPPORTED)
+	if isLegacy {
+		err = file.resumeAttachment(e.session)
+	}
+	if err != nil {
+		return fmt.Errorf("check attachment: %w", err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !isLegacy {
+		file.attachment.role = result.Role
+	}
+	file.attachment.isCurrent = n.isImageTaken() || !n.layoutStateID.IsZero()
+	return nil
+}
+
+// checkWritable is checkRole that fails unless the File holds the image or may take it.
+func (n *inode) checkWritable(request *Request) error {
+	err := n.checkRole(request)
+	if err == nil && (request.file.hasRole(companion.ROLE_YIELDED) || request.file.hasRole(companion.ROLE_REVOKED)) {
+		return ErrOwnershipLost
+	}
+	return err
+}
+
+// endAttachment follows the CLOSE of f. It is called by a step, and its error is transient.
+func (f *File) endAttachment() (err error) {
+	client, e := f.inode.client, f.inode.epoch
+	switch {
+	case f.kind == kindUnattached:
+	case f.isAnonymous:
+		err = e.session.Companion.DetachImage(client.lifetime, e.session.ClientID, f.inode.id, []byte(f.owner))
+	case f.isImage() && client.config.IsOwnerLive == nil && !f.isOnlyForReplay:
+		err = e.session.Companion.ReleaseAttachment(client.lifetime, f.newReference(e))
+	}
+	if !isTransient(err) { // The server no longer has the attachment, or has no roles yet.
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/retention"
+)
+
+// A migration's last flush is what stops a revoked guest from continuing on another host.
+// So every sync of an attachment needs proof that it was not revoked when the sync began
+// (safety rule 12). Saving its own writes is that proof. A sync that has none asks a unit
+// whether the key is live, if the role is current, and otherwise asks the server.
+
+// startSyncRequest starts an OperationSync.
+func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted bool) {
+	file := request.file
+	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.isLogMediated || n.flushedEnd != n.log.End()) {
+		request.isConfirmed = true
+	}
+	switch {
+	case request.isConfirmed && n.isLogMediated:
+		return (*inode).saveMediatedLog, false
+	case request.isConfirmed:
+		n.startSync(request)
+	case !file.attachment.isCurrent || file.hasRole(companion.ROLE_YIELDED) || len(n.links) == 0:
+		return (*inode).confirmSync, false
+	default:
+		check := &keyCheck{inode: n, request: request, logEnd: n.log.End()}
+		check.commands.AddKeyCheck(n.links[0].unit)
+		n.enqueueCommands(check.commands.Commands(), check, false)
+	}
+	return nil, true
+}
+
+// confirmSync is the step that gets the proof from the server.
+func (n *inode) confirmSync(request *Request) error {
+	err := n.checkWritable(request)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	request.isConfirmed = err == nil
+	return err
+}
+
+// keyCheck is the command that gets the proof from a unit.
+type keyCheck struct {
+	inode    *inode
+	request  *Request
+	logEnd   retention.Sequence // The sync covers the records before it.
+	commands extentio.CommandList
+}
+
+// Complete implements initiator.Completer.
+func (c *keyCheck) Complete(command *initiator.Command, err error) {
+	n := c.inode
+	n.mutex.Lock()
+	n.inFlightCount--
+	err = extentio.CheckResult(command, err)
+	isFinal := n.checkReadResult(err)
+	if isFinal && (err != nil || n.log.Start() >= c.logEnd) {
+		n.complete(c.request, err)
+	} else {
+		c.request.isConfirmed = isFinal
+		n.waiting.pushFront(c.request)
+	}
+	n.advanceAndUnlock()
+}
