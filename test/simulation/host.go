@@ -70,7 +70,7 @@ func callLeader[T any](c *client, handle func(*leader, *task) (T, error)) (resul
 		return result, replication.ErrNotLeader
 	}
 	l := drawElement(c.simulation, leaders)
-	return callTask(c.task, l.process, func(t *task) (T, error) { return handle(l, t) })
+	return callTask(c.task, l.process, func(t *task) (T, error) { return serveHost(l, t, handle) })
 }
 
 // sendCommand has the leader apply a command on file. It retransmits once, with the same request id.

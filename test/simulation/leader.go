@@ -28,6 +28,7 @@ type leader struct {
 	// recallTimes holds when each layout, as of its stateid, was first recalled.
 	recallTimes map[metadata.StateID]time.Duration
 	isServing   bool
+	hasSwapped  bool
 }
 
 func startLeader(v *server, term base.Term) *leader {
@@ -37,6 +38,9 @@ func startLeader(v *server, term base.Term) *leader {
 		heldFiles: make(map[base.FileID]bool), recallTimes: make(map[metadata.StateID]time.Duration),
 	}
 	l.startTask(func(t *task) {
+		if !l.checkMarks(t) {
+			return
+		}
 		t.retry(func() error { return submit(l, t, metadata.BeginTerm{Term: term, Leader: v.name}) })
 		t.retry(func() error { return l.bootstrap(t) })
 		for _, u := range l.units {

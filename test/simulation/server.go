@@ -35,7 +35,7 @@ func newServer(s *simulation, name string, peerNames []string) *server {
 		return v.machine
 	})
 	v.replica.SnapshotLogBytes = 2 << 10
-	if name == peerNames[0] {
+	if name == peerNames[0] && s.revert == nil {
 		v.oldDisk = &replicationtest.Disk{}
 	}
 	return v
@@ -61,6 +61,7 @@ func (v *server) crashDaemon() {
 
 func (v *server) tick() {
 	v.replica.Core().Tick()
+	v.resolveConflict()
 	v.advance()
 	if v.oldDisk != nil && v.drawChance(0.003) {
 		*v.oldDisk = v.replica.CopyDisk()
@@ -99,6 +100,7 @@ type stateMachine struct {
 	checker      *checker
 	state        *metadata.State
 	appliedCount int
+	hasDiverged  bool // From a command that a reply has shown.
 }
 
 type outcome struct {
@@ -108,7 +110,7 @@ type outcome struct {
 
 func (m *stateMachine) Apply(entries ...[]byte) (outcomes []any) {
 	for _, entry := range entries {
-		m.checker.checkEntry(m.appliedCount, entry)
+		m.checkEntry(entry)
 		m.appliedCount++
 		result, err := m.state.Apply(entry)
 		outcomes = append(outcomes, outcome{result, err})
@@ -122,6 +124,7 @@ func (m *stateMachine) Snapshot() io.WriterTo {
 
 func (m *stateMachine) Restore(snapshot io.Reader) error {
 	m.checker.record("snapshot restored")
+	m.hasDiverged = false
 	var appliedCount uint32
 	err := binary.Read(snapshot, binary.BigEndian, &appliedCount)
 	if err != nil {

@@ -13,6 +13,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/replication"
 )
 
 const (
@@ -58,6 +60,7 @@ type simulation struct {
 	random  *rand.Rand
 	faults  faultSettings
 	checker *checker
+	revert  *revertState // Nil in most runs.
 
 	nodes   []*node
 	servers []*server
@@ -80,12 +83,18 @@ func Run(options Options) (report Report, err error) {
 		for _, n := range s.nodes {
 			n.killProcesses()
 		}
-		report, err = s.Report, s.failure
+		report = s.Report
+		if !errors.Is(s.failure, errPermittedLoss) {
+			err = s.failure
+		}
 	}()
 	s.buildCluster()
 	s.runUntil("founding", func() bool { return s.servers[0].replica.Core().Bootstrap(base.History{ID: 1}) == nil })
 	s.runUntil("bootstrap", func() bool { return s.checker.state.IsBootstrapped() })
 	s.enableFaults()
+	if s.revert != nil {
+		s.scheduleRevert()
+	}
 	end := s.now + faultPhaseDuration
 	s.runUntil("fault phase", func() bool { return s.now >= end })
 	s.faults = faultSettings{}
@@ -95,6 +104,9 @@ func Run(options Options) (report Report, err error) {
 
 func (s *simulation) buildCluster() {
 	s.checker = newChecker(s)
+	if s.Seed%4 == 0 {
+		s.revert = &revertState{marks: replication.UnitMarks{}, terms: map[base.UnitID]base.Term{}}
+	}
 	serverNames := []string{"server0", "server1", "server2", "server3", "server4"}
 	if !s.drawChance(0.1) {
 		serverNames = serverNames[:3]
