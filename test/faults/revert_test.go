@@ -44,3 +44,7 @@ func TestRevertedServerGrantsNoExtentTwice(t *testing.T) {
 	second.VerifyAll(cluster.Agents[0].NBDSocket)
 	cluster.RunCLI("check")
 }
+
+func TestRevertedFollowerUnderLoad(t *testing.T) {
+	runWorkload(t, "smoke", "duration_s=8", "allocations_per_minute=3000", `events=[{"at_s": 1, "action": "revert_follower", "duration_s": 2}]`)
+}

@@ -56,6 +56,8 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 		return faultSteps{[]step{i.cutPower, i.killNode, reboot}, restart}
 	case workload.WipeFollower, workload.WipeUnitReplica:
 		return faultSteps{[]step{i.killNode, newStep((*node).Wipe)}, restart}
+	case workload.RevertFollower: // Its victim is the leader.
+		return faultSteps{[]step{i.revertFollower}, restart}
 	case workload.RollBackUnitReplica:
 		return faultSteps{[]step{i.rollBackDisk, reboot}, restart}
 	default:

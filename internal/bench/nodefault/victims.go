@@ -44,6 +44,8 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return [][]*node{{i.cluster.FindNode(status.Leader)}} })
 	case workload.WipeFollower:
 		selectVictim = i.selectByStatus(i.listRedundantFollowers)
+	case workload.RevertFollower:
+		selectVictim = i.selectByStatus(i.listWholeQuorum)
 	case workload.WipeUnitReplica, workload.RollBackUnitReplica:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return i.listRedundantReplicas(status, !event.IsOnSecondary) })
 	default:

@@ -22,6 +22,7 @@ const (
 	PauseLeader              Action = "pause_leader"
 	PartitionLeader          Action = "partition_leader"
 	WipeFollower             Action = "wipe_follower"
+	RevertFollower           Action = "revert_follower"
 	KillAllServers           Action = "kill_all_servers"
 	PowerCycleAllServers     Action = "power_cycle_all_servers"
 	BootAllServersEmpty      Action = "boot_all_servers_empty"
@@ -46,7 +47,7 @@ const (
 
 var (
 	hostActions   = []Action{KillHost, PauseHost, PartitionHostFromServers, PartitionHostFromUnits}
-	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, KillAllServers, PowerCycleAllServers, BootAllServersEmpty}
+	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, RevertFollower, KillAllServers, PowerCycleAllServers, BootAllServersEmpty}
 	unitActions   = []Action{KillUnit, PowerCycleUnit, PauseUnit, StallUnitQueue, PartitionUnitFromHosts, PartitionUnitFromServers}
 	mirrorActions = []Action{PartitionUnitFromMirror, WipeUnitReplica, RollBackUnitReplica}
 	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages}

@@ -37,3 +37,11 @@ func (c *Coordinator) listUnitsOfFiles(files ...base.FileID) (ids []base.UnitID)
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }
+
+// confirmSources follows a relocation. Later replies no longer concern a unit that the file has left, which a reverted
+// server would still grant. If that unit is silent, only the destinations' marks expose such a server.
+func (c *Coordinator) confirmSources(start metastore.ReadMark, units []base.UnitID) {
+	ctx, cancel := context.WithTimeoutCause(c.Context(), copyTimeout, errCopyTimeout)
+	defer cancel()
+	c.logFailure("cannot confirm a relocation", c.Units.ConfirmUnits(ctx, start, units))
+}

@@ -56,6 +56,8 @@ type compound struct {
 	cachedReply []byte // Not nil for a retransmission.
 
 	current, saved fileContext
+	// describedFiles lists the files whose extents or layouts the reply describes (safety rule 15).
+	describedFiles []base.FileID
 }
 
 // fileContext is a filehandle, 0 if unset, and the stateid that goes with it (RFC 8881 §16.2.3.1).
@@ -74,7 +76,7 @@ func (t *term) runCompound(peer Peer, request *oncrpc.Request) ([]byte, error) {
 	mark := t.coordinator.BeginRead()
 	reply, err := c.run()
 	if err == nil {
-		if err = t.coordinator.ConfirmRead(mark); err != nil {
+		if err = t.coordinator.ConfirmFiles(c.getLifetime(), mark, c.describedFiles...); err != nil {
 			reply, err = nil, errors.Join(coordinator.ErrTermEnded, err)
 		}
 	}
@@ -140,6 +142,7 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 		err = c.dispatch(opcode)
 	}
 	if err == nil && c.slot != nil {
+		c.recordDescribedFile(opcode)
 		err = c.checkReplySize(0)
 	}
 	if err != nil && (errors.Is(err, coordinator.ErrTermEnded) || c.coordinator.Context().Err() != nil) {

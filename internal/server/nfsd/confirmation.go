@@ -1,0 +1,25 @@
+package nfsd
+
+import (
+	"context"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+)
+
+// recordDescribedFile follows a successful operation. Its reply must not
+// outlive a server's revert if it depends on the extents or layouts of the file.
+func (c *compound) recordDescribedFile(opcode nfsv4.NfsOpnum4) {
+	switch opcode {
+	case nfsv4.OP_LAYOUTGET, nfsv4.OP_LAYOUTCOMMIT, nfsv4.OP_LAYOUTRETURN,
+		nfsv4.OP_READ, nfsv4.OP_WRITE, nfsv4.OP_SEEK, nfsv4.OP_ALLOCATE, nfsv4.OP_DEALLOCATE, nfsv4.OP_SETATTR:
+		c.describedFiles = append(c.describedFiles, c.current.file)
+	}
+}
+
+// getLifetime returns a context that ends when nobody waits for the reply.
+func (c *compound) getLifetime() context.Context {
+	if c.session == nil {
+		return c.coordinator.Context()
+	}
+	return c.session.lifetime
+}
