@@ -86,14 +86,20 @@ func (c *Client) start(ctx context.Context) (err error) {
 	if err := c.lockRetentionDirectory(); err != nil {
 		return err
 	}
+	history, err := c.loadHistory()
+	if err != nil {
+		return err
+	}
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
-		Servers:  c.config.Servers,
-		TLS:      c.config.TLS,
-		Dial:     c.config.DialServer,
-		Owner:    c.config.Instance,
-		Handler:  serverEvents{c},
-		GetUsage: c.getUsage,
-		Logger:   c.config.Logger,
+		Servers:      c.config.Servers,
+		TLS:          c.config.TLS,
+		Dial:         c.config.DialServer,
+		Owner:        c.config.Instance,
+		Handler:      serverEvents{c},
+		GetUsage:     c.getUsage,
+		History:      history,
+		StoreHistory: c.storeHistory,
+		Logger:       c.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -183,7 +189,7 @@ func (c *Client) acquireInode(id base.FileID, size base.FileOffset) *inode {
 func (c *Client) releaseInode(n *inode) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if n.referenceCount--; n.referenceCount == 0 {
+	if n.referenceCount--; n.referenceCount == 0 && c.inodes[n.id] == n {
 		delete(c.inodes, n.id)
 	}
 }

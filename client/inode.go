@@ -40,6 +40,8 @@ type inode struct {
 	completed     requestQueue // OnComplete not called yet.
 	isDelivering  bool
 	isStepRunning bool
+	// isVoid is set for good when the cluster is restored: see history.go.
+	isVoid bool
 	// mustRecover is set when a command fails. No request starts until recovery clears it.
 	mustRecover bool
 	// inFlightCount counts SCSI commands and layout commits.
@@ -133,6 +135,10 @@ func (n *inode) deliverCompletions() {
 func (n *inode) advance() {
 	switch {
 	case n.isStepRunning:
+	case n.isVoid:
+		if n.inFlightCount == 0 {
+			n.failVoidInode()
+		}
 	case !n.isUsable():
 		if n.inFlightCount == 0 && (!n.log.IsEmpty() || !n.waiting.isEmpty() || len(n.recalls) > 0) {
 			n.mustRecover = true
@@ -147,7 +153,7 @@ func (n *inode) advance() {
 	}
 }
 
-func (n *inode) isUsable() bool { return !n.mustRecover && !n.epoch.isRevoked.Load() }
+func (n *inode) isUsable() bool { return !n.mustRecover && !n.isVoid && !n.epoch.isRevoked.Load() }
 
 // startWaitingRequests returns the first request that cannot start, and its
 // step. The step is nil if the request waits for a completion instead.

@@ -63,6 +63,9 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.isVoid {
+		return errTransient // advance fails it.
+	}
 	n.links = nil
 	if n.epoch != current {
 		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0

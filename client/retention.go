@@ -66,21 +66,31 @@ func (n *inode) setWriters(writers []*File) error {
 	return nil
 }
 
+// recoverLogs returns the logs that an earlier process has left, and the label of each.
+func (c *Client) recoverLogs() ([]retention.Log, []logLabel, error) {
+	logs, err := retention.Recover(c.config.RetentionDirectory)
+	labels := make([]logLabel, len(logs))
+	for index, log := range logs {
+		decodeError := json.Unmarshal(log.Label(), &labels[index])
+		if decodeError != nil || len(labels[index].Owners) == 0 {
+			return nil, nil, fmt.Errorf("retention log in %s has the invalid label %q", c.config.RetentionDirectory, log.Label())
+		}
+	}
+	return logs, labels, err
+}
+
 // resumeRetainedWrites starts to replay the logs of an earlier process. An Open
 // of such a file queues behind the replay.
 func (c *Client) resumeRetainedWrites() error {
 	if c.config.RetentionDirectory == "" {
 		return nil
 	}
-	logs, err := retention.Recover(c.config.RetentionDirectory)
+	logs, labels, err := c.recoverLogs()
 	if err != nil {
 		return err
 	}
-	for _, log := range logs {
-		var label logLabel
-		if err := json.Unmarshal(log.Label(), &label); err != nil || len(label.Owners) == 0 {
-			return fmt.Errorf("retention log in %s has the invalid label %q", c.config.RetentionDirectory, log.Label())
-		}
+	for index, log := range logs {
+		label := labels[index]
 		var files []*File
 		for _, owner := range label.Owners {
 			files = append(files, c.acquireInode(label.File, 0).acquireFile(label.Name, OpenOptions{Owner: string(owner)}))

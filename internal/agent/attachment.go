@@ -121,6 +121,7 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	if socket := request.connection.socket; socket != nil && socket.imageID != a.imageID {
 		return fmt.Errorf("image %q has been replaced since this socket was attached; run 'fencefs agent attach' again", a.key.Image)
 	}
+	a.record.History = new(a.table.cluster.HistoryID())
 	err := a.table.records.save(a.record)
 	if err == nil {
 		err = a.openFileLocked(request.options)
@@ -148,6 +149,8 @@ func (a *attachment) reopenLocked() error {
 	switch {
 	case err != nil:
 		return err
+	case a.record.History != nil && !a.table.cluster.IsInHistory(*a.record.History):
+		return fmt.Errorf("the cluster was restored or replaced after pid %d opened image %q; restart that guest", a.key.Peer.PID, a.key.Image)
 	case imageID != a.imageID:
 		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
 	}

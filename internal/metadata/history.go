@@ -7,6 +7,9 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+// These return None only because Command requires a result.
+var _ = []Command[None]{AssignHistory{}, RecordDisks{}, AcknowledgeDisk{}}
+
 // GetHistory returns the history of the log that this state belongs to. It is zero at cluster version 1.
 func (s *State) GetHistory() base.History { return s.last.History }
 

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/server/metastore"
-	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
