@@ -31,7 +31,7 @@ var (
 	ListImages  = Endpoint[Empty, []Image]{"/v1/image/list", true}
 	GetImage    = Endpoint[NameRequest, ImageDetails]{"/v1/image/info", true}
 	CreateImage = Endpoint[CreateImageRequest, Empty]{"/v1/image/create", true}
-	DeleteImage = Endpoint[NameRequest, Empty]{"/v1/image/delete", false}
+	DeleteImage = Endpoint[DeleteImageRequest, Empty]{"/v1/image/delete", false}
 	ResizeImage = Endpoint[ResizeImageRequest, Empty]{"/v1/image/resize", true}
 	RenameImage = Endpoint[RenameImageRequest, Empty]{"/v1/image/rename", false}
 	MoveImage   = Endpoint[MoveImageRequest, Empty]{"/v1/image/move", true}

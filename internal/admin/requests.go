@@ -10,8 +10,6 @@ import (
 // NameRequest selects an image, host, unit, replica or server.
 type NameRequest struct {
 	Name string `json:"name"`
-	// Force makes DeleteImage revoke the image's attachments instead of being refused.
-	Force bool `json:"force,omitempty"`
 }
 
 // CreateImageRequest creates a thin image.
@@ -45,6 +43,13 @@ func checkImageName(v *config.Validator, name string) {
 func checkImageSize(v *config.Validator, size uint64) {
 	v.Require(size > 0 && size%base.SectorSize == 0,
 		"image size %d bytes is not a positive multiple of %d; give a size with a suffix, such as 40GiB", size, base.SectorSize)
+}
+
+// DeleteImageRequest deletes an image.
+type DeleteImageRequest struct {
+	Name string `json:"name"`
+	// Force revokes the image's attachments instead of being refused.
+	Force bool `json:"force,omitempty"`
 }
 
 // ResizeImageRequest changes an image's size.

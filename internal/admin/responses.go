@@ -133,7 +133,7 @@ type RelocationProgress struct {
 type Attachment struct {
 	ID   base.AttachmentID `json:"id"`
 	Host string            `json:"host"`
-	// State is writer, open, detached or barred.
+	// State is writer, destination, open, read-only, detached or barred.
 	State string `json:"state"`
 }
 

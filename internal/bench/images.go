@@ -64,7 +64,7 @@ func (r *runner) createImage(ctx context.Context, created *image, hostIndex int,
 }
 
 func (r *runner) deleteImage(ctx context.Context, deleted *image) error {
-	if err := callUntilApplied(ctx, r.admin, admin.DeleteImage, admin.NameRequest{Name: deleted.Name, Force: true}, http.StatusNotFound); err != nil {
+	if err := callUntilApplied(ctx, r.admin, admin.DeleteImage, admin.DeleteImageRequest{Name: deleted.Name, Force: true}, http.StatusNotFound); err != nil {
 		return fmt.Errorf("delete image %s: %w", deleted.Name, err)
 	}
 	r.reportProgress()

@@ -149,8 +149,8 @@ func newImageDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME", Aliases: []string{"rm"}, Short: "Delete an image that is not attached"}
 	command.Long = "An image counts as attached until its holder has closed it, even if that host is down or cut off."
 	force := addForceFlag(command)
-	return newChangeCommand(command, admin.DeleteImage, func(arguments []string) admin.NameRequest {
-		return admin.NameRequest{Name: arguments[0], Force: *force}
+	return newChangeCommand(command, admin.DeleteImage, func(arguments []string) admin.DeleteImageRequest {
+		return admin.DeleteImageRequest{Name: arguments[0], Force: *force}
 	})
 }
 

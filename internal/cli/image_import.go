@@ -136,5 +136,5 @@ func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageReq
 func (s *session) discardImage(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = admin.DeleteImage.Call(ctx, s.client, admin.NameRequest{Name: name, Force: true})
+	_, _ = admin.DeleteImage.Call(ctx, s.client, admin.DeleteImageRequest{Name: name, Force: true})
 }

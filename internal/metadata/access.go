@@ -178,8 +178,6 @@ func (s *State) recordWriter(a *access, blocks base.FileRange) {
 	}
 }
 
-func (a access) isTakeover() bool { return a.isTake }
-
 func checkFileRange(r base.FileRange) error {
 	if r.IsEmpty() {
 		return fmt.Errorf("%w: empty range at offset %d", ErrInvalid, r.Start)

@@ -10,14 +10,15 @@ type EventKind string
 
 // The comments name each kind's Subject.
 const (
-	EventFence    EventKind = "fence"    // A host.
-	EventTakeover EventKind = "takeover" // An image.
-	EventDisk     EventKind = "disk"     // A server or a unit replica.
-	EventFailover EventKind = "failover" // The new leader.
-	EventUnit     EventKind = "unit"     // A unit.
-	EventMirror   EventKind = "mirror"   // A unit.
-	EventUpgrade  EventKind = "upgrade"  // The word "cluster".
-	EventHost     EventKind = "host"     // A host.
+	EventFence      EventKind = "fence"      // A host.
+	EventTakeover   EventKind = "takeover"   // An image.
+	EventDisk       EventKind = "disk"       // A server or a unit replica.
+	EventRevocation EventKind = "revocation" // An image, one of whose attachments was revoked or yielded.
+	EventFailover   EventKind = "failover"   // The new leader.
+	EventUnit       EventKind = "unit"       // A unit.
+	EventMirror     EventKind = "mirror"     // A unit.
+	EventUpgrade    EventKind = "upgrade"    // The word "cluster".
+	EventHost       EventKind = "host"       // A host.
 )
 
 // Event is an entry of the event log, which keeps the last MaxEvents.

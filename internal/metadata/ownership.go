@@ -25,7 +25,7 @@ const (
 	RoleHolder
 	// RoleReadOnly was opened beside a live member, or against a pin. No take revokes it.
 	RoleReadOnly
-	// RoleYielded was the holder, and was displaced with all its writes saved. It may read.
+	// RoleYielded was displaced by a migration or a move, with all its writes saved. It may read.
 	RoleYielded
 	// RoleRevoked may neither write nor read.
 	RoleRevoked
@@ -69,9 +69,6 @@ type Intent struct {
 type Answers struct {
 	Live, Silent []base.AttachmentID
 }
-
-// EventRevocation is logged for each attachment that is revoked or yields. Its Subject is the image.
-const EventRevocation EventKind = "revocation"
 
 // RevocationCause labels an EventRevocation. The set is fixed, because it labels a metric too.
 type RevocationCause string
@@ -279,7 +276,8 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	o.Writer, o.Host = taker.ID, taker.Host
 }
 
-// revoke revokes the selected attachments. With mayYield, a holder that has returned its layout yields instead.
+// revoke revokes the selected attachments. With mayYield, a holder that has returned its layout
+// yields instead. So does RoleLegacy: release 0.2.0 cannot declare a reader, and promised that it could go on reading.
 func (o *Ownership) revoke(cause RevocationCause, mayYield bool, isSelected func(Attachment) bool) {
 	o.cause = cause
 	for index := range o.Attachments {
@@ -287,7 +285,7 @@ func (o *Ownership) revoke(cause RevocationCause, mayYield bool, isSelected func
 		case !isSelected(*attachment):
 		case mutation.IsDisabled(mutation.BarOlderAttachments):
 			attachment.Role = RoleLegacy
-		case mayYield && attachment.Role == RoleHolder && !attachment.WasFenced:
+		case mayYield && (attachment.Role == RoleHolder && !attachment.WasFenced || attachment.Role == RoleLegacy):
 			attachment.Role = RoleYielded
 		default:
 			attachment.Role = RoleRevoked

@@ -309,7 +309,10 @@ func TestAttachmentsSurviveTheRiseOfTheClusterVersion(t *testing.T) {
 	next := f.open(f.newOpen(2, incomingIntent, listLive(source)), RoleDestination)
 	mustApply(f.fixture, newMediatedWrite(destination, f.image, 0, 1))
 	f.requireRole(source, RoleYielded)
+	reader := f.attachImage(f.hosts[0], f.image, "reader")
 	mustApply(f.fixture, newMediatedWrite(next, f.image, 0, 1))
+	mustApply(f.fixture, newMediatedWrite(f.attachImage(f.hosts[1], f.image, "writer"), f.image, 0, 1))
+	f.requireRole(reader, RoleYielded)
 	requireError(f.fixture, f.newWrite(destination), ErrOwnershipLost)
 }
 

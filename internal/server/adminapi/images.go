@@ -107,7 +107,7 @@ func (l leader) createImage(_ context.Context, request admin.CreateImageRequest)
 	return explainExistingImage(propose(l, command), request.Name)
 }
 
-func (l leader) deleteImage(ctx context.Context, request admin.NameRequest) error {
+func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageRequest) error {
 	if _, err := l.lookupImage(request.Name); err != nil {
 		return err
 	}
