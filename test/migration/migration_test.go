@@ -68,7 +68,8 @@ func (s *scenario) runTool(name string, arguments ...string) {
 
 func formatURL(agent *localcluster.Node) string { return "nbd+unix:///disk?socket=" + agent.NBDSocket }
 
-func startScenario(t *testing.T, format string) *scenario {
+// createScenario returns a cluster whose image has a file system, without a guest.
+func createScenario(t *testing.T, format string) *scenario {
 	s := &scenario{t: t, format: format, cluster: testcluster.Start(t, testcluster.Options{AgentCount: 2})}
 	s.image = guest.BuildImage(t, guest.Linux612, guest.Contents{Modules: []string{"crc32c_generic", "ext4"}})
 	s.socketPath = s.cluster.Agents[0].NBDSocket + ".m"
@@ -77,7 +78,6 @@ func startScenario(t *testing.T, format string) *scenario {
 	s.runTool("mkfs.ext4", "-q", rawPath, "256M")
 	s.runTool("qemu-img", "convert", "-O", format, rawPath, formattedPath)
 	s.runTool("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", formattedPath, formatURL(s.cluster.Agents[0]))
-	s.bootGuest()
 	return s
 }
 
@@ -181,7 +181,8 @@ func TestLiveMigration(t *testing.T) {
 	for _, format := range []string{"raw", "qcow2"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
-			s := startScenario(t, format)
+			s := createScenario(t, format)
+			s.bootGuest()
 			for range 2 * *roundTripCount {
 				s.migrate(func() {})
 			}

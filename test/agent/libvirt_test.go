@@ -1,0 +1,219 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// hypervisorScript runs an agent and libvirtd in the layout of the package, on private copies of /etc and /run.
+// libvirtd has no network and no cgroup controller, so it changes nothing outside its namespaces.
+const hypervisorScript = `exec > output 2>&1
+hostname "$NAME"
+cp -a /etc etc
+echo "127.0.1.1 $NAME" >> etc/hosts
+rm -rf etc/libvirt etc/fencefs
+mkdir -p etc/libvirt/hooks/qemu.d "etc/fencefs/$NAME" run/fencefs
+cp config.toml "etc/fencefs/$NAME"
+sed "s|/usr/bin/fencefs|$BINARY|g" "$HOOK" > etc/libvirt/hooks/qemu.d/fencefs
+chmod +x etc/libvirt/hooks/qemu.d/fencefs
+echo "host_uuid = \"$(cat /proc/sys/kernel/random/uuid)\"
+auth_unix_rw = \"none\"" > etc/libvirt/libvirtd.conf
+echo 'security_driver = "none"
+stdio_handler = "file"
+cgroup_controllers = []
+namespaces = []
+remember_owner = 0' > etc/libvirt/qemu.conf
+mount --bind etc /etc
+mount --bind run /run
+for directory in /var/lib/libvirt /var/log/libvirt /var/cache/libvirt; do mount -t tmpfs -o mode=755 tmpfs $directory; done
+unshare --net --mount sh -c 'mount -t sysfs sysfs /sys; exec libvirtd' &
+exec 3<&0
+while :; do
+	"$BINARY" agent --config "/etc/fencefs/$NAME/config.toml" &
+	read -r _ <&3 || exit
+	kill -KILL $!
+done &
+wait $! # As process 1, it also reaps QEMU.`
+
+// domainTemplate takes a name, a UUID, a serial log, and the XML of the disk inside and outside <devices>.
+const domainTemplate = `<domain type='qemu'>
+  <name>%s</name><uuid>%s</uuid><memory unit='MiB'>16</memory>
+  <os><type arch='x86_64' machine='pc'>hvm</type></os>
+  <devices>
+    <serial type='file'><source path='%s' append='on'><seclabel model='dac' relabel='no'/></source></serial>
+    <controller type='usb' model='none'/><memballoon model='none'/>%s
+  </devices>%s
+</domain>`
+
+const diskTemplate = `<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
+  <source protocol='nbd' name='disk'><host transport='unix' socket='%s'/></source>
+  <target dev='vda' bus='virtio'/>
+</disk>`
+
+const commandLineTemplate = `<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>
+  <arg value='-blockdev'/>
+  <arg value='driver=nbd,node-name=disk0,export=disk,server.type=unix,server.path=%s,reconnect-delay=600,discard=unmap'/>
+  <arg value='-device'/>
+  <arg value='virtio-blk,drive=disk0,addr=0x10'/>
+</commandline>`
+
+// hypervisor is a machine with the package's hook, a real libvirtd and an agent.
+type hypervisor struct {
+	t         *testing.T
+	directory string
+	// restartRequests kills and restarts the agent for each line.
+	restartRequests *os.File
+}
+
+// startHypervisor moves the stopped agent into new namespaces.
+func startHypervisor(t *testing.T, agent *localcluster.Node) *hypervisor {
+	h := &hypervisor{t: t, directory: createSocketDirectory(t)}
+	settings := config.NewAgent()
+	require.NoError(t, config.Load(agent.ConfigPath, &settings))
+	settings.NBDSocket = "/run/fencefs/nbd.sock"
+	require.NoError(t, config.Save(filepath.Join(h.directory, "config.toml"), &settings))
+	hookPath, err := filepath.Abs("../../packaging/libvirt/hook")
+	require.NoError(t, err)
+	testcluster.RequireTool(t, "libvirtd")
+	command := exec.Command("sh", "-ec", "mount --make-rprivate /; mount -t proc proc /proc\n"+hypervisorScript)
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS | syscall.CLONE_NEWUTS | syscall.CLONE_NEWPID}
+	command.Dir, command.Env = h.directory, append(os.Environ(), "NAME="+agent.Name, "BINARY="+agent.Argv[0], "HOOK="+hookPath)
+	input, restartRequests, err := os.Pipe()
+	require.NoError(t, err)
+	command.Stdin, h.restartRequests = input, restartRequests
+	require.NoError(t, localcluster.StartChild(command))
+	require.NoError(t, input.Close())
+	t.Cleanup(func() {
+		require.NoError(t, restartRequests.Close()) // The exit of the script ends its pid namespace.
+		_ = command.Wait()
+		if output, _ := os.ReadFile(filepath.Join(h.directory, "output")); t.Failed() {
+			t.Logf("output of %s:\n%s", agent.Name, output)
+		}
+	})
+	return h
+}
+
+// getPath returns the path by which the test reaches a path below the hypervisor's /run.
+func (h *hypervisor) getPath(path string) string { return filepath.Join(h.directory, path) }
+
+func (h *hypervisor) getURI() string {
+	return "qemu+unix:///system?socket=" + h.getPath("/run/libvirt/libvirt-sock")
+}
+
+func (h *hypervisor) newVirshCommand(arguments ...string) *exec.Cmd {
+	return newToolCommand(h.t, "virsh", append([]string{"--connect", h.getURI()}, arguments...)...)
+}
+
+func (h *hypervisor) runVirsh(arguments ...string) {
+	h.t.Helper()
+	testcluster.RunTool(h.t, h.newVirshCommand(arguments...))
+}
+
+func (h *hypervisor) requireSocket(path string, isExpected bool) {
+	h.t.Helper()
+	testcluster.WaitUntil(h.t, fmt.Sprintf("the existence of %s is %t", path, isExpected), func() bool {
+		_, err := os.Stat(h.getPath(path))
+		return (err == nil) == isExpected
+	})
+}
+
+func formatDomainSocketPath(uuid string) string {
+	return "/run/fencefs/nbd.d/libvirt-" + uuid + "/vda.sock"
+}
+
+// libvirtScenario is two hypervisors and a directory that their QEMUs share.
+type libvirtScenario struct {
+	t             *testing.T
+	first, second *hypervisor
+	directory     string
+	serial        serialLog
+}
+
+// writeDomain returns the file of a domain whose disk has one of the two documented forms.
+func (s *libvirtScenario) writeDomain(name, uuid, template, socketPath string) string {
+	inner, outer := fmt.Sprintf(template, socketPath), ""
+	if template == commandLineTemplate {
+		inner, outer = outer, inner
+	}
+	path := filepath.Join(s.directory, name+".xml")
+	require.NoError(s.t, os.WriteFile(path, fmt.Appendf(nil, domainTemplate, name, uuid, s.serial, inner, outer), 0o600))
+	return path
+}
+
+func (s *libvirtScenario) migrate(source, destination *hypervisor) {
+	s.t.Helper()
+	source.runVirsh("migrate", "--live", "vm", destination.getURI(), "unix://"+filepath.Join(s.directory, "migration"))
+	s.serial.requireProgress(s.t)
+	source.requireSocket(formatDomainSocketPath(guestUUID), false)
+}
+
+func startLibvirtScenario(t *testing.T) *libvirtScenario {
+	requireRoot(t)
+	cluster := startCluster(t, 8*config.MiB)
+	copyToExport(t, writeBootDisk(t, "raw"), formatURL(cluster.Agents[0], imageName))
+	s := &libvirtScenario{t: t, directory: createSocketDirectory(t)}
+	s.serial = serialLog(filepath.Join(s.directory, "serial"))
+	require.NoError(t, os.WriteFile(string(s.serial), nil, 0o600))
+	require.NoError(t, os.Chmod(string(s.serial), 0o666))
+	require.NoError(t, os.Chmod(s.directory, 0o777))
+	for _, agent := range cluster.Agents {
+		agent.Stop()
+	}
+	s.first, s.second = startHypervisor(t, cluster.Agents[0]), startHypervisor(t, cluster.Agents[1])
+	for _, h := range []*hypervisor{s.first, s.second} {
+		h.requireSocket("/run/libvirt/libvirt-sock", true)
+	}
+	return s
+}
+
+func TestLibvirtNeedsNoFencefsCommand(t *testing.T) {
+	s := startLibvirtScenario(t)
+	socketPath := formatDomainSocketPath(guestUUID)
+	domainPath := s.writeDomain("vm", guestUUID, diskTemplate, socketPath)
+	s.first.runVirsh("create", domainPath)
+	s.serial.requireProgress(t)
+	s.migrate(s.first, s.second)
+	s.migrate(s.second, s.first)
+
+	t.Log("other QEMUs, although they have the same user, get neither the socket nor the image")
+	var qemuUserID uint32
+	_, err := fmt.Sscan(string(runTool(t, "id", "-u", "libvirt-qemu")), &qemuUserID)
+	require.NoError(t, err)
+	requireToolFailure(t, newReadCommand(t, formatSocketURL(s.first.getPath(socketPath), imageName), qemuUserID), "can't open")
+	requireToolFailure(t, newReadCommand(t, formatSocketURL(s.first.getPath("/run/fencefs/nbd.sock"), imageName), qemuUserID, 0), "Permission denied")
+	copyUUID := strings.Replace(guestUUID, "1", "9", 1)
+	requireToolFailure(t, s.first.newVirshCommand("create", s.writeDomain("copy", copyUUID, diskTemplate, socketPath)), "is not this domain's own")
+	requireToolFailure(t, s.second.newVirshCommand("create", domainPath), "Block node is read-only")
+	s.serial.requireProgress(t)
+
+	t.Log("saved memory can be restored, but not beside a newer copy of the guest")
+	savePath := filepath.Join(s.directory, "saved")
+	s.first.runVirsh("save", "vm", savePath)
+	s.second.runVirsh("restore", savePath)
+	s.serial.requireProgress(t)
+	requireToolFailure(t, s.first.newVirshCommand("restore", savePath), "in use")
+	s.serial.requireProgress(t)
+	s.migrate(s.second, s.first)
+	s.first.runVirsh("destroy", "vm")
+
+	t.Log("a guest with reconnect-delay survives restarts of its agents")
+	s.second.runVirsh("create", s.writeDomain("vm", guestUUID, commandLineTemplate, socketPath))
+	s.serial.requireProgress(t)
+	for _, pair := range [][2]*hypervisor{{s.second, s.first}, {s.first, s.second}} {
+		_, err = fmt.Fprintln(pair[0].restartRequests)
+		require.NoError(t, err)
+		s.serial.requireProgress(t)
+		s.migrate(pair[0], pair[1])
+	}
+}
