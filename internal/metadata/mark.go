@@ -13,6 +13,8 @@ type SetMarkWindow struct {
 	Window base.MarkWindow
 }
 
+var _ Command[None] = SetMarkWindow{}
+
 func (c SetMarkWindow) apply(s *State) (None, error) {
 	if c.Window.First == 0 || c.Window.First > c.Window.Last {
 		return None{}, fmt.Errorf("%w: mark window from %d to %d", ErrInvalid, c.Window.First, c.Window.Last)

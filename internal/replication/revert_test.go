@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -344,5 +345,61 @@ func TestRevertedLeaderAppliesItsProposalsBeforeItAnswers(t *testing.T) {
 	if s.request(s.leader, "") {
 		t.Error("the leader answered before it had applied the entry")
 	}
+	s.requireHealing()
+}
+
+// A server of release 0.2.0 can read no stamp.
+func TestHashChainStartsWhenTheClusterVersionRises(t *testing.T) {
+	t.Parallel()
+	s := newBlankSimulation(t, 1, 3)
+	for _, state := range s.states {
+		state.isVersion1 = true
+	}
+	s.isDropped = func(packet replicationtest.Packet) bool {
+		if packet.Message.Stamp != (replication.Stamp{}) || packet.Message.Comparison != nil {
+			t.Fatalf("a message of cluster version 1 is %+v", packet.Message)
+		}
+		return false
+	}
+	s.bootstrap(base.History{ID: 1})
+	leader, follower := s.findReplicas(replication.RoleLeader)[0], s.findReplicas(replication.RoleFollower)[0]
+	follower.Core().AddWorkTime(time.Hour) // It compacts its log at another index.
+	s.requireConvergence()
+
+	s.isDropped, s.isolated[follower.Name()] = nil, true
+	leader.Core().Propose([]byte("version 2"), func(any, error) {})
+	s.runTicks(5)
+	s.requireConvergence()
+	for _, replica := range s.replicas {
+		if mark, expected := replica.Core().GetAppliedMark(), leader.Core().GetAppliedMark(); mark != expected || mark.Hash == 0 {
+			t.Errorf("%s has %v, expected %v and not hash 0", replica.Name(), mark, expected)
+		}
+	}
+}
+
+// The rebooted servers take the longest log as their vote floor, although they cannot elect it.
+func TestRebootedServersElectALeaderBesideARevertedOne(t *testing.T) {
+	s := newRevertScenario(t)
+	s.commit("before the revert")
+	s.runTicks(5)
+	s.forkLeader()
+	s.isolated[s.leader.Name()] = true
+	s.request(s.leader, "a longer log")
+	for _, replica := range s.replicas {
+		replica.CutPower()
+	}
+	s.requireHealing()
+}
+
+// The leader has matched an index at which the reverted follower has an entry of an older term.
+func TestRevertedFollowerWithAnUncommittedEntryCatchesUp(t *testing.T) {
+	s := newRevertScenario(t)
+	for _, simulation := range []*witnessSimulation{s.witnessSimulation, s.snapshot} {
+		simulation.isolated[s.leader.Name()] = true
+		simulation.request(simulation.getLeader(), "never committed")
+	}
+	s.runTicks(150)
+	s.requireHealing()
+	s.leader = s.revert(s.leader, s.snapshot)
 	s.requireHealing()
 }

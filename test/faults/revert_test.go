@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
@@ -47,4 +49,30 @@ func TestRevertedServerGrantsNoExtentTwice(t *testing.T) {
 
 func TestRevertedFollowerUnderLoad(t *testing.T) {
 	runWorkload(t, "smoke", "duration_s=8", "allocations_per_minute=3000", `events=[{"at_s": 1, "action": "revert_follower", "duration_s": 2}]`)
+}
+
+func TestBackupNeedsEveryServerOrEveryUnit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.RequireHealthy()
+	startBackup := func() <-chan error {
+		path, result := filepath.Join(t.TempDir(), "backup"), make(chan error, 1)
+		go func() {
+			_, err := cluster.TryCLI("backup", path)
+			result <- err
+		}()
+		return result
+	}
+	leaderIndex := slices.Index(cluster.Servers, cluster.GetLeader())
+	cluster.Servers[(leaderIndex+1)%len(cluster.Servers)].Kill()
+	require.NoError(t, <-startBackup())
+	require.NoError(t, cluster.Units[0].Pause())
+	backup := startBackup()
+	select {
+	case err := <-backup:
+		t.Fatalf("the backup ended with error %v, expected it to wait", err)
+	case <-time.After(2 * time.Second):
+	}
+	require.NoError(t, cluster.Units[0].Resume())
+	require.NoError(t, <-backup)
 }

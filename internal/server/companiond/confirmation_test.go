@@ -16,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/server/companiond"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/metastore/metastoretest"
 )
 
 // partitionedLog commits at once until hasNoQuorum is set. Its term never ends.
@@ -56,7 +57,8 @@ func TestLeaderWithoutQuorumAnswersOnlyHeartbeats(t *testing.T) {
 	const heartbeatProcedure, confirmKeyProcedure, exchangeHistoryProcedure, procedureLimit = 2, 4, 40, 64
 	log := &partitionedLog{store: metastore.NewStore(metadata.NewState())}
 	config := coordinator.Config{Logger: slog.New(slog.DiscardHandler), Metrics: coordinator.NewMetrics(nil)}
-	leader, err := coordinator.Begin(config, metastore.NewLeader(log.store, log), 0)
+	var witnesses metastoretest.Witnesses
+	leader, err := coordinator.Begin(config, metastore.NewLeader(log.store, witnesses.Attach(log)), 0)
 	require.NoError(t, err)
 	identity, err := metastore.Propose(leader.Leader, metadata.ExchangeID{ClientIdentity: metadata.ClientIdentity{Host: "host"}})
 	require.NoError(t, err)
@@ -79,6 +81,12 @@ func TestLeaderWithoutQuorumAnswersOnlyHeartbeats(t *testing.T) {
 	}
 	if status, isDecoded := callProcedure(confirmKeyProcedure, client.Key); !isDecoded || status != companion.OK {
 		t.Fatalf("CONFIRM_KEY with a quorum returned status %d, decoded %t, expected OK", status, isDecoded)
+	}
+
+	const takeImageProcedure = 8
+	witnesses.StopRounds()
+	if status, _ := callProcedure(takeImageProcedure, client.Key); status != companion.ERR_DELAY {
+		t.Errorf("TAKE_IMAGE without witnesses returned status %d, expected ERR_DELAY", status)
 	}
 
 	log.hasNoQuorum = true

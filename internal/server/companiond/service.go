@@ -119,7 +119,7 @@ func (s *service) CompanionV1ConfirmKey(_ context.Context, arguments *companion.
 
 func (s *service) CompanionV1RetireKey(_ context.Context, arguments *companion.KeyArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
-		if c.checkKey(arguments.Key) != nil {
+		if errors.Is(c.checkKey(arguments.Key), metadata.ErrFenced) {
 			return nil // The key is already dead.
 		}
 		return c.FenceKey(c.client.Key, "key retired by its client")

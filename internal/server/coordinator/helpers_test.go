@@ -22,6 +22,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/metastore/metastoretest"
 	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -96,7 +97,7 @@ type fixture struct {
 	log     *localLog
 	endTerm func()
 	// witnesses outlasts a term.
-	witnesses scriptedWitnesses
+	witnesses metastoretest.Witnesses
 
 	recallMutex sync.Mutex
 	recalls     []Recall
@@ -141,11 +142,7 @@ func newDefaultFixture(t *testing.T) *fixture { return newFixture(t, testcluster
 func (f *fixture) beginTerm(config Config, state *metadata.State) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	f.log = &localLog{store: metastore.NewStore(state), term: state.Term() + 1, ctx: ctx}
-	log := struct {
-		*localLog
-		*scriptedWitnesses
-	}{f.log, &f.witnesses}
-	c, err := Begin(config, metastore.NewLeader(f.log.store, log), 0)
+	c, err := Begin(config, metastore.NewLeader(f.log.store, f.witnesses.Attach(f.log)), 0)
 	f.check(err)
 	var group sync.WaitGroup
 	group.Go(c.Run)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"math"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,42 +16,6 @@ import (
 
 // blockedTime is how long a test observes that something does not happen. It spans several retries.
 const blockedTime = time.Second
-
-// scriptedWitnesses is a metastore.HashedLog whose other servers the test controls. By default all confirm at once.
-type scriptedWitnesses struct {
-	entryCount, round atomic.Uint64
-	// isDegraded silences a minority, and rounds above lastMajorityRound get no majority, unless it is 0.
-	isDegraded        atomic.Bool
-	lastMajorityRound atomic.Uint64
-	// branch changes every hash, as a revert does.
-	branch atomic.Uint64
-}
-
-func (w *scriptedWitnesses) GetRound() replication.Round { return replication.Round(w.round.Add(1)) }
-
-func (w *scriptedWitnesses) GetCommittedMark() base.Mark {
-	return base.Mark{Index: w.entryCount.Load() + 1, Hash: base.ChainHash(w.branch.Load() + 1)}
-}
-
-func (w *scriptedWitnesses) WatchAgreement(round replication.Round, _ uint64) (replication.Agreement, <-chan struct{}) {
-	switch limit := w.lastMajorityRound.Load(); {
-	case limit != 0 && uint64(round) > limit:
-		return replication.AgreementNone, nil
-	case w.isDegraded.Load():
-		return replication.AgreementMajority, nil
-	default:
-		return replication.AgreementUnanimous, nil
-	}
-}
-
-func (w *scriptedWitnesses) WatchProposals() <-chan struct{} { return nil }
-
-func (w *scriptedWitnesses) CheckMark(_ context.Context, _ base.UnitID, mark base.Mark) error {
-	if mark.Index != 0 && mark.Hash != w.GetCommittedMark().Hash {
-		return replication.ErrMissingMark
-	}
-	return nil
-}
 
 // createWrittenFile returns a file whose first block is on the returned unit.
 func (f *fixture) createWrittenFile(name string) (base.FileID, base.UnitID) {
@@ -120,12 +83,12 @@ func TestReplyNeedsEveryServerOrItsOwnUnits(t *testing.T) {
 	f.check(f.cluster.FindNode(record.Name).Pause())
 	f.check(f.confirmFile(file, testcluster.Timeout))
 
-	f.witnesses.isDegraded.Store(true)
-	f.witnesses.entryCount.Add(1)
+	f.witnesses.IsDegraded.Store(true)
+	f.witnesses.EntryCount.Add(1)
 	f.check(f.confirmFile(otherFile, testcluster.Timeout))
 	waiting := startAsync(func() error { return f.confirmFile(file, testcluster.Timeout) })
 	f.requireBlocked(waiting)
-	f.witnesses.isDegraded.Store(false)
+	f.witnesses.IsDegraded.Store(false)
 	f.check(<-waiting)
 	f.check(f.cluster.FindNode(record.Name).Resume())
 	f.requireCommittedMark(otherUnit)
@@ -135,7 +98,7 @@ func TestReplyNeedsEveryServerOrItsOwnUnits(t *testing.T) {
 func TestFetchSwapsEvenAnUnchangedMark(t *testing.T) {
 	f := newDefaultFixture(t)
 	file, _ := f.createWrittenFile("file")
-	f.witnesses.isDegraded.Store(true)
+	f.witnesses.IsDegraded.Store(true)
 	f.check(f.confirmFile(file, testcluster.Timeout))
 	f.check(f.cluster.Units[0].Pause())
 	f.requireError(f.confirmFile(file, blockedTime), context.DeadlineExceeded)
@@ -156,8 +119,8 @@ func TestLeaderWithoutTheMarkLeavesTheUnitAlone(t *testing.T) {
 	file, unit := f.createWrittenFile("file")
 	mark := f.readMarks()[unit]
 	f.endTerm()
-	f.witnesses.branch.Add(1)
-	f.witnesses.entryCount.Add(1)
+	f.witnesses.Branch.Add(1)
+	f.witnesses.EntryCount.Add(1)
 	f.failOver()
 	f.requireError(f.confirmFile(file, blockedTime), context.DeadlineExceeded)
 	if record, _ := f.Clone().GetUnit(unit); record.Term == f.Term() || f.readMarks()[unit] != mark {
@@ -168,10 +131,10 @@ func TestLeaderWithoutTheMarkLeavesTheUnitAlone(t *testing.T) {
 func TestMarkStaysInsideItsWindow(t *testing.T) {
 	f := newDefaultFixture(t)
 	file, unit := f.createWrittenFile("file")
-	f.witnesses.isDegraded.Store(true)
+	f.witnesses.IsDegraded.Store(true)
 	for range 3 {
 		previous := f.readMarks()[unit]
-		f.witnesses.entryCount.Add(math.MaxUint16)
+		f.witnesses.EntryCount.Add(math.MaxUint16)
 		f.check(f.confirmFile(file, testcluster.Timeout))
 		f.requireCommittedMark(unit)
 		if window := f.ListMarkWindows()[unit]; window.First != previous.Index || window.Last < f.GetCommittedMark().Index {
@@ -184,7 +147,7 @@ func TestEachDataSessionStartsWithASwap(t *testing.T) {
 	f := newDefaultFixture(t)
 	_, unit := f.createWrittenFile("file")
 	f.waitUntil("zeroing has ended", func(state *metadata.State) bool { return state.GetPoolSpace().Dirty == 0 })
-	f.witnesses.entryCount.Add(1)
+	f.witnesses.EntryCount.Add(1)
 	f.restartUnit()
 	testcluster.WaitUntil(t, "the data session is open", func() bool { return f.probeDataSession() == nil })
 	f.requireCommittedMark(unit)
@@ -209,13 +172,13 @@ func TestLostWriteIsRepeatedOnlyAfterANewRound(t *testing.T) {
 	f.holdQueue(func() {
 		write = startAsync(func() error { return writer.writeMediated(file, Segment{0, newBlock(2)}) })
 	})
-	f.witnesses.lastMajorityRound.Store(f.witnesses.round.Load())
+	f.witnesses.StopRounds()
 	f.restartUnit()
 	f.requireBlocked(write)
 	if count := f.countUnitWrites(); count != 0 {
 		t.Fatalf("the unit received %d writes without a round", count)
 	}
-	f.witnesses.lastMajorityRound.Store(0)
+	f.witnesses.ResumeRounds()
 	f.check(<-write)
 	f.requireContents(file, 0, newBlock(2))
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/metastore/metastoretest"
 )
 
 // localLog is the log of a cluster with one server and no disk.
@@ -59,6 +60,7 @@ type testServer struct {
 	authority *pkitest.Authority
 	address   string
 	log       *localLog
+	witnesses metastoretest.Witnesses
 	leaseTime time.Duration // Of the next term.
 }
 
@@ -102,7 +104,7 @@ func (s *testServer) failOver() {
 	s.log = &localLog{store: s.config.Store, term: s.config.Store.Clone().Term() + 1}
 	s.log.ctx, s.log.endTerm = context.WithCancel(s.t.Context())
 	settings := coordinator.Config{LeaseTime: s.leaseTime, MaxWait: time.Millisecond, Recaller: s, Logger: s.config.Logger, Metrics: coordinator.NewMetrics(nil)}
-	leader, err := coordinator.Begin(settings, metastore.NewLeader(s.config.Store, s.log), 0)
+	leader, err := coordinator.Begin(settings, metastore.NewLeader(s.config.Store, s.witnesses.Attach(s.log)), 0)
 	require.NoError(s.t, err)
 	s.beginTerm(leader)
 }

@@ -1,0 +1,42 @@
+package nfsd
+
+import (
+	"testing"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+// requireReplyAfter requires that the reply arrives only after release.
+func requireReplyAfter(t *testing.T, outcome <-chan error, release func()) {
+	t.Helper()
+	select {
+	case err := <-outcome:
+		t.Fatalf("the request ended with error %v, expected it to wait", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	release()
+	require.NoError(t, <-outcome)
+}
+
+func TestOnlyRepliesAboutExtentsWaitForWitnesses(t *testing.T) {
+	s := startTestServer(t)
+	client := mount(t, s.address)
+	open := client.openFile(0)
+	for _, operation := range []nfsv4.NfsArgop4{newRead(open, 0, 1), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 0)} {
+		s.witnesses.StopRounds()
+		client.run(newLookup("file"))
+		requireReplyAfter(t, client.startRequest(newLookup("file"), operation), s.witnesses.ResumeRounds)
+	}
+}
+
+func TestNewConnectionWaitsForProposalsInProgress(t *testing.T) {
+	s := startTestServer(t)
+	client, proposals := mount(t, s.address), make(chan struct{})
+	s.witnesses.Proposals.Store(&proposals)
+	client.run()
+	client.attach(dialFrom(t, "127.0.0.1", s.address))
+	requireReplyAfter(t, client.startRequest(), func() { close(proposals) })
+}
