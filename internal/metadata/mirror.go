@@ -23,12 +23,20 @@ type MirrorState struct {
 	IsSecondaryInSync bool
 }
 
+// IsInSync reports whether the replica at index is a member.
+func (m MirrorState) IsInSync(index int) bool {
+	return index == m.PrimaryIndex || index == m.GetSecondaryIndex() && m.IsSecondaryInSync
+}
+
+// GetSecondaryIndex returns the index that the secondary has, or would have.
+func (m MirrorState) GetSecondaryIndex() int { return 1 - m.PrimaryIndex }
+
 // GetPrimary returns the replica that serves I/O.
 func (u Unit) GetPrimary() Replica { return u.Replicas[u.Mirror.PrimaryIndex] }
 
 // IsInSync reports whether replica is a member of the in-sync set.
 func (u Unit) IsInSync(replica Replica) bool {
-	return replica == u.GetPrimary() || u.Mirror.IsSecondaryInSync && slices.Contains(u.Replicas, replica)
+	return u.Mirror.IsInSync(slices.Index(u.Replicas, replica))
 }
 
 // FindPeer returns the other replica of a pair.
@@ -140,6 +148,5 @@ func (m MirrorState) canBecome(next MirrorState, replicaCount int) bool {
 	if next.Epoch == m.Epoch {
 		return next.PrimaryIndex == m.PrimaryIndex && next.IsSecondaryInSync && replicaCount > 1
 	}
-	isPrimaryInSync := next.PrimaryIndex == m.PrimaryIndex || m.IsSecondaryInSync && next.PrimaryIndex == 1-m.PrimaryIndex
-	return next.Epoch > m.Epoch && isPrimaryInSync && !next.IsSecondaryInSync
+	return next.Epoch > m.Epoch && m.IsInSync(next.PrimaryIndex) && !next.IsSecondaryInSync
 }

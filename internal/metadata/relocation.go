@@ -54,6 +54,8 @@ type Relocation struct {
 	Moves []Move
 	// NextHome, if not 0, becomes the file's home unit when the relocation is committed.
 	NextHome base.UnitID `since:"2"`
+	// Number is that of its RelocationID, or 0 at cluster version 1.
+	Number uint64 `since:"2"`
 }
 
 // maxMovesPerRelocation bounds the size of a Relocation.
@@ -104,6 +106,7 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 		}
 	}
 	if len(relocation.Moves) > 0 {
+		relocation.Number = s.issueRelocationNumber()
 		s.relocations.Set(c.File, relocation)
 	}
 	return relocation, nil

@@ -17,6 +17,8 @@ const (
 
 // RestoreInput is what the units know about the time since a backup.
 type RestoreInput struct {
+	// Term is the first of the new history.
+	Term       base.Term
 	HighestKey base.Key
 	// Units lacks the units that cannot be read.
 	Units map[base.UnitID]RestoredUnit
@@ -49,8 +51,8 @@ type RestoreReport struct {
 // on the units as they are now. All clients are dropped and all attachments
 // revoked; free space counts as dirty; relocated extents are followed; and reused
 // blocks become holes, so that no file shows another's data. A unit that is
-// missing from input is removed, so no leader touches it if it returns. The state
-// must already have the term of the new history. After an error it is unusable.
+// missing from input is removed, so no leader touches it if it returns. After an
+// error the state is unusable.
 func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
 	for _, id := range s.clients.Keys() {
@@ -62,6 +64,9 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	}
 	storage := s.newStorageRestore(input)
 	err := storage.run()
+	if err == nil {
+		_, err = BeginTerm{Term: input.Term, Leader: "restore"}.apply(s)
+	}
 	if err != nil {
 		return RestoreReport{}, err
 	}

@@ -36,6 +36,8 @@ type moveID struct {
 // tracedMove is a move, with what the reuse logs say about the time after it.
 type tracedMove struct {
 	RecordedMove
+	// isUnrecorded is set if only the backup has the move. It then has no checksum.
+	isUnrecorded bool
 	// isTargetKnown is set if the reuse log of the target unit covers all the time since the move.
 	isTargetKnown bool
 	// These list the parts that are known not to have been zeroed since.
@@ -58,9 +60,10 @@ func (r *storageRestore) run() error {
 	for id, restored := range r.input.Units {
 		r.traceRecords(id, restored.Records)
 	}
-	moves := append(r.endUnrecordedRelocations(), slices.SortedFunc(maps.Values(r.moves), func(a, b *tracedMove) int {
-		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Source.Range.Start, b.Source.Range.Start))
-	})...)
+	r.endRunningRelocations()
+	moves := slices.SortedFunc(maps.Values(r.moves), func(a, b *tracedMove) int {
+		return cmp.Or(a.compare(b.RelocationID), cmp.Compare(a.Source.Range.Start, b.Source.Range.Start))
+	})
 	r.unmapReusedStorage()
 	r.markFreeSpaceDirty()
 	for _, move := range moves {
@@ -79,6 +82,9 @@ func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 			r.isCommitted[id] = true
 		}
 		for _, recorded := range record.Moves {
+			if !r.PrecedesEndOf(recorded) {
+				continue
+			}
 			id := moveID{recorded.RelocationID, recorded.Source.Range.Start}
 			move := cmp.Or(r.moves[id], &tracedMove{RecordedMove: recorded})
 			r.moves[id] = move
@@ -103,27 +109,20 @@ func (r *storageRestore) traceTarget(move *tracedMove) {
 	move.intactTarget = r.reused.listGaps(move.Target.Unit, move.Target.StorageRange())
 }
 
-// endUnrecordedRelocations ends the relocations that were running at the backup,
-// whose records may precede its position. It returns their moves that no record has.
-func (r *storageRestore) endUnrecordedRelocations() (unrecorded []*tracedMove) {
-	recorded := map[Move]*tracedMove{}
-	for _, move := range r.moves {
-		if _, isRunning := r.relocations.Get(move.File); isRunning && !move.isTargetKnown {
-			recorded[move.Move] = move
-		}
-	}
+// endRunningRelocations adds the moves that were running at the backup, whose records may precede its position.
+func (r *storageRestore) endRunningRelocations() {
 	for _, relocation := range r.relocations.Values() {
 		for _, move := range relocation.Moves {
-			traced := recorded[move]
-			if traced == nil {
-				traced = &tracedMove{RecordedMove: RecordedMove{Move: move, File: relocation.File}}
-				unrecorded = append(unrecorded, traced)
+			id := moveID{RelocationID{r.last.Term, relocation.Number}, move.Source.Range.Start}
+			if r.moves[id] == nil {
+				r.moves[id] = &tracedMove{RecordedMove: RecordedMove{Move: move, RelocationID: id.relocation, File: relocation.File}, isUnrecorded: true}
 			}
-			r.traceTarget(traced)
+			if !r.moves[id].isTargetKnown {
+				r.traceTarget(r.moves[id])
+			}
 		}
 		r.endRelocation(relocation, false)
 	}
-	return unrecorded
 }
 
 // unmapReusedStorage frees the provisional extents, the reused blocks, and all blocks on the units that are not in input.
@@ -246,10 +245,10 @@ func (r *storageRestore) inferOutcome(move *tracedMove) (moveOutcome, error) {
 		return ifChanged, err
 	}
 	switch {
-	case move.Term == 0:
-		return r.compareUnrecordedCopies(move)
 	case r.isCommitted[move.RelocationID]:
 		return moveCommitted, nil
+	case move.isUnrecorded:
+		return r.compareUnrecordedCopies(move)
 	case slices.Contains(move.intactTarget, move.Target.StorageRange()):
 		return compareCopy(move.Target, moveAbandoned, moveCommitted)
 	case slices.Contains(move.intactSource, move.Source.StorageRange()):

@@ -14,7 +14,7 @@ import (
 
 // newRestoreInput returns an input in which every unit is present.
 func (f *fixture) newRestoreInput(records map[base.UnitID][]ReuseRecord) RestoreInput {
-	input := RestoreInput{Units: map[base.UnitID]RestoredUnit{}}
+	input := RestoreInput{Term: f.Term() + RestoreTermGap, Units: map[base.UnitID]RestoredUnit{}}
 	for _, unit := range f.ListUnits() {
 		input.Units[unit.ID] = RestoredUnit{Records: records[unit.ID], Replicas: unit.Replicas, Mirror: unit.Mirror}
 	}
@@ -135,8 +135,7 @@ func (m *restoreModel) relocate(file base.FileID, destination base.UnitID, maxBy
 	if backupStage == 18 {
 		m.takeBackup()
 	}
-	m.lastValue++
-	id := RelocationID{1, uint64(m.lastValue)}
+	id := RelocationID{m.Term(), relocation.Number}
 	for _, move := range relocation.Moves {
 		for offset, source := range scanBlocks(move.Source) {
 			for _, target := range scanBlocks(move.Target.Clip(base.NewRange(offset, base.BlockSize))) {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -27,6 +28,27 @@ type ReuseRecord struct {
 type RelocationID struct {
 	Term   base.Term
 	Number uint64
+}
+
+func (id RelocationID) compare(other RelocationID) int {
+	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Number, other.Number))
+}
+
+// firstRelocationNumber exceeds the numbers that a leader has chosen itself at cluster version 1.
+const firstRelocationNumber = 1 << 32
+
+func (s *State) issueRelocationNumber() uint64 {
+	if s.GetClusterVersion() >= base.ClusterVersion2 {
+		s.last.Relocation = max(s.last.Relocation+1, firstRelocationNumber)
+	}
+	return s.last.Relocation
+}
+
+// PrecedesEndOf reports whether s is from before the end of the relocation of move.
+// The record of an abandoned relocation can be counted long after that end.
+func (s *State) PrecedesEndOf(move RecordedMove) bool {
+	running, isRunning := s.relocations.Get(move.File)
+	return move.compare(RelocationID{s.last.Term, s.last.Relocation}) > 0 || isRunning && move.RelocationID == RelocationID{s.last.Term, running.Number}
 }
 
 // RecordedMove is a Move in a reuse log. A unit id of 0 is a unit that the reader does not know.
@@ -167,6 +189,3 @@ func (RecordBackup) apply(s *State) (None, error) {
 	}
 	return None{}, nil
 }
-
-// GetHighestUnitID returns the id of the last unit that was added, even if it has been removed.
-func (s *State) GetHighestUnitID() base.UnitID { return s.last.Unit }

@@ -44,7 +44,8 @@ type counters struct {
 	ClusterVersion base.ClusterVersion `since:"2"`
 	History        base.History        `since:"2"`
 	// HasSeenStockClient is never cleared: a backup that such a client made outlives it and its host.
-	HasSeenStockClient bool `since:"2"`
+	HasSeenStockClient bool   `since:"2"`
+	Relocation         uint64 `since:"2"`
 }
 
 // State is the whole metadata of a cluster.

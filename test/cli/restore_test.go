@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
@@ -128,6 +129,30 @@ func TestUnitThatARestoreGaveUpKeepsItsData(t *testing.T) {
 
 	o.restoreBackup()
 	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreEndsEveryOlderOpen(t *testing.T) {
+	const laterOffset = 64 * mebibyte
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, 4096)
+	ctx, files := newTimeoutContext(t), map[string]*client.File{}
+	for _, name := range []string{"attached-before", "attached-after"} {
+		o.RunCLI("image", "create", name, "--size", "128MiB")
+	}
+	files["attached-before"] = attachImage(t, o.Cluster, "alpha", "attached-before")
+	require.NoError(t, saveData(ctx, files["attached-before"], data, 0))
+	o.takeBackup()
+	files["attached-after"] = attachImage(t, o.Cluster, "beta", "attached-after")
+	for _, file := range files {
+		require.NoError(t, saveData(ctx, file, data, laterOffset))
+	}
+
+	o.restoreBackup()
+	for name, file := range files {
+		_, readErr := file.ReadAt(make([]byte, len(data)), laterOffset)
+		if writeErr := saveData(ctx, file, data, 0); readErr == nil || writeErr == nil || ctx.Err() != nil {
+			t.Errorf("%s: the read returned %v and the write %v, expected both to fail", name, readErr, writeErr)
+		}
+	}
 }
 
 func TestRemoveReplicaKeepsTheOnlyCurrentCopy(t *testing.T) {

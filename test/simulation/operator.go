@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -9,8 +10,8 @@ import (
 
 const operatorInterval = 150 * time.Millisecond
 
-// runOperator creates and deletes files, drains a unit, expires clients, and
-// does the background work that follows. What fails is tried again in a later round.
+// runOperator creates and deletes files, drains a unit, relocates, backs up, expires
+// clients, and does the background work that follows. What fails is tried again in a later round.
 func (l *leader) runOperator(t *task) {
 	for ; ; t.sleep(operatorInterval) {
 		for _, name := range fileNames {
@@ -33,7 +34,13 @@ func (l *leader) runOperator(t *task) {
 		if l.drawDisruption(0.015) {
 			_ = submit(l, t, metadata.DrainUnit{Unit: drained.ID, Draining: !drained.Draining})
 		} else if files := l.state.ListUnitFiles(drained.ID); drained.Draining && len(files) > 0 {
-			_ = l.relocate(t, files[0], drained.ID)
+			_ = l.relocate(t, metadata.BeginRelocation{File: files[0], Unit: drained.ID})
+		}
+		if file, err := l.state.Lookup(metadata.RootID, drawElement(l.simulation, fileNames)); err == nil && l.drawDisruption(0.2) {
+			_ = l.relocate(t, metadata.BeginRelocation{File: file.ID, Destination: drawElement(l.simulation, l.units).id})
+		}
+		if l.drawDisruption(0.1) {
+			l.schedule(l.drawDuration(operatorInterval), l.checker.scheduleRestore)
 		}
 	}
 }
@@ -57,28 +64,42 @@ func (l *leader) createOrDelete(t *task, name string) error {
 	}
 }
 
-func (l *leader) relocate(t *task, file base.FileID, source base.UnitID) error {
-	defer l.holdFile(t, file)()
-	relocation, err := propose(l, t, metadata.RequestID{}, metadata.BeginRelocation{File: file, Unit: source, MaxBytes: 3 * base.BlockSize})
-	if err != nil {
+func (l *leader) relocate(t *task, command metadata.BeginRelocation) error {
+	defer l.holdFile(t, command.File)()
+	command.MaxBytes = 3 * base.BlockSize
+	relocation, err := propose(l, t, metadata.RequestID{}, command)
+	if err != nil || len(relocation.Moves) == 0 {
 		return err
 	}
-	return submit(l, t, metadata.EndRelocation{File: file, Commit: l.copyMoves(t, relocation.Moves) == nil})
+	id := metadata.RelocationID{Term: l.term, Number: relocation.Number}
+	contents, copyErr := l.copyMoves(t, relocation.Moves)
+	if copyErr == nil {
+		copyErr = l.recordMoves(t, id, relocation, contents)
+	}
+	l.injectFaultSoon(0.05)
+	err = submit(l, t, metadata.EndRelocation{File: command.File, Commit: copyErr == nil})
+	if err = cmp.Or(copyErr, err); err != nil {
+		return err
+	}
+	return l.getManager(relocation.Moves[0].Target.Unit).appendRecord(t, metadata.ReuseRecord{Commits: []metadata.RelocationID{id}})
 }
 
-func (l *leader) copyMoves(t *task, moves []metadata.Move) error {
-	for _, move := range moves {
+// copyMoves returns the blocks of each move.
+func (l *leader) copyMoves(t *task, moves []metadata.Move) ([][]*write, error) {
+	contents := make([][]*write, len(moves))
+	for index, move := range moves {
 		for offset := move.Source.Range.Start; offset < move.Source.Range.End; offset += base.BlockSize {
 			block := base.NewRange(offset, base.BlockSize)
 			data, err := l.getManager(move.Source.Unit).initiator.readBlock(t, move.Source.Clip(block).Storage)
+			if err == nil {
+				err = l.getManager(move.Target.Unit).writeAndSettle(t, move.Target.Clip(block).StorageRange(), data)
+			}
 			if err != nil {
-				return err
+				return nil, err
 			}
-			if err := l.getManager(move.Target.Unit).writeAndSettle(t, move.Target.Clip(block).StorageRange(), data); err != nil {
-				return err
-			}
+			contents[index] = append(contents[index], data)
 			l.record("block relocated")
 		}
 	}
-	return nil
+	return contents, nil
 }

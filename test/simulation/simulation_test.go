@@ -29,7 +29,7 @@ var requiredSituations = []string{
 	"mediated read", "mediated write", "opened as candidate", "opened as destination", "opened as holder", "opened as read-only",
 	"old or empty server disk", "partition", "pause",
 	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",
-	"unit replica wiped", "write resumed after a fence", "server reverted", "leader lacks a mark",
+	"restore followed a relocation", "interrupted reuse record counted", "unit replica wiped", "write resumed after a fence", "server reverted", "leader lacks a mark",
 }
 
 func TestSeeds(t *testing.T) {

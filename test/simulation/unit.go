@@ -46,6 +46,7 @@ type disk struct {
 	keys         admission.State
 	epoch        control.Epoch
 	flushCounter base.FlushCounter
+	records      []metadata.ReuseRecord // The reuse log, which never wraps.
 }
 
 // newDisk returns a disk full of another tenant's data.

@@ -26,6 +26,7 @@ type unitManager struct {
 	initiator *initiator
 	// admittedKey is the highest host key that the primary has been told of.
 	admittedKey base.Key
+	isAppending bool // To the reuse log.
 }
 
 func startUnitManager(l *leader, u *unit) *unitManager {
@@ -69,8 +70,8 @@ func (m *unitManager) runZeroing(t *task) {
 	for state := m.leader.state; ; t.sleep(unitPollInterval) {
 		unit, _ := state.GetUnit(m.unit.id)
 		dirty := state.ListDirtyRanges(unit.ID, 1, unit.Size)
-		if state.IsUnitReady(unit) && len(dirty) > 0 && m.writeAndSettle(t, dirty[0], nil) == nil {
-			_ = submit(m.leader, t, metadata.MarkZeroed{Unit: unit.ID, Ranges: dirty}) // It fails only with the term.
+		if state.IsUnitReady(unit) && len(dirty) > 0 {
+			_ = m.appendRecord(t, metadata.ReuseRecord{Ranges: dirty}) // The next round tries again.
 		}
 	}
 }

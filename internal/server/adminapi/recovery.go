@@ -105,7 +105,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Remedy, finding.Loss = "wait, or relocate an image to another unit", "nothing"
 	case units.WaitForRestore:
 		finding.Cause = "it has reused blocks that the servers do not know of, so their disks are old"
-		finding.Remedy = "stop the guests and start a server that has a newer disk. Without one, restore from 'fencefs backup FILE': see 'fencefs server restore --help'"
+		finding.Remedy = fmt.Sprintf("stop the guests, save this state with 'fencefs backup --server %s FILE', and restore it unless you have a newer backup: see 'fencefs server restore --help'", l.name)
 		finding.Loss = "with a restore, the images and extents that the servers have lost"
 	}
 	return finding, true

@@ -64,7 +64,7 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 		if moveCount = len(relocation.Moves); moveCount == 0 {
 			return err
 		}
-		id = c.Units.NewRelocationID()
+		id = c.Units.IdentifyRelocation(relocation)
 		failure = c.copyRelocation(id, relocation)
 		// The file stays blocked until the relocation ends, so only the end of the term may prevent that.
 		return c.WaitUntil(c.Context(), retryInterval, func() bool {

@@ -42,7 +42,7 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 		return err
 	}
 	statuses, _ := l.listStatuses(unit)
-	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[1-unit.Mirror.PrimaryIndex]
+	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
 	switch isQuarantined := unit.Status == metadata.UnitQuarantined; {
 	case primary == nil, unit.Mirror.IsSecondaryInSync && secondary == nil: // The silent replica may have the data.
 	case !isQuarantined && primary.QuarantineReason != "":
@@ -74,7 +74,7 @@ func (l *link) planMirror(unit metadata.Unit) (next metadata.MirrorState, isKnow
 
 func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) metadata.MirrorState {
 	// A primary that has lost its secondary refuses logins too, but then it is the secondary that failed.
-	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[1-unit.Mirror.PrimaryIndex]
+	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
 	if isPortalSilent && unit.Mirror.IsSecondaryInSync && primary != nil && secondary != nil && primary.Mirror.State == control.MirrorSynchronized {
 		statuses[unit.Mirror.PrimaryIndex] = nil
 	}

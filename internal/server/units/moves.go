@@ -1,6 +1,7 @@
 package units
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,8 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
-// lastRelocationNumber is shared by all managers, because a term belongs to one process.
+// lastRelocationNumber numbers the relocations at cluster version 1. It is shared by all managers,
+// because a term belongs to one process.
 var lastRelocationNumber atomic.Uint64
 
 var copyChecksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -23,9 +25,9 @@ func UpdateCopyChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, copyChecksumTable, data)
 }
 
-// NewRelocationID returns an id above all earlier ones.
-func (m *Manager) NewRelocationID() metadata.RelocationID {
-	return metadata.RelocationID{Term: m.leader.Term(), Number: lastRelocationNumber.Add(1)}
+// IdentifyRelocation returns the id for the records of a relocation that has just begun.
+func (m *Manager) IdentifyRelocation(relocation metadata.Relocation) metadata.RelocationID {
+	return metadata.RelocationID{Term: m.leader.Term(), Number: cmp.Or(relocation.Number, lastRelocationNumber.Add(1))}
 }
 
 // RecordMoves adds the moves of a relocation, whose copies are durable and have the
@@ -33,7 +35,7 @@ func (m *Manager) NewRelocationID() metadata.RelocationID {
 func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation, checksums []uint32) error {
 	locate := func(extent base.Extent) storedLocation {
 		unit, _, _ := m.getUnit(extent.Unit)
-		return storedLocation{getUnitTag(unit), unit.ID, extent.Storage}
+		return storedLocation{getUnitTag(unit), extent.Storage}
 	}
 	byTarget, bySource := map[base.UnitID][]storedMove{}, map[base.UnitID][]storedMove{}
 	for index, move := range relocation.Moves {

@@ -165,6 +165,6 @@ func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasP
 		statuses[index], areKnown = observations[index].status, areKnown && isKnown
 	}
 	// A status from before the primary's restart can miss flushes that the primary's disk has lost.
-	primary, secondary := observations[unit.Mirror.PrimaryIndex], observations[1-unit.Mirror.PrimaryIndex]
+	primary, secondary := observations[unit.Mirror.PrimaryIndex], observations[unit.Mirror.GetSecondaryIndex()]
 	return statuses, areKnown && (secondary.status == nil || secondary.requestTime.After(primary.restartTime))
 }

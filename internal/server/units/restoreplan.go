@@ -56,8 +56,7 @@ type planner struct {
 func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, logs: map[base.UnitID][]reuseRecord{}, absent: map[base.UnitID]error{}}
 	p.State = s.backup.Clone()
-	err := errors.Join(execute(p.State, metadata.RaiseClusterVersion{Version: base.NewestClusterVersion}),
-		execute(p.State, metadata.BeginTerm{Term: s.term, Leader: "restore"}))
+	_, err := metadata.Execute(p.State, newHeader(), metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
 	for _, unit := range s.units {
 		err = errors.Join(err, p.addUnit(ctx, unit))
 	}
@@ -74,11 +73,6 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 }
 
 func newHeader() metadata.Header { return metadata.Header{Time: metadata.NewTimestamp(time.Now())} }
-
-func execute(state *metadata.State, command metadata.Command[metadata.None]) error {
-	_, err := metadata.Execute(state, newHeader(), command)
-	return err
-}
 
 // addUnit reads the reuse log of unit. One that the backup lacks is added if a file of the backup has moved to it.
 func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
@@ -105,11 +99,12 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 
 // isLaterTarget excludes a unit that was removed before the backup, whose records are older than that.
 func (p *planner) isLaterTarget(unit metadata.Unit, records []reuseRecord) bool {
-	tag := getUnitTag(unit)
+	const candidateID = 1
+	ids := map[unitTag]base.UnitID{getUnitTag(unit): candidateID}
 	return slices.ContainsFunc(records, func(record reuseRecord) bool {
-		return slices.ContainsFunc(record.Moves, func(move storedMove) bool {
+		return slices.ContainsFunc(record.resolveUnits(ids).Moves, func(move metadata.RecordedMove) bool {
 			_, err := p.backup.GetFile(move.File)
-			return err == nil && move.Target.Tag == tag && move.Relocation.Term >= p.backup.Term() && move.Target.Unit > p.backup.GetHighestUnitID()
+			return err == nil && move.Target.Unit == candidateID && p.backup.PrecedesEndOf(move)
 		})
 	})
 }
@@ -119,7 +114,7 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	for _, unit := range p.State.ListUnits() {
 		ids[getUnitTag(unit)] = unit.ID
 	}
-	input := metadata.RestoreInput{HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
+	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
 		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror}
 		for _, record := range p.logs[id] {

@@ -33,7 +33,7 @@ const (
 	recordChecksumSize = 4
 	recordPayloadSize  = recordSize - recordHeaderSize - recordChecksumSize
 	storedRangeSize    = 16
-	storedMoveSize     = 84
+	storedMoveSize     = 76
 	// A record has either ranges or moves.
 	maxRangesPerRecord = recordPayloadSize / storedRangeSize
 	maxMovesPerRecord  = recordPayloadSize / storedMoveSize
@@ -62,7 +62,6 @@ type storedMove struct {
 
 type storedLocation struct {
 	Tag     unitTag
-	Unit    base.UnitID // In the history that wrote the record.
 	Storage base.DeviceOffset
 }
 

@@ -28,7 +28,7 @@ func TestReuseRecordFormat(t *testing.T) {
 func TestReuseRecordCarriesMoves(t *testing.T) {
 	expected := reuseRecord{Sequence: 7}
 	for index := range uint64(maxMovesPerRecord) {
-		expected.Moves = append(expected.Moves, storedMove{File: 2, Relocation: metadata.RelocationID{Term: 3, Number: index}, Length: base.BlockSize, Checksum: 4, Target: storedLocation{5, 6, 8192}})
+		expected.Moves = append(expected.Moves, storedMove{File: 2, Relocation: metadata.RelocationID{Term: 3, Number: index}, Length: base.BlockSize, Checksum: 4, Target: storedLocation{5, 8192}})
 	}
 	if record, isValid := decodeReuseRecord(expected.encode()); !isValid || !cmp.Equal(record, expected) {
 		t.Fatalf("decoded %+v (valid: %t), expected %+v", record, isValid, expected)
