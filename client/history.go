@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -60,7 +59,8 @@ func (c *Client) loadHistory() (id *base.HistoryID, err error) {
 	return &record.History, nil
 }
 
-// storeHistory implements nfsclient.Config.StoreHistory.
+// storeHistory implements nfsclient.Config.StoreHistory. The logs of an earlier process need
+// no treatment: restored servers know no live attachment or claim under which to replay them.
 func (c *Client) storeHistory(change nfsclient.HistoryChange) error {
 	if change.IsRestore {
 		c.config.Logger.Error("the cluster was restored from a backup, so every open file fails", "history", change.ID)
@@ -68,12 +68,6 @@ func (c *Client) storeHistory(change nfsclient.HistoryChange) error {
 	}
 	if c.config.RetentionDirectory == "" {
 		return nil
-	}
-	if change.IsRestore && c.getEpoch() == nil {
-		err := c.voidRetainedWrites()
-		if err != nil {
-			return err
-		}
 	}
 	return atomicfile.WriteJSON(c.getHistoryPath(), historyFormatVersion, historyRecord{change.ID}, 0o600)
 }
@@ -117,20 +111,4 @@ func (n *inode) failVoidInode() {
 	}
 	n.recalls = nil
 	n.completeAll(&n.waiting, errRestored)
-}
-
-// voidRetainedWrites drops the logs that an earlier process wrote before a restore.
-func (c *Client) voidRetainedWrites() error {
-	logs, labels, err := c.recoverLogs()
-	for index, log := range logs {
-		for _, owner := range labels[index].Owners {
-			err = errors.Join(err, os.WriteFile(c.getLossMarkerPath(labels[index].File, string(owner)), nil, 0o600))
-		}
-		if err == nil {
-			c.config.Logger.Warn("dropping unsynced writes", "file", labels[index].Name, "cause", errRestored)
-			log.Release(log.End())
-		}
-		err = errors.Join(err, log.Close())
-	}
-	return err
 }

@@ -77,18 +77,35 @@ func TestRestoreFailsEveryOpenFile(t *testing.T) {
 
 func TestRestoreVoidsTheRetainedWritesOfAnEarlierProcess(t *testing.T) {
 	h, saved := startResumableHost(t), newRandomBytes(1, blockSize)
-	name := h.createFile(client.CreateOptions{Size: mebibyte, Shared: true})
-	file := h.openFileAs(name, "guest")
-	file.save(0, saved)
+	var filesOpenAtBackup []testFile
+	var names []string
+	for index := range 4 {
+		name := h.createFile(client.CreateOptions{Size: mebibyte, Shared: index%2 == 0})
+		file := h.openFileAs(name, "guest")
+		file.save(0, saved)
+		names = append(names, name)
+		if index < 2 {
+			filesOpenAtBackup = append(filesOpenAtBackup, file)
+			continue
+		}
+		require.NoError(t, file.Close(newContext(t)))
+		require.NoError(t, h.Detach(newContext(t), name, "guest"))
+	}
 	restore := backUp(t, h.cluster)
-	file.write(0, newRandomBytes(2, blockSize))
+	for _, file := range append(filesOpenAtBackup, h.openFileAs(names[2], "guest"), h.openFileAs(names[3], "guest")) {
+		file.write(0, newRandomBytes(2, blockSize))
+	}
 	h.crash()
 	restore()
 	h.reconnect()
 	h.connect()
-	_, err := h.Open(newContext(t), name, client.OpenOptions{Owner: "guest"})
-	requireDataLost(t, "resuming the owner", err)
-	h.openFile(name).requireData(0, saved)
+	for _, name := range names {
+		_, err := h.Open(newContext(t), name, client.OpenOptions{Owner: "guest", Resume: true})
+		if !errors.Is(err, client.ErrDataLost) && !errors.Is(err, client.ErrOwnershipLost) {
+			t.Errorf("resuming the owner of %s returned %v, expected ErrDataLost or ErrOwnershipLost", name, err)
+		}
+		h.openFile(name).requireData(0, saved)
+	}
 }
 
 func TestRetainedWritesWaitForTheirOwnCluster(t *testing.T) {
