@@ -5,7 +5,7 @@ import "github.com/fencefs/fencefs/internal/base"
 // startAllocation sends an allocation through the server, unless the range is known to have storage.
 func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted bool) {
 	if n.rejection != nil {
-		return n.planWriteThrough(request), false
+		return n.planImmediateMutation(request), false
 	}
 	if !n.canModify(request.file) {
 		return n.afterDrain((*inode).addWriter), false

@@ -154,7 +154,7 @@ func (c *Client) stop() error {
 	}
 	c.background.Wait()
 	if c.retentionLock != nil {
-		return c.retentionLock.Close()
+		return c.unlockRetentionDirectory()
 	}
 	return nil
 }

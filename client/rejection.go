@@ -22,6 +22,7 @@ import (
 //   - A read of their ranges gets their data.
 //   - An image's layout is still returned on a recall, so that its unit can be drained.
 //     The server accepts the records later only if the attachment still has the image.
+//     Such a recall saves nothing, so only the source's failed sync stops a migration.
 
 const (
 	// rejectionRetryInterval is the time between attempts that no request causes.
@@ -122,8 +123,8 @@ func (n *inode) overlapsLog(fileRange base.FileRange) bool {
 // A zeroing does not in an ordinary file, whose size they may extend.
 func canSupersede(file *File, isZeroing bool) bool { return !isZeroing || file.isImage() }
 
-// planWriteThrough returns the step for a mutation while the log has rejected records.
-func (n *inode) planWriteThrough(request *Request) step {
+// planImmediateMutation returns the step for a mutation while the log has rejected records.
+func (n *inode) planImmediateMutation(request *Request) step {
 	isAligned := extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
 	isRemovable := isAligned && canSupersede(request.file, request.isZeroing())
 	conflictsWithLog := request.Operation != OperationAllocate && !isRemovable && n.overlapsLog(request.remaining)
@@ -134,11 +135,12 @@ func (n *inode) planWriteThrough(request *Request) step {
 		return nil
 	default:
 		request.file.run, request.isIsolated = sequentialRun{}, true
-		return (*inode).writeThrough
+		return (*inode).mutateImmediately
 	}
 }
 
-func (n *inode) writeThrough(request *Request) error {
+// mutateImmediately sends a mutation through the server, and removes the records that it replaces.
+func (n *inode) mutateImmediately(request *Request) error {
 	err := n.mutateThroughServer(request)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -74,6 +74,20 @@ func TestClosingAFileWithRejectedWritesReportsTheirLoss(t *testing.T) {
 	require.ErrorIs(t, file.Close(newContext(t)), client.ErrDataLost)
 }
 
+func TestRejectedWritesNeverLandAfterATakeover(t *testing.T) {
+	cluster := startOneUnit(t)
+	host, tap := startTappedHost(t, cluster, client.Config{})
+	source := host.openFile(host.createFile(imageOptions))
+	rejectPartialWrite(t, host, tap, source)
+	destination := startHost(t, cluster, client.Config{}).openWithOptions(source.Name(), client.OpenOptions{Incoming: true})
+	require.ErrorIs(t, source.Sync(newContext(t)), client.ErrWriteRejected) // A migration ends here.
+
+	expected := slices.Repeat(firstData, 3)
+	destination.save(0, expected)
+	require.ErrorIs(t, source.Sync(newContext(t)), client.ErrOwnershipLost)
+	destination.requireData(0, expected)
+}
+
 func TestRejectedWritesSurviveARestart(t *testing.T) {
 	cluster := startOneUnit(t)
 	testRejectedWritesSurviveARestart(t, cluster, imageOptions)

@@ -39,6 +39,11 @@ func (c *Client) lockRetentionDirectory() (err error) {
 	return nil
 }
 
+// unlockRetentionDirectory does not rely on Close: a child process shares the lock from its fork until its exec.
+func (c *Client) unlockRetentionDirectory() error {
+	return errors.Join(unix.Flock(int(c.retentionLock.Fd()), unix.LOCK_UN), c.retentionLock.Close())
+}
+
 // setWriters replaces the log, which must be empty, by one whose label names writers.
 func (n *inode) setWriters(writers []*File) error {
 	for _, file := range n.writers {

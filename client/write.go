@@ -27,7 +27,7 @@ const (
 // startMutation appends as much of a write, discard or zeroing to the log as it can.
 func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
 	if n.rejection != nil {
-		return n.planWriteThrough(request), false
+		return n.planImmediateMutation(request), false
 	}
 	if !n.canModify(request.file) {
 		return n.afterDrain((*inode).addWriter), false

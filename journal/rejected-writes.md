@@ -29,6 +29,9 @@ to cut the head off a record, so a crash could misplace data. The log is instead
 - Dropping them at a recall would have let `image relocate` or a drain destroy them. An image now returns its
   layout and keeps the log, which is safe because the server checks the attachment. An ordinary file has no such check, and reports the loss.
 
+A migration is safe because its source must sync, and that fails. An interface that migrates without a flush, as vhost-user does, must first
+refuse a destination while the holder has rejected records: the recall that makes a holder write-through cannot save them.
+
 ## Which errors
 
 Everything with a sense key is a rejection, except unit attentions, aborted commands and NOT READY with code 04h. NOT READY with other codes
