@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -31,8 +30,8 @@ type UnitMarks map[base.UnitID]base.Mark
 // MarkSurvey is the result of asking the units for their marks.
 type MarkSurvey struct {
 	Marks UnitMarks
-	// SilentUnits lists the units that did not answer.
-	SilentUnits []base.UnitID
+	// SilentUnits names the units that did not answer.
+	SilentUnits []string
 	// IsComplete reports that every unit of this server's state has answered.
 	IsComplete bool
 }
@@ -256,8 +255,10 @@ func (c *Core) describeConflict() *ConflictStatus {
 		hasSource = hasSource || hasEveryMark
 	}
 	switch survey := c.conflict.survey; {
+	case len(survey.SilentUnits) > 0:
+		status.Reason = "its log may be from before a revert, and it cannot tell without an answer from " + strings.Join(survey.SilentUnits, " and ")
 	case !survey.IsComplete:
-		status.Reason = fmt.Sprintf("its log may be from before a revert, and it waits for the marks of the units with ids %v", survey.SilentUnits)
+		status.Reason = "its log may be from before a revert, so it is asking the units"
 	case len(status.MissingMarkUnits) == 0:
 		status.Reason = "its log conflicts with another server's, and it waits for a leader with a quorum"
 	case hasSource:

@@ -341,7 +341,7 @@ func TestRevertedLeaderAppliesItsProposalsBeforeItAnswers(t *testing.T) {
 	s.snapshot.advance(snapshotLeader)
 	s.commit("in progress at the snapshot")
 	s.leader = s.revert(s.leader, s.snapshot)
-	s.isDropped = func(packet replicationtest.Packet) bool { return packet.Message.Raft.GetType() == pb.MsgApp }
+	s.isDropped = dropAppends
 	if s.request(s.leader, "") {
 		t.Error("the leader answered before it had applied the entry")
 	}
@@ -400,6 +400,44 @@ func TestRevertedFollowerWithAnUncommittedEntryCatchesUp(t *testing.T) {
 	}
 	s.runTicks(150)
 	s.requireHealing()
-	s.leader = s.revert(s.leader, s.snapshot)
+	newLeader := s.getLeader()
+	s.revert(s.leader, s.snapshot)
+	s.request(newLeader, "after the revert")
 	s.requireHealing()
+}
+
+func dropAppends(packet replicationtest.Packet) bool {
+	return packet.Message.Raft.GetType() == pb.MsgApp
+}
+
+func TestFollowerWithAnEntryThatTheLeaderLacksConfirmsNoRound(t *testing.T) {
+	s := newRevertScenario(t)
+	s.isolated[s.leader.Name()] = true
+	s.request(s.leader, "never committed")
+	s.runTicks(150)
+	clear(s.isolated)
+	s.isDropped = dropAppends
+	core := s.getLeader().Core()
+	round := core.GetRound()
+	s.runTicks(10)
+	if agreement := core.ListConfirmations().GetAgreement(round, 0); agreement != replication.AgreementMajority {
+		t.Errorf("agreement is %d, expected only a majority", agreement)
+	}
+}
+
+func TestFollowerWithOtherCommittedEntriesFormsNoQuorum(t *testing.T) {
+	s := newRevertScenario(t)
+	s.electLaggingPair(s.commit)
+	leader := s.getLeader()
+	s.leader.Start()
+	s.isolated, s.isDropped = map[string]bool{leader.Name(): true, s.leader.Name(): true}, dropAppends
+	leader.Core().ReadIndex(func(err error) {
+		if err == nil {
+			t.Error("a follower of another log confirmed a read")
+		}
+	})
+	s.exchangePackets(6)
+	if s.leader.Core().Status().Conflict == nil {
+		t.Error("the follower did not learn of the conflict")
+	}
 }

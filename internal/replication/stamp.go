@@ -156,7 +156,7 @@ func (c *Core) admitVote(message Message) bool {
 
 // stepDown ends this server's term, and gives the other servers time to elect one of them.
 func (c *Core) stepDown() {
-	// The library has no call for it, but any message of a later term has that effect.
+	// The library has no call for it, but a message of a later term has that effect.
 	self, nextTerm := uint64(c.id), c.raft.BasicStatus().GetTerm()+1
 	_ = c.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &self, To: &self, Term: &nextTerm}) // A leader is a member.
 	c.election.term = nextTerm

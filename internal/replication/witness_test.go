@@ -121,7 +121,7 @@ func (s *witnessSimulation) surveyUnit(replica *replicationtest.Replica) {
 	}
 	survey := replication.MarkSurvey{Marks: replication.UnitMarks{unitID: s.unitMark}, IsComplete: true}
 	if s.isUnitSilent {
-		survey = replication.MarkSurvey{SilentUnits: []base.UnitID{unitID}}
+		survey = replication.MarkSurvey{SilentUnits: []string{"unit"}}
 	}
 	replica.Core().ReportMarks(survey)
 }

@@ -28,7 +28,7 @@ func (c Config) ReadMarks(ctx context.Context, state *metadata.State) replicatio
 		}
 		// A quarantined unit has lost its mark with its data.
 		if !hasAnswered[index] && !unit.ThirdParty && unit.Status != metadata.UnitQuarantined {
-			survey.SilentUnits = append(survey.SilentUnits, unit.ID)
+			survey.SilentUnits = append(survey.SilentUnits, unit.Name)
 		}
 	}
 	survey.IsComplete = len(survey.SilentUnits) == 0
