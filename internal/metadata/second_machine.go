@@ -13,7 +13,7 @@ type ReportSecondMachine struct {
 	Host string
 }
 
-func (c ReportSecondMachine) apply(s *State) (None, error) {
+func (c ReportSecondMachine) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
 	_, err := s.GetHost(c.Host)
 	if err == nil {
 		s.logEvent(Event{Kind: EventHost, Subject: c.Host, Cause: causeSecondMachine})
