@@ -117,7 +117,7 @@ func (c *Client) callLeader(ctx context.Context, path string, request []byte, is
 		}
 		time.Sleep(retryInterval)
 	}
-	return nil, fmt.Errorf("%w within %v (%s); check that a majority of the servers is running, and run 'fencefs recover'",
+	return nil, fmt.Errorf("%w within %v (%s); check that a majority of the servers is running, and run 'fencefs recover', which says whether one needs 'server trust-disk'",
 		ErrNoLeader, leaderTimeout, strings.Join(failures, ", "))
 }
 

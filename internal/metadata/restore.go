@@ -108,8 +108,10 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 // advanceIdentifiers skips every identifier that was issued after the backup.
 func (s *State) advanceIdentifiers(highestKey base.Key) {
 	s.last.Key = max(s.last.Key, highestKey) + restoreIdentifierGap
-	// The reuse logs name files of every history, so two restores of one backup must not issue the same ids.
-	s.last.File = max(s.last.File+restoreIdentifierGap, base.FileID(s.last.Term)*(restoreIdentifierGap/RestoreTermGap))
+	// The reuse logs name the files and relocations of every history, so two restores of one backup must not issue the same.
+	firstOfTerm := uint64(s.last.Term) * (restoreIdentifierGap / RestoreTermGap)
+	s.last.File = max(s.last.File+restoreIdentifierGap, base.FileID(firstOfTerm))
+	s.last.Relocation = firstRelocationNumber + firstOfTerm
 	s.last.Client += restoreIdentifierGap
 	s.last.Session += restoreIdentifierGap
 	s.last.State += restoreIdentifierGap

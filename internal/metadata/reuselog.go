@@ -47,8 +47,12 @@ func (s *State) issueRelocationNumber() uint64 {
 // PrecedesEndOf reports whether s is from before the end of the relocation of move.
 // The record of an abandoned relocation can be counted long after that end.
 func (s *State) PrecedesEndOf(move RecordedMove) bool {
-	running, isRunning := s.relocations.Get(move.File)
-	return move.compare(RelocationID{s.last.Term, s.last.Relocation}) > 0 || isRunning && move.RelocationID == RelocationID{s.last.Term, running.Number}
+	if move.Number < firstRelocationNumber {
+		return s.last.Relocation == 0 && move.Term >= s.last.Term
+	}
+	// The term would not do: a server that has come back old can have won a later one.
+	running, _ := s.relocations.Get(move.File)
+	return move.Number > s.last.Relocation || move.Number == running.Number
 }
 
 // RecordedMove is a Move in a reuse log. A unit id of 0 is a unit that the reader does not know.

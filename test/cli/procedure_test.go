@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -210,4 +211,46 @@ func TestProcedureRestoresAfterARelocationAndADrain(t *testing.T) {
 	requireText(t, o.restoreBackup(), "Unit unit0 is removed", "Unit unit2 was added after the backup", `"drained" was relocated`)
 	requireImageContents(t, o.CLI, "relocated", relocated)
 	requireImageContents(t, o.CLI, "drained", drained)
+}
+
+// The only intact server has missed commands. The units show that, so its state is restored instead of continued.
+func TestProcedureRestoresAServerThatWasBehind(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{UnitCount: 2}), generateData(1, 8*mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.waitForFollowers()
+	survivor, lost := o.Servers[2], o.Servers[:2]
+	survivor.Stop()
+	o.GetLeader()
+	o.RunCLI("image", "relocate", "vm1", "--to", "unit1")
+	o.overwriteImage("vm1", data, 2)
+	o.waitForZeroing()
+	o.eraseNodes(lost...)
+	o.startNodes(o.Servers...)
+
+	_, err := o.TryCLI("recover", "--apply")
+	requireText(t, fmt.Sprint(err), "run 'fencefs recover' again")
+	advice := regexp.MustCompile(`fencefs backup --server (\w+)`).FindStringSubmatch(o.diagnose())
+	if advice == nil {
+		t.Fatalf("expected the advice to restore:\n%s", o.diagnose())
+	}
+	o.runBlock("Restoring an old server disk", 0, o.FindNode(advice[1]))
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+// Nothing but the reuse log shows that the only server has come back with a copy of its disk.
+func TestRecoverReportsMetadataThatIsOlderThanAUnit(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
+	o.importImage("vm1", "unit0", data)
+	server := o.Servers[0]
+	revert := o.copyDisk(server)
+	o.RunCLI("image", "relocate", "vm1", "--to", "unit1")
+	o.waitForZeroing()
+	revert()
+	require.NoError(t, errors.Join(server.ClearRuntimeDirectory(), server.Start()))
+	testcluster.WaitUntil(t, "the restore of its state is advised", func() bool { return strings.Contains(o.diagnose(), "fencefs backup --server server0") })
+
+	o.runBlock("Restoring an old server disk", 0, server)
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
 // getReplicas returns the processes of the only unit, once both are in sync.
@@ -172,5 +173,27 @@ func TestRemoveReplicaKeepsTheOnlyCurrentCopy(t *testing.T) {
 	requireFailure(t, o.CLI, "the only current copy", "unit", "remove-replica", "--force", primary.Name)
 	requireText(t, o.diagnose(), fmt.Sprintf("start %s on its own disk", primary.Name))
 	o.StartAll()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreFollowsARelocationToAThirdPartyUnit(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
+	target := unittest.StartStandalone(t)
+	o.RunCLI("unit", "add", "san0", "--url", "iscsi://"+target.Settings.ISCSIAddress+"/"+unittest.TargetName+"/0")
+	o.importImage("vm1", "unit0", data)
+	o.importImage("vm2", "unit1", data[:mebibyte])
+	o.takeBackup()
+	o.RunCLI("image", "relocate", "vm1", "--to", "san0")
+	o.overwriteImage("vm1", data, 2)
+	revert := o.copyDisk(o.Servers[0])
+	o.Servers[0].Kill()
+	require.NoError(t, os.Rename(o.Servers[0].DataDirectory, filepath.Join(t.TempDir(), "data")))
+	o.Units[1].Kill()
+	requireFailure(t, o.CLI, "--lost-unit unit1", o.newRestoreCommand()...)
+	revert()
+	o.StartAll()
+	o.RunCLI("check") // The refused restore has left no key.
+
+	requireText(t, o.restoreBackup(), `"vm1" was relocated`)
 	requireImageContents(t, o.CLI, "vm1", data)
 }
