@@ -1,0 +1,118 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxFileCount is the largest number of file descriptors in a message.
+	MaxFileCount = 8
+
+	headerSize     = 12
+	maxPayloadSize = 4096
+)
+
+// Message is one message in either direction.
+type Message struct {
+	Request Request
+	Flags   uint32
+	Payload []byte
+	// Files are file descriptors. The receiver of a message closes them.
+	Files []int
+}
+
+// NewMessage returns a message whose payload is the concatenation of parts, which must have fixed sizes.
+func NewMessage(request Request, flags uint32, parts ...any) Message {
+	message := Message{Request: request, Flags: flags | FlagVersion1}
+	for _, part := range parts {
+		var err error
+		message.Payload, err = binary.Append(message.Payload, binary.LittleEndian, part)
+		if err != nil {
+			panic(err)
+		}
+	}
+	return message
+}
+
+// Decode fills parts, which are pointers or slices, from the start of the payload.
+func (message *Message) Decode(parts ...any) error {
+	remaining := message.Payload
+	for _, part := range parts {
+		size, err := binary.Decode(remaining, binary.LittleEndian, part)
+		if err != nil {
+			return fmt.Errorf("the payload of request %d has only %d bytes: %w", message.Request, len(message.Payload), err)
+		}
+		remaining = remaining[size:]
+	}
+	return nil
+}
+
+// CloseFiles closes the file descriptors that remain in the message.
+func (message *Message) CloseFiles() {
+	for _, file := range message.Files {
+		_ = unix.Close(file)
+	}
+	message.Files = nil
+}
+
+// WriteMessage sends a message. The caller still owns its files.
+func WriteMessage(connection *net.UnixConn, message Message) error {
+	encoded := make([]byte, 0, headerSize+len(message.Payload))
+	for _, field := range []uint32{uint32(message.Request), message.Flags, uint32(len(message.Payload))} {
+		encoded = binary.LittleEndian.AppendUint32(encoded, field)
+	}
+	encoded = append(encoded, message.Payload...)
+	var rights []byte
+	if len(message.Files) > 0 {
+		rights = unix.UnixRights(message.Files...)
+	}
+	sentBytes, _, err := connection.WriteMsgUnix(encoded, rights, nil)
+	if err == nil && sentBytes < len(encoded) {
+		_, err = connection.Write(encoded[sentBytes:])
+	}
+	return err
+}
+
+// ReadMessage receives a message. It returns an error that wraps io.EOF if the peer has closed the connection.
+func ReadMessage(connection *net.UnixConn) (message Message, err error) {
+	defer func() {
+		if err != nil {
+			message.CloseFiles()
+		}
+	}()
+	var header [headerSize]byte
+	rights := make([]byte, unix.CmsgSpace(4*MaxFileCount))
+	headerBytes, rightsBytes, flags, _, err := connection.ReadMsgUnix(header[:], rights)
+	if err != nil {
+		return message, err
+	}
+	controlMessages, err := unix.ParseSocketControlMessage(rights[:rightsBytes])
+	if err != nil {
+		return message, err
+	}
+	for _, controlMessage := range controlMessages {
+		files, _ := unix.ParseUnixRights(&controlMessage)
+		message.Files = append(message.Files, files...)
+	}
+	if flags&unix.MSG_CTRUNC != 0 {
+		return message, fmt.Errorf("a message has more than %d file descriptors, or the process has too many open files", MaxFileCount)
+	}
+	_, err = io.ReadFull(connection, header[headerBytes:])
+	if err != nil {
+		return message, err
+	}
+	message.Request = Request(binary.LittleEndian.Uint32(header[:]))
+	message.Flags = binary.LittleEndian.Uint32(header[4:])
+	payloadSize := binary.LittleEndian.Uint32(header[8:])
+	if message.Flags&versionMask != FlagVersion1 || payloadSize > maxPayloadSize {
+		return message, fmt.Errorf("not a vhost-user message: request %#x has flags %#x and a payload of %d bytes", message.Request, message.Flags, payloadSize)
+	}
+	message.Payload = make([]byte, payloadSize)
+	_, err = io.ReadFull(connection, message.Payload)
+	return message, err
+}
