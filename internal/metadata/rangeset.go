@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -61,18 +60,7 @@ func (set RangeSet) Subtract(r base.FileRange) RangeSet {
 }
 
 // Union returns the offsets of either set. A loop over Add would be quadratic.
-func (set RangeSet) Union(other RangeSet) (union RangeSet) {
-	all := slices.Concat(set, other)
-	slices.SortFunc(all, func(a, b base.FileRange) int { return cmp.Compare(a.Start, b.Start) })
-	for _, r := range all {
-		if last := len(union) - 1; last >= 0 && r.Start <= union[last].End {
-			union[last].End = max(union[last].End, r.End)
-		} else {
-			union = append(union, r)
-		}
-	}
-	return union
-}
+func (set RangeSet) Union(other RangeSet) RangeSet { return mergeRanges(slices.Concat(set, other)) }
 
 // Difference returns the set without the offsets of other. A loop over Subtract would be quadratic.
 func (set RangeSet) Difference(other RangeSet) (difference RangeSet) {

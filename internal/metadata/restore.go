@@ -160,4 +160,6 @@ func (s *State) walkFiles(directory base.FileID, prefix string, visit func(fileP
 	}
 }
 
-func compareStarts(a, b base.DeviceRange) int { return cmp.Compare(a.Start, b.Start) }
+func compareStarts[Offset base.FileOffset | base.DeviceOffset](a, b base.Range[Offset]) int {
+	return cmp.Compare(a.Start, b.Start)
+}

@@ -122,7 +122,7 @@ func (s *State) ListDirtyRangesWithin(unit base.UnitID, bounds []base.DeviceRang
 }
 
 // mergeRanges returns the union of ranges as sorted, disjoint ranges.
-func mergeRanges(ranges []base.DeviceRange) (merged []base.DeviceRange) {
+func mergeRanges[Offset base.FileOffset | base.DeviceOffset](ranges []base.Range[Offset]) (merged []base.Range[Offset]) {
 	for _, r := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
 		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
 			merged[last].End = max(merged[last].End, r.End)
