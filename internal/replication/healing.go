@@ -162,9 +162,13 @@ func (c *Core) recordMarks(marks UnitMarks) {
 		c.config.Logger.Error("the log lacks committed entries that units have witnessed; this server will not lead until it has them",
 			"units", c.listMissingMarkUnits(c.conflict.survey.Marks))
 	}
-	if c.raft != nil && c.raft.BasicStatus().RaftState == raft.StateLeader {
+	if c.isRaftLeader() {
 		c.stepDown()
 	}
+}
+
+func (c *Core) isRaftLeader() bool {
+	return c.raft != nil && c.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
 func (c *Core) stepComparison(sender MemberID, comparison Comparison) {
@@ -186,6 +190,10 @@ func (c *Core) acceptComparisonRequest(requester MemberID, request ComparisonReq
 			c.beginConflict()
 			c.recordMarks(request.Marks)
 		}
+	}
+	// A leader that has committed nothing may never do so: the requester refuses its entries, and a rebooted server waits for its admission.
+	if c.isRaftLeader() && c.leadership == nil && c.submitted.findMark(request.LastEntry) == markMissing {
+		c.stepDown()
 	}
 	isFromRequester := func(deferred deferredComparison) bool { return deferred.requester == requester }
 	switch l := c.leadership; {

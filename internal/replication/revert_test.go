@@ -441,3 +441,15 @@ func TestFollowerWithOtherCommittedEntriesFormsNoQuorum(t *testing.T) {
 		t.Error("the follower did not learn of the conflict")
 	}
 }
+
+// The second follower votes for the first and reboots. The reverted server refuses the new leader's entries.
+func TestLeaderThatCannotCommitLetsARebootedServerRecover(t *testing.T) {
+	s := newRevertScenario(t)
+	s.commit("before the revert")
+	s.forkLeader()
+	s.leader.Start()
+	s.isDropped = func(packet replicationtest.Packet) bool { return packet.To == s.second.Name() && dropAppends(packet) }
+	s.runCampaign(s.first)
+	s.second.CutPower()
+	s.requireHealing()
+}

@@ -199,7 +199,7 @@ func (s *witnessSimulation) requireHealing() {
 		for _, replica := range s.replicas {
 			s.t.Logf("%s: %+v, conflict %+v", replica.Name(), replica.Core().Status(), replica.Core().Status().Conflict)
 		}
-		s.t.Fatal("the servers did not converge")
+		s.t.Fatalf("the servers did not converge on commands %q; the unit has term %d and %v", s.witnessed, s.unitTerm, s.unitMark)
 	}
 }
 
