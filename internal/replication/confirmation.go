@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -72,13 +73,13 @@ func (c *Core) GetAppliedMark() base.Mark { return c.submitted.chain.getMark(c.a
 
 // ListConfirmations returns what the voters have confirmed in this term. The server must be the leader.
 func (c *Core) ListConfirmations() (confirmations Confirmations) {
-	for _, record := range c.members {
-		if id := record.id(); record.IsVoter && id != c.id {
+	c.raft.WithProgress(func(rawID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id := MemberID(rawID); !progress.IsLearner && id != c.id {
 			latest := c.leadership.confirmations[id]
-			latest.isSilent = c.leadership.silentTicks[id] > maxSilentTicks
+			latest.durableIndex, latest.isSilent = progress.Match, c.leadership.silentTicks[id] > maxSilentTicks
 			confirmations = append(confirmations, latest)
 		}
-	}
+	})
 	return confirmations
 }
 
@@ -88,15 +89,11 @@ func (c *Core) recordConfirmation(response Message) {
 		return
 	}
 	latest, stamp := c.leadership.confirmations[response.From], response.Stamp
-	if response.Raft.GetType() == pb.MsgAppResp && !response.Raft.GetReject() {
-		latest.durableIndex = max(latest.durableIndex, response.Raft.GetIndex())
-	}
 	isNewer := stamp.Round > latest.round || stamp.Round == latest.round && stamp.Position.Index > latest.lastIndex
-	// A round that has not begun is one of this process before it was reverted.
-	if isNewer && stamp.Round < c.round && c.submitted.findMark(stamp.Position) == markPresent {
+	if isNewer && c.submitted.findMark(stamp.Position) == markPresent {
 		latest.round, latest.lastIndex = stamp.Round, stamp.Position.Index
+		c.leadership.confirmations[response.From] = latest
 	}
-	c.leadership.confirmations[response.From] = latest
 }
 
 // AwaitProposals calls complete once every earlier proposal has been applied, or has failed.

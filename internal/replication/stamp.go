@@ -124,6 +124,8 @@ func (c *Core) removeUnprovenCommit(message Message) *pb.Message {
 func (c *Core) admitResponse(message Message) bool {
 	stamp := message.Stamp
 	switch {
+	case stamp.Round >= c.round:
+		return false // It answers this process as it was before a revert.
 	case stamp.LastTerm == message.Raft.GetTerm() && c.submitted.findMark(stamp.Position) == markMissing:
 		c.config.Logger.Error("resigning: a follower has an entry of this term that this log lacks, so a server has been reverted",
 			"server", c.findName(message.From), "entry", stamp.Position)

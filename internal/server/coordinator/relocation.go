@@ -66,6 +66,7 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 		}
 		id = c.Units.IdentifyRelocation(relocation)
 		failure = c.copyRelocation(id, relocation)
+		defer c.confirmSources(c.BeginRead(), c.listUnitsOfFiles(command.File))
 		// The file stays blocked until the relocation ends, so only the end of the term may prevent that.
 		return c.WaitUntil(c.Context(), retryInterval, func() bool {
 			_, err := proposeFor(c, a, metadata.EndRelocation{File: command.File, Commit: failure == nil})
