@@ -101,10 +101,15 @@ func saveData(ctx context.Context, file *client.File, data []byte, offset int64)
 // stops the writes, and requires that none failed and that the image holds them all.
 func startGuest(t *testing.T, cluster *testcluster.Cluster) (stopAndVerify func()) {
 	t.Helper()
+	return startGuestOnHost(t, cluster, "host-vm1")
+}
+
+func startGuestOnHost(t *testing.T, cluster *testcluster.Cluster, host string) (stopAndVerify func()) {
+	t.Helper()
 	const name, blockSize, writeInterval = "vm1", 4096, 2 * time.Millisecond
 	expected := generateData(1, 16*mebibyte)
 	cluster.RunCLI("image", "import", writeTemporaryFile(t, expected), name)
-	file := attachImage(t, cluster, "host-"+name, name)
+	file := attachImage(t, cluster, host, name)
 
 	ctx, stop := context.WithCancel(t.Context())
 	result := make(chan error, 1)

@@ -88,8 +88,11 @@ func TestReplaceAReplicaUnderLoad(t *testing.T) {
 
 func TestRotateCertificatesAndRestartEveryNodeUnderLoad(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2})
-	stopAndVerify := startGuest(t, cluster)
+	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2, AgentCount: 1})
+	// Only a host of the cluster description gets new credentials.
+	stopAndVerify := startGuestOnHost(t, cluster, cluster.Agents[0].Name)
+	cluster.CreateImage("vm2", 64*config.MiB)
+	allocatingGuest := testcluster.StartGuest(t, cluster.Agents[0].NBDSocket, "vm2", 1)
 	requireFailure(t, cluster.CLI, "not in the cluster description", "certificate", "rotate", "missing")
 	requireFailure(t, cluster.CLI, `the next stage is "prepare"`, "certificate", "rotate-authority", "switch")
 	for _, stage := range []string{"prepare", "switch", "finish"} {
@@ -108,8 +111,10 @@ func TestRotateCertificatesAndRestartEveryNodeUnderLoad(t *testing.T) {
 	for _, node := range cluster.Nodes() {
 		node.Stop()
 		cluster.StartAll()
+		allocatingGuest.WaitForProgress()
 	}
 	stopAndVerify()
+	allocatingGuest.VerifyAll(cluster.Agents[0].NBDSocket)
 	cluster.RunCLI("check")
 }
 
