@@ -61,7 +61,7 @@ func (n *inode) setWriters(writers []*File) error {
 	if err != nil {
 		return err
 	}
-	if n.log, err = retention.Create(n.client.config.RetentionDirectory, n.client.config.MaxRetainedBytes, encodedLabel); err != nil {
+	if n.log, err = retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel); err != nil {
 		return err
 	}
 	for _, file := range writers {

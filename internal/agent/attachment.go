@@ -143,7 +143,7 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 // reopenLocked resumes the attachment with its role. It never creates one, since the process's view may be outdated.
 func (a *attachment) reopenLocked() error {
 	if a.record.HasLostWrites {
-		return fmt.Errorf("unsynced writes of pid %d to image %q were deleted with the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
+		return fmt.Errorf("unsynced writes of pid %d to image %q were lost from the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
 	}
 	imageID, err := a.table.cluster.LookUpID(a.table.ctx, a.key.Image)
 	switch {

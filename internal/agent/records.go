@@ -3,8 +3,12 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/retention"
 )
 
 // attachmentKey identifies an attachment on this host.
@@ -34,7 +38,7 @@ type attachmentRecord struct {
 	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// IsEnding means that only the detach remains to be done.
 	IsEnding bool `json:"is_ending,omitempty"`
-	// HasLostWrites means that the retention directory vanished, perhaps with unsynced writes of this attachment.
+	// HasLostWrites means that a retention log vanished or was damaged, perhaps with unsynced writes of this attachment.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 }
 
@@ -57,9 +61,29 @@ func (r attachmentRecords) markLostWrites(retentionDirectory string) error {
 	if _, err := os.Stat(r.getSyncMarkerPath()); err == nil || retentionError == nil {
 		return nil
 	}
+	return r.markWriters(0)
+}
+
+// discardDamagedLogs lets the agent start without the logs that it cannot replay. Only their images' attachments fail.
+func (r attachmentRecords) discardDamagedLogs(retentionDirectory string, logger *slog.Logger) error {
+	damagedLogs, err := retention.ListDamaged(retentionDirectory)
+	for _, log := range damagedLogs {
+		logger.Error("dropping the unsynced writes of a damaged log", "path", log.Path, "image_id", log.File, "error", log.Cause)
+		if err == nil {
+			err = r.markWriters(log.File)
+		}
+		if err == nil {
+			err = os.Remove(log.Path)
+		}
+	}
+	return err
+}
+
+// markWriters sets HasLostWrites on the writable attachments of image, or of all images if it is 0.
+func (r attachmentRecords) markWriters(image base.FileID) error {
 	records, _, err := r.list()
 	for _, record := range records {
-		if record.ImageID != 0 && !record.IsReadOnly {
+		if record.ImageID != 0 && !record.IsReadOnly && (image == 0 || uint64(image) == record.ImageID) {
 			record.HasLostWrites = true
 			err = errors.Join(err, r.save(record))
 		}

@@ -38,7 +38,7 @@ func recoverLog(t *testing.T, directory string) Log {
 }
 
 func TestLogThatCannotGrowIsFull(t *testing.T) {
-	log, err := Create(t.TempDir(), testCapacity, nil)
+	log, err := Create(t.TempDir(), 1, testCapacity, nil)
 	require.NoError(t, err)
 	record := Record{Range: base.FileRange{End: segmentSize}, Data: make([]byte, segmentSize)}
 	require.NoError(t, log.Append(record))
@@ -53,7 +53,7 @@ func TestLogThatCannotGrowIsFull(t *testing.T) {
 func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 	for _, directory := range []string{"", t.TempDir()} {
 		random := rand.New(rand.NewPCG(3, 4))
-		log, err := Create(directory, testCapacity, []byte("label"))
+		log, err := Create(directory, 1, testCapacity, []byte("label"))
 		require.NoError(t, err)
 		var model []Record
 		for index := range 3000 {
@@ -93,7 +93,7 @@ func TestLogMatchesQueueModelAcrossRestarts(t *testing.T) {
 }
 
 func TestFindOverlapAndRecordLimit(t *testing.T) {
-	log, err := Create("", testCapacity, nil)
+	log, err := Create("", 1, testCapacity, nil)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, log.Close()) }()
 	for index := range MaxRecordCount {
@@ -162,7 +162,7 @@ func TestRecoverRefusesDamagedFiles(t *testing.T) {
 
 func TestRecoverNoticesEveryFlippedBitOutsideTheData(t *testing.T) {
 	directory := t.TempDir()
-	log, err := Create(directory, testCapacity, []byte("label"))
+	log, err := Create(directory, 1, testCapacity, []byte("label"))
 	require.NoError(t, err)
 	for _, data := range [][]byte{nil, make([]byte, 512), nil} {
 		require.NoError(t, log.Append(Record{Range: base.NewRange(base.FileOffset(4096), 512), Data: data}))
@@ -187,7 +187,7 @@ func TestRecoverNoticesEveryFlippedBitOutsideTheData(t *testing.T) {
 
 func TestFailedRewriteKeepsTheRecords(t *testing.T) {
 	directory := t.TempDir()
-	log, err := Create(directory, testCapacity, []byte("label"))
+	log, err := Create(directory, 1, testCapacity, []byte("label"))
 	require.NoError(t, err)
 	record := Record{Range: base.FileRange{End: segmentSize}, Data: bytes.Repeat([]byte{1}, segmentSize)}
 	require.NoError(t, log.Append(record))

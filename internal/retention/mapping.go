@@ -46,14 +46,14 @@ type descriptor struct {
 	paddingAndParity uint32
 }
 
-// Create returns an empty log for capacity bytes of data. With a directory it
+// Create returns an empty log for capacity bytes of file's data. With a directory it
 // is a new file there, which Recover returns with its label; without, it is anonymous.
-func Create(directory string, capacity int, label []byte) (Log, error) {
+func Create(directory string, file base.FileID, capacity int, label []byte) (Log, error) {
 	if len(label) > MaxLabelSize {
 		return Log{}, fmt.Errorf("retention log label has %d bytes, limit is %d", len(label), MaxLabelSize)
 	}
 	log := Log{hasChecks: true}
-	if err := log.createMapping(directory, dataOffset+capacity/segmentSize*segmentSize); err != nil {
+	if err := log.createMapping(directory, getNamePattern(file), dataOffset+capacity/segmentSize*segmentSize); err != nil {
 		return Log{}, errors.Join(fmt.Errorf("create retention log: %w", err), log.Close())
 	}
 	log.header.version = formatVersion
@@ -63,11 +63,11 @@ func Create(directory string, capacity int, label []byte) (Log, error) {
 	return log, nil
 }
 
-func (l *Log) createMapping(directory string, size int) (err error) {
+func (l *Log) createMapping(directory, namePattern string, size int) (err error) {
 	if directory == "" {
 		return l.mapMemory(-1, size, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	}
-	if l.file, err = os.CreateTemp(directory, filePattern); err != nil {
+	if l.file, err = os.CreateTemp(directory, namePattern); err != nil {
 		return err
 	}
 	l.path = l.file.Name()
@@ -142,7 +142,7 @@ func (l *Log) openFile(path string) (err error) {
 		return err
 	}
 	if dataSize := info.Size() - dataOffset; dataSize <= 0 || dataSize%segmentSize != 0 || dataSize > maxSegmentCount*segmentSize {
-		return fmt.Errorf("invalid file size %d", info.Size())
+		return fmt.Errorf("%w: file size %d", errDamaged, info.Size())
 	}
 	if err := l.mapMemory(int(l.file.Fd()), int(info.Size()), unix.MAP_SHARED); err != nil {
 		return err
@@ -154,12 +154,14 @@ func (l *Log) openFile(path string) (err error) {
 	switch {
 	case magic == 0:
 		return nil
-	case magic != formatMagic || version < 1 || version > formatVersion:
-		return fmt.Errorf("magic %#x, version %d: expected %#x, 1 to %d", magic, version, formatMagic, formatVersion)
+	case magic != formatMagic || version < 1:
+		return fmt.Errorf("%w: magic %#x, version %d", errDamaged, magic, version)
+	case version > formatVersion:
+		return fmt.Errorf("format version is %d, but this release reads up to %d", version, formatVersion)
 	case !isStartValid || !isEndValid || start > end || end-start > descriptorCount || l.header.labelSize > MaxLabelSize:
-		return fmt.Errorf("invalid header: start %d, end %d, label size %d", start, end, l.header.labelSize)
+		return fmt.Errorf("%w: start %d, end %d, label size %d", errDamaged, start, end, l.header.labelSize)
 	case l.hasChecks && l.header.checksum != l.header.computeChecksum():
-		return errors.New("the header does not match its checksum")
+		return fmt.Errorf("%w: the header does not match its checksum", errDamaged)
 	}
 	l.start, l.end = start, end
 	return l.rebuildSegments()
@@ -171,13 +173,13 @@ func (l *Log) rebuildSegments() error {
 		entry := l.descriptors[sequence%descriptorCount]
 		record := Record{Range: entry.fileRange, PaddingSize: entry.getPaddingSize()}
 		if entry != l.newDescriptor(sequence, record, entry.position) || record.Range.IsEmpty() || record.PaddingSize >= base.SectorSize {
-			return fmt.Errorf("record %d, of range %v, has a damaged descriptor", sequence, entry.fileRange)
+			return fmt.Errorf("%w: descriptor of record %d, of range %v", errDamaged, sequence, entry.fileRange)
 		}
 		if entry.position == noData {
 			continue
 		}
 		if int(entry.position) >= len(l.data) || entry.fileRange.Length() > uint64(segmentSize-entry.position%segmentSize) {
-			return fmt.Errorf("record %d has invalid position %d for range %v", sequence, entry.position, entry.fileRange)
+			return fmt.Errorf("%w: record %d has position %d for range %v", errDamaged, sequence, entry.position, entry.fileRange)
 		}
 		segment := int(entry.position / segmentSize)
 		for len(l.recordCounts) <= segment {

@@ -24,7 +24,7 @@ func (l *Log) Rewrite(records []Record) error {
 		}
 		defer func() { _ = os.RemoveAll(directory) }() // Otherwise Recover removes it.
 	}
-	replacement, err := Create(directory, len(l.data), l.Label())
+	replacement, err := Create(directory, parseFileID(l.path), len(l.data), l.Label())
 	for index := 0; err == nil && index < len(records); index++ {
 		err = replacement.Append(records[index])
 	}

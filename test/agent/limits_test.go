@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -182,5 +183,23 @@ func TestCorruptRecordStopsOnlyItsOwnGuest(t *testing.T) {
 	}
 	cluster.StartNode(agent)
 	requireRefusal(t, agent, "corrupt")
+	other.runCommands("read -P 1 0 4k", "write -f -P 2 0 4k")
+}
+
+func TestDamagedLogStopsOnlyItsOwnGuest(t *testing.T) {
+	cluster, agent, guest := startAttachedCluster(t)
+	written := make(chan error, 1)
+	guest.Submit(nbd.Call{Command: nbd.CommandWrite, Length: 512, Data: make([]byte, 512), OnComplete: func(err error) { written <- err }})
+	require.NoError(t, <-written)
+	paths, err := filepath.Glob(filepath.Join(agent.RuntimeDirectory, "retained", "*.retained"))
+	require.NoError(t, err)
+	cluster.CreateImage("other", config.MiB)
+	other := startQEMUIOOnSocket(t, agent.NBDSocket, "other")
+	other.runCommands("write -P 1 0 4k")
+	agent.Kill()
+	const labelOffset = 28
+	testcluster.FlipBit(t, paths[0], 8*labelOffset)
+	cluster.StartNode(agent)
+	requireRefusal(t, agent, "lost")
 	other.runCommands("read -P 1 0 4k", "write -f -P 2 0 4k")
 }
