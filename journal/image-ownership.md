@@ -35,6 +35,7 @@ and the leader asks that owner's present incarnation. The client in turn asks it
 **An ended holder does not replay over a candidate.** In the model, a fenced holder that returns revokes the candidates. If its process has exited, that ends a live
 program to save writes that no sync covered and that nobody waits for. A successor that does not declare itself a guest is such a program. Those writes are now dropped if
 a candidate is open, as a power failure would drop them. No guest can continue from them, since saving or migrating a guest needs a successful flush.
+The model, with this change, has no violation in its takeover scenario and its five NBD scenarios.
 
 **A released member becomes a candidate, not revoked.** A named Owner may close an image and open it again. Revoking it at release would make any `qemu-img info` in between fatal.
 As a candidate it is revoked by the next take, which is exactly when its view becomes outdated.
