@@ -21,6 +21,9 @@ const (
 	mediatedBytesMetric   = "fencefs_server_mediated_bytes_total"
 	fencesMetric          = "fencefs_server_fences_total"
 
+	// roleGenerator stands for the host processes. Agents have pki.RoleHost.
+	roleGenerator pki.Role = "generator"
+
 	scrapeTimeout = 3 * time.Second
 )
 
@@ -96,7 +99,7 @@ func (r *runner) readCounters(ctx context.Context) (map[counterID]float64, error
 	}
 	err := r.forEachMachine(func(index int, machine host.Remote) error {
 		seconds, err := machine.GetCPUSeconds(ctx)
-		r.meter.setSample(fmt.Sprint("machine ", index), map[counterID]float64{{string(pki.RoleHost), cpuMetric}: seconds})
+		r.meter.setSample(fmt.Sprint("machine ", index), map[counterID]float64{{string(roleGenerator), cpuMetric}: seconds})
 		return err
 	})
 	for _, pid := range r.PeerPIDs {
@@ -109,19 +112,20 @@ func (r *runner) readCounters(ctx context.Context) (map[counterID]float64, error
 }
 
 func (r *runner) measureUsage(ctx context.Context) (err error) {
-	if err = wait.UntilTime(ctx, r.origin); err != nil {
+	endTime := r.origin.Add(r.period.End)
+	if err = wait.UntilTime(ctx, r.origin.Add(r.period.Start)); err != nil {
 		return err
 	}
 	if r.meter.atStart, err = r.readCounters(ctx); err != nil {
 		return err
 	}
 	// The nodes of a running cluster can restart without notice, which resets their counters.
-	for r.cluster == nil && time.Until(r.endTime) > 2*scrapeTimeout {
+	for r.cluster == nil && time.Until(endTime) > 2*scrapeTimeout {
 		if _, err = r.readCounters(ctx); errors.Join(err, wait.UntilTime(ctx, time.Now().Add(scrapeTimeout))) != nil {
 			break // The last sample reports the error.
 		}
 	}
-	if err = wait.UntilTime(ctx, r.endTime); err == nil {
+	if err = wait.UntilTime(ctx, endTime); err == nil {
 		r.meter.atEnd, err = r.readCounters(ctx)
 	}
 	return err

@@ -19,14 +19,15 @@ const (
 )
 
 // runMigrations moves random images to random hosts, evenly spaced in time so that a run has a predictable number.
-func (r *runner) runMigrations(ctx context.Context) error {
+// It starts none after loadContext has ended.
+func (r *runner) runMigrations(ctx, loadContext context.Context) error {
 	if r.Workload.MigrationsPerHour == 0 {
 		return nil
 	}
 	p, interval := r.placement, 3600/r.Workload.MigrationsPerHour
 	for at := interval/2 - float64(r.Workload.Warmup); at < float64(r.Workload.Duration); at += interval {
-		if err := wait.UntilTime(ctx, r.origin.Add(time.Duration(at*float64(time.Second)))); err != nil {
-			return err
+		if err := wait.UntilTime(loadContext, r.origin.Add(time.Duration(at*float64(time.Second)))); err != nil {
+			return context.Cause(ctx)
 		}
 		destinations, err := p.chooseHosts(ctx, 1)
 		if err != nil {

@@ -10,12 +10,15 @@ import (
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // Options describe a run. By default it starts a cluster of its own. With
 // AdminConfigPath it drives a running cluster, and with Machine.PeerURLs any NBD server or iSCSI target.
 type Options struct {
 	Workload *workload.Workload
+	// Search, if set, replaces the rate of Workload by a search for the highest one.
+	Search *SearchOptions
 	// Directory and UnitDirectory are where the run creates its temporary directories.
 	Directory, UnitDirectory string
 	// KeepLogs keeps the logs of a run that passed. Those of a failed run are always kept.
@@ -33,8 +36,9 @@ type Options struct {
 	// Progress receives a line for each phase and event.
 	Progress io.Writer
 
-	// UnitReplicaCount, UseAgents and the hooks apply to a cluster that the run starts.
+	// UnitReplicaCount, UnitEngine, UseAgents and the hooks apply to a cluster that the run starts.
 	UnitReplicaCount int
+	UnitEngine       store.Engine
 	UseAgents        bool
 	ConfigureServer  func(*config.Server)
 	ConfigureUnit    func(*config.Unit)
@@ -66,6 +70,8 @@ func (o *Options) validate() error {
 		return errors.New("--machines needs --config and --listen")
 	case o.AdminConfigPath == "" && len(o.Machine.AgentSockets) > 0:
 		return errors.New("--agent-socket needs --config")
+	case o.UnitEngine != store.EngineAutomatic && !o.startsCluster():
+		return errors.New("--unit-engine needs a cluster that the run starts itself")
 	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():
 		return errors.New("--interface nbd on a running cluster needs --agent-socket")
 	}
@@ -78,6 +84,9 @@ func (o *Options) validate() error {
 		case action == workload.KillAgent && !o.UseAgents:
 			return fmt.Errorf("event %s needs --interface nbd", action)
 		}
+	}
+	if o.Search != nil {
+		return errors.Join(w.Validate(), o.Search.validate(w))
 	}
 	return w.Validate()
 }

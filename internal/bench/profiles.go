@@ -17,10 +17,10 @@ import (
 
 // writeProfiles profiles every process during the measured period. A node that a fault interrupts has no profile.
 func (r *runner) writeProfiles(ctx context.Context) error {
-	if err := wait.UntilTime(ctx, r.origin); err != nil {
+	if err := wait.UntilTime(ctx, r.origin.Add(r.period.Start)); err != nil {
 		return err
 	}
-	duration := r.Workload.Duration.Duration()
+	duration := r.period.Duration()
 	var nodes sync.WaitGroup
 	defer nodes.Wait()
 	if r.cluster != nil && r.Machine.ProfileDirectory != "" {

@@ -35,9 +35,12 @@ type Result struct {
 		UninvolvedTakeover Latency `json:"uninvolved_takeover"`
 	} `json:"latency_ms"`
 	CPUMicrosecondsPerOp struct {
-		Hosts   float64 `json:"hosts"`
-		Units   float64 `json:"units"`
-		Servers float64 `json:"servers"`
+		// Hosts is the sum of Generators and Agents.
+		Hosts      float64 `json:"hosts"`
+		Generators float64 `json:"generators"`
+		Agents     float64 `json:"agents"`
+		Units      float64 `json:"units"`
+		Servers    float64 `json:"servers"`
 	} `json:"cpu_us_per_op"`
 	UnitFilesystem string `json:"unit_filesystem"`
 	history.Report
@@ -45,6 +48,8 @@ type Result struct {
 		IntervalSeconds      float64   `json:"interval_s"`
 		SavedWritesPerSecond []float64 `json:"saved_writes_per_s"`
 	} `json:"timeline"`
+	// Search is set by a search. The other measurements are then those of its last step.
+	Search   *SearchResult      `json:"search,omitempty"`
 	Workload *workload.Workload `json:"workload"`
 }
 
@@ -57,10 +62,12 @@ type Latency struct {
 	Max   float64 `json:"max"`
 }
 
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
+
 func summarizeLatency(histogram *load.Histogram) Latency {
-	getMilliseconds := func(fraction float64) float64 {
-		return float64(histogram.GetQuantile(fraction)) / float64(time.Millisecond)
-	}
+	getMilliseconds := func(fraction float64) float64 { return convertToMilliseconds(histogram.GetQuantile(fraction)) }
 	return Latency{histogram.Count, getMilliseconds(0.5), getMilliseconds(0.99), getMilliseconds(0.999), getMilliseconds(1)}
 }
 
@@ -77,7 +84,7 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 	}); err != nil {
 		return nil, errors.Join(failure, err)
 	}
-	result := &Result{Workload: r.Workload, UnitFilesystem: getFilesystemType(r.unitDataDirectory)}
+	result := &Result{Workload: r.requestedWorkload, Search: r.searchResult, UnitFilesystem: getFilesystemType(r.unitDataDirectory)}
 	var all load.Statistics
 	var uninvolvedSync load.Histogram
 	var journals [][]byte
@@ -100,7 +107,11 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 	latency.Sync, latency.Save, latency.UninvolvedSync = summarizeLatency(&all.Sync), summarizeLatency(&all.Save), summarizeLatency(&uninvolvedSync)
 	latency.Handoff, latency.Takeover = summarizeLatency(&r.placement.handoffLatency), summarizeLatency(&r.placement.takeoverLatency)
 	latency.UninvolvedTakeover = summarizeLatency(&r.placement.uninvolvedTakeoverLatency)
-	return result, result.CheckJournals(journals...)
+	err := result.CheckJournals(journals...)
+	if result.Search != nil && (err != nil || result.Err() != nil) {
+		result.Search.SavedWritesPerSecond = 0 // A rate counts only with verified data.
+	}
+	return result, err
 }
 
 // checkNodeRecords counts the fences, including those that completed after the measured period, and checks what landed on the units.
@@ -120,7 +131,7 @@ func (r *runner) checkNodeRecords(ctx context.Context, result *Result) error {
 }
 
 func (r *runner) addRates(result *Result, statistics *load.Statistics) {
-	seconds := float64(r.Workload.Duration)
+	seconds := r.period.Duration().Seconds()
 	result.SavedWritesPerSecond = float64(statistics.SavedWriteCount) / seconds
 	result.OpsPerSecond = float64(statistics.OperationCount) / seconds
 	result.AllocationsPerMinute = float64(statistics.AllocationCount) * 60 / seconds
@@ -131,11 +142,12 @@ func (r *runner) addRates(result *Result, statistics *load.Statistics) {
 		return r.meter.getIncrease(role, cpuMetric) * 1e6 / float64(max(1, statistics.OperationCount))
 	}
 	cost := &result.CPUMicrosecondsPerOp
-	cost.Hosts, cost.Units, cost.Servers = getCost(pki.RoleHost), getCost(pki.RoleUnit), getCost(pki.RoleServer)
+	cost.Generators, cost.Agents, cost.Units, cost.Servers = getCost(roleGenerator), getCost(pki.RoleHost), getCost(pki.RoleUnit), getCost(pki.RoleServer)
+	cost.Hosts = cost.Generators + cost.Agents
 
-	interval := load.GetTimelineInterval(r.Workload.Duration.Duration())
+	interval := load.GetTimelineInterval(r.period.Duration())
 	result.Timeline.IntervalSeconds = interval.Seconds()
-	for _, count := range statistics.Timeline[:r.Workload.Duration.Duration()/interval] {
+	for _, count := range statistics.Timeline[:r.period.Duration()/interval] {
 		result.Timeline.SavedWritesPerSecond = append(result.Timeline.SavedWritesPerSecond, float64(count)/interval.Seconds())
 	}
 }

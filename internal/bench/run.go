@@ -20,7 +20,9 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/load"
 	"github.com/fencefs/fencefs/internal/bench/nodefault"
+	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 )
@@ -36,8 +38,10 @@ const (
 
 type runner struct {
 	Options
-	logger      *log.Logger
-	hostVictims [][]int // By event.
+	// requestedWorkload differs from Workload only in a search, which extends that.
+	requestedWorkload *workload.Workload
+	logger            *log.Logger
+	hostVictims       [][]int // By event.
 	// abort ends the run with a cause.
 	abort    context.CancelCauseFunc
 	watchdog *time.Timer
@@ -54,6 +58,9 @@ type runner struct {
 	imagesByUnit      map[string][]int // Image indexes by the name of the first home unit.
 	// origin is the end of the warm-up, and endTime the end of the load.
 	origin, endTime time.Time
+	// period is the measured period; in a search, that of the latest step.
+	period       load.Period
+	searchResult *SearchResult
 	// tasks holds the goroutines of the load phase.
 	tasks errgroup.Group
 }
@@ -66,8 +73,11 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	r := &runner{
-		Options: options, logger: log.New(options.Progress, "", log.Ltime|log.Lmicroseconds),
+		Options: options, requestedWorkload: options.Workload, logger: log.New(options.Progress, "", log.Ltime|log.Lmicroseconds),
 		hostVictims: drawHostVictims(options.Workload), placement: newPlacement(options.Workload),
+	}
+	if r.Search != nil {
+		r.Workload = r.Search.extendWorkload(*r.Workload)
 	}
 	err = r.useDirectory(func() (err error) {
 		result, err = r.runPhases(ctx)
@@ -146,17 +156,29 @@ func (r *runner) reportProgress() { r.watchdog.Reset(max(0, time.Until(r.endTime
 // fault is healed and every image has a running owner.
 func (r *runner) runLoad(ctx context.Context) error {
 	w := r.Workload
-	r.logger.Printf("running for %v s after %v s of warm-up", w.Duration, w.Warmup)
 	r.origin = time.Now().Add(startDelay + w.Warmup.Duration())
-	r.endTime = r.origin.Add(w.Duration.Duration())
+	r.endTime, r.period = r.origin.Add(w.Duration.Duration()), load.Period{End: w.Duration.Duration()}
 	r.reportProgress()
 	if err := r.forEachMachine(func(_ int, machine host.Remote) error { return machine.StartLoad(ctx, r.origin) }); err != nil {
 		return err
 	}
-	r.startTask(func() error { return r.pinProcesses(ctx) })
+	loadContext, endLoad := context.WithCancel(ctx)
+	defer endLoad()
+	r.startTask(func() error { return r.pinProcesses(loadContext) })
+	r.startTask(func() error { return r.runMigrations(ctx, loadContext) })
+	if r.Search != nil {
+		r.logger.Printf("searching for the highest rate with a sync p99 of at most %v", r.Search.SyncP99Limit)
+		r.startTask(func() error {
+			defer endLoad()
+			return r.searchRate(ctx)
+		})
+		err := r.tasks.Wait()
+		r.endTime = time.Now()
+		return err
+	}
+	r.logger.Printf("running for %v s after %v s of warm-up", w.Duration, w.Warmup)
 	r.startTask(func() error { return r.measureUsage(ctx) })
 	r.startTask(func() error { return r.writeProfiles(ctx) })
-	r.startTask(func() error { return r.runMigrations(ctx) })
 	for index := range w.Events {
 		r.startTask(func() error { return r.runEvent(ctx, index) })
 	}

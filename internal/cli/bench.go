@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/bench"
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // A percentile is printed only if this many samples lie above it.
@@ -22,6 +24,8 @@ type benchFlags struct {
 	bench.Options
 	source, interfaceName, resultPath, runnerAddress string
 	overrides                                        []string
+	findsRate                                        bool
+	search                                           bench.SearchOptions
 	faultIntervalSeconds                             float64
 }
 
@@ -40,6 +44,7 @@ or iSCSI target.
 Presets: ` + strings.Join(workload.ListPresets(), ", "),
 		Example: `  fencefs bench --workload smoke
   fencefs bench --workload curlew-peak --unit-dir /dev/shm --set duration_s=10 --json result.json
+  fencefs bench --workload curlew-peak --find-rate --interface nbd --unit-replicas 2 --unit-engine log --unit-dir /dev/shm
   fencefs bench --workload curlew-peak --config admin.toml --machines 4 --listen :7000
   fencefs bench --config admin.toml --join load1:7000`,
 		Args: checkArguments,
@@ -49,9 +54,14 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.StringVar(&f.source, "workload", "", "workload `FILE`, or the name of a preset")
 	flags.StringArrayVar(&f.overrides, "set", nil, "override a workload field: `FIELD=JSON` (repeatable)")
 	flags.Float64Var(&f.faultIntervalSeconds, "random-faults", 0, "add seeded overlapping faults, `SECONDS` apart on average")
+	flags.BoolVar(&f.findsRate, "find-rate", false, "search for the highest open-loop rate within --sync-p99-limit, and confirm it for duration_s")
+	flags.DurationVar(&f.search.SyncP99Limit, "sync-p99-limit", bench.DefaultSyncP99Limit, "the limit of --find-rate")
+	flags.DurationVar(&f.search.StepDuration, "step-duration", bench.DefaultStepDuration, "the measured period of each short step of --find-rate")
+	flags.Float64Var(&f.search.FirstRate, "first-rate", 0, "requests per second at which --find-rate starts (default: 250 per host)")
 	flags.StringVar(&f.Directory, "dir", "", "`DIR` for server state and logs (default: the temporary directory)")
 	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
 	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.StringVar((*string)(&f.UnitEngine), "unit-engine", "", "the units' store `ENGINE`: log, as on disks, or in-place (default: in-place on tmpfs, else log)")
 	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd for an agent per host")
 	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")
@@ -83,6 +93,10 @@ func (f *benchFlags) runBench(command *cobra.Command) (err error) {
 	switch {
 	case f.interfaceName != "client" && f.interfaceName != "nbd":
 		return newUsageError(command, fmt.Errorf("--interface is %q, expected client or nbd", f.interfaceName))
+	case !slices.Contains([]store.Engine{store.EngineAutomatic, store.EngineLog, store.EngineInPlace}, f.UnitEngine):
+		return newUsageError(command, fmt.Errorf("--unit-engine is %q, expected %s or %s", f.UnitEngine, store.EngineLog, store.EngineInPlace))
+	case !f.findsRate && slices.ContainsFunc([]string{"sync-p99-limit", "step-duration", "first-rate"}, command.Flags().Changed):
+		return newUsageError(command, errors.New("--sync-p99-limit, --step-duration and --first-rate need --find-rate"))
 	case f.runnerAddress != "" && f.AdminConfigPath == "":
 		return newUsageError(command, errors.New("--join needs --config"))
 	case f.faultIntervalSeconds != 0 && !(f.faultIntervalSeconds >= 0.1):
@@ -102,6 +116,9 @@ func (f *benchFlags) runBench(command *cobra.Command) (err error) {
 	}
 	if f.faultIntervalSeconds > 0 {
 		f.Workload.AddRandomFaults(workload.Seconds(f.faultIntervalSeconds), f.UnitReplicaCount > 1, f.UseAgents)
+	}
+	if f.findsRate {
+		f.Search = &f.search
 	}
 	result, err := bench.Run(command.Context(), f.Options)
 	if result == nil {
@@ -128,7 +145,8 @@ func printBenchResult(t *table, result *bench.Result) {
 	t.addRow("Through servers:", fmt.Sprintf("%.2f%% of bytes", 100*result.MediatedBytesFraction))
 	t.addRow("Allocations:", fmt.Sprintf("%.0f/min", result.AllocationsPerMinute))
 	t.addRow("Fences:", fmt.Sprintf("%d, with %d aborted commands and %d takeovers confirmed by the units", result.FenceCount, result.AbortedCommandCount, result.OrderedTakeoverCount))
-	t.addRow("CPU per request:", fmt.Sprintf("hosts %.2f µs, units %.2f µs, servers %.2f µs", cost.Hosts, cost.Units, cost.Servers))
+	t.addRow("CPU per request:", fmt.Sprintf("hosts %.2f µs (generators %.2f, agents %.2f), units %.2f µs, servers %.2f µs",
+		cost.Hosts, cost.Generators, cost.Agents, cost.Units, cost.Servers))
 	t.addRow("Checked:", fmt.Sprintf("%d sectors, %d violations, %d unexpected errors", result.VerifiedSectorCount, result.ViolationCount, result.UnexpectedErrorCount))
 	for _, violation := range result.Violations {
 		t.addRow("Violation:", fmt.Sprintf("%s: %s", violation.Promise, violation.Detail))
@@ -149,6 +167,23 @@ func printBenchResult(t *table, result *bench.Result) {
 	if latency.UninvolvedTakeover != latency.Takeover {
 		addLatencyRow(t, "uninvolved takeover", latency.UninvolvedTakeover)
 	}
+	if result.Search != nil {
+		printSearchResult(t, result.Search)
+	}
+}
+
+// printSearchResult ends with the line that scripts match.
+func printSearchResult(t *table, search *bench.SearchResult) {
+	t.startSection("STEP", "SECONDS", "OFFERED/S", "COMPLETED/S", "SYNC P50", "SYNC P99", "VERDICT")
+	for _, step := range search.Steps {
+		kind := "search"
+		if step.IsConfirmation {
+			kind = "confirmation"
+		}
+		t.addRow(kind, step.DurationSeconds, int64(step.OfferedOpsPerSecond), int64(step.OpsPerSecond),
+			fmt.Sprintf("%.2f", step.SyncLatency.P50), fmt.Sprintf("%.2f", step.SyncLatency.P99), step.Verdict)
+	}
+	t.startSection(fmt.Sprintf("Highest rate: %.0f saved writes/s with sync p99 <= %g ms", search.SavedWritesPerSecond, search.SyncP99LimitMilliseconds))
 }
 
 func addLatencyRow(t *table, name string, latency bench.Latency) {

@@ -85,6 +85,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 	u.store, err = store.Open(store.Options{
 		Directory:  filepath.Join(settings.DataDirectory, "store"),
 		Size:       uint64(settings.Size),
+		Engine:     store.Engine(settings.StoreEngine),
 		SpareRatio: settings.StoreSpareRatio,
 		Logger:     node.Logger,
 	})

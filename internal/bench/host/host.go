@@ -23,7 +23,6 @@ type loadHost struct {
 	logger               *slog.Logger
 	memory               *sharedMemory
 	engine               *load.Engine
-	imageRates           []float64
 	client               *client.Client // Nil if the host uses an agent or a peer.
 	serverGate, unitGate *netfault.Gate
 	// imagesByHandle holds an *openImage for each history.Handle. The runner
@@ -40,9 +39,9 @@ type openImage struct {
 
 func newLoadHost(ctx context.Context, config *ProcessConfig, identity Identity, memory *sharedMemory, imageRates []float64) (*loadHost, error) {
 	h := &loadHost{
-		name: identity.Name, config: config, memory: memory, imageRates: imageRates,
+		name: identity.Name, config: config, memory: memory,
 		logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("host", identity.Name),
-		engine: load.NewEngine(config.Settings.Workload, identity.Index, &memory.statistics),
+		engine: load.NewEngine(config.Settings.Workload, identity.Index, imageRates, &memory.statistics),
 	}
 	if config.Machine.BypassesClient() {
 		return h, nil
@@ -97,7 +96,7 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 		}
 		fallthrough
 	case Start:
-		h.engine.StartImage(image.Attachment, image.geometry, h.imageRates[command.Image.Index])
+		h.engine.StartImage(image.Attachment, image.geometry)
 	case Stop:
 		<-h.engine.StopImage(image.Attachment)
 	case Probe:

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/bench/load"
 )
 
 // maxConcurrentStarts keeps hundreds of TLS handshakes from timing out together.
@@ -173,6 +175,19 @@ func (m *Machine) callChildren(children []*child, method string, argument any) e
 func (m *Machine) StartLoad(delay time.Duration, _ *Empty) error {
 	m.origin = time.Now().Add(delay)
 	return m.callChildren(m.listChildren(), "StartLoad", m.origin)
+}
+
+// RunStep runs step, and returns the sum of the hosts' statistics.
+func (m *Machine) RunStep(step load.Step, statistics *load.Statistics) error {
+	if err := m.callChildren(m.listChildren(), "RunStep", step); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, memory := range m.memories {
+		statistics.Add(&memory.statistics)
+	}
+	return nil
 }
 
 // WriteProfiles profiles every process for duration, if the machine has a ProfileDirectory.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"runtime/pprof"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/load"
 )
 
 // A process inherits its connection to the Machine, and then the shared memory of each of its hosts.
@@ -71,6 +73,18 @@ func (p *Process) StartLoad(origin time.Time, _ *Empty) error {
 	origin = now.Add(origin.Sub(now)) // Regain the monotonic clock reading.
 	for _, host := range p.hosts {
 		go host.engine.Run(p.ctx, origin)
+	}
+	return nil
+}
+
+// RunStep returns once step has ended on every host and its requests have completed.
+func (p *Process) RunStep(step load.Step, _ *Empty) error {
+	var drained []<-chan struct{}
+	for _, host := range p.hosts {
+		drained = append(drained, host.engine.StartStep(step))
+	}
+	for _, channel := range drained {
+		<-channel
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/rpc"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/load"
 )
 
 // Remote is the runner's end of a connection to a Machine. Its methods call the Machine's.
@@ -27,6 +29,11 @@ func (r Remote) StartHosts(ctx context.Context, assignment Assignment) error {
 // StartLoad calls Machine.StartLoad, without relying on the machine's clock.
 func (r Remote) StartLoad(ctx context.Context, origin time.Time) error {
 	return r.callMethod(ctx, "Machine.StartLoad", time.Until(origin))
+}
+
+// RunStep calls Machine.RunStep.
+func (r Remote) RunStep(ctx context.Context, step load.Step) (*load.Statistics, error) {
+	return callContext[*load.Statistics](ctx, r.client, "Machine.RunStep", step)
 }
 
 // WriteProfiles calls Machine.WriteProfiles.

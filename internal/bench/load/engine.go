@@ -24,11 +24,9 @@ import (
 // latency counts from its arrival time, so it includes any wait for a queue
 // slot and for the loop's own timer, whose resolution is about a millisecond.
 type Engine struct {
-	workload         *workload.Workload
-	duration         time.Duration
-	syncInterval     time.Duration
-	timelineInterval time.Duration
-	wakeup           chan struct{}
+	workload     *workload.Workload
+	syncInterval time.Duration
+	wakeup       chan struct{}
 
 	mutex      sync.Mutex
 	completed  []*request
@@ -37,6 +35,10 @@ type Engine struct {
 
 	// The remaining fields belong to the loop.
 	statistics       *Statistics
+	period           Period
+	timelineInterval time.Duration
+	imageRates       []float64
+	stepDrained      chan struct{} // Nil outside a Step.
 	random           *rand.Rand
 	now              time.Duration
 	streams          []*stream
@@ -50,25 +52,21 @@ type Engine struct {
 }
 
 // NewEngine returns the engine of the host with hostIndex. It adds its measurements to statistics.
-func NewEngine(w *workload.Workload, hostIndex int, statistics *Statistics) *Engine {
-	return &Engine{
-		workload: w, duration: w.Duration.Duration(), syncInterval: w.SyncInterval(),
-		timelineInterval: GetTimelineInterval(w.Duration.Duration()), wakeup: make(chan struct{}, 1),
+// imageRates is the result of w.ComputeImageRates.
+func NewEngine(w *workload.Workload, hostIndex int, imageRates []float64, statistics *Statistics) *Engine {
+	e := &Engine{
+		workload: w, imageRates: imageRates, syncInterval: w.SyncInterval(), wakeup: make(chan struct{}, 1),
 		statistics: statistics, random: w.NewRandom("host", hostIndex), nextScanTime: workload.Never,
 	}
+	e.setPeriod(Period{End: w.Duration.Duration()})
+	return e
 }
 
-// StartImage passes attachment to the loop, which issues requests to it at
-// rate, as workload.ComputeImageRates defines it, until the end of the run.
-func (e *Engine) StartImage(attachment *Attachment, geometry *workload.Geometry, rate float64) {
+// StartImage passes attachment to the loop, which issues requests to it until the end of the run.
+func (e *Engine) StartImage(attachment *Attachment, geometry *workload.Geometry) {
 	e.postCommand(func() {
-		s := &stream{Attachment: attachment, geometry: geometry, generator: geometry.NewGenerator(e.random), meanInterval: float64(time.Second) / rate}
-		s.selectAllocation(geometry.CountAllocationsBefore(e.now))
-		s.nextAllowedTime, s.arrivalTime = e.now, e.virtualTime
-		if e.workload.IsOpenLoop() {
-			s.arrivalTime = float64(e.now)
-		}
-		s.drawArrival(e.random)
+		s := &stream{Attachment: attachment, geometry: geometry, generator: geometry.NewGenerator(e.random)}
+		e.restartArrivals(s)
 		e.streams = append(e.streams, s)
 		e.scheduleStream(s)
 	})
@@ -103,7 +101,8 @@ func (e *Engine) Run(ctx context.Context, origin time.Time) {
 		if e.issueNextRequest() || isCancelled || !e.prepareToSleep() {
 			continue
 		}
-		if deadline := e.getWakeupTime(); deadline != timerDeadline {
+		e.reportDrainedStep()
+		if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != timerDeadline {
 			timerDeadline = deadline
 			timer.Reset(time.Until(origin.Add(deadline)))
 		}
@@ -239,7 +238,7 @@ func (e *Engine) continueStopping(s *stream) {
 }
 
 func (e *Engine) measureRequest(r *request) {
-	if e.now < 0 {
+	if e.now < e.period.Start {
 		return
 	}
 	histogram := &e.statistics.Write
@@ -253,10 +252,10 @@ func (e *Engine) measureRequest(r *request) {
 		}
 		e.measureSavedWrites(r.covered)
 	}
-	if r.dueTime < e.duration {
+	if r.dueTime < e.period.End {
 		histogram.Record(e.now - r.dueTime)
 	}
-	if e.now < e.duration && r.Operation != client.OperationSync {
+	if e.now < e.period.End && r.Operation != client.OperationSync {
 		e.statistics.OperationCount++
 		e.statistics.PayloadBytes += uint64(len(r.Data))
 	}
@@ -265,12 +264,12 @@ func (e *Engine) measureRequest(r *request) {
 func (e *Engine) measureSavedWrites(writes []acknowledgedWrite) {
 	for _, write := range writes {
 		e.statistics.Save.Record(e.now - write.dueTime)
-		if write.isAllocation && e.now < e.duration {
+		if write.isAllocation && e.now < e.period.End {
 			e.statistics.AllocationCount++
 		}
 	}
-	if e.now < e.duration {
+	if e.now < e.period.End {
 		e.statistics.SavedWriteCount += uint64(len(writes))
-		e.statistics.Timeline[e.now/e.timelineInterval] += uint64(len(writes))
+		e.statistics.Timeline[(e.now-e.period.Start)/e.timelineInterval] += uint64(len(writes))
 	}
 }

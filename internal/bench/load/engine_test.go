@@ -94,9 +94,9 @@ func newSimulatedHost(t testing.TB, overrides ...string) *simulatedHost {
 
 func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statistics, devices []D) (report history.Report) {
 	t.Helper()
-	journal, engine := history.OpenJournal(make([]byte, 4<<20)), NewEngine(w, 0, statistics)
+	journal, engine := history.OpenJournal(make([]byte, 4<<20)), NewEngine(w, 0, w.ComputeImageRates(), statistics)
 	var attachments []*Attachment
-	for index, rate := range w.ComputeImageRates() {
+	for index := range w.ImageCount {
 		geometry := w.NewGeometry(index)
 		attachments = append(attachments, NewAttachment(devices[index], journal, history.Attachment{
 			Image: history.ImageID(index), Epoch: 1, GranuleSize: int(geometry.GranuleSize), WritableGranuleCount: geometry.WritableGranuleCount(),
@@ -104,7 +104,7 @@ func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statist
 		if device, isSimulated := any(devices[index]).(*memoryDevice); isSimulated {
 			attachments[index].IsInvolved = device.isInvolved
 		}
-		engine.StartImage(attachments[index], geometry, rate)
+		engine.StartImage(attachments[index], geometry)
 	}
 	go engine.Run(t.Context(), time.Now())
 	time.Sleep(w.Duration.Duration() + 10*serviceTime) // The sync of StopImage does not wait for a queue slot.

@@ -81,9 +81,20 @@ func (h *streamHeap) removeFirst() {
 	heap.Fix(h, 0)
 }
 
+// restartArrivals makes the arrivals and allocating writes of s begin now.
+func (e *Engine) restartArrivals(s *stream) {
+	s.meanInterval = float64(time.Second) / e.imageRates[s.geometry.ImageIndex]
+	s.selectAllocation(max(s.allocationIndex, s.geometry.CountAllocationsBefore(e.now)))
+	s.nextAllowedTime, s.arrivalTime = e.now, e.virtualTime
+	if e.workload.IsOpenLoop() {
+		s.arrivalTime = float64(e.now)
+	}
+	s.drawArrival(e.random)
+}
+
 func (e *Engine) newScheduleEntry(s *stream) scheduleEntry {
 	if e.workload.IsOpenLoop() {
-		return scheduleEntry{min(s.arrivalTime, float64(s.allocationTime), float64(e.duration)), s}
+		return scheduleEntry{min(s.arrivalTime, float64(s.allocationTime), float64(e.period.End)), s}
 	}
 	s.arrivalTime = max(s.arrivalTime, e.virtualTime)
 	return scheduleEntry{s.arrivalTime, s}
@@ -114,7 +125,7 @@ func (e *Engine) isIntervalSyncDue(s *stream) bool {
 }
 
 func (e *Engine) canIssue() bool {
-	return e.now < e.duration && e.outstandingCount < e.workload.QueueDepthPerHost
+	return e.now < e.period.End && e.outstandingCount < e.workload.QueueDepthPerHost
 }
 
 // getWakeupTime returns when issueNextRequest may succeed without a completion.

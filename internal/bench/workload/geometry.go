@@ -27,6 +27,7 @@ const Never = time.Duration(math.MaxInt64)
 // block of each allocating write, then the unwritten bytes after each of those.
 type Geometry struct {
 	workload          *Workload
+	ImageIndex        int
 	GranuleSize       int64
 	regionSize        int64
 	regionOffsets     []base.FileOffset
@@ -37,7 +38,7 @@ type Geometry struct {
 
 // NewGeometry returns the geometry of the image with imageIndex.
 func (w *Workload) NewGeometry(imageIndex int) *Geometry {
-	g := &Geometry{workload: w, GranuleSize: w.AlignmentBytes}
+	g := &Geometry{workload: w, ImageIndex: imageIndex, GranuleSize: w.AlignmentBytes}
 	for _, operation := range w.Operations {
 		if operation.SizeBytes%g.GranuleSize != 0 {
 			g.GranuleSize = base.SectorSize
