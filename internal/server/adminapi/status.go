@@ -49,9 +49,9 @@ func (l leader) summarizeCluster() admin.Status {
 	if !status.IsBootstrapped {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
+	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
 	status.IsHealthy = len(status.Warnings) == 0
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
-	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
 	if status.ClusterVersion < base.NewestClusterVersion {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
 			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))
