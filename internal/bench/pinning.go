@@ -25,7 +25,7 @@ func (r *runner) hasSingleThreadedUnits() bool {
 // pinProcesses balances the single-threaded processes over the cores during the load.
 func (r *runner) pinProcesses(ctx context.Context) error {
 	if err := wait.UntilTime(ctx, r.origin.Add(-r.Workload.Warmup.Duration())); err != nil || !r.pinsHosts() {
-		return nil //nolint:nilerr // The load has ended, and its other tasks report why.
+		return nil // The load has ended, and its other tasks report why.
 	}
 	var unpinned []*localcluster.Node
 	if r.cluster != nil {

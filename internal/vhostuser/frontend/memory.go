@@ -1,0 +1,83 @@
+package frontend
+
+import (
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/virtio"
+)
+
+const (
+	pageSize = 4096
+	// queueSize is the default of QEMU's vhost-user-blk.
+	queueSize = 128
+	// maxSegmentCount leaves room in an indirect table for the header and the status.
+	maxSegmentCount = queueSize - 2
+)
+
+// The guest's physical memory starts at address 0. It holds the ring, then a slot for each of its entries, then the data pages.
+const (
+	descriptorsAddress = 0
+	availableAddress   = descriptorsAddress + queueSize*virtio.DescriptorSize
+	usedAddress        = pageSize
+	slotsAddress       = 2 * pageSize
+	pagesAddress       = (slotsAddress + queueSize*slotSize + pageSize - 1) &^ (pageSize - 1)
+	memorySize         = pagesAddress + queueSize*maxSegmentCount*pageSize
+)
+
+// The parts of a slot.
+const (
+	headerOffset = 0
+	rangeOffset  = headerOffset + virtio.BlockHeaderSize
+	statusOffset = rangeOffset + virtio.BlockRangeSize
+	tableOffset  = 64
+	slotSize     = tableOffset + queueSize*virtio.DescriptorSize
+)
+
+// guestMemory is a sealed memfd, as QEMU's memory-backend-memfd creates it. A page is allocated when it is first used.
+type guestMemory struct {
+	file int
+	data []byte
+	// freePages is a stack. The pages from unusedAddress on are free too.
+	freePages     []virtio.GuestAddress
+	unusedAddress virtio.GuestAddress
+}
+
+func newGuestMemory() (*guestMemory, error) {
+	file, err := unix.MemfdCreate("guest", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, fmt.Errorf("create guest memory: %w", err)
+	}
+	m := &guestMemory{file: file, unusedAddress: pagesAddress}
+	err = unix.Ftruncate(file, memorySize)
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(file), unix.F_ADD_SEALS, unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
+	}
+	if err == nil {
+		m.data, err = unix.Mmap(file, 0, memorySize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map %d bytes of guest memory: %w", memorySize, err), unix.Close(file))
+	}
+	return m, nil
+}
+
+// getVirtualAddress returns where this process has mapped address.
+func (m *guestMemory) getVirtualAddress(address virtio.GuestAddress) uint64 {
+	return uint64(uintptr(unsafe.Pointer(&m.data[address])))
+}
+
+// allocatePage cannot fail, because there are enough pages for a full ring.
+func (m *guestMemory) allocatePage() (page virtio.GuestAddress) {
+	if last := len(m.freePages) - 1; last >= 0 {
+		page, m.freePages = m.freePages[last], m.freePages[:last]
+	} else {
+		page, m.unusedAddress = m.unusedAddress, m.unusedAddress+pageSize
+	}
+	return page
+}
+
+func (m *guestMemory) close() error { return errors.Join(unix.Munmap(m.data), unix.Close(m.file)) }
