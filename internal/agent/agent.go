@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
 // shutdownTimeout bounds the final sync. What it misses stays in the retention directory.
@@ -115,7 +117,20 @@ func newClientConfig(settings config.Agent, node *daemon.Node) client.Config {
 		Instance:           "agent",
 		RetentionDirectory: filepath.Join(node.RuntimeDirectory, "retained"),
 		DialServer:         serverGate.DialContext,
-		DialUnit:           unitGate.DialContext,
+		DialUnit:           newLoopDialer(unitGate),
 		Logger:             node.Logger,
+	}
+}
+
+// newLoopDialer puts the sessions to the units on the event loop that serves the guests.
+func newLoopDialer(gate *netfault.Gate) netfault.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := gate.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		socket := rawsocket.New(conn)
+		socket.MoveToLoop()
+		return socket, nil
 	}
 }

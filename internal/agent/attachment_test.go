@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fencefs/fencefs/internal/rawsocket"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -26,7 +27,7 @@ func newTestConnection(t *testing.T, isOpen bool) *connection {
 	if !isOpen {
 		require.NoError(t, unix.Shutdown(descriptors[1], unix.SHUT_RDWR))
 	}
-	return &connection{conn: conn.(*net.UnixConn)}
+	return &connection{conn: rawsocket.New(conn)}
 }
 
 // No goroutine watches these attachments, as if the agent had not yet noticed an exit or a close.

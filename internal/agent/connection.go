@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // connection is one NBD client. It implements nbd.Exports.
 type connection struct {
 	server *server
-	conn   *net.UnixConn
+	conn   *rawsocket.Conn
 	socket *imageSocket // Nil on the socket of all images.
 	peer   peer
 	opened *attachment
@@ -33,7 +34,7 @@ type connection struct {
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.
 // After a success the caller must call releaseSlots.
 func (s *server) admitConnection(conn *net.UnixConn, socket *imageSocket) (c *connection, err error) {
-	c = &connection{server: s, conn: conn, socket: socket}
+	c = &connection{server: s, conn: rawsocket.New(conn), socket: socket}
 	c.peer, err = identifyPeer(conn)
 	if err == nil && socket != nil {
 		err = socket.authorize(c.peer)
@@ -70,10 +71,7 @@ func (c *connection) releaseSlots() {
 
 // isOpen reports whether the client can still send requests.
 func (c *connection) isOpen() (isOpen bool) {
-	socket, err := c.conn.SyscallConn()
-	if err == nil {
-		err = socket.Control(func(fd uintptr) { isOpen = !hasPollEvent(fd, unix.POLLRDHUP) })
-	}
+	err := c.conn.Control(func(fd uintptr) { isOpen = !hasPollEvent(fd, unix.POLLRDHUP) })
 	return err == nil && isOpen
 }
 

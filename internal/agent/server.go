@@ -115,7 +115,7 @@ func (s *server) serveConnection(conn *net.UnixConn, socket *imageSocket) {
 		return
 	}
 	defer c.releaseSlots()
-	err = nbd.Serve(s.ctx, conn, c, s.memory)
+	err = nbd.Serve(s.ctx, c.conn, c, s.memory)
 	if s.ctx.Err() != nil {
 		return
 	}

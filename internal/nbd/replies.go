@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/fencefs/fencefs/internal/eventloop"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
@@ -12,6 +13,7 @@ import (
 type replyQueue struct {
 	isStructured bool
 	sender       rawsocket.Sender
+	send         func() // Bound once, so that deferring it does not allocate.
 
 	mutex         sync.Mutex
 	released      sync.Cond // Signalled when requests are recycled, and on cancel.
@@ -31,6 +33,7 @@ func newReplyQueue(socket *rawsocket.Conn, isStructured bool, budget *MemoryBudg
 	q := &replyQueue{isStructured: isStructured, memory: memoryAccount{budget: budget}}
 	q.released.L = &q.mutex
 	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleError: func(error) { _ = socket.Close() }}
+	q.send = func() { q.sender.Send(q.buildBatch()) }
 	return q
 }
 
@@ -44,6 +47,15 @@ func (q *replyQueue) tryNewRequest(dataLength int) (request *Request, isFull boo
 		return nil, false
 	}
 	return q.newRequestLocked(dataLength, memory)
+}
+
+// fitsAllowance reports whether the next request with dataLength bytes needs no
+// shared memory and reaches no limit. Only a new request can make that false.
+func (q *replyQueue) fitsAllowance(dataLength int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.memory.usedAllowanceSize+computeChargeSize(dataLength) <= connectionAllowance &&
+		q.pendingCount+1 < maxPendingCount && q.pendingLength+dataLength < maxPendingLength
 }
 
 // waitForNewRequest is tryNewRequest that waits for memory. Every pending request must have been submitted.
@@ -121,7 +133,7 @@ func (q *replyQueue) add(request *Request) {
 }
 
 // sendAndUnlock starts writing the completed requests. With isMoreExpected it
-// leaves that to a new goroutine, so that a burst of completions shares a write.
+// defers that, so that a burst of completions shares a write.
 func (q *replyQueue) sendAndUnlock(isMoreExpected bool) {
 	if q.isCorked || q.isSending {
 		q.mutex.Unlock()
@@ -130,9 +142,9 @@ func (q *replyQueue) sendAndUnlock(isMoreExpected bool) {
 	q.isSending = true
 	q.mutex.Unlock()
 	if isMoreExpected {
-		go q.sender.SendBlocking(nil)
+		eventloop.Defer(q.send)
 	} else {
-		q.sender.Send(q.buildBatch())
+		q.send()
 	}
 }
 

@@ -70,13 +70,14 @@ var errDisconnect = errors.New("client disconnected")
 // It returns nil only after NBD_CMD_DISC or NBD_OPT_ABORT. Unless ctx has ended,
 // every request has completed by then.
 func Serve(ctx context.Context, conn net.Conn, exports Exports, budget *MemoryBudget) error {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-
 	socket := rawsocket.New(conn)
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+
 	h := handshake{socket: socket, reader: bufio.NewReaderSize(socket, receiveBufferSize), exports: exports}
 	err := h.negotiate(ctx)
 	if err == nil {
+		socket.MoveToLoop()
 		err = newTransmission(&h, budget).serveRequests(ctx)
 	}
 	if errors.Is(err, errDisconnect) {

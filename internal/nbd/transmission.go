@@ -20,13 +20,48 @@ func newTransmission(h *handshake, budget *MemoryBudget) *transmission {
 
 func (t *transmission) serveRequests(ctx context.Context) error {
 	defer context.AfterFunc(ctx, t.replies.cancel)()
+	receiveOnLoop := t.socket.NewLoopReceiver(t.reader, func() bool { return t.serveBufferedRequests(ctx) })
 	for {
+		if t.reader.Buffered() == 0 {
+			t.submitBatch()
+			receiveOnLoop()
+		}
 		if err := t.readRequest(ctx); err != nil {
 			t.submitBatch()
 			t.replies.waitUntil((*replyQueue).isEmpty)
 			return err
 		}
 	}
+}
+
+// serveBufferedRequests runs on the event loop. It returns false at a request
+// for which readRequest could block or fail.
+func (t *transmission) serveBufferedRequests(ctx context.Context) bool {
+	defer t.submitBatch()
+	for t.reader.Buffered() >= requestHeaderSize {
+		header, _ := t.reader.Peek(requestHeaderSize)
+		command, length := Command(bigEndian.Uint16(header[6:])), int(bigEndian.Uint32(header[24:]))
+		messageSize, dataLength := requestHeaderSize, 0
+		switch command {
+		case CommandWrite:
+			messageSize, dataLength = requestHeaderSize+length, length
+		case CommandRead:
+			dataLength = length
+		case commandDisconnect:
+			return false
+		}
+		if bigEndian.Uint32(header) != magicRequest || messageSize > t.reader.Size() || !t.replies.fitsAllowance(dataLength) {
+			return false
+		}
+		if t.reader.Buffered() < messageSize {
+			break
+		}
+		err := t.readRequest(ctx)
+		if err != nil {
+			panic(fmt.Sprint("a valid, buffered NBD request failed: ", err))
+		}
+	}
+	return true
 }
 
 func (t *transmission) submitBatch() {

@@ -5,17 +5,20 @@
 // the runtime's monitor thread, which hands the processor to another thread if
 // the call lasts about 20 µs. A loopback write of one batch lasts that long,
 // and those wake-ups lengthen the latency tail. The sockets are non-blocking, so
-// raw system calls are safe; waiting still goes through the network poller.
+// raw system calls are safe; waiting goes through Go's poller or package eventloop.
 package rawsocket
 
 import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/eventloop"
 )
 
 // maxVectorCount is IOV_MAX.
@@ -27,12 +30,16 @@ type Conn struct {
 	net.Conn
 	raw syscall.RawConn // Nil without a descriptor.
 
+	moveMutex sync.Mutex        // Orders MoveToLoop with Close and Control.
+	socket    *eventloop.Socket // Equal to raw after MoveToLoop, and nil before.
+
 	// The callbacks are bound once, and their arguments and results live here,
 	// so that no call allocates.
-	receive    func(fd uintptr) bool
-	readBuffer []byte
-	readCount  int
-	readErrno  syscall.Errno
+	receive     func(fd uintptr) bool
+	readBuffer  []byte
+	readCount   int
+	readErrno   syscall.Errno
+	mustNotWait bool
 
 	send       func(fd uintptr) bool
 	unsent     [][]byte
@@ -43,8 +50,11 @@ type Conn struct {
 	joined     []byte
 }
 
-// New wraps conn.
+// New wraps conn, unless it is a Conn already.
 func New(conn net.Conn) *Conn {
+	if c, ok := conn.(*Conn); ok {
+		return c
+	}
 	c := &Conn{Conn: conn}
 	c.receive, c.send = c.receiveOnce, c.sendUnsent
 	if provider, ok := conn.(syscall.Conn); ok {
@@ -64,6 +74,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
+	case c.readErrno == unix.EAGAIN:
+		return 0, errWouldBlock
 	case c.readErrno != 0:
 		return 0, os.NewSyscallError("recvfrom", c.readErrno)
 	case c.readCount == 0:
@@ -76,7 +88,7 @@ func (c *Conn) receiveOnce(fd uintptr) bool {
 	count, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd,
 		uintptr(unsafe.Pointer(&c.readBuffer[0])), uintptr(len(c.readBuffer)), 0, 0, 0)
 	c.readCount, c.readErrno = int(count), errno
-	return errno != unix.EAGAIN
+	return errno != unix.EAGAIN || c.mustNotWait
 }
 
 // Write implements io.Writer.

@@ -82,6 +82,7 @@ func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session
 		done:           make(chan struct{}),
 	}
 	session.sender = rawsocket.Sender{Conn: session.conn, BuildBatch: session.buildBatch, HandleError: session.fail}
+	session.send = session.Send
 	session.senderIdle.L = &session.mutex
 	r := &receiver{Session: session, reader: bufio.NewReaderSize(session.conn, receiveBufferSize)}
 

@@ -27,15 +27,46 @@ type receiver struct {
 }
 
 func (r *receiver) run() {
-	for {
-		if err := r.receivePDU(); err != nil {
-			r.end(err)
-			return
+	var err error
+	receiveOnLoop := r.conn.NewLoopReceiver(r.reader, func() (canContinue bool) {
+		canContinue, err = r.receiveBufferedPDUs()
+		return canContinue
+	})
+	for err == nil {
+		if r.reader.Buffered() < iscsi.HeaderSize {
+			r.sendSolicited()
+			receiveOnLoop()
 		}
-		if r.mustSend && r.reader.Buffered() < iscsi.HeaderSize {
-			r.mustSend = false
-			r.Send()
+		if err == nil {
+			err = r.receivePDU()
 		}
+	}
+	r.end(err)
+}
+
+// receiveBufferedPDUs runs on the event loop. It cannot continue at a PDU that is larger than the buffer.
+func (r *receiver) receiveBufferedPDUs() (canContinue bool, err error) {
+	size := 0
+	for r.reader.Buffered() >= iscsi.HeaderSize {
+		buffered, _ := r.reader.Peek(iscsi.HeaderSize)
+		header := (*iscsi.Header)(buffered)
+		size = iscsi.HeaderSize + header.AdditionalLength() + header.DataLength() + iscsi.PaddingLength(header.DataLength())
+		if size > r.reader.Buffered() {
+			break
+		}
+		err = r.receivePDU()
+		if err != nil {
+			return false, err
+		}
+	}
+	r.sendSolicited()
+	return size <= r.reader.Size(), nil
+}
+
+func (r *receiver) sendSolicited() {
+	if r.mustSend {
+		r.mustSend = false
+		r.Send()
 	}
 }
 

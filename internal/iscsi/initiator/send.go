@@ -1,6 +1,9 @@
 package initiator
 
-import "github.com/fencefs/fencefs/internal/iscsi"
+import (
+	"github.com/fencefs/fencefs/internal/eventloop"
+	"github.com/fencefs/fencefs/internal/iscsi"
+)
 
 const (
 	// maxBatchPDUCount and maxBatchLength bound one socket write.
@@ -51,8 +54,8 @@ func (s *Session) Send() {
 	s.sender.Send(buffers)
 }
 
-// ScheduleSend leaves Send to a new goroutine, which runs when the caller's
-// processor is free, so that the commands enqueued until then share a socket
+// ScheduleSend defers Send to the end of the event loop's round or to a new
+// goroutine, so that the commands enqueued until then share a socket
 // write. It sends at once when the target would otherwise run out of work: when
 // at least minScheduledBatchCount commands wait, and more than it has.
 func (s *Session) ScheduleSend() {
@@ -60,7 +63,7 @@ func (s *Session) ScheduleSend() {
 	mustSend := s.waiting.count >= max(minScheduledBatchCount, len(s.tasks)-len(s.freeTags))
 	if !mustSend && !s.isScheduled {
 		s.isScheduled = true
-		go s.Send()
+		eventloop.Defer(s.send)
 	}
 	s.mutex.Unlock()
 	if mustSend {

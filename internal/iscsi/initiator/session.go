@@ -64,6 +64,7 @@ type Session struct {
 	// Constant after login.
 	conn           *rawsocket.Conn
 	sender         rawsocket.Sender
+	send           func() // Send, bound once so that deferring it does not allocate.
 	portal         string
 	lun            uint64
 	limits         limits
