@@ -129,13 +129,14 @@ func (c *Client) run(conn net.Conn) {
 }
 
 func (c *Client) useConnection(conn *rawsocket.Conn) error {
+	conn.MoveToLoop() // Like QEMU, it asks for EPOLLOUT only while the socket is full.
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	defer conn.Close()
 	disconnected := make(chan struct{})
 	defer close(disconnected)
 	sender.Go(func() { c.sendRequests(conn, disconnected) })
-	return c.receiveReplies(bufio.NewReaderSize(conn, 16<<10))
+	return c.receiveReplies(conn)
 }
 
 // reconnect returns a new connection and queues every unanswered call for it.
@@ -216,30 +217,57 @@ func (c *Client) sendRequests(conn *rawsocket.Conn, disconnected <-chan struct{}
 	}
 }
 
-func (c *Client) receiveReplies(reader *bufio.Reader) error {
-	header := make([]byte, simpleReplySize)
-	for {
-		if _, err := io.ReadFull(reader, header); err != nil {
-			return err
+func (c *Client) receiveReplies(conn *rawsocket.Conn) (err error) {
+	reader := bufio.NewReaderSize(conn, 16<<10)
+	receiveOnLoop := conn.NewLoopReceiver(reader, func() bool {
+		isReceived := true
+		for isReceived && err == nil && reader.Buffered() >= simpleReplySize {
+			isReceived, err = c.receiveReply(reader, false)
 		}
-		errno, cookie := syscall.Errno(bigEndian.Uint32(header[4:])), bigEndian.Uint64(header[8:])
-		call := c.getCall(cookie)
-		var outcome error
-		switch {
-		case bigEndian.Uint32(header) != magicSimpleReply || call.OnComplete == nil:
-			return fmt.Errorf("reply %x answers no request", header)
-		case errno != 0:
-			outcome = errno
-		case call.Command == CommandRead:
-			if _, err := io.ReadFull(reader, call.Data); err != nil {
-				return err
-			}
+		return isReceived && err == nil
+	})
+	for err == nil {
+		if reader.Buffered() == 0 {
+			receiveOnLoop()
 		}
-		c.mutex.Lock()
-		c.calls[cookie], c.freeCookies = Call{}, append(c.freeCookies, cookie)
-		c.mutex.Unlock()
-		call.OnComplete(outcome)
+		if err == nil {
+			_, err = c.receiveReply(reader, true)
+		}
 	}
+	return err
+}
+
+// receiveReply completes one call. Without mayWait, it leaves a reply whose data is not all buffered.
+func (c *Client) receiveReply(reader *bufio.Reader, mayWait bool) (isReceived bool, err error) {
+	header, err := reader.Peek(simpleReplySize)
+	if err != nil {
+		return false, err
+	}
+	errno, cookie := syscall.Errno(bigEndian.Uint32(header[4:])), bigEndian.Uint64(header[8:])
+	call := c.getCall(cookie)
+	var outcome error
+	var data []byte
+	switch {
+	case bigEndian.Uint32(header) != magicSimpleReply || call.OnComplete == nil:
+		return false, fmt.Errorf("reply %x answers no request", header)
+	case errno != 0:
+		outcome = errno
+	case call.Command == CommandRead:
+		data = call.Data
+	}
+	if !mayWait && reader.Buffered() < simpleReplySize+len(data) {
+		return false, nil
+	}
+	_, _ = reader.Discard(simpleReplySize)
+	_, err = io.ReadFull(reader, data)
+	if err != nil {
+		return false, err
+	}
+	c.mutex.Lock()
+	c.calls[cookie], c.freeCookies = Call{}, append(c.freeCookies, cookie)
+	c.mutex.Unlock()
+	call.OnComplete(outcome)
+	return true, nil
 }
 
 func (c *Client) getCall(cookie uint64) Call {
