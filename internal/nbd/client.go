@@ -132,7 +132,7 @@ func (c *Client) useConnection(conn *rawsocket.Conn) error {
 	conn.MoveToLoop() // Like QEMU, it asks for EPOLLOUT only while the socket is full.
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	defer conn.Close()
+	defer func() { _ = conn.Close() }()
 	disconnected := make(chan struct{})
 	defer close(disconnected)
 	sender.Go(func() { c.sendRequests(conn, disconnected) })

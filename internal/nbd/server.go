@@ -71,8 +71,9 @@ var errDisconnect = errors.New("client disconnected")
 // every request has completed by then.
 func Serve(ctx context.Context, conn net.Conn, exports Exports, budget *MemoryBudget) error {
 	socket := rawsocket.New(conn)
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	closeSocket := func() { _ = socket.Close() }
+	defer closeSocket()
+	defer context.AfterFunc(ctx, closeSocket)()
 
 	h := handshake{socket: socket, reader: bufio.NewReaderSize(socket, receiveBufferSize), exports: exports}
 	err := h.negotiate(ctx)

@@ -27,7 +27,7 @@ func connectOnLoop(t *testing.T) (local, remote *Conn) {
 		if conn.socket == nil {
 			t.Fatal("MoveToLoop left a Unix socket in Go's poller")
 		}
-		t.Cleanup(func() { conn.Close() })
+		t.Cleanup(func() { _ = conn.Close() })
 	}
 	return local, remote
 }
@@ -41,7 +41,7 @@ func TestLoopReceiverAndItsGoroutineGetEveryByteAndTheEnd(t *testing.T) {
 		expected := make([]byte, 1+random.IntN(1<<(seed%21)))
 		_, _ = source.Read(expected)
 		go func() {
-			defer remote.Close()
+			defer func() { _ = remote.Close() }()
 			for unsent := expected; len(unsent) > 0; {
 				count, err := remote.Write(unsent[:1+random.IntN(len(unsent))])
 				if err != nil {
