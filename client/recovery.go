@@ -36,10 +36,8 @@ func (n *inode) recoverSessions(*Request) error {
 
 	n.mediateRejectedLog()
 	err := n.adoptCurrentEpoch()
-	if err == nil && (n.mustRegrant || n.isLogMediated) {
-		err = n.replayThroughServer()
-	} else if err == nil {
-		err = n.replayDirectly()
+	if err == nil {
+		err = n.replayLog()
 	}
 	switch {
 	case err == nil:
@@ -47,13 +45,35 @@ func (n *inode) recoverSessions(*Request) error {
 		n.abandonRequests(context.Cause(n.client.lifetime))
 	case errors.Is(err, ErrWriteRejected):
 		n.keepRejectedRecords(err)
-	case isTransient(err) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC):
+	case mayReplaySucceedLater(err):
 		n.recoveryDelay = 0 // The step's own delay applies.
 		return fmt.Errorf("%w: replay: %w", errTransient, err)
 	default:
 		return n.dropRetainedWrites(err)
 	}
 	return nil
+}
+
+// mayReplaySucceedLater reports whether a replay that failed with err has to be repeated, with its records kept.
+// A host can fall below its limits, and a quarantine ends when the unit's own disk returns.
+func mayReplaySucceedLater(err error) bool {
+	return isTransient(err) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC) ||
+		errors.Is(err, companion.ERR_NO_SPACE) || errors.Is(err, companion.ERR_QUARANTINED)
+}
+
+func (n *inode) replayLog() error {
+	if !n.mustRegrant && !n.isLogMediated {
+		err := n.replayDirectly()
+		if !errors.Is(err, companion.ERR_QUARANTINED) {
+			return err
+		}
+		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
+		n.mutex.Lock()
+		n.isLogMediated = true
+		n.forgetExtents()
+		n.mutex.Unlock()
+	}
+	return n.replayThroughServer()
 }
 
 func (n *inode) adoptCurrentEpoch() error {
@@ -95,7 +115,8 @@ func (n *inode) replayDirectly() error {
 	for _, unit := range units {
 		n.epoch.getNexus(unit).waitForSettlement(n.hasRecall)
 	}
-	if err := n.linkUnits(units); err != nil {
+	err := n.linkUnitsForReplay(units)
+	if err != nil {
 		return err
 	}
 
@@ -116,6 +137,19 @@ func (n *inode) replayDirectly() error {
 	return nil
 }
 
+// linkUnitsForReplay is linkUnits that reports a quarantine only if logins have settled the commands at the other units.
+func (n *inode) linkUnitsForReplay(units []base.UnitID) (quarantineError error) {
+	for _, unit := range units {
+		err := n.linkUnits([]base.UnitID{unit})
+		if errors.Is(err, companion.ERR_QUARANTINED) {
+			quarantineError = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return quarantineError
+}
+
 func (n *inode) hasRecall() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -124,7 +158,10 @@ func (n *inode) hasRecall() bool {
 
 func (n *inode) replayThroughServer() error {
 	file := n.writers[0]
-	if err := n.regrantRetainedRanges(file); err != nil {
+	err := n.regrantRetainedRanges(file)
+	if errors.Is(err, companion.ERR_QUARANTINED) && file.isImage() { // Its records need no layout to be refused after a takeover.
+		return fmt.Errorf("%w: a unit of the image is quarantined", ErrWriteRejected)
+	} else if err != nil {
 		return err
 	}
 	n.client.counters.replayCount.Add(1)
