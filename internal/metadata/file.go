@@ -151,7 +151,7 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	if err := s.checkModeChange(file, c.Attributes.Mode); err != nil {
+	if err := s.checkAttributeChange(file, c.Attributes); err != nil {
 		return file, err
 	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {

@@ -95,6 +95,9 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 		grant.Held = allBlocks
 	}
 	grant.StateID, err = s.extendLayout(a, grant)
+	if isWrite && !holdsWholeFile && s.GetClusterVersion() >= base.ClusterVersion2 {
+		s.freeOrphans(c.File, window) // The allocation is rounded out, and c.MaxExtents can end the layout before it.
+	}
 	return grant, err
 }
 

@@ -104,16 +104,12 @@ func (s *State) trimToPages(c GetLayout, extents []base.Extent) (trimmed []base.
 	return trimmed, nil
 }
 
-// checkModeChange returns a *ConflictError for the stock clients that could write
-// file directly, and so keep its privilege bits, once mode has set one.
-func (s *State) checkModeChange(file File, mode *uint32) error {
-	if mode == nil || *mode&^file.Mode&privilegeBits == 0 || s.GetClusterVersion() < base.ClusterVersion2 {
+// checkAttributeChange returns a *ConflictError for the write layouts of stock clients that would contradict
+// attributes: a direct write would keep a new privilege bit, and the end of the layout would replace the modification time.
+func (s *State) checkAttributeChange(file File, attributes Attributes) error {
+	addsPrivilege := attributes.Mode != nil && *attributes.Mode&^file.Mode&privilegeBits != 0
+	if !addsPrivilege && attributes.ModifyTime == nil || s.GetClusterVersion() < base.ClusterVersion2 {
 		return nil
 	}
-	return s.checkConflicts(file.ID, func(layout Layout) (base.FileRange, base.IOMode) {
-		if layout.Stock {
-			return base.WholeFile(), base.IOModeReadWrite
-		}
-		return base.FileRange{}, base.IOModeAny
-	})
+	return s.checkNoWriteLayouts(file.ID, func(layout Layout) bool { return layout.Stock })
 }

@@ -104,3 +104,16 @@ func TestFileWithPrivilegeBitsHasNoStockWriteLayout(t *testing.T) {
 		mustApply(f, SetAttributes{File: file, Attributes: Attributes{Mode: new(uint32(0o666))}})
 	}
 }
+
+func TestEndOfAStockWriteLayoutKeepsAModificationTimeThatWasSet(t *testing.T) {
+	f := newFixture(t, 1)
+	stock, file := f.connectStock(1), f.createSharedFile("file")
+	mustApply(f, newPageLayout(stock, file, base.IOModeReadWrite, base.BlockSize, 0))
+	change := SetAttributes{File: file, Attributes: Attributes{ModifyTime: new(Timestamp(7))}}
+	requireConflict(f, change, stock)
+	f.returnLayout(stock, file)
+	mustApply(f, newPageLayout(stock, file, base.IOModeRead, base.BlockSize, 0))
+	mustApply(f, change)
+	f.returnLayout(stock, file)
+	requireEqual(f, "modification time", f.mustGetFile(file).ModifyTime, Timestamp(7))
+}

@@ -50,4 +50,14 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 // migrateToVersion2 converts the rows of version 1.
 func (s *State) migrateToVersion2() {
 	s.distrustThirdPartyZeroing()
+	for _, id := range s.listFilesWithProvisionalExtents() {
+		s.freeOrphans(id, allBlocks) // Version 1 keeps none for a replay, so a grant has leaked them.
+	}
+}
+
+func (s *State) listFilesWithProvisionalExtents() (ids []base.FileID) {
+	for id := range s.tallies.provisionalExtents.All() {
+		ids = append(ids, id)
+	}
+	return ids
 }

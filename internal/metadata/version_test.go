@@ -54,3 +54,25 @@ func TestSnapshotOfALaterReleaseIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestGrantThatEndsAtItsExtentLimitLeaksNoStorage(t *testing.T) {
+	f := &fixture{NewVersion1State(), t}
+	mustApply(f, BeginTerm{Term: 1})
+	unit := f.addUnit(testUnitSize)
+	for start := base.DeviceOffset(0); start < mebibyte; start += 2 * base.BlockSize { // Each extent is then one block.
+		mustApply(f, MarkZeroed{Unit: unit, Ranges: []base.DeviceRange{base.NewRange(start, base.BlockSize)}})
+	}
+	client := f.connectNative("host0")
+	grantFromFragments := func(name string) {
+		file := mustApply(f, CreateImage{Directory: RootID, Name: name, Size: mebibyte, Shared: true, Placement: Placement{ExtentSize: 64 << 10}}).ID
+		command := newWriteLayout(newRequester(client), file, 0, 1)
+		command.Range, command.MaxExtents = base.WholeFile(), 1
+		mustApply(f, command)
+	}
+	grantFromFragments("old")
+	requireEqual(f, "version 1 has leaked extents", len(f.Check()) > 0, true)
+	mustApply(f, RaiseClusterVersion{base.ClusterVersion2})
+	f.requireConsistent()
+	grantFromFragments("new")
+	f.requireConsistent()
+}

@@ -80,13 +80,13 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 	return file, err
 }
 
-// setAttributesWithoutSize queues only if a new privilege bit needs a recall.
+// setAttributesWithoutSize queues only if a new privilege bit or a modification time needs a recall.
 func (c *Coordinator) setAttributesWithoutSize(ctx context.Context, requester Requester, command metadata.SetAttributes) (metadata.File, error) {
 	file, err := Propose(c, requester.Request, command)
 	if !c.isBlocked(err) {
 		return file, err
 	}
-	a := c.newAccess(requester, accessModify, "mode change", command.File, base.WholeFile())
+	a := c.newAccess(requester, accessModify, "attribute change", command.File, base.WholeFile())
 	a.attempt = func() (err error) {
 		file, err = proposeFor(c, a, command)
 		return err
