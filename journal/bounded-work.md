@@ -41,8 +41,10 @@ rollback, and a snapshot is recounted when it is loaded. `check` compares the tw
 **No generic step budget in Apply.** Aborting any command after N row changes is simple, but a fence or an expiry must never fail.
 Such commands are bounded by limiting what they can find, and the others by an estimate in the one function that proposes.
 
-**A panic fails only its command.** It is deterministic, so all servers roll back alike. The price: a panic from a hardware fault on one
-server now makes it skip an entry instead of stopping. An entry that cannot be decoded still stops the server.
+**A panic fails only its command.** It is deterministic, so all servers roll back alike. An entry that cannot be decoded still stops the server.
+At first a panic from a hardware fault made one server skip an entry, and a follower did not even log it. Now the command is executed twice, and a
+server stops if only the first execution panics. A lasting corruption of one server's memory still panics twice, so each server logs and counts its panics.
+Comparing a digest through the log was rejected: if the leader is the faulty one, that entry stops both healthy followers, and again at each restart.
 
 **A guest is made coarse, not refused.** A hard limit on extents would fail writes that only the guest's trim pattern caused. The first
 formula allowed one extent per allocated MiB. It ratchets: allocate 1 TiB, spend the credit on holes, free the TiB, repeat. Counting only

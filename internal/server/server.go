@@ -103,6 +103,7 @@ func (s *server) openReplica(listener net.Listener) error {
 		return err
 	}
 	s.store, s.restoredTerm = metastore.NewStore(state), state.Term()
+	s.store.ObservePanic = s.newPanicObserver()
 	s.raft, err = replication.Open(replication.Config{
 		Name: s.settings.Name, Peers: peers, StateMachine: s.store, InitialTerm: s.restoredTerm,
 		DataDirectory: s.node.DataDirectory, RuntimeDirectory: s.node.RuntimeDirectory,

@@ -104,6 +104,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Every QEMU on {{ $labels.instance }} can reach every image. Give each its own socket, then set nbd_socket_access."
+      - alert: FencefsCommandPanic
+        expr: fencefs_server_command_panics_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A metadata command panicked on {{ $labels.instance }}. If no other server reports that, restart this one with an empty data directory."
       - alert: FencefsSlowRaftLog
         expr: histogram_quantile(0.99, rate(fencefs_raft_log_sync_seconds_bucket[5m])) > 0.05
         for: 15m

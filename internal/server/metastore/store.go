@@ -15,6 +15,9 @@ import (
 
 // Store is a metadata.State that is safe for concurrent use. It implements replication.StateMachine.
 type Store struct {
+	// ObservePanic receives the error of each command that has panicked. Set it before the first Apply.
+	ObservePanic func(error)
+
 	mutex   sync.RWMutex
 	state   *metadata.State
 	history atomic.Pointer[base.History] // That of state.
@@ -22,7 +25,7 @@ type Store struct {
 
 // NewStore returns a store that takes ownership of state.
 func NewStore(state *metadata.State) *Store {
-	s := &Store{state: state}
+	s := &Store{state: state, ObservePanic: func(error) {}}
 	s.publishHistoryLocked()
 	return s
 }
@@ -73,14 +76,28 @@ func (s *Store) Apply(commands ...[]byte) []any {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, command := range commands {
-		result, err := s.state.Apply(command)
-		if errors.Is(err, metadata.ErrUnknownFormat) {
-			panic(fmt.Sprintf("this server would diverge from the others; upgrade it: %v", err))
-		}
-		outcomes[index] = outcome{result, err}
+		outcomes[index] = s.applyCommand(s.state.Apply, command)
 	}
 	s.publishHistoryLocked()
 	return outcomes
+}
+
+// applyCommand stops the process if apply may have another effect on this server than on the others.
+// A command that panics has changed nothing, and is executed again: if that is a bug, it panics on every
+// server and every time. Otherwise this process is faulty, and its successor rebuilds the state from the disk.
+func (s *Store) applyCommand(apply func([]byte) (any, error), command []byte) outcome {
+	result, err := apply(command)
+	switch {
+	case errors.Is(err, metadata.ErrUnknownFormat):
+		panic(fmt.Sprintf("this server would diverge from the others; upgrade it: %v", err))
+	case errors.Is(err, metadata.ErrInternal):
+		_, repeatedError := apply(command)
+		if !errors.Is(repeatedError, metadata.ErrInternal) {
+			panic(fmt.Sprintf("a command panicked only once, so this process is faulty; check the machine's memory: %v", err))
+		}
+		s.ObservePanic(err)
+	}
+	return outcome{result, err}
 }
 
 // Snapshot captures the state.
