@@ -72,7 +72,9 @@ func (p *Process) StartLoad(origin time.Time, _ *Empty) error {
 	now := time.Now()
 	origin = now.Add(origin.Sub(now)) // Regain the monotonic clock reading.
 	for _, host := range p.hosts {
-		go host.engine.Run(p.ctx, origin)
+		if err := host.engine.Start(p.ctx, origin); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ import (
 // slot and for the loop's own timer, whose resolution is about a millisecond.
 type Engine struct {
 	workload     *workload.Workload
+	newTimer     func(expire func()) (timer, error)
 	syncInterval time.Duration
 	wakeup       chan struct{}
 
@@ -55,7 +56,7 @@ type Engine struct {
 // imageRates is the result of w.ComputeImageRates.
 func NewEngine(w *workload.Workload, hostIndex int, imageRates []float64, statistics *Statistics) *Engine {
 	e := &Engine{
-		workload: w, imageRates: imageRates, syncInterval: w.SyncInterval(), wakeup: make(chan struct{}, 1),
+		workload: w, newTimer: newTickTimer, imageRates: imageRates, syncInterval: w.SyncInterval(), wakeup: make(chan struct{}, 1),
 		statistics: statistics, random: w.NewRandom("host", hostIndex), nextScanTime: workload.Never,
 	}
 	e.setPeriod(Period{End: w.Duration.Duration()})
@@ -88,11 +89,19 @@ func (e *Engine) StopImage(attachment *Attachment) <-chan struct{} {
 	return stopped
 }
 
-// Run is the loop. The warm-up ends at origin.
-func (e *Engine) Run(ctx context.Context, origin time.Time) {
+// Start starts the loop, which runs until ctx ends. The warm-up ends at origin.
+func (e *Engine) Start(ctx context.Context, origin time.Time) error {
+	timer, err := e.newTimer(e.wakeLoop)
+	if err == nil {
+		go e.runLoop(ctx, origin, timer)
+	}
+	return err
+}
+
+func (e *Engine) runLoop(ctx context.Context, origin time.Time, timer timer) {
+	defer timer.close()
 	isCancelled := false
 	defer context.AfterFunc(ctx, func() { e.postCommand(func() { isCancelled = true }) })()
-	timer, timerDeadline := time.NewTimer(workload.Never), workload.Never
 	for !isCancelled {
 		e.processEvents(origin)
 		if e.now >= e.nextScanTime {
@@ -102,15 +111,10 @@ func (e *Engine) Run(ctx context.Context, origin time.Time) {
 			continue
 		}
 		e.reportDrainedStep()
-		if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != timerDeadline {
-			timerDeadline = deadline
-			timer.Reset(time.Until(origin.Add(deadline)))
+		if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != workload.Never {
+			timer.setDeadline(origin.Add(deadline))
 		}
-		select {
-		case <-e.wakeup:
-		case <-timer.C:
-			timerDeadline = workload.Never
-		}
+		<-e.wakeup
 	}
 }
 
@@ -131,10 +135,14 @@ func (e *Engine) wakeAndUnlock() {
 	e.isSleeping = false
 	e.mutex.Unlock()
 	if wasSleeping {
-		select {
-		case e.wakeup <- struct{}{}:
-		default:
-		}
+		e.wakeLoop()
+	}
+}
+
+func (e *Engine) wakeLoop() {
+	select {
+	case e.wakeup <- struct{}{}:
+	default:
 	}
 }
 

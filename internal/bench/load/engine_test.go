@@ -92,6 +92,12 @@ func newSimulatedHost(t testing.TB, overrides ...string) *simulatedHost {
 	return h
 }
 
+// runtimeTimer follows the virtual time of package synctest.
+type runtimeTimer struct{ *time.Timer }
+
+func (t runtimeTimer) setDeadline(deadline time.Time) { t.Reset(time.Until(deadline)) }
+func (t runtimeTimer) close()                         { t.Stop() }
+
 func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statistics, devices []D) (report history.Report) {
 	t.Helper()
 	journal, engine := history.OpenJournal(make([]byte, 4<<20)), NewEngine(w, 0, w.ComputeImageRates(), statistics)
@@ -106,7 +112,8 @@ func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statist
 		}
 		engine.StartImage(attachments[index], geometry)
 	}
-	go engine.Run(t.Context(), time.Now())
+	engine.newTimer = func(expire func()) (timer, error) { return runtimeTimer{time.AfterFunc(workload.Never, expire)}, nil }
+	require.NoError(t, engine.Start(t.Context(), time.Now()))
 	time.Sleep(w.Duration.Duration() + 10*serviceTime) // The sync of StopImage does not wait for a queue slot.
 	for _, attachment := range attachments {
 		<-engine.StopImage(attachment)

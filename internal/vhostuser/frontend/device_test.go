@@ -161,7 +161,7 @@ func TestClosedConnectionsAreARefusal(t *testing.T) {
 func TestFlushesWaitForTheOneInFlightAndShareTheNext(t *testing.T) {
 	memory, err := newGuestMemory()
 	require.NoError(t, err)
-	defer memory.close()
+	defer func() { require.NoError(t, memory.close()) }()
 	d, err := newDriver(memory, requiredFeatures, virtio.BlockConfig{})
 	require.NoError(t, err)
 	var kicks []bool
