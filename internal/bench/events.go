@@ -28,6 +28,8 @@ func (r *runner) runEvent(ctx context.Context, index int) (err error) {
 		err = r.runStorm(ctx, event)
 	case event.Action == workload.RelocateImages:
 		err = r.relocateImages(ctx, index)
+	case event.Action == workload.InspectImages:
+		err = r.inspectImages(ctx, index)
 	default:
 		err = r.recreateImages(ctx, event)
 	}

@@ -81,7 +81,7 @@ func (o *Options) validate() error {
 			return fmt.Errorf("event %s needs a cluster that the run starts itself; omit --config", action)
 		case (action.NeedsMirrors() || event.IsOnSecondary) && o.UnitReplicaCount < 2:
 			return fmt.Errorf("event %s needs --unit-replicas 2", action)
-		case action == workload.KillAgent && !o.UseAgents:
+		case action.NeedsAgents() && !o.UseAgents:
 			return fmt.Errorf("event %s needs --interface nbd", action)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -80,6 +81,7 @@ func (n *Node) registerHandlers() {
 	})
 	if n.FaultInjection {
 		n.Logger.Warn("fault_injection is on: any peer of metrics_address can destroy this node's data")
+		n.Mux.Handle(netfault.PacketLossPath, new(netfault.PacketLoss))
 		n.Mux.HandleFunc("/debug/pprof/", pprof.Index)
 		n.Mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		n.Mux.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -60,6 +60,12 @@ func (c *imageChecker) checkImage(attachments []*attachmentRecord) {
 	slices.SortFunc(attachments, func(a, b *attachmentRecord) int { return cmp.Compare(a.epoch, b.epoch) })
 	c.attachments, c.granules, c.sectors = attachments, c.granules[:0], c.sectors[:0]
 	for _, attachment := range attachments {
+		if attachment.isReader() {
+			for _, observed := range attachment.observations {
+				c.checkReaderObservation(attachment, observed)
+			}
+			continue
+		}
 		for _, observed := range attachment.observations {
 			c.checkObservation(attachment, observed)
 		}
@@ -103,11 +109,9 @@ func (c *imageChecker) checkSector(reader Epoch, observed *observation, granuleI
 	case write == successorZeros:
 		return LatestRead, errors.New("read zeros after a write had completed")
 	default:
-		switch writer := c.findAttachment(write.Epoch()); {
-		case writer == nil || writer.getGranule(granuleIndex).issued < write:
-			return LatestRead, fmt.Errorf("read write %v, which was never issued", write)
-		case writer.isLate(write):
-			return Fencing, fmt.Errorf("read write %v, which was issued after a later attachment had taken the image", write)
+		switch promise, err := c.checkOrigin(write, granuleIndex); {
+		case err != nil:
+			return promise, err
 		case write.Epoch() > reader:
 			return "", nil // The reader had lost the image.
 		case write < granule.saved:
@@ -122,6 +126,18 @@ func (c *imageChecker) checkSector(reader Epoch, observed *observation, granuleI
 		*state = sectorState{reader, write}
 	}
 	return "", nil
+}
+
+// checkOrigin requires that write was issued, by an attachment that had not been superseded.
+func (c *imageChecker) checkOrigin(write WriteID, granuleIndex uint32) (Promise, error) {
+	switch writer := c.findAttachment(write.Epoch()); {
+	case writer == nil || writer.getGranule(granuleIndex).issued < write:
+		return LatestRead, fmt.Errorf("read write %v, which was never issued", write)
+	case writer.isLate(write):
+		return Fencing, fmt.Errorf("read write %v, which was issued after a later attachment had taken the image", write)
+	default:
+		return "", nil
+	}
 }
 
 func (c *imageChecker) hasLaterZeroing(reader Epoch, granuleIndex uint32) bool {

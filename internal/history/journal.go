@@ -42,6 +42,7 @@ type recordHeader struct {
 type attachmentHeader struct {
 	image               ImageID
 	epoch               Epoch
+	followedOwner       Epoch // Set for a reader, whose granules hold the owner's Checkpoint.
 	sectorsPerGranule   uint32
 	lastIssued          atomic.Uint64 // WriteID.
 	verifiedSectorCount uint64

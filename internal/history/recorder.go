@@ -32,8 +32,8 @@ type Attachment struct {
 }
 
 // Recorder records the I/O of one attachment. It is not safe for concurrent use.
-// An attachment reads only once all earlier ones have lost the right to write:
-// after it has saved a write, or after they were closed.
+// Unless it calls FollowOwner, an attachment reads only once all earlier ones have lost the right
+// to write: after it has opened as a guest, after it has saved a write, or after they were closed.
 type Recorder struct {
 	attachmentRecord
 	journal *Journal

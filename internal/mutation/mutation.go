@@ -20,6 +20,8 @@ const (
 	HoldMediatedRange Protection = "hold-mediated-range"
 	// BarOlderAttachments refuses writes from attachments older than an image's writer.
 	BarOlderAttachments Protection = "bar-older-attachments"
+	// TakeAtOpen fences an image's silent holder before a guest's first read, not only before its first write.
+	TakeAtOpen Protection = "take-at-open"
 	// ReplayUnsyncedWrites resends retained writes on every new session.
 	ReplayUnsyncedWrites Protection = "replay-unsynced-writes"
 	// ZeroBeforeReuse zeroes new and freed space before it is allocated.

@@ -27,6 +27,7 @@ func TestProtections(t *testing.T) {
 		mutation.FenceBeforeReissue:   {delayPreempt, history.Fencing},
 		mutation.HoldMediatedRange:    {delayMediatedWrite, history.LatestRead},
 		mutation.BarOlderAttachments:  {writeAfterHandoff, history.SingleWriter},
+		mutation.TakeAtOpen:           {readBeforeFirstWrite, history.Durability},
 		mutation.ReplayUnsyncedWrites: {cutUnitPowerBeforeSync, history.Durability},
 		mutation.ZeroBeforeReuse:      {readUnwrittenBlocks, history.LatestRead},
 		mutation.ConfirmLocalReads:    {readCachedHoleAfterPreempt, history.LatestRead},
@@ -170,6 +171,21 @@ func writeAfterHandoff(s *scenario) {
 	s.waitFor(s.openDestination(testImage).startSave(firstBlock))
 	s.journal.Supersede(holder.Handle(), firstBlock)
 	s.waitFor(holder.startSave(firstBlock))
+}
+
+// readBeforeFirstWrite restarts a guest on another host, while the old one still reaches the unit.
+func readBeforeFirstWrite(s *scenario) {
+	holder := s.openOnAgent(testImage)
+	s.waitFor(holder.startSave(nextBlocks))
+	healPartition := s.injectFault(workload.PartitionHostFromServers, s.Agents[0])
+	s.journal.Depose(holder.Handle())
+	successor := s.openWithOptions(testImage, client.Config{}, client.OpenOptions{Guest: true})
+	s.waitFor(successor.startRead(nextBlocks))
+	stale := holder.startSave(nextBlocks)
+	s.waitUnlessBlocked(stale)
+	s.waitFor(successor.startSave(firstBlock))
+	healPartition()
+	s.waitFor(stale, successor.startRead(nextBlocks))
 }
 
 func cutUnitPowerBeforeSync(s *scenario) {

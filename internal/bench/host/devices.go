@@ -25,28 +25,32 @@ import (
 const ImagePlaceholder = "{image}"
 
 // exportTags holds the prefix by which an NBD export declares how it is opened.
-var exportTags = map[Verb]string{Open: "guest", OpenIncoming: "incoming", OpenReadOnly: "readonly"}
+var exportTags = map[Verb]string{Open: "guest", OpenIncoming: "incoming", OpenReadOnly: "readonly", OpenReader: "readonly", OpenTool: "tool"}
 
-func (h *loadHost) openDevice(ctx context.Context, command Command) (load.Device, error) {
+// openDevice changes command.Verb if it opens the image in another way.
+func (h *loadHost) openDevice(ctx context.Context, command *Command) (load.Device, error) {
 	if h.client == nil && len(h.config.Machine.PeerURLs) > 0 {
 		return h.openPeerDevice(ctx, command.Image.Index)
 	}
-	device, err := h.openAttachment(ctx, command)
-	if err != nil || command.Verb != Open || !device.(interface{ IsReadOnly() bool }).IsReadOnly() {
+	device, err := h.openAttachment(ctx, *command)
+	if err != nil || command.Verb != Open || !isReadOnly(device) {
 		return device, err
 	}
 	h.logger.Info("a member is live, so the successor opens as a destination", "image", command.Image.Name, "epoch", command.Epoch)
 	_ = device.Close(ctx) // It has written nothing.
 	command.Verb = OpenIncoming
-	return h.openAttachment(ctx, command)
+	return h.openAttachment(ctx, *command)
 }
+
+func isReadOnly(device load.Device) bool { return device.(interface{ IsReadOnly() bool }).IsReadOnly() }
 
 func (h *loadHost) openAttachment(ctx context.Context, command Command) (load.Device, error) {
 	if h.client == nil {
 		return h.openOnAgent(ctx, command.Attachment, exportTags[command.Verb])
 	}
 	file, err := h.client.Open(ctx, command.Image.Name, client.OpenOptions{
-		ReadOnly: command.Verb == OpenReadOnly, Guest: command.Verb != OpenReadOnly, Incoming: command.Verb == OpenIncoming,
+		ReadOnly: command.Verb == OpenReadOnly || command.Verb == OpenReader,
+		Guest:    command.Verb == Open || command.Verb == OpenIncoming, Incoming: command.Verb == OpenIncoming,
 	})
 	return load.FileDevice{File: file}, err
 }

@@ -35,6 +35,8 @@ type loadHost struct {
 type openImage struct {
 	*load.Attachment
 	geometry *workload.Geometry
+	// isGuest means that it has taken the image at its open. isReadOnly is set only for Inspect.
+	isGuest, isReadOnly bool
 }
 
 func newLoadHost(ctx context.Context, config *ProcessConfig, identity Identity, memory *sharedMemory, imageRates []float64) (*loadHost, error) {
@@ -70,7 +72,7 @@ func (h *loadHost) executeCommand(ctx context.Context, command Command, reply *R
 	case HealPartition:
 		h.serverGate.Release()
 		h.unitGate.Release()
-	case Open, OpenIncoming, OpenReadOnly:
+	case Open, OpenIncoming, OpenReadOnly, OpenReader, OpenTool:
 		reply.Handle, err = h.openImage(ctx, command)
 	default:
 		image, ok := h.imagesByHandle.Load(command.Handle)
@@ -91,6 +93,12 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 	case Prefill:
 		return image.Save(ctx, image.geometry.ListPrefillSpans()...)
 	case Take:
+		if image.isGuest && h.config.Settings.Workload.HasReads() {
+			err := image.Read(ctx, image.geometry.ListWorkingSetSpans()...)
+			if err != nil {
+				return err
+			}
+		}
 		if err := image.Save(ctx, image.geometry.GetFirstWrite(command.Epoch)); err != nil {
 			return err
 		}
@@ -102,11 +110,9 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 	case Probe:
 		return errors.Join(image.Read(ctx, command.Span), image.Save(ctx, command.Span))
 	case ReadBack:
-		for _, span := range image.geometry.ListReadBackSpans() {
-			if err := image.Read(ctx, span); err != nil {
-				return err
-			}
-		}
+		return image.Read(ctx, image.geometry.ListReadBackSpans()...)
+	case Inspect:
+		return h.inspectImage(ctx, image, command.Checkpoint)
 	case Close:
 		h.imagesByHandle.Delete(command.Handle)
 		image.Close(ctx)
@@ -115,7 +121,7 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 }
 
 func (h *loadHost) openImage(ctx context.Context, command Command) (history.Handle, error) {
-	device, err := h.openDevice(ctx, command)
+	device, err := h.openDevice(ctx, &command)
 	if err != nil {
 		return 0, err
 	}
@@ -124,7 +130,11 @@ func (h *loadHost) openImage(ctx context.Context, command Command) (history.Hand
 	if command.Verb != OpenReadOnly {
 		description.WritableGranuleCount = geometry.WritableGranuleCount()
 	}
-	image := &openImage{load.NewAttachment(device, h.memory.journal, description), geometry}
+	image := &openImage{
+		Attachment: load.NewAttachment(device, h.memory.journal, description), geometry: geometry,
+		isGuest: command.Verb == Open, isReadOnly: command.Verb == OpenReader || command.Verb == OpenTool && isReadOnly(device),
+	}
+	image.WaitsForSpace = h.config.Settings.Workload.HasEvent(workload.FillUnitDisk)
 	if len(h.config.Settings.Workload.Events) > 0 {
 		image.IsInvolved = &h.memory.isImageInvolved[command.Image.Index]
 	}

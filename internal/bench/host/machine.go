@@ -238,6 +238,10 @@ func (m *Machine) Execute(command Command, reply *Reply) (err error) {
 		err = c.pause()
 	case Resume:
 		err = c.command.Process.Signal(syscall.SIGCONT)
+	case TakeCheckpoint:
+		if reply.WasKilled = command.Handle == 0; !reply.WasKilled {
+			reply.Checkpoint = memory.journal.TakeCheckpoint(command.Handle)
+		}
 	case Depose, Supersede:
 		if reply.WasKilled = command.Handle == 0; reply.WasKilled {
 			break // The process died before Open returned.

@@ -68,11 +68,19 @@ const (
 	OpenIncoming Verb = "open incoming"
 	// OpenReadOnly is Open for ReadBack.
 	OpenReadOnly Verb = "open read-only"
+	// OpenReader and OpenTool are Open for Inspect. A tool asks for write access.
+	OpenReader Verb = "open reader"
+	OpenTool   Verb = "open tool"
+	// TakeCheckpoint sets Reply.Checkpoint.
+	TakeCheckpoint Verb = "take checkpoint"
+	// Inspect reads the working set beside the owner of Command.Checkpoint, and must not be able to save a write.
+	Inspect Verb = "inspect"
 	// Prefill writes and syncs the prefilled part of the working set.
 	Prefill Verb = "prefill"
 	// Start begins the workload.
 	Start Verb = "start"
-	// Take saves a first write, sets Reply.Latency and begins the workload.
+	// Take saves a first write, sets Reply.Latency and begins the workload. If
+	// the workload has reads, a guest first reads the working set, as in a journal recovery.
 	Take Verb = "take"
 	// Stop ends the workload and syncs.
 	Stop Verb = "stop"
@@ -109,7 +117,8 @@ type Attachment struct {
 type Command struct {
 	Verb Verb
 	Attachment
-	Span history.Span
+	Span       history.Span
+	Checkpoint history.Checkpoint
 	// DueTime is set by the Machine when the command reaches it.
 	DueTime time.Time
 }
@@ -119,9 +128,10 @@ type Reply struct {
 	// WasKilled means that the process was killed before or while it executed the command.
 	WasKilled bool
 	// HasFailed means that an I/O request failed.
-	HasFailed bool
-	Handle    history.Handle
-	Latency   time.Duration
+	HasFailed  bool
+	Handle     history.Handle
+	Latency    time.Duration
+	Checkpoint history.Checkpoint
 }
 
 // Record is what one host measured and recorded, over all its restarts.

@@ -2,10 +2,12 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/fencefs/fencefs/client"
@@ -19,6 +21,8 @@ import (
 type Attachment struct {
 	// IsInvolved, unless it is nil, tells whether an event has affected the image.
 	IsInvolved *atomic.Bool
+	// WaitsForSpace repeats a request that fails for lack of space, like a guest that QEMU pauses and the operator resumes.
+	WaitsForSpace bool
 
 	device      Device
 	recorder    *history.Recorder
@@ -37,9 +41,10 @@ type acknowledgedWrite struct {
 type request struct {
 	client.Request
 	acknowledgedWrite
-	complete func(error)
-	err      error
-	stream   *stream // Nil for a blocking request.
+	complete   func(error)
+	err        error
+	stream     *stream // Nil for a blocking request.
+	attachment *Attachment
 
 	buffer  []byte
 	command *initiator.Command // Only for an ISCSIDevice.
@@ -47,9 +52,15 @@ type request struct {
 	covered []acknowledgedWrite // What a sync saves.
 }
 
+const noSpaceRetryInterval = 100 * time.Millisecond
+
 func newRequest(onComplete func(*request)) *request {
 	r := new(request)
 	r.complete = func(err error) {
+		if err != nil && r.attachment.WaitsForSpace && (errors.Is(err, client.ErrNoSpace) || errors.Is(err, syscall.ENOSPC)) {
+			time.AfterFunc(noSpaceRetryInterval, func() { r.attachment.device.submit(r) })
+			return
+		}
 		r.err = err
 		onComplete(r)
 	}
@@ -65,14 +76,23 @@ func NewAttachment(device Device, journal *history.Journal, description history.
 // Handle identifies a in its journal.
 func (a *Attachment) Handle() history.Handle { return a.recorder.Handle() }
 
+// Recorder returns the recorder of a.
+func (a *Attachment) Recorder() *history.Recorder { return a.recorder }
+
 // Write writes new data to span.
 func (a *Attachment) Write(ctx context.Context, span history.Span) error {
 	return a.executeRequest(ctx, client.OperationWrite, span)
 }
 
-// Read reads and checks span. A wrong result is a violation in the journal, not an error.
-func (a *Attachment) Read(ctx context.Context, span history.Span) error {
-	return a.executeRequest(ctx, client.OperationRead, span)
+// Read reads and checks spans. A wrong result is a violation in the journal, not an error.
+func (a *Attachment) Read(ctx context.Context, spans ...history.Span) error {
+	for _, span := range spans {
+		err := a.executeRequest(ctx, client.OperationRead, span)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Save writes spans, and then syncs them and all earlier writes.
@@ -116,6 +136,7 @@ func (a *Attachment) executeRequest(ctx context.Context, operation client.Operat
 }
 
 func (a *Attachment) beginRequest(r *request, operation client.Operation, span history.Span) {
+	r.attachment = a
 	r.Operation, r.Offset, r.Length, r.Data = operation, int64(span.Offset), int64(span.GranuleCount)*a.granuleSize, nil
 	if operation == client.OperationRead || operation == client.OperationWrite {
 		r.buffer = slices.Grow(r.buffer, int(r.Length))

@@ -42,6 +42,13 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 		return newPartition("mirror")
 	case workload.StallUnitQueue:
 		return faultSteps{[]step{setUnitFaults(control.Faults{IsQueueHeld: true})}, []step{setUnitFaults(control.Faults{})}}
+	case workload.FillUnitDisk:
+		return faultSteps{[]step{setUnitFaults(control.Faults{IsDiskFull: true})}, []step{setUnitFaults(control.Faults{})}}
+	case workload.FlipUnitReplicaBits:
+		return faultSteps{[]step{i.flipStoredBits}, []step{i.stopNode, i.repairReplica}}
+	case workload.DropLeaderPackets, workload.DropUnitPackets, workload.DropAgentPackets:
+		percents := []int{10, 30, 100}
+		return newSwitchedFault(fmt.Sprint(netfault.PacketLossPath, "?percent=", percents[i.drawSeed()%uint64(len(percents))]))
 	}
 	restart := []step{start, waitUntilListening}
 	switch action {
@@ -88,10 +95,13 @@ func newStep(method func(*node) error) step {
 	return func(_ context.Context, victim *node) error { return method(victim) }
 }
 
-func newPartition(gateName string) faultSteps {
+func newPartition(gateName string) faultSteps { return newSwitchedFault("/faults/" + gateName) }
+
+// newSwitchedFault returns a fault that begins with a PUT of path, and ends with its DELETE.
+func newSwitchedFault(path string) faultSteps {
 	setHeld := func(isHeld bool) []step {
 		return []step{func(ctx context.Context, victim *node) error {
-			return netfault.SetHeld(ctx, victim.BaseURL+"/faults/"+gateName, isHeld)
+			return netfault.SetHeld(ctx, victim.BaseURL+path, isHeld)
 		}}
 	}
 	return faultSteps{setHeld(true), setHeld(false)}
@@ -113,20 +123,32 @@ func setUnitFaults(faults control.Faults) step {
 	}
 }
 
-func (i *Injector) cutPower(ctx context.Context, victim *node) error {
+func (i *Injector) drawSeed() uint64 {
 	i.mutex.Lock()
-	seed := i.random.Uint64()
-	i.mutex.Unlock()
-	return control.FaultClient{MetricsURL: victim.MetricsURL}.CutPower(ctx, seed)
+	defer i.mutex.Unlock()
+	return i.random.Uint64()
 }
 
-// killNode first saves the landing record of a unit, which is in its memory.
-func (i *Injector) killNode(ctx context.Context, victim *node) (err error) {
+func (i *Injector) cutPower(ctx context.Context, victim *node) error {
+	return control.FaultClient{MetricsURL: victim.MetricsURL}.CutPower(ctx, i.drawSeed())
+}
+
+func (i *Injector) killNode(ctx context.Context, victim *node) error {
+	defer victim.Kill()
+	return i.saveLandings(ctx, victim)
+}
+
+func (i *Injector) stopNode(ctx context.Context, victim *node) error {
+	defer victim.Stop()
+	return i.saveLandings(ctx, victim)
+}
+
+// saveLandings precedes the end of a node's process, because a unit's landing record is in its memory.
+func (i *Injector) saveLandings(ctx context.Context, victim *node) error {
 	if record := i.landings[victim]; record != nil {
-		err = record.fetchLandings(ctx, victim)
+		return record.fetchLandings(ctx, victim)
 	}
-	victim.Kill()
-	return err
+	return nil
 }
 
 // rollBackDisk copies the disk of a paused node, lets the node run on, then kills it and restores the copy.

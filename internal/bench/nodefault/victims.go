@@ -38,15 +38,15 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 		return selectors
 	case workload.BootAllServersEmpty:
 		selectVictim = func(context.Context) ([][]*node, error) { return [][]*node{i.cluster.Servers}, nil }
-	case workload.KillAgent:
+	case workload.KillAgent, workload.DropAgentPackets:
 		selectVictim = selectAny(i.cluster.Agents)
-	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader:
+	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return [][]*node{{i.cluster.FindNode(status.Leader)}} })
 	case workload.WipeFollower:
 		selectVictim = i.selectByStatus(i.listRedundantFollowers)
 	case workload.RevertFollower:
 		selectVictim = i.selectByStatus(i.listWholeQuorum)
-	case workload.WipeUnitReplica, workload.RollBackUnitReplica:
+	case workload.WipeUnitReplica, workload.RollBackUnitReplica, workload.FlipUnitReplicaBits:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return i.listRedundantReplicas(status, !event.IsOnSecondary) })
 	default:
 		selectVictim = i.selectReplica(!event.IsOnSecondary)

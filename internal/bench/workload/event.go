@@ -36,6 +36,11 @@ const (
 	WipeUnitReplica          Action = "wipe_unit_replica"
 	RollBackUnitReplica      Action = "roll_back_unit_replica"
 	KillAgent                Action = "kill_agent"
+	FillUnitDisk             Action = "fill_unit_disk"
+	FlipUnitReplicaBits      Action = "flip_unit_replica_bits"
+	DropLeaderPackets        Action = "drop_leader_packets"
+	DropUnitPackets          Action = "drop_unit_packets"
+	DropAgentPackets         Action = "drop_agent_packets"
 )
 
 // Actions on images.
@@ -43,6 +48,7 @@ const (
 	MigrationStorm        Action = "migration_storm"
 	DeleteAndCreateImages Action = "delete_and_create_images"
 	RelocateImages        Action = "relocate_images"
+	InspectImages         Action = "inspect_images"
 )
 
 var (
@@ -50,8 +56,10 @@ var (
 	serverActions = []Action{KillLeader, PauseLeader, PartitionLeader, WipeFollower, RevertFollower, KillAllServers, PowerCycleAllServers, BootAllServersEmpty}
 	unitActions   = []Action{KillUnit, PowerCycleUnit, PauseUnit, StallUnitQueue, PartitionUnitFromHosts, PartitionUnitFromServers}
 	mirrorActions = []Action{PartitionUnitFromMirror, WipeUnitReplica, RollBackUnitReplica}
-	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages}
-	allActions    = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
+	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages, InspectImages}
+	mediumActions = []Action{FillUnitDisk, FlipUnitReplicaBits, DropLeaderPackets, DropUnitPackets, DropAgentPackets} // Faults of disks and links.
+	commonActions = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
+	allActions    = slices.Concat(commonActions, mediumActions)
 )
 
 // IsHostFault reports whether a disables hosts, whose images other hosts may then take.
@@ -61,7 +69,22 @@ func (a Action) IsHostFault() bool { return slices.Contains(hostActions, a) }
 func (a Action) IsNodeFault() bool { return !a.IsHostFault() && !slices.Contains(imageActions, a) }
 
 // NeedsMirrors reports whether a applies only to units with two replicas.
-func (a Action) NeedsMirrors() bool { return slices.Contains(mirrorActions, a) }
+func (a Action) NeedsMirrors() bool {
+	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits
+}
+
+// NeedsAgents reports whether a applies to an agent.
+func (a Action) NeedsAgents() bool { return a == KillAgent || a == DropAgentPackets }
+
+// HasEvent reports whether one of the events has action.
+func (w *Workload) HasEvent(action Action) bool {
+	return slices.ContainsFunc(w.Events, func(event Event) bool { return event.Action == action })
+}
+
+// HasFaults reports whether an event disables a host or a node.
+func (w *Workload) HasFaults() bool {
+	return slices.ContainsFunc(w.Events, func(event Event) bool { return event.Action.IsHostFault() || event.Action.IsNodeFault() })
+}
 
 // Event is a fault or a burst of work at a given time after the warm-up.
 type Event struct {
@@ -93,13 +116,14 @@ func (e Event) validate(v *validator, prefix string, w *Workload) {
 	if e.ImageCount != nil {
 		checkRange(v, prefix+"images", *e.ImageCount, 0, int64(w.ImageCount))
 	}
+	v.require(e.Action != FlipUnitReplicaBits || !e.IsOnSecondary, "%ssecondary is true, but %s applies only to a primary", prefix, e.Action)
 	maxVictimCount, otherHostCount := w.UnitCount, w.HostCount
 	switch {
-	case e.Action.IsHostFault() || e.Action == KillAgent:
+	case e.Action.IsHostFault() || e.Action.NeedsAgents():
 		maxVictimCount, otherHostCount = w.HostCount, max(0, w.HostCount-e.VictimCount)
 	case e.Action == KillAllServers:
 		maxVictimCount = ServerCount
-	case slices.Contains(serverActions, e.Action):
+	case slices.Contains(serverActions, e.Action) || e.Action == DropLeaderPackets:
 		maxVictimCount = 1
 	}
 	checkRange(v, prefix+"count", e.VictimCount, 0, int64(maxVictimCount))
@@ -114,13 +138,16 @@ const ServerCount = 3
 // the recall timeout and the lease, so they overlap and end at every stage of a recovery.
 func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents bool) {
 	random := w.NewRandom("faults")
-	actions := slices.DeleteFunc(slices.Concat(hostActions, allActions), func(action Action) bool {
-		return action == RelocateImages || action == BootAllServersEmpty || action.NeedsMirrors() && !hasMirrors || action == KillAgent && !hasAgents
+	isUnsupported := func(action Action) bool {
+		return action.NeedsMirrors() && !hasMirrors || action.NeedsAgents() && !hasAgents
+	}
+	actions := slices.DeleteFunc(slices.Concat(hostActions, commonActions), func(action Action) bool {
+		return action == RelocateImages || action == InspectImages || action == BootAllServersEmpty || isUnsupported(action)
 	})
 	drawInterval := func() Seconds { return Seconds(random.ExpFloat64()) * meanInterval }
 	maxDurations := []Seconds{0.5, 3, 3, 6, 15}
-	for at := drawInterval(); at < w.Duration; at += drawInterval() {
-		event := Event{At: at, Action: actions[random.IntN(len(actions))], VictimCount: 1, IsOnSecondary: hasMirrors && random.IntN(2) == 0}
+	addEvent := func(at Seconds, action Action) {
+		event := Event{At: at, Action: action, VictimCount: 1, IsOnSecondary: hasMirrors && random.IntN(2) == 0 && action != FlipUnitReplicaBits}
 		if !slices.Contains(imageActions, event.Action) {
 			event.Duration = new(maxDurations[random.IntN(len(maxDurations))] * Seconds(random.Float64()))
 		}
@@ -130,6 +157,9 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 		}
 		w.Events = append(w.Events, event)
 	}
+	for at := drawInterval(); at < w.Duration; at += drawInterval() {
+		addEvent(at, actions[random.IntN(len(actions))])
+	}
 	// A relocation is brief, so it needs a higher rate than its share to coincide with a fault.
 	const faultsPerRelocation = 3
 	for at := drawInterval(); at < w.Duration; at += faultsPerRelocation * drawInterval() {
@@ -137,6 +167,15 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 	}
 	// An empty boot waits until no server has a fault, and one per run suffices.
 	w.Events = append(w.Events, Event{At: w.Duration * Seconds(random.Float64()), Action: BootAllServersEmpty, VictimCount: 1, Duration: new(Seconds(1))})
+	// These are drawn last, so that a seed's earlier events do not depend on them.
+	const faultsPerMediumFault = 4
+	actions = slices.DeleteFunc(slices.Clone(mediumActions), isUnsupported)
+	for at := drawInterval(); at < w.Duration; at += faultsPerMediumFault * drawInterval() {
+		addEvent(at, actions[random.IntN(len(actions))])
+	}
+	for at := drawInterval(); at < w.Duration; at += drawInterval() {
+		w.Events = append(w.Events, Event{At: at, Action: InspectImages, VictimCount: 1, ImageCount: new(min(2, w.ImageCount))})
+	}
 }
 
 // GetHealTime returns when a fault that is injected now ends, in a run that ends at endTime.

@@ -113,10 +113,13 @@ func (g *Geometry) ListPrefillSpans() []history.Span {
 	return g.listBulkSpans(alignDown(int64(g.workload.PrefillFraction*float64(g.workingSetSize())), base.BlockSize))
 }
 
+// ListWorkingSetSpans returns reads of the whole working set.
+func (g *Geometry) ListWorkingSetSpans() []history.Span { return g.listBulkSpans(g.workingSetSize()) }
+
 // ListReadBackSpans returns the reads that follow the run.
 func (g *Geometry) ListReadBackSpans() []history.Span {
 	const unwrittenSize = allocationCheckSize - base.BlockSize
-	spans := g.listBulkSpans(g.workingSetSize())
+	spans := g.ListWorkingSetSpans()
 	for index, offset := range g.allocationOffsets {
 		written, _ := g.GetAllocation(index)
 		spans = append(spans, written, g.newSpan(offset+base.BlockSize, g.writableSize()+int64(index)*unwrittenSize, unwrittenSize))

@@ -113,6 +113,11 @@ func (w *Workload) SyncInterval() time.Duration {
 // IsOpenLoop reports whether requests arrive at a fixed rate, however slowly they complete.
 func (w *Workload) IsOpenLoop() bool { return w.OpsPerSecond > 0 }
 
+// HasReads reports whether the request mix includes reads.
+func (w *Workload) HasReads() bool {
+	return slices.ContainsFunc(w.Operations, func(operation Operation) bool { return operation.Kind == Read })
+}
+
 // NewRandom returns a generator determined by the seed and by labels that name its purpose.
 func (w *Workload) NewRandom(labels ...any) *rand.Rand {
 	digest := sha256.Sum256(fmt.Appendln(nil, w.Seed, labels))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -26,7 +27,7 @@ func (s *service) serveRole(client uint64, file base.FileID, handle func(caller)
 	result.Status = s.serve(client, func(c caller) error {
 		var version base.ClusterVersion
 		c.View(func(state *metadata.State) { version = state.GetClusterVersion() })
-		if version < base.ClusterVersion2 {
+		if version < base.ClusterVersion2 || mutation.IsDisabled(mutation.TakeAtOpen) {
 			return companion.ERR_UNSUPPORTED
 		}
 		id, err := handle(c)
