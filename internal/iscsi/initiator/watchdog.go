@@ -16,11 +16,13 @@ const (
 	pingTag = iscsi.ReservedTag - 1
 )
 
-// watchLocked schedules a silence check. An idle session has no timer.
+// watchLocked schedules a silence check. An idle session has no timer,
+// and the others tick at the same instants, which wakes the process once for all.
 func (s *Session) watchLocked() {
 	if !s.isWatched && s.silenceTimeout > 0 && s.err == nil {
 		s.isWatched = true
-		time.AfterFunc(s.silenceTimeout/ticksUntilTimeout, s.checkSilence)
+		now, interval := time.Now(), s.silenceTimeout/ticksUntilTimeout
+		time.AfterFunc(now.Add(interval).Round(interval).Sub(now), s.checkSilence)
 	}
 }
 
