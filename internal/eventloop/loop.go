@@ -42,7 +42,7 @@ type loop struct {
 
 	// Owned by the loop's goroutine.
 	events        [maxEventCount]unix.EpollEvent
-	ready         []*Watch
+	ready         []*Watch // Those whose requestCount the loop has raised from 0.
 	spareDeferred []func()
 	intervalStart time.Duration
 	isParallel    bool
@@ -77,13 +77,13 @@ func getLoop() (*loop, error) {
 	return l, nil
 }
 
-// run waits in Go's poller after every round, so that a busy loop starves no other goroutine or socket.
+// run waits in Go's poller whenever a round leaves no work, which lets other goroutines run.
 func (l *loop) run(file *os.File) {
 	raw, err := file.SyscallConn()
 	if err == nil {
 		err = raw.Read(func(uintptr) bool {
-			for isFull := true; isFull; {
-				isFull = l.runRound() == maxEventCount
+			for isIdle := false; !isIdle; {
+				isIdle = l.runRound()
 			}
 			return false
 		})
@@ -91,8 +91,8 @@ func (l *loop) run(file *os.File) {
 	panic(fmt.Sprint("event loop has ended: ", err))
 }
 
-// runRound calls the handlers of the ready descriptors, then what they deferred. It returns the number of events.
-func (l *loop) runRound() int {
+// runRound calls the handlers of the ready descriptors, then what they deferred.
+func (l *loop) runRound() (isIdle bool) {
 	// Without a timeout the call neither blocks nor returns EINTR.
 	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&l.events)), maxEventCount, 0, 0, 0)
 	if errno != 0 {
@@ -108,23 +108,35 @@ func (l *loop) runRound() int {
 			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 				w.hasHangup.Store(true)
 			}
-			l.ready = append(l.ready, w)
+			isFirst := w.requestCall()
+			if isFirst {
+				l.ready = append(l.ready, w)
+			}
 		}
 	}
 	l.mutex.Unlock()
 
+	unfinished := l.ready[:0]
 	for _, w := range l.ready {
-		if l.isParallel {
-			w.Trigger()
-		} else {
-			w.runInline()
+		isDone := l.dispatchCall(w)
+		if !isDone {
+			unfinished = append(unfinished, w)
 		}
 	}
-	clear(l.ready)
-	l.ready = l.ready[:0]
+	clear(l.ready[len(unfinished):])
+	l.ready = unfinished
 	l.runDeferred()
 	l.addBusyTime(startTime)
-	return int(count)
+	return count < maxEventCount && len(l.ready) == 0
+}
+
+// dispatchCall returns false if w needs another call in the next round.
+func (l *loop) dispatchCall(w *Watch) (isDone bool) {
+	if l.isParallel {
+		go w.runUntilIdle()
+		return true
+	}
+	return w.callHandler()
 }
 
 func (l *loop) runDeferred() {

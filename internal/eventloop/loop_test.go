@@ -119,3 +119,21 @@ func TestBusyHandlersRunInParallel(t *testing.T) {
 		return hasOverlap.Load()
 	})
 }
+
+func TestHandlerThatTriggersItselfStarvesNoOther(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var isServed, hasEnded atomic.Bool
+	var greedy atomic.Pointer[Watch]
+	_, raiseOther := watchEventFile(t, func() { isServed.Store(true) })
+	w, raiseGreedy := watchEventFile(t, func() {
+		if isServed.Load() {
+			hasEnded.Store(true)
+			return
+		}
+		raiseOther()
+		greedy.Load().Trigger()
+	})
+	greedy.Store(w)
+	raiseGreedy()
+	waitUntil(t, "both handlers have finished", hasEnded.Load)
+}

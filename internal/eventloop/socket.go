@@ -69,7 +69,10 @@ func (s *Socket) handleEvent() {
 // return true only if it has read all input.
 func (s *Socket) Delegate(handler *func() bool) {
 	s.delegate.Store(handler)
-	s.watch.runInline()
+	isFirst := s.watch.requestCall()
+	if isFirst {
+		s.watch.runUntilIdle()
+	}
 	<-s.delegationEnded
 }
 

@@ -75,24 +75,17 @@ func (w *Watch) Close() {
 	w.handler = nil
 }
 
-// Trigger requests a call of the handler, which does not delay the loop. A
-// handler that has more than a short batch of work calls it and returns.
+// Trigger requests a call of the handler. A handler that has more than a short
+// batch of work calls it and returns, so that the other descriptors are served in between.
 func (w *Watch) Trigger() {
-	if w.requestCount.Add(1) == 1 {
+	isFirst := w.requestCall()
+	if isFirst {
 		go w.runUntilIdle()
 	}
 }
 
-// runInline is Trigger, but makes the first call on this goroutine unless one is running.
-func (w *Watch) runInline() {
-	if w.requestCount.Add(1) > 1 {
-		return
-	}
-	isIdle := w.callHandler()
-	if !isIdle {
-		go w.runUntilIdle()
-	}
-}
+// requestCall returns true if its caller must now call the handler until the watch is idle.
+func (w *Watch) requestCall() (isFirst bool) { return w.requestCount.Add(1) == 1 }
 
 func (w *Watch) runUntilIdle() {
 	for isIdle := false; !isIdle; {
