@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -118,9 +119,9 @@ func (l *link) sealBatchLocked() {
 }
 
 func (l *link) receiveReplies() error {
-	var reply record
 	for {
-		if err := reply.readFrom(l.conn); err != nil {
+		reply, err := l.reader.readRecord()
+		if err != nil {
 			return err
 		}
 		l.mutex.Lock()
@@ -135,8 +136,8 @@ func (l *link) receiveReplies() error {
 			barrier.completeRemotePart(nil)
 		}
 		if request.reply != nil {
+			reply.payload = bytes.Clone(reply.payload)
 			request.reply <- reply
-			reply = record{}
 		}
 	}
 }

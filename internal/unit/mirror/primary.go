@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -79,10 +78,10 @@ func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignm
 	if err != nil {
 		return err
 	}
-	socket := newBufferedSocket(conn, v.options.Gate)
+	socket := newMonitoredSocket(conn, v.options.Gate)
 	closeSocket := func() { _ = socket.Close() }
 	defer context.AfterFunc(ctx, closeSocket)()
-	transport, err := v.openTransport(socket, tls.Client, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name))
+	transport, err := openTransport(socket, rolePrimary, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), v.listProtocols())
 	if err != nil {
 		closeSocket()
 		return err

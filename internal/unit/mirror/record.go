@@ -3,8 +3,6 @@ package mirror
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
-	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -76,23 +74,66 @@ func (r *record) appendTo(buffer []byte) []byte {
 	return append(buffer, r.payload...)
 }
 
-// readFrom replaces r with the next record, reusing its payload buffer.
-func (r *record) readFrom(reader io.Reader) error {
-	header := slices.Grow(r.payload[:0], recordHeaderSize)[:recordHeaderSize]
-	if _, err := io.ReadFull(reader, header); err != nil {
-		return err
+// decodeHeader returns the record that encoded starts with, without its payload, and the size of both.
+func decodeHeader(encoded []byte) (header record, size int) {
+	return record{
+		recordType: recordType(binary.BigEndian.Uint32(encoded)),
+		id:         binary.BigEndian.Uint64(encoded[8:]),
+		offset:     base.DeviceOffset(binary.BigEndian.Uint64(encoded[16:])),
+		value:      binary.BigEndian.Uint64(encoded[24:]),
+	}, recordHeaderSize + int(binary.BigEndian.Uint32(encoded[4:]))
+}
+
+// recordReader splits a stream into records. It copies only those that span chunks.
+type recordReader struct {
+	// readChunk returns the next bytes of the stream, which are valid until its next call.
+	readChunk func() ([]byte, error)
+	unparsed  []byte // The rest of the current chunk.
+	joined    []byte
+}
+
+// readRecord returns the next record, whose payload is valid until the next call.
+func (r *recordReader) readRecord() (record, error) {
+	encoded, err := r.readBytes(recordHeaderSize)
+	if err != nil {
+		return record{}, err
 	}
-	payloadSize := int(binary.BigEndian.Uint32(header[4:]))
-	if payloadSize > maxPayloadSize {
-		return fmt.Errorf("mirror record of %d bytes exceeds %d", payloadSize, maxPayloadSize)
+	message, size := decodeHeader(encoded)
+	if size-recordHeaderSize > maxPayloadSize {
+		return record{}, fmt.Errorf("mirror record of %d bytes exceeds %d", size-recordHeaderSize, maxPayloadSize)
 	}
-	*r = record{
-		recordType: recordType(binary.BigEndian.Uint32(header)),
-		id:         binary.BigEndian.Uint64(header[8:]),
-		offset:     base.DeviceOffset(binary.BigEndian.Uint64(header[16:])),
-		value:      binary.BigEndian.Uint64(header[24:]),
-		payload:    slices.Grow(header[:0], payloadSize)[:payloadSize],
+	message.payload, err = r.readBytes(size - recordHeaderSize)
+	return message, err
+}
+
+func (r *recordReader) readBytes(count int) (data []byte, err error) {
+	for r.joined = r.joined[:0]; len(r.joined)+len(r.unparsed) < count; {
+		r.joined = append(r.joined, r.unparsed...)
+		r.unparsed, err = r.readChunk()
+		if err != nil {
+			return nil, err
+		}
 	}
-	_, err := io.ReadFull(reader, r.payload)
-	return err
+	count -= len(r.joined)
+	data, r.unparsed = r.unparsed[:count:count], r.unparsed[count:]
+	if len(r.joined) > 0 {
+		r.joined = append(r.joined, data...)
+		return r.joined, nil
+	}
+	return data, nil
+}
+
+// peekWrites fills extents with the ranges of the next writes in the current chunk. It
+// returns those, and the number of records up to the last one that it has examined.
+func (r *recordReader) peekWrites(extents []base.DeviceRange) (_ []base.DeviceRange, recordCount int) {
+	writeCount := 0
+	for rest := r.unparsed; len(rest) >= recordHeaderSize && writeCount < len(extents); recordCount++ {
+		header, size := decodeHeader(rest)
+		if header.recordType == recordWrite {
+			extents[writeCount] = header.getRange()
+			writeCount++
+		}
+		rest = rest[min(size, len(rest)):]
+	}
+	return extents[:writeCount], recordCount
 }

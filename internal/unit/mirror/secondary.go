@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -50,7 +49,7 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(reconnectInterval)
 		default:
 			group.Go(func() error {
-				socket := newBufferedSocket(conn, v.options.Gate)
+				socket := newMonitoredSocket(conn, v.options.Gate)
 				if err := v.serveStream(socket); err != nil {
 					v.options.Logger.Debug("refused a mirror stream", "address", conn.RemoteAddr(), "error", err)
 				}
@@ -62,12 +61,12 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // serveStream returns an error if it did not accept the stream.
-func (v *Volume) serveStream(socket *bufferedSocket) error {
+func (v *Volume) serveStream(socket *monitoredSocket) error {
 	timer := time.AfterFunc(helloTimeout, func() { _ = socket.Close() })
-	transport, err := v.openTransport(socket, tls.Server, v.options.Credentials.NewServerConfig(pki.RoleUnit))
+	transport, err := openTransport(socket, roleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), v.listProtocols())
 	var hello record
 	if err == nil {
-		err = hello.readFrom(transport.conn)
+		hello, err = transport.reader.readRecord()
 	}
 	timer.Stop()
 	if err != nil {
@@ -118,6 +117,9 @@ type applier struct {
 	*Volume
 	outbox      *outbox
 	comparisons errgroup.Group
+	// prefetchedCount records after the current one have been seen by prefetchWrites.
+	prefetchedCount int
+	prefetchExtents [32]base.DeviceRange
 }
 
 // run applies records in order. Any error ends the stream, so that the secondary
@@ -128,14 +130,25 @@ func (a *applier) run() error {
 		_ = a.outbox.socket.Close()
 		_ = a.comparisons.Wait()
 	}()
-	var message record
 	for {
-		if err := message.readFrom(a.outbox.conn); err != nil {
+		message, err := a.outbox.reader.readRecord()
+		if err == nil {
+			a.prefetchWrites()
+			err = a.applyRecord(&message)
+		}
+		if err != nil {
 			return err
 		}
-		if err := a.applyRecord(&message); err != nil {
-			return err
-		}
+	}
+}
+
+// prefetchWrites is called for each record. It announces the writes that follow
+// to the store, which would otherwise read partly written blocks one at a time.
+func (a *applier) prefetchWrites() {
+	if a.prefetchedCount--; a.prefetchedCount <= 0 {
+		var extents []base.DeviceRange
+		extents, a.prefetchedCount = a.outbox.reader.peekWrites(a.prefetchExtents[:])
+		a.store.Prefetch(extents)
 	}
 }
 

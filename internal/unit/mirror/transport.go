@@ -3,6 +3,8 @@ package mirror
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,36 +17,35 @@ import (
 
 const (
 	// The ALPN names carry the version of the stream.
-	encryptedProtocol = "fencefs-mirror/1"
+	framedProtocol    = "fencefs-mirror/2"
+	tlsProtocol       = "fencefs-mirror/1" // The only encrypted one of release 0.2.0.
 	cleartextProtocol = "fencefs-mirror-cleartext/1"
 
 	heartbeatInterval = 200 * time.Millisecond
 	// maxSilentIntervalCount closes a connection after about 1.2 s without a byte
 	// from the peer. It counts ticks, so a pause of this process does not add to it.
 	maxSilentIntervalCount = 6
-
-	socketBufferSize = 256 << 10
 )
 
-// bufferedSocket lies under TLS, and turns its 16 KiB records into large system calls.
-type bufferedSocket struct {
+// monitoredSocket closes itself when the peer is silent.
+type monitoredSocket struct {
 	net.Conn
-	reader *bufio.Reader
-	writer *bufio.Writer
+	raw    *rawsocket.Conn
+	reader *bufio.Reader // For the handshake. Large reads bypass its buffer.
 	gate   *netfault.Gate
-	// isEstablished is set after the handshake, when Write starts to need a Flush.
+	// isEstablished is set after the handshake.
 	isEstablished       bool
 	silentIntervalCount atomic.Int32
 	closeOnce           sync.Once
 	closed              chan struct{}
 }
 
-func newBufferedSocket(conn net.Conn, gate *netfault.Gate) *bufferedSocket {
+func newMonitoredSocket(conn net.Conn, gate *netfault.Gate) *monitoredSocket {
 	raw := rawsocket.New(conn)
-	socket := &bufferedSocket{
+	socket := &monitoredSocket{
 		Conn:   conn,
-		reader: bufio.NewReaderSize(raw, socketBufferSize),
-		writer: bufio.NewWriterSize(raw, socketBufferSize),
+		reader: bufio.NewReader(raw),
+		raw:    raw,
 		gate:   gate,
 		closed: make(chan struct{}),
 	}
@@ -56,7 +57,7 @@ func newBufferedSocket(conn net.Conn, gate *netfault.Gate) *bufferedSocket {
 	return socket
 }
 
-func (s *bufferedSocket) repeatUntilClosed(action func()) {
+func (s *monitoredSocket) repeatUntilClosed(action func()) {
 	for ticks := time.Tick(heartbeatInterval); ; action() {
 		select {
 		case <-ticks:
@@ -67,133 +68,95 @@ func (s *bufferedSocket) repeatUntilClosed(action func()) {
 }
 
 // Read counts silence only while it waits, so a slow local disk is not taken for a dead peer.
-func (s *bufferedSocket) Read(buffer []byte) (int, error) {
+func (s *monitoredSocket) Read(buffer []byte) (int, error) {
 	s.silentIntervalCount.Store(1)
 	defer s.silentIntervalCount.Store(-1)
 	if !s.isEstablished {
-		buffer = buffer[:1] // TLS must not read ahead into a cleartext stream.
+		buffer = buffer[:1] // TLS must not read ahead into frames or cleartext.
 	}
 	count, err := s.reader.Read(buffer)
 	s.gate.Wait(s.closed)
 	return count, err
 }
 
-func (s *bufferedSocket) Write(data []byte) (int, error) {
+func (s *monitoredSocket) Write(data []byte) (int, error) {
 	s.gate.Wait(s.closed)
-	if !s.isEstablished {
-		return s.Conn.Write(data)
-	}
-	return s.writer.Write(data)
+	return s.raw.Write(data)
 }
 
-func (s *bufferedSocket) Close() error {
+func (s *monitoredSocket) writeBuffers(buffers [][]byte) error {
+	s.gate.Wait(s.closed)
+	return s.raw.WriteBuffers(buffers)
+}
+
+func (s *monitoredSocket) Close() error {
 	err := s.Conn.Close()
 	s.closeOnce.Do(func() { close(s.closed) })
 	return err
 }
 
+// replicaRole is the end of a stream. It is part of the derivation of keys.
+type replicaRole string
+
+const (
+	rolePrimary   replicaRole = "primary" // The TLS client.
+	roleSecondary replicaRole = "secondary"
+)
+
 // transport is one end of a stream, after the TLS handshake.
 type transport struct {
-	socket   *bufferedSocket
-	conn     net.Conn // TLS over socket, or socket itself.
+	socket   *monitoredSocket
 	peerName string
+	reader   *recordReader
+	// send writes encoded records. It may overwrite them and their spare capacity.
+	send func(records []byte) error
 }
 
-// openTransport runs the handshake; wrap is tls.Client or tls.Server.
-func (v *Volume) openTransport(socket *bufferedSocket, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (transport, error) {
-	config.NextProtos = []string{encryptedProtocol}
+// listProtocols returns the protocols that this replica accepts, in order of preference.
+func (v *Volume) listProtocols() []string {
 	if v.options.AllowsCleartext {
-		config.NextProtos = []string{cleartextProtocol, encryptedProtocol}
+		return []string{cleartextProtocol, framedProtocol, tlsProtocol}
 	}
-	config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = true, true
-	conn := wrap(socket, config)
+	return []string{framedProtocol, tlsProtocol}
+}
+
+// openTransport runs the handshake.
+func openTransport(socket *monitoredSocket, role replicaRole, config *tls.Config, protocols []string) (transport, error) {
+	config.NextProtos, config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = protocols, true, true
+	newConn, peerRole := tls.Client, roleSecondary
+	if role == roleSecondary {
+		newConn, peerRole = tls.Server, rolePrimary
+	}
+	conn := newConn(socket, config)
 	if err := conn.Handshake(); err != nil {
 		return transport{}, err
 	}
 	socket.isEstablished = true
 	state := conn.ConnectionState()
-	opened := transport{socket, conn, pki.GetPeerIdentity(&state).Name}
-	if state.NegotiatedProtocol == cleartextProtocol {
-		opened.conn = socket
+	opened := transport{socket: socket, peerName: pki.GetPeerIdentity(&state).Name}
+	switch state.NegotiatedProtocol {
+	case framedProtocol:
+		sending, sendingErr := exportFrameCipher(&state, role)
+		receiving, receivingErr := exportFrameCipher(&state, peerRole)
+		opened.send = (&frameWriter{frameCipher: sending, writeBuffers: socket.writeBuffers}).writeFrames
+		opened.reader = &recordReader{readChunk: (&frameReader{frameCipher: receiving, source: socket}).readFrame}
+		return opened, errors.Join(sendingErr, receivingErr)
+	case cleartextProtocol:
+		opened.useByteStream(socket)
+	default:
+		opened.useByteStream(conn)
 	}
 	return opened, nil
 }
 
-func (t transport) send(records []byte) error {
-	if _, err := t.conn.Write(records); err != nil {
+func (t *transport) useByteStream(stream io.ReadWriter) {
+	buffer := make([]byte, maxFramePlaintextSize)
+	t.reader = &recordReader{readChunk: func() ([]byte, error) {
+		count, err := io.ReadAtLeast(stream, buffer, 1)
+		return buffer[:count], err
+	}}
+	t.send = func(records []byte) error {
+		_, err := stream.Write(records)
 		return err
 	}
-	return t.socket.writer.Flush()
-}
-
-// outbox batches the records of many goroutines into few socket writes.
-type outbox struct {
-	transport
-	wakeup chan struct{}
-
-	mutex    sync.Mutex
-	hasSpace sync.Cond
-	unsent   []byte
-	isClosed bool
-}
-
-// maxUnsentSize is the backlog, in bytes, above which enqueue blocks.
-const maxUnsentSize = 8 << 20
-
-func newOutbox(transport transport) *outbox {
-	o := &outbox{transport: transport, wakeup: make(chan struct{}, 1)}
-	o.hasSpace.L = &o.mutex
-	return o
-}
-
-// enqueue appends message, or drops it if the stream has ended. A small backlog
-// waits for wakeSender or the next heartbeat, so that writes travel with their flush.
-func (o *outbox) enqueue(message record) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for len(o.unsent) >= maxUnsentSize {
-		o.hasSpace.Wait()
-	}
-	if !o.isClosed {
-		o.unsent = message.appendTo(o.unsent)
-	}
-	if len(o.unsent) >= socketBufferSize {
-		o.wakeSender()
-	}
-}
-
-func (o *outbox) wakeSender() {
-	select {
-	case o.wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// runSender sends until the connection fails, then closes it. sealLocked may
-// append to o.unsent just before each batch is taken.
-func (o *outbox) runSender(sealLocked func()) {
-	var batch []byte
-	for ticks := time.Tick(heartbeatInterval); ; {
-		select {
-		case <-o.wakeup:
-		case <-ticks:
-		case <-o.socket.closed:
-		}
-		o.mutex.Lock()
-		sealLocked()
-		batch, o.unsent = o.unsent, batch[:0]
-		o.hasSpace.Broadcast()
-		o.mutex.Unlock()
-		if len(batch) == 0 {
-			batch = (&record{recordType: recordHeartbeat}).appendTo(batch)
-		}
-		if o.send(batch) != nil {
-			break
-		}
-	}
-	_ = o.socket.Close()
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.unsent, o.isClosed = nil, true
-	o.hasSpace.Broadcast()
 }

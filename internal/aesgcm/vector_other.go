@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package aesgcm
+
+import "crypto/cipher"
+
+func newVectorCipher([KeySize]byte) cipher.AEAD { return nil }
