@@ -82,7 +82,8 @@ func (r *runner) configureUnit(unit *config.Unit) {
 func computeUnitSize(w *workload.Workload) config.Size {
 	const slackPerRegionMiB = 16
 	regionCount := float64(w.ImageCount*w.RegionCount) + w.AllocationsPerMinute*float64(w.Warmup+w.Duration)/60
-	totalMiB := min(float64(w.ImageCount)*w.WorkingSetMiB+regionCount*slackPerRegionMiB, float64(w.ImageCount)*float64(w.ImageSizeMiB+slackPerRegionMiB))
+	extentMiB := float64(int64(w.ExtentsPerImage)+w.ColdDataMiB) * workload.ExtentSize / float64(config.MiB)
+	totalMiB := min(float64(w.ImageCount)*(w.WorkingSetMiB+extentMiB)+regionCount*slackPerRegionMiB, float64(w.ImageCount)*float64(w.ImageSizeMiB+slackPerRegionMiB))
 	return config.GiB + config.Size(2*totalMiB/float64(w.UnitCount))*config.MiB
 }
 

@@ -16,10 +16,18 @@ import (
 )
 
 func (r *runner) setUpImages(ctx context.Context) error {
-	r.logger.Printf("creating and prefilling %d images", r.Workload.ImageCount)
+	r.logger.Printf("creating %d images", r.Workload.ImageCount)
+	err := r.forEachImage(func(created *image) error { return r.createImage(ctx, created) })
+	if err == nil {
+		err = r.ageImages(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	r.logger.Print("prefilling")
 	owners := r.chooseFirstOwners()
 	return r.forEachImage(func(created *image) error {
-		return r.createImage(ctx, created, owners[created.Index], host.Prefill, host.Start)
+		return r.startImage(ctx, created, owners[created.Index], host.Prefill, host.Start)
 	})
 }
 
@@ -44,14 +52,20 @@ func (r *runner) chooseFirstOwners() []int {
 	return owners
 }
 
-// createImage creates an image, opens it on a host and applies verbs.
-func (r *runner) createImage(ctx context.Context, created *image, hostIndex int, verbs ...host.Verb) error {
-	if r.admin != nil {
-		request := admin.CreateImageRequest{Name: created.Name, SizeBytes: uint64(r.Workload.ImageSize())}
-		if err := callUntilApplied(ctx, r.admin, admin.CreateImage, request, http.StatusConflict); err != nil {
-			return fmt.Errorf("create image %s: %w", created.Name, err)
-		}
+func (r *runner) createImage(ctx context.Context, created *image) error {
+	if r.admin == nil {
+		return nil
 	}
+	request := admin.CreateImageRequest{Name: created.Name, SizeBytes: uint64(r.Workload.ImageSize())}
+	if err := callUntilApplied(ctx, r.admin, admin.CreateImage, request, http.StatusConflict); err != nil {
+		return fmt.Errorf("create image %s: %w", created.Name, err)
+	}
+	r.reportProgress()
+	return nil
+}
+
+// startImage opens a new image on a host and applies verbs.
+func (r *runner) startImage(ctx context.Context, created *image, hostIndex int, verbs ...host.Verb) error {
 	owner, err := r.openImage(ctx, created, hostIndex, host.Open)
 	if err != nil {
 		return err
@@ -93,7 +107,10 @@ func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
 	}
 	r.markImagesInvolved(ctx, claimed.Index) // It may get any home unit.
 	claimed.Image, claimed.lastEpoch = newImageIdentity(claimed.Index), 0
-	return r.createImage(ctx, claimed, claimed.owner.HostIndex, host.Start)
+	if err := r.createImage(ctx, claimed); err != nil {
+		return err
+	}
+	return r.startImage(ctx, claimed, claimed.owner.HostIndex, host.Start)
 }
 
 // detachImage is closeImage before a deletion. NBD_CMD_DISC has no reply, so an

@@ -110,7 +110,10 @@ func (r *runner) buildAssignment(machineIndex int) (assignment host.Assignment, 
 			Index: index, Name: getHostName(index),
 			CanBePartitioned: slices.Contains(actions, workload.PartitionHostFromServers) || slices.Contains(actions, workload.PartitionHostFromUnits),
 		}
-		if identity.Credentials, err = r.issueCredentials(identity.Name); err != nil {
+		if !r.Machine.BypassesClient() {
+			identity.Credentials, err = r.issueCredentials(identity.Name)
+		}
+		if err != nil {
 			return assignment, err
 		}
 		if len(actions) > 0 {
@@ -126,9 +129,6 @@ func (r *runner) buildAssignment(machineIndex int) (assignment host.Assignment, 
 func getHostName(index int) string { return fmt.Sprint("bench-host", index) }
 
 func (r *runner) issueCredentials(hostName string) ([]byte, error) {
-	if r.Machine.BypassesClient() {
-		return nil, nil
-	}
 	directory := deployment.Directory(filepath.Dir(r.AdminConfigPath))
 	lifetime := (r.Workload.Warmup + r.Workload.Duration).Duration() + 24*time.Hour
 	if err := directory.IssueCredentials(pki.Identity{Name: hostName, Role: pki.RoleHost}, lifetime); err != nil {

@@ -62,6 +62,8 @@ func (o *Options) validate() error {
 	switch {
 	case isForeign && (w.MigrationsPerHour > 0 || len(w.Events) > 0):
 		return errors.New("--peer-url needs migrations_per_hour=0 and no events, because a peer has no notion of ownership")
+	case isForeign && w.ExtentsPerImage > 0:
+		return errors.New("--peer-url needs extents_per_image=0, because a peer cannot allocate without writing")
 	case o.HostsPerProcess < 1:
 		return fmt.Errorf("--hosts-per-process is %d, expected at least 1", o.HostsPerProcess)
 	case o.MachineCount < 1 || o.MachineCount > w.HostCount:

@@ -69,3 +69,13 @@ func TestUnsupportedEventIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAgedImagesKeepTheirColdData(t *testing.T) {
+	options := newTestOptions(t, "image_size_mib=512", "extents_per_image=20", "cold_data_mib=3")
+	options.Machine.Binary, options.UnitReplicaCount = testcluster.BuildBinary(t), 1
+	result, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	if expected := uint64(12 * (1 + 3) << 20 / 512); result.VerifiedSectorCount < expected {
+		t.Errorf("%d sectors were verified, expected at least the %d of the working sets and the cold data", result.VerifiedSectorCount, expected)
+	}
+}

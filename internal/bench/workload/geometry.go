@@ -24,7 +24,7 @@ const Never = time.Duration(math.MaxInt64)
 
 // Geometry is the set of offsets that a run touches in one image. A position is
 // a byte index into their concatenation: the regions of the working set, then the
-// block of each allocating write, then the unwritten bytes after each of those.
+// block of each allocating write, then the cold data, then the unwritten bytes after each of those blocks.
 type Geometry struct {
 	workload          *Workload
 	ImageIndex        int
@@ -32,6 +32,7 @@ type Geometry struct {
 	regionSize        int64
 	regionOffsets     []base.FileOffset
 	allocationOffsets []base.FileOffset
+	coldOffsets       []base.FileOffset
 	// Allocating writes are due at allocationPhase + i*allocationPeriod after the start of the warm-up.
 	allocationPhase, allocationPeriod Seconds
 }
@@ -56,17 +57,15 @@ func (w *Workload) NewGeometry(imageIndex int) *Geometry {
 		g.allocationPhase = g.allocationPeriod * (Seconds(imageIndex) + Seconds(random.Float64())) / Seconds(w.ImageCount)
 		g.chooseAllocationOffsets(random, g.CountAllocationsBefore(w.Duration.Duration()))
 	}
+	if w.ColdDataMiB > 0 {
+		g.chooseColdOffsets()
+	}
 	return g
 }
 
 // chooseAllocationOffsets chooses count untouched regions, or as many as the image has.
 func (g *Geometry) chooseAllocationOffsets(random *rand.Rand, count int) {
-	isTouched := map[int64]bool{}
-	for _, offset := range g.regionOffsets {
-		for slot := int64(offset) / allocationStride; slot*allocationStride < int64(offset)+g.regionSize; slot++ {
-			isTouched[slot] = true
-		}
-	}
+	isTouched := listSlots(g.regionOffsets, g.regionSize, allocationStride)
 	slotCount := (g.workload.ImageSize() + allocationStride - 1) / allocationStride
 	for len(g.allocationOffsets) < count && int64(len(isTouched)) < slotCount {
 		if slot := random.Int64N(slotCount); !isTouched[slot] {
@@ -79,7 +78,7 @@ func (g *Geometry) chooseAllocationOffsets(random *rand.Rand, count int) {
 func (g *Geometry) workingSetSize() int64 { return g.regionSize * int64(len(g.regionOffsets)) }
 
 func (g *Geometry) writableSize() int64 {
-	return g.workingSetSize() + int64(len(g.allocationOffsets))*base.BlockSize
+	return g.workingSetSize() + int64(len(g.allocationOffsets))*base.BlockSize + g.getColdSize()
 }
 
 // WritableGranuleCount returns the number of granules that a run may write.
@@ -110,7 +109,7 @@ func (g *Geometry) GetFirstWrite(epoch history.Epoch) history.Span {
 
 // ListPrefillSpans returns the writes that precede the run.
 func (g *Geometry) ListPrefillSpans() []history.Span {
-	return g.listBulkSpans(alignDown(int64(g.workload.PrefillFraction*float64(g.workingSetSize())), base.BlockSize))
+	return append(g.listColdSpans(), g.listBulkSpans(alignDown(int64(g.workload.PrefillFraction*float64(g.workingSetSize())), base.BlockSize))...)
 }
 
 // ListWorkingSetSpans returns reads of the whole working set.
@@ -119,7 +118,7 @@ func (g *Geometry) ListWorkingSetSpans() []history.Span { return g.listBulkSpans
 // ListReadBackSpans returns the reads that follow the run.
 func (g *Geometry) ListReadBackSpans() []history.Span {
 	const unwrittenSize = allocationCheckSize - base.BlockSize
-	spans := g.ListWorkingSetSpans()
+	spans := append(g.ListWorkingSetSpans(), g.listColdSpans()...)
 	for index, offset := range g.allocationOffsets {
 		written, _ := g.GetAllocation(index)
 		spans = append(spans, written, g.newSpan(offset+base.BlockSize, g.writableSize()+int64(index)*unwrittenSize, unwrittenSize))

@@ -44,6 +44,8 @@ type Workload struct {
 	WorkingSetMiB   float64 `json:"working_set_mib"`
 	RegionCount     int     `json:"working_set_regions"`
 	PrefillFraction float64 `json:"prefill_fraction"`
+	ColdDataMiB     int64   `json:"cold_data_mib"`
+	ExtentsPerImage int     `json:"extents_per_image"`
 
 	ImageZipf            float64     `json:"image_zipf"`
 	BlockZipf            float64     `json:"block_zipf"`
@@ -149,6 +151,8 @@ func (w *Workload) Validate() error {
 	checkRange(v, "working_set_mib", w.WorkingSetMiB, 0, min(w.ImageSizeMiB, 256<<10))
 	checkRange(v, "working_set_regions", w.RegionCount, 1, int64(w.WorkingSetMiB*mebibyte/base.BlockSize))
 	checkRange(v, "prefill_fraction", w.PrefillFraction, 0, 1)
+	checkRange(v, "cold_data_mib", w.ColdDataMiB, 0, min(w.ImageSizeMiB, 256<<10))
+	checkRange(v, "extents_per_image", w.ExtentsPerImage, 0, w.ImageSize()/ExtentSize)
 	checkRange(v, "image_zipf", w.ImageZipf, 0, 20)
 	checkRange(v, "block_zipf", w.BlockZipf, 0, 20)
 	checkRange(v, "sequential_fraction", w.SequentialFraction, 0, 1)

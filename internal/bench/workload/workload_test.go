@@ -34,6 +34,8 @@ func TestInvalidFieldIsNamed(t *testing.T) {
 	for override, expected := range map[string]string{
 		"hots=3":                           `unknown field "hots"`,
 		"hosts":                            "FIELD=VALUE",
+		"extents_per_image=10241":          "extents_per_image",
+		"cold_data_mib=-1":                 "cold_data_mib",
 		"hosts=0":                          "hosts is 0",
 		"alignment_bytes=1024":             "alignment_bytes",
 		"working_set_mib=0":                "working_set_regions",
@@ -123,5 +125,55 @@ func TestRequestsFollowWeightsAndSkew(t *testing.T) {
 	// The first of 1,024 ranks has the probability 1 / (1^-0.9 + ... + 1024^-0.9) = 9.5%.
 	if readCount < 24_000 || readCount > 26_000 || hottestCount < 8_500 || hottestCount > 11_000 {
 		t.Fatalf("%d requests had %d reads and %d on the hottest block", drawCount, readCount, hottestCount)
+	}
+}
+
+func TestExtentsHoldTheWorkingSetButNoAllocatingWrite(t *testing.T) {
+	w := loadPreset(t, "curlew-aged")
+	g := w.NewGeometry(7)
+	offsets, slots := g.ListExtentOffsets(), map[base.FileOffset]bool{}
+	for index, offset := range offsets {
+		if slots[offset/ExtentSize] = true; index > 0 && offsets[index-1]+ExtentSize == offset {
+			t.Errorf("extent %d continues the previous one, so they can merge", index)
+		}
+	}
+	if len(offsets) != w.ExtentsPerImage || len(slots) != len(offsets) {
+		t.Errorf("there are %d extents in %d slots, expected %d", len(offsets), len(slots), w.ExtentsPerImage)
+	}
+	for _, span := range g.ListWorkingSetSpans() {
+		if last := span.Offset + base.FileOffset(int64(span.GranuleCount)*g.GranuleSize) - 1; !slots[span.Offset/ExtentSize] || !slots[last/ExtentSize] {
+			t.Errorf("%+v of the working set is not allocated", span)
+		}
+	}
+	for _, offset := range g.allocationOffsets {
+		if slots[offset/ExtentSize] {
+			t.Errorf("the allocating write at %d is allocated beforehand", offset)
+		}
+	}
+}
+
+func TestColdDataIsPrefilledAndReadBackAndOverlapsNothing(t *testing.T) {
+	const coldSize, workingSetSize = 100 * mebibyte, 8 * mebibyte
+	w := loadPreset(t, "smoke", "image_size_mib=512", "working_set_mib=8", "working_set_regions=2", "prefill_fraction=1", "cold_data_mib=100", "allocations_per_minute=1000")
+	g := w.NewGeometry(3)
+	offsetsByGranule, offsets := map[uint32]base.FileOffset{}, map[base.FileOffset]bool{}
+	for _, span := range g.ListReadBackSpans() {
+		for index := range span.GranuleCount {
+			offset := span.Offset + base.FileOffset(int64(index)*g.GranuleSize)
+			if _, isTaken := offsetsByGranule[span.FirstGranule+index]; isTaken || offsets[offset] {
+				t.Fatalf("%+v overlaps another span", span)
+			}
+			offsetsByGranule[span.FirstGranule+index], offsets[offset] = offset, true
+		}
+	}
+	var prefillSize int64
+	for _, span := range g.ListPrefillSpans() {
+		if offsetsByGranule[span.FirstGranule] != span.Offset || int(span.FirstGranule+span.GranuleCount) > g.WritableGranuleCount() {
+			t.Errorf("%+v is prefilled, but not recorded or not read back", span)
+		}
+		prefillSize += int64(span.GranuleCount) * g.GranuleSize
+	}
+	if prefillSize != coldSize+workingSetSize {
+		t.Errorf("%d bytes are prefilled, expected %d", prefillSize, coldSize+workingSetSize)
 	}
 }
