@@ -9,9 +9,12 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
-// RestartWithDisks kills nodes, applies changeDisk to each, and starts them again.
+// RestartWithDisks kills nodes at once, applies changeDisk to each, and starts them again.
 func (c *Cluster) RestartWithDisks(changeDisk func(*localcluster.Node) error, nodes ...*localcluster.Node) {
 	c.t.Helper()
+	for _, node := range nodes {
+		_ = node.Pause() // Otherwise a primary could outlive its secondary, and continue alone. It fails for a node that has exited.
+	}
 	for _, node := range nodes {
 		node.Kill()
 	}
