@@ -124,7 +124,8 @@ func newHostEvacuateCommand() *cobra.Command {
 		Short: "Move all images of a host to other hosts",
 		Long: `Runs 'fencefs image move' for every image that NAME holds or is pinned to,
 spreading them over the destinations. Guests that still run on NAME lose write
-access, so live-migrate them first if the host is alive.`,
+access, so live-migrate them first if the host is alive. The image of a guest that
+has migrated moves to the host that the guest runs on.`,
 		Example:           "  fencefs host evacuate host0 --to host1,host2",
 		ValidArgsFunction: completeHostName,
 	}
@@ -157,6 +158,10 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 	for _, image := range images {
 		if image.Holder == source || image.IsPinned && image.Host == source {
 			move := admin.MoveImageRequest{Name: image.Name, Host: destinations[len(moves)%len(destinations)]}
+			// A guest that has migrated away has not taken its image before its first write.
+			if index := slices.IndexFunc(image.AttachedHosts, func(host string) bool { return host != source }); index >= 0 && !image.IsPinned {
+				move.Host = image.AttachedHosts[index]
+			}
 			moves = append(moves, move)
 			group.Go(func() error {
 				_, err := admin.MoveImage.Call(ctx, client, move)

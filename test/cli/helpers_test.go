@@ -81,11 +81,16 @@ func newTimeoutContext(t *testing.T) context.Context {
 // attachImage opens an image on a new client of host.
 func attachImage(t *testing.T, cluster *testcluster.Cluster, host, name string) *client.File {
 	t.Helper()
+	return attachWithOptions(t, cluster, host, name, client.OpenOptions{})
+}
+
+func attachWithOptions(t *testing.T, cluster *testcluster.Cluster, host, name string, options client.OpenOptions) *client.File {
+	t.Helper()
 	ctx := newTimeoutContext(t)
 	connection, err := client.Dial(ctx, client.Config{Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(host)})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close(t.Context()) })
-	file, err := connection.Open(ctx, name, client.OpenOptions{})
+	file, err := connection.Open(ctx, name, options)
 	require.NoError(t, err)
 	return file
 }

@@ -46,6 +46,19 @@ func TestEvacuateSpreadsImages(t *testing.T) {
 	requireText(t, cluster.RunCLI("image", "info", "vm1"), "Holder: - Pinned to: host1")
 }
 
+// An idle guest has not taken its image from the source of its migration.
+func TestEvacuateSparesAGuestThatHasMigratedAway(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, AgentCount: 1})
+	ctx, data := newTimeoutContext(t), generateData(1, 4096)
+	cluster.CreateImage("vm1", config.GiB)
+	require.NoError(t, saveData(ctx, attachImage(t, cluster, "alpha", "vm1"), data, 0))
+	destination := attachWithOptions(t, cluster, "beta", "vm1", client.OpenOptions{Guest: true, Incoming: true})
+
+	requireText(t, cluster.RunCLI("host", "evacuate", "alpha", "--to", "host0"), "vm1 beta")
+	require.NoError(t, saveData(ctx, destination, data, 0))
+}
+
 func TestRemovedHostIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1})
