@@ -7,7 +7,7 @@ type ClusterVersion uint32
 const (
 	// ClusterVersion1 is that of releases 0.1.0 and 0.2.0.
 	ClusterVersion1 ClusterVersion = 1
-	// ClusterVersion2 is that of release 0.3.0.
+	// ClusterVersion2 is that of release 0.3.0~pre1.
 	ClusterVersion2 ClusterVersion = 2
 	// NewestClusterVersion is the highest version that this release supports.
 	NewestClusterVersion = ClusterVersion2
