@@ -23,14 +23,26 @@ func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted
 		return (*inode).saveMediatedLog, false
 	case request.isConfirmed:
 		n.startSync(request)
-	case !file.attachment.isCurrent || file.hasRole(companion.ROLE_YIELDED) || len(n.links) == 0:
+	case !file.attachment.isCurrent || file.hasRole(companion.ROLE_YIELDED):
 		return (*inode).confirmSync, false
 	default:
-		check := &keyCheck{inode: n, request: request, logEnd: n.log.End()}
-		check.commands.AddKeyCheck(n.links[0].unit)
-		n.enqueueCommands(check.commands.Commands(), check, false)
+		return n.startKeyCheck(request)
 	}
 	return nil, true
+}
+
+// startKeyCheck asks a unit that the layout names. A takeover does not wait
+// for the fence on a unit that the image has left, whose link may remain.
+func (n *inode) startKeyCheck(request *Request) (prerequisite step, isStarted bool) {
+	for _, extent := range n.extents {
+		if n.findLink(extent.Unit) != nil {
+			check := &keyCheck{inode: n, request: request, logEnd: n.log.End()}
+			check.commands.AddKeyCheck(extent.Unit)
+			n.enqueueCommands(check.commands.Commands(), check, false)
+			return nil, true
+		}
+	}
+	return (*inode).confirmSync, false
 }
 
 // confirmSync is the step that gets the proof from the server.

@@ -19,6 +19,7 @@ type commandTap struct {
 	mutex      sync.Mutex
 	commands   []iscsi.Header
 	loginCount int
+	lastPortal string // Of the latest command.
 	intercept  func(*iscsi.Header)
 }
 
@@ -68,13 +69,19 @@ func (t *commandTap) getLoginCount() int {
 	return t.loginCount
 }
 
-func (t *commandTap) recordCommand(header *iscsi.Header) {
+func (t *commandTap) getLastPortal() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastPortal
+}
+
+func (t *commandTap) recordCommand(header *iscsi.Header, portal string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.intercept != nil {
 		t.intercept(header)
 	}
-	t.commands = append(t.commands, *header)
+	t.commands, t.lastPortal = append(t.commands, *header), portal
 }
 
 type tappedConn struct {
@@ -92,7 +99,7 @@ func (c *tappedConn) Write(data []byte) (int, error) {
 			break
 		}
 		if header.Opcode() == iscsi.OpCommand {
-			c.tap.recordCommand(header)
+			c.tap.recordCommand(header, c.RemoteAddr().String())
 		}
 		_, err := c.Conn.Write(c.pending[:size])
 		if err != nil {
