@@ -20,6 +20,7 @@ type server struct {
 	leader  *leader // Nil unless the core leads.
 
 	isSyncing bool
+	hasJoined bool // It has applied a committed entry, on any disk.
 	// oldDisk is the disk that the next crash may bring back. Only one server
 	// has one, because no protocol survives the rollback of a majority.
 	oldDisk *replicationtest.Disk
@@ -53,7 +54,9 @@ func (v *server) crashDaemon() {
 		v.record("server power loss", v.name)
 		v.replica.CutPower()
 	}
-	if v.oldDisk != nil && v.detachedDisk == nil && v.drawChance(0.4) {
+	// Until every server has joined, one lost disk could leave a majority empty.
+	isBlank := func(other *server) bool { return !other.hasJoined }
+	if v.oldDisk != nil && v.detachedDisk == nil && v.drawChance(0.4) && !slices.ContainsFunc(v.servers, isBlank) {
 		v.record("old or empty server disk", v.name)
 		v.replica.ReplaceDisk(*v.oldDisk)
 	}
@@ -61,6 +64,7 @@ func (v *server) crashDaemon() {
 
 func (v *server) tick() {
 	v.replica.Core().Tick()
+	v.hasJoined = v.hasJoined || v.replica.Core().Status().HasCommitted()
 	v.resolveConflict()
 	v.advance()
 	if v.oldDisk != nil && v.drawChance(0.003) {

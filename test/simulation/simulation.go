@@ -91,9 +91,6 @@ func Run(options Options) (report Report, err error) {
 	s.buildCluster()
 	s.runUntil("founding", func() bool { return s.servers[0].replica.Core().Bootstrap(base.History{ID: 1}) == nil })
 	s.runUntil("bootstrap", func() bool { return s.checker.state.IsBootstrapped() })
-	s.runUntil("every server has joined", func() bool { // Until then, one lost disk could leave a majority empty.
-		return !slices.ContainsFunc(s.servers, func(v *server) bool { return !v.replica.Core().Status().HasCommitted() })
-	})
 	s.enableFaults()
 	if s.revert != nil {
 		s.scheduleRevert()

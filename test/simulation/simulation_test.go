@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount  = flag.Uint64("seeds", 80, "number of seeds that TestSeeds runs")
+	seedCount  = flag.Uint64("seeds", 108, "number of seeds that TestSeeds runs")
 	replaySeed = flag.Uint64("replay", 0, "seed whose trace TestReplay prints")
 )
 
