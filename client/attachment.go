@@ -106,6 +106,9 @@ func (f *File) callAttach(ctx context.Context, session *nfsclient.Session, inten
 	if !errors.Is(err, companion.ERR_UNSUPPORTED) {
 		return result, err
 	}
+	if intent.RequireHandoff || f.getObserver() != nil {
+		return result, errNoHandoffSupport
+	}
 	id, isWriter, err := session.Companion.AttachImage(ctx, session.ClientID, f.inode.id, []byte(f.owner))
 	result = companion.RoleResult{Attachment: uint64(id), Role: companion.ROLE_CANDIDATE}
 	if isWriter {

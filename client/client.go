@@ -96,7 +96,7 @@ func (c *Client) start(ctx context.Context) (err error) {
 		Dial:         c.config.DialServer,
 		Owner:        c.config.Instance,
 		Handler:      serverEvents{c},
-		GetUsage:     c.getUsage,
+		Attachments:  serverEvents{c},
 		History:      history,
 		StoreHistory: c.storeHistory,
 		Logger:       c.config.Logger,

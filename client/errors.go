@@ -25,6 +25,8 @@ var (
 	ErrOwnershipLost = errors.New("image is owned by another attachment")
 	// ErrInUse means that another attachment of the image is live.
 	ErrInUse = errors.New("image is in use by another attachment")
+	// ErrNoHandoff means that the guest's previous attachment may have left writes or requests behind, or still runs it.
+	ErrNoHandoff = errors.New("the guest's previous attachment has not handed the image over")
 	// ErrDataLost means that a unit is quarantined, or that completed writes
 	// cannot be saved, for example because another host wrote their range while
 	// this one was fenced. Once writes are lost, every request on the File fails.
@@ -61,6 +63,7 @@ var publicErrors = []struct{ cause, public error }{
 	{companion.ERR_ACCESS, fs.ErrPermission},
 	{companion.ERR_BARRED, ErrOwnershipLost},
 	{companion.ERR_IN_USE, ErrInUse},
+	{companion.ERR_NO_HANDOFF, ErrNoHandoff},
 	{companion.ERR_PINNED, ErrPinned},
 	{companion.ERR_QUARANTINED, ErrDataLost},
 }

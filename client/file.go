@@ -41,6 +41,7 @@ type File struct {
 	writeRefusal    error      // Why the File can never write, or nil.
 	isWriter        bool       // Listed in inode.writers.
 	isOnlyForReplay bool       // It holds the log of an earlier process, and its Owner has not opened it.
+	observer        Observer
 	run             sequentialRun
 	isClosed        bool
 	lossError       error // Why completed writes were dropped.
@@ -59,6 +60,9 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 	}
 	file := c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options)
 	err = file.openAndAttach(ctx, attributes.Size, options)
+	if err == nil && options.RequireHandoff {
+		err = file.awaitHandoff(ctx)
+	}
 	if err != nil {
 		if file.release() == 0 { // Otherwise Client.Close could report the same error again.
 			select {
@@ -80,7 +84,7 @@ func (n *inode) acquireFile(name string, options OpenOptions) *File {
 	for _, file := range n.files {
 		if file.owner == options.Owner && file.openCount > 0 {
 			file.openCount++
-			file.isOnlyForReplay = false
+			file.isOnlyForReplay, file.observer = false, cmp.Or(options.Observer, file.observer)
 			n.mutex.Unlock()
 			n.client.releaseInode(n)
 			return file
@@ -95,6 +99,7 @@ func (n *inode) acquireFile(name string, options OpenOptions) *File {
 		isReadOnly:  options.ReadOnly,
 		closed:      make(chan struct{}),
 		openLock:    semaphore.NewWeighted(1),
+		observer:    options.Observer,
 		openCount:   1,
 	}
 	if options.ReadOnly {

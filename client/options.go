@@ -25,6 +25,8 @@ type OpenOptions struct {
 	// ReadOnly opens without an attachment. It takes nothing, fences nobody and
 	// is never revoked. Writes fail with fs.ErrPermission.
 	ReadOnly bool
+	// Observer, if not nil, takes part in the handoffs of the File. Unless ReadOnly is set, it needs cluster version 2.
+	Observer Observer
 
 	// Guest takes the image at Open. Any other attachment takes it at its first write.
 	Guest bool
@@ -39,6 +41,9 @@ type OpenOptions struct {
 	RequireWritable bool
 	// Exclusive fails with ErrInUse if the image has a member, even on a silent host.
 	Exclusive bool
+	// RequireHandoff is for a guest that continues from migrated or saved memory, over an interface that sends no flush
+	// first. It fails with ErrNoHandoff unless the guest's previous attachment is ready, or ended with RecordHandoff.
+	RequireHandoff bool
 }
 
 // validate checks the options of an Open of the file with the given ID.
@@ -62,7 +67,7 @@ func (o OpenOptions) validate(id uint64) error {
 func (o OpenOptions) newIntent() companion.Intent {
 	return companion.Intent{
 		MustResume: o.Resume, IsGuest: o.Guest, GuestId: []byte(o.GuestID), IsIncoming: o.Incoming,
-		MayBeIncoming: o.MayBeIncoming, RequireWritable: o.RequireWritable, IsExclusive: o.Exclusive,
+		MayBeIncoming: o.MayBeIncoming, RequireWritable: o.RequireWritable, IsExclusive: o.Exclusive, RequireHandoff: o.RequireHandoff,
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package agent exports the images of a cluster over NBD on Unix sockets.
+// Package agent exports the images of a cluster over NBD and vhost-user-blk on Unix sockets.
 package agent
 
 import (
@@ -23,7 +23,7 @@ const shutdownTimeout = 2 * time.Second
 // ErrSecondMachine means that the agent has not started because another machine runs under its name.
 var ErrSecondMachine = errors.New("this machine is refused")
 
-// Run serves NBD until ctx ends. It leaves the attachments of running guests
+// Run serves guests until ctx ends. It leaves the attachments of running guests
 // in force, so that the next agent on the same directories resumes them.
 func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -33,7 +33,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	if err := errors.Join(limitsError, bootError); err != nil {
 		return err
 	}
-	records := newAttachmentRecords(node.DataDirectory)
+	records := newAttachmentRecords(node.DataDirectory, node.RuntimeDirectory)
 	host, err := updateHostRecord(node.DataDirectory, records, node.Logger)
 	if err != nil {
 		return err

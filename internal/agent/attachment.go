@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/vhostuser"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -33,10 +37,12 @@ type attachment struct {
 	table   *attachmentTable
 	key     attachmentKey
 	imageID uint64
+	disk    *vhostDisk // Nil for NBD.
 
 	file     atomic.Pointer[client.File] // Set once, under mutex.
 	isBarred atomic.Bool                 // A request was refused for good, and no write has succeeded since.
 	counters [len(operationLabels)]requestCounters
+	faultLog rate.Sometimes
 
 	// Changed under both mutex and table.mutex.
 	phase       attachmentPhase
@@ -46,12 +52,17 @@ type attachment struct {
 	record        attachmentRecord
 	stopWatching  context.CancelFunc // Nil until the first open has succeeded.
 	hasPeerExited bool
+	// unpluggedSocket is the vhost-user socket whose last connection the process has closed with its rings stopped.
+	unpluggedSocket *imageSocket
 }
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
-	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record}
+	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, faultLog: rate.Sometimes{Interval: errorLogInterval}}
 	if record.IsEnding {
 		a.phase = phaseEnding
+	}
+	if a.key.Protocol == ProtocolVhostUser {
+		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key))
 	}
 	return a
 }
@@ -129,6 +140,10 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	if err != nil {
 		return err
 	}
+	if a.disk != nil {
+		a.disk.isNew.Store(true)
+		a.disk.recordStop(vhostuser.StopOrdered) // No ring has run yet.
+	}
 	opened := a.record
 	opened.ImageID, opened.IsReadOnly = a.imageID, a.file.Load().IsReadOnly()
 	err = a.table.records.save(opened)
@@ -160,6 +175,9 @@ func (a *attachment) reopenLocked() error {
 func (a *attachment) openFileLocked(options client.OpenOptions) error {
 	t := a.table
 	options.Owner, options.ExpectedID = a.key.formatOwner(), a.imageID
+	if a.disk != nil {
+		options.Observer = a.disk
+	}
 	file, err := t.cluster.Open(t.ctx, a.key.Image, options)
 	if err != nil {
 		return err
@@ -225,6 +243,9 @@ func (a *attachment) endLocked() {
 		a.stopWatching()
 	}
 	if file := a.file.Load(); file != nil {
+		if a.disk != nil && a.disk.isOrdered() && isCurrentBoot(a.key.Peer.BootID) {
+			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
+		}
 		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
 	}
 	if !a.record.IsReadOnlyExport {
@@ -233,7 +254,7 @@ func (a *attachment) endLocked() {
 	if t.ctx.Err() != nil {
 		return // The record stays, so the next agent finishes this.
 	}
-	a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
+	a.logFailure("cannot remove an attachment record", errors.Join(t.records.remove(a.key.getStoreKey()), os.RemoveAll(t.records.getOrderMarkerPath(a.key))))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 

@@ -36,9 +36,11 @@ type DomainReport struct {
 
 // DetachRequest selects sockets of Image. An empty Role or Domain matches every one.
 type DetachRequest struct {
-	Image  string
-	Role   Role
-	Domain string
+	Image string
+	// IsNBDOnly spares the vhost-user sockets.
+	IsNBDOnly bool
+	Role      Role
+	Domain    string
 }
 
 // controlService has the methods that a Controller calls.
@@ -55,7 +57,7 @@ func (s controlService) Attach(socket Socket, path *string) (err error) {
 func (s controlService) Detach(request DetachRequest, result *DetachResult) (err error) {
 	*result, err = s.sockets.detach(func(socket Socket) bool {
 		return socket.Image == request.Image && (request.Role == RoleUndeclared || socket.Role == request.Role) &&
-			(request.Domain == "" || socket.Domain == request.Domain)
+			(request.Domain == "" || socket.Domain == request.Domain) && (!request.IsNBDOnly || socket.Protocol == ProtocolNBD)
 	})
 	if err == nil && result.SocketCount == 0 {
 		return fmt.Errorf("image %q has no such socket on this host", request.Image)

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -13,95 +15,148 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/nbd"
 )
 
-const errorLogInterval = 10 * time.Second
+const (
+	errorLogInterval = 10 * time.Second
+	// batchCapacity is the number of client requests that a Submit collects without an allocation.
+	batchCapacity = 96
 
-var operationsByCommand = [...]client.Operation{
-	nbd.CommandRead:        client.OperationRead,
-	nbd.CommandWrite:       client.OperationWrite,
-	nbd.CommandFlush:       client.OperationSync,
-	nbd.CommandTrim:        client.OperationDiscard,
-	nbd.CommandWriteZeroes: client.OperationWriteZeroes,
+	// A request in several buffers becomes one client request through a staging buffer. Above
+	// maxStagedBufferSize on average, the copy costs more than a command for each buffer.
+	maxStagedBufferSize = 32 << 10
+	// maxStagedSize bounds the staging buffers of one device.
+	maxStagedSize = 8 << 20
+)
+
+var clientOperations = [...]client.Operation{
+	block.Read:        client.OperationRead,
+	block.Write:       client.OperationWrite,
+	block.Flush:       client.OperationSync,
+	block.Discard:     client.OperationDiscard,
+	block.WriteZeroes: client.OperationWriteZeroes,
 }
 
-// device implements nbd.Device for one connection to an attachment.
+// device implements block.Device and nbd.Device for one connection to an attachment.
 type device struct {
 	attachment *attachment
 	file       *client.File
-	batch      []*client.Request
 	errorLog   rate.Sometimes
-	// observeWrite, unless nil, is called before the first modifying request.
+	stagedSize atomic.Int64
+	// observeWrite, unless nil, is called before modifying requests.
 	observeWrite func()
 }
 
-func newDevice(a *attachment, observeWrite func()) *device {
-	return &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}, observeWrite: observeWrite}
+func newDevice(a *attachment, observeFirstWrite func()) *device {
+	d := &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	if observeFirstWrite != nil {
+		d.observeWrite = sync.OnceFunc(observeFirstWrite)
+	}
+	return d
 }
 
-// task carries one NBD request as client requests: the operation, an allocation
-// for NO_HOLE, and a sync for FUA. Completions of one file never overlap, so it needs no lock.
+// task carries one block request as client requests: the operation or one for each buffer, an
+// allocation, and a sync for FUA. Completions of one file never overlap, so it needs no lock.
 type task struct {
 	device          *device
-	source          *nbd.Request
+	source          *block.Request
 	operation, sync client.Request
+	staging         *[]byte // Replaces source.Buffers, unless it is nil.
 	startTime       time.Time
 	pendingCount    int
 	err             error
 }
 
-func (d *device) getTask(source *nbd.Request) *task {
+func (d *device) getTask(source *block.Request) *task {
 	t, ok := source.DeviceState.(*task)
 	if !ok {
 		t = &task{device: d, source: source}
 		t.operation.OnComplete = t.completeRequest
-		t.sync = client.Request{Operation: client.OperationSync, OnComplete: t.completeRequest}
+		t.sync = client.Request{Operation: client.OperationSync, OnComplete: t.operation.OnComplete}
 		source.DeviceState = t
 	}
 	return t
 }
 
-func describeFile(file *client.File) nbd.Properties {
-	return nbd.Properties{Size: file.Size(), IsReadOnly: file.IsReadOnly()}
+func describeFile(file *client.File) block.Properties {
+	return block.Properties{Size: file.Size(), IsReadOnly: file.IsReadOnly()}
 }
 
-func (d *device) GetProperties() nbd.Properties { return describeFile(d.file) }
+func (d *device) GetProperties() block.Properties { return describeFile(d.file) }
 
-func isModifying(request *nbd.Request) bool {
-	return request.Command != nbd.CommandRead && request.Command != nbd.CommandFlush
-}
+func isModifying(request *block.Request) bool { return request.Operation.IsModifying() }
 
-func (d *device) Submit(requests []*nbd.Request) {
+func (d *device) Submit(requests []*block.Request) {
 	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
 		d.observeWrite()
-		d.observeWrite = nil
 	}
-	d.batch = d.batch[:0]
-	now := time.Now()
+	batch, now := make([]*client.Request, 0, batchCapacity), time.Now()
 	for _, source := range requests {
 		// Zeroing a part of a sector reads and rewrites it, exactly as a write does.
-		if source.MustBeFast() && source.Length < base.SectorSize {
-			source.Complete(nbd.ENOTSUP)
+		if source.Flags&block.FastOnly != 0 && source.Length < base.SectorSize {
+			source.Completer.Complete(syscall.ENOTSUP)
 			continue
 		}
-		t := d.getTask(source)
-		t.operation.Operation = operationsByCommand[source.Command]
-		t.operation.Offset, t.operation.Length, t.operation.Data = source.Offset, source.Length, source.Data
-		t.startTime, t.pendingCount, t.err = now, 1, nil
-		d.batch = append(d.batch, &t.operation)
-		if source.MustAllocate() {
-			t.pendingCount++
-			d.batch = append(d.batch, &client.Request{
-				Operation: client.OperationAllocate, Offset: source.Offset, Length: source.Length, OnComplete: t.completeRequest,
+		t, previousCount := d.getTask(source), len(batch)
+		batch = t.appendOperation(batch)
+		if source.Flags&block.Allocate != 0 {
+			batch = append(batch, &client.Request{
+				Operation: client.OperationAllocate, Offset: source.Offset, Length: source.Length, OnComplete: t.operation.OnComplete,
 			})
 		}
-		if source.IsFUA() {
-			t.pendingCount++
-			d.batch = append(d.batch, &t.sync)
+		if source.Flags&block.FUA != 0 {
+			batch = append(batch, &t.sync)
+		}
+		t.startTime, t.pendingCount, t.err = now, len(batch)-previousCount, nil
+	}
+	d.file.Submit(batch...)
+}
+
+func (t *task) appendOperation(batch []*client.Request) []*client.Request {
+	source, operation := t.source, &t.operation
+	operation.Operation, operation.Offset, operation.Length = clientOperations[source.Operation], source.Offset, source.Length
+	switch {
+	case len(source.Buffers) == 0:
+	case len(source.Buffers) == 1:
+		operation.Data = source.Buffers[0]
+	case source.Length <= maxStagedBufferSize*int64(len(source.Buffers)) && t.device.stagedSize.Load()+source.Length <= maxStagedSize:
+		operation.Data = t.acquireStaging()
+	default:
+		parts, offset := make([]client.Request, len(source.Buffers)), source.Offset
+		for index, buffer := range source.Buffers {
+			parts[index] = client.Request{Operation: operation.Operation, Offset: offset, Data: buffer, OnComplete: operation.OnComplete}
+			batch, offset = append(batch, &parts[index]), offset+int64(len(buffer))
+		}
+		return batch
+	}
+	return append(batch, operation)
+}
+
+func (t *task) acquireStaging() []byte {
+	t.device.stagedSize.Add(t.source.Length)
+	t.staging = block.AcquireBuffer(int(t.source.Length))
+	if t.source.Operation == block.Write {
+		remaining := *t.staging
+		for _, buffer := range t.source.Buffers {
+			remaining = remaining[copy(remaining, buffer):]
 		}
 	}
-	d.file.Submit(d.batch...)
+	return *t.staging
+}
+
+// releaseStaging delivers only a successful read, because the buffer has held other images' data.
+func (t *task) releaseStaging() {
+	if t.source.Operation == block.Read && t.err == nil {
+		remaining := *t.staging
+		for _, buffer := range t.source.Buffers {
+			remaining = remaining[copy(buffer, remaining):]
+		}
+	}
+	block.ReleaseBuffer(t.staging)
+	t.staging = nil
+	t.device.stagedSize.Add(-t.source.Length)
 }
 
 func (t *task) completeRequest(request *client.Request, err error) {
@@ -109,14 +164,19 @@ func (t *task) completeRequest(request *client.Request, err error) {
 	if t.err == nil {
 		t.err = err
 	}
-	if t.pendingCount--; t.pendingCount == 0 {
-		a := t.device.attachment
-		a.counters[t.source.Command].addRequest(t.source.Length, time.Since(t.startTime))
-		if a.isBarred.Load() && t.err == nil && isModifying(t.source) {
-			a.isBarred.Store(false) // An operator has given the image back.
-		}
-		t.source.Complete(t.device.convertError(t.err))
+	t.pendingCount--
+	if t.pendingCount > 0 {
+		return
 	}
+	if t.staging != nil {
+		t.releaseStaging()
+	}
+	a := t.device.attachment
+	a.counters[t.source.Operation].addRequest(t.source.Length, time.Since(t.startTime))
+	if a.isBarred.Load() && t.err == nil && isModifying(t.source) {
+		a.isBarred.Store(false) // An operator has given the image back.
+	}
+	t.source.Completer.Complete(t.device.convertError(t.err))
 }
 
 func (d *device) ListRegions(ctx context.Context, offset, length int64) ([]nbd.Region, nbd.Errno) {
@@ -125,26 +185,26 @@ func (d *device) ListRegions(ctx context.Context, offset, length int64) ([]nbd.R
 	for index, region := range regions {
 		converted[index] = nbd.Region{Length: region.Length, IsHole: region.IsHole}
 	}
-	return converted, d.convertError(err)
+	return converted, nbd.ConvertErrno(d.convertError(err))
 }
 
-func (d *device) convertError(err error) nbd.Errno {
+func (d *device) convertError(err error) syscall.Errno {
 	if err == nil {
-		return nbd.Success
+		return 0
 	}
-	d.errorLog.Do(func() { d.attachment.logFailure("NBD request failed", err) })
+	d.errorLog.Do(func() { d.attachment.logFailure("request failed", err) })
 	switch {
 	case errors.Is(err, client.ErrNoSpace), errors.Is(err, syscall.ENOSPC): // The pool, or the runtime directory.
-		return nbd.ENOSPC
+		return syscall.ENOSPC
 	case errors.Is(err, client.ErrOwnershipLost):
 		d.attachment.isBarred.Store(true)
-		return nbd.EPERM
+		return syscall.EPERM
 	case errors.Is(err, client.ErrPinned), errors.Is(err, client.ErrInUse), errors.Is(err, fs.ErrPermission):
-		return nbd.EPERM
+		return syscall.EPERM
 	case errors.Is(err, io.EOF): // An ordinary file has been truncated.
-		return nbd.EINVAL
+		return syscall.EINVAL
 	case errors.Is(err, client.ErrDataLost):
 		d.attachment.isBarred.Store(true)
 	}
-	return nbd.EIO
+	return syscall.EIO
 }

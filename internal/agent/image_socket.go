@@ -8,10 +8,20 @@ import (
 	"sync/atomic"
 )
 
+// Protocol is what a socket speaks.
+type Protocol string
+
+// The protocols. The socket for all images speaks NBD.
+const (
+	ProtocolNBD       Protocol = ""
+	ProtocolVhostUser Protocol = "vhost-user"
+)
+
 // Socket describes a socket that serves one image.
 type Socket struct {
-	Image string `json:"image"`
-	Role  Role   `json:"role,omitempty"`
+	Image    string   `json:"image"`
+	Protocol Protocol `json:"protocol,omitempty"`
+	Role     Role     `json:"role,omitempty"`
 	// Domain is the UUID of the libvirt domain whose QEMU alone may connect, if any.
 	Domain string `json:"domain,omitempty"`
 	// UserID may connect. Without it, the first member of the agent's group that connects becomes that user.
@@ -57,6 +67,12 @@ type imageSocket struct {
 
 	connectionCount atomic.Int64
 	record          socketRecord // Guarded by table.mutex.
+}
+
+func (s *imageSocket) isDetached() bool {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	return s.table.byPath[s.Path] != s
 }
 
 // authorize admits root, the agent's user and the socket's own client. The first client that qualifies becomes that.

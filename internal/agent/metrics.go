@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/block"
 )
 
 var (
@@ -16,7 +16,7 @@ var (
 	rejoinsMetric     = prometheus.NewDesc("fencefs_agent_rejoins_total", "New reservation keys obtained after a fence.", nil, nil)
 	attachmentsMetric = prometheus.NewDesc("fencefs_agent_attachments", "Images attached by processes on this host.", nil, nil)
 
-	connectionsMetric  = prometheus.NewDesc("fencefs_agent_connections", "Open NBD connections.", nil, nil)
+	connectionsMetric  = prometheus.NewDesc("fencefs_agent_connections", "Open NBD and vhost-user connections.", nil, nil)
 	refusalsMetric     = prometheus.NewDesc("fencefs_agent_refused_connections_total", "Connections over a limit, or to the socket of another guest.", nil, nil)
 	socketsMetric      = prometheus.NewDesc("fencefs_agent_image_sockets", "Sockets that serve one image.", nil, nil)
 	sharedSocketMetric = prometheus.NewDesc("fencefs_agent_shared_socket", "1 if the agent's group can connect to the socket for all images.", nil, nil)
@@ -24,17 +24,17 @@ var (
 	memoryWaitsMetric  = prometheus.NewDesc("fencefs_agent_request_memory_waits_total", "Requests that found the shared memory for requests exhausted.", nil, nil)
 
 	imageLabels         = []string{"image", "operation"}
-	imageRequestsMetric = prometheus.NewDesc("fencefs_agent_image_requests_total", "NBD requests answered.", imageLabels, nil)
+	imageRequestsMetric = prometheus.NewDesc("fencefs_agent_image_requests_total", "Block requests answered.", imageLabels, nil)
 	imageBytesMetric    = prometheus.NewDesc("fencefs_agent_image_bytes_total", "Total length of those requests.", imageLabels, nil)
 	imageSecondsMetric  = prometheus.NewDesc("fencefs_agent_image_request_seconds_total", "Total latency of those requests.", imageLabels, nil)
 )
 
 var operationLabels = [...]string{
-	nbd.CommandRead:        "read",
-	nbd.CommandWrite:       "write",
-	nbd.CommandFlush:       "sync",
-	nbd.CommandTrim:        "discard",
-	nbd.CommandWriteZeroes: "write_zeroes",
+	block.Read:        "read",
+	block.Write:       "write",
+	block.Flush:       "sync",
+	block.Discard:     "discard",
+	block.WriteZeroes: "write_zeroes",
 }
 
 // requestCounters accumulates the requests of one command on one attachment.

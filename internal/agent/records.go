@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,12 +17,17 @@ type attachmentKey struct {
 	Image string  `json:"image"`
 	Peer  process `json:"peer"`
 	// Tag separates the attachments of one process that serves several guests, and may declare a role.
-	Tag string `json:"tag"`
+	Tag      string   `json:"tag"`
+	Protocol Protocol `json:"protocol,omitempty"`
 }
 
 // formatOwner returns the identity under which the servers know the attachment.
 func (k attachmentKey) formatOwner() string {
-	return fmt.Sprintf("pid %d/%s/%s/%s", k.Peer.PID, k.Peer.StartTime, k.Peer.BootID, k.Tag)
+	owner := fmt.Sprintf("pid %d/%s/%s/%s", k.Peer.PID, k.Peer.StartTime, k.Peer.BootID, k.Tag)
+	if k.Protocol != ProtocolNBD {
+		return string(k.Protocol) + " " + owner
+	}
+	return owner
 }
 
 func (k attachmentKey) getStoreKey() string { return k.Image + "\x00" + k.formatOwner() }
@@ -44,10 +50,18 @@ type attachmentRecord struct {
 
 // attachmentRecords holds one file for each attachment that the servers may know,
 // so that the agent can detach those whose process exited while it was down.
-type attachmentRecords struct{ store[attachmentRecord] }
+type attachmentRecords struct {
+	store[attachmentRecord]
+	runtimeDirectory string
+}
 
-func newAttachmentRecords(dataDirectory string) attachmentRecords {
-	return attachmentRecords{store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")}}
+func newAttachmentRecords(dataDirectory, runtimeDirectory string) attachmentRecords {
+	return attachmentRecords{store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")}, runtimeDirectory}
+}
+
+// getOrderMarkerPath returns the path of ringOrder's marker. It is in memory, since a migration's downtime includes it.
+func (r attachmentRecords) getOrderMarkerPath(key attachmentKey) string {
+	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("ordered-%x", sha256.Sum256([]byte(key.getStoreKey()))))
 }
 
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.

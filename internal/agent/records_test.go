@@ -47,7 +47,7 @@ func TestZombieHasExited(t *testing.T) {
 func TestSyncMarkerOfVersion1PreventsLostWrites(t *testing.T) {
 	for _, hasMarker := range []bool{false, true} {
 		directory := t.TempDir()
-		stored := newAttachmentRecords(directory)
+		stored := newAttachmentRecords(directory, t.TempDir())
 		require.NoError(t, stored.save(attachmentRecord{ImageID: 2}))
 		if hasMarker {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, "attachments", "synced"), nil, 0o600))
@@ -60,7 +60,7 @@ func TestSyncMarkerOfVersion1PreventsLostWrites(t *testing.T) {
 }
 
 func TestFlippedBitNeverChangesARecord(t *testing.T) {
-	stored := newAttachmentRecords(t.TempDir())
+	stored := newAttachmentRecords(t.TempDir(), t.TempDir())
 	damaged := attachmentRecord{attachmentKey: attachmentKey{Image: "vm1"}, ImageID: 7, HasLostWrites: true}
 	require.NoError(t, errors.Join(stored.save(damaged), stored.save(attachmentRecord{ImageID: 8})))
 	path := stored.getPath(damaged.getStoreKey())

@@ -15,6 +15,8 @@ import (
 
 const (
 	socketSuffix = ".sock"
+	// vhostMarker follows the image's name in that of a vhost-user socket.
+	vhostMarker = "@vhost"
 	// domainDirectoryPrefix makes a domain's directory name equal to the name of its AppArmor profile.
 	domainDirectoryPrefix = "libvirt-"
 	// socketDirectoryMode lets a client reach a socket, but not list the others.
@@ -26,6 +28,7 @@ var (
 	uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	// plainNamePattern matches the names that need no quoting in a URL, a shell or QEMU's options.
 	plainNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
+	vhostNamePattern = regexp.MustCompile(`^([^@].*)` + vhostMarker + `(?:@(guest|incoming|readonly))?\.sock$`)
 )
 
 // SocketDirectory holds the sockets that serve one image each. Their paths depend
@@ -47,13 +50,16 @@ func (d SocketDirectory) getDomainDirectory(uuid string) string {
 }
 
 // getDefaultPath names a socket after its image, or after a hash if the name is unsuitable. domain may be empty.
-func (d SocketDirectory) getDefaultPath(image string, role Role, domain string) string {
-	directory, suffix := string(d), socketSuffix
+func (d SocketDirectory) getDefaultPath(socket *Socket, domain string) string {
+	image, directory, suffix := socket.Image, string(d), socketSuffix
 	if domain != "" {
 		directory = d.getDomainDirectory(domain)
 	}
-	if role != RoleUndeclared {
-		suffix = "@" + string(role) + suffix
+	if socket.Role != RoleUndeclared {
+		suffix = "@" + string(socket.Role) + suffix
+	}
+	if socket.Protocol == ProtocolVhostUser {
+		suffix = vhostMarker + suffix
 	}
 	path := filepath.Join(directory, image+suffix)
 	if plainNamePattern.MatchString(image) && len(path) <= config.MaxSocketPathBytes {
@@ -63,19 +69,30 @@ func (d SocketDirectory) getDefaultPath(image string, role Role, domain string) 
 	return filepath.Join(directory, fmt.Sprintf("@%x%s", hash[:nameHashSize], suffix))
 }
 
+// ParseVhostPath describes the vhost-user socket at path. That protocol has no export name, so the file's name gives the image.
+func ParseVhostPath(path string) (Socket, error) {
+	match := vhostNamePattern.FindStringSubmatch(filepath.Base(path))
+	if match == nil {
+		return Socket{}, fmt.Errorf("socket %q does not name an image; call it IMAGE%s%s", path, vhostMarker, socketSuffix)
+	}
+	return Socket{Image: match[1], Protocol: ProtocolVhostUser, Role: Role(match[2]), Path: path}, nil
+}
+
 // resolvePath checks the path of socket, or gives it the default one. A domain may use
 // any name in its own directory, or the path that the image has without a domain.
 func (d SocketDirectory) resolvePath(socket *Socket) error {
-	defaultPath := d.getDefaultPath(socket.Image, socket.Role, socket.Domain)
+	defaultPath := d.getDefaultPath(socket, socket.Domain)
 	if socket.Path == "" {
 		socket.Path = defaultPath
 	}
 	socket.Path = filepath.Clean(socket.Path)
 	isInDomainDirectory := filepath.Dir(socket.Path) == d.getDomainDirectory(socket.Domain) && strings.HasSuffix(socket.Path, socketSuffix)
 	switch {
+	case socket.Protocol != ProtocolNBD && socket.Protocol != ProtocolVhostUser:
+		return fmt.Errorf("this agent does not know the protocol %q", socket.Protocol)
 	case socket.Domain != "" && !uuidPattern.MatchString(socket.Domain):
 		return fmt.Errorf("domain %q is not a UUID in lower case; see 'virsh domuuid'", socket.Domain)
-	case !isInDomainDirectory && socket.Path != d.getDefaultPath(socket.Image, socket.Role, ""):
+	case !isInDomainDirectory && socket.Path != d.getDefaultPath(socket, ""):
 		return fmt.Errorf("socket %q of image %q is not this domain's own; use %s", socket.Path, socket.Image, defaultPath)
 	case len(socket.Path) > config.MaxSocketPathBytes:
 		return fmt.Errorf("socket %q exceeds the %d bytes of a Unix socket address; choose a shorter name or nbd_socket", socket.Path, config.MaxSocketPathBytes)

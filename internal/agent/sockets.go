@@ -53,7 +53,11 @@ func (t *socketTable) listenLocked(record socketRecord) error {
 	}
 	socket := &imageSocket{Socket: record.Socket, imageID: record.ImageID, table: t, listener: listener, record: record}
 	t.byPath[record.Path] = socket
-	t.server.serveSocket(listener, socket)
+	if socket.Protocol == ProtocolVhostUser {
+		t.server.serveVhostSocket(listener, socket)
+	} else {
+		t.server.serveSocket(listener, socket)
+	}
 	return nil
 }
 
@@ -99,7 +103,8 @@ func (t *socketTable) attach(socket Socket) (path string, err error) {
 
 // satisfies reports whether requested repeats the request that created r.
 func (r socketRecord) satisfies(requested socketRecord) bool {
-	return r.Image == requested.Image && r.ImageID == requested.ImageID && r.Role == requested.Role && r.Domain == requested.Domain &&
+	return r.Image == requested.Image && r.ImageID == requested.ImageID && r.Role == requested.Role &&
+		r.Protocol == requested.Protocol && r.Domain == requested.Domain &&
 		(requested.UserID == nil || r.UserID != nil && *r.UserID == *requested.UserID)
 }
 
@@ -112,14 +117,20 @@ type DetachResult struct {
 
 // detach removes the sockets for which isSelected returns true.
 func (t *socketTable) detach(isSelected func(Socket) bool) (result DetachResult, err error) {
+	var removed []*imageSocket
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	for _, socket := range t.byPath {
 		if isSelected(socket.Socket) {
-			result.SocketCount++
-			result.ConnectionCount += int(socket.connectionCount.Load())
-			err = errors.Join(err, t.removeLocked(socket))
+			removed, err = append(removed, socket), errors.Join(err, t.removeLocked(socket))
 		}
+	}
+	t.mutex.Unlock()
+	for _, socket := range removed {
+		if socket.Protocol == ProtocolVhostUser {
+			t.server.attachments.endUnplugged(socket)
+		}
+		result.SocketCount++
+		result.ConnectionCount += int(socket.connectionCount.Load())
 	}
 	return result, err
 }

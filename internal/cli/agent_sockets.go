@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os/user"
 	"path/filepath"
@@ -65,7 +64,7 @@ type socketFlags struct {
 
 // newSocketCommand completes a command that acts on sockets of the image in its argument.
 func newSocketCommand(command *cobra.Command, flags *socketFlags, run func(context.Context, agent.Controller, agent.Socket) error) *cobra.Command {
-	command.Flags().BoolVar(&flags.isNBD, "nbd", false, "an NBD socket")
+	command.Flags().BoolVar(&flags.isNBD, "nbd", false, "an NBD socket, instead of a vhost-user-blk one")
 	command.Flags().BoolVar(&flags.isIncoming, "incoming", false, "the socket for the destination of a migration")
 	command.Flags().BoolVar(&flags.isReadOnly, "read-only", false, "the read-only socket")
 	command.Flags().StringVar(&flags.domain, "domain", "", "the socket of the running libvirt domain with this `UUID`")
@@ -75,6 +74,9 @@ func newSocketCommand(command *cobra.Command, flags *socketFlags, run func(conte
 			return newUsageError(command, fmt.Errorf("--config FILE is required, since %d readable files %s configure an agent", len(agents), installedConfigPattern))
 		}
 		socket := agent.Socket{Image: arguments[0], Domain: flags.domain}
+		if !flags.isNBD {
+			socket.Protocol = agent.ProtocolVhostUser
+		}
 		if flags.isIncoming {
 			socket.Role = agent.RoleIncoming
 		} else if flags.isReadOnly {
@@ -87,19 +89,17 @@ func newSocketCommand(command *cobra.Command, flags *socketFlags, run func(conte
 func newAgentAttachCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "attach NAME",
-		Short: "Create a socket that serves only one image, and print its path",
+		Short: "Create a vhost-user-blk or NBD socket for one image, and print its path",
 		Long: `Run it on the hypervisor, as root or as the agent's user. The socket lasts until
 'fencefs agent detach' or a reboot. Besides root and the agent's user, it admits
 the user of --user, or else the first member of the agent's group that connects.
 Under libvirt, the package's hook does this when a domain starts.`,
-		Example: "  fencefs agent attach vm1 --nbd --user qemu-vm1 --config /etc/fencefs/host0/config.toml",
+		Example: `  fencefs agent attach vm1 --config /etc/fencefs/host0/config.toml
+  fencefs agent attach vm1 --nbd --user qemu-vm1`,
 	}
 	var flags socketFlags
 	userName := command.Flags().String("user", "", "the name or number of the `USER` that runs the guest")
 	return newSocketCommand(command, &flags, func(ctx context.Context, controller agent.Controller, socket agent.Socket) (err error) {
-		if !flags.isNBD {
-			return newUsageError(command, errors.New("this release has no vhost-user-blk sockets; pass --nbd for an NBD socket"))
-		}
 		if *userName != "" {
 			socket.UserID, err = lookUpUserID(*userName)
 			if err != nil {
@@ -135,7 +135,9 @@ guest continues, but cannot reconnect after a restart of the agent.`,
 		Example: "  fencefs agent detach vm1 --config /etc/fencefs/host0/config.toml",
 	}
 	return newSocketCommand(command, new(socketFlags), func(ctx context.Context, controller agent.Controller, socket agent.Socket) error {
-		result, err := controller.Detach(ctx, agent.DetachRequest{Image: socket.Image, Role: socket.Role, Domain: socket.Domain})
+		result, err := controller.Detach(ctx, agent.DetachRequest{
+			Image: socket.Image, IsNBDOnly: socket.Protocol == agent.ProtocolNBD, Role: socket.Role, Domain: socket.Domain,
+		})
 		if result.ConnectionCount > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "warning: %d connections to image %q continue, but cannot reconnect\n", result.ConnectionCount, socket.Image)
 		}

@@ -19,6 +19,9 @@ type Image struct {
 	// Source yielded to Successor, its destination, and nobody else has taken the image since. Both may be 0.
 	Source    base.AttachmentID `since:"2"`
 	Successor base.AttachmentID `since:"2"`
+	// HasHandoff means that the last holder was the guest HandoffGuestID, and ended ready for a handoff.
+	HasHandoff     bool   `since:"2"`
+	HandoffGuestID string `since:"2"`
 }
 
 // CreateImage creates a thin image, or an ordinary sparse file if Shared.
@@ -95,6 +98,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 			return file, err
 		}
 		s.revokeAllAttachments(c.File, CauseShrink)
+		file, _ = s.files.Get(c.File)
 		tail := s.findFreeStep(c.File, GetWholeBlocks(rangeFrom(base.FileOffset(c.Size))))
 		s.breakClaims(c.File, tail, "")
 		s.freeExtents(c.File, tail)

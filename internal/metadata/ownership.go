@@ -62,6 +62,7 @@ type Intent struct {
 	MayBeIncoming   bool
 	RequireWritable bool
 	IsExclusive     bool
+	RequireHandoff  bool
 }
 
 // Answers is what the leader learned when it asked the members of an image.
@@ -89,6 +90,7 @@ const (
 // RevocationCauses lists every RevocationCause.
 var RevocationCauses = []RevocationCause{
 	CauseGuestOpen, CauseMigration, CauseFirstWrite, CauseHolderWrite, CauseSilentDestination, CauseMove, CauseForce, CauseShrink, CauseRestore,
+	CauseNoHandoff,
 }
 
 var (
@@ -209,6 +211,8 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		return o.newLiveMemberError(members[0])
 	case isDestination(intent, members):
 		opener.Role = RoleDestination
+	case intent.RequireHandoff && refusal == nil && (len(members) > 0 || !o.HasHandoffFor(intent.GuestID)):
+		return fmt.Errorf("%w: the last holder of image %q was another user, or did not end in order", ErrNoHandoff, o.Name)
 	case refusal != nil && intent.RequireWritable:
 		return refusal
 	case refusal != nil:
@@ -274,6 +278,7 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	}
 	taker.Role, taker.WasFenced = RoleHolder, false
 	o.Writer, o.Host = taker.ID, taker.Host
+	o.clearHandoff()
 }
 
 // revoke revokes the selected attachments. With mayYield, a holder that has returned its layout
@@ -296,6 +301,7 @@ func (o *Ownership) revoke(cause RevocationCause, mayYield bool, isSelected func
 // revokeAll leaves no attachment that may read or write.
 func (o *Ownership) revokeAll(cause RevocationCause) {
 	o.revoke(cause, false, func(Attachment) bool { return true })
+	o.clearHandoff()
 	o.Source, o.Successor = 0, 0
 }
 

@@ -186,7 +186,7 @@ func (c RevokeAttachments) apply(s *State) (None, error) {
 }
 
 func (s *State) revokeAllAttachments(file base.FileID, cause RevocationCause) {
-	if ownership := s.GetOwnership(file); len(ownership.Attachments) > 0 {
+	if ownership := s.GetOwnership(file); len(ownership.Attachments) > 0 || ownership.HasHandoff {
 		ownership.revokeAll(cause)
 		s.storeOwnership(file, ownership)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -39,7 +40,7 @@ func submitCall(client *Client, command Command, offset int64, data []byte) <-ch
 
 func TestClientResendsUnansweredCallsAfterReconnecting(t *testing.T) {
 	config, serveNext := listenForClient(t, "disk")
-	stalledDevice := &memoryDevice{held: make(chan *Request, 1)}
+	stalledDevice := &memoryDevice{held: make(chan *block.Request, 1)}
 	ctx, dropConnection := context.WithCancel(t.Context())
 	defer dropConnection()
 	go func() {

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/fencefs/fencefs/internal/block"
 )
 
 const (
@@ -51,7 +53,7 @@ func computeChargeSize(dataLength int) int64 {
 	if dataLength == 0 {
 		return requestOverhead
 	}
-	return requestOverhead + 1<<getSizeClass(dataLength)
+	return requestOverhead + int64(block.GetBufferCapacity(dataLength))
 }
 
 // memoryAccount is one connection's use of a budget. The caller serializes tryCharge and release.

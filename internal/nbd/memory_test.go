@@ -3,8 +3,11 @@ package nbd
 import (
 	"bytes"
 	"io"
+	"syscall"
 	"testing"
 	"testing/synctest"
+
+	"github.com/fencefs/fencefs/internal/block"
 )
 
 const (
@@ -15,7 +18,7 @@ const (
 var largeRead = encodeTestRequest(CommandRead, 0, 0, memoryDeviceSize)
 
 // startStalledPeer sends readCount large reads to a device that holds them in held.
-func startStalledPeer(t *testing.T, budget *MemoryBudget, held chan *Request) *rawPeer {
+func startStalledPeer(t *testing.T, budget *MemoryBudget, held chan *block.Request) *rawPeer {
 	device := newMemoryDevice()
 	device.held = held
 	p := startServerWithBudget(t, device, budget)
@@ -29,7 +32,7 @@ func TestMemoryBudgetBoundsAllConnectionsAndIsReturned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerCount, sharedCount, reserveCount = 6, 4, 3
 		budget := NewMemoryBudget(sharedCount*largeReadCharge, reserveCount*largeReadCharge)
-		held := make(chan *Request, peerCount*readCount)
+		held := make(chan *block.Request, peerCount*readCount)
 		for range peerCount {
 			p := startStalledPeer(t, budget, held)
 			go func() { _, _ = io.Copy(io.Discard, p.conn) }()
@@ -38,7 +41,7 @@ func TestMemoryBudgetBoundsAllConnectionsAndIsReturned(t *testing.T) {
 			t.Fatalf("%d reads are pending, expected %d", len(held), sharedCount+reserveCount)
 		}
 		for range peerCount * readCount {
-			(<-held).Complete(EIO)
+			(<-held).Completer.Complete(syscall.EIO)
 			synctest.Wait()
 			if len(held) > sharedCount+reserveCount {
 				t.Fatalf("%d reads are pending, the limit is %d", len(held), sharedCount+reserveCount)
@@ -52,7 +55,7 @@ func TestMemoryBudgetBoundsAllConnectionsAndIsReturned(t *testing.T) {
 
 func TestStalledConnectionsDoNotStopAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, held := NewMemoryBudget(4*largeReadCharge, 2*largeReadCharge), make(chan *Request, 30)
+		budget, held := NewMemoryBudget(4*largeReadCharge, 2*largeReadCharge), make(chan *block.Request, 30)
 		startStalledPeer(t, budget, held)
 		startStalledPeer(t, budget, held)
 		p := startServerWithBudget(t, newMemoryDevice(), budget)

@@ -20,9 +20,9 @@ type replyQueue struct {
 	pendingCount  int       // Requests whose reply is not yet written.
 	pendingLength int       // The sum of their len(Data).
 	memory        memoryAccount
-	free          []*Request
-	completed     []*Request
-	sending       []*Request
+	free          []*request
+	completed     []*request
+	sending       []*request
 	buffers       [][]byte
 	isCorked      bool // The reader is submitting, and will send afterwards.
 	isSending     bool
@@ -39,7 +39,7 @@ func newReplyQueue(socket *rawsocket.Conn, isStructured bool, budget *MemoryBudg
 
 // tryNewRequest accounts for a request that will carry dataLength bytes, or returns
 // nil for lack of memory. It also reports whether the connection has now reached a limit.
-func (q *replyQueue) tryNewRequest(dataLength int) (request *Request, isFull bool) {
+func (q *replyQueue) tryNewRequest(dataLength int) (r *request, isFull bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	memory, isCharged := q.memory.tryCharge(computeChargeSize(dataLength))
@@ -59,7 +59,7 @@ func (q *replyQueue) fitsAllowance(dataLength int) bool {
 }
 
 // waitForNewRequest is tryNewRequest that waits for memory. Every pending request must have been submitted.
-func (q *replyQueue) waitForNewRequest(ctx context.Context, dataLength int) (request *Request, isFull bool, err error) {
+func (q *replyQueue) waitForNewRequest(ctx context.Context, dataLength int) (r *request, isFull bool, err error) {
 	q.memory.budget.waitCount.Add(1)
 	var memory charge
 	size, isCharged := computeChargeSize(dataLength), false
@@ -75,20 +75,20 @@ func (q *replyQueue) waitForNewRequest(ctx context.Context, dataLength int) (req
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	request, isFull = q.newRequestLocked(dataLength, memory)
-	return request, isFull, nil
+	r, isFull = q.newRequestLocked(dataLength, memory)
+	return r, isFull, nil
 }
 
-func (q *replyQueue) newRequestLocked(dataLength int, memory charge) (request *Request, isFull bool) {
+func (q *replyQueue) newRequestLocked(dataLength int, memory charge) (r *request, isFull bool) {
 	q.pendingCount++
 	q.pendingLength += dataLength
 	if last := len(q.free) - 1; last >= 0 {
-		request, q.free = q.free[last], q.free[:last]
+		r, q.free = q.free[last], q.free[:last]
 	} else {
-		request = &Request{replies: q}
+		r = &request{replies: q}
 	}
-	request.charge = memory
-	return request, !q.hasCapacity()
+	r.charge = memory
+	return r, !q.hasCapacity()
 }
 
 func (q *replyQueue) hasCapacity() bool {
@@ -126,9 +126,9 @@ func (q *replyQueue) uncork() {
 	q.sendAndUnlock(false)
 }
 
-func (q *replyQueue) add(request *Request) {
+func (q *replyQueue) add(r *request) {
 	q.mutex.Lock()
-	q.completed = append(q.completed, request)
+	q.completed = append(q.completed, r)
 	q.sendAndUnlock(len(q.completed) < q.pendingCount)
 }
 
@@ -152,11 +152,11 @@ func (q *replyQueue) sendAndUnlock(isMoreExpected bool) {
 func (q *replyQueue) buildBatch() [][]byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, request := range q.sending {
+	for _, r := range q.sending {
 		q.pendingCount--
-		q.pendingLength -= len(request.Data)
-		request.releaseData()
-		q.memory.release(request.charge)
+		q.pendingLength -= len(r.data[0])
+		r.releaseData()
+		q.memory.release(r.charge)
 	}
 	q.free = append(q.free, q.sending[:min(len(q.sending), maxFreeCount-len(q.free))]...)
 	clear(q.sending)
@@ -165,10 +165,10 @@ func (q *replyQueue) buildBatch() [][]byte {
 	q.sending, q.completed = q.completed, q.sending[:0]
 	clear(q.buffers)
 	q.buffers = q.buffers[:0]
-	for _, request := range q.sending {
-		q.buffers = append(q.buffers, request.header)
-		if request.Command == CommandRead && request.errno == Success {
-			q.buffers = append(q.buffers, request.Data)
+	for _, r := range q.sending {
+		q.buffers = append(q.buffers, r.header)
+		if r.command == CommandRead && r.errno == Success {
+			q.buffers = append(q.buffers, r.data[0])
 		}
 	}
 	q.isSending = len(q.buffers) > 0

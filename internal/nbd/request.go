@@ -2,52 +2,81 @@ package nbd
 
 import (
 	"cmp"
-	"math/bits"
-	"sync"
+	"syscall"
+
+	"github.com/fencefs/fencefs/internal/block"
 )
 
-// Request is one command of a client. It belongs to the Device from Submit until Complete.
-type Request struct {
-	Command Command
-	Offset  int64
-	Length  int64
-	// Data is the payload of a write or the destination of a read.
-	Data []byte
-	// DeviceState is the Device's own. Requests are recycled within a
-	// connection and keep this field, so that a Device need not allocate.
-	DeviceState any
+var operationsByCommand = [...]block.Operation{
+	CommandRead: block.Read, CommandWrite: block.Write, CommandFlush: block.Flush, CommandTrim: block.Discard, CommandWriteZeroes: block.WriteZeroes,
+}
+
+// request is one command of a client. Requests are recycled within a connection.
+type request struct {
+	block.Request
+	command Command
+	// data is the payload of a write or the destination of a read.
+	data [1][]byte
 
 	replies *replyQueue
 	charge  charge
 	cookie  uint64
 	flags   uint16
-	buffer  *[]byte // Pooled storage of Data.
+	buffer  *[]byte // Pooled storage of data.
 	header  []byte  // The encoded reply, except the data of a read.
 	errno   Errno
 }
 
-// IsFUA reports whether the request must be durable before it completes.
-func (r *Request) IsFUA() bool {
-	return r.flags&flagFUA != 0 && r.Command != CommandRead && r.Command != CommandFlush
+// translate returns the block request of a valid command.
+func (r *request) translate() *block.Request {
+	r.Operation, r.Flags, r.Buffers, r.Completer = operationsByCommand[r.command], 0, nil, r
+	if r.buffer != nil {
+		r.Buffers = r.data[:]
+	}
+	if r.flags&flagFUA != 0 && r.Operation.IsModifying() {
+		r.Flags |= block.FUA
+	}
+	if r.flags&flagNoHole != 0 {
+		r.Flags |= block.Allocate
+	}
+	if r.flags&flagFastZero != 0 {
+		r.Flags |= block.FastOnly
+	}
+	return &r.Request
 }
 
-// MustAllocate reports whether a zeroing must leave its range with storage (NBD_CMD_FLAG_NO_HOLE).
-func (r *Request) MustAllocate() bool { return r.flags&flagNoHole != 0 }
+// ConvertErrno returns the protocol's value for a result of a block.Device.
+func ConvertErrno(errno syscall.Errno) Errno {
+	switch errno {
+	case 0:
+		return Success
+	case syscall.EPERM:
+		return EPERM
+	case syscall.EINVAL:
+		return EINVAL
+	case syscall.ENOSPC:
+		return ENOSPC
+	case syscall.ENOTSUP:
+		return ENOTSUP
+	default:
+		return EIO
+	}
+}
 
-// MustBeFast reports whether a zeroing must fail with ENOTSUP unless it is faster than a write (NBD_CMD_FLAG_FAST_ZERO).
-func (r *Request) MustBeFast() bool { return r.flags&flagFastZero != 0 }
+// Complete implements block.Completer.
+func (r *request) Complete(errno syscall.Errno) { r.reply(ConvertErrno(errno)) }
 
-// Complete answers the request. It does not block, and any goroutine may call it.
-func (r *Request) Complete(errno Errno) {
+// reply does not block, and any goroutine may call it.
+func (r *request) reply(errno Errno) {
 	r.errno = errno
 	r.encodeReply()
 	r.replies.add(r)
 }
 
 // encodeReply uses a structured reply only where the protocol requires one.
-func (r *Request) encodeReply() {
+func (r *request) encodeReply() {
 	switch {
-	case !r.replies.isStructured || r.Command != CommandRead && r.Command != commandBlockStatus:
+	case !r.replies.isStructured || r.command != CommandRead && r.command != commandBlockStatus:
 		r.header = bigEndian.AppendUint32(r.header[:0], magicSimpleReply)
 		r.header = bigEndian.AppendUint32(r.header, uint32(r.errno))
 		r.header = bigEndian.AppendUint64(r.header, r.cookie)
@@ -58,12 +87,12 @@ func (r *Request) encodeReply() {
 	case r.Length == 0:
 		r.encodeChunkHeader(chunkNone, 0)
 	default:
-		r.encodeChunkHeader(chunkOffsetData, 8+len(r.Data))
+		r.encodeChunkHeader(chunkOffsetData, 8+len(r.data[0]))
 		r.header = bigEndian.AppendUint64(r.header, uint64(r.Offset))
 	}
 }
 
-func (r *Request) encodeChunkHeader(chunkType uint16, length int) {
+func (r *request) encodeChunkHeader(chunkType uint16, length int) {
 	r.header = bigEndian.AppendUint32(r.header[:0], magicStructuredReply)
 	r.header = bigEndian.AppendUint16(r.header, flagDone)
 	r.header = bigEndian.AppendUint16(r.header, chunkType)
@@ -71,9 +100,9 @@ func (r *Request) encodeChunkHeader(chunkType uint16, length int) {
 	r.header = bigEndian.AppendUint32(r.header, uint32(length))
 }
 
-func (r *Request) completeBlockStatus(regions []Region, errno Errno) {
+func (r *request) completeBlockStatus(regions []Region, errno Errno) {
 	if errno != Success || len(regions) == 0 {
-		r.Complete(cmp.Or(errno, EINVAL))
+		r.reply(cmp.Or(errno, EINVAL))
 		return
 	}
 	if r.flags&flagRequestOne != 0 {
@@ -92,22 +121,14 @@ func (r *Request) completeBlockStatus(regions []Region, errno Errno) {
 	r.replies.add(r)
 }
 
-// bufferPools holds payload buffers, indexed by the base-2 logarithm of their size.
-var bufferPools [32]sync.Pool
-
-func getSizeClass(length int) int { return bits.Len(uint(length - 1)) }
-
-func (r *Request) allocateData() {
-	sizeClass := getSizeClass(int(r.Length))
-	if r.buffer, _ = bufferPools[sizeClass].Get().(*[]byte); r.buffer == nil {
-		r.buffer = new(make([]byte, 1<<sizeClass))
-	}
-	r.Data = (*r.buffer)[:r.Length]
+func (r *request) allocateData() {
+	r.buffer = block.AcquireBuffer(int(r.Length))
+	r.data[0] = *r.buffer
 }
 
-func (r *Request) releaseData() {
+func (r *request) releaseData() {
 	if r.buffer != nil {
-		bufferPools[getSizeClass(len(r.Data))].Put(r.buffer)
-		r.buffer, r.Data = nil, nil
+		block.ReleaseBuffer(r.buffer)
+		r.buffer, r.data[0] = nil, nil
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
@@ -42,17 +43,11 @@ type Exports interface {
 }
 
 // Properties are what a client is told about an export.
-type Properties struct {
-	Size int64
-	// IsReadOnly makes the server answer every modifying request with EPERM.
-	IsReadOnly bool
-}
+type Properties = block.Properties
 
-// Device is an open export. Its requests are non-empty and inside the size that it had when it was opened.
+// Device is an open export. Its requests are inside the size that it had when it was opened.
 type Device interface {
-	GetProperties() Properties
-	// Submit starts requests in order, without blocking, and must not keep the slice.
-	Submit(requests []*Request)
+	block.Device
 	// ListRegions describes a prefix of the given range, which is empty only if the device has shrunk.
 	ListRegions(ctx context.Context, offset, length int64) ([]Region, Errno)
 }

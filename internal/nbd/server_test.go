@@ -10,9 +10,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"unicode/utf8"
+
+	"github.com/fencefs/fencefs/internal/block"
 )
 
 const memoryDeviceSize = 1 << 20
@@ -23,14 +26,16 @@ type memoryDevice struct {
 	batchSizes []int
 	fuaCount   int
 	isReadOnly bool
-	held       chan *Request // If set, requests go here instead of completing.
+	held       chan *block.Request // If set, requests go here instead of completing.
 }
 
 func newMemoryDevice() *memoryDevice { return &memoryDevice{data: make([]byte, memoryDeviceSize)} }
 
 func (d *memoryDevice) ListNames(context.Context) ([]string, error) { return []string{"disk"}, nil }
 
-func (d *memoryDevice) GetProperties() Properties { return Properties{memoryDeviceSize, d.isReadOnly} }
+func (d *memoryDevice) GetProperties() Properties {
+	return Properties{Size: memoryDeviceSize, IsReadOnly: d.isReadOnly}
+}
 
 func (d *memoryDevice) DescribeExport(_ context.Context, name string) (Properties, error) {
 	if name != "disk" {
@@ -48,25 +53,25 @@ func (d *memoryDevice) ListRegions(_ context.Context, _, length int64) ([]Region
 	return []Region{{Length: 4096}, {Length: length - 4096, IsHole: true}}, Success
 }
 
-func (d *memoryDevice) Submit(requests []*Request) {
+func (d *memoryDevice) Submit(requests []*block.Request) {
 	d.batchSizes = append(d.batchSizes, len(requests))
 	for _, request := range requests {
 		if d.held != nil {
 			d.held <- request
 			continue
 		}
-		switch target := d.data[request.Offset:][:request.Length]; request.Command {
-		case CommandRead:
-			copy(request.Data, target)
-		case CommandWrite:
-			copy(target, request.Data)
+		switch target := d.data[request.Offset:][:request.Length]; request.Operation {
+		case block.Read:
+			copy(request.Buffers[0], target)
+		case block.Write:
+			copy(target, request.Buffers[0])
 		default:
 			clear(target)
 		}
-		if request.IsFUA() {
+		if request.Flags&block.FUA != 0 {
 			d.fuaCount++
 		}
-		request.Complete(Success)
+		request.Completer.Complete(0)
 	}
 }
 
@@ -271,7 +276,7 @@ func TestPendingRequestsAreBounded(t *testing.T) {
 	for length, expected := range map[uint32]int{1: maxPendingCount, memoryDeviceSize: maxPendingLength / memoryDeviceSize} {
 		synctest.Test(t, func(t *testing.T) {
 			device := newMemoryDevice()
-			device.held = make(chan *Request, 2*expected)
+			device.held = make(chan *block.Request, 2*expected)
 			p := startServer(t, device)
 			p.exchangeOption(goOption, replyAck)
 			p.sendBytes(bytes.Repeat(encodeTestRequest(CommandRead, 0, 0, length), 2*expected))
@@ -279,7 +284,7 @@ func TestPendingRequestsAreBounded(t *testing.T) {
 				if synctest.Wait(); len(device.held) != expected {
 					t.Fatalf("%d pending reads of %d bytes, expected %d", len(device.held), length, expected)
 				}
-				(<-device.held).Complete(EIO)
+				(<-device.held).Completer.Complete(syscall.EIO)
 				p.expectBytes(encodeSimpleReply(EIO))
 			}
 		})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+
+	"github.com/fencefs/fencefs/internal/block"
 )
 
 // transmission reads the requests of one connection.
@@ -11,7 +13,7 @@ type transmission struct {
 	*handshake
 	replies *replyQueue
 	header  [requestHeaderSize]byte
-	batch   []*Request // Read, not yet submitted.
+	batch   []*block.Request // Read, not yet submitted.
 }
 
 func newTransmission(h *handshake, budget *MemoryBudget) *transmission {
@@ -83,10 +85,10 @@ func (t *transmission) readFull(buffer []byte) error {
 }
 
 // newRequest submits the batch first if it has to wait for memory.
-func (t *transmission) newRequest(ctx context.Context, dataLength int) (request *Request, isFull bool, err error) {
-	request, isFull = t.replies.tryNewRequest(dataLength)
-	if request != nil {
-		return request, isFull, nil
+func (t *transmission) newRequest(ctx context.Context, dataLength int) (r *request, isFull bool, err error) {
+	r, isFull = t.replies.tryNewRequest(dataLength)
+	if r != nil {
+		return r, isFull, nil
 	}
 	t.submitBatch()
 	return t.replies.waitForNewRequest(ctx, dataLength)
@@ -112,29 +114,29 @@ func (t *transmission) readRequest(ctx context.Context) error {
 	if command == CommandWrite || command == CommandRead && errno == Success {
 		dataLength = int(length)
 	}
-	request, isFull, err := t.newRequest(ctx, dataLength)
+	r, isFull, err := t.newRequest(ctx, dataLength)
 	if err != nil {
 		return err
 	}
-	request.Command, request.Offset, request.Length = command, offset, length
-	request.flags, request.cookie = flags, bigEndian.Uint64(t.header[8:])
+	r.command, r.Offset, r.Length = command, offset, length
+	r.flags, r.cookie = flags, bigEndian.Uint64(t.header[8:])
 	if dataLength > 0 {
-		request.allocateData()
+		r.allocateData()
 	}
 	if command == CommandWrite {
-		if err := t.readFull(request.Data); err != nil {
-			request.Complete(EINVAL)
+		if err := t.readFull(r.data[0]); err != nil {
+			r.reply(EINVAL)
 			return err
 		}
 	}
 
 	switch {
 	case errno != Success || length == 0 && command != CommandFlush:
-		request.Complete(errno)
+		r.reply(errno)
 	case command == commandBlockStatus:
-		go t.serveBlockStatus(ctx, request)
+		go t.serveBlockStatus(ctx, r)
 	default:
-		t.batch = append(t.batch, request)
+		t.batch = append(t.batch, r.translate())
 	}
 	if isFull {
 		t.submitBatch()
@@ -143,11 +145,11 @@ func (t *transmission) readRequest(ctx context.Context) error {
 	return nil
 }
 
-func (t *transmission) serveBlockStatus(ctx context.Context, request *Request) {
-	regions, errno := t.device.ListRegions(ctx, request.Offset, request.Length)
+func (t *transmission) serveBlockStatus(ctx context.Context, r *request) {
+	regions, errno := t.device.ListRegions(ctx, r.Offset, r.Length)
 	// A client resends an unanswered request to a restarted server, but reports an error.
 	if ctx.Err() == nil {
-		request.completeBlockStatus(regions, errno)
+		r.completeBlockStatus(regions, errno)
 	}
 }
 

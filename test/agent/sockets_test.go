@@ -95,7 +95,6 @@ func TestOwnSocketLastsFromAttachToDetach(t *testing.T) {
 func TestAttachAndDetachExplainBadInput(t *testing.T) {
 	cluster, agent := startTenantCluster(t)
 	for arguments, expected := range map[string]string{
-		"attach disk":                          "pass --nbd",
 		"attach missing --nbd":                 `image "missing" does not exist`,
 		"attach disk --nbd --user no-such-one": "neither the name of a user",
 		"attach disk --nbd --domain ../x":      "is not a UUID",

@@ -23,7 +23,9 @@ type domain struct {
 
 // disk is a disk or one of its backing stores.
 type disk struct {
+	Type   string `xml:"type,attr"`
 	Source struct {
+		Path     string `xml:"path,attr"`
 		Protocol string `xml:"protocol,attr"`
 		Name     string `xml:"name,attr"`
 		Host     struct {
@@ -74,6 +76,16 @@ func (d domain) listExports() (exports []export) {
 		exports = append(exports, parseArgument(argument.Value)...)
 	}
 	return exports
+}
+
+// listVhostPaths returns the sockets of the vhost-user disks.
+func (d domain) listVhostPaths() (paths []string) {
+	for _, candidate := range d.Disks {
+		if candidate.Type == "vhostuser" {
+			paths = append(paths, candidate.Source.Path)
+		}
+	}
+	return paths
 }
 
 // parseArgument returns an export for each key PREFIXserver.path, with the name in PREFIXexport.

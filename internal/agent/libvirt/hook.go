@@ -62,6 +62,17 @@ func reportToAgent(ctx context.Context, settings config.Agent, event agent.Domai
 
 // listSockets returns the sockets in directory that d needs.
 func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Socket, err error) {
+	for _, path := range d.listVhostPaths() {
+		if !directory.Contains(path) {
+			continue
+		}
+		socket, err := agent.ParseVhostPath(path)
+		if err != nil {
+			return nil, err
+		}
+		socket.UserID = d.getUserID()
+		sockets = append(sockets, socket)
+	}
 	for _, e := range d.listExports() {
 		if !directory.Contains(e.socketPath) {
 			continue
@@ -69,7 +80,7 @@ func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Soc
 		socket := agent.NewSocket(e.name, e.isReadOnly)
 		socket.Path, socket.UserID = e.socketPath, d.getUserID()
 		isConflicting := func(other agent.Socket) bool {
-			return other.Path == socket.Path && (other.Image != socket.Image || other.Role != socket.Role)
+			return other.Path == socket.Path && (other.Image != socket.Image || other.Role != socket.Role || other.Protocol != socket.Protocol)
 		}
 		switch {
 		case socket.Image == "":

@@ -40,7 +40,9 @@ enum status {
     /* The cluster has version 1. Use ATTACH_IMAGE and TAKE_IMAGE. */
     ERR_UNSUPPORTED = 20,
     /* Another attachment of the image is live. */
-    ERR_IN_USE = 21
+    ERR_IN_USE = 21,
+    /* The guest's previous attachment may have left writes or requests behind. */
+    ERR_NO_HANDOFF = 22
 };
 
 typedef string address<MAX_NAME_LENGTH>;
@@ -161,6 +163,7 @@ struct intent {
     bool may_be_incoming;
     bool require_writable;
     bool is_exclusive;
+    bool require_handoff;
 };
 
 struct open_arguments {
@@ -236,6 +239,38 @@ struct usage_result {
     usage usage;
 };
 
+enum handoff_stage {
+    /* A destination has joined. The member must be able to vanish at any time from now on. */
+    HANDOFF_JOIN = 0,
+    /* The destination is about to run the guest, which the member must not be running. */
+    HANDOFF_START = 1
+};
+
+struct handoff_arguments {
+    attachment_reference reference;
+    handoff_stage stage;
+};
+
+/* QUERY_HANDOFF, which the leader calls: procedure 2 of the program of GET_USAGE. */
+struct handoff_query {
+    unsigned hyper file;
+    opaque owner<MAX_OWNER_LENGTH>;
+    handoff_stage stage;
+};
+
+enum handoff_answer {
+    HANDOFF_REFUSED = 0,
+    /* Ask again. */
+    HANDOFF_PENDING = 1,
+    HANDOFF_READY = 2
+};
+
+struct handoff_result {
+    handoff_answer answer;
+};
+
+/* REPORT_RESIZE is procedure 3 of that program. It takes the usage_arguments of an open, and returns a status_result. */
+
 const MAX_CHALLENGE_LENGTH = 1024;
 
 struct challenge_arguments {
@@ -285,6 +320,8 @@ program COMPANION_PROGRAM {
         role_result TAKE_ATTACHMENT(take_attachment_arguments) = 21;
         role_result CHECK_ATTACHMENT(check_arguments) = 22;
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
+        role_result CHECK_HANDOFF(handoff_arguments) = 24;
+        role_result RECORD_HANDOFF(attachment_reference) = 25;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
     } = 1;

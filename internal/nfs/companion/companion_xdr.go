@@ -71,6 +71,8 @@ const ERR_NOT_IMAGE Status = 10
 
 const ERR_NOT_LEADER Status = 1
 
+const ERR_NO_HANDOFF Status = 22
+
 const ERR_NO_SPACE Status = 14
 
 const ERR_PINNED Status = 7
@@ -96,6 +98,7 @@ var Status_name = map[Status]string{
 	5:  "ERR_NOT_FOUND",
 	10: "ERR_NOT_IMAGE",
 	1:  "ERR_NOT_LEADER",
+	22: "ERR_NO_HANDOFF",
 	14: "ERR_NO_SPACE",
 	7:  "ERR_PINNED",
 	12: "ERR_QUARANTINED",
@@ -1545,6 +1548,7 @@ type Intent struct {
 	MayBeIncoming   bool
 	RequireWritable bool
 	IsExclusive     bool
+	RequireHandoff  bool
 }
 
 func (m *Intent) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -1619,6 +1623,16 @@ func (m *Intent) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		}
 		*mSave = m
 	}
+	{
+		mSave := &m.RequireHandoff
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
 done:
 	return
 }
@@ -1681,6 +1695,14 @@ func (m *Intent) WriteTo(w io.Writer) (nTotal int64, err error) {
 			goto done
 		}
 	}
+	{
+		m := m.RequireHandoff
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
 done:
 	return
 }
@@ -1692,6 +1714,7 @@ func (m *Intent) GetEncodedSizeBytes() (nTotal int) {
 		m := m.GuestId
 		nTotal += (len(m) + 7) &^ 3
 	}
+	nTotal += 4
 	nTotal += 4
 	nTotal += 4
 	nTotal += 4
@@ -2390,6 +2413,264 @@ done:
 
 const UsageResultEncodedSizeBytes = 4
 
+// Type definition "handoff_stage".
+
+type HandoffStage int32
+
+func (mParent *HandoffStage) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	var m HandoffStage
+	*(*int32)(&m), nField, err = runtime.ReadInt(r)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+	*mParent = m
+done:
+	return
+}
+
+func (m HandoffStage) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteInt(w, int32(m))
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+const HandoffStageEncodedSizeBytes = 4
+
+const HANDOFF_JOIN HandoffStage = 0
+
+const HANDOFF_START HandoffStage = 1
+
+var HandoffStage_name = map[HandoffStage]string{
+	0: "HANDOFF_JOIN",
+	1: "HANDOFF_START",
+}
+
+// Type definition "handoff_arguments".
+
+type HandoffArguments struct {
+	Reference AttachmentReference
+	Stage     HandoffStage
+}
+
+func (m *HandoffArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.Stage
+		var m HandoffStage
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *HandoffArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Stage
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const HandoffArgumentsEncodedSizeBytes = 36
+
+// Type definition "handoff_query".
+
+type HandoffQuery struct {
+	File  uint64
+	Owner []byte
+	Stage HandoffStage
+}
+
+func (m *HandoffQuery) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Stage
+		var m HandoffStage
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *HandoffQuery) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Stage
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *HandoffQuery) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 4
+	return
+}
+
+// Type definition "handoff_answer".
+
+type HandoffAnswer int32
+
+func (mParent *HandoffAnswer) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	var m HandoffAnswer
+	*(*int32)(&m), nField, err = runtime.ReadInt(r)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+	*mParent = m
+done:
+	return
+}
+
+func (m HandoffAnswer) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteInt(w, int32(m))
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+const HandoffAnswerEncodedSizeBytes = 4
+
+const HANDOFF_PENDING HandoffAnswer = 1
+
+const HANDOFF_READY HandoffAnswer = 2
+
+const HANDOFF_REFUSED HandoffAnswer = 0
+
+var HandoffAnswer_name = map[HandoffAnswer]string{
+	1: "HANDOFF_PENDING",
+	2: "HANDOFF_READY",
+	0: "HANDOFF_REFUSED",
+}
+
+// Type definition "handoff_result".
+
+type HandoffResult struct {
+	Answer HandoffAnswer
+}
+
+func (m *HandoffResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Answer
+		var m HandoffAnswer
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *HandoffResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Answer
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const HandoffResultEncodedSizeBytes = 4
+
 const MAX_CHALLENGE_LENGTH = 1024
 
 // Type definition "challenge_arguments".
@@ -2767,6 +3048,8 @@ type CompanionProgram interface {
 	CompanionV1TakeAttachment(context.Context, *TakeAttachmentArguments) (*RoleResult, error)
 	CompanionV1CheckAttachment(context.Context, *CheckArguments) (*RoleResult, error)
 	CompanionV1ReleaseAttachment(context.Context, *AttachmentReference) (*RoleResult, error)
+	CompanionV1CheckHandoff(context.Context, *HandoffArguments) (*RoleResult, error)
+	CompanionV1RecordHandoff(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 }
@@ -3162,6 +3445,62 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1ReleaseAttachment(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 24:
+				var a0 HandoffArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1CheckHandoff(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 25:
+				var a0 AttachmentReference
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1RecordHandoff(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

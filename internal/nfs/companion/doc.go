@@ -41,6 +41,14 @@
 // has taken the image for another attachment, sends CHECK_ATTACHMENT before a direct
 // read or a sync that has nothing to flush.
 //
+// # Handoff
+//
+// A destination whose guest migrates without a flush sends CHECK_HANDOFF after its open, and
+// again before it runs the guest. The leader calls QUERY_HANDOFF on the clients of the older
+// members, and revokes the destination if they refuse. The second call takes the image, without
+// a layout. A holder that ends ready for a handoff sends RECORD_HANDOFF before CLOSE, so that
+// a destination may open after it.
+//
 // # First write
 //
 // On an image, TAKE_ATTACHMENT recalls or fences every other client's layout, revokes

@@ -41,8 +41,8 @@ type Config struct {
 	// Owner is the client owner of EXCHANGE_ID (RFC 8881 §2.4).
 	Owner   string
 	Handler Handler
-	// GetUsage may be nil. The leader then counts every open attachment as live.
-	GetUsage UsageHandler
+	// Attachments may be nil. The leader then counts every open attachment as live.
+	Attachments AttachmentHandler
 	// History is the one that an earlier process has joined, or nil.
 	History *base.HistoryID
 	// StoreHistory, if not nil, runs before the first request to a leader of a new history.

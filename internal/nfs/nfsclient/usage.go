@@ -2,6 +2,7 @@ package nfsclient
 
 import (
 	"context"
+	"io"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs"
@@ -10,30 +11,56 @@ import (
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 )
 
-// UsageHandler answers the leader's question about the user of an attachment. It may block.
-type UsageHandler func(ctx context.Context, file base.FileID, owner string) (companion.Usage, error)
+// AttachmentHandler serves the leader's calls about the users of a file. Its methods may block.
+type AttachmentHandler interface {
+	GetUsage(ctx context.Context, file base.FileID, owner string) (companion.Usage, error)
+	QueryHandoff(ctx context.Context, file base.FileID, owner string, stage companion.HandoffStage) companion.HandoffAnswer
+	HandleResize(file base.FileID, owner string)
+}
 
-// newUsageProgram serves companion.GetUsageProcedure.
+// newUsageProgram serves the program of companion.GetUsageProcedure.
 func (c *Connection) newUsageProgram() oncrpc.Program {
 	procedure := companion.GetUsageProcedure
 	return oncrpc.Program{Number: procedure.Program, Version: procedure.Version, Handle: func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
-		if c.config.GetUsage == nil {
+		if c.config.Attachments == nil {
 			return nil, oncrpc.ErrProgramUnavailable
 		}
-		if request.Procedure != procedure.Number {
-			return nil, oncrpc.ErrProcedureUnavailable
+		result, err := dispatchAttachmentCall(ctx, c.config.Attachments, request)
+		if err != nil {
+			return nil, err
 		}
+		var reply xdr.Encoder
+		_, err = result.WriteTo(&reply)
+		return reply, err
+	}}
+}
+
+func dispatchAttachmentCall(ctx context.Context, handler AttachmentHandler, request *oncrpc.Request) (io.WriterTo, error) {
+	switch request.Procedure {
+	case companion.GetUsageProcedure.Number:
 		var arguments companion.UsageArguments
 		err := nfs.Unmarshal(request.Arguments, &arguments)
 		if err != nil {
 			return nil, err
 		}
-		usage, err := c.config.GetUsage(ctx, base.FileID(arguments.File), string(arguments.Owner))
+		usage, err := handler.GetUsage(ctx, base.FileID(arguments.File), string(arguments.Owner))
+		return &companion.UsageResult{Usage: usage}, err
+	case companion.QueryHandoffProcedure.Number:
+		var query companion.HandoffQuery
+		err := nfs.Unmarshal(request.Arguments, &query)
 		if err != nil {
 			return nil, err
 		}
-		var reply xdr.Encoder
-		_, err = (&companion.UsageResult{Usage: usage}).WriteTo(&reply)
-		return reply, err
-	}}
+		return &companion.HandoffResult{Answer: handler.QueryHandoff(ctx, base.FileID(query.File), string(query.Owner), query.Stage)}, nil
+	case companion.ReportResizeProcedure.Number:
+		var arguments companion.UsageArguments
+		err := nfs.Unmarshal(request.Arguments, &arguments)
+		if err != nil {
+			return nil, err
+		}
+		handler.HandleResize(base.FileID(arguments.File), string(arguments.Owner))
+		return new(companion.StatusResult), nil
+	default:
+		return nil, oncrpc.ErrProcedureUnavailable
+	}
 }

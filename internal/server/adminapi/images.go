@@ -140,6 +140,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	command := metadata.ResizeImage{
 		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force && l.state.GetClusterVersion() >= base.ClusterVersion2,
 	}
+	defer l.ReportResize(file.ID)
 	resize := func() error {
 		for { // One command frees a bounded number of extents.
 			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)

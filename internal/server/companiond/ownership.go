@@ -92,6 +92,7 @@ func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *comp
 			Intent: metadata.Intent{
 				IsGuest: intent.IsGuest, GuestID: string(intent.GuestId), IsIncoming: intent.IsIncoming,
 				MayBeIncoming: intent.MayBeIncoming, RequireWritable: intent.RequireWritable, IsExclusive: intent.IsExclusive,
+				RequireHandoff: intent.RequireHandoff,
 			},
 		})
 		return attachment.ID, err

@@ -76,3 +76,11 @@ func TestOpenFencesASilentMemberThatHasNoLayout(t *testing.T) {
 		t.Error("the silent host still has its key")
 	}
 }
+
+func (f *fixture) QueryHandoff(context.Context, base.ClientID, base.FileID, string, HandoffStage) (HandoffAnswer, error) {
+	return 0, ErrCannotAnswer
+}
+
+func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
+	return ErrCannotAnswer
+}

@@ -16,26 +16,54 @@ var usagesByWireValue = map[companion.Usage]coordinator.Usage{
 	companion.USAGE_LIVE: coordinator.UsageLive, companion.USAGE_ENDING: coordinator.UsageEnding, companion.USAGE_ENDED: coordinator.UsageEnded,
 }
 
-// QueryUsage implements coordinator.Recaller, on the connection that carries the client's back channel.
+var answersByWireValue = map[companion.HandoffAnswer]coordinator.HandoffAnswer{
+	companion.HANDOFF_PENDING: coordinator.HandoffPending, companion.HANDOFF_READY: coordinator.HandoffReady,
+}
+
+// QueryUsage implements coordinator.Recaller.
 func (s *Server) QueryUsage(ctx context.Context, client base.ClientID, file base.FileID, owner string) (coordinator.Usage, error) {
+	var result companion.UsageResult
+	err := s.callClient(ctx, client, companion.GetUsageProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &result)
+	if err != nil {
+		return 0, err
+	}
+	return usagesByWireValue[result.Usage], nil
+}
+
+// QueryHandoff implements coordinator.Recaller.
+func (s *Server) QueryHandoff(
+	ctx context.Context, client base.ClientID, file base.FileID, owner string, stage coordinator.HandoffStage,
+) (coordinator.HandoffAnswer, error) {
+	query := companion.HandoffQuery{File: uint64(file), Owner: []byte(owner), Stage: companion.HANDOFF_JOIN}
+	if stage == coordinator.HandoffStart {
+		query.Stage = companion.HANDOFF_START
+	}
+	var result companion.HandoffResult
+	err := s.callClient(ctx, client, companion.QueryHandoffProcedure, &query, &result)
+	return answersByWireValue[result.Answer], err
+}
+
+// ReportResize implements coordinator.Recaller.
+func (s *Server) ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error {
+	arguments := companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}
+	return s.callClient(ctx, client, companion.ReportResizeProcedure, &arguments, new(companion.StatusResult))
+}
+
+// callClient is callProcedure on the connection that carries the client's back channel.
+func (s *Server) callClient(ctx context.Context, client base.ClientID, procedure oncrpc.Procedure, arguments nfs.Message, result io.ReaderFrom) error {
 	t := s.getTerm()
 	if t == nil {
-		return 0, coordinator.ErrTermEnded
+		return coordinator.ErrTermEnded
 	}
 	carrier := findCallbackSession(t.listLoadedSessions(client))
 	if carrier == nil {
-		return 0, errNoBackChannel
+		return errNoBackChannel
 	}
-	var result companion.UsageResult
-	err := carrier.backChannel.callProcedure(ctx, companion.GetUsageProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &result)
-	switch {
-	case errors.Is(err, oncrpc.ErrProgramUnavailable): // Release 0.2.0.
-		return 0, coordinator.ErrCannotAnswer
-	case err != nil:
-		return 0, err
-	default:
-		return usagesByWireValue[result.Usage], nil
+	err := carrier.backChannel.callProcedure(ctx, procedure, arguments, result)
+	if errors.Is(err, oncrpc.ErrProgramUnavailable) { // Release 0.2.0.
+		return coordinator.ErrCannotAnswer
 	}
+	return err
 }
 
 // callProcedure performs an idempotent call of another program than NFS's, which needs no slot.

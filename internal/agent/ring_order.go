@@ -1,0 +1,139 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/vhostuser"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const orderPollInterval = time.Millisecond
+
+// ringOrder decides when a vhost-user guest's requests complete in order.
+//
+// QEMU migrates or saves a guest even while the agent is dead, and takes along only each ring's used
+// index. That describes the ring only if the completed requests are a prefix of those made: the rings
+// are then ordered. The marker file exists only while they are ordered and complete in order, so
+// it also tells the next agent. Without it, no destination is admitted (safety rule 8).
+type ringOrder struct {
+	markerPath string
+	// isRequired makes requests complete in order. It is true while hasMarker is, and changes under mutex.
+	isRequired atomic.Bool
+	// checkRequests asks the session's watcher to call relax.
+	checkRequests chan struct{}
+
+	mutex     sync.Mutex
+	hasMarker bool
+	running   *vhostuser.Session // Nil while the rings are stopped.
+	// mayHaveMigrated means that the rings have started for a guest that may be paused, beside a destination.
+	mayHaveMigrated bool
+	// changeCount outdates an answer of the servers that no destination is attached.
+	changeCount uint64
+}
+
+func newRingOrder(markerPath string) *ringOrder {
+	_, err := os.Stat(markerPath)
+	o := &ringOrder{markerPath: markerPath, hasMarker: err == nil, checkRequests: make(chan struct{}, 1)}
+	o.isRequired.Store(o.hasMarker)
+	return o
+}
+
+// sendSignal does not block: events has a capacity of 1.
+func sendSignal(events chan<- struct{}) {
+	select {
+	case events <- struct{}{}:
+	default:
+	}
+}
+
+func (o *ringOrder) isOrdered() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.hasMarker
+}
+
+// IsRunning implements client.Observer.
+func (o *ringOrder) IsRunning() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.running != nil && !o.mayHaveMigrated
+}
+
+func (o *ringOrder) recordStart(session *vhostuser.Session, mayBePaused bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.running, o.mayHaveMigrated = session, mayBePaused && o.hasMarker
+	sendSignal(o.checkRequests)
+}
+
+func (o *ringOrder) recordStop(kind vhostuser.StopKind) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.running = nil
+	o.changeCount++
+	if kind == vhostuser.StopOrdered {
+		o.isRequired.Store(true)
+		o.createMarkerLocked()
+	}
+}
+
+// createMarkerLocked ignores a failure, which only keeps destinations out.
+func (o *ringOrder) createMarkerLocked() {
+	if !o.hasMarker {
+		_ = os.WriteFile(o.markerPath, nil, 0o600)
+		_, err := os.Stat(o.markerPath)
+		o.hasMarker = err == nil
+	}
+}
+
+// PrepareHandoff implements client.Observer. It waits for the requests that later ones have overtaken.
+func (o *ringOrder) PrepareHandoff(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		isOrdered := o.requireOrder()
+		if isOrdered {
+			return true
+		}
+		wait.Sleep(ctx, orderPollInterval)
+	}
+	return false
+}
+
+func (o *ringOrder) requireOrder() (isOrdered bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.changeCount++
+	wasRequired := o.isRequired.Swap(true)
+	if !wasRequired {
+		sendSignal(o.checkRequests)
+	}
+	if !o.hasMarker && o.running != nil && o.running.IsOrdered() {
+		o.createMarkerLocked()
+	}
+	return o.hasMarker
+}
+
+// relax lets running rings complete out of order if the image has no destination, and reports whether it must be called again.
+func (o *ringOrder) relax(hasDestination func() (bool, error)) (mustRepeat bool) {
+	o.mutex.Lock()
+	changeCount, isNeeded := o.changeCount, o.running != nil && o.isRequired.Load()
+	o.mutex.Unlock()
+	if !isNeeded {
+		return false
+	}
+	isMigrating, err := hasDestination()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if err != nil || isMigrating || o.changeCount != changeCount {
+		return true
+	}
+	err = os.RemoveAll(o.markerPath)
+	if err == nil {
+		o.hasMarker, o.mayHaveMigrated = false, false
+		o.isRequired.Store(false)
+	}
+	return err != nil
+}

@@ -1,0 +1,232 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/vhostuser"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const (
+	// destinationPollInterval is how often rings that complete in order ask whether they still have to.
+	destinationPollInterval = time.Second
+	// sizePollInterval makes up for a lost report of a resize.
+	sizePollInterval = time.Minute
+	// unplugTimeout bounds a detach's wait for the last requests of a connection that its process has closed.
+	unplugTimeout = 5 * time.Second
+)
+
+// vhostDisk is the part of a vhost-user attachment that outlasts its connections. It implements client.Observer.
+type vhostDisk struct {
+	*ringOrder
+	// sessionMutex makes a connection wait for the requests of its predecessor, which it would repeat.
+	sessionMutex sync.Mutex
+	isNew        atomic.Bool // This agent has made the attachment, and has served no connection of it.
+	fetchedSize  atomic.Int64
+	sizeRequests chan struct{}
+}
+
+func newVhostDisk(markerPath string) *vhostDisk {
+	return &vhostDisk{ringOrder: newRingOrder(markerPath), sizeRequests: make(chan struct{}, 1)}
+}
+
+func (d *vhostDisk) HandleResize() { sendSignal(d.sizeRequests) }
+
+// vhostBackend implements vhostuser.Backend for one connection.
+type vhostBackend struct {
+	*device
+	ctx        context.Context
+	disk       *vhostDisk
+	session    *vhostuser.Session
+	isReadOnly bool
+	// observeStart, unless nil, is called when the rings start, which ends a migration.
+	observeStart func()
+	lastStop     vhostuser.StopKind
+	// mayBePaused holds until the first start on a reconnection, which QEMU also makes for a guest that has migrated away.
+	mayBePaused bool
+}
+
+func (b *vhostBackend) GetProperties() block.Properties {
+	properties := b.device.GetProperties()
+	properties.Size = max(properties.Size, b.disk.fetchedSize.Load())
+	return properties
+}
+
+// MustCompleteInOrder is always true for a read-only disk, since it has no attachment that a destination could ask.
+func (b *vhostBackend) MustCompleteInOrder() bool { return b.isReadOnly || b.disk.isRequired.Load() }
+
+func (b *vhostBackend) HandleStart() error {
+	err := b.file.TakeOver(b.ctx)
+	if err != nil && !errors.Is(err, client.ErrNoHandoff) && !errors.Is(err, client.ErrOwnershipLost) {
+		return err
+	}
+	b.attachment.logFailure("a migration's destination is revoked; its requests fail", err)
+	if b.observeStart != nil {
+		b.observeStart()
+	}
+	b.disk.recordStart(b.session, b.mayBePaused)
+	b.mayBePaused = false
+	return nil
+}
+
+// HandleStop syncs, because QEMU sends no flush when it stops a guest. After a failure the client still has the writes.
+func (b *vhostBackend) HandleStop(kind vhostuser.StopKind) {
+	if kind != vhostuser.StopDisconnected && !b.isReadOnly {
+		_ = b.convertError(ignoreIfDone(b.ctx, b.file.Sync(b.ctx))) // It logs the error.
+	}
+	b.lastStop = kind
+	b.disk.recordStop(kind)
+}
+
+func (b *vhostBackend) ReportFault(err error) {
+	b.attachment.faultLog.Do(func() { b.attachment.logFailure("stopped a malformed ring until the guest resets the device", err) })
+}
+
+// watchImage follows the image's size and destinations until ctx ends.
+func (b *vhostBackend) watchImage(ctx context.Context) {
+	sizeTicker := time.NewTicker(sizePollInterval)
+	defer sizeTicker.Stop()
+	for {
+		var destinationTimeout <-chan time.Time
+		mustRepeat := b.disk.relax(func() (bool, error) { return b.file.HasDestination(ctx) })
+		if mustRepeat {
+			destinationTimeout = time.After(destinationPollInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-destinationTimeout:
+		case <-b.disk.checkRequests:
+		case <-b.disk.sizeRequests:
+			b.updateSize(ctx)
+		case <-sizeTicker.C:
+			b.updateSize(ctx)
+		}
+	}
+}
+
+func (b *vhostBackend) updateSize(ctx context.Context) {
+	size, err := b.file.FetchSize(ctx)
+	if err == nil {
+		b.disk.fetchedSize.Store(size)
+		b.session.UpdateSize()
+	}
+}
+
+// serveVhostSocket serves vhost-user-blk until listener is closed.
+func (s *server) serveVhostSocket(listener *net.UnixListener, socket *imageSocket) {
+	s.goroutines.Go(func() {
+		s.acceptConnections(listener, func(conn *net.UnixConn) {
+			defer func() { _ = conn.Close() }()
+			c, err := s.admitConnection(conn, socket)
+			if err == nil {
+				err = c.serveVhostUser(conn)
+			}
+			if ignoreIfDone(s.ctx, err) != nil {
+				s.reportRefusal(fmt.Errorf("vhost-user socket %s: %w", socket.Path, err))
+			}
+		})
+	})
+}
+
+// serveVhostUser opens the image before the first reply, because the protocol can refuse only by closing the connection.
+func (c *connection) serveVhostUser(conn *net.UnixConn) error {
+	s, socket := c.server, c.socket
+	releaseSlots := sync.OnceFunc(c.releaseSlots)
+	defer releaseSlots()
+	key := attachmentKey{Image: socket.Image, Peer: c.peer.process, Tag: string(socket.Role), Protocol: ProtocolVhostUser}
+	options := s.guests.chooseOpenOptions(c.peer, key.Tag)
+	if !options.ReadOnly {
+		options.Guest, options.RequireWritable = true, true
+		options.RequireHandoff = options.Incoming || options.MayBeIncoming || options.Exclusive
+	}
+	a, err := s.attachments.addConnection(openRequest{key, c, options})
+	if err != nil {
+		return explainMissingImage(key.Image, err)
+	}
+	isUnplugged := false
+	if a.hasOtherOpenConnection(c) {
+		err = fmt.Errorf("pid %d already has a device on this socket", c.peer.PID)
+	} else {
+		isUnplugged, err = c.serveSession(conn, a)
+	}
+	releaseSlots()
+	if s.ctx.Err() == nil {
+		a.removeVhostConnection(c, isUnplugged)
+	}
+	return err
+}
+
+// serveSession reports whether the front end has closed the connection with its rings stopped.
+func (c *connection) serveSession(conn *net.UnixConn, a *attachment) (isUnplugged bool, err error) {
+	a.disk.sessionMutex.Lock()
+	defer a.disk.sessionMutex.Unlock()
+	isReconnection := !a.disk.isNew.Swap(false)
+	b := &vhostBackend{
+		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
+		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
+	}
+	b.session = vhostuser.NewSession(conn, b, a.key.Image)
+	watchContext, stopWatching := context.WithCancel(b.ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { b.watchImage(watchContext) })
+	err = b.session.Serve(b.ctx)
+	stopWatching()
+	watcher.Wait()
+	if errors.Is(err, io.EOF) {
+		return b.lastStop != vhostuser.StopDisconnected, nil
+	}
+	return false, err
+}
+
+func (a *attachment) listConnections() []*connection {
+	a.table.mutex.Lock()
+	defer a.table.mutex.Unlock()
+	return slices.Clone(a.connections)
+}
+
+func (a *attachment) hasOtherOpenConnection(c *connection) bool {
+	return slices.ContainsFunc(a.listConnections(), func(other *connection) bool { return other != c && other.isOpen() })
+}
+
+// removeVhostConnection undoes addConnection. The protocol has no orderly end, so the attachment
+// of a running process ends only once it has unplugged the device and the socket is detached.
+func (a *attachment) removeVhostConnection(removed *connection, isUnplugged bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unpluggedSocket = nil
+	if isUnplugged {
+		a.unpluggedSocket = removed.socket
+	}
+	a.removeConnectionLocked(removed, isUnplugged && removed.socket.isDetached())
+}
+
+// endUnplugged ends the attachments that were unplugged from a socket that has just been detached.
+func (t *attachmentTable) endUnplugged(socket *imageSocket) {
+	ctx, cancel := context.WithTimeout(t.ctx, unplugTimeout)
+	defer cancel()
+	isClosing := func(c *connection) bool { return c.socket == socket && !c.isOpen() }
+	for _, a := range t.listAttachments() {
+		if a.disk == nil || a.imageID != socket.imageID || a.key.Tag != string(socket.Role) || a.key.Peer.hasExited() {
+			continue
+		}
+		for ctx.Err() == nil && slices.ContainsFunc(a.listConnections(), isClosing) {
+			wait.Sleep(ctx, hangUpPollInterval)
+		}
+		a.mutex.Lock()
+		if a.phase == phaseActive && a.unpluggedSocket == socket {
+			a.removeConnectionLocked(nil, true)
+		}
+		a.mutex.Unlock()
+	}
+}

@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"errors"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// A handoff continues a guest on a destination, over an interface that migrates without a flush (safety rule 8).
+
+// CauseNoHandoff is the cause of a RefuseDestination.
+const CauseNoHandoff RevocationCause = "source not ready for a handoff"
+
+// ErrNoHandoff refuses a destination whose guest may have left writes or requests behind, or still runs elsewhere.
+var ErrNoHandoff = errors.New("no handoff")
+
+// HasHandoffFor reports whether the image is as that guest left it, with every completed write saved.
+func (o *Ownership) HasHandoffFor(guestID string) bool {
+	return o.HasHandoff && o.HandoffGuestID == guestID
+}
+
+func (o *Ownership) clearHandoff() { o.HasHandoff, o.HandoffGuestID = false, "" }
+
+// RecordHandoff notes that the holder has ended ready for a handoff. It does nothing for another attachment.
+type RecordHandoff struct {
+	File       base.FileID
+	Attachment base.AttachmentID
+}
+
+func (c RecordHandoff) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+	ownership := s.GetOwnership(c.File)
+	if ownership.GetRole(c.Attachment) == RoleHolder {
+		ownership.HasHandoff, ownership.HandoffGuestID = true, ownership.findAttachment(c.Attachment).GuestID
+		s.storeOwnership(c.File, ownership)
+	}
+	return None{}, nil
+}
+
+// StartDestination makes a destination the holder before it runs the guest. Every layout conflicts.
+type StartDestination struct {
+	File       base.FileID
+	Attachment base.AttachmentID
+}
+
+func (c StartDestination) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+	ownership := s.GetOwnership(c.File)
+	switch ownership.GetRole(c.Attachment) {
+	case RoleHolder:
+		return None{}, nil
+	case RoleDestination:
+	default:
+		return None{}, newRevokedError(ownership.Image)
+	}
+	err := ownership.CheckPin(ownership.findAttachment(c.Attachment).Host)
+	if err != nil {
+		return None{}, err
+	}
+	ownership.takeForWrite(c.Attachment)
+	s.storeOwnership(c.File, ownership)
+	return None{}, s.checkNoLayouts(c.File, base.WholeFile())
+}
+
+// RefuseDestination revokes a destination at its own request, so its layouts need no recall. It does nothing for another attachment.
+type RefuseDestination struct {
+	File       base.FileID
+	Attachment base.AttachmentID
+}
+
+func (c RefuseDestination) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+	ownership := s.GetOwnership(c.File)
+	if ownership.GetRole(c.Attachment) == RoleDestination {
+		ownership.revoke(CauseNoHandoff, false, func(attachment Attachment) bool { return attachment.ID == c.Attachment })
+		s.storeOwnership(c.File, ownership)
+	}
+	return None{}, nil
+}

@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+// HandoffStage is a step of a destination whose guest migrates without a flush.
+type HandoffStage uint8
+
+const (
+	// HandoffJoin follows the destination's open, which has made the holder write-through. A member is
+	// ready once it has saved its earlier writes and completes its requests in order, so that it may vanish at any time.
+	HandoffJoin HandoffStage = iota
+	// HandoffStart precedes the destination's first request. A member is ready unless it is running the guest.
+	HandoffStart
+)
+
+// HandoffAnswer is a member's answer about a HandoffStage.
+type HandoffAnswer uint8
+
+// A client gives the exported answers. The leader finds the others.
+const (
+	HandoffRefused HandoffAnswer = iota
+	HandoffPending
+	HandoffReady
+	handoffSilent
+	handoffGone // It is no longer a member.
+)
+
+// CheckHandoff revokes a destination, and fails with metadata.ErrNoHandoff, unless the older members are ready for stage.
+// At HandoffStart the destination then takes the image.
+func (c *Coordinator) CheckHandoff(ctx context.Context, file base.FileID, id base.AttachmentID, stage HandoffStage) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	switch role := c.GetOwnership(file).GetRole(id); role {
+	case metadata.RoleHolder:
+		return nil
+	case metadata.RoleDestination:
+	default:
+		return fmt.Errorf("%w: attachment %d is %s", metadata.ErrOwnershipLost, id, role)
+	}
+	isReady, err := c.askOlderMembers(ctx, file, id, stage)
+	if err == nil && isReady && stage == HandoffStart {
+		a := c.newAccess(Requester{}, accessModify, "handoff", file, base.WholeFile())
+		a.attempt = func() error {
+			_, err := proposeFor(c, a, metadata.StartDestination{File: file, Attachment: id})
+			return err
+		}
+		err = c.runAccess(ctx, a)
+	}
+	if err != nil || isReady {
+		return err
+	}
+	_, err = metastore.Propose(c.Leader, metadata.RefuseDestination{File: file, Attachment: id})
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w for attachment %d", metadata.ErrNoHandoff, id)
+}
+
+// askOlderMembers admits a destination at HandoffJoin if no holder refuses and something vouches for the guest's
+// state: the holder, an earlier destination that it was ready for, or the record that it left.
+func (c *Coordinator) askOlderMembers(ctx context.Context, file base.FileID, id base.AttachmentID, stage HandoffStage) (isReady bool, err error) {
+	hasReadyMember := false
+	for _, member := range c.GetOwnership(file).ListAttachments(metadata.Role.MayRunGuest) {
+		if member.ID >= id {
+			break
+		}
+		answer, err := c.askForHandoff(ctx, member, stage)
+		if err != nil || answer == HandoffRefused && (stage == HandoffStart || member.Role != metadata.RoleDestination) {
+			return false, err
+		}
+		hasReadyMember = hasReadyMember || answer == HandoffReady
+	}
+	ownership := c.GetOwnership(file)
+	index := slices.IndexFunc(ownership.Attachments, func(attachment metadata.Attachment) bool { return attachment.ID == id })
+	return stage == HandoffStart || hasReadyMember || index >= 0 && ownership.HasHandoffFor(ownership.Attachments[index].GuestID), nil
+}
+
+// askForHandoff returns an answer other than HandoffPending.
+func (c *Coordinator) askForHandoff(ctx context.Context, member metadata.Attachment, stage HandoffStage) (HandoffAnswer, error) {
+	for interval := minQueryInterval; ctx.Err() == nil; interval = min(2*interval, maxQueryInterval) {
+		if c.Context().Err() != nil {
+			return HandoffPending, ErrTermEnded
+		}
+		answer := c.queryHandoff(ctx, member, stage)
+		if answer != HandoffPending {
+			return answer, nil
+		}
+		wait.Sleep(ctx, interval)
+	}
+	return HandoffPending, context.Cause(ctx)
+}
+
+func (c *Coordinator) queryHandoff(ctx context.Context, member metadata.Attachment, stage HandoffStage) HandoffAnswer {
+	var client metadata.Client
+	var exists, hasClient bool
+	c.View(func(state *metadata.State) {
+		member, exists = state.FindAttachment(member.File, member.ID)
+		client, hasClient = state.FindAttachmentClient(member)
+	})
+	untilSilent := c.getSilenceTimeout(client.Stock) - c.GetSilenceTime(client.ID)
+	switch {
+	case !exists || !member.Role.MayRunGuest():
+		return handoffGone
+	case !hasClient || untilSilent <= 0:
+		return handoffSilent
+	}
+	answer, err := HandoffRefused, ErrCannotAnswer
+	if !client.Stock {
+		queryContext, cancel := context.WithTimeout(ctx, untilSilent)
+		defer cancel()
+		answer, err = c.config.Recaller.QueryHandoff(queryContext, client.ID, member.File, member.Owner, stage)
+	}
+	switch {
+	case errors.Is(err, ErrCannotAnswer):
+		return HandoffRefused
+	case err != nil:
+		return HandoffPending
+	default:
+		return answer
+	}
+}
+
+// ReportResize tells the clients that have file open to read its size, in the background. They also poll, so a failure only delays that.
+func (c *Coordinator) ReportResize(file base.FileID) {
+	var opens []metadata.Open
+	c.View(func(state *metadata.State) {
+		opens = slices.DeleteFunc(state.ListOpens(file), func(open metadata.Open) bool {
+			client, err := state.GetClient(open.Client)
+			return err != nil || client.Stock
+		})
+	})
+	for _, open := range opens {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.Context(), c.config.MaxWait)
+			defer cancel()
+			_ = c.config.Recaller.ReportResize(ctx, open.Client, file, open.Owner)
+		}()
+	}
+}

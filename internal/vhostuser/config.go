@@ -1,0 +1,79 @@
+package vhostuser
+
+import (
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
+	"github.com/fencefs/fencefs/internal/virtio"
+)
+
+const (
+	offeredFeatures = virtio.FeatureVersion1 | virtio.FeatureIndirectDescriptors | virtio.FeatureEventIndex |
+		virtio.BlockFeatureSizeMax | virtio.BlockFeatureSegmentMax | virtio.BlockFeatureBlockSize | virtio.BlockFeatureTopology |
+		virtio.BlockFeatureFlush | virtio.BlockFeatureMultiQueue | virtio.BlockFeatureDiscard | virtio.BlockFeatureWriteZeroes |
+		protocol.FeatureLogAll | protocol.FeatureProtocolFeatures
+	offeredProtocolFeatures = protocol.ProtocolMultiQueue | protocol.ProtocolLogFile | protocol.ProtocolReplyAck |
+		protocol.ProtocolBackendChannel | protocol.ProtocolConfig | protocol.ProtocolInflightFile
+
+	maxConfigSize = 256
+	// physicalBlockExponent is the base-2 logarithm of sectorsPerBlock.
+	physicalBlockExponent = 3
+	sectorsPerBlock       = base.BlockSize / virtio.SectorSize
+
+	// sendTimeout bounds a write to a front end that has stopped reading.
+	sendTimeout = time.Second
+)
+
+func (s *Session) getOfferedFeatures() uint64 {
+	if s.properties.IsReadOnly {
+		return offeredFeatures | virtio.BlockFeatureReadOnly
+	}
+	return offeredFeatures
+}
+
+// readConfig returns a part of the configuration space. Fields that this device lacks read as zeros.
+func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
+	if header.Offset > maxConfigSize || header.Size > maxConfigSize-header.Offset {
+		return nil, fmt.Errorf("%d bytes at offset %d exceed the configuration space of %d bytes", header.Size, header.Offset, maxConfigSize)
+	}
+	space := protocol.NewMessage(protocol.GetConfig, 0, virtio.BlockConfig{
+		CapacitySectors: uint64(s.properties.Size) / virtio.SectorSize,
+		MaxSegmentBytes: maxSegmentBytes, MaxSegmentCount: maxSegmentCount,
+		BlockBytes: virtio.SectorSize, PhysicalBlockExponent: physicalBlockExponent, MinIOBlocks: sectorsPerBlock,
+		Writeback: 1, QueueCount: maxQueueCount,
+		MaxDiscardSectors: maxRangeSectors, MaxDiscardRangeCount: 1, DiscardSectorAlignment: sectorsPerBlock,
+		MaxZeroSectors: maxRangeSectors, MaxZeroRangeCount: 1,
+	}, [maxConfigSize]byte{}).Payload
+	s.reportedSize = s.properties.Size
+	return space[header.Offset:][:header.Size], nil
+}
+
+func (s *Session) replaceChannel(channel *net.UnixConn) {
+	if s.channel != nil {
+		_ = s.channel.Close()
+	}
+	s.channel = channel
+}
+
+// announceSize makes the front end read the size, if it may have an old one. QEMU does not read it when it reconnects.
+func (s *Session) announceSize() {
+	if s.channel == nil || !s.isStarted || s.reportedSize == s.properties.Size {
+		return
+	}
+	err := sendMessage(s.channel, protocol.NewMessage(protocol.BackendConfigChange, 0))
+	if err != nil {
+		s.replaceChannel(nil)
+	}
+	s.reportedSize = s.properties.Size
+}
+
+func sendMessage(connection *net.UnixConn, message protocol.Message) error {
+	err := connection.SetWriteDeadline(time.Now().Add(sendTimeout))
+	if err != nil {
+		return err
+	}
+	return protocol.WriteMessage(connection, message)
+}

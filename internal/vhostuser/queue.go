@@ -1,0 +1,251 @@
+package vhostuser
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/eventloop"
+	"github.com/fencefs/fencefs/internal/virtio"
+)
+
+const (
+	// One Submit has at most maxBatchSize requests, and ends at the write that reaches maxBatchBytes. So
+	// a guest with a deep queue refills it while the rest is served, and does not delay other guests.
+	maxBatchSize  = 64
+	maxBatchBytes = 256 << 10
+)
+
+// queueSettings are the parts of a queue that the front end can change while it runs.
+type queueSettings struct {
+	disk          disk
+	call          eventFile
+	hasEventIndex bool
+	log           dirtyLog
+	// usedAddress is the guest's address of the used ring, for log.
+	usedAddress virtio.GuestAddress
+}
+
+// queue serves one running ring. The event loop calls handleKick, and the goroutine on
+// which the device completes a request also publishes it.
+type queue struct {
+	// Constant.
+	backend     Backend
+	memory      guestMemory
+	ring        virtio.Ring
+	inflight    inflightTable
+	watch       *eventloop.Watch
+	isUntracked bool // inflight is private, so only in-order completion survives a reconnection.
+	reportFault func(error)
+	drained     chan struct{} // Closed once the queue is stopping and activeCount is 0.
+
+	// Used only by handleKick.
+	batch      []*block.Request
+	batchBytes int64
+
+	mutex sync.Mutex
+	queueSettings
+	state queueState
+	// isCorked means that handleKick is submitting, and publishes afterwards.
+	isCorked bool
+	// The free-running indices. The used elements from publishedIndex to usedIndex are stored, but not visible yet.
+	availableIndex, usedIndex, publishedIndex uint16
+	recovered                                 []inflightRequest // Served before the available ring.
+	// pending is the head of the circular list of the requests that have no used element. pending.newer is the oldest.
+	pending      request
+	isPending    []bool // By head descriptor.
+	activeCount  int    // Requests that the device has.
+	free         []*request
+	lastSequence sequence
+	// highestUsed is the newest request that has a used element, or may have one.
+	highestUsed sequence
+	delayed     []*block.Request // They failed with ENOSPC, and a timer submits them again.
+}
+
+type queueState uint8
+
+const (
+	queueRunning queueState = iota
+	// queueBroken takes no more requests, because the guest has violated the ring's protocol.
+	queueBroken
+	// queueStopping submits nothing, and waits for the device.
+	queueStopping
+	// queueClosed no longer accesses the ring.
+	queueClosed
+)
+
+// start continues from the ring's used index and the inflight table. It ignores the base that
+// the front end has set, which is that used index, and says nothing about out-of-order completions.
+func (q *queue) start(kick eventFile) error {
+	q.usedIndex = q.ring.UsedIndex.Load()
+	recovered, err := q.inflight.recoverRequests(&q.ring, q.usedIndex)
+	if err != nil {
+		return err
+	}
+	q.recovered, q.publishedIndex, q.availableIndex = recovered, q.usedIndex, q.usedIndex+uint16(len(recovered))
+	if len(recovered) > 0 {
+		q.lastSequence = recovered[len(recovered)-1].sequence
+		q.highestUsed = q.lastSequence // Later requests may have completed before the restart.
+	}
+	q.pending.older, q.pending.newer, q.isPending = &q.pending, &q.pending, make([]bool, q.ring.Size)
+	q.drained = make(chan struct{})
+	q.mutex.Lock() // handleKick uses q.watch.
+	defer q.mutex.Unlock()
+	q.watch, err = eventloop.NewWatch(int(kick), q.handleKick)
+	if err != nil {
+		return err
+	}
+	q.call.signal() // The previous back end may have been killed between a publication and its signal.
+	q.watch.Trigger()
+	return nil
+}
+
+// handleKick never reads the eventfd, because the loop is edge-triggered.
+func (q *queue) handleKick() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.state != queueRunning {
+		return
+	}
+	q.serveBatch()
+	if q.state != queueRunning {
+		return
+	}
+	isIdle := q.requestKick()
+	if !isIdle {
+		q.watch.Trigger()
+	}
+}
+
+// requestKick asks the driver to report its next request, and returns false if there is one already.
+func (q *queue) requestKick() (isIdle bool) {
+	if len(q.recovered) > 0 || q.ring.AvailableIndex.Load() != q.availableIndex {
+		return false
+	}
+	if !q.hasEventIndex {
+		return true
+	}
+	q.ring.AvailableEvent.Store(q.availableIndex)
+	if q.log != nil {
+		q.markUsedRing(virtio.RingHeaderSize+virtio.UsedElementSize*int(q.ring.Size), virtio.EventIndexSize)
+	}
+	return q.ring.AvailableIndex.Load() == q.availableIndex
+}
+
+// serveBatch submits the ring's next requests. It releases the mutex meanwhile.
+func (q *queue) serveBatch() {
+	q.batch = q.batch[:0]
+	err := q.takeRequests()
+	if err != nil {
+		q.state = queueBroken
+		q.reportFault(err)
+	}
+	if len(q.batch) > 0 {
+		q.activeCount += len(q.batch)
+		q.isCorked = true
+		q.mutex.Unlock()
+		q.backend.Submit(q.batch)
+		q.mutex.Lock()
+		q.isCorked = false
+	}
+	q.publish()
+}
+
+func (q *queue) takeRequests() error {
+	availableEnd := q.ring.AvailableIndex.Load()
+	if availableEnd-q.availableIndex > q.ring.Size {
+		return fmt.Errorf("the available index jumped from %d to %d in a queue of %d entries", q.availableIndex, availableEnd, q.ring.Size)
+	}
+	q.batchBytes = 0
+	for range maxBatchSize {
+		var next inflightRequest
+		switch {
+		case q.batchBytes >= maxBatchBytes:
+			return nil
+		case len(q.recovered) > 0:
+			next, q.recovered = q.recovered[0], q.recovered[1:]
+		case q.availableIndex != availableEnd:
+			q.lastSequence++
+			next = inflightRequest{q.ring.LoadAvailable(q.availableIndex), q.lastSequence}
+			q.availableIndex++
+		default:
+			return nil
+		}
+		err := q.takeRequest(next)
+		if err != nil {
+			return fmt.Errorf("request at descriptor %d: %w", next.head, err)
+		}
+	}
+	return nil
+}
+
+func (q *queue) takeRequest(next inflightRequest) error {
+	var r *request
+	if last := len(q.free) - 1; last >= 0 {
+		r, q.free = q.free[last], q.free[:last]
+	} else {
+		r = &request{queue: q}
+		r.operation.Completer = r
+	}
+	err := r.chain.load(q.memory, q.ring.Descriptors, next.head)
+	if err == nil && q.isPending[next.head] {
+		err = errHeadInFlight
+	}
+	if err == nil {
+		err = r.decode(&q.disk)
+	}
+	if err != nil {
+		return err
+	}
+	r.inflightRequest, q.inflight.entries[next.head], q.isPending[next.head] = next, next.sequence, true
+	r.older, r.newer = q.pending.older, &q.pending
+	r.older.newer, r.newer.older = r, r
+	if r.isFinished {
+		q.retireFinished(r)
+	} else {
+		q.batch, q.batchBytes = append(q.batch, &r.operation), q.batchBytes+r.chain.readableBytes
+	}
+	return nil
+}
+
+// updateSettings applies to every request that is published afterwards.
+func (q *queue) updateSettings(settings queueSettings) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if settings.call != q.call {
+		settings.call.signal() // Nobody may have read the last signal of the old one.
+	}
+	q.queueSettings = settings
+}
+
+// beginStop makes the queue submit nothing more. Unless mayPublish is set, it also stops accessing the ring.
+func (q *queue) beginStop(mayPublish bool) {
+	defer q.watch.Close()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.state < queueStopping {
+		q.state = queueStopping
+		q.checkDrained()
+	}
+	if !mayPublish {
+		q.state = queueClosed
+	}
+}
+
+func (q *queue) checkDrained() {
+	if q.activeCount == 0 && q.state >= queueStopping {
+		close(q.drained)
+	}
+}
+
+// waitUntilStopped follows beginStop. After a success, nothing accesses the guest's memory for this
+// queue. The requests that are still pending stay in the inflight table, and the next start repeats them.
+func (q *queue) waitUntilStopped(ctx context.Context) error {
+	select {
+	case <-q.drained:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,315 @@
+// Package vhostuser is the back end of a vhost-user-blk device: it serves a guest's virtio
+// rings from the guest's own memory, with no hypervisor on the data path.
+//
+// The guest is untrusted. A malformed ring stops that ring until the guest resets the device,
+// and a malformed message ends that connection.
+package vhostuser
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
+	"github.com/fencefs/fencefs/internal/virtio"
+)
+
+const (
+	// maxQueueCount is what the messages can address. QEMU asks for a queue per vCPU.
+	maxQueueCount = 256
+	maxQueueSize  = 1024
+)
+
+var (
+	errUnsealed     = errors.New("its file is not sealed against shrinking; give QEMU a memory-backend-memfd with share=on")
+	errHeadInFlight = errors.New("that descriptor is already in flight")
+)
+
+// StopKind tells how the last running ring of a Session has stopped.
+type StopKind uint8
+
+const (
+	// StopDisconnected means that the connection has ended while the rings ran.
+	StopDisconnected StopKind = iota
+	// StopUnordered means that the front end has stopped them, and only this front end can continue them.
+	StopUnordered
+	// StopOrdered means that the front end has stopped them, and Session.IsOrdered holds.
+	StopOrdered
+)
+
+// Backend is the device of a Session, and the observer of its rings.
+type Backend interface {
+	block.Device
+	// HandleStart precedes the first request after all rings have been stopped. An error ends the connection.
+	HandleStart() error
+	// HandleStop follows the last request of the last running ring. The front end waits for it.
+	HandleStop(kind StopKind)
+	// MustCompleteInOrder is called on the data path. While it returns true, each ring completes its requests in order.
+	MustCompleteInOrder() bool
+	// ReportFault reports a ring that has stopped because it is malformed. It must not block.
+	ReportFault(err error)
+}
+
+// Session is one connection of a front end.
+type Session struct {
+	connection *net.UnixConn
+	backend    Backend
+	serial     string
+
+	mutex      sync.Mutex // Held while a message is handled, which may wait for the device.
+	properties block.Properties
+	features   uint64
+	memory     guestMemory
+	log        mapping
+	inflight   inflightBuffer
+	rings      []*ring
+	isStarted  bool // Between Backend.HandleStart and Backend.HandleStop.
+	channel    *net.UnixConn
+	// reportedSize is the size that the front end has read, or has been told to read, on this connection.
+	reportedSize int64
+}
+
+// ring is what the front end has said about one virtqueue.
+type ring struct {
+	index         int
+	size          uint16
+	addresses     *protocol.RingAddresses
+	kick          eventFile // noEventFile while the ring is stopped.
+	call, failure eventFile
+	isEnabled     bool
+
+	queue *queue // Nil unless the ring is being served.
+	// After a queue has stopped: its used index, and its isOrdered.
+	base       uint16
+	wasOrdered bool
+}
+
+// NewSession returns a session that reports serial, of which the first 20 bytes count, as the disk's serial number.
+func NewSession(connection *net.UnixConn, backend Backend, serial string) *Session {
+	return &Session{connection: connection, backend: backend, serial: serial, properties: backend.GetProperties(), reportedSize: -1}
+}
+
+// Serve handles messages until the connection or ctx ends. The error wraps io.EOF if the front end has closed
+// the connection. Unless ctx has ended, every request has completed before Serve closes the connection and returns.
+func (s *Session) Serve(ctx context.Context) error {
+	defer func() { _ = s.connection.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = s.connection.CloseRead() })()
+	defer s.close(ctx)
+	for {
+		message, err := protocol.ReadMessage(s.connection)
+		if err != nil {
+			return err
+		}
+		err = s.serveMessage(ctx, &message)
+		message.CloseFiles()
+		if err != nil {
+			return fmt.Errorf("vhost-user request %d: %w", message.Request, err)
+		}
+	}
+}
+
+func (s *Session) close(ctx context.Context) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, r := range s.rings {
+		if r.queue != nil {
+			r.queue.beginStop(false) // The front end reads the used index as soon as it sees the connection end.
+		}
+	}
+	err := s.stopQueues(ctx)
+	if s.isStarted {
+		s.isStarted = false
+		s.backend.HandleStop(StopDisconnected)
+	}
+	if err != nil {
+		return // A read may still fill the guest's memory, so that stays mapped until the process exits.
+	}
+	for _, r := range s.rings {
+		r.replaceKick(noEventFile)
+		r.call.close()
+		r.failure.close()
+	}
+	s.rings = nil
+	s.replaceChannel(nil)
+	s.memory.unmap()
+	s.log.unmap()
+	s.inflight.unmap()
+	s.inflight = inflightBuffer{}
+}
+
+func (s *Session) getRing(index uint32) (*ring, error) {
+	if index >= maxQueueCount {
+		return nil, fmt.Errorf("ring %d exceeds the limit of %d queues", index, maxQueueCount)
+	}
+	for len(s.rings) <= int(index) {
+		s.rings = append(s.rings, &ring{index: len(s.rings), kick: noEventFile, call: noEventFile, failure: noEventFile})
+	}
+	return s.rings[index], nil
+}
+
+func (r *ring) replaceKick(kick eventFile) {
+	r.kick.close()
+	r.kick = kick
+}
+
+// isRunning reports whether the front end has started and enabled r. After a reconnection
+// during a migration, the dirty log arrives after the kick and before SetRingEnable.
+func (s *Session) isRunning(r *ring) bool {
+	return r.kick != noEventFile && (r.isEnabled || s.features&protocol.FeatureProtocolFeatures == 0)
+}
+
+// synchronizeQueues makes the queues match what the front end has said.
+func (s *Session) synchronizeQueues(ctx context.Context) error {
+	hasRunningRing := false
+	for _, r := range s.rings {
+		var err error
+		if s.isRunning(r) {
+			hasRunningRing, err = true, s.runQueue(r)
+		} else {
+			err = s.stopQueue(ctx, r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if s.isStarted && !hasRunningRing {
+		kind := StopUnordered
+		if s.isOrderedLocked() {
+			kind = StopOrdered
+		}
+		s.isStarted = false
+		s.backend.HandleStop(kind)
+	}
+	return ctx.Err() // HandleStop may have been interrupted.
+}
+
+func (s *Session) newQueueSettings(r *ring) queueSettings {
+	settings := queueSettings{
+		disk:          disk{sectorCount: uint64(s.properties.Size) / virtio.SectorSize, isReadOnly: s.properties.IsReadOnly, serial: s.serial},
+		call:          r.call,
+		hasEventIndex: s.features&virtio.FeatureEventIndex != 0,
+		usedAddress:   r.addresses.UsedGuestAddress,
+	}
+	if s.features&virtio.BlockFeatureFlush == 0 {
+		settings.disk.modificationFlags = block.FUA
+	}
+	if s.features&protocol.FeatureLogAll != 0 {
+		settings.log = getDirtyLog(s.log)
+	}
+	return settings
+}
+
+// runQueue starts the queue of r, or updates its settings.
+func (s *Session) runQueue(r *ring) error {
+	switch {
+	case r.addresses == nil:
+		return fmt.Errorf("ring %d was started without addresses", r.index)
+	case r.queue != nil:
+		r.queue.updateSettings(s.newQueueSettings(r))
+		return nil
+	case s.features&protocol.FeatureLogAll != 0 && s.log.bytes == nil:
+		return nil // SetLogBase starts it.
+	case !s.isStarted:
+		err := s.backend.HandleStart()
+		if err != nil {
+			return err
+		}
+		s.isStarted = true
+	}
+	failure := r.failure
+	reportFault := func(err error) {
+		s.backend.ReportFault(fmt.Errorf("ring %d: %w", r.index, err))
+		failure.signal()
+	}
+	q := &queue{backend: s.backend, memory: s.memory, reportFault: reportFault, queueSettings: s.newQueueSettings(r)}
+	if r.index < s.inflight.queueCount {
+		q.inflight = s.inflight.getTable(r.index)
+	} else {
+		q.inflight, q.isUntracked = newPrivateInflightTable(r.size), true
+	}
+	var err error
+	translate := s.memory.translateFrontendAddress
+	q.ring, err = virtio.NewRing(r.size, translate(r.addresses.Descriptors), translate(r.addresses.Available), translate(r.addresses.Used))
+	if err == nil {
+		err = q.start(r.kick)
+	}
+	r.wasOrdered = false
+	if err == nil {
+		r.queue = q
+	} else { // The guest chooses the ring's size and addresses, and can correct them after a reset.
+		r.replaceKick(noEventFile)
+		reportFault(err)
+	}
+	return nil
+}
+
+func (s *Session) stopQueue(ctx context.Context, r *ring) error {
+	if r.queue == nil {
+		return nil
+	}
+	r.queue.beginStop(true)
+	err := r.queue.waitUntilStopped(ctx)
+	if err != nil {
+		return err
+	}
+	r.wasOrdered = r.queue.isOrdered()
+	r.base, r.queue = r.queue.publishedIndex, nil
+	return nil
+}
+
+// stopQueues precedes a change of what all queues use. synchronizeQueues starts them again.
+func (s *Session) stopQueues(ctx context.Context) error {
+	for _, r := range s.rings {
+		err := s.stopQueue(ctx, r)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsOrdered reports whether, in every ring, the requests that the guest has seen complete are a prefix of those that
+// it has made. Another host can then continue the guest, even if this process is killed. That stays so while
+// Backend.MustCompleteInOrder returns true. IsOrdered does not block, and is false unless the rings are running.
+func (s *Session) IsOrdered() bool {
+	if !s.mutex.TryLock() {
+		return false
+	}
+	defer s.mutex.Unlock()
+	return s.isStarted && s.isOrderedLocked()
+}
+
+func (s *Session) isOrderedLocked() bool {
+	for index := range max(len(s.rings), s.inflight.queueCount) {
+		switch {
+		case index < len(s.rings) && s.rings[index].queue != nil:
+			if !s.rings[index].queue.isOrdered() {
+				return false
+			}
+		case index < len(s.rings) && s.rings[index].wasOrdered:
+		case index < s.inflight.queueCount && !s.inflight.getTable(index).isEmpty():
+			return false
+		}
+	}
+	return true
+}
+
+// UpdateSize reads the device's size, and tells the guest if that has changed.
+func (s *Session) UpdateSize() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.properties.Size = s.backend.GetProperties().Size
+	s.updateQueueSettings()
+	s.announceSize()
+}
+
+func (s *Session) updateQueueSettings() {
+	for _, r := range s.rings {
+		if r.queue != nil {
+			r.queue.updateSettings(s.newQueueSettings(r))
+		}
+	}
+}
