@@ -18,7 +18,7 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 		needsStorage = needsStorage || extent.State != base.ReadWriteData
 	}
 	if needsStorage {
-		return n.afterDrain((*inode).mutateThroughServer), false
+		return n.startRemapping(request)
 	}
 	n.complete(request, nil)
 	return nil, true

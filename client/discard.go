@@ -73,6 +73,9 @@ func (p *discardPolicy) checkTimeout(now time.Time, canFree bool) bool {
 func (n *inode) planDeallocation(request *Request) bool {
 	discarded := request.remaining
 	if request.file.isImage() {
+		if n.conflictsWithBlocked(request, request.file.run.fileRange) {
+			request.file.run.fileRange = request.remaining
+		}
 		discarded = request.file.run.fileRange
 	}
 	if !n.isWorthFreeing(discarded) || n.discards.canDefer(discarded) && !n.mustMediate(n.mediateWritesUntil) {
@@ -110,7 +113,9 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 	var group errgroup.Group
 	for _, deferred := range n.discards.deferred[:count] {
 		blocks, stateID := extentio.AlignInward(deferred.Range, base.BlockSize), n.writers[0].stateID
-		for _, extent := range slices.Collect(n.extents.Clip(blocks)) {
+		cached := slices.Collect(n.extents.Clip(blocks))
+		n.invalidateExtents(blocks)
+		for _, extent := range cached {
 			n.extents.Insert(base.Extent{Range: extent.Range, Unit: extent.Unit, State: base.NoneData})
 		}
 		if !blocks.IsEmpty() {
@@ -137,8 +142,4 @@ func (n *inode) isDeallocating() bool {
 
 // waitForDeallocation precedes every call of a step that lists or writes extents.
 // Otherwise a deallocation that arrives later would free them.
-func (n *inode) waitForDeallocation() {
-	if n.deallocationDone != nil {
-		<-n.deallocationDone
-	}
-}
+func (n *inode) waitForDeallocation() { waitUntilClosed(n.deallocationDone) }

@@ -33,6 +33,8 @@ type epoch struct {
 	// no key, so the next key is not requested while one could still arrive: the
 	// server would run it although its regrant has been revoked.
 	replayMutex sync.RWMutex
+	// prefetchSlots has an element for each prefetch in flight.
+	prefetchSlots chan struct{}
 
 	mutex   sync.Mutex
 	nexuses map[base.UnitID]*nexus
@@ -81,7 +83,7 @@ func (c *Client) waitForEpoch(ctx context.Context) (*epoch, error) {
 
 // startEpoch retires the previous key, if any, and publishes an epoch with a new one.
 func (c *Client) startEpoch(ctx context.Context) (err error) {
-	next := &epoch{client: c, nexuses: map[base.UnitID]*nexus{}}
+	next := &epoch{client: c, nexuses: map[base.UnitID]*nexus{}, prefetchSlots: make(chan struct{}, maxConcurrentPrefetches)}
 	if next.session, err = c.connection.GetSession(ctx); nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
 		return errHostRefused
 	} else if err != nil {

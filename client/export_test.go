@@ -26,3 +26,12 @@ func SimulateDeallocation(file *File, done chan struct{}) {
 	defer file.inode.mutex.Unlock()
 	file.inode.deallocationDone = done
 }
+
+// IsMapCached reports whether the client has every extent of file.
+func IsMapCached(file *File) bool {
+	n := file.inode
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	_, hasGap := n.extents.FindGap(base.FileRange{End: n.size})
+	return !hasGap
+}

@@ -208,8 +208,13 @@ func (f testFile) save(offset int64, data []byte) {
 
 // start submits request, and returns a function that waits for its result.
 func (f testFile) start(request client.Request) (wait func() error) {
-	result := make(chan error, 1)
-	request.OnComplete = func(_ *client.Request, err error) { result <- err }
+	result, onComplete := make(chan error, 1), request.OnComplete
+	request.OnComplete = func(request *client.Request, err error) {
+		if onComplete != nil {
+			onComplete(request, err)
+		}
+		result <- err
+	}
 	f.Submit(&request)
 	return func() error {
 		select {

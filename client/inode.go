@@ -21,12 +21,12 @@ import (
 // the held writes and a flush in one socket write, and the flush's completion
 // releases them.
 //
-// Whatever has to block (a call to the server, a login) is a step. A step runs
-// on a new goroutine, and until it ends nothing else starts on the inode. That
-// one rule orders every grant, return and replay of a file. Requests start in
-// the order of submission, and the one at the head of the queue names the step
-// that it needs. A step makes one attempt; afterwards the request is examined
-// afresh, so a recall or a fence in between needs no special case.
+// A request that needs a layout, a login or a change of extents is blocked on a
+// call, and others pass it: see call.go and blocked.go. Whatever else has to block
+// is a step. A step runs on a new goroutine, and until it ends nothing else starts
+// on the inode. That rule orders every take, return and replay of a file. The request at
+// the head of the queue names the step that it needs. A call or a step makes one attempt;
+// afterwards the request is examined afresh, so a recall or a fence in between needs no special case.
 type inode struct {
 	client         *Client
 	id             base.FileID
@@ -49,6 +49,12 @@ type inode struct {
 	isBusy        bool // Counted in Client.busyInodeCount.
 	recalls       []nfsclient.Recall
 
+	calls            []*call    // Not applied yet.
+	blocked          []*Request // In the order of submission, before those in waiting.
+	hasReturnedCall  bool
+	mustRetryBlocked bool // The next event may let a blocked request start.
+	prefetch         prefetch
+
 	// Layouts and sessions, all of which belong to epoch.
 	epoch         *epoch
 	extents       extentio.Map
@@ -69,10 +75,10 @@ type inode struct {
 	openBatch               *batch   // Gets the records from flushedEnd on.
 	flushingBatches         []*batch // Oldest first.
 	freeBatches             []*batch
-	freeReads               []*directRead
-	isLogMediated           bool      // The log has records, and they go through the server.
-	mediatedSaveTime        time.Time // When they are saved without a sync.
-	rejection               error     // Why the mediated log cannot be saved: see rejection.go.
+	reads, freeReads        []*directRead // All, and those without a request.
+	isLogMediated           bool          // The log has records, and they go through the server.
+	mediatedSaveTime        time.Time     // When they are saved without a sync.
+	rejection               error         // Why the mediated log cannot be saved: see rejection.go.
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
 	// mustRegrant is set while the log has records from an earlier epoch.
@@ -86,7 +92,7 @@ type inode struct {
 	grant                                 grantPolicy
 	discards                              discardPolicy
 	deallocationDone                      chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
-	stepDelay, recoveryDelay              backoff
+	stepDelay, callDelay, recoveryDelay   backoff
 	logEndAtLastTick                      retention.Sequence
 	lastActiveTick, lastRecoveryTime      time.Time
 }
@@ -133,8 +139,20 @@ func (n *inode) deliverCompletions() {
 
 // advance starts what can start: a recovery before a recall, and a recall before a request.
 func (n *inode) advance() {
+	if n.isStepRunning {
+		return
+	}
+	if n.hasReturnedCall {
+		n.applyReturnedCalls()
+		if len(n.recalls) > 0 && n.isUsable() {
+			// Use the grant before returning it, or two hosts could recall each other forever.
+			n.startWaitingRequests()
+		}
+	}
+	if len(n.blocked) > 0 && !n.isUsable() {
+		n.requeueBlockedRequests()
+	}
 	switch {
-	case n.isStepRunning:
 	case n.isVoid:
 		if n.inFlightCount == 0 {
 			n.failVoidInode()
@@ -145,11 +163,14 @@ func (n *inode) advance() {
 			n.startStep((*inode).recoverSessions, nil)
 		}
 	case len(n.recalls) > 0:
-		n.startStep(n.afterDrain((*inode).returnRecalledLayout), nil)
+		if next := n.afterDrain((*inode).returnRecalledLayout); len(n.calls) == 0 {
+			n.startStep(next, nil)
+		}
 	case n.discards.isDue:
 		n.startStep(n.afterDrain((*inode).startFreeingDeferredRanges), nil)
 	default:
 		n.startStep(n.startWaitingRequests())
+		n.startPrefetching()
 	}
 }
 
@@ -159,6 +180,9 @@ func (n *inode) isUsable() bool { return !n.mustRecover && !n.isVoid && !n.epoch
 // step. The step is nil if the request waits for a completion instead.
 func (n *inode) startWaitingRequests() (step, *Request) {
 	defer n.flushUnacknowledgedMutations()
+	if n.mustRetryBlocked {
+		n.requeueBlockedRequests()
+	}
 	for request := n.waiting.pop(); request != nil; request = n.waiting.pop() {
 		if prerequisite, isStarted := n.startRequest(request); !isStarted {
 			n.waiting.pushFront(request)
@@ -170,6 +194,15 @@ func (n *inode) startWaitingRequests() (step, *Request) {
 
 func (n *inode) startRequest(request *Request) (prerequisite step, isStarted bool) {
 	file := request.file
+	if request.call != nil || len(n.blocked) > 0 {
+		if n.mustStayBlocked(request) {
+			return n.block(request)
+		}
+		prerequisite = resumeRequest(request)
+		if prerequisite != nil {
+			return prerequisite, false
+		}
+	}
 	if !request.isFinished && request.Operation != operationClose {
 		file.checkAccess(request)
 	}
@@ -262,8 +295,7 @@ func (n *inode) runStep(current step, request *Request) {
 			request.finish(err)
 		}
 		if len(n.recalls) > 0 && n.isUsable() {
-			// Use the grant before returning it, or two hosts could recall each other forever.
-			n.startWaitingRequests()
+			n.startWaitingRequests() // As in advance.
 		}
 	}
 	n.advanceAndUnlock()

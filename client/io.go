@@ -23,7 +23,8 @@ func (f *File) Size() int64 {
 	return int64(f.inode.size)
 }
 
-// Submit starts requests in order. It never blocks: when the retained writes
+// Submit starts requests, which take effect in order: one passes another that
+// waits for a server only if that changes neither result. It never blocks: when the retained writes
 // reach Config.MaxRetainedBytes, or during an outage, completions are delayed
 // instead. The commands of one call share a socket write.
 func (f *File) Submit(requests ...*Request) {

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -21,8 +21,6 @@ const (
 	// unlimitedGrantSize is the range asked for where that conflicts with no other
 	// host. The size limit of the reply usually ends it sooner.
 	unlimitedGrantSize = 1 << 40
-	// maxConcurrentAllocations bounds the waiting writes that one step allocates for.
-	maxConcurrentAllocations = 32
 )
 
 // grantPolicy sizes the layouts of a file that other hosts may write. Large
@@ -47,14 +45,48 @@ func (n *inode) mustMediate(until time.Time) bool {
 	return n.client.config.DisableDirectIO || time.Now().Before(until)
 }
 
-// prepareDirectIO gets the layout and the sessions that request lacks. If
-// either is refused, such requests go through the server for a while.
-func (n *inode) prepareDirectIO(request *Request) error {
-	err := n.fetchMissingLayouts(request)
-	if err == nil {
-		err = n.linkUnits(n.appendUnlinkedUnits(nil, getRequiredRange(request)))
+// prepareDirectIO blocks request on a call for the layout or the session that it lacks.
+func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted bool) {
+	plan, isMissing := n.findMissingBlocks(request)
+	if !isMissing {
+		return n.blockOnCall(request, n.newLoginCall(n.appendUnlinkedUnits(nil, getRequiredRange(request))[0]))
 	}
+	if len(n.recalls) > 0 {
+		return nil, false
+	}
+	isFetching := func(c *call) bool { return c.expected.Overlaps(base.NewRange(plan.Range.Start, 1)) }
+	if index := slices.IndexFunc(n.calls, isFetching); index >= 0 {
+		request.call = n.calls[index]
+		return n.block(request)
+	}
+	plans := []nfsclient.LayoutRequest{plan}
+	if size := request.file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.isImageTaken() {
+		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: n.size})
+		plan.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
+		plan.Range.End += size
+		plans = slices.Insert(plans, 0, plan) // If the pool has no space for it, the second one is tried.
+	}
+	c := n.newFetchCall(request.file, plans...)
+	c.expected = extentio.AlignOutward(base.NewRange(plan.Range.Start, max(plan.MinLength, 1)), preallocationStepSize)
+	return n.blockOnCall(request, c)
+}
 
+func (n *inode) newLoginCall(unit base.UnitID) *call {
+	e, added := n.epoch, link{unit: unit}
+	run := func() (err error) {
+		added.session, err = e.getUnitSession(unit)
+		return err
+	}
+	return &call{run: run, apply: func() {
+		if n.findLink(unit) == nil {
+			n.links = append(n.links, added)
+		}
+	}}
+}
+
+// resolveRefusal is the step that follows the failure of such a call. If the
+// layout or the session was refused, such requests go through the server for a while.
+func (n *inode) resolveRefusal(request *Request, err error) error {
 	isRefused := errors.Is(err, errUnreachable) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, nfsv4.NFS4ERR_BADLAYOUT)
 	switch retryTime := time.Now().Add(reachabilityProbeInterval); {
 	case request.isMutation() && isRefused:
@@ -73,20 +105,6 @@ func (n *inode) prepareDirectIO(request *Request) error {
 	return nil
 }
 
-func (n *inode) fetchMissingLayouts(request *Request) error {
-	missing, isMissing := n.findMissingBlocks(request)
-	if !isMissing {
-		return nil
-	}
-	var others sync.WaitGroup
-	defer others.Wait()
-	for _, plan := range n.planOtherLayouts(request, missing) {
-		// A failure shows again when a request needs that range.
-		others.Go(func() { n.epoch.checkRevocation(n.fetchLayout(request.file, plan)) })
-	}
-	return n.fetchLayoutAhead(request.file, missing)
-}
-
 // findMissingBlocks plans the LAYOUTGET for the first part of request that the cached extents do not permit.
 func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutRequest, isMissing bool) {
 	blocks := extentio.AlignOutward(getRequiredRange(request), base.BlockSize)
@@ -101,6 +119,9 @@ func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutReques
 	}
 
 	plan = nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: blocks}
+	if request.Operation == operationListRegions {
+		plan.MaxExtentCount = prefetchExtentCount
+	}
 	if request.Operation == OperationWrite {
 		plan.MinLength = blocks.Length()
 	} else if !n.isImageTaken() {
@@ -117,83 +138,68 @@ func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutReques
 	return plan, true
 }
 
-// planOtherLayouts returns the LAYOUTGETs that an image's writer sends along with
-// headPlan, for the writes behind head that need space too, so that they share a Raft commit.
-func (n *inode) planOtherLayouts(head *Request, headPlan nfsclient.LayoutRequest) []nfsclient.LayoutRequest {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	plans := []nfsclient.LayoutRequest{headPlan}
-	preallocated := base.NewRange(head.remaining.End, uint64(head.file.run.getPreallocationSize()))
-	request := head.next
-	for count := 0; n.isImageTaken() && request != nil && count < maxConcurrentAllocations; request, count = request.next, count+1 {
-		if request.Operation != OperationWrite || request.file != head.file || request.isFinished || request.remaining.End > n.size {
-			continue
-		}
-		plan, isMissing := n.findMissingBlocks(request)
-		if isMissing && !slices.ContainsFunc(plans, func(other nfsclient.LayoutRequest) bool {
-			return other.Range.Start/preallocationStepSize == plan.Range.Start/preallocationStepSize
-		}) && !preallocated.Overlaps(request.remaining) {
-			plans = append(plans, plan)
-		}
-	}
-	return plans[1:]
-}
-
-// fetchLayoutAhead is fetchLayout that also allocates ahead of an image's sequential writer, if the pool has space.
-func (n *inode) fetchLayoutAhead(file *File, plan nfsclient.LayoutRequest) error {
-	n.mutex.Lock()
-	size := file.run.getPreallocationSize()
-	n.mutex.Unlock()
-	if size > 0 && plan.MinLength > 0 && n.isImageTaken() {
-		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: base.FileOffset(file.Size())})
-		enlarged := plan
-		enlarged.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
-		enlarged.Range.End += size
-		if err := n.fetchLayout(file, enlarged); err == nil || isTransient(err) {
-			return err
-		}
-	}
-	return n.fetchLayout(file, plan)
-}
-
-// fetchLayout performs one LAYOUTGET and caches its extents.
+// fetchLayout performs, for a step, one LAYOUTGET and caches its extents.
 func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
-	n.waitForDeallocation()
-	minSize := n.getUncommittedSize()
+	n.waitForCalls()
 	n.mutex.Lock()
-	stateID := n.layoutStateID
+	c := n.newFetchCall(file, plan)
 	n.mutex.Unlock()
-	if n.isImageTaken() { // A read-write layout under another File's stateid would take the image for that File.
-		file = n.holder
-	}
-	if stateID.IsZero() {
-		stateID = file.stateID
-	}
-	layout, err := n.epoch.session.GetLayout(n.client.lifetime, n.id, stateID, plan)
+	err := c.run()
 	if err != nil {
 		return err
 	}
-	granted := extentio.Map(layout.Extents)
-	if _, isGranted := granted.Find(plan.Range.Start); !isGranted {
-		return fmt.Errorf("LAYOUTGET returned no extent at offset %d", plan.Range.Start)
-	} else if layout.Key != n.epoch.key {
-		return fmt.Errorf("layout is for key %v: %w", layout.Key, companion.ERR_KEY_REVOKED)
-	}
-
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !n.mustRecover { // A held zeroing must use the extents, and so the links, that it was accepted with.
-		n.sendHeldRecords()
+	c.apply()
+	return nil
+}
+
+// newFetchCall returns a call that caches the extents of the first of plans that the server does not refuse.
+func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call {
+	if n.isImageTaken() { // A read-write layout under another File's stateid would take the image for that File.
+		file = n.holder
 	}
-	n.layoutStateID.Update(layout.StateID)
-	n.unnamedGrant = nil
-	n.updateSize(layout.FileSize, minSize)
-	span := base.FileRange{Start: granted[0].Range.Start, End: granted[len(granted)-1].Range.End}
-	for cached := range n.extents.Clip(span) {
-		if extentio.IsWritable(cached) { // It may have writes that the server does not know of.
-			granted.Insert(cached)
+	e, stateID, minSize, deallocationDone := n.epoch, n.layoutStateID, n.getUncommittedSize(), n.deallocationDone
+	if stateID.IsZero() {
+		stateID = file.stateID
+	}
+	var granted nfsclient.Layout
+	c := &call{}
+	c.run = func() (err error) {
+		waitUntilClosed(deallocationDone)
+		for _, plan := range plans {
+			granted, err = e.getLayout(n.id, stateID, plan)
+			if err == nil || isTransient(err) {
+				break
+			}
+		}
+		return err
+	}
+	c.apply = func() {
+		if !n.mustRecover { // A held zeroing must use the extents, and so the links, that it was accepted with.
+			n.sendHeldRecords()
+		}
+		n.layoutStateID.Update(granted.StateID)
+		n.unnamedGrant = nil
+		n.updateSize(granted.FileSize, minSize)
+		layout.Merge(&n.extents, granted.Extents, c.stale)
+		if file.isImage() && n.prefetch.nextOffset < n.size {
+			n.prefetch.file = file
 		}
 	}
-	n.extents.Replace(span, granted...)
-	return nil
+	return c
+}
+
+// getLayout performs one LAYOUTGET. Its extents start at plan.Range.Start, and are for the key of e.
+func (e *epoch) getLayout(id base.FileID, stateID nfsclient.StateID, plan nfsclient.LayoutRequest) (nfsclient.Layout, error) {
+	granted, err := e.session.GetLayout(e.client.lifetime, id, stateID, plan)
+	_, hasStart := extentio.Map(granted.Extents).Find(plan.Range.Start)
+	switch {
+	case err != nil:
+	case !hasStart:
+		err = fmt.Errorf("LAYOUTGET returned no extent at offset %d", plan.Range.Start)
+	case granted.Key != e.key:
+		err = fmt.Errorf("layout is for key %v: %w", granted.Key, companion.ERR_KEY_REVOKED)
+	}
+	return granted, err
 }

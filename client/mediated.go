@@ -63,7 +63,7 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	requests := []*Request{head}
-	canBatch := head.Operation == OperationWrite && !head.isIsolated
+	canBatch := head.Operation == OperationWrite && !head.isIsolated && len(n.blocked) == 0
 	for next := head.next; canBatch && next != nil && len(requests) < maxMediatedRequestCount; next = next.next {
 		if next.Operation == OperationSync {
 			continue
@@ -75,7 +75,7 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 		}
 	}
 	for _, request := range requests {
-		n.extents.Remove(extentio.AlignOutward(request.remaining, base.BlockSize))
+		n.invalidateExtents(extentio.AlignOutward(request.remaining, base.BlockSize))
 		if request.Operation == OperationWrite {
 			n.discards.recordUse(request.remaining)
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fencefs/fencefs/client"
@@ -19,15 +20,18 @@ const modelFileSize = 12 * mebibyte
 
 // fileModel applies random requests to a file and to a byte slice, and compares every read.
 type fileModel struct {
-	t        *testing.T
-	random   *rand.Rand
-	payload  []byte
-	contents []byte
+	t                *testing.T
+	random           *rand.Rand
+	payload          []byte
+	contents         []byte
+	maxMutationCount int // Of one round.
+	// mutations tells, for each one of this round, whether it has completed.
+	mutations []*atomic.Bool
 }
 
 // newFileModel creates a file, which starts empty if it is shared, and returns its model.
 func newFileModel(host *testHost, seed uint64, isShared bool) (*fileModel, testFile) {
-	m := &fileModel{t: host.t.(*testing.T), random: rand.New(rand.NewPCG(seed, 0)), payload: newRandomBytes(byte(seed), 4*mebibyte)}
+	m := &fileModel{t: host.t.(*testing.T), random: rand.New(rand.NewPCG(seed, 0)), payload: newRandomBytes(byte(seed), 4*mebibyte), maxMutationCount: 12}
 	if !isShared {
 		m.contents = make([]byte, modelFileSize)
 	}
@@ -58,6 +62,7 @@ func (m *fileModel) startRequest(file testFile, operations ...client.Operation) 
 	case client.OperationRead:
 		request.Data, expected = slices.Clone(m.payload[:end-start]), slices.Clone(existing)
 	}
+	m.checkCompletionOrder(&request)
 	wait := file.start(request)
 	return func() {
 		if err := wait(); request.Operation != client.OperationRead || len(expected) == len(request.Data) {
@@ -69,6 +74,20 @@ func (m *fileModel) startRequest(file testFile, operations ...client.Operation) 
 	}
 }
 
+// checkCompletionOrder makes a sync fail the test if it completes before an earlier mutation.
+func (m *fileModel) checkCompletionOrder(request *client.Request) {
+	earlier, isComplete := m.mutations, new(atomic.Bool)
+	if request.Operation != client.OperationRead && request.Operation != client.OperationSync {
+		m.mutations = append(m.mutations, isComplete)
+	}
+	request.OnComplete = func(request *client.Request, _ error) {
+		isComplete.Store(true)
+		if request.Operation == client.OperationSync && slices.ContainsFunc(earlier, func(other *atomic.Bool) bool { return !other.Load() }) {
+			m.t.Error("a sync completed before an earlier mutation")
+		}
+	}
+}
+
 func (m *fileModel) resize(size int) {
 	m.contents = append(m.contents, make([]byte, max(size-len(m.contents), 0))...)[:size]
 }
@@ -76,7 +95,8 @@ func (m *fileModel) resize(size int) {
 // runRound pipelines mutations and syncs, then reads. It calls injectFault while they are in flight.
 func (m *fileModel) runRound(file testFile, injectFault func()) {
 	var checks []func()
-	for range m.random.IntN(12) {
+	m.mutations = nil
+	for range m.random.IntN(m.maxMutationCount) {
 		checks = append(checks, m.startRequest(file, client.OperationWrite, client.OperationWrite, client.OperationWrite,
 			client.OperationWrite, client.OperationDiscard, client.OperationWriteZeroes, client.OperationAllocate, client.OperationSync))
 	}
@@ -116,7 +136,7 @@ func requireSinglePath(t *testing.T, statistics client.Statistics, isMediated bo
 }
 
 func TestModel(t *testing.T) {
-	tests := map[string]func(*testing.T, *testcluster.Cluster){"AlternatingHosts": testAlternatingHosts}
+	tests := map[string]func(*testing.T, *testcluster.Cluster){"AlternatingHosts": testAlternatingHosts, "DelayedServer": testDelayedServer}
 	for _, isShared := range []bool{false, true} {
 		for _, isMediated := range []bool{false, true} {
 			tests[fmt.Sprintf("shared=%v,mediated=%v", isShared, isMediated)] = func(t *testing.T, cluster *testcluster.Cluster) {
@@ -145,6 +165,34 @@ func testSinglePath(t *testing.T, cluster *testcluster.Cluster, isShared, isMedi
 		}
 	}
 	requireSinglePath(t, host.Statistics(), isMediated)
+	model.verify(cluster, file)
+}
+
+// testDelayedServer submits each round while no server answers, so that its requests pass those that need one.
+func testDelayedServer(t *testing.T, cluster *testcluster.Cluster) {
+	host := startHost(t, cluster, client.Config{})
+	model, file := newFileModel(host, 5, false)
+	model.maxMutationCount = 48
+	for round := range 120 {
+		offset := model.random.IntN(modelFileSize/mebibyte-2) * mebibyte
+		require.NoError(t, file.Discard(newContext(t), int64(offset), 3*mebibyte))
+		clear(model.contents[offset:][:3*mebibyte])
+		host.serverGate.Hold()
+		model.runRound(file, func() {
+			switch round % 20 {
+			case 9:
+				host.dropConnections()
+			case 19:
+				host.fence()
+			}
+			host.serverGate.Release()
+		})
+		file.requireData(0, model.contents)
+		if round%3 == 0 { // A new inode has no extents, and defers no discard.
+			require.NoError(t, file.Close(newContext(t)))
+			file = host.openFile(file.Name())
+		}
+	}
 	model.verify(cluster, file)
 }
 

@@ -42,7 +42,7 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 		if n.mustMediate(n.mediateReadsUntil) || request.file.hasRole(companion.ROLE_YIELDED) {
 			return n.startMediatedRead(request)
 		}
-		return (*inode).prepareDirectIO, false
+		return n.prepareDirectIO(request)
 	}
 	if request.file.isImage() && !request.file.attachment.isCurrent {
 		return (*inode).checkRole, false
@@ -53,6 +53,7 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	read := popLast(&n.freeReads)
 	if read == nil {
 		read = &directRead{inode: n}
+		n.reads = append(n.reads, read)
 	}
 	read.request = request
 

@@ -11,12 +11,14 @@ import (
 func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.extents.Remove(fileRange)
+	n.invalidateExtents(fileRange)
+	n.prefetch.reset()
 	n.discards = discardPolicy{}
 	n.forgetRoles()
 }
 
 func (n *inode) returnRecalledLayout(*Request) error {
+	n.waitForCalls()
 	n.mutex.Lock()
 	recall := n.recalls[0]
 	n.mutex.Unlock()
@@ -42,6 +44,7 @@ type unnamedGrant struct {
 
 // returnAllLayouts is returnLayout of the whole file. It first learns the stateid, if need be.
 func (n *inode) returnAllLayouts() error {
+	n.waitForCalls()
 	if grant := n.unnamedGrant; grant != nil {
 		plan := nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.NewRange(grant.offset, base.BlockSize)}
 		if err := n.fetchLayout(grant.file, plan); isTransient(err) {

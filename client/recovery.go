@@ -81,6 +81,9 @@ func (n *inode) adoptCurrentEpoch() error {
 	if err != nil {
 		return err
 	}
+	if n.epoch != current {
+		n.waitForCalls()
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.isVoid {
@@ -91,6 +94,7 @@ func (n *inode) adoptCurrentEpoch() error {
 		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
 		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
 		n.forgetRoles()
+		n.prefetch.reset()
 		n.discards = discardPolicy{}
 	}
 	return nil

@@ -47,7 +47,11 @@ func (n *inode) mediateRejectedLog() {
 }
 
 // forgetExtents precedes a replay through the server, which commits other extents than the batches would.
-func (n *inode) forgetExtents() { n.extents, n.discards = nil, discardPolicy{} }
+func (n *inode) forgetExtents() {
+	n.invalidateExtents(base.WholeFile())
+	n.prefetch.reset()
+	n.discards = discardPolicy{}
+}
 
 // keepRejectedRecords ends a recovery whose replay was rejected, and fails the pending syncs.
 func (n *inode) keepRejectedRecords(cause error) {

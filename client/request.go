@@ -83,6 +83,10 @@ type requestState struct {
 	isFinished       bool // Finished while waiting; err is its result.
 	err              error
 
+	call       *call // The call that it is blocked on, or nil.
+	ownsCall   bool  // The call was started for it, so the call's error is its own.
+	wasBlocked bool
+
 	cancellation <-chan struct{} // Closed when a blocking caller has left.
 	regions      []Region        // Result of operationListRegions.
 }

@@ -18,6 +18,9 @@ type sequentialRun struct {
 
 // include ends the run with request. Including the same request again changes nothing.
 func (r *sequentialRun) include(request *Request) {
+	if request.wasBlocked && request.Operation == OperationWrite && r.operation == OperationWrite {
+		return // The run has grown by the writes behind it.
+	}
 	isContinued := request.remaining.Start == r.fileRange.End
 	isIncluded := request.remaining.End == r.fileRange.End && r.fileRange.Covers(request.remaining)
 	if request.Operation != r.operation || !isContinued && !isIncluded {

@@ -21,7 +21,10 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 }
 
 func (n *inode) fetchSize(request *Request) error {
+	n.waitForCalls() // Their replies may have an older size.
+	n.mutex.Lock()
 	minSize := n.getUncommittedSize()
+	n.mutex.Unlock()
 	attributes, err := n.epoch.session.GetAttributes(n.client.lifetime, n.id)
 	if err != nil {
 		return fmt.Errorf("GETATTR: %w", err)
@@ -34,10 +37,8 @@ func (n *inode) fetchSize(request *Request) error {
 }
 
 // getUncommittedSize returns the size to which unsynced writes extend the file,
-// or 0. A step reads it before it asks the server, since a commit may overtake the answer.
+// or 0. It is read before the server is asked, since a commit may overtake the answer.
 func (n *inode) getUncommittedSize() base.FileOffset {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	if n.size > n.committedSize && !n.log.IsEmpty() {
 		return n.size
 	}

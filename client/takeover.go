@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -54,7 +55,7 @@ func (n *inode) takeImageForWrite(request *Request) error {
 
 // takeImage makes file the holder, which revokes the other writable attachments (safety rule 8).
 func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
-	n.forgetLayout(base.WholeFile())
+	n.prepareTake(file)
 	ctx, e := n.client.lifetime, n.epoch
 	reference, grant := file.newReference(e), &unnamedGrant{file: file}
 	if config := &n.client.config; config.DisableDirectIO && config.HoldTimeout < 0 && n.log.IsEmpty() {
@@ -78,8 +79,27 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 	taker.role, taker.isCurrent = companion.ROLE_HOLDER, true
 	taker.takeCount++
 	taker.isWriteThrough, taker.nextCheckTime = result.IsWriteThrough, time.Time{}
-	n.holder, n.unnamedGrant = file, grant
+	n.holder, n.unnamedGrant, n.mediateReadsUntil = file, grant, time.Time{}
+	if grant != nil {
+		layout.Upgrade(n.extents)
+	}
 	return nil
+}
+
+// prepareTake keeps the extents of a read layout, which nothing can change before this
+// inode returns it. Only a former holder's take can: it commits orphans, which were listed as holes.
+func (n *inode) prepareTake(file *File) {
+	n.waitForCalls()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if file.hasRole(companion.ROLE_CANDIDATE) || file.hasRole(companion.ROLE_DESTINATION) {
+		layout.KeepReadExtents(&n.extents)
+	} else {
+		n.extents = nil
+	}
+	n.discards = discardPolicy{}
+	n.prefetch.reset()
+	n.forgetRoles()
 }
 
 // retakeImage precedes the replay of the records of file.

@@ -37,7 +37,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	}
 	request.file.run.include(request)
 	if request.Operation == OperationDiscard && n.planDeallocation(request) {
-		return n.afterDrain((*inode).mutateThroughServer), false
+		return n.startRemapping(request)
 	} else if request.Operation == OperationWrite {
 		n.discards.recordUse(request.remaining)
 	}
@@ -47,7 +47,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.isImageTaken() {
 				return n.startMediatedMutation(request)
 			}
-			return (*inode).prepareDirectIO, false
+			return n.prepareDirectIO(request)
 		}
 		if n.isLogMediated {
 			return n.startSaving(), false

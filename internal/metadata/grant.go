@@ -14,7 +14,7 @@ import (
 //
 // A write layout on an image takes the image for the requester's attachment
 // (safety rule 8), and a native client then holds the whole file, whichever
-// extents the Grant lists.
+// extents the Grant lists. So does a native reader of an image.
 type GetLayout struct {
 	Requester
 	File base.FileID
@@ -93,6 +93,8 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 	}
 	if grant.Held = grant.Range.Join(a.blocks); holdsWholeFile {
 		grant.Held = allBlocks
+	} else if a.file.IsImage && !a.client.Stock && s.GetClusterVersion() >= base.ClusterVersion2 {
+		grant.Held = s.findGrantWindow(a, allBlocks) // Any writer would recall all of a smaller layout too.
 	}
 	grant.StateID, err = s.extendLayout(a, grant)
 	if isWrite && !holdsWholeFile && s.GetClusterVersion() >= base.ClusterVersion2 {
@@ -138,19 +140,24 @@ func (s *State) CheckGetLayout(command GetLayout) error {
 }
 
 // FetchHeldExtents answers command without a log entry if its sender already holds
-// the whole window for writing and nothing has to be allocated. Otherwise it
-// returns the zero Grant.
+// the whole window in that mode and nothing has to be allocated. Otherwise it
+// returns the zero Grant. The sender is a native client, and command lists holes.
 func (s *State) FetchHeldExtents(command GetLayout) Grant {
 	file, _ := s.files.Get(command.File)
 	layout, _ := s.FindLayout(command.Client, command.File)
 	required := AlignToBlocks(command.Required)
 	window := base.FileRange{Start: required.Start, End: max(required.End, AlignToBlocks(command.Range).End)}
-	if !layout.Write.Covers(window) || file.IsImage && file.Image.Writer != command.Attachment {
+	isWrite := command.Mode == base.IOModeReadWrite
+	isHeld := layout.Read.Covers(window)
+	if isWrite {
+		isHeld = layout.Write.Covers(window) && (!file.IsImage || file.Image.Writer == command.Attachment)
+	}
+	if !isHeld {
 		return Grant{}
 	}
-	extents := collectExtents(s.scanFile(file, window, true), window, command.getExtentLimit())
+	extents := s.listGrantExtents(command, access{file: file, blocks: required}, window)
 	needsAllocation := func(extent base.Extent) bool {
-		return extent.State == base.NoneData && !command.SkipAllocation && extent.Range.Overlaps(required)
+		return isWrite && extent.State == base.NoneData && !command.SkipAllocation && extent.Range.Overlaps(required)
 	}
 	if window.End = extents[len(extents)-1].Range.End; !window.Covers(required) || slices.ContainsFunc(extents, needsAllocation) {
 		return Grant{}

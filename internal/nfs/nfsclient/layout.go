@@ -1,6 +1,7 @@
 package nfsclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,9 +13,8 @@ import (
 )
 
 const (
-	// maxExtentCount limits one LAYOUTGET, so that its cost does not grow with the file.
-	maxExtentCount       = 256
-	maxLayoutSize        = nfs.LayoutOverhead + maxExtentCount*nfs.EncodedExtentSize
+	// defaultExtentCount limits one LAYOUTGET, so that its cost does not grow with the file.
+	defaultExtentCount   = 256
 	maxDeviceAddressSize = 1 << 10
 )
 
@@ -24,6 +24,8 @@ type LayoutRequest struct {
 	Range base.FileRange
 	// MinLength is the length of the prefix of Range that a read-write layout allocates.
 	MinLength uint64
+	// MaxExtentCount limits the reply. Zero means defaultExtentCount.
+	MaxExtentCount int
 }
 
 // Layout is the result of LAYOUTGET.
@@ -38,6 +40,7 @@ type Layout struct {
 
 // GetLayout performs LAYOUTGET with a layout stateid, or with an open stateid if there is none yet.
 func (s *Session) GetLayout(ctx context.Context, file base.FileID, stateID StateID, arguments LayoutRequest) (Layout, error) {
+	maxLayoutSize := nfs.LayoutOverhead + cmp.Or(arguments.MaxExtentCount, defaultExtentCount)*nfs.EncodedExtentSize
 	request := newFileCompound(file)
 	request.addOperation(nfsv4.OP_LAYOUTGET)
 	request.PutBool(false) // loga_signal_layout_avail
@@ -50,7 +53,7 @@ func (s *Session) GetLayout(ctx context.Context, file base.FileID, stateID State
 	request.addGetAttributes()
 	reply, err := s.execute(ctx, request)
 	if HasStatus(err, nfsv4.NFS4ERR_TOOSMALL) && arguments.MinLength > base.BlockSize {
-		arguments.MinLength /= 2 // The range has more than maxExtentCount extents.
+		arguments.MinLength /= 2 // The range has too many extents.
 		return s.GetLayout(ctx, file, stateID, arguments)
 	} else if err != nil {
 		return Layout{}, fmt.Errorf("LAYOUTGET: %w", err)

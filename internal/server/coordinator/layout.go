@@ -43,7 +43,7 @@ func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metad
 	if c.hasRecall(a.Client, a.file, a.required) {
 		return metadata.Grant{}, ErrRecallConflict // RFC 8881 §12.5.5.2.1.3.
 	}
-	isFetch := (command.IncludeHoles || command.SkipAllocation) && a.kind == accessWriteLayout && c.isInsideOwnLayout(a)
+	isFetch := (command.IncludeHoles || command.SkipAllocation) && (a.kind == accessReadLayout || c.isInsideOwnLayout(a))
 	grant, err := Query(c, func(state *metadata.State) (metadata.Grant, error) {
 		if err := state.CheckGetLayout(command); err != nil || !isFetch {
 			return metadata.Grant{}, err

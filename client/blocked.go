@@ -1,0 +1,62 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+)
+
+// A request that waits for a call is blocked, and later requests pass it unless they
+// must follow it. Those are blocked too. So the result of every request is the one that it
+// would have had if all had started in the order of submission.
+
+// maxBlockedCount bounds the cost of the search for conflicts. Beyond it, no request passes.
+const maxBlockedCount = 256
+
+// block moves a request that is in no queue behind the other blocked ones, if there is room.
+func (n *inode) block(request *Request) (prerequisite step, isStarted bool) {
+	if len(n.blocked) == maxBlockedCount {
+		return nil, false
+	}
+	n.blocked, request.wasBlocked = append(n.blocked, request), true
+	return nil, true
+}
+
+// requeueBlockedRequests lets the blocked requests be examined again, in the order of submission.
+func (n *inode) requeueBlockedRequests() {
+	for _, request := range slices.Backward(n.blocked) {
+		n.waiting.pushFront(request)
+	}
+	clear(n.blocked)
+	n.blocked, n.mustRetryBlocked = n.blocked[:0], false
+}
+
+// mustStayBlocked reports whether request waits for its call, or for a blocked request.
+func (n *inode) mustStayBlocked(request *Request) bool {
+	if request.call != nil && request.call.state != callApplied {
+		return true
+	}
+	return !request.isFinished && n.conflictsWithBlocked(request, request.remaining)
+}
+
+// conflictsWithBlocked reports whether request, if it covered fileRange, would have to follow a blocked request.
+func (n *inode) conflictsWithBlocked(request *Request, fileRange base.FileRange) bool {
+	blocks := extentio.AlignOutward(fileRange, base.BlockSize)
+	isBarrier, isMutation := request.isBarrier(), request.isMutation()
+	return slices.ContainsFunc(n.blocked, func(earlier *Request) bool {
+		switch {
+		case isBarrier || earlier.isBarrier():
+			return true
+		case request.Operation == OperationSync:
+			return earlier.isMutation()
+		default:
+			return (isMutation || earlier.isMutation()) && earlier.remaining.Overlaps(blocks)
+		}
+	})
+}
+
+// isBarrier reports whether r is ordered with every other request. A mutation of an ordinary file is, because it may change the size.
+func (r *Request) isBarrier() bool {
+	return r.Operation == operationClose || r.Operation == operationTruncate || r.isMutation() && !r.file.isImage()
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// maxCallCount bounds the calls that the requests of one inode have in flight.
+const maxCallCount = 64
+
+// call is a server round trip, or a login, that runs beside the inode's requests
+// and steps. Only the requests that need its result are blocked on it.
+//
+// Its goroutine changes nothing in the inode but state and err. The result is applied
+// while no step runs, or by a step's waitForCalls. A step that returns a layout, takes the
+// image or changes the epoch waits in that way; any other marks what it changes as stale.
+type call struct {
+	// run is called without the mutex, and apply with it if run has succeeded. apply may be nil.
+	run   func() error
+	apply func()
+	// expected is the range that it fetches. Other requests there wait for it, and start no call.
+	expected base.FileRange
+	// mutated is the range whose extents it changes in the server.
+	mutated base.FileRange
+	// stale lists the ranges in which the extents of its reply may be out of date.
+	stale []base.FileRange
+
+	state    callState
+	err      error
+	returned chan struct{} // Closed when state leaves callRunning.
+}
+
+type callState uint8
+
+const (
+	callRunning callState = iota
+	callReturned
+	callApplied
+)
+
+// blockOnCall starts c for request, unless too many calls run, and blocks request.
+func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isStarted bool) {
+	if len(n.calls) < maxCallCount {
+		request.call, request.ownsCall = c, true
+		n.addCall(c)
+		go n.runCall(c, n.epoch, n.callDelay)
+	}
+	return n.block(request)
+}
+
+func (n *inode) addCall(c *call) {
+	for _, other := range n.calls {
+		if !other.mutated.IsEmpty() {
+			c.stale = append(c.stale, other.mutated)
+		}
+	}
+	c.returned = make(chan struct{})
+	n.calls = append(n.calls, c)
+}
+
+// runCall makes one attempt. After a transient error it returns late, so that the next attempt backs off.
+func (n *inode) runCall(c *call, e *epoch, delay backoff) {
+	err := c.run()
+	e.checkRevocation(err)
+	if mustRepeatCall(err) {
+		n.client.config.Logger.Debug("retrying", "file", n.id, "error", err)
+		delay.wait(n.client.lifetime)
+	} else {
+		delay = 0
+	}
+
+	n.mutex.Lock()
+	c.state, c.err, n.callDelay, n.hasReturnedCall = callReturned, err, delay, true
+	close(c.returned)
+	n.advanceAndUnlock()
+}
+
+// mustRepeatCall is isTransient, except that the request for an unreachable unit goes through the server instead.
+func mustRepeatCall(err error) bool { return isTransient(err) && !errors.Is(err, errUnreachable) }
+
+func (n *inode) applyReturnedCalls() {
+	for _, c := range n.calls {
+		if c.state != callReturned {
+			continue
+		}
+		c.state = callApplied
+		if c.err == nil && c.apply != nil {
+			c.apply()
+		}
+	}
+	n.calls = slices.DeleteFunc(n.calls, func(c *call) bool { return c.state == callApplied })
+	n.hasReturnedCall, n.mustRetryBlocked = false, true
+}
+
+// waitForCalls is called by a step, during which no call starts.
+func (n *inode) waitForCalls() {
+	for _, c := range n.calls {
+		<-c.returned
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.applyReturnedCalls()
+}
+
+// invalidateExtents removes fileRange from the cache, and from the replies that are on their way.
+func (n *inode) invalidateExtents(fileRange base.FileRange) {
+	n.extents.Remove(fileRange)
+	for _, c := range n.calls {
+		c.stale = append(c.stale, fileRange)
+	}
+}
+
+// resumeRequest takes the result of the applied call of request. It returns the step that handles a failed fetch, or nil.
+func resumeRequest(request *Request) step {
+	c, ownsCall := request.call, request.ownsCall
+	request.call, request.ownsCall = nil, false
+	switch {
+	case !ownsCall || request.isFinished || mustRepeatCall(c.err):
+	case !c.mutated.IsEmpty():
+		request.finish(c.err)
+	case c.err != nil:
+		return func(n *inode, request *Request) error { return n.resolveRefusal(request, c.err) }
+	}
+	return nil
+}
