@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime/debug"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -112,6 +113,26 @@ func (f file) startReadahead(offset, length int64) {
 func (f file) mapShared(offset, length int64) ([]byte, error) {
 	mapping, err := unix.Mmap(f.descriptor, offset, int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return mapping, f.wrapError("mmap", err)
+}
+
+// accessMapping calls access, and turns the SIGBUS of a page that the file
+// system cannot allocate or read into an error.
+func (f file) accessMapping(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = unix.EIO
+			if measureSpace(f).AvailableBytes < regionSize {
+				err = ErrNoSpace
+			}
+			err = f.wrapError("access mapping of", err)
+		default:
+			panic(recovered)
+		}
+	}()
+	return access()
 }
 
 func (f file) sync() error { return f.wrapError("fdatasync", unix.Fdatasync(f.descriptor)) }

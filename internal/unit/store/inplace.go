@@ -69,7 +69,7 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 	}
 	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums, mapped: mapped}
 	if err = data.truncate(int64(s.size)); err == nil {
-		err = checksums.accessMapping(func() error { return mapped.finishOverwrites(checksums.entries) })
+		err = checksums.file.accessMapping(func() error { return mapped.finishOverwrites(checksums.entries) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -105,7 +105,7 @@ func (s *inPlaceStore) readMappedBlocks(buffer []byte, first blockNumber) error 
 	if !s.tabledRegions.contains(first.region()) {
 		return s.readBlocks(buffer, first)
 	}
-	return s.checksums.accessMapping(func() error {
+	return s.checksums.file.accessMapping(func() error {
 		for ; len(buffer) > 0; buffer, first = buffer[blockSize:], first+1 {
 			if !s.mapped.readBlock(first, buffer[:blockSize], &s.checksums.entries[first]) {
 				return s.readBlocks(buffer, first)
@@ -168,7 +168,7 @@ func (s *inPlaceStore) writePiece(data []byte, offset base.DeviceOffset) error {
 }
 
 func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {
-	return s.checksums.accessMapping(func() error {
+	return s.checksums.file.accessMapping(func() error {
 		if s.mapped.readBlock(number, block, &s.checksums.entries[number]) {
 			return nil
 		}
@@ -177,7 +177,7 @@ func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {
 }
 
 func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {
-	return s.checksums.accessMapping(func() error {
+	return s.checksums.file.accessMapping(func() error {
 		for ; ; blocks, first = blocks[blockSize:], first+1 {
 			isWritten, err := s.mapped.overwriteBlock(first, blocks[:blockSize], &s.checksums.entries[first])
 			if err != nil || isWritten && len(blocks) == blockSize {
@@ -193,7 +193,7 @@ func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {
 
 // replaceBlocks writes data to count blocks of one locked region, or deallocates them if data is nil.
 func (s *inPlaceStore) replaceBlocks(first blockNumber, count int, data []byte) error {
-	return s.checksums.accessMapping(func() error {
+	return s.checksums.file.accessMapping(func() error {
 		pairs := s.checksums.entries[first:][:count]
 		for index, pair := range pairs {
 			previous, err := s.resolveChecksum(pair, first+blockNumber(index))
@@ -253,7 +253,7 @@ func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset) error {
 	}
 	defer s.lockRegion(offset).Unlock()
 	wrongChecksum := ^computeChecksum(zeroBlock[:])
-	return s.checksums.accessMapping(func() error {
+	return s.checksums.file.accessMapping(func() error {
 		s.checksums.entries[blockAt(offset)] = newChecksumPair(wrongChecksum, wrongChecksum)
 		return s.data.punchHole(int64(blockAt(offset).offset()), blockSize)
 	})

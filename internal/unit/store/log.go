@@ -70,6 +70,8 @@ type fileOperations struct {
 	writeAt  func(target file, data []byte, offset int64) error
 	allocate func(target file, mode uint32, offset, length int64) error
 	sync     func(target file) error
+	// memory is set on tmpfs, where a request costs nothing beyond its bytes, and never waits.
+	memory *memoryLog
 }
 
 var osFileOperations = fileOperations{readAt: file.readAt, writeAt: file.writeAt, allocate: file.allocate, sync: file.sync}
@@ -95,7 +97,7 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
-	if err = index.locations.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
+	if err = index.locations.file.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
 		err = errors.Join(cachedLog.disableReadahead(), s.allocateRecords())
 	}
 	if err != nil {
@@ -132,7 +134,7 @@ func (s *logStore) accessIndex(access func() error) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	return s.index.locations.accessMapping(access)
+	return s.index.locations.file.accessMapping(access)
 }
 
 // runUnlocked releases mutex, which the caller holds, for the duration of action.
@@ -163,5 +165,5 @@ func (s *logStore) Close() error {
 }
 
 func (s *logStore) closeFiles() error {
-	return errors.Join(s.log.close(), s.cachedLog.close(), s.index.close())
+	return errors.Join(s.log.close(), s.cachedLog.close(), s.index.close(), s.disk.memory.close(), s.cleaner.releaseBuffers())
 }

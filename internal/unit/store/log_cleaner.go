@@ -28,29 +28,41 @@ type cleaner struct {
 	head slot
 	// pinned are the segments to unpin when the round ends.
 	pinned []segmentNumber
+	// buffers has a segment's size for each victim. It stays mapped until the store is idle.
+	buffers []byte
 }
 
 // victim is a segment that is being cleaned.
 type victim struct {
 	number segmentNumber
-	// content has the segment's layout. The blocks from loadedIndex on have been read.
+	// content has the segment's layout, and the blocks from loadedIndex on have been read.
+	// If there are none, the live blocks are packed at its start instead, to touch fewer pages.
 	content     []byte
 	loadedIndex int
 	liveBlocks  []storedBlock
 }
 
-// mapVictimBuffers sets the content of victims for one round. Only the blocks that are read become
-// resident. On the heap all would, and the garbage collector would let the heap grow by as much again.
-func mapVictimBuffers(victims []victim) (memory []byte, err error) {
-	memory, err = unix.Mmap(-1, 0, len(victims)*segmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return nil, fmt.Errorf("map buffers for %d segments: %w", len(victims), err)
+// assignBuffers sets the content of victims. Only the blocks that are read become resident.
+// On the heap all would, and the garbage collector would let the heap grow by as much again.
+func (c *cleaner) assignBuffers(victims []victim) (err error) {
+	if c.buffers == nil {
+		c.buffers, err = unix.Mmap(-1, 0, maxVictimCount*segmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		if err != nil {
+			return fmt.Errorf("map buffers for %d segments: %w", maxVictimCount, err)
+		}
+		_ = unix.Madvise(c.buffers, unix.MADV_NOHUGEPAGE) // Only a hint.
 	}
-	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // Only a hint.
 	for index := range victims {
-		victims[index].content = memory[index*segmentSize:][:segmentSize]
+		victims[index].content = c.buffers[index*segmentSize:][:segmentSize]
 	}
-	return memory, nil
+	return nil
+}
+
+func (c *cleaner) releaseBuffers() (err error) {
+	if c.buffers != nil {
+		c.buffers, err = nil, unix.Munmap(c.buffers)
+	}
+	return err
 }
 
 // cleanSegments runs one round, and reports whether it found a victim.
@@ -60,11 +72,10 @@ func (c *cleaner) cleanSegments() (hasCleaned bool, err error) {
 		return false, nil
 	}
 	defer c.finishRound()
-	memory, err := mapVictimBuffers(victims)
+	err = c.assignBuffers(victims)
 	if err != nil {
 		return false, err
 	}
-	defer func() { err = cmp.Or(err, unix.Munmap(memory)) }()
 	var group errgroup.Group
 	group.SetLimit(parallelCount)
 	for index := range victims {
@@ -100,7 +111,11 @@ func (c *cleaner) selectVictims() (victims []victim, parallelCount int) {
 	defer c.store.mutex.Unlock()
 	t, liveCount := &c.store.segments, 0
 	ranked := t.rankVictims(rand.IntN(len(t.states)))
-	for _, number := range ranked[:min(maxVictimCount, (len(ranked)+7)/8)] {
+	missingCount, victimCount := t.computeFreeTarget()-len(t.free), min(maxVictimCount, (len(ranked)+7)/8)
+	if c.store.disk.memory != nil { // No sync has to be shared, and a round occupies a processor without a pause.
+		victimCount = min(victimCount, max(1, missingCount))
+	}
+	for _, number := range ranked[:victimCount] {
 		liveCount += int(t.states[number].liveCount)
 		neededCount := (liveCount + coldBlocksPerSegment - 1) / coldBlocksPerSegment
 		if neededCount >= len(t.free) { // One more is for the records that announce the copies.
@@ -111,7 +126,6 @@ func (c *cleaner) selectVictims() (victims []victim, parallelCount int) {
 		victims = append(victims, victim{number: number})
 		c.pinned = append(c.pinned, number)
 	}
-	missingCount := t.computeFreeTarget() - len(t.free)
 	return victims, max(1, 4*(missingCount-1))
 }
 
@@ -134,8 +148,20 @@ func (s *logStore) loadVictim(v *victim) error {
 	if err := s.accessIndex(func() error { s.findLiveBlocks(v, candidates); return nil }); err != nil {
 		return err
 	}
-	isLoaded := func(block storedBlock) bool { return int(block.source.slot()%slotsPerSegment) >= v.loadedIndex }
-	return s.readStoredBlocks(s.log, slices.DeleteFunc(slices.Clone(v.liveBlocks), isLoaded))
+	// A damaged index may point more blocks at a segment than it has slots.
+	isPacked := v.loadedIndex == slotsPerSegment && len(v.liveBlocks) <= slotsPerSegment
+	var unread []storedBlock
+	for index := range v.liveBlocks {
+		block, bufferIndex := &v.liveBlocks[index], index
+		if !isPacked {
+			bufferIndex = int(block.source.slot() % slotsPerSegment)
+		}
+		block.data = sliceBlock(v.content, bufferIndex)
+		if bufferIndex < v.loadedIndex {
+			unread = append(unread, *block)
+		}
+	}
+	return s.readStoredBlocks(s.log, unread)
 }
 
 // abandonVictim pins v until the next Open. Its blocks stay where they are, because the error may be transient.
@@ -154,15 +180,19 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 	for index, headerCount := 0, 0; index < slotsPerSegment; headerCount++ {
 		position := v.number.firstSlot() + slot(index)
 		if index < v.loadedIndex {
-			buffer := sliceBlock(v.content, index)
-			if headerCount > 4+index/32 { // The records are small: one read of the rest is faster.
+			buffer := v.content[:blockSize]
+			if headerCount > 4+index/32 && s.disk.memory == nil { // The records are small: one read of the rest is faster.
 				buffer, v.loadedIndex = v.content[index*blockSize:], index
 			}
 			if err := s.readInChunks(buffer, position.offset()); err != nil {
 				return nil, err
 			}
 		}
-		header, isValid := decodeRecordHeader(sliceBlock(v.content, index), position)
+		encoded := v.content[:blockSize]
+		if index >= v.loadedIndex {
+			encoded = sliceBlock(v.content, index)
+		}
+		header, isValid := decodeRecordHeader(encoded, position)
 		if !isValid {
 			break
 		}
@@ -188,7 +218,7 @@ func (s *logStore) readInChunks(buffer []byte, offset int64) error {
 	return nil
 }
 
-// findLiveBlocks sets v.liveBlocks. Only the index is trusted:
+// findLiveBlocks sets v.liveBlocks, without their data. Only the index is trusted:
 // if candidates miss a block, a header is corrupt and the whole index is searched.
 func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 	addIfLive := func(number blockNumber) {
@@ -196,8 +226,7 @@ func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 			return
 		}
 		if stored := s.index.getLocation(number); stored.slot().segment() == v.number {
-			data := sliceBlock(v.content, int(stored.slot()%slotsPerSegment))
-			v.liveBlocks = append(v.liveBlocks, storedBlock{number: number, source: stored, data: data})
+			v.liveBlocks = append(v.liveBlocks, storedBlock{number: number, source: stored})
 		}
 	}
 	v.liveBlocks = v.liveBlocks[:0]

@@ -35,6 +35,9 @@ func (b storedBlock) isIntact() bool {
 
 // readStoredBlocks fills the data of blocks, which it reorders, with one disk read for each group of neighbours.
 func (s *logStore) readStoredBlocks(source file, blocks []storedBlock) error {
+	if s.disk.memory != nil {
+		return s.readEachBlock(source, blocks)
+	}
 	maxGap := slot(maxReadGap)
 	if source == s.cachedLog {
 		maxGap = 0 // A direct write evicts the pages that it replaces, but not reliably while they are being read.
@@ -60,6 +63,16 @@ func (s *logStore) readStoredBlocks(source file, blocks []storedBlock) error {
 		})
 	}
 	return group.Wait()
+}
+
+// readEachBlock is readStoredBlocks for a device that gains nothing from larger or parallel reads.
+func (s *logStore) readEachBlock(source file, blocks []storedBlock) error {
+	for _, block := range blocks {
+		if err := s.disk.readAt(source, block.data, block.source.slot().offset()); err != nil {
+			return &ChecksumError{Offset: block.number.offset(), ReadError: err}
+		}
+	}
+	return nil
 }
 
 // readRun reports a read error as that of one block, which a mirror can then repair.

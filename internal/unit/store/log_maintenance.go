@@ -148,7 +148,7 @@ func (s *logStore) maintainSpace(isIdle bool) error {
 		_, err := s.cleaner.cleanSegments()
 		return err
 	case isIdle:
-		return s.releaseSegments(min(-demand.missingFreeCount, -demand.missingCount), demand.freeTarget)
+		return cmp.Or(s.cleaner.releaseBuffers(), s.releaseSegments(min(-demand.missingFreeCount, -demand.missingCount), demand.freeTarget))
 	default:
 		return nil
 	}

@@ -14,6 +14,9 @@ const (
 
 // tryReadSlot reports whether it filled buffer from the page cache.
 func (s *logStore) tryReadSlot(buffer []byte, source slot) bool {
+	if s.disk.memory != nil {
+		return s.disk.readAt(s.log, buffer, source.offset()) == nil
+	}
 	isCached := s.cachedLog.tryReadAt(buffer, source.offset())
 	if !isCached && s.readbackCredit.Load() < maxReadbackCredit {
 		s.readbackCredit.Add(readbackPerMiss)

@@ -96,7 +96,7 @@ func TestLogSurvivesPowerLoss(t *testing.T) {
 	random, relocatedBytes, lostCount := rand.New(rand.NewPCG(1, 1)), uint64(0), 0
 	for crashIndex := 0; crashIndex < *crashCount || relocatedBytes == 0 || lostCount == 0; crashIndex++ {
 		disk := &crashingDisk{t: t, operationCount: random.IntN(8 << random.IntN(7))}
-		if store, err := openLogStore(options, size, fileOperations{file.readAt, disk.writeAt, disk.allocate, disk.sync}); err == nil {
+		if store, err := openLogStore(options, size, fileOperations{readAt: file.readAt, writeAt: disk.writeAt, allocate: disk.allocate, sync: disk.sync}); err == nil {
 			disk.mutex.Lock() // The power stays on during the verification.
 			lostCount += m.verifyAfterCrash(store)
 			disk.mutex.Unlock()

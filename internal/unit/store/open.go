@@ -107,7 +107,7 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 		}
 		return openInPlaceStore(options, previousSize)
 	case EngineLog:
-		return openLogStore(options, previousSize, osFileOperations)
+		return openLogStore(options, previousSize, selectFileOperations(options.Directory))
 	default:
 		return nil, fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
 	}

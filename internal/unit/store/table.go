@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"runtime/debug"
 	"sync/atomic"
 	"unsafe"
 
@@ -66,26 +65,6 @@ func openBlockTable[Entry ~uint64](path string, storeSize uint64, previousSize u
 }
 
 func computeEntryOffset(number blockNumber) int64 { return blockSize + int64(number)*tableEntrySize }
-
-// accessMapping calls access, and turns the SIGBUS of a page that the file
-// system cannot allocate or read into an error.
-func (t *blockTable[Entry]) accessMapping(access func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-		case interface{ Addr() uintptr }:
-			err = unix.EIO
-			if measureSpace(t.file).AvailableBytes < regionSize {
-				err = ErrNoSpace
-			}
-			err = t.file.wrapError("access mapping of", err)
-		default:
-			panic(recovered)
-		}
-	}()
-	return access()
-}
 
 // readEntries bypasses the mapping, where tmpfs would allocate a page even for a load from a hole.
 func (t *blockTable[Entry]) readEntries(entries []Entry, first blockNumber) error {
