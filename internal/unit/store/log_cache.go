@@ -16,6 +16,7 @@ const maxCachedRecords = 32
 type writeCache struct {
 	// A cached block is newer than any cached deallocation of it. Those are listed by region, oldest first.
 	cachedBlocks        map[blockNumber]cachedBlock
+	peakCachedCount     int // The largest length of cachedBlocks.
 	cachedDeallocations map[uint32][]change
 	streams             [streamCount]stream
 	// sealedRecords are waiting for the committer, or being committed.
@@ -30,6 +31,15 @@ type writeCache struct {
 	raisedCounter, sealedCounter base.FlushCounter
 	lastCommitSize               int
 	lifetimes                    lifetimeTable
+}
+
+// shrinkCachedBlocks replaces a map that an earlier burst has enlarged. Maps never
+// shrink, and each access to a large and nearly empty one misses the processor's cache.
+func (c *writeCache) shrinkCachedBlocks() {
+	const minReplacedCount = 512
+	if blockCount := c.lastCommitSize / blockSize; len(c.cachedBlocks) == 0 && c.peakCachedCount > max(minReplacedCount, 16*blockCount) {
+		c.cachedBlocks, c.peakCachedCount = map[blockNumber]cachedBlock{}, 0
+	}
 }
 
 // cachedBlock is the latest content of a block, and the record that holds it.

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"unsafe"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // Records are written with O_DIRECT, so a rewritten block leaves the page cache, and its
 // next small read or partial write waits for the disk. Each such miss therefore pays for
@@ -35,12 +39,28 @@ func (s *logStore) startReadback(r *record) {
 // Prefetch starts to read the partly covered blocks, which Write would read one after the other.
 func (s *logStore) Prefetch(extents []base.DeviceRange) {
 	for _, extent := range extents {
+		s.prefetchMetadata(blockAt(extent.Start))
 		if extent.Start%blockSize != 0 {
 			s.prefetchBlock(blockAt(extent.Start))
 		}
 		if last := blockAt(extent.End); extent.End%blockSize != 0 && last.offset() >= extent.Start {
 			s.prefetchBlock(last)
 		}
+	}
+}
+
+// prefetchMetadata overlaps the cache misses that a write of a block and its commit would take one after the other.
+func (s *logStore) prefetchMetadata(number blockNumber) {
+	if number >= s.index.getBlockCount() {
+		return
+	}
+	lockIndex := computeLockIndex(number.offset())
+	for _, address := range [...]unsafe.Pointer{
+		unsafe.Pointer(&s.regionLocks[lockIndex]), unsafe.Pointer(&s.partialBlocks[lockIndex]),
+		unsafe.Pointer(s.lifetimes.getEntry(number)), unsafe.Pointer(s.index.recent.getEntry(number.region())),
+		unsafe.Pointer(&s.index.locations.entries[number]), unsafe.Pointer(&s.index.tags[number]),
+	} {
+		prefetchMemory(address, 1)
 	}
 }
 

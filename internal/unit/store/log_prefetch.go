@@ -9,11 +9,11 @@ import "sync/atomic"
 // assumed to be in memory. It is only a hint: regions may share an entry.
 type recentRegions [65521]atomic.Uint32
 
-func (r *recentRegions) contains(region uint32) bool {
-	return r[region%uint32(len(r))].Load() == region+1
-}
+func (r *recentRegions) getEntry(region uint32) *atomic.Uint32 { return &r[region%uint32(len(r))] }
 
-func (r *recentRegions) add(region uint32) { r[region%uint32(len(r))].Store(region + 1) }
+func (r *recentRegions) contains(region uint32) bool { return r.getEntry(region).Load() == region+1 }
+
+func (r *recentRegions) add(region uint32) { r.getEntry(region).Store(region + 1) }
 
 func (r *recentRegions) reset() {
 	for index := range r {

@@ -66,6 +66,7 @@ func (s *logStore) appendBlock(number blockNumber, block []byte, sum checksum) e
 		}
 		data, _ := open.appendBlock(number, block, sum)
 		s.cachedBlocks[number] = cachedBlock{data, open}
+		s.peakCachedCount = max(s.peakCachedCount, len(s.cachedBlocks))
 		return nil
 	})
 }
