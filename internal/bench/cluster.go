@@ -59,7 +59,14 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	}
 	r.admin, r.adminConfig, r.AdminConfigPath = r.cluster.Admin, r.cluster.AdminConfig, r.cluster.Directory.AdminConfigPath()
 	for _, agent := range r.cluster.Agents {
-		r.Machine.AgentSockets = append(r.Machine.AgentSockets, agent.NBDSocket)
+		if !r.UseVhostUser {
+			r.Machine.AgentSockets = append(r.Machine.AgentSockets, agent.NBDSocket)
+			continue
+		}
+		err = r.Machine.AddVhostUserAgent(agent.ConfigPath)
+		if err != nil {
+			return err
+		}
 	}
 	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
 		r.meter.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))

@@ -65,7 +65,8 @@ func (k moveKind) isTakeover() bool { return k == takeover || k == declaredTakeo
 type successor struct {
 	host.Attachment
 	// openLatency is how long its open took, if that counts as part of the move.
-	openLatency time.Duration
+	openLatency   time.Duration
+	isDestination bool
 }
 
 // moveImage makes destination the owner of an image that the caller has claimed.
@@ -82,19 +83,25 @@ func (r *runner) openSuccessor(ctx context.Context, claimed *image, destination 
 	if kind == takeover {
 		verb = host.Open
 	}
-	next.Attachment, err = r.openImage(ctx, claimed, destination, verb)
+	next.Attachment = r.newAttachment(claimed, destination)
+	reply, err := r.executeVerbs(ctx, next.Attachment, verb)
+	next.Handle, next.isDestination = reply.Handle, reply.IsDestination
 	if kind.isTakeover() {
 		next.openLatency = time.Since(startTime)
 	}
 	return next, err
 }
 
-// openImage opens the next attachment. If its host is killed, later commands report that.
-func (r *runner) openImage(ctx context.Context, claimed *image, hostIndex int, verb host.Verb) (host.Attachment, error) {
+func (r *runner) newAttachment(claimed *image, hostIndex int) host.Attachment {
 	claimed.lastEpoch++
-	attachment := host.Attachment{
+	return host.Attachment{
 		HostIndex: hostIndex, RestartCount: r.placement.getHost(hostIndex).restartCount, Image: claimed.Image, Epoch: claimed.lastEpoch,
 	}
+}
+
+// openImage opens the next attachment. If its host is killed, later commands report that.
+func (r *runner) openImage(ctx context.Context, claimed *image, hostIndex int, verb host.Verb) (host.Attachment, error) {
+	attachment := r.newAttachment(claimed, hostIndex)
 	reply, err := r.executeVerbs(ctx, attachment, verb)
 	attachment.Handle = reply.Handle
 	return attachment, err
@@ -113,6 +120,16 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next successor
 		}
 	}
 	claimed.predecessors = append(claimed.predecessors, previous)
+	if kind.isTakeover() && next.isDestination && len(r.Machine.VhostUserAgents) > 0 {
+		// A destination cannot start while the ring of a live member runs, so this is a migration.
+		startTime := time.Now()
+		for _, predecessor := range claimed.predecessors {
+			if _, err := r.executeVerbs(ctx, predecessor, host.Stop); err != nil {
+				return err
+			}
+		}
+		next.openLatency += time.Since(startTime)
+	}
 	r.placement.update(func() { claimed.owner = next.Attachment })
 	reply, err := r.executeVerbs(ctx, next.Attachment, host.Take)
 	switch {

@@ -36,10 +36,11 @@ type Options struct {
 	// Progress receives a line for each phase and event.
 	Progress io.Writer
 
-	// UnitReplicaCount, UnitEngine, UseAgents and the hooks apply to a cluster that the run starts.
+	// UnitReplicaCount, UnitEngine, UseAgents, UseVhostUser and the hooks apply to a cluster that the run starts.
 	UnitReplicaCount int
 	UnitEngine       store.Engine
 	UseAgents        bool
+	UseVhostUser     bool // Instead of NBD. It needs UseAgents.
 	ConfigureServer  func(*config.Server)
 	ConfigureUnit    func(*config.Unit)
 
@@ -71,9 +72,11 @@ func (o *Options) validate() error {
 	case o.MachineCount > 1 && (o.AdminConfigPath == "" || o.ListenAddress == ""):
 		return errors.New("--machines needs --config and --listen")
 	case o.AdminConfigPath == "" && len(o.Machine.AgentSockets) > 0:
-		return errors.New("--agent-socket needs --config")
+		return errors.New("--agent-socket and --agent-config need --config")
 	case o.UnitEngine != store.EngineAutomatic && !o.startsCluster():
 		return errors.New("--unit-engine needs a cluster that the run starts itself")
+	case o.UseVhostUser && !o.startsCluster() && len(o.Machine.VhostUserAgents)+len(o.Machine.PeerURLs) == 0:
+		return errors.New("--interface vhost-user on a running cluster needs --agent-config")
 	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():
 		return errors.New("--interface nbd on a running cluster needs --agent-socket")
 	}
@@ -84,7 +87,7 @@ func (o *Options) validate() error {
 		case (action.NeedsMirrors() || event.IsOnSecondary) && o.UnitReplicaCount < 2:
 			return fmt.Errorf("event %s needs --unit-replicas 2", action)
 		case action.NeedsAgents() && !o.UseAgents:
-			return fmt.Errorf("event %s needs --interface nbd", action)
+			return fmt.Errorf("event %s needs --interface nbd or vhost-user", action)
 		}
 	}
 	if o.Search != nil {

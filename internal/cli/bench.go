@@ -23,7 +23,7 @@ const minTailSampleCount = 4
 type benchFlags struct {
 	bench.Options
 	source, interfaceName, resultPath, runnerAddress string
-	overrides                                        []string
+	overrides, agentConfigPaths                      []string
 	findsRate                                        bool
 	search                                           bench.SearchOptions
 	faultIntervalSeconds                             float64
@@ -38,13 +38,13 @@ func newBenchCommand() *cobra.Command {
 workload's events, checks every read, reads all data back from other hosts, and
 removes what it created. The exit code is 0 only if no promise was broken.
 
-With --config it drives a running cluster instead, and with --peer-url any NBD server
-or iSCSI target.
+With --config it drives a running cluster instead, and with --peer-url any NBD server,
+vhost-user-blk back end or iSCSI target.
 
 Presets: ` + strings.Join(workload.ListPresets(), ", "),
 		Example: `  fencefs bench --workload smoke
   fencefs bench --workload curlew-peak --unit-dir /dev/shm --set duration_s=10 --json result.json
-  fencefs bench --workload curlew-peak --find-rate --interface nbd --unit-replicas 2 --unit-engine log --unit-dir /dev/shm
+  fencefs bench --workload curlew-peak --find-rate --interface vhost-user --unit-replicas 2 --unit-engine log --unit-dir /dev/shm
   fencefs bench --workload curlew-peak --config admin.toml --machines 4 --listen :7000
   fencefs bench --config admin.toml --join load1:7000`,
 		Args: checkArguments,
@@ -62,7 +62,7 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
 	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
 	flags.StringVar((*string)(&f.UnitEngine), "unit-engine", "", "the units' store `ENGINE`: log, as on disks, or in-place (default: in-place on tmpfs, else log)")
-	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd for an agent per host")
+	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd or vhost-user for an agent per host")
 	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")
 	flags.BoolVar(&f.DisablePinning, "no-pinning", false, "do not pin processes to cores when hosts outnumber them")
@@ -72,12 +72,14 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.BoolVar(&f.KeepLogs, "keep-logs", false, "keep the logs even if the run passes")
 	flags.StringVar(&f.AdminConfigPath, "config", "", "administration `FILE` of a running cluster")
 	flags.StringArrayVar(&f.Machine.AgentSockets, "agent-socket", nil, "`PATH` of a running agent on this machine (repeatable)")
+	flags.StringArrayVar(&f.agentConfigPaths, "agent-config", nil, "configuration `FILE` of a running agent on this machine, to use it through vhost-user (repeatable)")
 	flags.IntVar(&f.MachineCount, "machines", 1, "machines that share the hosts, this one included")
 	flags.StringVar(&f.ListenAddress, "listen", "", "`ADDRESS` at which the other machines join")
 	flags.StringVar(&f.runnerAddress, "join", "", "run a share of the hosts of the machine that listens at `ADDRESS`")
-	flags.StringArrayVar(&f.Machine.PeerURLs, "peer-url", nil, "nbd://, nbd+unix:// or iscsi:// `URL` whose data is OVERWRITTEN; "+host.ImagePlaceholder+" becomes the image index (repeatable)")
+	flags.StringArrayVar(&f.Machine.PeerURLs, "peer-url", nil, "nbd://, nbd+unix://, vhost-user:// or iscsi:// `URL` whose data is OVERWRITTEN; "+host.ImagePlaceholder+" becomes the image index (repeatable)")
 	flags.IntSliceVar(&f.PeerPIDs, "peer-pid", nil, "processes of that peer, whose CPU time is reported as the units'")
 	command.MarkFlagsOneRequired("workload", "join")
+	command.MarkFlagsMutuallyExclusive("agent-socket", "agent-config", "peer-url")
 	command.MarkFlagsMutuallyExclusive("workload", "join")
 	return command
 }
@@ -91,8 +93,8 @@ func newBenchHostCommand() *cobra.Command {
 
 func (f *benchFlags) runBench(command *cobra.Command) (err error) {
 	switch {
-	case f.interfaceName != "client" && f.interfaceName != "nbd":
-		return newUsageError(command, fmt.Errorf("--interface is %q, expected client or nbd", f.interfaceName))
+	case !slices.Contains([]string{"client", "nbd", "vhost-user"}, f.interfaceName):
+		return newUsageError(command, fmt.Errorf("--interface is %q, expected client, nbd or vhost-user", f.interfaceName))
 	case !slices.Contains([]store.Engine{store.EngineAutomatic, store.EngineLog, store.EngineInPlace}, f.UnitEngine):
 		return newUsageError(command, fmt.Errorf("--unit-engine is %q, expected %s or %s", f.UnitEngine, store.EngineLog, store.EngineInPlace))
 	case !f.findsRate && slices.ContainsFunc([]string{"sync-p99-limit", "step-duration", "first-rate"}, command.Flags().Changed):
@@ -101,10 +103,16 @@ func (f *benchFlags) runBench(command *cobra.Command) (err error) {
 		return newUsageError(command, errors.New("--join needs --config"))
 	case f.faultIntervalSeconds != 0 && !(f.faultIntervalSeconds >= 0.1):
 		return newUsageError(command, fmt.Errorf("--random-faults is %v, expected at least 0.1", f.faultIntervalSeconds))
-	case f.interfaceName == "nbd" && (f.DisableDirectIO || f.HoldTimeout != 0):
+	case f.interfaceName != "client" && (f.DisableDirectIO || f.HoldTimeout != 0):
 		return newUsageError(command, errors.New("--mediated and --hold-timeout need --interface client"))
 	}
-	f.UseAgents, f.Progress = f.interfaceName == "nbd", command.ErrOrStderr()
+	f.UseAgents, f.UseVhostUser, f.Progress = f.interfaceName != "client", f.interfaceName == "vhost-user", command.ErrOrStderr()
+	for _, path := range f.agentConfigPaths {
+		err = f.Machine.AddVhostUserAgent(path)
+		if err != nil {
+			return err
+		}
+	}
 	if f.Machine.Binary, err = os.Executable(); err != nil {
 		return err
 	}

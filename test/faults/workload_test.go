@@ -89,11 +89,13 @@ func TestShortPauseWithoutWaiterFencesNobody(t *testing.T) {
 func TestRandomOverlappingFaults(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]bench.Options{
-		"client":       {},
-		"nbd":          {UseAgents: true},
-		"mirrored":     {UnitReplicaCount: 2},
-		"mirrored-nbd": {UnitReplicaCount: 2, UseAgents: true},
-		"mediated":     {DisableDirectIO: true},
+		"client":              {},
+		"nbd":                 {UseAgents: true},
+		"mirrored":            {UnitReplicaCount: 2},
+		"mirrored-nbd":        {UnitReplicaCount: 2, UseAgents: true},
+		"vhost-user":          {UseAgents: true, UseVhostUser: true},
+		"mirrored-vhost-user": {UnitReplicaCount: 2, UseAgents: true, UseVhostUser: true},
+		"mediated":            {DisableDirectIO: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := loadSmallWorkload(t, "random-faults", "duration_s=15")

@@ -13,15 +13,17 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bench/load"
 	"github.com/fencefs/fencefs/internal/bench/wait"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/vhostuser/frontend"
 )
 
-// ImagePlaceholder stands for the index of an image in an NBD URL of MachineOptions.PeerURLs.
+// ImagePlaceholder stands for the index of an image in an NBD or vhost-user URL of MachineOptions.PeerURLs.
 const ImagePlaceholder = "{image}"
 
 // exportTags holds the prefix by which an NBD export declares how it is opened.
@@ -33,11 +35,14 @@ func (h *loadHost) openDevice(ctx context.Context, command *Command) (load.Devic
 		return h.openPeerDevice(ctx, command.Image.Index)
 	}
 	device, err := h.openAttachment(ctx, *command)
-	if err != nil || command.Verb != Open || !isReadOnly(device) {
+	isRefused := errors.Is(err, frontend.ErrRefused) // Where other interfaces make the image read-only.
+	if command.Verb != Open || !isRefused && (err != nil || !isReadOnly(device)) {
 		return device, err
 	}
 	h.logger.Info("a member is live, so the successor opens as a destination", "image", command.Image.Name, "epoch", command.Epoch)
-	_ = device.Close(ctx) // It has written nothing.
+	if !isRefused {
+		_ = device.Close(ctx) // It has written nothing.
+	}
 	command.Verb = OpenIncoming
 	return h.openAttachment(ctx, *command)
 }
@@ -45,6 +50,9 @@ func (h *loadHost) openDevice(ctx context.Context, command *Command) (load.Devic
 func isReadOnly(device load.Device) bool { return device.(interface{ IsReadOnly() bool }).IsReadOnly() }
 
 func (h *loadHost) openAttachment(ctx context.Context, command Command) (load.Device, error) {
+	if len(h.config.Machine.VhostUserAgents) > 0 && command.Verb != OpenTool {
+		return h.openGuestDisk(ctx, command.Attachment, agent.Role(exportTags[command.Verb]))
+	}
 	if h.client == nil {
 		return h.openOnAgent(ctx, command.Attachment, exportTags[command.Verb])
 	}
@@ -55,6 +63,10 @@ func (h *loadHost) openAttachment(ctx context.Context, command Command) (load.De
 	return load.FileDevice{File: file}, err
 }
 
+func (h *loadHost) getReconnectTimeout() time.Duration {
+	return h.config.Settings.Workload.Duration.Duration() + time.Minute
+}
+
 // openOnAgent waits for an agent that is restarting.
 func (h *loadHost) openOnAgent(ctx context.Context, attachment Attachment, tag string) (device load.Device, err error) {
 	sockets := h.config.Machine.AgentSockets
@@ -62,7 +74,7 @@ func (h *loadHost) openOnAgent(ctx context.Context, attachment Attachment, tag s
 		Network: "unix", Address: sockets[attachment.HostIndex%len(sockets)],
 		// The tag makes each opening a new attachment, as a new QEMU process would be.
 		ExportName:       fmt.Sprintf("%s//%s%d", attachment.Image.Name, tag, attachment.Epoch),
-		ReconnectTimeout: h.config.Settings.Workload.Duration.Duration() + time.Minute,
+		ReconnectTimeout: h.getReconnectTimeout(),
 	}
 	waitError := wait.UntilSuccess(ctx, func() error {
 		if device, err = h.openExport(ctx, config); errors.Is(err, nbd.ErrExportRefused) {
@@ -84,8 +96,12 @@ func (h *loadHost) openExport(ctx context.Context, config nbd.ClientConfig) (loa
 func (h *loadHost) openPeerDevice(ctx context.Context, imageIndex int) (load.Device, error) {
 	urls := h.config.Machine.PeerURLs
 	urlIndex, sliceIndex := imageIndex%len(urls), imageIndex/len(urls)
-	if !strings.HasPrefix(urls[urlIndex], "iscsi:") {
-		config, err := nbd.ParseURL(strings.ReplaceAll(urls[urlIndex], ImagePlaceholder, strconv.Itoa(imageIndex)))
+	imageURL := strings.ReplaceAll(urls[urlIndex], ImagePlaceholder, strconv.Itoa(imageIndex))
+	if socketPath, isVhostUser := strings.CutPrefix(imageURL, "vhost-user://"); isVhostUser {
+		return h.dialDisk(ctx, socketPath)
+	}
+	if !strings.HasPrefix(imageURL, "iscsi:") {
+		config, err := nbd.ParseURL(imageURL)
 		if err != nil {
 			return nil, err
 		}

@@ -30,6 +30,8 @@ type loadHost struct {
 	imagesByHandle sync.Map
 	// iscsiSessions holds, by the index of a peer URL, a function that logs in once.
 	iscsiSessions sync.Map
+	// socketLocks holds a *socketLock for each agent.Socket.
+	socketLocks sync.Map
 }
 
 type openImage struct {
@@ -73,7 +75,8 @@ func (h *loadHost) executeCommand(ctx context.Context, command Command, reply *R
 		h.serverGate.Release()
 		h.unitGate.Release()
 	case Open, OpenIncoming, OpenReadOnly, OpenReader, OpenTool:
-		reply.Handle, err = h.openImage(ctx, command)
+		reply.Handle, err = h.openImage(ctx, &command)
+		reply.IsDestination = command.Verb == OpenIncoming
 	default:
 		image, ok := h.imagesByHandle.Load(command.Handle)
 		if !ok {
@@ -107,6 +110,7 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 		h.engine.StartImage(image.Attachment, image.geometry)
 	case Stop:
 		<-h.engine.StopImage(image.Attachment)
+		return image.StopRing(ctx)
 	case Probe:
 		return errors.Join(image.Read(ctx, command.Span), image.Save(ctx, command.Span))
 	case ReadBack:
@@ -120,8 +124,8 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 	return nil
 }
 
-func (h *loadHost) openImage(ctx context.Context, command Command) (history.Handle, error) {
-	device, err := h.openDevice(ctx, &command)
+func (h *loadHost) openImage(ctx context.Context, command *Command) (history.Handle, error) {
+	device, err := h.openDevice(ctx, command)
 	if err != nil {
 		return 0, err
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/bench/load"
+	"github.com/fencefs/fencefs/internal/config"
 )
 
 // maxConcurrentStarts keeps hundreds of TLS handshakes from timing out together.
@@ -32,7 +33,9 @@ type MachineOptions struct {
 	ProfileDirectory string
 	// AgentSockets, if set, makes the hosts use agents. They share them round-robin.
 	AgentSockets []string
-	// PeerURLs, if set, makes the hosts use another product's NBD exports or iSCSI
+	// VhostUserAgents, if set, are the same agents. Every opener but a tool then uses vhost-user.
+	VhostUserAgents []config.Agent
+	// PeerURLs, if set, makes the hosts use another product's NBD exports, vhost-user sockets or iSCSI
 	// logical units. The images share them round-robin.
 	PeerURLs []string
 }

@@ -82,7 +82,7 @@ const (
 	// Take saves a first write, sets Reply.Latency and begins the workload. If
 	// the workload has reads, a guest first reads the working set, as in a journal recovery.
 	Take Verb = "take"
-	// Stop ends the workload and syncs.
+	// Stop ends the workload, syncs, and stops the ring of a vhost-user disk.
 	Stop Verb = "stop"
 	// Depose is history.Journal.Depose.
 	Depose Verb = "depose"
@@ -128,10 +128,12 @@ type Reply struct {
 	// WasKilled means that the process was killed before or while it executed the command.
 	WasKilled bool
 	// HasFailed means that an I/O request failed.
-	HasFailed  bool
-	Handle     history.Handle
-	Latency    time.Duration
-	Checkpoint history.Checkpoint
+	HasFailed bool
+	// IsDestination means that the image was opened as by OpenIncoming.
+	IsDestination bool
+	Handle        history.Handle
+	Latency       time.Duration
+	Checkpoint    history.Checkpoint
 }
 
 // Record is what one host measured and recorded, over all its restarts.

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/vhostuser/frontend"
 )
 
 // Attachment is an open image whose every request is recorded. It is not safe
@@ -46,10 +47,11 @@ type request struct {
 	stream     *stream // Nil for a blocking request.
 	attachment *Attachment
 
-	buffer  []byte
-	command *initiator.Command // Only for an ISCSIDevice.
-	read    history.Read
-	covered []acknowledgedWrite // What a sync saves.
+	buffer        []byte
+	command       *initiator.Command // Only for an ISCSIDevice.
+	virtioRequest frontend.Request   // Only for a VhostUserDevice.
+	read          history.Read
+	covered       []acknowledgedWrite // What a sync saves.
 }
 
 const noSpaceRetryInterval = 100 * time.Millisecond
