@@ -7,7 +7,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/bench/affinity"
 	"github.com/fencefs/fencefs/internal/bench/wait"
-	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -27,16 +26,30 @@ func (r *runner) pinProcesses(ctx context.Context) error {
 	if err := wait.UntilTime(ctx, r.origin.Add(-r.Workload.Warmup.Duration())); err != nil || !r.pinsHosts() {
 		return nil // The load has ended, and its other tasks report why.
 	}
-	var unpinned []*localcluster.Node
-	if r.cluster != nil {
-		unpinned = r.cluster.Servers
-		if !r.hasSingleThreadedUnits() {
-			unpinned = slices.Concat(unpinned, r.cluster.Units)
-		}
-	}
 	ctx, cancel := context.WithDeadline(ctx, r.endTime)
 	defer cancel()
-	return affinity.BalanceChildren(ctx, func(pid int) bool {
-		return !slices.ContainsFunc(unpinned, func(node *localcluster.Node) bool { return node.PID() == pid })
-	})
+	return affinity.BalanceGroups(ctx, func() [][]int { return r.listPinnedGroups(ctx) })
+}
+
+// listPinnedGroups puts a host's generator on the core of its agent, so that neither wakes another core: see journal/generator-overhead.md.
+func (r *runner) listPinnedGroups(ctx context.Context) (groups [][]int) {
+	pidsByHost, _ := r.machines[0].ListHostPIDs(ctx) // A failure also ends the load.
+	addGroup := func(pids ...int) {
+		if pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == 0 }); len(pids) > 0 { // A node that is down has 0.
+			groups = append(groups, pids)
+		}
+	}
+	for index, pid := range pidsByHost {
+		if r.cluster != nil && r.UseAgents {
+			addGroup(pid, r.cluster.Agents[index].PID())
+		} else {
+			addGroup(pid)
+		}
+	}
+	if r.cluster != nil && r.hasSingleThreadedUnits() {
+		for _, unit := range r.cluster.Units {
+			addGroup(unit.PID())
+		}
+	}
+	return groups
 }

@@ -12,10 +12,8 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,9 +22,9 @@ import (
 
 const balanceInterval = 500 * time.Millisecond
 
-// BalanceChildren pins each child process that isSelected accepts to one core,
+// BalanceGroups pins each group of process IDs that listGroups returns to one core,
 // and keeps the cores' loads even until ctx ends. Then it unpins them.
-func BalanceChildren(ctx context.Context, isSelected func(pid int) bool) error {
+func BalanceGroups(ctx context.Context, listGroups func() [][]int) error {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return os.NewSyscallError("sched_getaffinity", err)
@@ -39,28 +37,28 @@ func BalanceChildren(ctx context.Context, isSelected func(pid int) bool) error {
 		}
 	}
 
-	var processes map[int]*process
+	var groups map[int]*group
 	for ticks := time.Tick(balanceInterval); ; {
-		processes = measureChildren(processes, isSelected)
+		groups = measureGroups(groups, listGroups())
 		loads, err := measureCores(cores)
 		if err != nil {
 			return err
 		}
-		list := slices.Collect(maps.Values(processes))
-		if !slices.ContainsFunc(list, func(p *process) bool { return p.coreIndex != unassigned }) {
+		list := slices.Collect(maps.Values(groups))
+		if !slices.ContainsFunc(list, func(g *group) bool { return g.coreIndex != unassigned }) {
 			clear(loads) // They consist of the processes that are about to be assigned.
 		}
 		for _, moved := range assignCores(list, loads) {
-			setAffinity(moved.pid, &cores[moved.coreIndex].set)
+			moved.setAffinity(&cores[moved.coreIndex].set)
 		}
-		for _, p := range list {
-			p.updatePriority()
+		for _, g := range list {
+			g.updatePriority()
 		}
 		select {
 		case <-ticks:
 		case <-ctx.Done():
-			for pid := range processes {
-				setAffinity(pid, &allowed)
+			for _, g := range groups {
+				g.setAffinity(&allowed)
 			}
 			return nil
 		}
@@ -88,52 +86,44 @@ func measureCores(cores []core) (loads []time.Duration, err error) {
 	return loads, err
 }
 
-// measureChildren returns the selected children, with their load since previous was measured.
-func measureChildren(previous map[int]*process, isSelected func(pid int) bool) map[int]*process {
-	current := map[int]*process{}
-	for _, pid := range listChildren() {
-		var clock unix.Timespec
-		const schedulerClock = 2 // See clock_getcpuclockid(3).
-		if !isSelected(pid) || unix.ClockGettime(int32(^pid<<3|schedulerClock), &clock) != nil {
-			continue
+// measureGroups returns the groups of pidLists by their first process, with their load since previous was measured.
+func measureGroups(previous map[int]*group, pidLists [][]int) map[int]*group {
+	current := map[int]*group{}
+	for _, pids := range pidLists {
+		var cpuTime time.Duration
+		for _, pid := range pids {
+			var clock unix.Timespec
+			const schedulerClock = 2 // See clock_getcpuclockid(3).
+			if unix.ClockGettime(int32(^pid<<3|schedulerClock), &clock) == nil {
+				cpuTime += time.Duration(clock.Nano())
+			}
 		}
-		cpuTime := time.Duration(clock.Nano())
-		p := previous[pid]
-		if p == nil {
-			p = &process{pid: pid, coreIndex: unassigned, cpuTime: cpuTime}
+		g := previous[pids[0]]
+		if g == nil || !slices.Equal(g.pids, pids) {
+			g = &group{pids: pids, coreIndex: unassigned, cpuTime: cpuTime}
 		}
-		p.load, p.cpuTime = cpuTime-p.cpuTime, cpuTime
-		current[pid] = p
+		g.load, g.cpuTime = max(0, cpuTime-g.cpuTime), cpuTime
+		current[pids[0]] = g
 	}
 	return current
 }
 
-// listChildren and the functions below ignore errors: a process or thread may exit at any time.
-func listChildren() (pids []int) {
-	paths, _ := filepath.Glob("/proc/self/task/*/children")
-	for _, path := range paths {
-		list, _ := os.ReadFile(path)
-		for field := range strings.FieldsSeq(string(list)) {
-			pid, _ := strconv.Atoi(field)
-			pids = append(pids, pid)
+// listThreads and the methods below ignore errors: a process or thread may exit at any time.
+func (g *group) listThreads() (threadIDs []int) {
+	for _, pid := range g.pids {
+		entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, entry := range entries {
+			threadID, _ := strconv.Atoi(entry.Name())
+			threadIDs = append(threadIDs, threadID)
 		}
-	}
-	return pids
-}
-
-func listThreads(pid int) (threadIDs []int) {
-	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, entry := range entries {
-		threadID, _ := strconv.Atoi(entry.Name())
-		threadIDs = append(threadIDs, threadID)
 	}
 	return threadIDs
 }
 
 // setAffinity also selects SCHED_BATCH, so that a process finishes its batch
 // before the one that it has just woken takes the core.
-func setAffinity(pid int, cores *unix.CPUSet) {
-	for _, threadID := range listThreads(pid) {
+func (g *group) setAffinity(cores *unix.CPUSet) {
+	for _, threadID := range g.listThreads() {
 		_ = unix.SchedSetaffinity(threadID, cores)
 		if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
 			attributes.Policy = unix.SCHED_BATCH
@@ -143,13 +133,13 @@ func setAffinity(pid int, cores *unix.CPUSet) {
 }
 
 // updatePriority follows a clear change of load. Without privileges a priority can only fall.
-func (p *process) updatePriority() {
-	niceValue := computeNiceValue(p.load)
-	if p.load == 0 || max(niceValue-p.niceValue, p.niceValue-niceValue) < 2 {
+func (g *group) updatePriority() {
+	niceValue := computeNiceValue(g.load)
+	if g.load == 0 || max(niceValue-g.niceValue, g.niceValue-niceValue) < 2 {
 		return
 	}
-	p.niceValue = niceValue
-	for _, threadID := range listThreads(p.pid) {
+	g.niceValue = niceValue
+	for _, threadID := range g.listThreads() {
 		_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, niceValue)
 	}
 }

@@ -13,60 +13,61 @@ const (
 	tolerance = balanceInterval / 25
 )
 
-type process struct {
-	pid       int
+// group is a set of processes that share a core.
+type group struct {
+	pids      []int
 	coreIndex int
 	cpuTime   time.Duration // Since its start.
 	load      time.Duration // CPU time in the last interval.
 	niceValue int
 }
 
-// assignCores gives a core to each process that has run, and then exchanges
-// processes between the most and the least loaded core while that narrows their
+// assignCores gives a core to each group that has run, and then exchanges
+// groups between the most and the least loaded core while that narrows their
 // gap. loads holds each core's busy time, which includes that of unpinned
-// processes. It returns the processes that it changed.
-func assignCores(processes []*process, loads []time.Duration) (changed []*process) {
-	moveProcess := func(p *process, target int) {
-		if p.coreIndex != unassigned {
-			loads[p.coreIndex] -= p.load
+// processes. It returns the groups that it changed.
+func assignCores(groups []*group, loads []time.Duration) (changed []*group) {
+	moveGroup := func(g *group, target int) {
+		if g.coreIndex != unassigned {
+			loads[g.coreIndex] -= g.load
 		}
-		p.coreIndex = target
-		loads[target] += p.load
-		changed = append(changed, p)
+		g.coreIndex = target
+		loads[target] += g.load
+		changed = append(changed, g)
 	}
-	slices.SortFunc(processes, func(a, b *process) int { return cmp.Compare(b.load, a.load) })
-	for _, p := range processes {
-		if p.coreIndex == unassigned && p.load > 0 {
-			moveProcess(p, slices.Index(loads, slices.Min(loads)))
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(b.load, a.load) })
+	for _, g := range groups {
+		if g.coreIndex == unassigned && g.load > 0 {
+			moveGroup(g, slices.Index(loads, slices.Min(loads)))
 		}
 	}
 	for range len(loads) {
 		source, target := slices.Index(loads, slices.Max(loads)), slices.Index(loads, slices.Min(loads))
-		outgoing, incoming := findExchange(processes, source, target, loads[source]-loads[target])
+		outgoing, incoming := findExchange(groups, source, target, loads[source]-loads[target])
 		if outgoing == nil {
 			break
 		}
-		if moveProcess(outgoing, target); incoming != nil {
-			moveProcess(incoming, source)
+		if moveGroup(outgoing, target); incoming != nil {
+			moveGroup(incoming, source)
 		}
 	}
 	return changed
 }
 
-// findExchange returns the process of the source core, and possibly one of the
+// findExchange returns the group of the source core, and possibly one of the
 // target core, whose exchange leaves the smallest gap, if that gains enough.
-func findExchange(processes []*process, source, target int, gap time.Duration) (outgoing, incoming *process) {
+func findExchange(groups []*group, source, target int, gap time.Duration) (outgoing, incoming *group) {
 	bestGap := gap - tolerance
-	for _, p := range processes {
-		if p.coreIndex != source {
+	for _, g := range groups {
+		if g.coreIndex != source {
 			continue
 		}
-		if newGap := (gap - 2*p.load).Abs(); newGap < bestGap {
-			bestGap, outgoing, incoming = newGap, p, nil
+		if newGap := (gap - 2*g.load).Abs(); newGap < bestGap {
+			bestGap, outgoing, incoming = newGap, g, nil
 		}
-		for _, other := range processes {
-			if newGap := (gap - 2*(p.load-other.load)).Abs(); other.coreIndex == target && newGap < bestGap {
-				bestGap, outgoing, incoming = newGap, p, other
+		for _, other := range groups {
+			if newGap := (gap - 2*(g.load-other.load)).Abs(); other.coreIndex == target && newGap < bestGap {
+				bestGap, outgoing, incoming = newGap, g, other
 			}
 		}
 	}

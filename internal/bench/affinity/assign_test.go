@@ -11,23 +11,23 @@ func TestAssignmentBecomesEvenAndStable(t *testing.T) {
 	const coreCount, maxLoad = 32, balanceInterval / 5
 	for _, initialIndex := range []int{unassigned, 0} {
 		random := rand.New(rand.NewPCG(1, 2))
-		var processes []*process
+		var groups []*group
 		for range 220 {
-			processes = append(processes, &process{coreIndex: initialIndex, load: 1 + time.Duration(random.Int64N(int64(maxLoad)))})
+			groups = append(groups, &group{coreIndex: initialIndex, load: 1 + time.Duration(random.Int64N(int64(maxLoad)))})
 		}
 		measureLoads := func() []time.Duration {
 			loads := make([]time.Duration, coreCount)
 			loads[1] = 2 * maxLoad // An unpinned process.
-			for _, p := range processes {
-				if p.coreIndex != unassigned {
-					loads[p.coreIndex] += p.load
+			for _, g := range groups {
+				if g.coreIndex != unassigned {
+					loads[g.coreIndex] += g.load
 				}
 			}
 			return loads
 		}
-		for roundCount := 0; len(assignCores(processes, measureLoads())) > 0; roundCount++ {
+		for roundCount := 0; len(assignCores(groups, measureLoads())) > 0; roundCount++ {
 			if roundCount == 10 {
-				t.Fatalf("from core index %d, processes still move after %d rounds", initialIndex, roundCount)
+				t.Fatalf("from core index %d, groups still move after %d rounds", initialIndex, roundCount)
 			}
 		}
 		if loads := measureLoads(); slices.Max(loads)-slices.Min(loads) > 2*tolerance {

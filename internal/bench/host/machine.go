@@ -206,6 +206,18 @@ func (m *Machine) CloseClients(Empty, *Empty) error {
 	return m.callChildren(m.listChildren(), "CloseClients", Empty{})
 }
 
+// ListHostPIDs returns the process ID of each running host, by its index.
+func (m *Machine) ListHostPIDs(_ Empty, pids *map[int]int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, c := range m.current {
+		if !c.wasKilled.Load() {
+			(*pids)[index] = c.command.Process.Pid
+		}
+	}
+	return nil
+}
+
 // GetCPUSeconds returns the processor time of all host processes so far.
 func (m *Machine) GetCPUSeconds(_ Empty, seconds *float64) error {
 	for _, c := range m.listChildren() {

@@ -51,6 +51,11 @@ func (r Remote) MarkImagesInvolved(ctx context.Context, imageIndexes []int) erro
 	return r.callMethod(ctx, "Machine.MarkImagesInvolved", imageIndexes)
 }
 
+// ListHostPIDs calls Machine.ListHostPIDs.
+func (r Remote) ListHostPIDs(ctx context.Context) (map[int]int, error) {
+	return callContext[map[int]int](ctx, r.client, "Machine.ListHostPIDs", Empty{})
+}
+
 // GetCPUSeconds calls Machine.GetCPUSeconds.
 func (r Remote) GetCPUSeconds(ctx context.Context) (float64, error) {
 	return callContext[float64](ctx, r.client, "Machine.GetCPUSeconds", Empty{})
