@@ -13,15 +13,24 @@ import (
 )
 
 var contendersByName = map[string]func(*trial){
-	"fencefs":             func(t *trial) { t.stopSignal = syscall.SIGTERM },
-	"fencefs-nbd":         func(t *trial) { t.stopSignal, t.benchFlags = syscall.SIGTERM, []string{"--interface", "nbd"} },
-	"fencefs-agent":       startFencefsAgents,
-	"nbdkit":              startNbdkit,
-	"qemu-nbd":            startQEMUNBD,
-	"qemu-storage-daemon": startQEMUStorageDaemons,
-	"tgt":                 startBufferedTgt,
-	"tgt-direct":          func(t *trial) { startTgt(t, "16", "--bstype", "rdwr", "--bsoflags", "direct") },
-	"ceph-rbd":            startCeph,
+	"fencefs":                        newFencefsContender(),
+	"fencefs-nbd":                    newFencefsContender("--interface=nbd"),
+	"fencefs-vhost-user":             newFencefsContender("--interface=vhost-user"),
+	"fencefs-mirrored-nbd":           newFencefsContender("--interface=nbd", "--unit-replicas=2", "--unit-engine=log"),
+	"fencefs-mirrored-vhost-user":    newFencefsContender("--interface=vhost-user", "--unit-replicas=2", "--unit-engine=log"),
+	"fencefs-agent":                  startFencefsAgents,
+	"nbdkit":                         startNbdkit,
+	"qemu-nbd":                       startQEMUNBD,
+	"qemu-storage-daemon":            func(t *trial) { startQEMUStorageDaemons(t, "nbd") },
+	"qemu-storage-daemon-vhost-user": func(t *trial) { startQEMUStorageDaemons(t, "vhost-user-blk") },
+	"tgt":                            startBufferedTgt,
+	"tgt-direct":                     func(t *trial) { startTgt(t, "16", "--bstype", "rdwr", "--bsoflags", "direct") },
+	"ceph-rbd":                       startCeph,
+}
+
+// newFencefsContender leaves the cluster to the generator.
+func newFencefsContender(benchFlags ...string) func(*trial) {
+	return func(t *trial) { t.stopSignal, t.benchFlags = syscall.SIGTERM, benchFlags }
 }
 
 func startFencefsAgents(t *trial) {
@@ -70,14 +79,18 @@ func startQEMUNBD(t *trial) {
 
 // startQEMUStorageDaemons runs qemu-nbd's server with many exports per process.
 // It uses Unix sockets, because over TCP that server delays replies by 40 ms.
-func startQEMUStorageDaemons(t *trial) {
+func startQEMUStorageDaemons(t *trial, exportType string) {
 	for serverIndex := range serverCount {
-		socketPath, pidPath := t.getPath(fmt.Sprint(serverIndex, ".sock")), t.getPath(fmt.Sprint(serverIndex, ".pid"))
+		socketPath, pidPath := t.getPath(fmt.Sprint(serverIndex, ".nbd")), t.getPath(fmt.Sprint(serverIndex, ".pid"))
 		arguments := []string{"--pidfile", pidPath, "--nbd-server", "max-connections=0,addr.type=unix,addr.path=" + socketPath}
 		for index := serverIndex; index < t.imageCount; index += serverCount {
+			address := fmt.Sprint("name=", index)
+			if exportType != "nbd" {
+				address = "addr.type=unix,addr.path=" + t.getPath(fmt.Sprint(index, ".sock"))
+			}
 			arguments = append(arguments,
 				"--blockdev", fmt.Sprintf("driver=file,node-name=n%d,cache.direct=on,aio=native,filename=%s", index, t.createSparseFile(index, t.imageSizeMiB)),
-				"--export", fmt.Sprintf("type=nbd,id=e%[1]d,node-name=n%[1]d,name=%[1]d,writable=on", index))
+				"--export", fmt.Sprintf("type=%s,id=e%[2]d,node-name=n%[2]d,writable=on,%s", exportType, index, address))
 		}
 		t.startServer("qemu-storage-daemon", arguments...)
 		t.waitUntil(func() error { // The PID file is written after the last export.
@@ -85,6 +98,9 @@ func startQEMUStorageDaemons(t *trial) {
 			return err
 		})
 		t.urls = append(t.urls, "nbd+unix:///{image}?socket="+socketPath)
+	}
+	if exportType != "nbd" {
+		t.urls = []string{"vhost-user://" + t.getPath("{image}.sock")}
 	}
 }
 

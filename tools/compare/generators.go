@@ -21,14 +21,14 @@ import (
 const rbdScheme = "rbd:"
 
 // newBenchGenerator measures with `fencefs bench`, which verifies every
-// contender's data. overrides modify the curlew-saturation workload.
-func newBenchGenerator(overrides ...string) func(*trial) (measurement, error) {
+// contender's data.
+func newBenchGenerator(workloadName string, flags ...string) func(*trial) (measurement, error) {
 	return func(t *trial) (measurement, error) {
-		arguments := []string{"bench", "--workload", "curlew-saturation", "--json", "-", "--set", "migrations_per_hour=0",
+		arguments := []string{"bench", "--workload", workloadName, "--json", "-", "--set", "migrations_per_hour=0",
 			"--set", fmt.Sprint("images=", t.imageCount), "--set", fmt.Sprint("image_size_mib=", t.imageSizeMiB),
 			"--set", fmt.Sprint("duration_s=", *durationSeconds), "--set", fmt.Sprint("warmup_s=", *warmupSeconds)}
-		arguments = append(arguments, t.benchFlags...)
-		for _, override := range slices.Concat(overrides, extraOverrides) {
+		arguments = slices.Concat(arguments, flags, t.benchFlags)
+		for _, override := range extraOverrides {
 			arguments = append(arguments, "--set", override)
 		}
 		if len(t.urls) == 0 {
@@ -49,6 +49,9 @@ func newBenchGenerator(overrides ...string) func(*trial) (measurement, error) {
 		t.recordError(json.Unmarshal(t.runCommand(*binaryPath, arguments...), &result))
 		cancel()
 		t.recordError(mover.Wait())
+		if result.Search != nil {
+			result.SavedWritesPerSecond = result.Search.SavedWritesPerSecond
+		}
 		cpu := result.CPUMicrosecondsPerOp
 		return measurement{result.SavedWritesPerSecond, cpu.Hosts + cpu.Units + cpu.Servers, result.Latency.Sync.P99}, t.err
 	}

@@ -45,18 +45,24 @@ type suite struct {
 	measure                  func(*trial) (measurement, error)
 }
 
-// wholeImageOverrides spread unlimited, uniform traffic over whole 256 MiB images.
-var wholeImageOverrides = []string{"working_set_mib=256", "working_set_regions=1", "image_zipf=0", "max_image_ops_per_s=0", "allocations_per_minute=0"}
+// newWholeImageGenerator spreads unlimited, uniform traffic over whole 256 MiB images.
+func newWholeImageGenerator(flags ...string) func(*trial) (measurement, error) {
+	return newBenchGenerator("curlew-saturation", append(flags, "--set=working_set_mib=256", "--set=working_set_regions=1",
+		"--set=image_zipf=0", "--set=max_image_ops_per_s=0", "--set=allocations_per_minute=0")...)
+}
 
 var suitesByName = map[string]suite{
 	// The main job, without migrations, which no peer has.
-	"curlew": {4000, 40960, []string{"fencefs", "nbdkit", "qemu-storage-daemon", "tgt", "tgt-direct"}, newBenchGenerator()},
+	"curlew": {4000, 40960, []string{"fencefs", "nbdkit", "qemu-storage-daemon", "tgt", "tgt-direct"}, newBenchGenerator("curlew-saturation")},
+	// The same in an open loop, at the highest rate with a sync p99 of at most 10 ms. -duration is that of the confirmation.
+	"highest-rate": {4000, 40960, []string{"fencefs-mirrored-vhost-user", "fencefs-mirrored-nbd", "nbdkit", "qemu-storage-daemon-vhost-user"},
+		newBenchGenerator("curlew-peak", "--find-rate")},
 	// Few connections with deep queues: the shape at which the peers are fastest.
-	"deep-queue": {32, 256, []string{"fencefs", "nbdkit", "qemu-nbd", "tgt"}, newBenchGenerator(slices.Concat(
-		wholeImageOverrides, []string{"hosts=32", "queue_depth_per_host=64"})...)},
+	"deep-queue": {32, 256, []string{"fencefs", "nbdkit", "qemu-nbd", "tgt"}, newWholeImageGenerator(
+		"--set=hosts=32", "--set=queue_depth_per_host=64")},
 	// What QEMU can drive: one connection per image with 16 requests in flight.
-	"guest": {16, 256, []string{"fencefs-nbd", "qemu-nbd", "nbdkit"}, newBenchGenerator(slices.Concat(
-		wholeImageOverrides, []string{"hosts=16", "queue_depth_per_host=16", "wait_for_sync=true"})...)},
+	"guest": {16, 256, []string{"fencefs-vhost-user", "fencefs-nbd", "qemu-nbd", "nbdkit", "qemu-storage-daemon-vhost-user"}, newWholeImageGenerator(
+		"--set=hosts=16", "--set=queue_depth_per_host=16", "--set=wait_for_sync=true")},
 	"fio": {16, 256, []string{"fencefs-agent", "qemu-nbd", "nbdkit", "ceph-rbd"}, measureWithFio},
 }
 
