@@ -172,7 +172,8 @@ func (s *State) IsExpiredDestination(attachment Attachment) bool {
 	return attachment.Role == RoleDestination && !hasClient
 }
 
-// RevokeAttachments revokes every attachment of an image for the operator. Every layout conflicts.
+// RevokeAttachments revokes every attachment of an image for the operator. Every layout conflicts until its
+// fence has begun. That fence still blocks the storage, but a lost unit confirms it only once its images are deleted.
 type RevokeAttachments struct {
 	File base.FileID
 }
@@ -182,7 +183,12 @@ func (c RevokeAttachments) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	s.revokeAllAttachments(c.File, CauseForce)
-	return None{}, s.checkNoLayouts(c.File, base.WholeFile())
+	return None{}, s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {
+		if layout.Revoked {
+			return base.FileRange{}, base.IOModeAny
+		}
+		return base.WholeFile(), base.IOModeAny
+	})
 }
 
 func (s *State) revokeAllAttachments(file base.FileID, cause RevocationCause) {

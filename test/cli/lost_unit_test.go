@@ -1,0 +1,31 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// The fence of a guest's host stays pending on a lost unit until that is removed, which needs its images deleted first.
+func TestLostUnitIsGivenUpWhileGuestsHoldItsImages(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, ConfigureServer: func(server *config.Server) {
+		server.LeaseTime = server.RecallTimeout
+	}})
+	cluster.CreateImage("vm1", config.GiB)
+	file, data := attachImage(t, cluster, "alpha", "vm1"), generateData(1, 4096)
+	require.NoError(t, saveData(t.Context(), file, data, 0))
+	cluster.Units[0].Kill()
+	_, err := file.WriteAt(data, 0)
+	require.NoError(t, err)
+
+	cluster.RunCLI("image", "delete", "vm1", "--force")
+	cluster.RunCLI("unit", "remove", "unit0")
+	requireText(t, cluster.RunCLI("events"), "revocation vm1")
+	if file.Sync(newTimeoutContext(t)) == nil {
+		t.Error("a sync of the deleted image succeeded")
+	}
+	requireText(t, cluster.RunCLI("check"), "are consistent")
+}
