@@ -27,7 +27,7 @@ type RecordHandoff struct {
 	Attachment base.AttachmentID
 }
 
-func (c RecordHandoff) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+func (c RecordHandoff) apply(s *State) (None, error) {
 	ownership := s.GetOwnership(c.File)
 	if ownership.GetRole(c.Attachment) == RoleHolder {
 		ownership.HasHandoff, ownership.HandoffGuestID = true, ownership.findAttachment(c.Attachment).GuestID
@@ -42,7 +42,7 @@ type StartDestination struct {
 	Attachment base.AttachmentID
 }
 
-func (c StartDestination) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+func (c StartDestination) apply(s *State) (None, error) {
 	ownership := s.GetOwnership(c.File)
 	switch ownership.GetRole(c.Attachment) {
 	case RoleHolder:
@@ -66,7 +66,7 @@ type RefuseDestination struct {
 	Attachment base.AttachmentID
 }
 
-func (c RefuseDestination) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+func (c RefuseDestination) apply(s *State) (None, error) {
 	ownership := s.GetOwnership(c.File)
 	if ownership.GetRole(c.Attachment) == RoleDestination {
 		ownership.revoke(CauseNoHandoff, false, func(attachment Attachment) bool { return attachment.ID == c.Attachment })
