@@ -35,6 +35,8 @@ type ServerReport struct {
 	IsOld        bool `json:"old"`
 	// HasConflict means that its log lacks commands that a unit has witnessed.
 	HasConflict bool `json:"conflict"`
+	// NeedsRestore means that no other server's log has them all either.
+	NeedsRestore bool `json:"needs_restore,omitempty"`
 	// Reason says why the server waits, if it knows.
 	Reason     string   `json:"reason,omitempty"`
 	VoterNames []string `json:"voter_names"`

@@ -35,10 +35,14 @@ func diagnoseServers(reports []admin.ServerReport) admin.Finding {
 	case len(survey.withLog) == 0:
 		finding.Remedy = "mount the servers' disks. If all are lost, restore the newest backup: see 'fencefs server restore --help'. For a new cluster, run 'fencefs bootstrap'"
 		finding.Loss = "with a restore, " + restoreLoss
-	case len(intact) == 0 || slices.ContainsFunc(survey.withLog, func(report admin.ServerReport) bool { return report.HasConflict }):
+	case len(intact) == 0 || slices.ContainsFunc(survey.withLog, func(report admin.ServerReport) bool { return report.NeedsRestore }):
 		finding.Remedy = fmt.Sprintf("save the newest remaining state with 'fencefs backup --server %s FILE', and restore it unless you have a newer backup: see 'fencefs server restore --help'",
 			survey.withLog[0].Name)
 		finding.Loss = restoreLoss
+	case slices.ContainsFunc(survey.withLog, func(report admin.ServerReport) bool { return report.HasConflict }):
+		finding.Remedy = fmt.Sprintf("start every server and unit replica, with an empty data directory if its disk is lost. The servers then adopt the log of %s", intact[0].Name)
+		finding.Loss = "nothing"
+		return finding
 	case len(survey.withLog)+len(survey.empty) < survey.quorumSize:
 		finding.Remedy, finding.Loss = fmt.Sprintf("start %s, with an empty data directory if its disk is lost, and run this command again", absent), "nothing"
 		return finding

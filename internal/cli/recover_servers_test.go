@@ -16,6 +16,7 @@ func TestDiagnoseServers(t *testing.T) {
 		"rebooted": {History: history, AppliedIndex: 9, IsRecovering: true},
 		"old":      {History: history, AppliedIndex: 5, IsRecovering: true, IsOld: true},
 		"conflict": {History: history, AppliedIndex: 7, HasConflict: true},
+		"diverged": {History: history, AppliedIndex: 7, HasConflict: true, NeedsRestore: true},
 		"empty":    {IsRecovering: true},
 		"restored": {History: base.NewSuccessorHistory(history), HasRestoreFile: true, IsRecovering: true},
 	}
@@ -31,6 +32,8 @@ func TestDiagnoseServers(t *testing.T) {
 		{"empty empty empty", "restore the newest backup", ""},
 		{"empty old empty", "backup --server s1", ""},
 		{"old conflict empty", "backup --server s1", ""},
+		{"conflict conflict voting", "adopt the log of s2", ""},
+		{"diverged conflict voting", "backup --server s2", ""},
 		{"voting voting silent", "reach each other", ""},
 		{"restored empty silent", "continue from the disk of s0", "s0 s1"},
 		{"rebooted restored silent", "start s0, s2, with an empty", ""},

@@ -32,7 +32,9 @@ type MarkSurvey struct {
 	Marks UnitMarks
 	// SilentUnits names the units that did not answer.
 	SilentUnits []string
-	// IsComplete reports that every unit of this server's state has answered.
+	// EmptyUnits names the units whose replicas all answered, but one of them from a disk without the unit's data.
+	EmptyUnits []string
+	// IsComplete reports that Marks has the latest mark of every unit of this server's state.
 	IsComplete bool
 }
 
@@ -46,7 +48,7 @@ type Comparison struct {
 
 // ComparisonRequest asks whether the recipient's log has the units' marks and the sender's last entry.
 type ComparisonRequest struct {
-	// Nonce identifies one conflict. It is 0 if Marks is incomplete, and then no reply is sent.
+	// Nonce identifies one conflict. It is 0 while the sender waits for a unit's mark, and then no reply is sent.
 	Nonce     uint64    `json:"nonce"`
 	Marks     UnitMarks `json:"marks"`
 	LastEntry base.Mark `json:"last_entry"`
@@ -141,15 +143,23 @@ func (c *Core) ReportMarks(survey MarkSurvey) {
 	if survey.IsComplete {
 		clear(c.conflict.survey.Marks)
 	}
-	c.conflict.survey.IsComplete, c.conflict.survey.SilentUnits = survey.IsComplete, survey.SilentUnits
+	known := &c.conflict.survey
+	known.IsComplete, known.SilentUnits, known.EmptyUnits = survey.IsComplete, survey.SilentUnits, survey.EmptyUnits
 	c.recordMarks(survey.Marks)
 	request := ComparisonRequest{Marks: maps.Clone(c.conflict.survey.Marks), LastEntry: c.submitted.getLastMark()}
-	if survey.IsComplete {
+	if c.canCompareLogs() {
 		request.Nonce = c.conflict.nonce
 	}
 	for _, peer := range c.ListPeers() {
 		c.sendMessage(Message{To: peer.id(), Comparison: &Comparison{Request: &request}})
 	}
+}
+
+// canCompareLogs reports whether the known marks suffice to replace this server's log. Only a leader refills an empty
+// replica, so a server that cannot lead does not wait for one. Any other waits, because the missing disk may prefer its log.
+func (c *Core) canCompareLogs() bool {
+	survey := c.conflict.survey
+	return survey.IsComplete || len(survey.SilentUnits) == 0 && len(survey.EmptyUnits) > 0 && c.lacksUnitMark()
 }
 
 func (c *Core) recordMarks(marks UnitMarks) {
@@ -265,7 +275,9 @@ func (c *Core) describeConflict() *ConflictStatus {
 	switch survey := c.conflict.survey; {
 	case len(survey.SilentUnits) > 0:
 		status.Reason = "its log may be from before a revert, and it cannot tell without an answer from " + strings.Join(survey.SilentUnits, " and ")
-	case !survey.IsComplete:
+	case !c.canCompareLogs() && len(survey.EmptyUnits) > 0:
+		status.Reason = "its log may be from before a revert, and it cannot tell while a replica has an empty disk, of " + strings.Join(survey.EmptyUnits, " and ")
+	case !c.canCompareLogs():
 		status.Reason = "its log may be from before a revert, so it is asking the units"
 	case len(status.MissingMarkUnits) == 0:
 		status.Reason = "its log conflicts with another server's, and it waits for a leader with a quorum"

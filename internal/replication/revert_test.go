@@ -214,6 +214,29 @@ func TestNoLogIsReplacedWhileAUnitIsSilent(t *testing.T) {
 	s.requireHealing()
 }
 
+// Only a leader can refill the replica.
+func TestLogThatLacksAMarkIsReplacedWhileAReplicaIsEmpty(t *testing.T) {
+	s := newRevertScenario(t)
+	s.electLaggingPair(s.commit)
+	s.hasEmptyReplica = true
+	s.requireHealing()
+}
+
+// The replica's own disk may have a mark that only this log has.
+func TestLogWithEveryKnownMarkIsKeptWhileAReplicaIsEmpty(t *testing.T) {
+	s := newRevertScenario(t)
+	s.electLaggingPair(s.commit)
+	s.isUnitSilent, s.hasEmptyReplica = true, true // No replica has a mark.
+	s.leader.Start()
+	clear(s.isolated)
+	s.runService(100)
+	if conflict := s.leader.Core().Status().Conflict; conflict == nil || !strings.Contains(conflict.Reason, "empty disk") {
+		t.Fatalf("conflict is %+v, expected a wait for the replica's disk", conflict)
+	}
+	s.hasEmptyReplica = false
+	s.requireHealing()
+}
+
 // The lost command concerned no unit, so both logs have every mark.
 func TestServerAdoptsTheLogOfALeaderWithQuorum(t *testing.T) {
 	s := newRevertScenario(t)

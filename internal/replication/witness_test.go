@@ -16,9 +16,10 @@ const unitID base.UnitID = 1
 // count as acknowledged, since a revert may lose any other committed command.
 type witnessSimulation struct {
 	*simulation
-	unitTerm     base.Term
-	unitMark     base.Mark
-	isUnitSilent bool
+	unitTerm        base.Term
+	unitMark        base.Mark
+	isUnitSilent    bool
+	hasEmptyReplica bool
 
 	swappedTerms map[*replication.Core]base.Term
 	// delayedCore has a new connection, and is still applying the proposals from before it.
@@ -122,6 +123,9 @@ func (s *witnessSimulation) surveyUnit(replica *replicationtest.Replica) {
 	survey := replication.MarkSurvey{Marks: replication.UnitMarks{unitID: s.unitMark}, IsComplete: true}
 	if s.isUnitSilent {
 		survey = replication.MarkSurvey{SilentUnits: []string{"unit"}}
+	}
+	if s.hasEmptyReplica {
+		survey = replication.MarkSurvey{Marks: survey.Marks, EmptyUnits: []string{"unit"}}
 	}
 	replica.Core().ReportMarks(survey)
 }

@@ -16,6 +16,20 @@ import (
 // A follower is reverted while the other is behind and the leader is down. The two form a quorum without the allocations of vm0.
 func TestRevertedServerGrantsNoExtentTwice(t *testing.T) {
 	t.Parallel()
+	revertFollower(t, func(*testcluster.Cluster) {})
+}
+
+// Only a leader can refill the empty replica, so the servers must not wait for its mark.
+func TestRevertedServerHealsBesideAnEmptyPrimary(t *testing.T) {
+	t.Parallel()
+	revertFollower(t, func(cluster *testcluster.Cluster) {
+		// The first replica of a new pair is its primary.
+		cluster.RestartWithDisks((*localcluster.Node).Wipe, cluster.FindNode("unit0a"), cluster.FindNode("unit1a"))
+	})
+}
+
+// revertFollower calls beforeHealing while the servers wait for the one that has every mark.
+func revertFollower(t *testing.T, beforeHealing func(*testcluster.Cluster)) {
 	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2, AgentCount: 2})
 	cluster.CreateImage("vm0", config.GiB)
 	cluster.CreateImage("vm1", config.GiB)
@@ -38,6 +52,7 @@ func TestRevertedServerGrantsNoExtentTwice(t *testing.T) {
 		output, err := cluster.TryCLI("status")
 		return err != nil && strings.Contains(output+err.Error(), "start "+leader.Name)
 	})
+	beforeHealing(cluster)
 	require.NoError(t, leader.Start())
 	cluster.RequireHealthy()
 	first.WaitForProgress()

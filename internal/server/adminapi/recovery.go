@@ -39,7 +39,7 @@ func (c Config) getServerReport(context.Context, admin.Empty) (admin.ServerRepor
 		report.HasRestoreFile = status.AppliedIndex == 0 && c.Store.Clone().Term() != 0
 	}
 	if conflict := status.Conflict; conflict != nil && len(conflict.MissingMarkUnits) > 0 {
-		report.HasConflict, report.Reason = true, conflict.Reason
+		report.HasConflict, report.NeedsRestore, report.Reason = true, conflict.NeedsOperator, conflict.Reason
 	}
 	return report, nil
 }
