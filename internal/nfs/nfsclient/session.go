@@ -103,7 +103,9 @@ func (s *Session) create(ctx context.Context, sequence uint32) error {
 	request.PutUint32(nfs.CallbackProgramNumber)
 	request.PutUint32s([]uint32{uint32(oncrpc.AuthNone)})
 	reply, err := request.send(ctx, s.connection.call)
-	if err != nil {
+	if HasStatus(err, nfsv4.NFS4ERR_STALE_CLIENTID) { // The unconfirmed id expired or was replaced (RFC 8881 §18.35.4).
+		return fmt.Errorf("%w: %w", ErrSessionExpired, err)
+	} else if err != nil {
 		return err
 	}
 	reply.startResult(nfsv4.OP_CREATE_SESSION)
