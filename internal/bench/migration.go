@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/bench/host"
@@ -65,8 +66,8 @@ func (k moveKind) isTakeover() bool { return k == takeover || k == declaredTakeo
 type successor struct {
 	host.Attachment
 	// openLatency is how long its open took, if that counts as part of the move.
-	openLatency   time.Duration
-	isDestination bool
+	openLatency time.Duration
+	opening     host.Reply
 }
 
 // moveImage makes destination the owner of an image that the caller has claimed.
@@ -78,15 +79,23 @@ func (r *runner) moveImage(ctx context.Context, claimed *image, destination int,
 	return r.switchOwner(ctx, claimed, next, kind, 0)
 }
 
+// openSuccessor repeats a refused takeover, as a guest, until the faults that can cause a refusal have long ended.
 func (r *runner) openSuccessor(ctx context.Context, claimed *image, destination int, kind moveKind) (next successor, err error) {
 	verb, startTime := host.OpenIncoming, time.Now()
 	if kind == takeover {
 		verb = host.Open
 	}
-	next.Attachment = r.newAttachment(claimed, destination)
-	reply, err := r.executeVerbs(ctx, next.Attachment, verb)
-	next.Handle, next.isDestination = reply.Handle, reply.IsDestination
-	if kind.isTakeover() {
+	for ; ; verb = host.Open {
+		next.Attachment = r.newAttachment(claimed, destination)
+		next.opening, err = r.executeVerbs(ctx, next.Attachment, verb)
+		if err != nil || !next.opening.WasRefused || !kind.isTakeover() {
+			break
+		}
+		if time.Since(r.endTime) > progressTimeout {
+			return next, fmt.Errorf("%s is still refused image %s", getHostName(destination), claimed.Name)
+		}
+	}
+	if next.Handle = next.opening.Handle; kind.isTakeover() {
 		next.openLatency = time.Since(startTime)
 	}
 	return next, err
@@ -109,6 +118,11 @@ func (r *runner) openImage(ctx context.Context, claimed *image, hostIndex int, v
 
 // switchOwner makes next take the image. If its host is killed meanwhile, another host does.
 func (r *runner) switchOwner(ctx context.Context, claimed *image, next successor, kind moveKind, retirementDelay time.Duration) error {
+	if next.opening.WasRefused {
+		r.logger.Printf("the migration of image %s was refused, and it stays on %s", claimed.Name, getHostName(claimed.owner.HostIndex))
+		r.placement.update(func() { r.placement.refusedMigrationCount++ })
+		return nil
+	}
 	previous := claimed.owner
 	if !kind.isTakeover() {
 		reply, err := r.executeVerbs(ctx, previous, host.Stop)
@@ -120,7 +134,7 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next successor
 		}
 	}
 	claimed.predecessors = append(claimed.predecessors, previous)
-	if kind.isTakeover() && next.isDestination && len(r.Machine.VhostUserAgents) > 0 {
+	if kind.isTakeover() && next.opening.IsDestination && len(r.Machine.VhostUserAgents) > 0 {
 		// A destination cannot start while the ring of a live member runs, so this is a migration.
 		startTime := time.Now()
 		for _, predecessor := range claimed.predecessors {

@@ -24,6 +24,7 @@ type placement struct {
 	hosts   []hostState
 
 	handoffLatency, takeoverLatency, uninvolvedTakeoverLatency load.Histogram
+	refusedMigrationCount                                      uint64
 	forcedTakeovers                                            []history.Takeover
 	relocations                                                []history.Relocation
 }

@@ -21,6 +21,7 @@ type Result struct {
 	AllocationsPerMinute      float64 `json:"allocations_per_minute"`
 	FenceCount                uint64  `json:"fence_count"`
 	AbortedCommandCount       uint64  `json:"aborted_command_count"`
+	RefusedMigrationCount     uint64  `json:"refused_migration_count"`
 	Latency                   struct {
 		Write    Latency `json:"write"`
 		Read     Latency `json:"read"`
@@ -101,6 +102,7 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 		result.AddError(failure)
 	}
 	r.addRates(result, &all)
+	result.RefusedMigrationCount = r.placement.refusedMigrationCount
 	all.Sync.Add(&all.InvolvedSync)
 	latency := &result.Latency
 	latency.Write, latency.Read = summarizeLatency(&all.Write), summarizeLatency(&all.Read)

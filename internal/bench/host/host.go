@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/vhostuser/frontend"
 )
 
 // loadHost is one host inside its process.
@@ -77,6 +78,9 @@ func (h *loadHost) executeCommand(ctx context.Context, command Command, reply *R
 	case Open, OpenIncoming, OpenReadOnly, OpenReader, OpenTool:
 		reply.Handle, err = h.openImage(ctx, &command)
 		reply.IsDestination = command.Verb == OpenIncoming
+		if reply.IsDestination && errors.Is(err, frontend.ErrRefused) && h.config.Settings.Workload.HasFaults() {
+			reply.WasRefused, err = true, nil
+		}
 	default:
 		image, ok := h.imagesByHandle.Load(command.Handle)
 		if !ok {

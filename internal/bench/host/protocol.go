@@ -129,6 +129,8 @@ type Reply struct {
 	WasKilled bool
 	// HasFailed means that an I/O request failed.
 	HasFailed bool
+	// WasRefused means that the agent refused a vhost-user destination, in a workload whose faults can justify that.
+	WasRefused bool
 	// IsDestination means that the image was opened as by OpenIncoming.
 	IsDestination bool
 	Handle        history.Handle

@@ -1,0 +1,27 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/bench"
+)
+
+func TestRefusedMigrationLeavesTheGuestOnItsSource(t *testing.T) {
+	w := loadSmallWorkload(t, "smoke", "duration_s=5", "image_zipf=0", "migrations_per_hour=18000",
+		`events=[{"at_s": 0.5, "action": "fill_unit_disk", "count": 2, "duration_s": 4}]`)
+	result := runLoadedWorkload(t, bench.Options{UseAgents: true, UseVhostUser: true}, w)
+	if result.RefusedMigrationCount == 0 {
+		t.Fatal("no migration was refused, although no source could sync")
+	}
+}
+
+func TestVhostUserGuestsLeaveDeadAndPartitionedHosts(t *testing.T) {
+	w := loadSmallWorkload(t, "smoke", "duration_s=8", `events=[
+		{"at_s": 1, "action": "kill_agent", "count": 2, "duration_s": 0.5},
+		{"at_s": 2, "action": "partition_host_from_units", "images": 3, "hosts": 2, "duration_s": 3},
+		{"at_s": 4, "action": "kill_host", "images": 3, "hosts": 2}]`)
+	result := runLoadedWorkload(t, bench.Options{UseAgents: true, UseVhostUser: true}, w)
+	if result.Latency.Takeover.Count == 0 || result.FenceCount == 0 {
+		t.Fatalf("%d takeovers and %d fences, expected both", result.Latency.Takeover.Count, result.FenceCount)
+	}
+}
