@@ -105,7 +105,7 @@ func (s *State) fillHoles(destination *extentMap, file File, holes []base.FileRa
 		remainingCount = MaxNewExtentsPerCommand
 	}
 	for _, hole := range holes {
-		extents, err := s.allocateExtents(file, hole.Intersect(bounds), remainingCount)
+		extents, err := s.allocateExtents(file, hole.Intersect(bounds), remainingCount, spillWithoutHeadroom)
 		if err != nil {
 			return err
 		}
@@ -121,19 +121,19 @@ func (s *State) fillHoles(destination *extentMap, file File, holes []base.FileRa
 	return nil
 }
 
-// allocateStorage is allocateExtents for a range that is known to be short.
+// allocateStorage is allocateExtents for a relocation, whose ranges are short.
 func (s *State) allocateStorage(file File, r base.FileRange) ([]base.Extent, error) {
-	return s.allocateExtents(file, r, math.MaxInt)
+	return s.allocateExtents(file, r, math.MaxInt, spillWhenFull)
 }
 
 // allocateExtents takes zeroed blocks for r, in at most maxCount extents, and charges them to file.
-func (s *State) allocateExtents(file File, r base.FileRange, maxCount int) (extents []base.Extent, err error) {
+func (s *State) allocateExtents(file File, r base.FileRange, maxCount int, policy spillPolicy) (extents []base.Extent, err error) {
 	for !r.IsEmpty() {
 		if len(extents) == maxCount {
 			return nil, newTooManyExtentsError(r)
 		}
 		preferred, length := s.getPlacement(file, r)
-		unit, err := s.selectUnit(file.ID, preferred)
+		unit, err := s.selectUnit(file.ID, preferred, length, policy)
 		if err != nil {
 			return nil, err
 		}

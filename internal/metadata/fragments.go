@@ -24,10 +24,22 @@ const (
 	// A truncation, or another client's layout, still cuts the extents of an
 	// ordinary file. At hardLimitFactor times the limits, it gets no more storage.
 	hardLimitFactor = 4
+
+	// MaxUnalignedExtentsPerImage is the count of extents with an end between two multiples
+	// of DefaultExtentSize from which an image is freed like a coarse file. Each such cut
+	// leaves a free run that no whole extent fits. See journal/aged-images.md.
+	MaxUnalignedExtentsPerImage = 256
 )
 
 func (row extentRow) countFragments() int64 {
 	if row.BlockCount <= maxFragmentSize/base.BlockSize {
+		return 1
+	}
+	return 0
+}
+
+func (row extentRow) countUnaligned(start base.FileOffset) int64 {
+	if start%DefaultExtentSize != 0 || row.BlockCount%(DefaultExtentSize/base.BlockSize) != 0 {
 		return 1
 	}
 	return 0
@@ -44,6 +56,12 @@ func (s *State) exceedsFragmentLimits(file File, factor int64) bool {
 
 // IsCoarse reports whether file has reached its limit of fragments.
 func (s *State) IsCoarse(file File) bool { return s.exceedsFragmentLimits(file, 1) }
+
+// mayCutExtents reports whether a deallocation may divide an extent of file between two multiples of DefaultExtentSize.
+func (s *State) mayCutExtents(file File) bool {
+	isLimited := s.enforcesLimits() && file.IsImage && file.getExtentSize(0) >= DefaultExtentSize
+	return !s.IsCoarse(file) && (!isLimited || s.tallies.unalignedExtents.Get(file.ID) < MaxUnalignedExtentsPerImage)
+}
 
 // withEffectivePlacement returns file with the extent size that its allocations use. It is not to be stored.
 func (s *State) withEffectivePlacement(file File) File {
@@ -63,11 +81,11 @@ func (s *State) checkFragmentLimit(file File) error {
 
 // FindFreeableRange returns the part of r that a deallocation should free. The
 // caller zeroes the rest, which is less than DefaultExtentSize at each end. It is
-// r unless the file is coarse and an end of r would cut an extent off that boundary.
+// r unless an end of r would cut an extent off that boundary, and mayCutExtents forbids that.
 func (s *State) FindFreeableRange(id base.FileID, r base.FileRange) base.FileRange {
 	file, _ := s.files.Get(id)
 	freeable := GetWholeBlocks(r)
-	if !s.IsCoarse(file) || freeable.IsEmpty() {
+	if s.mayCutExtents(file) || freeable.IsEmpty() {
 		return r
 	}
 	start, end := freeable.Start, freeable.End

@@ -3,10 +3,34 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
+
+const (
+	// placementWeightSize is the size of an image that counts like one more file on its home unit.
+	placementWeightSize = 1 << 30
+	// One part in headroomDivisor of each unit is allocated last, because a fuller unit has only short free runs.
+	headroomDivisor = 16
+)
+
+// spillPolicy says when an allocation leaves its preferred unit.
+type spillPolicy uint8
+
+const (
+	spillWithoutHeadroom spillPolicy = iota
+	// spillWhenFull is for a relocation, which would otherwise move data back to its source.
+	spillWhenFull
+)
+
+func (f File) getPlacementWeight() int64 {
+	if !f.IsImage || f.HomeUnit == 0 {
+		return 0
+	}
+	return int64(min(f.Size, MaxUnitSize) / placementWeightSize)
+}
 
 // assignHomeUnit gives file a home unit if it has none. An ordinary file gets
 // one at its first layout or write, so that an empty file depends on no unit.
@@ -23,14 +47,18 @@ func (s *State) assignHomeUnit(file *File) error {
 	return s.checkUnitReady(unit)
 }
 
-// selectHomeUnit returns the unit with the most free space per file, preferring units in service.
+// selectHomeUnit returns the unit with the most free space per file and per GiB of image size, preferring units in service.
 func (s *State) selectHomeUnit() (Unit, error) {
 	candidates := s.listAllocatableUnits()
 	if len(candidates) == 0 {
 		return Unit{}, fmt.Errorf("%w: no unit accepts allocations", ErrNoSpace)
 	}
 	getScore := func(unit Unit) uint64 {
-		score := s.GetUnitSpace(unit.ID).Free() / (unit.HomeFileCount + 1)
+		weight := unit.HomeFileCount + 1
+		if s.GetClusterVersion() >= base.ClusterVersion2 {
+			weight += uint64(s.tallies.imageWeights.Get(unit.ID))
+		}
+		score := s.GetUnitSpace(unit.ID).Free() / weight
 		if unit.Status == UnitInService {
 			score += MaxUnitSize
 		}
@@ -66,21 +94,33 @@ func (s *State) getPlacement(file File, r base.FileRange) (base.UnitID, uint64) 
 	return units[stripeIndex%uint64(len(units))], min(r.Length(), stripeSize-uint64(r.Start)%stripeSize)
 }
 
-// selectUnit returns a ready unit with zeroed space. If preferred is full it
-// spills, first to a unit that the file already depends on, then to the emptiest.
-func (s *State) selectUnit(id base.FileID, preferred base.UnitID) (base.UnitID, error) {
+// selectUnit returns a ready unit with zeroed space for length bytes. That is preferred if it has headroom. Otherwise
+// it is a unit with headroom, or else with a whole run, or else with any space. Of those it prefers one that the file
+// already depends on, and then the emptiest.
+func (s *State) selectUnit(id base.FileID, preferred base.UnitID, length uint64, policy spillPolicy) (base.UnitID, error) {
 	hasFreeSpace := func(candidate base.UnitID) bool {
 		unit, _ := s.units.Get(candidate)
 		return unit.acceptsAllocations() && s.IsUnitReady(unit) && s.GetUnitSpace(candidate).Free() > 0
 	}
+	hasHeadroom := func(candidate base.UnitID) bool {
+		space := s.GetUnitSpace(candidate)
+		return space.Free() > space.Total/headroomDivisor && hasFreeSpace(candidate)
+	}
+	hasWholeRun := func(candidate base.UnitID) bool {
+		return hasFreeSpace(candidate) && s.HasZeroedRun(candidate, min(uint64(1)<<bits.Len64(length-1), DefaultExtentSize))
+	}
+	criteria := []func(base.UnitID) bool{hasHeadroom, hasWholeRun, hasFreeSpace}
+	if policy == spillWhenFull || s.GetClusterVersion() < base.ClusterVersion2 {
+		criteria = criteria[len(criteria)-1:]
+	}
 	selected := preferred
-	if !hasFreeSpace(selected) {
-		others := s.units.Keys()
-		slices.SortStableFunc(others, func(a, b base.UnitID) int {
-			return cmp.Compare(s.GetUnitSpace(b).Free(), s.GetUnitSpace(a).Free())
-		})
-		candidates := append(s.usage.Keys(id), others...)
-		index := slices.IndexFunc(candidates, hasFreeSpace)
+	if !criteria[0](selected) {
+		candidates, index := s.listSpillUnits(id, preferred), -1
+		for _, isSuitable := range criteria {
+			if index < 0 {
+				index = slices.IndexFunc(candidates, isSuitable)
+			}
+		}
 		switch {
 		case index >= 0:
 			selected = candidates[index]
@@ -94,4 +134,13 @@ func (s *State) selectUnit(id base.FileID, preferred base.UnitID) (base.UnitID, 
 		return 0, fmt.Errorf("%w on unit %d", ErrZeroingPending, selected)
 	}
 	return selected, nil
+}
+
+// listSpillUnits returns all units in the order in which a file should use them. It may repeat some.
+func (s *State) listSpillUnits(id base.FileID, preferred base.UnitID) []base.UnitID {
+	others := s.units.Keys()
+	slices.SortStableFunc(others, func(a, b base.UnitID) int {
+		return cmp.Compare(s.GetUnitSpace(b).Free(), s.GetUnitSpace(a).Free())
+	})
+	return slices.Concat([]base.UnitID{preferred}, s.usage.Keys(id), others)
 }

@@ -52,14 +52,18 @@ type tallies struct {
 	// stateRows counts the opens, locks, layouts and claims of a file, which its commands scan.
 	stateRows          table.Tally[base.FileID]
 	fragments          table.Tally[base.FileID] // See maxFragmentSize.
+	unalignedExtents   table.Tally[base.FileID] // See MaxUnalignedExtentsPerImage.
 	provisionalExtents table.Tally[base.FileID]
+	// imageWeights sums File.getPlacementWeight by home unit.
+	imageWeights table.Tally[base.UnitID]
 }
 
 func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
-	return []*table.Tally[base.FileID]{&t.stateRows, &t.fragments, &t.provisionalExtents}
+	return []*table.Tally[base.FileID]{&t.stateRows, &t.fragments, &t.unalignedExtents, &t.provisionalExtents}
 }
 
 func (t *tallies) copyFrom(source *tallies) {
+	t.imageWeights.CopyFrom(&source.imageWeights)
 	for resource := range ResourceCount {
 		t.hostUsage[resource].CopyFrom(&source.hostUsage[resource])
 	}
@@ -69,7 +73,7 @@ func (t *tallies) copyFrom(source *tallies) {
 }
 
 func (t *tallies) isEqual(other *tallies) bool {
-	isEqual := true
+	isEqual := maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All()))
 	for resource := range ResourceCount {
 		isEqual = isEqual && maps.Equal(maps.Collect(t.hostUsage[resource].All()), maps.Collect(other.hostUsage[resource].All()))
 	}
@@ -121,11 +125,16 @@ func (s *State) observeTables() {
 	s.attachments.Observe(func(_ base.FileID, _ base.AttachmentID, attachment Attachment, sign int64) {
 		charge(attachment.Host, ResourceAttachments, sign)
 	})
-	s.committed.rows.Observe(func(file base.FileID, _ base.FileOffset, row extentRow, sign int64) {
-		s.tallies.fragments.Add(file, sign*row.countFragments())
+	s.files.Observe(func(_ base.FileID, file File, sign int64) {
+		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
 	})
-	s.provisional.rows.Observe(func(file base.FileID, _ base.FileOffset, row extentRow, sign int64) {
+	countExtent := func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
 		s.tallies.fragments.Add(file, sign*row.countFragments())
+		s.tallies.unalignedExtents.Add(file, sign*row.countUnaligned(start))
+	}
+	s.committed.rows.Observe(countExtent)
+	s.provisional.rows.Observe(func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
+		countExtent(file, start, row, sign)
 		s.tallies.provisionalExtents.Add(file, sign)
 	})
 }
@@ -140,15 +149,20 @@ func (s *State) recountTallies() {
 	}
 	// One update per file, not per extent, saves seconds of a large cluster's restart.
 	var file base.FileID
-	var fragmentCount int64
+	var fragmentCount, unalignedCount int64
+	addCounts := func() {
+		s.tallies.fragments.Add(file, fragmentCount)
+		s.tallies.unalignedExtents.Add(file, unalignedCount)
+	}
 	for row := range s.committed.rows.All() {
 		if row.Group != file {
-			s.tallies.fragments.Add(file, fragmentCount)
-			file, fragmentCount = row.Group, 0
+			addCounts()
+			file, fragmentCount, unalignedCount = row.Group, 0, 0
 		}
 		fragmentCount += row.Value.countFragments()
+		unalignedCount += row.Value.countUnaligned(row.Key)
 	}
-	s.tallies.fragments.Add(file, fragmentCount)
+	addCounts()
 }
 
 func (c *checker) checkTallies() {
