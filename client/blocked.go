@@ -37,12 +37,12 @@ func (n *inode) mustStayBlocked(request *Request) bool {
 	if request.call != nil && request.call.state != callApplied {
 		return true
 	}
-	return !request.isFinished && n.conflictsWithBlocked(request, request.remaining)
+	return !request.isFinished && n.conflictsWithBlocked(request)
 }
 
-// conflictsWithBlocked reports whether request, if it covered fileRange, would have to follow a blocked request.
-func (n *inode) conflictsWithBlocked(request *Request, fileRange base.FileRange) bool {
-	blocks := extentio.AlignOutward(fileRange, base.BlockSize)
+// conflictsWithBlocked reports whether request has to follow a blocked request.
+func (n *inode) conflictsWithBlocked(request *Request) bool {
+	blocks := extentio.AlignOutward(request.remaining, base.BlockSize)
 	isBarrier, isMutation := request.isBarrier(), request.isMutation()
 	return slices.ContainsFunc(n.blocked, func(earlier *Request) bool {
 		switch {

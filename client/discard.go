@@ -73,10 +73,11 @@ func (p *discardPolicy) checkTimeout(now time.Time, canFree bool) bool {
 func (n *inode) planDeallocation(request *Request) bool {
 	discarded := request.remaining
 	if request.file.isImage() {
-		if n.conflictsWithBlocked(request, request.file.run.fileRange) {
-			request.file.run.fileRange = request.remaining
+		run := &request.file.run
+		if n.hasBlockedUse(run.getUnfreedRange()) {
+			*run = sequentialRun{operation: OperationDiscard, fileRange: request.remaining}
 		}
-		discarded = request.file.run.fileRange
+		discarded = run.getUnfreedRange()
 	}
 	if !n.isWorthFreeing(discarded) || n.discards.canDefer(discarded) && !n.mustMediate(n.mediateWritesUntil) {
 		return false
@@ -85,8 +86,16 @@ func (n *inode) planDeallocation(request *Request) bool {
 		n.discards.deferred.Remove(discarded)
 		n.discards.lastFreed = discarded
 	}
-	request.remaining, request.file.run = discarded, sequentialRun{}
+	request.remaining, request.isDeallocation, request.file.run.freedEnd = discarded, true, discarded.End
 	return true
+}
+
+// hasBlockedUse reports whether a blocked request other than a discard uses a block of fileRange.
+func (n *inode) hasBlockedUse(fileRange base.FileRange) bool {
+	blocks := extentio.AlignOutward(fileRange, base.BlockSize)
+	return slices.ContainsFunc(n.blocked, func(earlier *Request) bool {
+		return earlier.Operation != OperationDiscard && earlier.remaining.Overlaps(blocks)
+	})
 }
 
 func (n *inode) isWorthFreeing(discarded base.FileRange) bool {
@@ -97,8 +106,8 @@ func (n *inode) isWorthFreeing(discarded base.FileRange) bool {
 
 // deferDeallocation follows a discard that has been retained as a zeroing.
 func (n *inode) deferDeallocation(file *File) {
-	if n.isImageTaken() && n.isWorthFreeing(file.run.fileRange) {
-		n.discards.deferred.Insert(base.Extent{Range: file.run.fileRange, State: base.NoneData})
+	if unfreed := file.run.getUnfreedRange(); n.isImageTaken() && n.isWorthFreeing(unfreed) {
+		n.discards.deferred.Insert(base.Extent{Range: unfreed, State: base.NoneData})
 	}
 }
 

@@ -78,6 +78,7 @@ type requestState struct {
 	remaining        base.FileRange
 	isSizeCurrent    bool // The file size was fetched after Submit.
 	hasListedExtents bool // A layout was requested for it, although it goes through the server.
+	isDeallocation   bool // It is a discard that goes to the server, and its range is final.
 	isIsolated       bool // It must not share a compound with other writes.
 	isConfirmed      bool // It is a sync that needs no further proof of its attachment.
 	isFinished       bool // Finished while waiting; err is its result.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -100,4 +102,33 @@ func TestNothingIsAllocatedDuringADeallocation(t *testing.T) {
 		close(done)
 		require.NoError(t, <-result)
 	}
+}
+
+func TestAdjacentDiscardsFreeTheExtentsOfAnAgedImage(t *testing.T) {
+	const cutCount, cutInterval = metadata.MaxUnalignedExtentsPerImage, mebibyte * 5 / 4
+	const start, size = cutCount * cutInterval, 32 * mebibyte
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(imageOptions))
+	getAllocatedBytes := func() uint64 {
+		return testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: file.Name()}).AllocatedBytes
+	}
+	require.NoError(t, file.Allocate(newContext(t), 0, start+size))
+	for index := range int64(cutCount) {
+		require.NoError(t, file.Discard(newContext(t), index*cutInterval+blockSize, mebibyte))
+	}
+	allocatedBytes := getAllocatedBytes()
+	file.save(start+mebibyte, firstData)
+	require.NoError(t, file.Discard(newContext(t), start+mebibyte, mebibyte))
+	file.requireData(start+mebibyte, make([]byte, blockSize))
+	requireAllocatedBytes(t, cluster, file.Name(), allocatedBytes)
+
+	var waits []func() error
+	for offset := int64(start); offset < start+size; offset += 3 * mebibyte / 4 {
+		waits = append(waits, file.start(newDiscard(offset, 3*mebibyte/4)))
+	}
+	for _, wait := range waits {
+		require.NoError(t, wait())
+	}
+	requireAllocatedBytes(t, cluster, file.Name(), allocatedBytes-size)
 }

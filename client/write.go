@@ -35,6 +35,9 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if request.file.attachment.isWriteThrough {
 		n.checkDestinations(request.file)
 	}
+	if request.isDeallocation {
+		return n.startRemapping(request)
+	}
 	request.file.run.include(request)
 	if request.Operation == OperationDiscard && n.planDeallocation(request) {
 		return n.startRemapping(request)

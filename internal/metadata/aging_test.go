@@ -76,7 +76,7 @@ func (p *agingPool) writeBlock(guest Requester, image base.FileID, block int) {
 }
 
 func (p *agingPool) getExtentsPerImage() int {
-	return int(p.GetStatistics().ExtentCount) / len(p.images)
+	return p.GetStatistics().ExtentCount / len(p.images)
 }
 
 func TestTrimsDoNotFragmentAFullPool(t *testing.T) {
