@@ -100,21 +100,21 @@ func newControlHandler(s *server, sockets *socketTable) func(*net.UnixConn) {
 	}
 }
 
-func listenForControl(runtimeDirectory string) (*net.UnixListener, error) {
-	listener, err := useControlPath(runtimeDirectory, func(path string) (*net.UnixListener, error) { return listenUnix(path, socketModeUser) })
+func listenInRuntimeDirectory(runtimeDirectory, name string) (*net.UnixListener, error) {
+	listener, err := useSocketPath(runtimeDirectory, name, func(path string) (*net.UnixListener, error) { return listenUnix(path, socketModeUser) })
 	if err != nil {
 		return nil, err
 	}
-	listener.SetUnlinkOnClose(false) // Its path is no longer valid, and the file tells a Controller the agent's release.
+	listener.SetUnlinkOnClose(false) // Its path is no longer valid, and the control socket's file tells a Controller the agent's release.
 	return listener, nil
 }
 
-// useControlPath calls use with a path of the control socket that fits a Unix socket address, however long runtimeDirectory is.
-func useControlPath[Result any](runtimeDirectory string, use func(path string) (Result, error)) (result Result, err error) {
+// useSocketPath calls use with a path of the named socket that fits a Unix socket address, however long runtimeDirectory is.
+func useSocketPath[Result any](runtimeDirectory, name string, use func(path string) (Result, error)) (result Result, err error) {
 	directory, err := os.Open(runtimeDirectory)
 	if err != nil {
 		return result, err
 	}
 	defer func() { _ = directory.Close() }()
-	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), controlSocketName))
+	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), name))
 }

@@ -61,7 +61,7 @@ func (c Controller) call(ctx context.Context, method string, request, result any
 }
 
 func (c Controller) callOnce(ctx context.Context, method string, request, result any) error {
-	conn, err := useControlPath(c.Settings.RuntimeDirectory, func(path string) (net.Conn, error) { return net.Dial("unix", path) })
+	conn, err := useSocketPath(c.Settings.RuntimeDirectory, controlSocketName, func(path string) (net.Conn, error) { return net.Dial("unix", path) })
 	if err != nil {
 		return err
 	}

@@ -69,11 +69,7 @@ type imageSocket struct {
 	record          socketRecord // Guarded by table.mutex.
 }
 
-func (s *imageSocket) isDetached() bool {
-	s.table.mutex.Lock()
-	defer s.table.mutex.Unlock()
-	return s.table.byPath[s.Path] != s
-}
+func (s *imageSocket) isDetached() bool { return s.table.findSocket(s.Path) != s }
 
 // authorize admits root, the agent's user and the socket's own client. The first client that qualifies becomes that.
 func (s *imageSocket) authorize(p peer) error {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fencefs/fencefs/internal/agent/keeper"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/nbd"
@@ -25,6 +26,7 @@ type server struct {
 	ctx         context.Context // Ends with the agent.
 	attachments *attachmentTable
 	guests      *guestTable
+	keeper      *keeper.Client // Set by listen.
 	memory      *nbd.MemoryBudget
 	limits      limits
 	logger      *slog.Logger
@@ -47,8 +49,9 @@ func newServer(ctx context.Context, attachments *attachmentTable, guests *guestT
 
 // listen creates every socket. The control socket is first: see Controller.isAgentOutdated.
 func (s *server) listen(settings config.Agent, node *daemon.Node, isSocketShared bool) (*socketTable, error) {
+	s.keeper = newKeeperClient(node.RuntimeDirectory)
 	sockets := newSocketTable(s, NewSocketDirectory(settings), node.DataDirectory)
-	control, err := listenForControl(node.RuntimeDirectory)
+	control, err := listenInRuntimeDirectory(node.RuntimeDirectory, controlSocketName)
 	if err != nil {
 		return nil, err
 	}

@@ -151,3 +151,10 @@ func (t *socketTable) countSockets() int {
 	defer t.mutex.Unlock()
 	return len(t.byPath)
 }
+
+// findSocket returns the socket at path, or nil.
+func (t *socketTable) findSocket(path string) *imageSocket {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byPath[path]
+}

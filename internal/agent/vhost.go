@@ -126,21 +126,40 @@ func (b *vhostBackend) updateSize(ctx context.Context) {
 // serveVhostSocket serves vhost-user-blk until listener is closed.
 func (s *server) serveVhostSocket(listener *net.UnixListener, socket *imageSocket) {
 	s.goroutines.Go(func() {
-		s.acceptConnections(listener, func(conn *net.UnixConn) {
-			defer func() { _ = conn.Close() }()
-			c, err := s.admitConnection(conn, socket)
-			if err == nil {
-				err = c.serveVhostUser(conn)
-			}
-			if ignoreIfDone(s.ctx, err) != nil {
-				s.reportRefusal(fmt.Errorf("vhost-user socket %s: %w", socket.Path, err))
-			}
-		})
+		s.acceptConnections(listener, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, socket) })
 	})
 }
 
+// serveVhostConnection closes conn and channel. For an adopted connection, socket is nil if it has been detached.
+func (s *server) serveVhostConnection(conn, channel *net.UnixConn, socket *imageSocket) {
+	kept := keptConnection{s, conn}
+	defer func() {
+		if s.ctx.Err() == nil {
+			kept.Release()
+		}
+		_ = conn.Close()
+		if channel != nil {
+			_ = channel.Close()
+		}
+	}()
+	if socket == nil {
+		return
+	}
+	c, err := s.admitConnection(conn, socket)
+	if err == nil {
+		options := vhostuser.Options{Serial: socket.Image, Channel: channel}
+		if c.peer.isSystemQEMU {
+			options.Keeper = kept
+		}
+		err = c.serveVhostUser(conn, options)
+	}
+	if ignoreIfDone(s.ctx, err) != nil {
+		s.reportRefusal(fmt.Errorf("vhost-user socket %s: %w", socket.Path, err))
+	}
+}
+
 // serveVhostUser opens the image before the first reply, because the protocol can refuse only by closing the connection.
-func (c *connection) serveVhostUser(conn *net.UnixConn) error {
+func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser.Options) error {
 	s, socket := c.server, c.socket
 	releaseSlots := sync.OnceFunc(c.releaseSlots)
 	defer releaseSlots()
@@ -158,7 +177,7 @@ func (c *connection) serveVhostUser(conn *net.UnixConn) error {
 	if a.hasOtherOpenConnection(c) {
 		err = fmt.Errorf("pid %d already has a device on this socket", c.peer.PID)
 	} else {
-		isUnplugged, err = c.serveSession(conn, a)
+		isUnplugged, err = c.serveSession(conn, a, sessionOptions)
 	}
 	releaseSlots()
 	if s.ctx.Err() == nil {
@@ -168,7 +187,7 @@ func (c *connection) serveVhostUser(conn *net.UnixConn) error {
 }
 
 // serveSession reports whether the front end has closed the connection with its rings stopped.
-func (c *connection) serveSession(conn *net.UnixConn, a *attachment) (isUnplugged bool, err error) {
+func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vhostuser.Options) (isUnplugged bool, err error) {
 	a.disk.sessionMutex.Lock()
 	defer a.disk.sessionMutex.Unlock()
 	isReconnection := !a.disk.isNew.Swap(false)
@@ -176,7 +195,7 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment) (isUnplugge
 		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
 		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
 	}
-	b.session = vhostuser.NewSession(conn, b, a.key.Image)
+	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { b.watchImage(watchContext) })

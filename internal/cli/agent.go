@@ -24,13 +24,14 @@ func getExitStatus(err error) int {
 func newAgentCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "agent",
-		Short: "Run the NBD agent of a hypervisor host",
+		Short: "Run the agent of a hypervisor host",
 		Long: `Exports images over NBD, as nbd+unix:///NAME?socket=PATH, and does their I/O
 directly to the units. The socket nbd_socket serves every image, for tools.
-A guest gets a socket for its own image from 'attach' or from the libvirt hook.`,
+A guest gets a vhost-user-blk or NBD socket for its own image from
+'attach' or from the libvirt hook.`,
 		Example: "  fencefs agent --config /etc/fencefs/host0/config.toml",
 	}
-	command.AddCommand(newAgentAttachCommand(), newAgentDetachCommand(), newLibvirtHookCommand())
+	command.AddCommand(newAgentAttachCommand(), newAgentDetachCommand(), newLibvirtHookCommand(), newKeeperCommand())
 	settings := config.NewAgent()
 	return newDaemonCommand(command, &settings, func() error {
 		return runDaemon(command, pki.RoleHost, settings.Node, settings, agent.Run)

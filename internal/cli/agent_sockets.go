@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fencefs/fencefs/internal/agent"
+	"github.com/fencefs/fencefs/internal/agent/keeper"
 	"github.com/fencefs/fencefs/internal/agent/libvirt"
 	"github.com/fencefs/fencefs/internal/config"
 )
@@ -154,4 +155,14 @@ func newLibvirtHookCommand() *cobra.Command {
 	return newAgentControlCommand(command, func(ctx context.Context, agents []config.Agent, arguments []string) error {
 		return libvirt.RunHook(ctx, agents, arguments[0], command.InOrStdin())
 	})
+}
+
+func newKeeperCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    keeper.CommandName,
+		Short:  "Keep the connections of paused guests open while the agent restarts",
+		Hidden: true,
+		Args:   checkArguments,
+		RunE:   func(*cobra.Command, []string) error { return keeper.Run() },
+	}
 }

@@ -51,15 +51,28 @@ func (q *queue) retryDelayedRequests() {
 		q.mutex.Unlock()
 		return
 	}
+	q.retireAllFinished()
+	q.publish()
 	q.delayed = nil
 	q.activeCount += len(requests)
 	q.mutex.Unlock()
 	q.backend.Submit(requests)
 }
 
+func (q *queue) mayReorder() bool { return !q.isUntracked && !q.backend.MustCompleteInOrder() }
+
+// retireAllFinished releases the requests that finished behind a delayed one while they had to complete in order.
+func (q *queue) retireAllFinished() {
+	for r := q.pending.newer; r != &q.pending && q.mayReorder(); r = r.newer {
+		if r.isFinished {
+			q.retireRequest(r)
+		}
+	}
+}
+
 // retireFinished gives a used element to finished, unless it must wait for older requests, and to those that have waited for it.
 func (q *queue) retireFinished(finished *request) {
-	if finished.older != &q.pending && !q.isUntracked && !q.backend.MustCompleteInOrder() {
+	if finished.older != &q.pending && q.mayReorder() {
 		q.retireRequest(finished)
 	}
 	for q.pending.newer.isFinished {

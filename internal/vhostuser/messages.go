@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 )
@@ -29,6 +28,9 @@ func (s *Session) serveMessage(ctx context.Context, message *protocol.Message) e
 		err = sendMessage(s.connection, reply)
 	}
 	s.announceSize()
+	if err == nil && s.isIdle && s.options.Keeper != nil {
+		s.options.Keeper.Hold(s.channel)
+	}
 	return err
 }
 
@@ -55,7 +57,7 @@ func (s *Session) applyMessage(ctx context.Context, message *protocol.Message) (
 		return s.applyRingState(ctx, message)
 	case protocol.SetOwner, protocol.ResetOwner, protocol.SetProtocolFeatures, protocol.SetLogFile, protocol.SetConfig:
 	case protocol.SetFeatures:
-		err = message.Decode(&s.features)
+		s.isIdle, err = false, message.Decode(&s.features)
 	case protocol.SetMemoryTable:
 		err = s.setMemory(ctx, message)
 	case protocol.SetInflightFile:
@@ -163,19 +165,9 @@ func (s *Session) setChannel(message *protocol.Message) error {
 		return err
 	}
 	message.Files = nil
-	file := os.NewFile(uintptr(descriptor), "back-end channel")
-	defer func() { _ = file.Close() }()
-	connection, err := net.FileConn(file)
-	if err != nil {
-		return err
-	}
-	channel, isUnix := connection.(*net.UnixConn)
-	if !isUnix {
-		connection.Close()
-		return errors.New("the back-end channel is not a Unix socket")
-	}
+	channel, err := protocol.NewConnection(descriptor)
 	s.replaceChannel(channel)
-	return nil
+	return err
 }
 
 func (s *Session) applyRingState(ctx context.Context, message *protocol.Message) (reply protocol.Message, err error) {
@@ -202,6 +194,7 @@ func (s *Session) applyRingState(ctx context.Context, message *protocol.Message)
 		err = s.stopQueue(ctx, r)
 		if err == nil {
 			r.replaceKick(noEventFile)
+			s.isIdle = !slices.ContainsFunc(s.rings, func(other *ring) bool { return other.kick != noEventFile })
 			reply = newReply(message, protocol.RingState{Index: state.Index, Value: uint32(r.base)})
 		}
 	}
@@ -241,7 +234,7 @@ func (s *Session) setRingNotifier(ctx context.Context, message *protocol.Message
 	}
 	switch message.Request {
 	case protocol.SetRingKick:
-		r.kick, notifier = notifier, r.kick
+		s.isIdle, r.kick, notifier = false, notifier, r.kick
 	case protocol.SetRingCall:
 		r.call, notifier = notifier, r.call
 		s.updateQueueSettings()

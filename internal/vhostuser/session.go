@@ -11,6 +11,9 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
@@ -53,11 +56,30 @@ type Backend interface {
 	ReportFault(err error)
 }
 
+// Keeper passes an idle connection to the next process if this one ends. The front end
+// repeats all its settings before it starts a ring, so a new Session can continue from there.
+type Keeper interface {
+	// Hold reports that the connection is idle. channel is its back-end channel, or nil.
+	Hold(channel *net.UnixConn)
+	// Release precedes the reading of a message, to which another process could not reply.
+	Release()
+}
+
+// Options modify a Session.
+type Options struct {
+	// Serial is the disk's serial number, of which the first 20 bytes count.
+	Serial string
+	// Keeper may be nil.
+	Keeper Keeper
+	// Channel is the back-end channel of a connection that a Keeper has held, or nil.
+	Channel *net.UnixConn
+}
+
 // Session is one connection of a front end.
 type Session struct {
 	connection *net.UnixConn
 	backend    Backend
-	serial     string
+	options    Options
 
 	mutex      sync.Mutex // Held while a message is handled, which may wait for the device.
 	properties block.Properties
@@ -68,6 +90,8 @@ type Session struct {
 	rings      []*ring
 	isStarted  bool // Between Backend.HandleStart and Backend.HandleStop.
 	channel    *net.UnixConn
+	// isIdle is false from the first message that prepares the start of the rings until all of them are stopped.
+	isIdle bool
 	// reportedSize is the size that the front end has read, or has been told to read, on this connection.
 	reportedSize int64
 }
@@ -87,19 +111,21 @@ type ring struct {
 	wasOrdered bool
 }
 
-// NewSession returns a session that reports serial, of which the first 20 bytes count, as the disk's serial number.
-func NewSession(connection *net.UnixConn, backend Backend, serial string) *Session {
-	return &Session{connection: connection, backend: backend, serial: serial, properties: backend.GetProperties(), reportedSize: -1}
+// NewSession returns a session that Serve starts.
+func NewSession(connection *net.UnixConn, backend Backend, options Options) *Session {
+	return &Session{
+		connection: connection, backend: backend, options: options,
+		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, reportedSize: -1,
+	}
 }
 
 // Serve handles messages until the connection or ctx ends. The error wraps io.EOF if the front end has closed
-// the connection. Unless ctx has ended, every request has completed before Serve closes the connection and returns.
+// the connection. Unless ctx has ended, every request has completed before Serve returns. The caller then closes the connection.
 func (s *Session) Serve(ctx context.Context) error {
-	defer func() { _ = s.connection.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = s.connection.CloseRead() })()
+	defer context.AfterFunc(ctx, func() { _ = s.connection.SetReadDeadline(time.Now()) })() // A shutdown would reach the Keeper too.
 	defer s.close(ctx)
 	for {
-		message, err := protocol.ReadMessage(s.connection)
+		message, err := s.readMessage()
 		if err != nil {
 			return err
 		}
@@ -109,6 +135,25 @@ func (s *Session) Serve(ctx context.Context) error {
 			return fmt.Errorf("vhost-user request %d: %w", message.Request, err)
 		}
 	}
+}
+
+func (s *Session) readMessage() (protocol.Message, error) {
+	if s.isIdle && s.options.Keeper != nil {
+		raw, err := s.connection.SyscallConn()
+		if err == nil {
+			err = raw.Read(isReadable)
+		}
+		if err != nil {
+			return protocol.Message{}, err
+		}
+		s.options.Keeper.Release()
+	}
+	return protocol.ReadMessage(s.connection)
+}
+
+func isReadable(socket uintptr) bool {
+	_, _, err := unix.Recvfrom(int(socket), make([]byte, 1), unix.MSG_PEEK)
+	return !errors.Is(err, unix.EAGAIN)
 }
 
 func (s *Session) close(ctx context.Context) {
@@ -188,7 +233,7 @@ func (s *Session) synchronizeQueues(ctx context.Context) error {
 
 func (s *Session) newQueueSettings(r *ring) queueSettings {
 	settings := queueSettings{
-		disk:          disk{sectorCount: uint64(s.properties.Size) / virtio.SectorSize, isReadOnly: s.properties.IsReadOnly, serial: s.serial},
+		disk:          disk{sectorCount: uint64(s.properties.Size) / virtio.SectorSize, isReadOnly: s.properties.IsReadOnly, serial: s.options.Serial},
 		call:          r.call,
 		hasEventIndex: s.features&virtio.FeatureEventIndex != 0,
 		usedAddress:   r.addresses.UsedGuestAddress,

@@ -85,7 +85,22 @@ type machine struct {
 type machineOptions struct {
 	socketPath, format, exportName string
 	errorAction                    string // QEMU's werror; "report" by default.
+	isVhostUser                    bool
 	arguments                      []string
+}
+
+func (options machineOptions) formatDiskArguments() []string {
+	if options.isVhostUser {
+		return []string{
+			"-object", "memory-backend-memfd,id=memory,share=on,size=16M", "-machine", "memory-backend=memory",
+			"-chardev", "socket,id=disk,reconnect=1,path=" + options.socketPath, "-device", "vhost-user-blk-pci,chardev=disk",
+		}
+	}
+	return []string{
+		"-device", "virtio-blk-pci,drive=disk,werror=" + cmp.Or(options.errorAction, "report"),
+		"-blockdev", fmt.Sprintf("driver=%s,node-name=disk,file.driver=nbd,file.export=%s,file.reconnect-delay=90,file.server.type=unix,file.server.path=%s",
+			options.format, cmp.Or(options.exportName, imageName), options.socketPath),
+	}
 }
 
 // launchMachine does not wait for QEMU to open its disk.
@@ -98,10 +113,7 @@ func launchMachine(t *testing.T, options machineOptions) *machine {
 	m.command = newToolCommand(t, "qemu-system-x86_64", slices.Concat([]string{
 		"-accel", "tcg", "-m", "16", "-nodefaults", "-display", "none", "-uuid", guestUUID,
 		"-serial", "file:" + string(m.serial), "-qmp", "unix:" + m.monitorPath + ",server=on,wait=off",
-		"-device", "virtio-blk-pci,drive=disk,werror=" + cmp.Or(options.errorAction, "report"),
-		"-blockdev", fmt.Sprintf("driver=%s,node-name=disk,file.driver=nbd,file.export=%s,file.reconnect-delay=90,file.server.type=unix,file.server.path=%s",
-			options.format, cmp.Or(options.exportName, imageName), options.socketPath),
-	}, options.arguments)...)
+	}, options.formatDiskArguments(), options.arguments)...)
 	output, err := os.Create(m.outputPath)
 	require.NoError(t, err)
 	m.command.Stdout, m.command.Stderr = output, output

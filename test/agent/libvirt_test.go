@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +15,8 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
+
+var migrationCount = flag.Int("migrations", 4, "an even number of libvirt's migrations of a vhost-user guest")
 
 // hypervisorScript runs an agent and libvirtd in the layout of the package, on private copies of /etc and /run.
 // libvirtd has no network and no cgroup controller, so it changes nothing outside its namespaces.
@@ -67,6 +70,14 @@ const commandLineTemplate = `<commandline xmlns='http://libvirt.org/schemas/doma
   <arg value='-device'/>
   <arg value='virtio-blk,drive=disk0,addr=0x10'/>
 </commandline>`
+
+const vhostDiskTemplate = `<disk type='vhostuser' device='disk'>
+  <driver name='qemu' type='raw'/>
+  <source type='unix' path='%s'><reconnect enabled='yes' timeout='1'/></source>
+  <target dev='vda' bus='virtio'/>
+</disk>`
+
+const sharedMemoryXML = `<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>`
 
 // hypervisor is a machine with the package's hook, a real libvirtd and an agent.
 type hypervisor struct {
@@ -140,11 +151,14 @@ type libvirtScenario struct {
 	serial        serialLog
 }
 
-// writeDomain returns the file of a domain whose disk has one of the two documented forms.
+// writeDomain returns the file of a domain whose disk has one of the documented forms.
 func (s *libvirtScenario) writeDomain(name, uuid, template, socketPath string) string {
 	inner, outer := fmt.Sprintf(template, socketPath), ""
-	if template == commandLineTemplate {
+	switch template {
+	case commandLineTemplate:
 		inner, outer = outer, inner
+	case vhostDiskTemplate:
+		outer = sharedMemoryXML
 	}
 	path := filepath.Join(s.directory, name+".xml")
 	require.NoError(s.t, os.WriteFile(path, fmt.Appendf(nil, domainTemplate, name, uuid, s.serial, inner, outer), 0o600))
@@ -155,7 +169,7 @@ func (s *libvirtScenario) migrate(source, destination *hypervisor) {
 	s.t.Helper()
 	source.runVirsh("migrate", "--live", "vm", destination.getURI(), "unix://"+filepath.Join(s.directory, "migration"))
 	s.serial.requireProgress(s.t)
-	source.requireSocket(formatDomainSocketPath(guestUUID), false)
+	source.requireSocket(filepath.Dir(formatDomainSocketPath(guestUUID)), false)
 }
 
 func startLibvirtScenario(t *testing.T) *libvirtScenario {
@@ -216,4 +230,30 @@ func TestLibvirtNeedsNoFencefsCommand(t *testing.T) {
 		s.serial.requireProgress(t)
 		s.migrate(pair[0], pair[1])
 	}
+}
+
+func TestLibvirtRunsAVhostUserDisk(t *testing.T) {
+	s := startLibvirtScenario(t)
+	directory := filepath.Dir(formatDomainSocketPath(guestUUID))
+	requireToolFailure(t, s.first.newVirshCommand("create", s.writeDomain("vm", guestUUID, vhostDiskTemplate, directory+"/vda.sock")), "does not name an image")
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, vhostDiskTemplate, directory+"/"+imageName+"@vhost.sock"))
+	s.serial.requireProgress(t)
+	for index := range *migrationCount {
+		hypervisors := []*hypervisor{s.first, s.second}
+		source, destination := hypervisors[index%2], hypervisors[1-index%2]
+		if index < 2 {
+			_, err := fmt.Fprintln(source.restartRequests)
+			require.NoError(t, err)
+			s.serial.requireProgress(t)
+		}
+		s.migrate(source, destination)
+	}
+
+	t.Log("saved memory can be restored, but not beside a newer copy of the guest")
+	savePath := filepath.Join(s.directory, "saved")
+	s.first.runVirsh("save", "vm", savePath)
+	s.second.runVirsh("restore", savePath)
+	s.serial.requireProgress(t)
+	requireToolFailure(t, s.first.newVirshCommand("restore", savePath), "vhost")
+	s.serial.requireProgress(t)
 }

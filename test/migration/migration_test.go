@@ -19,6 +19,8 @@ import (
 
 var roundTripCount = flag.Int("round-trips", 2, "migrations to the other agent and back, per image format")
 
+const memorySize = "393224k"
+
 // loadScript rewrites 16 files in turn. It compares each with a copy in guest
 // memory, bypassing the page cache, just before it overwrites it.
 const loadScript = `mkdir -p /disk /expected
@@ -50,10 +52,12 @@ done
 
 // scenario is one guest and the cluster that holds its disk.
 type scenario struct {
-	t          *testing.T
-	cluster    *testcluster.Cluster
-	image      guest.Image
-	format     string
+	t       *testing.T
+	cluster *testcluster.Cluster
+	image   guest.Image
+	format  string
+	// vhostPaths has each agent's vhost-user socket, or is nil for NBD.
+	vhostPaths []string
 	machine    *guest.Machine // Runs the guest.
 	agentIndex int            // The agent of machine.
 	socketPath string
@@ -85,9 +89,12 @@ func (s *scenario) startMachine(agentIndex int, isIncoming bool) *guest.Machine 
 	arguments := []string{"-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report", "-blockdev", fmt.Sprintf(
 		"driver=%s,node-name=disk,discard=unmap,cache.direct=on,file.driver=nbd,file.export=disk,file.reconnect-delay=90,file.server.type=unix,file.server.path=%s",
 		s.format, s.cluster.Agents[agentIndex].NBDSocket)}
+	if s.vhostPaths != nil {
+		arguments = formatVhostArguments(s.vhostPaths[agentIndex])
+	}
 	// Under emulation, QEMU 7.2 can miss stores to guest memory during a migration.
 	// A size that is no multiple of 256 KiB makes it track dirty pages one by one.
-	arguments = append(arguments, "-m", "393224k")
+	arguments = append(arguments, "-m", memorySize)
 	if isIncoming {
 		arguments = append(arguments, "-S") // As libvirt does.
 	}

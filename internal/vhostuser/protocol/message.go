@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -115,4 +117,20 @@ func ReadMessage(connection *net.UnixConn) (message Message, err error) {
 	message.Payload = make([]byte, payloadSize)
 	_, err = io.ReadFull(connection, message.Payload)
 	return message, err
+}
+
+// NewConnection turns a received file descriptor into a connection. It closes the descriptor.
+func NewConnection(descriptor int) (*net.UnixConn, error) {
+	file := os.NewFile(uintptr(descriptor), "received socket")
+	defer func() { _ = file.Close() }()
+	generic, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	connection, isUnix := generic.(*net.UnixConn)
+	if !isUnix {
+		generic.Close()
+		return nil, errors.New("a received file is not a Unix socket")
+	}
+	return connection, nil
 }

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"errors"
+	"net"
+
+	"github.com/fencefs/fencefs/internal/agent/keeper"
+	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
+)
+
+const keeperSocketName = "keeper.sock"
+
+func newKeeperClient(runtimeDirectory string) *keeper.Client {
+	return &keeper.Client{
+		Dial: func() (*net.UnixConn, error) {
+			return useSocketPath(runtimeDirectory, keeperSocketName, func(path string) (*net.UnixConn, error) {
+				return net.DialUnix("unix", nil, &net.UnixAddr{Name: path})
+			})
+		},
+		Listen: func() (*net.UnixListener, error) { return listenInRuntimeDirectory(runtimeDirectory, keeperSocketName) },
+	}
+}
+
+// keptConnection implements vhostuser.Keeper for one connection. It is called only while that is open.
+type keptConnection struct {
+	server *server
+	conn   *net.UnixConn
+}
+
+func getDescriptor(conn *net.UnixConn) (descriptor int) {
+	descriptor = -1
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { descriptor = int(fd) })
+	}
+	return descriptor
+}
+
+func (k keptConnection) Hold(channel *net.UnixConn) {
+	files := []int{getDescriptor(k.conn)}
+	if channel != nil {
+		files = append(files, getDescriptor(channel))
+	}
+	err := k.server.keeper.Hold(files)
+	if err != nil {
+		k.server.refusalLog.Do(func() {
+			k.server.logger.Error("a restart of the agent would hang the disks of paused guests", "error", err)
+		})
+	}
+}
+
+func (k keptConnection) Release() { k.server.keeper.Release(getDescriptor(k.conn)) }
+
+// adoptConnections serves the vhost-user connections that the keeper has held since the previous agent.
+func (s *server) adoptConnections(sockets *socketTable) {
+	for _, files := range s.keeper.Adopt() {
+		var connections [2]*net.UnixConn // The front end's, and its back-end channel if it has one.
+		var err error
+		for index, file := range files[:min(len(files), len(connections))] {
+			var fileError error
+			connections[index], fileError = protocol.NewConnection(file)
+			err = errors.Join(err, fileError)
+		}
+		if connections[0] == nil {
+			s.reportRefusal(err)
+			continue
+		}
+		socket := sockets.findSocket(connections[0].LocalAddr().String())
+		s.goroutines.Go(func() { s.serveVhostConnection(connections[0], connections[1], socket) })
+	}
+}

@@ -1,0 +1,126 @@
+package migration_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// backgroundScript keeps reads and unflushed writes in flight on a second area of
+// the file system, so that requests overtake each other and a kill finds some unfinished.
+const backgroundScript = `for worker in 1 2 3; do
+	(
+		while [ ! -e /expected/stop ]; do
+			head -c 131072 /dev/urandom > /expected/worker$worker
+			dd if=/expected/worker$worker of=/disk/worker$worker bs=16k oflag=direct conv=notrunc 2>/dev/null
+			dd if=/disk/worker$worker iflag=direct bs=32k 2>/dev/null | cmp - /expected/worker$worker || echo "worker $worker: I/O error" > /dev/kmsg
+		done
+		touch /expected/finished$worker
+	) > /dev/null 2>&1 &
+done`
+
+func formatVhostArguments(socketPath string) []string {
+	return []string{
+		"-object", "memory-backend-memfd,id=memory,share=on,size=" + memorySize, "-machine", "memory-backend=memory",
+		"-chardev", "socket,id=disk,reconnect=1,path=" + socketPath, "-device", "vhost-user-blk-pci,chardev=disk,num-queues=2",
+	}
+}
+
+// bootVhostScenario returns a running guest whose disk is on vhost-user.
+func bootVhostScenario(t *testing.T) *scenario {
+	t.Parallel()
+	s := createScenario(t, "raw")
+	for _, agent := range s.cluster.Agents {
+		s.vhostPaths = append(s.vhostPaths, strings.TrimSpace(s.cluster.RunCLI("agent", "attach", "disk", "--config", agent.ConfigPath)))
+	}
+	s.bootGuest()
+	s.machine.Runf("%s", backgroundScript)
+	return s
+}
+
+func (s *scenario) checkVhostFileSystem() {
+	s.verifyProgress()
+	s.machine.Runf("touch /expected/stop; for worker in 1 2 3; do while [ ! -e /expected/finished$worker ]; do sleep 0.1; done; done")
+	s.checkFileSystem()
+}
+
+func TestVhostUserLiveMigration(t *testing.T) {
+	s := bootVhostScenario(t)
+	for range 2 * *roundTripCount {
+		s.migrate(func() {})
+	}
+
+	t.Log("cancel the migration")
+	destination := s.startMigration()
+	s.execute(s.machine, "migrate_cancel", nil, nil)
+	s.waitForStatus(s.machine, "query-migrate", "cancelled")
+	s.verifyProgress()
+	destination.Kill()
+
+	t.Log("kill the destination")
+	s.startMigration().Kill()
+	s.waitForStatus(s.machine, "query-migrate", "failed")
+	s.checkVhostFileSystem()
+}
+
+func TestVhostUserMigrationSurvivesFaults(t *testing.T) {
+	s := bootVhostScenario(t)
+	t.Log("kill each agent, then the leader")
+	s.migrate(func() {
+		s.restartNode(s.cluster.Agents[s.agentIndex])
+		s.verifyProgress()
+	})
+	s.migrate(func() { s.restartNode(s.cluster.Agents[1-s.agentIndex]) })
+	s.migrate(s.cluster.GetLeader().Kill)
+	s.cluster.StartAll()
+
+	for range *roundTripCount {
+		t.Log("complete the migration while the source's agent is dead")
+		s.migrate(s.cluster.Agents[s.agentIndex].Kill)
+		s.cluster.StartAll()
+	}
+	s.checkVhostFileSystem()
+}
+
+func TestVhostUserGuestSurvivesAgentRestartsAndAResize(t *testing.T) {
+	s := bootVhostScenario(t)
+	agent := s.cluster.Agents[0]
+	for range 2 * *roundTripCount {
+		s.restartNode(agent)
+		s.verifyProgress()
+	}
+
+	requireSize := func(sizeMiB int) {
+		testcluster.WaitUntil(t, "the guest sees the new size", func() bool {
+			return s.machine.Runf("cat /sys/block/vda/size") == fmt.Sprint(sizeMiB<<11)
+		})
+		s.machine.Runf(`head -c 4096 /dev/urandom > /expected/end
+			dd if=/expected/end of=/dev/vda bs=4k seek=%[1]d oflag=direct
+			dd if=/dev/vda bs=4k skip=%[1]d iflag=direct | cmp - /expected/end`, sizeMiB<<8-1)
+	}
+	s.cluster.RunCLI("image", "resize", "disk", "--size", "600MiB")
+	requireSize(600)
+	agent.Stop()
+	s.cluster.RunCLI("image", "resize", "disk", "--size", "700MiB")
+	s.cluster.StartNode(agent)
+	requireSize(700)
+
+	t.Log("QEMU still reconnects after restarts of the agent during a pause")
+	s.execute(s.machine, "stop", nil, nil)
+	s.restartNode(agent)
+	agent.Stop()
+	s.cluster.StartNode(agent)
+	s.resumeGuest()
+	s.cluster.RunCLI("image", "resize", "disk", "--size", "800MiB")
+	requireSize(800)
+	s.restartNode(agent)
+	s.verifyProgress()
+
+	t.Log("a paused guest migrates after a restart")
+	s.execute(s.machine, "stop", nil, nil)
+	s.restartNode(agent)
+	s.migrate(func() {})
+	s.checkVhostFileSystem()
+}
