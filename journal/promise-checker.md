@@ -160,3 +160,48 @@ None had a violation or an unexpected error. Until d7a491a, each local run had a
 - Seed 133004 counted 149 fences, and the other runs with random faults 9 to 29. It cut one unit's portal off for 14 s, so hosts may have retired their
   own keys at the heal, when the server reached the unit before they did. The logs of a passing run are deleted, so that is a guess.
   Two runs through mirrored NBD did not confirm it. That seed drew no such partition when we ran it again, and counted 15 fences; a lone 14 s cut of a primary's portal caused none.
+
+## The check after the ownership and recovery fixes
+
+**Problem.** The runs above passed on a release in which a restarted guest could read a stale view, and a tool could end a running guest. The workloads never
+did those things: a successor wrote before it read, and nobody opened an image beside its owner. No run had a flipped bit, a full disk or a lost packet.
+
+**An independent check.** An engineer who wrote none of the fixes listed the promises of the brief and the manual, and wrote a black-box client and checker in Python,
+outside this repository. Each node has a network namespace, and its data on ext4. Eight guests use NBD, three of them through a real QEMU with raw or qcow2 disks. Every
+request is logged with its start and end, and every sector of every read is checked. Its 15 scenarios cover tools, readers and second starts beside a guest; migrations,
+also failed ones; takeovers that read first; kills, pauses, nftables cuts and packet loss; old, empty and corrupt disks; a reverted server; full pools and file systems;
+relocation, drain, backup, restore and `recover`; and a rolling upgrade from release 0.2.0.
+
+| Commit | Runs | Result |
+|---|---|---|
+| ae63efc (0.2.0) | 10 scenarios | All fail: writers beside live guests, writes that land after a successor's read, a corrupt qcow2 image, lost writes of a migration's source, clusters that never heal. Some of these are new promises |
+| 3b5275e, f0fd52b, b4dbfc3 | 35 runs of up to 150 s, seeds 1-5 | No violation. Four runs failed by mistakes of the check, see below |
+| d5c7c48 | All 15 scenarios, seed 6 | No violation |
+
+It does not cover real power loss, kernel clients, third-party targets, libvirt, cloned hosts or vhost-user. The machine had a load of 50 to 270 on 32 cores, so no stall was judged below 90 s.
+
+Its false alarms were instructive:
+
+- QEMU's flush at the end of a migration skips a node whose NBD export has been deleted. Only the upgrade run noticed, because at cluster version 2 the source is write-through.
+- With lazy refcounts, QEMU clears the dirty flag at the end of a migration and sends no flush after that. On release 0.2.0 the destination reads the old header,
+  repairs the image, and so takes it: if that migration then fails, the source gets `EPERM`. This lasts until the cluster version is 2 and the source's agent is upgraded.
+- The others were a promise that 0.2.0 does not make, the relocation of a striped image, and `qemu-img check` on a dirty image.
+
+**What the project's checker learned.**
+
+| Addition | Options | Choice |
+|---|---|---|
+| Reads before a takeover's first write | In every workload, or only in those with reads | The second, so that the takeover latency of the write-only presets keeps its meaning |
+| Readers and tools | Log every sync with its time, or copy the owner's table of saved writes before the reader starts | The copy: it costs the write path nothing, and needs no common clock |
+| Packet loss | nftables needs root and namespaces; `pidfd_getfd` from the runner is refused in containers | A socket filter that each node attaches to its own connections. It drops only incoming packets, and a new connection is spared for up to 10 ms |
+| Full disks | A loop device needs root | The store's injected `ENOSPC`, which also refuses overwrites. The independent check fills a real ext4 |
+| Flipped bits | With a kill after 200 flips, both replicas tried had a corrupt record header, and refused to start | An orderly stop, after which the replica starts and is repaired |
+
+Without the protection `take-at-open`, a 5 s run with one partition has about 600 violations, and each of 16 tools is writable beside a live owner.
+
+**A hang, found by the extended random faults** (`random-faults`, seed 714, NBD, mirrored). A follower was reverted while a primary lost its disk. Two servers lacked a mark,
+and would adopt the third's log only once every unit had reported its own. The empty replica could be refilled only by a leader, so there never was one, and `fencefs recover` advised a restore.
+Counting an empty replica as an answer in every case would let a server give up the only log with a mark of a disk that is merely unmounted. So only a server that
+already lacks a known mark goes ahead. One that lacks none still waits, and there a leader exists to refill the replica. If two logs have diverged and the only evidence is on the
+missing disk, the adoption now discards one of them where the servers would have waited. `models/rollback` has no mirrors, so this clause is tested but not model-checked.
+With the fix, five runs of 240 s (seeds 714-718, `--random-faults 1.5`) verified 23 million sectors with no violation.

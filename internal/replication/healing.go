@@ -140,12 +140,9 @@ func (c *Core) lacksUnitMark() bool {
 // ReportMarks gives the Core marks that were read from the units. A leader that lacks one resigns.
 func (c *Core) ReportMarks(survey MarkSurvey) {
 	c.beginConflict()
-	if survey.IsComplete {
-		clear(c.conflict.survey.Marks)
-	}
 	known := &c.conflict.survey
 	known.IsComplete, known.SilentUnits, known.EmptyUnits = survey.IsComplete, survey.SilentUnits, survey.EmptyUnits
-	c.recordMarks(survey.Marks)
+	c.recordMarks(survey.Marks, survey.IsComplete)
 	request := ComparisonRequest{Marks: maps.Clone(c.conflict.survey.Marks), LastEntry: c.submitted.getLastMark()}
 	if c.canCompareLogs() {
 		request.Nonce = c.conflict.nonce
@@ -162,8 +159,12 @@ func (c *Core) canCompareLogs() bool {
 	return survey.IsComplete || len(survey.SilentUnits) == 0 && len(survey.EmptyUnits) > 0 && c.lacksUnitMark()
 }
 
-func (c *Core) recordMarks(marks UnitMarks) {
+// recordMarks adds marks to the known ones, or replaces those if isComplete.
+func (c *Core) recordMarks(marks UnitMarks, isComplete bool) {
 	hadLackedMark := c.lacksUnitMark()
+	if isComplete {
+		clear(c.conflict.survey.Marks)
+	}
 	maps.Copy(c.conflict.survey.Marks, marks)
 	if !c.lacksUnitMark() {
 		return
@@ -198,7 +199,7 @@ func (c *Core) acceptComparisonRequest(requester MemberID, request ComparisonReq
 	if c.raft != nil && len(c.listMissingMarkUnits(request.Marks)) > 0 {
 		if leader := MemberID(c.raft.BasicStatus().Lead); leader == MemberID(raft.None) || leader == requester {
 			c.beginConflict()
-			c.recordMarks(request.Marks)
+			c.recordMarks(request.Marks, false)
 		}
 	}
 	// A leader that has committed nothing may never do so: the requester refuses its entries, and a rebooted server waits for its admission.

@@ -28,6 +28,15 @@ func TestRevertedServerHealsBesideAnEmptyPrimary(t *testing.T) {
 	})
 }
 
+// The reverted pair's entry of a later term must not keep the only complete log from leading.
+func TestRevertedServerHealsAfterAllServersReboot(t *testing.T) {
+	t.Parallel()
+	revertFollower(t, func(cluster *testcluster.Cluster) {
+		cluster.RestartWithDisks((*localcluster.Node).Wipe, cluster.FindNode("unit1a"))
+		cluster.RestartWithDisks((*localcluster.Node).ClearRuntimeDirectory, cluster.Servers...)
+	})
+}
+
 // revertFollower calls beforeHealing while the servers wait for the one that has every mark.
 func revertFollower(t *testing.T, beforeHealing func(*testcluster.Cluster)) {
 	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2, AgentCount: 2})
