@@ -156,11 +156,20 @@ func measureSpace(files ...file) (statistics Statistics) {
 			statistics.UsedBytes += uint64(status.Blocks) * 512
 		}
 	}
-	var status unix.Statfs_t
-	if unix.Fstatfs(files[0].descriptor, &status) == nil {
-		statistics.AvailableBytes = status.Bavail * uint64(status.Bsize)
-	}
+	statistics.AvailableBytes = files[0].measureAvailableBytes(false)
 	return statistics
+}
+
+// measureAvailableBytes returns the free space of f's file system, or 0 after an error. On tmpfs
+// the call cannot wait, so it need not wake the runtime's monitor thread (see package rawsocket).
+func (f file) measureAvailableBytes(isMemoryBacked bool) uint64 {
+	var status unix.Statfs_t
+	if isMemoryBacked {
+		_, _, _ = unix.RawSyscall(unix.SYS_FSTATFS, uintptr(f.descriptor), uintptr(unsafe.Pointer(&status)), 0)
+	} else {
+		_ = unix.Fstatfs(f.descriptor, &status)
+	}
+	return status.Bavail * uint64(status.Bsize)
 }
 
 // IsMemoryBacked reports whether directory is on tmpfs, where no call of a store waits for a device.

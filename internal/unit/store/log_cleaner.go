@@ -176,7 +176,7 @@ func (s *logStore) abandonVictim(v *victim, cause error) {
 
 // readWrittenBlocks returns the blocks that the records of v wrote, up to the first invalid header.
 func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err error) {
-	v.loadedIndex = slotsPerSegment
+	v.loadedIndex, written = slotsPerSegment, make([]blockNumber, 0, slotsPerSegment)
 	for index, headerCount := 0, 0; index < slotsPerSegment; headerCount++ {
 		position := v.number.firstSlot() + slot(index)
 		if index < v.loadedIndex {
@@ -229,7 +229,7 @@ func (s *logStore) findLiveBlocks(v *victim, candidates []blockNumber) {
 			v.liveBlocks = append(v.liveBlocks, storedBlock{number: number, source: stored})
 		}
 	}
-	v.liveBlocks = v.liveBlocks[:0]
+	v.liveBlocks = make([]storedBlock, 0, max(0, s.segments.states[v.number].liveCount))
 	for _, number := range candidates {
 		addIfLive(number)
 	}

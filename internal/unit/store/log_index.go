@@ -34,9 +34,10 @@ func (l location) computeTag() tag {
 type logIndex struct {
 	locations *blockTable[location]
 	// tagTable has the layout of a store that is tagsPerWord times smaller. tags aliases its entries.
-	tagTable *blockTable[uint64]
-	tags     []tag
-	recent   recentRegions
+	tagTable       *blockTable[uint64]
+	tags           []tag
+	recent         recentRegions
+	isMemoryBacked bool
 }
 
 func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
@@ -49,7 +50,7 @@ func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
 		return nil, errors.Join(err, locations.close())
 	}
 	tags := unsafe.Slice((*tag)(unsafe.Pointer(&tagTable.entries[0])), len(locations.entries))
-	return &logIndex{locations: locations, tagTable: tagTable, tags: tags}, nil
+	return &logIndex{locations: locations, tagTable: tagTable, tags: tags, isMemoryBacked: IsMemoryBacked(options.Directory)}, nil
 }
 
 func (x *logIndex) getBlockCount() blockNumber { return blockNumber(len(x.tags)) }

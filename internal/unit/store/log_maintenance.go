@@ -111,7 +111,7 @@ type spaceDemand struct {
 }
 
 func (s *logStore) measureDemand(isIdle bool) spaceDemand {
-	availableCount := int(measureSpace(s.log).AvailableBytes / segmentSize)
+	availableCount := int(s.log.measureAvailableBytes(s.disk.memory != nil) / segmentSize)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := &s.segments

@@ -79,7 +79,7 @@ func (m *memoryLog) mapWindow(log file, index int64) *logWindow {
 func (m *memoryLog) writeAt(log file, data []byte, offset int64) error {
 	return log.accessMapping(func() error {
 		for len(data) > 0 {
-			count := copy(m.populateChunk(log, offset), data)
+			count := copyNonTemporal(m.populateChunk(log, offset), data)
 			if count == 0 {
 				return log.writeAt(data, offset)
 			}

@@ -65,7 +65,7 @@ func (s *logStore) prefetchMetadata(number blockNumber) {
 }
 
 func (s *logStore) prefetchBlock(number blockNumber) {
-	if uint64(number.offset()) >= s.options.Size || s.index.prefetchEntry(number) {
+	if s.disk.memory != nil || uint64(number.offset()) >= s.options.Size || s.index.prefetchEntry(number) {
 		return
 	}
 	var stored location

@@ -23,10 +23,15 @@ func (r *recentRegions) reset() {
 	}
 }
 
+// isResident reports whether the pages of a region are assumed to be in memory.
+func (x *logIndex) isResident(region uint32) bool {
+	return x.isMemoryBacked || x.recent.contains(region)
+}
+
 // prefetchEntry starts to read the pages of a block's entry, unless it assumes that they are in memory.
 func (x *logIndex) prefetchEntry(number blockNumber) (hasStarted bool) {
 	region := number.region()
-	if x.recent.contains(region) {
+	if x.isResident(region) {
 		return false
 	}
 	x.locations.prefetchRegions([]uint32{region})

@@ -37,7 +37,7 @@ func (s *logStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 }
 
 func (s *logStore) readCachedBlocks(buffer []byte, first blockNumber) error {
-	if !s.index.recent.contains(first.region()) {
+	if !s.index.isResident(first.region()) {
 		return errNotCached
 	}
 	return s.resolveBlocks(buffer, first, func(stored []storedBlock) error {

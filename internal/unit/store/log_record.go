@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"unsafe"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -132,6 +133,7 @@ func decodeRecordHeader(block []byte, position slot) (h recordHeader, isValid bo
 	for index := range h.next.heads {
 		h.next.heads[index] = slot(order.Uint32(block[52+4*index:]))
 	}
+	h.changes = slices.Grow(h.changes, int(end-recordHeaderSize)/encodedChangeSize)
 	for encoded := block[recordHeaderSize:end]; len(encoded) > 0; encoded = encoded[encodedChangeSize:] {
 		word := order.Uint64(encoded)
 		h.changes = append(h.changes, change{
