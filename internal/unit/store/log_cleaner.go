@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -15,6 +16,9 @@ const (
 	maxVictimCount = 16
 	// coldBlocksPerSegment is a lower bound that leaves space for record headers.
 	coldBlocksPerSegment = slotsPerSegment - 8
+	// memoryRoundPause follows a round on tmpfs, which never waits otherwise. The runtime polls
+	// sockets only when a processor is idle or every 10 ms, so successive rounds would delay flushes.
+	memoryRoundPause = 500 * time.Microsecond
 )
 
 // cleaner copies the live blocks of mostly obsolete segments to cold segments.
@@ -136,6 +140,10 @@ func (c *cleaner) finishRound() {
 		c.store.segments.addPins(number, -1)
 	}
 	c.pinned, c.store.segments.promisedCount = nil, 0
+	if c.store.disk.memory != nil && len(c.store.segments.free) > writeReserve+1 {
+		c.store.spaceChanged.Broadcast()
+		runUnlocked(&c.store.mutex, func() { time.Sleep(memoryRoundPause) })
+	}
 }
 
 // loadVictim finds and reads the live blocks of v.

@@ -12,6 +12,12 @@ const (
 	// A checkpoint is due after this many records, each of which costs one read at recovery.
 	maxReplayRecordCount = 8192
 	minSpareSegmentCount = 16
+
+	// On tmpfs a new page costs several times as much as cleaning one. While there is a victim, the log therefore
+	// grows by one segment for this many that it takes. It reaches the same size, without a period of overload.
+	memoryGrowthInterval = 16
+	// A checkpoint on tmpfs needs no sync, so it is due as soon as it can unpin this many segments.
+	maxMemoryReplayableCount = 8
 )
 
 func (s *logStore) requestMaintenance() {
@@ -108,10 +114,12 @@ type spaceDemand struct {
 	missingCount     int // Of allocated segments, for first writes. Negative for a surplus.
 	growthLimit      int // Negative if the log is too large.
 	isCheckpointDue  bool
+	prefersCleaning  bool // To growth within growthLimit.
 }
 
 func (s *logStore) measureDemand(isIdle bool) spaceDemand {
-	availableCount := int(s.log.measureAvailableBytes(s.disk.memory != nil) / segmentSize)
+	isMemoryBacked := s.disk.memory != nil
+	availableCount := int(s.log.measureAvailableBytes(isMemoryBacked) / segmentSize)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := &s.segments
@@ -126,7 +134,8 @@ func (s *logStore) measureDemand(isIdle bool) spaceDemand {
 		missingCount:     missingCount,
 		growthLimit:      max(liveCount+spareCount+t.computeFreeTarget()-t.countAllocated(), missingCount),
 		isCheckpointDue: len(t.replayable) > spareCount/2 || t.replayRecordCount > maxReplayRecordCount ||
-			isIdle && (t.replayRecordCount > 0 || s.hasOpenRecord()),
+			isMemoryBacked && len(t.replayable) >= maxMemoryReplayableCount || isIdle && (t.replayRecordCount > 0 || s.hasOpenRecord()),
+		prefersCleaning: isMemoryBacked && t.takenCount < t.grownAt+memoryGrowthInterval,
 	}
 }
 
@@ -156,8 +165,16 @@ func (s *logStore) maintainSpace(isIdle bool) error {
 
 // supplySegments frees or allocates segments in the cheapest way that works.
 func (s *logStore) supplySegments(demand spaceDemand) error {
-	if demand.growthLimit > 0 {
-		if err := s.allocateSegments(min(demand.missingFreeCount, demand.growthLimit)); !errors.Is(err, ErrNoSpace) {
+	if demand.growthLimit > 0 && demand.prefersCleaning {
+		if hasCleaned, err := s.cleaner.cleanSegments(); hasCleaned || err != nil {
+			return err
+		}
+	}
+	if count := min(demand.missingFreeCount, demand.growthLimit); count > 0 {
+		if s.disk.memory != nil {
+			count = 1 // Each segment that a writer takes or waits for starts another round.
+		}
+		if err := s.allocateSegments(count); !errors.Is(err, ErrNoSpace) {
 			return err
 		}
 	}
@@ -188,7 +205,7 @@ func (s *logStore) allocateSegments(count int) (err error) {
 		if err != nil {
 			return err
 		}
-		t.free = append(t.free, popLast(&t.unallocated))
+		t.free, t.grownAt = append(t.free, popLast(&t.unallocated)), t.takenCount
 		s.spaceChanged.Broadcast()
 	}
 	return nil

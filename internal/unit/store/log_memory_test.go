@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"path/filepath"
 	"testing"
 
@@ -62,4 +63,21 @@ func TestMemoryLogDoesNotMapTheCheckpoint(t *testing.T) {
 	if disk.memory.findChunk(0) != nil {
 		t.Error("the checkpoint was written through the mapping")
 	}
+}
+
+func TestMemoryLogCleansBeforeItHasReachedItsSpareRatio(t *testing.T) {
+	t.Parallel()
+	const size = 128 << 20
+	withStore(t, Options{Directory: createMemoryDirectory(t), Size: size, Engine: EngineLog}, func(store Store) {
+		require.NoError(t, store.Write(make([]byte, size), 0))
+		syncStore(t, store)
+		initialBytes, random := store.Statistics().UsedBytes, rand.New(rand.NewPCG(1, 1))
+		for range size / blockSize {
+			require.NoError(t, store.Write(zeroBlock[:], blockNumber(random.IntN(size/blockSize)).offset()))
+		}
+		syncStore(t, store)
+		if statistics := store.Statistics(); statistics.RelocatedBytes == 0 || statistics.UsedBytes <= initialBytes {
+			t.Errorf("the log went from %d to %d bytes and relocated %d, expected both growth and cleaning", initialBytes, statistics.UsedBytes, statistics.RelocatedBytes)
+		}
+	})
 }

@@ -50,6 +50,7 @@ type segmentTable struct {
 
 	liveBlockCount int64
 	takenCount     uint64
+	grownAt        uint64 // takenCount when a segment was last allocated.
 	// promisedCount free segments are set aside for the round of cleaning in progress.
 	promisedCount int
 	// unreadableCount segments stay pinned because the cleaner could not read them.
