@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -69,7 +68,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		}
 	}
 	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
-		r.meter.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
+		r.meter.sampleLocalNode(ctx, node)
 		r.markImagesInvolved(ctx, r.imagesByUnit[node.Unit]...)
 	})
 	return r.cluster.Start(ctx)

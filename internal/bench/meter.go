@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/wait"
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/top"
 )
@@ -64,6 +66,23 @@ func (m *meter) sampleNode(ctx context.Context, address string) {
 	m.setSample(process, sample)
 }
 
+// sampleLocalNode scrapes no agent. Only its processor time is needed, and hundreds of scrapes at once delay the requests that are being measured.
+func (m *meter) sampleLocalNode(ctx context.Context, node *localcluster.Node) {
+	if node.Role == localcluster.RoleAgent {
+		_ = m.sampleProcess(pki.RoleHost, node.PID()) // A node that is down keeps its previous sample.
+	} else {
+		m.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
+	}
+}
+
+func (m *meter) sampleProcess(role pki.Role, pid int) error {
+	seconds, err := host.ReadCPUSeconds(pid)
+	if err == nil {
+		m.setSample(fmt.Sprint("pid ", pid), map[counterID]float64{{string(role), cpuMetric}: seconds})
+	}
+	return err
+}
+
 func (m *meter) setSample(process string, sample map[counterID]float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -94,8 +113,14 @@ func (m *meter) getIncrease(role pki.Role, metric string) float64 {
 // readCounters samples every node, host process and foreign server.
 func (r *runner) readCounters(ctx context.Context) (map[counterID]float64, error) {
 	var scrapes sync.WaitGroup
-	for _, address := range r.adminConfig.MetricsTargets {
-		scrapes.Go(func() { r.meter.sampleNode(ctx, address) })
+	if r.cluster != nil {
+		for _, node := range r.cluster.Nodes() {
+			scrapes.Go(func() { r.meter.sampleLocalNode(ctx, node) })
+		}
+	} else {
+		for _, address := range r.adminConfig.MetricsTargets {
+			scrapes.Go(func() { r.meter.sampleNode(ctx, address) })
+		}
 	}
 	err := r.forEachMachine(func(index int, machine host.Remote) error {
 		seconds, err := machine.GetCPUSeconds(ctx)
@@ -103,9 +128,7 @@ func (r *runner) readCounters(ctx context.Context) (map[counterID]float64, error
 		return err
 	})
 	for _, pid := range r.PeerPIDs {
-		seconds, readError := host.ReadCPUSeconds(pid)
-		r.meter.setSample(fmt.Sprint("pid ", pid), map[counterID]float64{{string(pki.RoleUnit), cpuMetric}: seconds})
-		err = errors.Join(err, readError)
+		err = errors.Join(err, r.meter.sampleProcess(pki.RoleUnit, pid))
 	}
 	scrapes.Wait()
 	return r.meter.sumSamples(), err

@@ -11,19 +11,20 @@ import (
 )
 
 const (
-	pageSize = 4096
+	pageSize      = 4096
+	cacheLineSize = 64
 	// queueSize is the default of QEMU's vhost-user-blk.
 	queueSize = 128
 	// maxSegmentCount leaves room in an indirect table for the header and the status.
 	maxSegmentCount = queueSize - 2
 )
 
-// The guest's physical memory starts at address 0. It holds the ring, then a slot for each of its entries, then the data pages.
+// The guest's physical memory starts at address 0. It holds the ring, in one page as under Linux, then a slot for each of its entries, then the data pages.
 const (
 	descriptorsAddress = 0
 	availableAddress   = descriptorsAddress + queueSize*virtio.DescriptorSize
-	usedAddress        = pageSize
-	slotsAddress       = 2 * pageSize
+	usedAddress        = (availableAddress + virtio.RingHeaderSize + 2*queueSize + virtio.EventIndexSize + cacheLineSize - 1) &^ (cacheLineSize - 1)
+	slotsAddress       = pageSize
 	pagesAddress       = (slotsAddress + queueSize*slotSize + pageSize - 1) &^ (pageSize - 1)
 	memorySize         = pagesAddress + queueSize*maxSegmentCount*pageSize
 )
@@ -33,7 +34,7 @@ const (
 	headerOffset = 0
 	rangeOffset  = headerOffset + virtio.BlockHeaderSize
 	statusOffset = rangeOffset + virtio.BlockRangeSize
-	tableOffset  = 64
+	tableOffset  = cacheLineSize
 	slotSize     = tableOffset + queueSize*virtio.DescriptorSize
 )
 
