@@ -86,6 +86,16 @@ func TestTrimsDoNotFragmentAFullPool(t *testing.T) {
 	if count := p.getExtentsPerImage(); count > maxAgedExtentCount {
 		t.Errorf("an image has %d extents, expected at most %d", count, maxAgedExtentCount)
 	}
+	// Free runs that no whole extent fits must not outnumber the cuts, or they would grow with age.
+	remainderCount := 0
+	for row := range p.zeroed.runs.All() {
+		if row.Key%DefaultExtentSize != 0 {
+			remainderCount++
+		}
+	}
+	if maxCount := len(p.images) * MaxUnalignedExtentsPerImage; remainderCount > maxCount {
+		t.Errorf("%d free runs are unaligned, expected at most %d", remainderCount, maxCount)
+	}
 	requireEqual(p.fixture, "allocations in several extents", p.splitCount, 0)
 }
 

@@ -148,15 +148,23 @@ func (s *State) allocateExtents(file File, r base.FileRange, maxCount int, polic
 
 // findStorage returns at most length zeroed bytes of unit for the given offset
 // of a file. It continues the preceding extent if it can, so that the two merge.
+//
+// Whole extents are aligned on the unit. Otherwise each cut would shift the extents that
+// are allocated behind it, and in time all free space would be remainders between them.
 func (s *State) findStorage(id base.FileID, offset base.FileOffset, unit base.UnitID, length uint64) base.DeviceRange {
 	bounds := s.getAllocationBounds(unit)
-	if previous, found := s.committed.find(id, offset-1); found && previous.Unit == unit {
+	mustAlign := offset%DefaultExtentSize == 0 && length >= DefaultExtentSize && s.GetClusterVersion() >= base.ClusterVersion2
+	previous, found := s.committed.find(id, offset-1)
+	if found && previous.Unit == unit && (!mustAlign || previous.StorageRange().End%DefaultExtentSize == 0) {
 		following := base.NewRange(previous.StorageRange().End, length)
 		if run, found := s.zeroed.findRun(unit, following.Start); found && run.Intersect(bounds).Covers(following) {
 			return following
 		}
 	}
 	run := s.zeroed.findFit(unit, length, bounds)
+	if mustAlign {
+		run = s.zeroed.alignRun(unit, run, bounds, uint64(id)+uint64(offset))
+	}
 	return base.NewRange(run.Start, min(length, run.Length()))
 }
 

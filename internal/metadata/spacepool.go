@@ -92,6 +92,40 @@ func (p *spacePool) findFit(unit base.UnitID, length uint64, bounds base.DeviceR
 	return run
 }
 
+// maxProbedRunCount bounds the search for an aligned run in one size class.
+const maxProbedRunCount = 64
+
+// alignRun returns the aligned default extents in run, or else those of another
+// run inside bounds, or else run. seed selects where the search starts.
+func (p *spacePool) alignRun(unit base.UnitID, run, bounds base.DeviceRange, seed uint64) base.DeviceRange {
+	if aligned := alignToExtents(run); !aligned.IsEmpty() {
+		return aligned
+	}
+	const hashMultiplier = 0x9e3779b97f4a7c15
+	pivot, _ := bits.Mul64(seed*hashMultiplier, uint64(bounds.End))
+	// Only the first class has runs without an aligned extent. They gather at the lowest offsets, where findFit looks.
+	for class := getSizeClass(unit, DefaultExtentSize); class <= getSizeClass(unit, MaxUnitSize); class++ {
+		for _, first := range [...]base.DeviceOffset{base.DeviceOffset(pivot), 0} {
+			probedCount := 0
+			for start, end := range p.runsBySize.ScanFrom(class, first) {
+				if aligned := alignToExtents(bounds.Intersect(base.DeviceRange{Start: start, End: end})); !aligned.IsEmpty() {
+					return aligned
+				}
+				if probedCount++; probedCount == maxProbedRunCount {
+					break
+				}
+			}
+		}
+	}
+	return run
+}
+
+// alignToExtents returns the largest part of r whose ends are multiples of DefaultExtentSize.
+func alignToExtents(r base.DeviceRange) base.DeviceRange {
+	start := (r.Start + DefaultExtentSize - 1) / DefaultExtentSize * DefaultExtentSize
+	return base.DeviceRange{Start: start, End: max(start, r.End/DefaultExtentSize*DefaultExtentSize)}
+}
+
 // add inserts r, which must not overlap the pool.
 func (p *spacePool) add(unit base.UnitID, r base.DeviceRange) {
 	p.totals.Set(unit, p.getTotal(unit)+r.Length())
