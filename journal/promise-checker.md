@@ -177,6 +177,7 @@ relocation, drain, backup, restore and `recover`; and a rolling upgrade from rel
 | ae63efc (0.2.0) | 10 scenarios | All fail: writers beside live guests, writes that land after a successor's read, a corrupt qcow2 image, lost writes of a migration's source, clusters that never heal. Some of these are new promises |
 | 3b5275e, f0fd52b, b4dbfc3 | 35 runs of up to 150 s, seeds 1-5 | No violation. Four runs failed by mistakes of the check, see below |
 | d5c7c48 | All 15 scenarios, seed 6 | No violation |
+| d0829aa | All 15 scenarios, seed 7 | No violation. One false hang, see below |
 
 It does not cover real power loss, kernel clients, third-party targets, libvirt, cloned hosts or vhost-user. The machine had a load of 50 to 270 on 32 cores, so no stall was judged below 90 s.
 
@@ -185,6 +186,8 @@ Its false alarms were instructive:
 - QEMU's flush at the end of a migration skips a node whose NBD export has been deleted. Only the upgrade run noticed, because at cluster version 2 the source is write-through.
 - With lazy refcounts, QEMU clears the dirty flag at the end of a migration and sends no flush after that. On release 0.2.0 the destination reads the old header,
   repairs the image, and so takes it: if that migration then fails, the source gets `EPERM`. This lasts until the cluster version is 2 and the source's agent is upgraded.
+- A tool that a returning holder has revoked is refused at each reconnect after the agent's restart, and the check's client retried for ever. Now 10 s of refusals are an error.
+  The project's bench met the same revocation during a tool's open (seed 722), which then fails with `ErrOwnershipLost`; it continues as a reader.
 - The others were a promise that 0.2.0 does not make, the relocation of a striped image, and `qemu-img check` on a dirty image.
 
 **What the project's checker learned.**
