@@ -26,7 +26,7 @@ type CoreConfig struct {
 	// RetainedEntryCount entries before a snapshot stay in memory for slow followers.
 	RetainedEntryCount uint64
 	// OpenSnapshot returns the state of a snapshot that was saved or received.
-	OpenSnapshot func(index uint64) (io.ReadCloser, error)
+	OpenSnapshot func(base.Mark) (io.ReadCloser, error)
 	// ObserveCommit, if not nil, receives the mark of committed entries before StateMachine does.
 	ObserveCommit func(base.Mark)
 	// Random must not repeat its sequence after a restart.

@@ -265,9 +265,9 @@ func (n *Node) completeWrites(writes []*Write) error {
 
 func (n *Node) saveSnapshot(task *SnapshotTask) error {
 	timer := prometheus.NewTimer(prometheus.ObserverFunc(n.metrics.snapshotSeconds.Set))
-	size, err := n.snapshots.saveState(task.Index, task.State)
+	size, err := n.snapshots.saveState(task.Mark, task.State)
 	if err != nil {
-		return fmt.Errorf("save snapshot %d: %w", task.Index, err)
+		return fmt.Errorf("save snapshot %d: %w", task.Mark.Index, err)
 	}
 	timer.ObserveDuration()
 	n.metrics.snapshotBytes.Set(float64(size))

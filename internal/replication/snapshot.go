@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // entryOverheadBytes approximates the memory of a log entry without its command.
@@ -17,9 +19,9 @@ const entryOverheadBytes = 128
 // maxReplayTime bounds the work that a restart repeats. A short command can take long to apply.
 const maxReplayTime = 20 * time.Second
 
-// SnapshotTask asks the driver to save State durably under Index.
+// SnapshotTask asks the driver to save State durably under Mark.
 type SnapshotTask struct {
-	Index uint64
+	Mark  base.Mark
 	State io.WriterTo
 
 	write *Write // Follows the saved state to the disk.
@@ -50,15 +52,20 @@ func (c *Core) startSnapshotIfDue() {
 
 func (c *Core) startSnapshot(write *Write) {
 	c.logBytes, c.workTime, c.isSnapshotRunning = 0, 0, true
-	c.output.Snapshot = &SnapshotTask{
-		Index: write.Snapshot.GetMetadata().GetIndex(), State: c.config.StateMachine.Snapshot(), write: write,
-	}
+	mark := c.submitted.chain.getMark(write.Snapshot.GetMetadata().GetIndex())
+	c.output.Snapshot = &SnapshotTask{Mark: mark, State: c.config.StateMachine.Snapshot(), write: write}
+}
+
+// IdentifySnapshot returns the mark of the last entry of snapshot, under which its state is stored.
+func IdentifySnapshot(snapshot *pb.Snapshot) (base.Mark, error) {
+	chain, err := decodeSnapshotChain(snapshot)
+	return chain.getMark(snapshot.GetMetadata().GetIndex()), err
 }
 
 // CompleteSnapshot reports that task's state is durable and took size bytes.
 func (c *Core) CompleteSnapshot(task *SnapshotTask, size int64) {
 	c.snapshotBytes, c.isSnapshotRunning = uint64(size), false
-	if task.Index > c.submitted.snapshotIndex {
+	if task.Mark.Index > c.submitted.snapshotIndex {
 		c.submitWrite(task.write)
 	}
 }
@@ -102,7 +109,11 @@ func (c *Core) compactLog(snapshot *pb.Snapshot) error {
 
 func (c *Core) restoreSnapshot(snapshot *pb.Snapshot) error {
 	c.applied, c.logBytes = identifyEntry(snapshot.GetMetadata()), 0
-	state, err := c.config.OpenSnapshot(c.applied.Index)
+	var state io.ReadCloser
+	mark, err := IdentifySnapshot(snapshot)
+	if err == nil {
+		state, err = c.config.OpenSnapshot(mark)
+	}
 	if err == nil {
 		err = errors.Join(c.config.StateMachine.Restore(state), state.Close())
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 const (
@@ -25,7 +26,8 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// snapshotStore keeps the states of snapshots, one file for each index.
+// snapshotStore keeps the states of snapshots, one file for each index and chain hash. After a revert,
+// two logs can have a snapshot at one index, and a received file must not replace the one that this log refers to.
 type snapshotStore struct{ directory string }
 
 func openSnapshotStore(directory string) (snapshotStore, error) {
@@ -37,11 +39,17 @@ func openSnapshotStore(directory string) (snapshotStore, error) {
 	return s, errors.Join(s.removeFiles(isTemporary), atomicfile.SyncDirectory(filepath.Dir(directory)))
 }
 
-func formatSnapshotName(index uint64) string { return fmt.Sprintf("%020d%s", index, snapshotSuffix) }
+// formatSnapshotName returns a name that sorts by index. A log without a chain keeps the names of release 0.2.0.
+func formatSnapshotName(mark base.Mark) string {
+	if mark.Hash == 0 {
+		return fmt.Sprintf("%020d%s", mark.Index, snapshotSuffix)
+	}
+	return fmt.Sprintf("%020d_%016x%s", mark.Index, uint64(mark.Hash), snapshotSuffix)
+}
 
 func (s snapshotStore) removeBefore(index uint64) error {
 	return s.removeFiles(func(name string) bool {
-		return strings.HasSuffix(name, snapshotSuffix) && name < formatSnapshotName(index)
+		return strings.HasSuffix(name, snapshotSuffix) && name < formatSnapshotName(base.Mark{Index: index})
 	})
 }
 
@@ -69,8 +77,8 @@ func (w *syncingWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-func (s snapshotStore) createFile(index uint64, write func(io.Writer) error) error {
-	file, err := atomicfile.Create(filepath.Join(s.directory, formatSnapshotName(index)), 0o600)
+func (s snapshotStore) createFile(mark base.Mark, write func(io.Writer) error) error {
+	file, err := atomicfile.Create(filepath.Join(s.directory, formatSnapshotName(mark)), 0o600)
 	if err != nil {
 		return err
 	}
@@ -81,8 +89,8 @@ func (s snapshotStore) createFile(index uint64, write func(io.Writer) error) err
 	return file.Commit()
 }
 
-func (s snapshotStore) openFile(index uint64) (file *os.File, size int64, err error) {
-	if file, err = os.Open(filepath.Join(s.directory, formatSnapshotName(index))); err != nil {
+func (s snapshotStore) openFile(mark base.Mark) (file *os.File, size int64, err error) {
+	if file, err = os.Open(filepath.Join(s.directory, formatSnapshotName(mark))); err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
@@ -92,8 +100,8 @@ func (s snapshotStore) openFile(index uint64) (file *os.File, size int64, err er
 	return file, info.Size(), nil
 }
 
-func (s snapshotStore) saveState(index uint64, state io.WriterTo) (size int64, err error) {
-	err = s.createFile(index, func(file io.Writer) error {
+func (s snapshotStore) saveState(mark base.Mark, state io.WriterTo) (size int64, err error) {
+	err = s.createFile(mark, func(file io.Writer) error {
 		checksum := crc32.New(castagnoliTable)
 		writer := bufio.NewWriterSize(io.MultiWriter(file, checksum), snapshotBufferSize)
 		_, _ = writer.WriteString(snapshotMagic) // Flush reports the error.
@@ -108,16 +116,16 @@ func (s snapshotStore) saveState(index uint64, state io.WriterTo) (size int64, e
 }
 
 // receiveFile stores size bytes of source as a snapshot file, if they are a valid one.
-func (s snapshotStore) receiveFile(index uint64, source io.Reader, size int64) error {
-	return s.createFile(index, func(file io.Writer) error {
+func (s snapshotStore) receiveFile(mark base.Mark, source io.Reader, size int64) error {
+	return s.createFile(mark, func(file io.Writer) error {
 		writer := bufio.NewWriterSize(file, snapshotBufferSize)
 		return errors.Join(verifySnapshot(io.TeeReader(source, writer), size), writer.Flush())
 	})
 }
 
 // openState verifies the whole file first, so that a state machine never decodes corrupt input.
-func (s snapshotStore) openState(index uint64) (io.ReadCloser, error) {
-	file, size, err := s.openFile(index)
+func (s snapshotStore) openState(mark base.Mark) (io.ReadCloser, error) {
+	file, size, err := s.openFile(mark)
 	if err != nil {
 		return nil, err
 	}

@@ -160,8 +160,8 @@ var errSnapshotStored = errors.New("the recipient has stored the snapshot")
 
 // sendSnapshot sends a raft snapshot message with its file, and reports whether the recipient stored it.
 func (t *transport) sendSnapshot(ctx context.Context, message Message) bool {
-	index := message.Raft.GetSnapshot().GetMetadata().GetIndex()
-	file, size, err := t.snapshots.openFile(index)
+	mark, _ := IdentifySnapshot(message.Raft.GetSnapshot()) // The Core has encoded or decoded it.
+	file, size, err := t.snapshots.openFile(mark)
 	if err == nil {
 		defer func() { _ = file.Close() }()
 		err = t.withConnection(ctx, message.To, t.newGreeting(message, size), func(ctx context.Context, writer *bufio.Writer) error {
@@ -176,7 +176,7 @@ func (t *transport) sendSnapshot(ctx context.Context, message Message) bool {
 			return context.Cause(ctx)
 		})
 	}
-	logger := t.config.Logger.With("server", t.findMember(message.To).Name, "index", index, "bytes", size)
+	logger := t.config.Logger.With("server", t.findMember(message.To).Name, "index", mark.Index, "bytes", size)
 	if !errors.Is(err, errSnapshotStored) {
 		logger.Warn("cannot send a snapshot", "error", err)
 		return false

@@ -110,7 +110,11 @@ func (t *transport) receiveSnapshot(ctx context.Context, reader io.Reader, sende
 	if !t.receiver.acceptsSender(ctx, message) { // Its file would replace this history's snapshot of the same index.
 		return fmt.Errorf("the sender belongs to history %v", message.History.ID)
 	}
-	if err := t.snapshots.receiveFile(message.Raft.GetSnapshot().GetMetadata().GetIndex(), reader, greeting.SnapshotSize); err != nil {
+	mark, err := IdentifySnapshot(message.Raft.GetSnapshot())
+	if err == nil {
+		err = t.snapshots.receiveFile(mark, reader, greeting.SnapshotSize)
+	}
+	if err != nil {
 		return err
 	}
 	t.receiver.receiveMessage(message)

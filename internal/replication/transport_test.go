@@ -72,34 +72,64 @@ func TestRepeatedHelloChangesTheHistoryOfLaterMessages(t *testing.T) {
 	}
 }
 
-// Every history has a snapshot with index 1.
-func TestSnapshotOfAStrangerReplacesNoFile(t *testing.T) {
-	t.Parallel()
-	receiver, _ := newTestTransport(t)
+// transferSnapshot sends receiver a snapshot whose last entry is mark, and whose state is content.
+func transferSnapshot(t *testing.T, receiver *transport, history base.HistoryID, mark base.Mark, content string) error {
 	sender, _ := newTestTransport(t)
-	for _, history := range []base.HistoryID{1, 2} {
-		_, err := sender.snapshots.saveState(initialIndex, strings.NewReader(history.String()))
-		require.NoError(t, err)
-		file, err := os.ReadFile(sender.snapshots.directory + "/" + formatSnapshotName(initialIndex))
-		require.NoError(t, err)
-		message := Message{History: base.History{ID: history}, Raft: &pb.Message{
-			Type: pb.MsgSnap.Enum(), From: new(uint64(testSender.id())), Term: new(uint64(1)),
-			Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(initialIndex))}},
-		}}
-		var stream bytes.Buffer
-		require.NoError(t, writeMessage(&stream, message))
-		stream.Write(file)
-		err = receiver.receiveSnapshot(t.Context(), &stream, testSender, sender.newGreeting(message, int64(len(file))))
-		if (err == nil) != (history == 1) {
-			t.Errorf("receiving a snapshot of history %v returned %v", history, err)
-		}
+	_, err := sender.snapshots.saveState(mark, strings.NewReader(content))
+	require.NoError(t, err)
+	file, err := os.ReadFile(sender.snapshots.directory + "/" + formatSnapshotName(mark))
+	require.NoError(t, err)
+	var chain hashChain
+	if mark.Hash != 0 {
+		chain = hashChain{originIndex: mark.Index, runs: []linkRun{{mark.Index, []chainLink{{1, mark.Hash}}}}}
 	}
-	state, err := receiver.snapshots.openState(initialIndex)
+	message := Message{History: base.History{ID: history}, Raft: &pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(uint64(testSender.id())), Term: new(uint64(1)),
+		Snapshot: &pb.Snapshot{Data: chain.appendTo(nil), Metadata: &pb.SnapshotMetadata{Index: &mark.Index}},
+	}}
+	var stream bytes.Buffer
+	require.NoError(t, writeMessage(&stream, message))
+	stream.Write(file)
+	return receiver.receiveSnapshot(t.Context(), &stream, testSender, sender.newGreeting(message, int64(len(file))))
+}
+
+func requireSnapshotState(t *testing.T, snapshots snapshotStore, mark base.Mark, expected string) {
+	t.Helper()
+	state, err := snapshots.openState(mark)
 	require.NoError(t, err)
 	content, err := io.ReadAll(state)
 	require.NoError(t, err)
 	require.NoError(t, state.Close())
-	if expected := base.HistoryID(1).String(); string(content) != expected {
-		t.Errorf("the snapshot holds %q, expected %q", content, expected)
+	if string(content) != expected {
+		t.Errorf("the snapshot of %v holds %q, expected %q", mark, content, expected)
+	}
+}
+
+// Every history has a snapshot with index 1.
+func TestSnapshotOfAStrangerReplacesNoFile(t *testing.T) {
+	t.Parallel()
+	receiver, _ := newTestTransport(t)
+	mark := base.Mark{Index: initialIndex}
+	require.NoError(t, transferSnapshot(t, receiver, 1, mark, "own"))
+	if err := transferSnapshot(t, receiver, 2, mark, "stranger"); err == nil {
+		t.Error("the snapshot of another history was accepted")
+	}
+	requireSnapshotState(t, receiver.snapshots, mark, "own")
+}
+
+// The log store refers to the old snapshot until it has adopted the new one, which a crash or a refusal prevents.
+func TestSnapshotOfAConflictingLogReplacesNoFile(t *testing.T) {
+	t.Parallel()
+	receiver, _ := newTestTransport(t)
+	own, conflicting := base.Mark{Index: 7, Hash: 1}, base.Mark{Index: 7, Hash: 3}
+	require.NoError(t, transferSnapshot(t, receiver, 1, own, "own"))
+	require.NoError(t, transferSnapshot(t, receiver, 1, conflicting, "conflicting"))
+	require.NoError(t, receiver.snapshots.removeBefore(own.Index))
+	requireSnapshotState(t, receiver.snapshots, own, "own")
+	requireSnapshotState(t, receiver.snapshots, conflicting, "conflicting")
+
+	require.NoError(t, receiver.snapshots.removeBefore(own.Index+1))
+	if files, err := os.ReadDir(receiver.snapshots.directory); err != nil || len(files) > 0 {
+		t.Errorf("the files %v remain after a later snapshot, with error %v", files, err)
 	}
 }

@@ -49,7 +49,7 @@ type DiskState struct {
 	HardState *pb.HardState
 	// VoteFloor is the least up-to-date log that this server may vote for.
 	VoteFloor EntryID
-	// Snapshot carries the membership and the hash chain as its data. The state is stored apart, under its index.
+	// Snapshot carries the membership and the hash chain as its data. The state is stored apart, under its mark.
 	Snapshot *pb.Snapshot
 	// Entries follow Snapshot.
 	Entries []*pb.Entry

@@ -35,7 +35,7 @@ type Packet struct {
 // Disk is the durable state of a Replica. The zero value is an empty disk.
 type Disk struct {
 	state     replication.DiskState
-	snapshots map[uint64][]byte
+	snapshots map[base.Mark][]byte
 }
 
 // Replica is one simulated server. Except for Start, its methods do nothing
@@ -102,8 +102,8 @@ func (r *Replica) Start() {
 	core, err := replication.NewCore(replication.CoreConfig{
 		Name: r.name, Peers: r.peers, StateMachine: r.newStateMachine(), Random: r.random, InitialTerm: r.InitialTerm,
 		SnapshotLogBytes: r.SnapshotLogBytes, RetainedEntryCount: retainedEntryCount,
-		OpenSnapshot: func(index uint64) (io.ReadCloser, error) {
-			return io.NopCloser(bytes.NewReader(r.disk.snapshots[index])), nil
+		OpenSnapshot: func(mark base.Mark) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(r.disk.snapshots[mark])), nil
 		},
 	}, r.disk.state, r.proof)
 	r.checkError(err)
@@ -134,7 +134,7 @@ func (r *Replica) CopyDisk() Disk { return r.disk.clone() }
 func (r *Replica) ReplaceDisk(disk Disk) { r.disk, r.unsynced, r.process = disk.clone(), nil, nil }
 
 func (d Disk) clone() Disk {
-	snapshots := map[uint64][]byte{}
+	snapshots := map[base.Mark][]byte{}
 	maps.Copy(snapshots, d.snapshots)
 	d.state.Entries = slices.Clone(d.state.Entries)
 	return Disk{d.state, snapshots}
@@ -149,9 +149,15 @@ func (r *Replica) Deliver(packet Packet) {
 	}
 	p.processNumbers[packet.From], p.names[packet.Message.From] = packet.processNumber, packet.From
 	if snapshot := packet.Message.Raft.GetSnapshot(); snapshot != nil {
-		r.disk.snapshots[snapshot.GetMetadata().GetIndex()] = packet.snapshotState
+		r.disk.snapshots[r.identifySnapshot(snapshot)] = packet.snapshotState
 	}
 	p.core.Step(packet.Message)
+}
+
+func (r *Replica) identifySnapshot(snapshot *pb.Snapshot) base.Mark {
+	mark, err := replication.IdentifySnapshot(snapshot)
+	r.checkError(err)
+	return mark
 }
 
 // Advance runs Core.Advance, queues its disk work for SyncDisk, and returns the packets to send.
@@ -168,7 +174,7 @@ func (r *Replica) Advance() (packets []Packet) {
 		packet := Packet{From: r.name, To: p.findName(message.To), Message: message, processNumber: r.processNumber}
 		isSendable := true
 		if message.Raft.GetType() == pb.MsgSnap {
-			packet.snapshotState, isSendable = r.disk.snapshots[message.Raft.GetSnapshot().GetMetadata().GetIndex()]
+			packet.snapshotState, isSendable = r.disk.snapshots[r.identifySnapshot(message.Raft.GetSnapshot())]
 			p.core.ReportSnapshotSent(message.To, isSendable)
 		}
 		if isSendable && packet.To != "" {
@@ -212,7 +218,7 @@ func (r *Replica) SyncDisk() {
 		var state bytes.Buffer
 		size, err := task.State.WriteTo(&state)
 		r.checkError(err)
-		r.disk.snapshots[task.Index] = state.Bytes()
+		r.disk.snapshots[task.Mark] = state.Bytes()
 		p.core.CompleteSnapshot(task, size)
 	}
 	p.pendingWrites, p.snapshotTask = nil, nil
@@ -236,7 +242,7 @@ func (d *Disk) applyWrite(write *replication.Write) {
 		state.Entries = slices.DeleteFunc(state.Entries, func(entry *pb.Entry) bool {
 			return write.ReplacesLog || entry.GetIndex() <= snapshotIndex
 		})
-		maps.DeleteFunc(d.snapshots, func(index uint64, _ []byte) bool { return index < snapshotIndex })
+		maps.DeleteFunc(d.snapshots, func(mark base.Mark, _ []byte) bool { return mark.Index < snapshotIndex })
 	}
 	if len(write.Entries) > 0 {
 		keptCount := write.Entries[0].GetIndex() - state.Snapshot.GetMetadata().GetIndex() - 1
