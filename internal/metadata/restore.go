@@ -40,7 +40,7 @@ type RestoreReport struct {
 	ClearedPaths []string
 	// FollowedPaths were relocated after the backup, and now map their new blocks.
 	FollowedPaths []string
-	// UncertainPaths keep the source of a relocation whose outcome is unknown, although the target may be newer.
+	// UncertainPaths map one copy of a relocation whose outcome is unknown, although the other may be newer.
 	UncertainPaths []string
 	// MissingPaths have, or may have, their newest data on a unit that is not in RestoreInput.Units.
 	// That is unit 0 if the state does not know it, and a present unit if that lacks the record of a move.

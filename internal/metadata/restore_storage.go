@@ -40,6 +40,8 @@ type tracedMove struct {
 	isUnrecorded bool
 	// isTargetKnown is set if the reuse log of the target unit covers all the time since the move.
 	isTargetKnown bool
+	// isSourceKnown is set if the reuse log of the source unit has the move. A full disk or a failure can prevent that.
+	isSourceKnown bool
 	// These list the parts that are known not to have been zeroed since.
 	intactSource, intactTarget []base.DeviceRange
 }
@@ -92,7 +94,7 @@ func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 				r.traceTarget(move)
 			}
 			if move.Source.Unit == unit {
-				move.intactSource = r.reused.listGaps(unit, move.Source.StorageRange())
+				move.intactSource, move.isSourceKnown = r.reused.listGaps(unit, move.Source.StorageRange()), true
 			}
 		}
 		for _, zeroed := range record.Ranges {
@@ -199,7 +201,7 @@ func (r *storageRestore) followMove(move *tracedMove) error {
 	}
 	_, isSourcePresent := r.input.Units[move.Source.Unit]
 	outcome, err := moveCommitted, error(nil)
-	if len(atSource) > 0 || !isSourcePresent && len(replaced) > 0 {
+	if len(atSource) > 0 || !move.isSourceKnown && len(replaced) > 0 {
 		outcome, err = r.inferOutcome(move)
 	}
 	for _, blocks := range atSource {
@@ -212,7 +214,11 @@ func (r *storageRestore) followMove(move *tracedMove) error {
 	}
 	for _, blocks := range replaced {
 		r.mapStorage(file.ID, move.Target.Clip(blocks))
-		if outcome != moveCommitted && !isSourcePresent { // The file may have kept the source, and written to it.
+		switch { // Unless the move was committed, the file may have kept the source, and written to it.
+		case outcome == moveCommitted || move.isSourceKnown:
+		case isSourcePresent:
+			r.uncertain.replace(file.ID, move.Source.Clip(blocks))
+		default:
 			r.missing.replace(file.ID, move.Source.Clip(blocks))
 		}
 	}

@@ -47,19 +47,21 @@ type fileBlock struct {
 // restoreModel runs a cluster on simulated units, and remembers what a restore of its backup owes the guests.
 type restoreModel struct {
 	*fixture
-	t         *rapid.T
 	requester Requester
 	fileIDs   []base.FileID
 	devices   map[deviceBlock]blockContent
 	logs      map[base.UnitID][]ReuseRecord
 	lastValue uint32
-	backup    *State
+	// hasUnsharedRecord marks the targets of moves that a source has not recorded. Package units reports their loss.
+	hasUnsharedRecord map[base.UnitID]bool
+	backup            *State
 	// expected has the newest content of each block that the backup maps, until the block is discarded.
 	expected map[fileBlock]blockContent
 }
 
-func newRestoreModel(t *rapid.T) *restoreModel {
-	m := &restoreModel{fixture: newFixture(t, 0), t: t, devices: map[deviceBlock]blockContent{}, logs: map[base.UnitID][]ReuseRecord{}}
+func newRestoreModel(t testReporter) *restoreModel {
+	m := &restoreModel{fixture: newFixture(t, 0), devices: map[deviceBlock]blockContent{}, logs: map[base.UnitID][]ReuseRecord{}}
+	m.hasUnsharedRecord = map[base.UnitID]bool{}
 	for range 3 {
 		m.zeroUnit(m.addUnit(restoreModelUnitSize), restoreModelUnitSize)
 	}
@@ -129,13 +131,27 @@ func (m *restoreModel) takeBackup() {
 	}
 }
 
-func (m *restoreModel) relocate(file base.FileID, destination base.UnitID, maxBytes uint64) {
+// relocationCourse says what happens during one relocation.
+type relocationCourse struct {
+	backupStage  int // 18 is before the copy, and 19 after it. Any other takes no backup.
+	isSourceFull bool
+	outcome      string
+}
+
+func drawCourse(t *rapid.T) relocationCourse {
+	return relocationCourse{
+		rapid.IntRange(0, 19).Draw(t, "backupStage"), rapid.IntRange(0, 3).Draw(t, "sourceSpace") == 3,
+		rapid.SampledFrom([]string{"recorded commit", "commit", "abandoned"}).Draw(t, "outcome"),
+	}
+}
+
+func (m *restoreModel) relocate(file base.FileID, destination base.UnitID, maxBytes uint64, course relocationCourse) {
 	relocation, _ := tryApply(m.fixture, BeginRelocation{File: file, Destination: destination, MaxBytes: maxBytes})
-	backupStage := rapid.IntRange(0, 19).Draw(m.t, "backupStage")
-	if backupStage == 18 {
+	if course.backupStage == 18 {
 		m.takeBackup()
 	}
 	id := RelocationID{m.Term(), relocation.Number}
+	m.hasUnsharedRecord[destination] = m.hasUnsharedRecord[destination] || course.isSourceFull
 	for _, move := range relocation.Moves {
 		for offset, source := range scanBlocks(move.Source) {
 			for _, target := range scanBlocks(move.Target.Clip(base.NewRange(offset, base.BlockSize))) {
@@ -145,33 +161,45 @@ func (m *restoreModel) relocate(file base.FileID, destination base.UnitID, maxBy
 		checksum, _ := m.computeChecksum(move.Source)
 		record := ReuseRecord{Moves: []RecordedMove{{Move: move, File: file, RelocationID: id, Checksum: checksum}}}
 		m.appendRecord(move.Target.Unit, record)
-		m.appendRecord(move.Source.Unit, record)
+		if !course.isSourceFull {
+			m.appendRecord(move.Source.Unit, record)
+		}
 	}
-	if backupStage == 19 {
+	if course.backupStage == 19 {
 		m.takeBackup()
 	}
-	outcome := rapid.SampledFrom([]string{"recorded commit", "commit", "abandoned"}).Draw(m.t, "outcome")
-	mustApply(m.fixture, EndRelocation{File: file, Commit: outcome != "abandoned"})
-	if outcome == "recorded commit" {
+	mustApply(m.fixture, EndRelocation{File: file, Commit: course.outcome != "abandoned"})
+	if course.outcome == "recorded commit" {
 		m.appendRecord(destination, ReuseRecord{Commits: []RelocationID{id}})
 	}
 }
 
-func (m *restoreModel) runStep() {
-	file, unit := rapid.SampledFrom(m.fileIDs).Draw(m.t, "file"), rapid.SampledFrom(m.units.Keys()).Draw(m.t, "unit")
-	first := rapid.IntRange(0, restoreModelBlockCount-1).Draw(m.t, "first")
-	end := rapid.IntRange(first+1, restoreModelBlockCount).Draw(m.t, "end")
-	switch rapid.SampledFrom([]string{"write", "write", "relocate", "relocate", "zero", "zero", "discard"}).Draw(m.t, "step") {
+func (m *restoreModel) runStep(t *rapid.T) {
+	file, unit := rapid.SampledFrom(m.fileIDs).Draw(t, "file"), rapid.SampledFrom(m.units.Keys()).Draw(t, "unit")
+	first := rapid.IntRange(0, restoreModelBlockCount-1).Draw(t, "first")
+	end := rapid.IntRange(first+1, restoreModelBlockCount).Draw(t, "end")
+	switch rapid.SampledFrom([]string{"write", "write", "relocate", "relocate", "zero", "zero", "discard"}).Draw(t, "step") {
 	case "write":
 		m.writeBlocks(file, first, end)
 	case "relocate":
-		m.relocate(file, unit, uint64(end)*base.BlockSize)
+		m.relocate(file, unit, uint64(end)*base.BlockSize, drawCourse(t))
 	case "zero":
 		m.zeroUnit(unit, uint64(end)*2*base.BlockSize)
 	case "discard":
 		mustApply(m.fixture, Deallocate{Requester: m.requester, File: file, Range: newBlockRange(first, first+1)})
 		delete(m.expected, fileBlock{file, newBlockRange(first, end).Start})
 	}
+}
+
+// prepareInput returns the backup, and the input of its restore with every unit present.
+func (m *restoreModel) prepareInput() (*fixture, RestoreInput) {
+	restored, records := &fixture{m.backup, m.t}, map[base.UnitID][]ReuseRecord{}
+	for _, unit := range restored.ListUnits() {
+		records[unit.ID] = m.logs[unit.ID][unit.GetReuseLogStart():]
+	}
+	input := restored.newRestoreInput(records)
+	input.ComputeChecksum = m.computeChecksum
+	return restored, input
 }
 
 // A restored file has the newest data of every block that it has held since the backup, or
@@ -181,17 +209,13 @@ func TestRestoreKeepsTheNewestCopyOfEveryBlock(t *testing.T) {
 		m := newRestoreModel(t)
 		m.takeBackup()
 		for range rapid.IntRange(1, 40).Draw(t, "stepCount") {
-			m.runStep()
+			m.runStep(t)
 		}
-		restored := &fixture{m.backup, t}
-		records := map[base.UnitID][]ReuseRecord{}
-		for _, unit := range restored.ListUnits() {
-			records[unit.ID] = m.logs[unit.ID][unit.GetReuseLogStart():]
-		}
-		input := restored.newRestoreInput(records)
+		restored, input := m.prepareInput()
 		lostUnit := base.UnitID(rapid.IntRange(1, 9).Draw(t, "lostUnit"))
-		delete(input.Units, lostUnit)
-		input.ComputeChecksum = m.computeChecksum
+		if !m.hasUnsharedRecord[lostUnit] {
+			delete(input.Units, lostUnit)
+		}
 		report, err := restored.PrepareRestore(input)
 		requireEqual(restored, "PrepareRestore error", err, nil)
 		restored.requireConsistent()
@@ -213,6 +237,28 @@ func TestRestoreKeepsTheNewestCopyOfEveryBlock(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The second move's target is older than its source, and only the source's record would show that the file was there.
+func TestRestoreNamesAnAbandonedMoveThatItsSourceHasNotRecorded(t *testing.T) {
+	m := newRestoreModel(t)
+	m.takeBackup()
+	file := m.fileIDs[0]
+	home := m.mustGetFile(file).HomeUnit
+	second, third := home%3+1, (home+1)%3+1
+	m.relocate(file, second, restoreModelUnitSize, relocationCourse{outcome: "commit"})
+	m.writeBlocks(file, 0, 1)
+	// Both copies are then partly zeroed, so the outcome of the first move is unknown.
+	mustApply(m.fixture, Deallocate{Requester: m.requester, File: file, Range: newBlockRange(1, 2)})
+	m.zeroUnit(second, restoreModelUnitSize)
+	m.zeroUnit(home, base.BlockSize)
+	m.relocate(file, third, restoreModelUnitSize, relocationCourse{isSourceFull: true, outcome: "abandoned"})
+	m.writeBlocks(file, 2, 3)
+
+	restored, input := m.prepareInput()
+	report, err := restored.PrepareRestore(input)
+	requireEqual(restored, "PrepareRestore error", err, nil)
+	requireEqual(restored, "uncertain paths", report.UncertainPaths, []string{"file0"})
 }
 
 func TestRelocationLeavesAQuarantinedHomeWithoutData(t *testing.T) {

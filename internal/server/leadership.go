@@ -34,11 +34,6 @@ func (s *server) leadTerms(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		err = s.checkMarks(leader)
-		if err != nil {
-			<-leader.Context().Done()
-			continue
-		}
 		if c, err := coordinator.Begin(settings, metastore.NewLeader(s.store, leader), leader.LeaderlessTime()); err == nil {
 			s.lead(c)
 		}

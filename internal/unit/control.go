@@ -20,6 +20,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.SwitchPath, newChangeHandler(u, u.switchHistory))
 	mux.HandleFunc("POST "+control.ReadPath, u.serveBlocks)
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
+	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
 	return mux
 }
 
@@ -55,7 +56,7 @@ func (u *unit) getStatus() control.Status {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	status.Designator, status.History, status.DiskID = u.state.Shared.Designator, u.state.History, u.state.DiskID
-	status.ReconciledTerm, status.Mark = u.reconciledTerm, u.state.Shared.Mark
+	status.ReconciledTerm, status.Mark, status.Omissions = u.reconciledTerm, u.state.Shared.Mark, u.state.Shared.Omissions
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason = u.getQuarantineReasonLocked()
 	if status.Mirror.State == control.MirrorUnassigned {

@@ -36,6 +36,8 @@ type sharedState struct {
 	Keys       admission.State    `json:"keys"`
 	// Mark is a committed entry of the servers' log, which every later leader must have (safety rule 15).
 	Mark base.Mark `json:"mark,omitzero"`
+	// Omissions tell a restore that the reuse log lacks moves off the unit. They outlast a history, as that log does.
+	Omissions []control.Omission `json:"omissions,omitempty"`
 	// SkippedCounters lists flush counters that this copy of the data never issued.
 	SkippedCounters []counterGap `json:"skipped_counters"`
 }

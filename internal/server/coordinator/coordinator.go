@@ -62,6 +62,8 @@ type Config struct {
 type Requester struct {
 	metadata.Requester
 	Request metadata.RequestID
+	// Origin is nil if every write of the sender has a log entry, as those of a stock client have.
+	Origin *Origin
 }
 
 // Coordinator serves one term of leadership. Its methods are safe for concurrent use.
@@ -86,9 +88,10 @@ type Coordinator struct {
 	contentionShards [contentionShardCount]contentionShard
 }
 
-// Begin logs the start of the term of leader. leaderlessTime is how long this
-// server has known no leader, for the event log. The caller then calls Run.
+// Begin checks the units' marks, and logs the start of the term of leader. leaderlessTime is
+// how long this server has known no leader, for the event log. The caller then calls Run.
 func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
+	config.Units.SwapSeconds = config.Metrics.swapSeconds
 	c := &Coordinator{
 		Leader: leader, Units: units.NewManager(config.Units, leader),
 		config: config, startTime: time.Now(), relocationSlots: semaphore.NewWeighted(maxRelocationCount),
@@ -96,7 +99,11 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 	if events := c.Clone().ListEvents(0); len(events) > 0 {
 		c.lastInheritedEvent = events[len(events)-1].Sequence
 	}
-	_, err := metastore.ProposeWithHeader(leader, metadata.Header{Waited: leaderlessTime}, metadata.BeginTerm{Term: leader.Term(), Leader: config.Name})
+	err := c.Units.CheckMarks()
+	if err != nil {
+		return nil, err
+	}
+	_, err = metastore.ProposeWithHeader(leader, metadata.Header{Waited: leaderlessTime}, metadata.BeginTerm{Term: leader.Term(), Leader: config.Name})
 	return c, err
 }
 

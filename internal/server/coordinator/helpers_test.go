@@ -44,8 +44,9 @@ type localLog struct {
 	ctx   context.Context
 	// isPartitioned makes the leader lose its quorum without learning of it.
 	isPartitioned atomic.Bool
-	isReadBlocked atomic.Bool  // It has that effect only on ReadIndex.
-	rounds        sync.RWMutex // Locked to delay commits.
+	isReadBlocked atomic.Bool            // It has that effect only on ReadIndex.
+	rounds        sync.RWMutex           // Locked to delay commits.
+	onApply       atomic.Pointer[func()] // Follows each command.
 	mutex         sync.Mutex
 	queue         []func()
 }
@@ -78,6 +79,9 @@ func (l *localLog) StartProposal(_ context.Context, command []byte) func() (any,
 		defer l.mutex.Unlock()
 		for ; len(l.queue) > 0; l.queue = l.queue[1:] {
 			l.queue[0]()
+			if callback := l.onApply.Load(); callback != nil {
+				(*callback)()
+			}
 		}
 		return result, nil
 	}

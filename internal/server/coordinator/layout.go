@@ -23,7 +23,7 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 	if command.Range.IsEmpty() || c.hasContention(command.File) && command.Attachment == 0 {
 		command.Range = command.Required // A larger grant would take what others are queued for.
 	}
-	a := c.newAccess(Requester{command.Requester, request}, kind, "layout request", command.File, command.Required)
+	a := c.newAccess(Requester{Requester: command.Requester, Request: request}, kind, "layout request", command.File, command.Required)
 	a.held = a.held.Join(metadata.AlignToBlocks(command.Range))
 	if kind == accessWriteLayout && command.Attachment != 0 {
 		a.held = base.WholeFile() // The writer of an image is granted all of it.

@@ -94,7 +94,7 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 			}
 			extents = append(extents, prepared)
 		}
-		if err := c.writeSegments(segments, extents); err != nil {
+		if err := c.writeSegments(a, segments, extents); err != nil {
 			return err
 		}
 		return c.finishWrite(a, span.End)
@@ -140,8 +140,8 @@ func (c *Coordinator) prepareWrite(a *access, fileRange base.FileRange, skipAllo
 }
 
 // writeSegments durably writes each segment to the extents with the same index.
-func (c *Coordinator) writeSegments(segments []Segment, extents [][]base.Extent) error {
-	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+func (c *Coordinator) writeSegments(a *access, segments []Segment, extents [][]base.Extent) error {
+	return c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		batchStart := 0
 		for index, segment := range segments {

@@ -88,7 +88,7 @@ func TestTakeoverWaitsForMediatedWrite(t *testing.T) {
 func TestRepeatedDeallocationIsAppliedOnce(t *testing.T) {
 	f := newDefaultFixture(t)
 	file, writer := f.createFile("file"), f.addHost("writer")
-	requester := Requester{writer.Requester, metadata.RequestID{Session: writer.session, Sequence: 1}}
+	requester := Requester{Requester: writer.Requester, Request: metadata.RequestID{Session: writer.session, Sequence: 1}}
 	partialBlock := base.FileRange{Start: 10, End: 20}
 	f.check(f.DeallocateRange(t.Context(), requester, file, partialBlock))
 	f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
@@ -100,7 +100,7 @@ func TestRepeatedDeallocationIsAppliedOnce(t *testing.T) {
 func TestDelayedCopyOfAStockWriteIsNotWrittenAgain(t *testing.T) {
 	f := newDefaultFixture(t)
 	file, writer := f.createFile("file"), f.addStockHost("writer")
-	requester := Requester{writer.Requester, metadata.RequestID{Session: writer.session, Sequence: 1}}
+	requester := Requester{Requester: writer.Requester, Request: metadata.RequestID{Session: writer.session, Sequence: 1}}
 	f.check(f.WriteFile(t.Context(), requester, file, []Segment{{0, newBlock(1)}}))
 	f.check(writer.writeMediated(file, Segment{0, newBlock(2)}))
 	f.failOver()

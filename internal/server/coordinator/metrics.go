@@ -15,6 +15,7 @@ type Metrics struct {
 	grants, fences, takeovers, failovers                  prometheus.Counter
 	mediatedReadBytes, mediatedWriteBytes, relocatedBytes prometheus.Counter
 	recallSeconds, fenceSeconds, takeoverSeconds          prometheus.Histogram
+	swapSeconds                                           prometheus.Histogram
 	revocations                                           *prometheus.CounterVec
 }
 
@@ -47,6 +48,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		relocatedBytes:     newCounter("fencefs_server_relocated_bytes_total", "Bytes moved off draining units."),
 		recallSeconds:      newHistogram("fencefs_server_recall_duration_seconds", "Time from a recall to the return or the start of a fence."),
 		fenceSeconds:       newHistogram("fencefs_server_fence_duration_seconds", "Time from the start of a fence to its last confirmation."),
+		swapSeconds:        newHistogram("fencefs_server_swap_duration_seconds", "Time to give a unit the leader's mark, which replies wait for while a server is down or slow."),
 		takeoverSeconds:    newHistogram("fencefs_server_takeover_duration_seconds", "Time that a new writer waited for an image."),
 	}
 }

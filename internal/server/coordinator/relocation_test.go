@@ -15,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -178,4 +179,46 @@ func TestRelocationRelievesAFullDisk(t *testing.T) {
 		digest, err := source.GetDigest(t.Context())
 		return err == nil && digest != fullDigest
 	})
+}
+
+func (f *fixture) planRestore(backup *metadata.State) units.RestorePlan {
+	survey, err := f.config.Units.BeginSurvey(f.t.Context(), backup, nil)
+	f.check(err)
+	defer survey.Close(f.t.Context())
+	plan, err := survey.Plan(f.t.Context())
+	f.check(err)
+	return plan
+}
+
+// The full source has no record of the move, and only the destination knows where the newest data is.
+func TestRestoreNamesAnImageThatLeftAFullDiskForALostUnit(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	image := f.createImage()
+	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	backup, source := f.Clone(), f.getPrimaryNode(image)
+	destination, destinationNode := f.getOtherUnit(image)
+	backupWithoutDestination := backup.Clone()
+	_, err := metadata.Execute(backupWithoutDestination, metadata.Header{}, metadata.RemoveUnit{Unit: destination.ID})
+	f.check(errors.Join(err, control.FaultClient{MetricsURL: source.MetricsURL}.SetFaults(t.Context(), control.Faults{IsDiskFull: true})))
+	f.check(<-f.startRelocation(image, destination.ID))
+	f.endTerm()
+
+	requireRisks := func(backup *metadata.State, expected ...units.RiskKind) {
+		t.Helper()
+		risks := f.planRestore(backup).Risks
+		isExpected := func(risk units.Risk, kind units.RiskKind) bool {
+			return risk.Kind == kind && slices.Equal(risk.Paths, []string{"image"})
+		}
+		if !slices.EqualFunc(risks, expected, isExpected) {
+			t.Fatalf("the risks are %+v, expected the kinds %v for the image", risks, expected)
+		}
+	}
+	requireRisks(backup)
+	requireRisks(backupWithoutDestination, units.RiskOther)
+	destinationNode.Kill()
+	source.Kill()
+	f.check(source.Start())
+	testcluster.WaitUntil(t, "the source answers", func() bool { return len(f.readMarks()) == 1 })
+	requireRisks(backup, units.RiskLostUnit)
 }

@@ -146,7 +146,7 @@ func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) err
 			segmentExtents = append(segmentExtents, extents)
 		}
 	}
-	return c.writeSegments(segments, segmentExtents)
+	return c.writeSegments(a, segments, segmentExtents)
 }
 
 // zeroKeptBlocks zeroes the whole blocks of fileRange that lie outside freed.
@@ -163,7 +163,7 @@ func (c *Coordinator) zeroKeptBlocks(a *access, fileRange, freed base.FileRange)
 	if len(kept) == 0 {
 		return nil
 	}
-	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
 		return zeroExtents(ctx, sessions, kept)
 	})
 }

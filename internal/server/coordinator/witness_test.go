@@ -2,14 +2,21 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"math"
+	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -114,6 +121,20 @@ func TestNewLeaderSwapsAUnitInServiceOnce(t *testing.T) {
 	f.check(f.confirmFile(file, testcluster.Timeout))
 }
 
+// If it gave its own mark to another unit, no server's log would have them all.
+func TestLeaderWithoutOneMarkDoesNotBegin(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.createWrittenFile("file")
+	f.endTerm()
+	f.witnesses.Branch.Add(1)
+	log := &localLog{store: metastore.NewStore(f.Clone()), term: f.Term() + 1, ctx: t.Context()}
+	testcluster.WaitUntil(t, "the unit answers within the survey", func() bool {
+		_, err := Begin(f.config, metastore.NewLeader(log.store, f.witnesses.Attach(log)), 0)
+		log.term++
+		return errors.Is(err, replication.ErrMissingMark)
+	})
+}
+
 func TestLeaderWithoutTheMarkLeavesTheUnitAlone(t *testing.T) {
 	f := newDefaultFixture(t)
 	file, unit := f.createWrittenFile("file")
@@ -121,7 +142,9 @@ func TestLeaderWithoutTheMarkLeavesTheUnitAlone(t *testing.T) {
 	f.endTerm()
 	f.witnesses.Branch.Add(1)
 	f.witnesses.EntryCount.Add(1)
+	f.check(f.cluster.Units[0].Pause()) // The survey at the start of the term misses it.
 	f.failOver()
+	f.check(f.cluster.Units[0].Resume())
 	f.requireError(f.confirmFile(file, blockedTime), context.DeadlineExceeded)
 	if record, _ := f.Clone().GetUnit(unit); record.Term == f.Term() || f.readMarks()[unit] != mark {
 		t.Fatalf("the unit has term %d and %v, expected an older term and %v", record.Term, f.readMarks()[unit], mark)
@@ -196,4 +219,107 @@ func TestLostWriteIsSettledBeforeItEnds(t *testing.T) {
 	f.requireBlocked(write)
 	f.check(f.cluster.Units[0].Start())
 	f.check(<-write)
+}
+
+// A reverted leader may hold a write that it has answered since, and that later writes have replaced.
+func TestWriteUsesANewSessionOnlyAfterItsClientAnswers(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, _ := f.createWrittenFile("file")
+	var isConnectionLost atomic.Bool
+	var pingCount atomic.Int32
+	requester := Requester{Requester: f.addHost("writer").Requester, Origin: NewOrigin(func() error {
+		if pingCount.Add(1); isConnectionLost.Load() {
+			return net.ErrClosed
+		}
+		return nil
+	})}
+	writeBlock := func(value byte) error {
+		return f.WriteFile(t.Context(), requester, file, []Segment{{0, newBlock(value)}})
+	}
+	f.check(errors.Join(writeBlock(2), writeBlock(2)))
+	if count := pingCount.Load(); count != 1 {
+		t.Fatalf("two writes through one session sent %d pings, expected 1", count)
+	}
+
+	var write <-chan error
+	f.holdQueue(func() { write = startAsync(func() error { return writeBlock(3) }) })
+	isConnectionLost.Store(true)
+	f.restartUnit()
+	f.requireError(<-write, ErrDelay)
+	f.requireError(writeBlock(4), ErrDelay) // It was unread at the time of the snapshot.
+	for _, zeroed := range []base.FileRange{firstBlock, {End: 1}} {
+		_, err := f.ZeroRange(t.Context(), requester, file, zeroed)
+		f.requireError(err, ErrDelay)
+	}
+	f.requireContents(file, 0, newBlock(2))
+}
+
+// Later replies about the file concern only its new unit.
+func TestRelocationEndsOnlyOnceItIsWitnessed(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	file, source := f.createWrittenFile("file")
+	destination, _ := f.getOtherUnit(file)
+	f.waitForZeroing()
+	f.witnesses.IsDegraded.Store(true)
+	var pause sync.Once
+	sourceNode, isPaused := f.getPrimaryNode(file), make(chan error, 1)
+	f.log.onApply.Store(new(func() {
+		if len(f.Clone().ListUnitFiles(source)) == 0 {
+			pause.Do(func() { isPaused <- sourceNode.Pause() })
+		}
+	}))
+	relocation := f.startRelocation(file, destination.ID)
+	f.check(<-isPaused)
+	f.requireBlocked(relocation)
+	f.check(errors.Join(sourceNode.Resume(), <-relocation))
+}
+
+// requireWaitForUnit requires that change waits for the unit of file while a server is down.
+func (f *fixture) requireWaitForUnit(file base.FileID, change func() error) {
+	f.t.Helper()
+	node := f.getPrimaryNode(file)
+	f.witnesses.IsDegraded.Store(true)
+	f.check(node.Pause())
+	result := startAsync(change)
+	f.requireBlocked(result)
+	f.check(errors.Join(node.Resume(), <-result))
+}
+
+func TestOperatorsChangeEndsOnlyOnceItIsWitnessed(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, _ := f.createWrittenFile("file")
+	f.requireWaitForUnit(file, func() error {
+		_, err := ProposeExclusive(t.Context(), f.Coordinator, "deletion", file, metadata.Remove{Directory: metadata.RootID, Name: "file", Force: true})
+		return err
+	})
+}
+
+func TestReturnOfAllLayoutsEndsOnlyOnceItIsWitnessed(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, _ := f.createWrittenFile("file")
+	holder := f.addHost("holder")
+	holder.getWriteLayout(file, firstBlock)
+	f.requireWaitForUnit(file, func() error { return f.ReturnAllLayouts(t.Context(), holder.Client, base.IOModeAny) })
+}
+
+func TestSwapsAreMeasured(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.Metrics = NewMetrics(registry) })
+	file, _ := f.createWrittenFile("file")
+	countSwaps := func() (count uint64) {
+		families, err := registry.Gather()
+		f.check(err)
+		for _, family := range families {
+			if family.GetName() == "fencefs_server_swap_duration_seconds" {
+				count = family.GetMetric()[0].GetHistogram().GetSampleCount()
+			}
+		}
+		return count
+	}
+	before := countSwaps()
+	f.witnesses.IsDegraded.Store(true)
+	f.check(f.confirmFile(file, testcluster.Timeout))
+	if after := countSwaps(); after <= before {
+		t.Fatalf("the swap count went from %d to %d, expected an increase", before, after)
+	}
 }

@@ -53,7 +53,7 @@ func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks ba
 		return 0, err
 	}
 	stored := slices.DeleteFunc(slices.Collect(extents.Clip(blocks)), func(extent base.Extent) bool { return !extentio.HasData(extent) })
-	return blocks.End, c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return blocks.End, c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
 		return zeroExtents(ctx, sessions, stored)
 	})
 }

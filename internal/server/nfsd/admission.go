@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
 // Limits on connections.
@@ -33,6 +34,8 @@ type Peer struct {
 	isNative bool
 	// isRelayed means that a follower carries the connection.
 	isRelayed bool
+	// origin is the connection of a request.
+	origin *coordinator.Origin
 }
 
 func (p Peer) hasCertificate() bool { return p.Role != "" }

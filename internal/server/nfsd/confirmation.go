@@ -4,6 +4,9 @@ import (
 	"context"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc"
 )
 
 // recordDescribedFile follows a successful operation. Its reply must not
@@ -22,4 +25,10 @@ func (c *compound) getLifetime() context.Context {
 		return c.coordinator.Context()
 	}
 	return c.session.lifetime
+}
+
+// pingClient calls CB_NULL (RFC 8881 §19.1). Any reply, even a refusal, shows that the client still has conn.
+func pingClient(conn *oncrpc.Conn) error {
+	_, _ = conn.Call(context.Background(), oncrpc.Procedure{Program: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion}, nil)
+	return conn.Err()
 }

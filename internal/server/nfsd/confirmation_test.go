@@ -1,12 +1,15 @@
 package nfsd
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
 // requireReplyAfter requires that the reply arrives only after release.
@@ -39,4 +42,25 @@ func TestNewConnectionWaitsForProposalsInProgress(t *testing.T) {
 	client.run()
 	client.attach(dialFrom(t, "127.0.0.1", s.address))
 	requireReplyAfter(t, client.startRequest(), func() { close(proposals) })
+}
+
+func TestPingEndsWithAnyReplyOrWithTheConnection(t *testing.T) {
+	t.Parallel()
+	serverEnd, clientEnd := net.Pipe()
+	server, client := oncrpc.NewConn(serverEnd), oncrpc.NewConn(clientEnd) // It has no callback program.
+	defer server.Close()
+	require.NoError(t, pingClient(server))
+	client.Close()
+	require.ErrorIs(t, pingClient(server), oncrpc.ErrClosed)
+}
+
+func TestOnlyWritesOfAFencefsClientHaveAnOrigin(t *testing.T) {
+	origin := coordinator.NewOrigin(nil)
+	for isStock, expected := range map[bool]*coordinator.Origin{false: origin, true: nil} {
+		c := compound{peer: Peer{origin: origin}, session: &session{}, sequence: &nfsv4.Sequence4args{}}
+		c.client.Stock = isStock
+		if actual := c.newRequester(0).Origin; actual != expected {
+			t.Errorf("with isStock %t the origin is %p, expected %p", isStock, actual, expected)
+		}
+	}
 }

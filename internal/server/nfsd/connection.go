@@ -55,11 +55,14 @@ func (s *Server) serveConnection(ctx context.Context, scope *termScope, transpor
 // newPrograms returns the RPC programs of one connection.
 func (s *Server) newPrograms(scope *termScope, peer Peer) []oncrpc.Program {
 	var isNative atomic.Bool
+	var conn atomic.Pointer[oncrpc.Conn] // Handlers can run before NewConn has returned it.
+	origin := coordinator.NewOrigin(func() error { return pingClient(conn.Load()) })
 	programs := []oncrpc.Program{{
 		Number: nfs.ProgramNumber, Version: nfs.ProgramVersion,
 		Handle: func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
 			sender := peer
-			sender.isNative = isNative.Load()
+			conn.CompareAndSwap(nil, request.Conn)
+			sender.isNative, sender.origin = isNative.Load(), origin
 			return s.handleCall(ctx, scope, sender, request)
 		},
 	}}

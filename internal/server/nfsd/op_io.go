@@ -19,7 +19,11 @@ import (
 const writeVerifier = 1
 
 func (c *compound) newRequester(attachment base.AttachmentID) coordinator.Requester {
-	return coordinator.Requester{Requester: metadata.Requester{Client: c.client.ID, Attachment: attachment}, Request: c.getRequestID()}
+	requester := coordinator.Requester{Requester: metadata.Requester{Client: c.client.ID, Attachment: attachment}, Request: c.getRequestID()}
+	if !c.client.Stock {
+		requester.Origin = c.peer.origin
+	}
+	return requester
 }
 
 // authorizeIO checks that the current file is regular and that stateID permits

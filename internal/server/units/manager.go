@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -47,6 +48,8 @@ type Config struct {
 	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
 	WitnessTime time.Duration
 	Logger      *slog.Logger
+	// SwapSeconds receives the time that each swap takes, with its retries.
+	SwapSeconds prometheus.Observer
 }
 
 // Manager manages all units during one term.

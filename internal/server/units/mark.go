@@ -5,9 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -22,7 +26,24 @@ const (
 	// idleSwapInterval bounds the age of a mark while no reply needs a swap. Those marks
 	// expose a rollback of a majority of the servers, which their confirmations cannot.
 	idleSwapInterval = 10 * time.Second
+	// initialSurveyTimeout bounds how long a silent unit delays the start of a term. Its mark is checked when it answers.
+	initialSurveyTimeout = 300 * time.Millisecond
 )
+
+// CheckMarks precedes all other work of a term (safety rule 15). A leader that lacks one unit's mark
+// must not give its own to the other units, since no server's log would then have them all.
+func (m *Manager) CheckMarks() error {
+	ctx, cancel := context.WithTimeout(m.leader.Context(), initialSurveyTimeout)
+	defer cancel()
+	marks := m.config.ReadMarks(ctx, m.leader.Clone()).Marks
+	for _, unit := range slices.Sorted(maps.Keys(marks)) {
+		err := m.leader.CheckMark(m.leader.Context(), unit, marks[unit])
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // swapQueue lets all the requests that arrive during one swap share the next.
 type swapQueue struct {
@@ -73,9 +94,10 @@ func (l *link) keepMark(ctx context.Context) {
 				l.swaps.requestSwap()
 			}
 		case <-l.swaps.wake:
-			completion := l.swaps.takeRequests()
+			completion, timer := l.swaps.takeRequests(), prometheus.NewTimer(l.config.SwapSeconds)
 			err := l.leader.WaitUntil(ctx, pollInterval, func() bool { return l.attemptSwap(ctx) })
 			if err == nil {
+				timer.ObserveDuration()
 				l.swaps.hasSwapped.Store(true)
 				close(completion)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // lastRelocationNumber numbers the relocations at cluster version 1. It is shared by all managers,
@@ -52,10 +53,42 @@ func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, rel
 		return err
 	}
 	for source, moves := range bySource {
-		// A full disk must not prevent the move that relieves it. A restore needs this record only if it lacks the target.
 		err = m.appendToUnits(ctx, map[base.UnitID][]storedMove{source: moves})
-		if err != nil && !errors.Is(err, metadata.ErrNoSpace) {
+		// A full disk must not prevent the move that relieves it.
+		if errors.Is(err, metadata.ErrNoSpace) {
+			err = m.recordOmissions(ctx, source, relocation.Number, moves)
+		}
+		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// recordOmissions stores the targets of moves outside the reuse log of source. A restore that lacks one then knows that it does.
+func (m *Manager) recordOmissions(ctx context.Context, source base.UnitID, relocationNumber uint64, moves []storedMove) error {
+	if relocationNumber == 0 { // At cluster version 1, a unit may not know the call.
+		return nil
+	}
+	unit, _, _ := m.getUnit(source)
+	if unit.ThirdParty {
+		return fmt.Errorf("%w: the target of unit %q has no space for the record of a relocation; give it more", metadata.ErrNoSpace, unit.Name)
+	}
+	var primary *replica
+	if l, found := m.links.find(source); found {
+		primary = l.findServingPrimary(unit)
+	}
+	if primary == nil {
+		return fmt.Errorf("%w: %s", metadata.ErrUnitUnavailable, unit.Name)
+	}
+	omissions := map[control.Omission]bool{}
+	for _, move := range moves {
+		omissions[control.Omission{TargetTag: uint64(move.Target.Tag), RelocationNumber: relocationNumber}] = true
+	}
+	for omission := range omissions {
+		err := primary.client.RecordOmission(ctx, omission)
+		if err != nil {
+			return fmt.Errorf("%w: %s: %w", metadata.ErrUnitUnavailable, unit.Name, err)
 		}
 	}
 	return nil

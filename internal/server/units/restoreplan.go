@@ -50,12 +50,14 @@ type planner struct {
 	present map[base.UnitID]*surveyedUnit
 	logs    map[base.UnitID][]reuseRecord
 	absent  map[base.UnitID]error
+	// isRecorded has the number of each relocation that a readable reuse log names.
+	isRecorded map[uint64]bool
 }
 
 // Plan reads the reuse logs, and applies them to a copy of the backup.
 func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, logs: map[base.UnitID][]reuseRecord{}, absent: map[base.UnitID]error{}}
-	p.State = s.backup.Clone()
+	p.State, p.isRecorded = s.backup.Clone(), map[uint64]bool{}
 	_, err := metadata.Execute(p.State, newHeader(), metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
 	for _, unit := range s.units {
 		err = errors.Join(err, p.addUnit(ctx, unit))
@@ -68,6 +70,7 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	if err != nil {
 		return RestorePlan{}, err
 	}
+	p.addOmittedMoves()
 	p.assessRisks()
 	return p.RestorePlan, nil
 }
@@ -80,6 +83,11 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	var records []reuseRecord
 	if failure == nil {
 		records, failure = readReuseLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
+	}
+	for _, record := range records {
+		for _, move := range record.Moves {
+			p.isRecorded[move.Relocation.Number] = true
+		}
 	}
 	switch {
 	case id != 0 && failure != nil:
@@ -134,6 +142,27 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 		return checksum, nil
 	}
 	return input
+}
+
+// addOmittedMoves reports the files that may have left a full unit for one that cannot be read.
+// Only that target recorded which files they are, so these are all that may have been on the source.
+func (p *planner) addOmittedMoves() {
+	ids := map[unitTag]base.UnitID{}
+	for _, unit := range slices.Concat(p.backup.ListUnits(), p.State.ListUnits()) {
+		ids[getUnitTag(unit)] = unit.ID
+	}
+	for source, unit := range p.present {
+		for _, omission := range unit.omissions {
+			move := metadata.RecordedMove{RelocationID: metadata.RelocationID{Number: omission.RelocationNumber}}
+			if p.isRecorded[move.Number] || !p.backup.PrecedesEndOf(move) {
+				continue
+			}
+			target := ids[unitTag(omission.TargetTag)]
+			paths := slices.Concat(p.MissingPaths[target], p.backup.ListUnitPaths(source), p.FollowedPaths, p.ClearedPaths)
+			slices.Sort(paths)
+			p.MissingPaths[target] = slices.Compact(paths)
+		}
+	}
 }
 
 func (p *planner) assessRisks() {

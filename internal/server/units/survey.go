@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // Survey is a restore's view of the units. It runs without Raft. Nothing but
@@ -28,6 +29,7 @@ type Survey struct {
 type surveyedUnit struct {
 	metadata.Unit // Its ID is 0 unless the backup has it.
 	device
+	omissions []control.Omission
 	// failure says why the unit cannot be read.
 	failure error
 }
@@ -49,6 +51,7 @@ type inspection struct {
 	histories  []base.History
 	term       base.Term
 	highestKey base.Key
+	omissions  []control.Omission
 }
 
 // errUpgradeRequired is no reason to give a unit up.
@@ -62,6 +65,7 @@ func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configu
 	for index, unit := range s.units {
 		group.Go(func() error {
 			inspections[index], unit.failure = unit.inspect(ctx, &unit.Unit)
+			unit.omissions = inspections[index].omissions
 			if errors.Is(unit.failure, errUpgradeRequired) {
 				return unit.failure
 			}

@@ -58,6 +58,7 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	if d.newest = selectNewestReplica(d.replicas, newestEpoch); d.newest == nil {
 		return found, errors.New(strings.Join(failures, ", "))
 	}
+	found.omissions = d.newest.status.Omissions
 	if unit.ID == 0 {
 		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
 	}

@@ -68,6 +68,8 @@ type Status struct {
 	HighestKey base.Key  `json:"highest_key"`
 	// Mark is the latest that a leader has given the unit; see Client.SwapMark.
 	Mark base.Mark `json:"mark,omitzero"`
+	// Omissions has the latest Client.RecordOmission for each target.
+	Omissions []Omission `json:"omissions,omitempty"`
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
