@@ -15,22 +15,6 @@ type Replica struct {
 	MirrorAddress  string
 }
 
-// MirrorState is the in-sync set of a unit. The primary is always a member. An
-// epoch has one primary and never loses a member.
-type MirrorState struct {
-	Epoch             uint64
-	PrimaryIndex      int // In Unit.Replicas.
-	IsSecondaryInSync bool
-}
-
-// IsInSync reports whether the replica at index is a member.
-func (m MirrorState) IsInSync(index int) bool {
-	return index == m.PrimaryIndex || index == m.GetSecondaryIndex() && m.IsSecondaryInSync
-}
-
-// GetSecondaryIndex returns the index that the secondary has, or would have.
-func (m MirrorState) GetSecondaryIndex() int { return 1 - m.PrimaryIndex }
-
 // GetPrimary returns the replica that serves I/O.
 func (u Unit) GetPrimary() Replica { return u.Replicas[u.Mirror.PrimaryIndex] }
 
@@ -84,7 +68,7 @@ func (s *State) reconfigureUnit(id base.UnitID, cause string, update func(*Unit)
 	if err != nil {
 		return unit, err
 	}
-	detail := fmt.Sprintf("epoch %d, primary %s, secondary in sync: %t", unit.Mirror.Epoch, unit.GetPrimary().Name, unit.Mirror.IsSecondaryInSync)
+	detail := fmt.Sprintf("epoch %d, primary %s, secondary in sync: %t", unit.Mirror.Epoch, unit.GetPrimary().Name, unit.Mirror.IsRedundant())
 	s.logEvent(Event{Kind: EventMirror, Subject: unit.Name, Cause: cause, Detail: detail})
 	return unit, nil
 }
@@ -97,7 +81,7 @@ type AddReplica struct {
 
 func (c AddReplica) apply(s *State) (Unit, error) {
 	return s.reconfigureUnit(c.Unit, "added replica "+c.Replica.Name, func(unit *Unit) error {
-		unit.Mirror = MirrorState{Epoch: unit.Mirror.Epoch + 1}
+		unit.Mirror = unit.Mirror.BeginEpoch(0)
 		return unit.addReplica(c.Replica)
 	})
 }
@@ -115,19 +99,19 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 		if err != nil {
 			return err
 		}
-		if index == unit.Mirror.PrimaryIndex && !unit.Mirror.IsSecondaryInSync {
+		if index == unit.Mirror.PrimaryIndex && !unit.Mirror.IsRedundant() {
 			return fmt.Errorf("replica %q is %w: it is the only in-sync copy of unit %q", c.Name, ErrInUse, unit.Name)
 		}
 		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
-		unit.Mirror = MirrorState{Epoch: unit.Mirror.Epoch + 1}
+		unit.Mirror = unit.Mirror.BeginEpoch(0)
 		return nil
 	})
 }
 
-// SetMirrorState replaces the mirror state of a unit if it still equals Expected.
+// SetMirrorState replaces the replica set of a unit if it still equals Expected.
 type SetMirrorState struct {
 	Unit           base.UnitID
-	Expected, Next MirrorState
+	Expected, Next base.ReplicaSet
 	Reason         string
 }
 
@@ -136,17 +120,10 @@ func (c SetMirrorState) apply(s *State) (Unit, error) {
 		if unit.Mirror != c.Expected {
 			return fmt.Errorf("%w from %+v to %+v", ErrStaleEpoch, c.Expected, unit.Mirror)
 		}
-		if !c.Expected.canBecome(c.Next, len(unit.Replicas)) {
+		if !c.Expected.CanBecome(c.Next, len(unit.Replicas)) {
 			return fmt.Errorf("%w: mirror state %+v cannot follow %+v", ErrInvalid, c.Next, c.Expected)
 		}
 		unit.Mirror = c.Next
 		return nil
 	})
-}
-
-func (m MirrorState) canBecome(next MirrorState, replicaCount int) bool {
-	if next.Epoch == m.Epoch {
-		return next.PrimaryIndex == m.PrimaryIndex && next.IsSecondaryInSync && replicaCount > 1
-	}
-	return next.Epoch > m.Epoch && m.IsInSync(next.PrimaryIndex) && !next.IsSecondaryInSync
 }

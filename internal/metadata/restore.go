@@ -31,7 +31,7 @@ type RestoredUnit struct {
 	// Records is the reuse log from the backup's GetReuseLogStart to its end.
 	Records  []ReuseRecord
 	Replicas []Replica
-	Mirror   MirrorState
+	Mirror   base.ReplicaSet
 }
 
 // RestoreReport lists the paths of the files that a restore affects.

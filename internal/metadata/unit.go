@@ -52,7 +52,7 @@ type Unit struct {
 	ZeroingCount  uint64 // The number of records written to the reuse log.
 
 	Replicas []Replica
-	Mirror   MirrorState
+	Mirror   base.ReplicaSet
 
 	// OpenRecordCount is how many of the newest records are open; see RecordKind.
 	OpenRecordCount uint64 `since:"2"`
@@ -157,7 +157,7 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 		}
 	}
 	s.last.Unit++
-	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Mirror: MirrorState{Epoch: 1}}
+	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Mirror: base.ReplicaSet{Epoch: 1}}
 	for _, replica := range c.Replicas {
 		if err := unit.addReplica(replica); err != nil {
 			return Unit{}, err

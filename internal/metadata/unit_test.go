@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/codec"
 )
 
 func TestDrainRelocatesExtentsInBatches(t *testing.T) {
@@ -34,12 +35,12 @@ func TestDrainRelocatesExtentsInBatches(t *testing.T) {
 func TestOnlyInSyncReplicaIsPromoted(t *testing.T) {
 	f := newFixture(t, 1)
 	degraded := mustApply(f, AddReplica{1, Replica{Name: "mirror", Portal: "second"}}).Mirror
-	promoted := MirrorState{Epoch: degraded.Epoch + 1, PrimaryIndex: 1}
+	promoted := base.ReplicaSet{Epoch: degraded.Epoch + 1, PrimaryIndex: 1}
 	requireError(f, SetMirrorState{Unit: 1, Expected: degraded, Next: promoted}, ErrInvalid)
 	requireError(f, RemoveReplica{1, "unit1"}, ErrInUse)
 	requireError(f, AddReplica{1, Replica{Name: "third"}}, ErrInvalid)
 
-	inSync := MirrorState{Epoch: degraded.Epoch, IsSecondaryInSync: true}
+	inSync := base.ReplicaSet{Epoch: degraded.Epoch, InSyncSecondaries: 1}
 	mustApply(f, SetMirrorState{Unit: 1, Expected: degraded, Next: inSync})
 	requireError(f, SetMirrorState{Unit: 1, Expected: degraded, Next: promoted}, ErrStaleEpoch)
 	requireError(f, SetMirrorState{Unit: 1, Expected: inSync, Next: degraded}, ErrInvalid)
@@ -93,4 +94,19 @@ func TestRelocationGathersAFileOnItsDestination(t *testing.T) {
 	requireEqual(f, "units of the file", f.ListFileUnits(f.mustGetFile(file)), []base.UnitID{begin.Destination})
 	mustApply(f, DrainUnit{1, true})
 	requireError(f, BeginRelocation{File: file, Destination: 1}, ErrInvalid)
+}
+
+func TestReplicaSetOfAPairHasTheEncodingOfVersion1(t *testing.T) {
+	f := newFixture(t, 0)
+	for primaryIndex := range MaxReplicasPerUnit {
+		alone := base.ReplicaSet{Epoch: 300, PrimaryIndex: primaryIndex}
+		for isInSync, set := range map[bool]base.ReplicaSet{false: alone, true: alone.AddInSync(alone.GetSecondaryIndex())} {
+			stored := struct {
+				Epoch             uint64
+				PrimaryIndex      int
+				IsSecondaryInSync bool
+			}{300, primaryIndex, isInSync}
+			requireEqual(f, "encoding", codec.Append(nil, &set), codec.Append(nil, &stored))
+		}
+	}
 }

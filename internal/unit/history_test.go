@@ -88,7 +88,7 @@ func TestUpgradeAssignsTheHistoryWithoutEndingASession(t *testing.T) {
 // Two histories assign the same epoch to the same pair.
 func TestSecondaryRefusesThePrimaryOfAnotherHistory(t *testing.T) {
 	u := unittest.StartUnitInHistory(t, 2, firstHistory)
-	u.Record = control.MirrorRecord{Epoch: u.Record.Epoch + 1, PrimaryIndex: u.Record.PrimaryIndex}
+	u.Record = base.ReplicaSet{Epoch: u.Record.Epoch + 1, PrimaryIndex: u.Record.PrimaryIndex}
 	primaryIndex, secondaryIndex, restored := u.Record.PrimaryIndex, 1-u.Record.PrimaryIndex, *u
 	restored.History = base.NewSuccessorHistory(firstHistory)
 	_, err := restored.GetClient(secondaryIndex).SwitchHistory(t.Context(), control.SwitchRequest{})

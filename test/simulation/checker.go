@@ -152,7 +152,7 @@ func (c *checker) checkLanding(r *replica, key base.Key, blocks base.DeviceRange
 // isClusterEmpty reports whether every unit is healthy and entirely free.
 func (c *checker) isClusterEmpty() bool {
 	for _, unit := range c.state.ListUnits() {
-		isRedundant := len(unit.Replicas) == 1 || unit.Mirror.IsSecondaryInSync
+		isRedundant := len(unit.Replicas) == 1 || unit.Mirror.IsRedundant()
 		if !c.state.IsUnitReady(unit) || !isRedundant || c.state.GetUnitSpace(unit.ID).Zeroed != unit.Size {
 			return false
 		}

@@ -158,7 +158,7 @@ func (l *leader) swapMarks(t *task) error {
 			return replication.ErrMissingMark
 		}
 		expected, next := l.revert.marks[u.id], l.server.replica.Core().GetAppliedMark()
-		primary := u.replicas[getMirrorRecord(l.state, u.id).PrimaryIndex]
+		primary := u.replicas[getReplicaSet(l.state, u.id).PrimaryIndex]
 		_, err := call(t, primary.process, func(reply func(struct{}, error)) { reply(struct{}{}, l.revert.swapMark(u.id, l.term, expected, next)) })
 		if err != nil {
 			return err

@@ -78,7 +78,7 @@ func (m *unitManager) runZeroing(t *task) {
 
 // reconcile polls the replicas, lets the shipped planner choose their roles, and sends them their configuration.
 func (m *unitManager) reconcile() error {
-	record := getMirrorRecord(m.leader.state, m.unit.id)
+	record := getReplicaSet(m.leader.state, m.unit.id)
 	var statuses [2]*control.Status
 	for offset := range m.unit.replicas {
 		index := (record.PrimaryIndex + offset) % 2
@@ -88,8 +88,8 @@ func (m *unitManager) reconcile() error {
 			m.unit.suspectedEpoch = max(m.unit.suspectedEpoch, record.Epoch)
 		}
 	}
-	if next := record.PlanNext(control.Identity{}, statuses); next != record {
-		command := metadata.SetMirrorState{Unit: m.unit.id, Expected: toMirrorState(record), Next: toMirrorState(next)}
+	if next := control.PlanReplicaSet(record, control.Identity{}, statuses); next != record {
+		command := metadata.SetMirrorState{Unit: m.unit.id, Expected: record, Next: next}
 		if err := submit(m.leader, m.task, command); err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (m *unitManager) reconcile() error {
 	return nil
 }
 
-func (m *unitManager) configureReplica(index int, record control.MirrorRecord) error {
+func (m *unitManager) configureReplica(index int, record base.ReplicaSet) error {
 	request := configuration{
 		term: m.leader.term, highestKey: m.leader.state.HighestKey(),
 		epoch: record.Epoch, isPrimary: index == record.PrimaryIndex,
@@ -128,13 +128,9 @@ func (m *unitManager) configureReplica(index int, record control.MirrorRecord) e
 	return err
 }
 
-func getMirrorRecord(state *metadata.State, id base.UnitID) control.MirrorRecord {
+func getReplicaSet(state *metadata.State, id base.UnitID) base.ReplicaSet {
 	unit, _ := state.GetUnit(id)
-	return control.MirrorRecord{Epoch: control.Epoch(unit.Mirror.Epoch), PrimaryIndex: unit.Mirror.PrimaryIndex, IsSecondaryInSync: unit.Mirror.IsSecondaryInSync}
-}
-
-func toMirrorState(record control.MirrorRecord) metadata.MirrorState {
-	return metadata.MirrorState{Epoch: uint64(record.Epoch), PrimaryIndex: record.PrimaryIndex, IsSecondaryInSync: record.IsSecondaryInSync}
+	return unit.Mirror
 }
 
 // writeAndSettle returns only once the write can no longer land (safety rule 6).

@@ -184,14 +184,14 @@ func TestPromotedMirrorKeepsDataAndFences(t *testing.T) {
 	fenced.register(fenced.getWriteLayout(file, firstBlock))
 	f.check(f.FenceHost(t.Context(), fenced.name, "test"))
 	for value := range byte(2) { // The second round promotes the replica that the first has wiped.
-		f.waitUntil("the pair is in sync", func(*metadata.State) bool { return f.getHomeUnit(file).Mirror.IsSecondaryInSync })
+		f.waitUntil("the pair is in sync", func(*metadata.State) bool { return f.getHomeUnit(file).Mirror.IsRedundant() })
 		f.check(writer.writeMediated(file, Segment{0, newBlock(value + 1)}))
 		// Without a leader the in-sync set cannot shrink, so the primary is not the last copy.
 		f.waitUntil("a term ends with the pair in sync", func(*metadata.State) bool {
-			if !f.getHomeUnit(file).Mirror.IsSecondaryInSync {
+			if !f.getHomeUnit(file).Mirror.IsRedundant() {
 				return false
 			}
-			if f.endTerm(); f.getHomeUnit(file).Mirror.IsSecondaryInSync {
+			if f.endTerm(); f.getHomeUnit(file).Mirror.IsRedundant() {
 				return true
 			}
 			f.failOver()

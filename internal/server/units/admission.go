@@ -22,7 +22,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID)
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
-		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch):
+		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
 			if hasRestarted := status.ReconciledTerm == 0; !hasRestarted || r.mayResume(unit) {
 				err := r.reconcile(ctx, unit, status.ProcessID, hasRestarted)
 				hasReconciled, reconciledVersion = err == nil, version

@@ -26,7 +26,7 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 	// The counters are read first, so that none is newer than the statuses.
 	identity := l.getIdentity(unit, true)
 	other, own := m.fetchStatus(ctx, unit, removed), m.fetchStatus(ctx, unit, remaining)
-	switch isCurrent := getMirrorRecord(unit).HasCurrentData(identity, own); {
+	switch isCurrent := control.HasCurrentData(getAssignedSet(unit), identity, own); {
 	case own == nil:
 		return fmt.Errorf("%w: %s does not answer", ErrUnprovenCopy, remaining.Name)
 	case !isCurrent && unit.IsInSync(removed):
@@ -59,7 +59,7 @@ func (m *Manager) HasOldDisk(unit metadata.Unit, member metadata.Replica) bool {
 	status := m.GetReplicaStatus(unit.ID, member.Name)
 	// While the primary serves, its counter runs ahead of the secondary's latest status.
 	return found && status != nil && unit.IsInSync(member) && l.findServingPrimary(unit) == nil &&
-		!getMirrorRecord(unit).HasCurrentData(l.getIdentity(unit, false), status)
+		!control.HasCurrentData(getAssignedSet(unit), l.getIdentity(unit, false), status)
 }
 
 // WaitKind says what a unit waits for.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -44,7 +45,7 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 	statuses, _ := l.listStatuses(unit)
 	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
 	switch isQuarantined := unit.Status == metadata.UnitQuarantined; {
-	case primary == nil, unit.Mirror.IsSecondaryInSync && secondary == nil: // The silent replica may have the data.
+	case primary == nil, unit.Mirror.IsRedundant() && secondary == nil: // The silent replica may have the data.
 	case !isQuarantined && primary.QuarantineReason != "":
 		_, err = metastore.Propose(l.leader, metadata.QuarantineUnit{Unit: l.id, Reason: primary.QuarantineReason})
 	case isQuarantined && l.findServingPrimary(unit) != nil: // It is back on its current disk.
@@ -54,9 +55,9 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 }
 
 // planMirror returns the mirror state that unit should have, once the state of every replica is known.
-func (l *link) planMirror(unit metadata.Unit) (next metadata.MirrorState, isKnown bool) {
+func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown bool) {
 	statuses, isKnown := l.listStatuses(unit)
-	if getMirrorRecord(unit).Epoch == 0 || !isKnown {
+	if getAssignedSet(unit).Epoch == 0 || !isKnown {
 		return unit.Mirror, isKnown
 	}
 	next = chooseMirrorState(unit, l.getIdentity(unit, false), statuses, l.isPortalSilent())
@@ -72,22 +73,21 @@ func (l *link) planMirror(unit metadata.Unit) (next metadata.MirrorState, isKnow
 	return next, latest.status == statuses[next.PrimaryIndex] && time.Since(latest.requestTime) < failureTimeout/2
 }
 
-func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) metadata.MirrorState {
+func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) base.ReplicaSet {
 	// A primary that has lost its secondary refuses logins too, but then it is the secondary that failed.
 	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
-	if isPortalSilent && unit.Mirror.IsSecondaryInSync && primary != nil && secondary != nil && primary.Mirror.State == control.MirrorSynchronized {
+	if isPortalSilent && unit.Mirror.IsRedundant() && primary != nil && secondary != nil && primary.Mirror.State == control.MirrorSynchronized {
 		statuses[unit.Mirror.PrimaryIndex] = nil
 	}
-	record := getMirrorRecord(unit).PlanNext(identity, statuses)
-	return metadata.MirrorState{Epoch: uint64(record.Epoch), PrimaryIndex: record.PrimaryIndex, IsSecondaryInSync: record.IsSecondaryInSync}
+	return control.PlanReplicaSet(getAssignedSet(unit), identity, statuses)
 }
 
-func getMirrorRecord(unit metadata.Unit) control.MirrorRecord {
-	mirror := unit.Mirror
-	if len(unit.Replicas) == 1 && mirror.Epoch == 1 {
-		return control.MirrorRecord{} // It has never been mirrored.
+// getAssignedSet returns the set that the replicas of unit are told. It is zero if the unit has never been mirrored.
+func getAssignedSet(unit metadata.Unit) base.ReplicaSet {
+	if len(unit.Replicas) == 1 && unit.Mirror.Epoch == 1 {
+		return base.ReplicaSet{}
 	}
-	return control.MirrorRecord{Epoch: control.Epoch(mirror.Epoch), PrimaryIndex: mirror.PrimaryIndex, IsSecondaryInSync: mirror.IsSecondaryInSync}
+	return unit.Mirror
 }
 
 // getAssignment returns the role of one replica of unit.
@@ -96,14 +96,14 @@ func getAssignment(unit metadata.Unit, replica metadata.Replica) control.MirrorA
 	for _, address := range unit.Replicas {
 		replicas = append(replicas, control.Replica(address))
 	}
-	return getMirrorRecord(unit).GetAssignment(replicas, slices.Index(unit.Replicas, replica))
+	return control.GetAssignment(getAssignedSet(unit), replicas, slices.Index(unit.Replicas, replica))
 }
 
-func describeMirrorChange(unit metadata.Unit, next metadata.MirrorState) string {
+func describeMirrorChange(unit metadata.Unit, next base.ReplicaSet) string {
 	switch {
 	case next.PrimaryIndex != unit.Mirror.PrimaryIndex:
 		return fmt.Sprintf("primary %s failed or restarted", unit.GetPrimary().Name)
-	case next.IsSecondaryInSync:
+	case next.IsRedundant():
 		return "resynchronization finished"
 	default:
 		return "primary continues alone"

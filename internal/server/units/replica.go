@@ -131,7 +131,7 @@ func (l *link) findServingPrimary(unit metadata.Unit) *replica {
 	if !found {
 		return nil
 	}
-	if status := r.getStatus(); status == nil || !status.IsServing || status.NeedsReconcile(l.leader.Term(), getMirrorRecord(unit).Epoch) {
+	if status := r.getStatus(); status == nil || !status.IsServing || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch) {
 		return nil
 	}
 	return r

@@ -14,7 +14,7 @@ import (
 
 // The secondary's earlier status lacks the flushes that only it still holds, so the primary's old disk would look current.
 func TestSecondaryStatusFromBeforeThePrimaryRestartedDecidesNothing(t *testing.T) {
-	unit := metadata.Unit{Replicas: []metadata.Replica{{Name: "a"}, {Name: "b"}}, Mirror: metadata.MirrorState{Epoch: 1, IsSecondaryInSync: true}}
+	unit := metadata.Unit{Replicas: []metadata.Replica{{Name: "a"}, {Name: "b"}}, Mirror: base.ReplicaSet{Epoch: 1, InSyncSecondaries: 1}}
 	restartTime := time.Now()
 	for _, delay := range []time.Duration{-time.Millisecond, time.Millisecond} {
 		l := &link{}

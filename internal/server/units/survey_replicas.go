@@ -62,11 +62,11 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	if unit.ID == 0 {
 		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
 	}
-	epoch := max(unit.Mirror.Epoch, uint64(newestEpoch), 1)
+	epoch := max(unit.Mirror.Epoch, newestEpoch, 1)
 	if unit.Replicas = d.selectMembers(unit.Replicas); epoch > 1 || newestEpoch > 0 || len(unit.Replicas) > 1 {
 		epoch += restoreEpochGap
 	}
-	unit.Mirror = metadata.MirrorState{Epoch: epoch, PrimaryIndex: slices.Index(unit.Replicas, d.newest.Replica)}
+	unit.Mirror = base.ReplicaSet{Epoch: epoch, PrimaryIndex: slices.Index(unit.Replicas, d.newest.Replica)}
 	return found, nil
 }
 

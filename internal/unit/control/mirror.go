@@ -2,10 +2,8 @@ package control
 
 import "github.com/fencefs/fencefs/internal/base"
 
-// Epoch numbers the configurations of a mirrored unit. An epoch has one primary
-// process, starts with only that replica in sync, and never loses a member:
-// removing a replica from the in-sync set starts a new epoch.
-type Epoch uint64
+// Epoch is that of a base.ReplicaSet.
+type Epoch = base.Epoch
 
 // Replica is the address of one process of a unit.
 type Replica struct {
@@ -60,43 +58,34 @@ type MirrorStatus struct {
 	CopiedBytes uint64 `json:"copied_bytes"`
 }
 
-// MirrorRecord is the replicated record of a pair. A new pair starts with
-// MirrorRecord{Epoch: 1}. Adding, replacing or removing a secondary starts a new
-// epoch with IsSecondaryInSync false.
-type MirrorRecord struct {
-	Epoch             Epoch `json:"epoch"`
-	PrimaryIndex      int   `json:"primary_index"` // 0 or 1.
-	IsSecondaryInSync bool  `json:"is_secondary_in_sync"`
-}
-
-// GetAssignment returns the role of replicas[index], given one or two replicas.
-func (r MirrorRecord) GetAssignment(replicas []Replica, index int) MirrorAssignment {
-	assignment := MirrorAssignment{Epoch: r.Epoch, IsSecondary: index != r.PrimaryIndex}
-	assignment.HasSynchronized = r.IsSecondaryInSync && !assignment.IsSecondary
+// GetAssignment returns the role in set of replicas[index], given one or two replicas.
+func GetAssignment(set base.ReplicaSet, replicas []Replica, index int) MirrorAssignment {
+	assignment := MirrorAssignment{Epoch: set.Epoch, IsSecondary: index != set.PrimaryIndex}
+	assignment.HasSynchronized = set.IsRedundant() && !assignment.IsSecondary
 	if len(replicas) == 2 {
 		assignment.Peer = replicas[1-index]
 	}
 	return assignment
 }
 
-// PlanNext returns the record that should follow r, or r itself. A nil status
+// PlanReplicaSet returns what should follow the set of a pair, or set itself. A nil status
 // stands for a replica that has not answered for the failure timeout. The
-// caller commits the result by a compare-and-swap against r, and tells replicas
-// only committed records. The secondary's status must be newer than the primary's latest start.
-func (r MirrorRecord) PlanNext(identity Identity, statuses [2]*Status) MirrorRecord {
-	primary, secondary := statuses[r.PrimaryIndex], statuses[1-r.PrimaryIndex]
-	canPromote := r.IsSecondaryInSync && r.HasCurrentData(identity, secondary)
-	promoted := MirrorRecord{Epoch: r.Epoch + 1, PrimaryIndex: 1 - r.PrimaryIndex}
-	degraded := MirrorRecord{Epoch: r.Epoch + 1, PrimaryIndex: r.PrimaryIndex}
+// caller commits the result by a compare-and-swap against set, and tells replicas
+// only committed sets. The secondary's status must be newer than the primary's latest start.
+func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status) base.ReplicaSet {
+	secondaryIndex := set.GetSecondaryIndex()
+	primary, secondary := statuses[set.PrimaryIndex], statuses[secondaryIndex]
+	canPromote := set.IsInSync(secondaryIndex) && HasCurrentData(set, identity, secondary)
+	promoted, degraded := set.BeginEpoch(secondaryIndex), set.BeginEpoch(set.PrimaryIndex)
 
-	if !r.HasCurrentData(identity, primary) {
+	if !HasCurrentData(set, identity, primary) {
 		if canPromote {
 			return promoted
 		}
-		return r
+		return set
 	}
-	if primary.Mirror.Epoch != r.Epoch {
-		return r
+	if primary.Mirror.Epoch != set.Epoch {
+		return set
 	}
 	switch primary.Mirror.State {
 	case MirrorUnassigned:
@@ -104,22 +93,23 @@ func (r MirrorRecord) PlanNext(identity Identity, statuses [2]*Status) MirrorRec
 		if canPromote && (secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
 			return promoted
 		}
-		if r.IsSecondaryInSync && secondary == nil && !primary.Mirror.IsProvenCurrent {
-			return r
+		if set.IsInSync(secondaryIndex) && secondary == nil && !primary.Mirror.IsProvenCurrent {
+			return set
 		}
 		return degraded
 	case MirrorBlocked:
 		return degraded
 	case MirrorSynchronized:
-		r.IsSecondaryInSync = true
+		return set.AddInSync(secondaryIndex)
+	default:
+		return set
 	}
-	return r
 }
 
 // HasCurrentData reports whether a member of the in-sync set answers, with no sign of an old or empty disk.
-func (r MirrorRecord) HasCurrentData(identity Identity, status *Status) bool {
+func HasCurrentData(set base.ReplicaSet, identity Identity, status *Status) bool {
 	return status != nil && status.QuarantineReason == "" &&
 		status.Designator == identity.Designator &&
 		(status.IsServing || status.Mirror.LocalFlushCounter >= identity.MinimumFlushCounter) &&
-		(!r.IsSecondaryInSync || status.Mirror.Epoch == r.Epoch)
+		(!set.IsRedundant() || status.Mirror.Epoch == set.Epoch)
 }

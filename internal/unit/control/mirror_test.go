@@ -1,8 +1,12 @@
 package control
 
-import "testing"
+import (
+	"testing"
 
-func TestPlanNext(t *testing.T) {
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+func TestPlanReplicaSet(t *testing.T) {
 	identity := Identity{Designator: Designator{1}, MinimumFlushCounter: 10}
 	newStatus := func(state MirrorState, change func(*Status)) *Status {
 		status := &Status{Designator: identity.Designator, Mirror: MirrorStatus{State: state, Epoch: 5, LocalFlushCounter: 20}}
@@ -12,13 +16,13 @@ func TestPlanNext(t *testing.T) {
 		return status
 	}
 	secondary := newStatus(MirrorSecondary, nil)
-	alone, inSync := MirrorRecord{Epoch: 5}, MirrorRecord{Epoch: 5, IsSecondaryInSync: true}
-	degraded, promoted := MirrorRecord{Epoch: 6}, MirrorRecord{Epoch: 6, PrimaryIndex: 1}
+	alone, inSync := base.ReplicaSet{Epoch: 5}, base.ReplicaSet{Epoch: 5, InSyncSecondaries: 1}
+	degraded, promoted := base.ReplicaSet{Epoch: 6}, base.ReplicaSet{Epoch: 6, PrimaryIndex: 1}
 
 	for name, test := range map[string]struct {
-		record             MirrorRecord
+		record             base.ReplicaSet
 		primary, secondary *Status
-		expected           MirrorRecord
+		expected           base.ReplicaSet
 	}{
 		"SecondaryCatchesUp":     {alone, newStatus(MirrorSynchronized, nil), secondary, inSync},
 		"ReportOfAnOlderEpoch":   {degraded, newStatus(MirrorSynchronized, nil), secondary, degraded},
@@ -34,7 +38,7 @@ func TestPlanNext(t *testing.T) {
 		"RestartedPrimaryBehind": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter-- }), secondary, promoted},
 		"RestartedPrimaryAhead":  {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter++ }), secondary, degraded},
 	} {
-		if next := test.record.PlanNext(identity, [2]*Status{test.primary, test.secondary}); next != test.expected {
+		if next := PlanReplicaSet(test.record, identity, [2]*Status{test.primary, test.secondary}); next != test.expected {
 			t.Errorf("%s: next record = %+v, expected %+v", name, next, test.expected)
 		}
 	}

@@ -118,7 +118,7 @@ type Unit struct {
 	Replicas  []control.Replica
 	Term      base.Term
 	History   base.History
-	Record    control.MirrorRecord
+	Record    base.ReplicaSet
 	// Request is what Reconcile sends, apart from the mirror assignment.
 	Request control.ReconcileRequest
 
@@ -180,7 +180,7 @@ func (u *Unit) GetStatus(index int) *control.Status {
 // Reconcile sends Request to one replica, with its role in Record.
 func (u *Unit) Reconcile(index int) error {
 	request := u.Request
-	request.ProcessID, request.Mirror = u.GetStatus(index).ProcessID, u.Record.GetAssignment(u.Replicas, index)
+	request.ProcessID, request.Mirror = u.GetStatus(index).ProcessID, control.GetAssignment(u.Record, u.Replicas, index)
 	_, err := u.GetClient(index).Reconcile(u.t.Context(), request)
 	return err
 }
@@ -194,9 +194,9 @@ func (u *Unit) Converge() {
 			statuses[index] = u.GetStatus(index)
 		}
 		if u.Record.Epoch > 0 {
-			u.Record = u.Record.PlanNext(u.Request.Identity, statuses)
+			u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, statuses)
 		}
-		hasConverged := u.Record.IsSecondaryInSync == (statuses[0] != nil && statuses[1] != nil)
+		hasConverged := u.Record.IsRedundant() == (statuses[0] != nil && statuses[1] != nil)
 		for index, status := range statuses {
 			if status != nil && status.NeedsReconcile(u.Term, u.Record.Epoch) {
 				hasConverged = false

@@ -46,7 +46,7 @@ func TestLinuxInitiatorFollowsAPromotion(t *testing.T) {
 	for index := range u.Replicas {
 		u.Replicas[index].Portal = forwardToGuest(t, u.Replicas[index].Portal)
 	}
-	u.Record.Epoch, u.Record.IsSecondaryInSync = u.Record.Epoch+1, false
+	u.Record = u.Record.BeginEpoch(u.Record.PrimaryIndex)
 	u.Converge()
 
 	output := machine.Runf(`mkdir -p /etc/iscsi /run/lock; touch /etc/iscsi/iscsid.conf
