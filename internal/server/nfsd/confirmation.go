@@ -14,7 +14,7 @@ import (
 func (c *compound) recordDescribedFile(opcode nfsv4.NfsOpnum4) {
 	switch opcode {
 	case nfsv4.OP_LAYOUTGET, nfsv4.OP_LAYOUTCOMMIT, nfsv4.OP_LAYOUTRETURN,
-		nfsv4.OP_READ, nfsv4.OP_WRITE, nfsv4.OP_SEEK, nfsv4.OP_ALLOCATE, nfsv4.OP_DEALLOCATE, nfsv4.OP_SETATTR:
+		nfsv4.OP_READ, nfsv4.OP_WRITE, nfsv4.OP_WRITE_SAME, nfsv4.OP_SEEK, nfsv4.OP_ALLOCATE, nfsv4.OP_DEALLOCATE, nfsv4.OP_SETATTR:
 		c.describedFiles = append(c.describedFiles, c.current.file)
 	}
 }

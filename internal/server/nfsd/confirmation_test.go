@@ -1,6 +1,7 @@
 package nfsd
 
 import (
+	"math"
 	"net"
 	"testing"
 	"time"
@@ -28,7 +29,10 @@ func TestOnlyRepliesAboutExtentsWaitForWitnesses(t *testing.T) {
 	s := startTestServer(t)
 	client := mount(t, s.address)
 	open := client.openFile(0)
-	for _, operation := range []nfsv4.NfsArgop4{newRead(open, 0, 1), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 0)} {
+	zeroing := &nfsv4.NfsArgop4_OP_WRITE_SAME{OpwriteSame: nfsv4.WriteSame4args{
+		WsaAdb: nfsv4.AppDataBlock4{AdbBlockSize: 512, AdbBlockCount: 1, AdbReloffBlocknum: math.MaxUint64},
+	}}
+	for _, operation := range []nfsv4.NfsArgop4{newRead(open, 0, 1), newSetAttribute(nfsv4.FATTR4_SIZE, 0, 0), zeroing} {
 		s.witnesses.StopRounds()
 		client.run(newLookup("file"))
 		requireReplyAfter(t, client.startRequest(newLookup("file"), operation), s.witnesses.ResumeRounds)
