@@ -50,6 +50,8 @@ type checker struct {
 	// state has applied log, which holds every entry that any server has applied.
 	state *metadata.State
 	log   [][]byte
+	// restoreTime is when the present history began, if a restore began it.
+	restoreTime time.Duration
 
 	writes      map[blockAddress][]*write
 	lastLanded  map[blockAddress]*write
@@ -57,8 +59,10 @@ type checker struct {
 }
 
 func newChecker(s *simulation) *checker {
+	state := metadata.NewState()
+	state.SetHistory(firstHistory)
 	return &checker{
-		simulation: s, state: metadata.NewState(), writes: make(map[blockAddress][]*write),
+		simulation: s, state: state, writes: make(map[blockAddress][]*write),
 		lastLanded: make(map[blockAddress]*write), lastWriters: make(map[base.FileID]base.AttachmentID),
 	}
 }
@@ -91,6 +95,9 @@ func (c *checker) beginWrite(host string, block target, isDiscard bool) *write {
 }
 
 func (c *checker) recordSave(w *write, isResumed bool) {
+	if w.startTime < c.restoreTime {
+		return // Its reply was in transit, and the restore has decided its outcome.
+	}
 	w.saveTime = c.now
 	c.record("write saved", w)
 	if isResumed {
@@ -101,6 +108,9 @@ func (c *checker) recordSave(w *write, isResumed bool) {
 // checkRead verifies that a read returned data of its own block, which no write
 // had superseded: none began after it was saved, and was saved before the read began.
 func (c *checker) checkRead(host string, address blockAddress, startTime time.Duration, data *write) {
+	if startTime < c.restoreTime {
+		return
+	}
 	c.record("read verified", host, address, data)
 	var newest *write
 	for _, w := range c.writes[address] {
@@ -120,7 +130,7 @@ func (c *checker) checkRead(host string, address blockAddress, startTime time.Du
 func (c *checker) checkLanding(r *replica, key base.Key, blocks base.DeviceRange, data *write) {
 	c.record("write landed", r.name, key, blocks, data)
 	unit, _ := c.state.GetUnit(r.unit.id)
-	if unit.Mirror.PrimaryIndex != r.index && r.getPeer().disk.epoch > r.disk.epoch {
+	if r.unit.getPrimary(c.state) != r && r.getPeer().disk.epoch > r.disk.epoch {
 		return // Its peer has been promoted, so it is overwritten before it serves again.
 	}
 	term, isLeader := key.LeaderTerm()

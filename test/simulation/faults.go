@@ -79,7 +79,7 @@ func (n *node) crashFor(duration time.Duration) {
 
 // bootServersEmpty restarts all servers without their disks, and after duration with them.
 func (s *simulation) bootServersEmpty(duration time.Duration) {
-	if s.servers[0].detachedDisk != nil {
+	if s.servers[0].detachedDisk != nil || s.servers[founderIndex].restoredState != nil {
 		return
 	}
 	s.record("all servers boot empty", duration)

@@ -69,10 +69,14 @@ func (i *initiator) register(t *task) error {
 	return i.sendReserveOut(t, scsi.RegisterAndIgnoreExistingKey, i.key)
 }
 
-func (i *initiator) sendReserveOut(t *task, action scsi.ReserveOutAction, actionKey base.Key) error {
-	request := reservation.Command{
+func (i *initiator) newReserveOut(action scsi.ReserveOutAction, actionKey base.Key) reservation.Command {
+	return reservation.Command{
 		Nexus: i.nexus, Action: action, Type: scsi.ExclusiveAccessRegistrantsOnly, Key: i.key, ActionKey: actionKey, APTPL: true,
 	}
+}
+
+func (i *initiator) sendReserveOut(t *task, action scsi.ReserveOutAction, actionKey base.Key) error {
+	request := i.newReserveOut(action, actionKey)
 	_, err := loginAndExecute(i, t, func(c command) (struct{}, error) { return struct{}{}, c.applyReserveOut(request) })
 	return err
 }

@@ -33,6 +33,9 @@ type leader struct {
 
 func startLeader(v *server, term base.Term) *leader {
 	v.record("election", v.name, term)
+	if v.isStranger() {
+		v.reportFailure("%s leads with a log from before the restore", v.name)
+	}
 	l := &leader{
 		process: v.startProcess(), server: v, term: term, state: v.machine.state,
 		heldFiles: make(map[base.FileID]bool), recallTimes: make(map[metadata.StateID]time.Duration),

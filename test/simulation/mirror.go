@@ -76,7 +76,7 @@ func (r *replica) receiveDisk(sequence int, received disk) error {
 // hasRedundancy reports whether losing this replica's disk would be the pair's only failure.
 func (r *replica) hasRedundancy() bool {
 	record := getReplicaSet(r.checker.state, r.unit.id)
-	primary := r.unit.replicas[record.PrimaryIndex]
+	primary := r.unit.getPrimary(r.checker.state)
 	return record.IsRedundant() && r.unit.suspectedEpoch < record.Epoch &&
 		!primary.process.isDead && primary.mirror.state == control.MirrorSynchronized && !primary.mirror.requiredPeer.isDead
 }

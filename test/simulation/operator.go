@@ -10,8 +10,8 @@ import (
 
 const operatorInterval = 150 * time.Millisecond
 
-// runOperator creates and deletes files, drains a unit, relocates, backs up, expires
-// clients, and does the background work that follows. What fails is tried again in a later round.
+// runOperator creates and deletes files, drains a unit, relocates, replaces replicas, backs up,
+// expires clients, and does the background work that follows. What fails is tried again in a later round.
 func (l *leader) runOperator(t *task) {
 	for ; ; t.sleep(operatorInterval) {
 		for _, name := range fileNames {
@@ -38,6 +38,9 @@ func (l *leader) runOperator(t *task) {
 		}
 		if file, err := l.state.Lookup(metadata.RootID, drawElement(l.simulation, fileNames)); err == nil && l.drawDisruption(0.2) {
 			_ = l.relocate(t, metadata.BeginRelocation{File: file.ID, Destination: drawElement(l.simulation, l.units).id})
+		}
+		if u := drawElement(l.simulation, l.units); u.kind == mirroredUnit && l.drawDisruption(0.08) {
+			_ = l.changeReplicas(t, u)
 		}
 		if l.drawDisruption(0.1) {
 			l.schedule(l.drawDuration(operatorInterval), l.checker.scheduleRestore)

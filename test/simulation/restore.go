@@ -11,9 +11,9 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-// A restore would end a run, so the checker performs it on copies: it takes the
-// committed state for a backup, and later applies the shipped restore to that and
-// to the units' disks as they are then, in the middle of whatever is happening.
+// The checker performs many restores on copies: it takes the committed state for a
+// backup, and later applies the shipped restore to that and to the units' disks as
+// they are then, in the middle of whatever is happening. Some runs continue from one.
 
 const maxBackupAge = 6 * time.Second
 
@@ -78,28 +78,44 @@ func computeChecksum(blocks []*write) uint32 { return crc32.ChecksumIEEE(fmt.App
 // scheduleRestore takes a backup, and checks its restore later.
 func (c *checker) scheduleRestore() {
 	backup, backupTime := c.state.Clone(), c.now
-	c.schedule(c.drawDuration(maxBackupAge), func() { c.checkRestore(backup, backupTime) })
+	c.schedule(c.drawDuration(maxBackupAge), func() {
+		if backupTime > c.restoreTime {
+			c.checkRestore(backup, backupTime)
+		}
+	})
 }
 
-// checkRestore verifies that no file shows another's data, and that no block that a file has held since the backup has lost a saved write.
-func (c *checker) checkRestore(backup *metadata.State, backupTime time.Duration) {
-	primaries, input := map[base.UnitID]*replica{}, metadata.RestoreInput{Units: map[base.UnitID]metadata.RestoredUnit{}}
+// readBlocks returns what extent holds on the newest replica according to state.
+func (c *checker) readBlocks(state *metadata.State, extent base.Extent) []*write {
+	if extent.State == base.NoneData {
+		return []*write{nil}
+	}
+	newest := c.units[extent.Unit-1].findNewestReplica(state)
+	return newest.cache[extent.Storage/base.BlockSize : extent.StorageRange().End/base.BlockSize]
+}
+
+// findNewestReplica returns the primary in state, unless that has lost its disk.
+func (u *unit) findNewestReplica(state *metadata.State) *replica {
+	primary := u.getPrimary(state)
+	if primary.disk.designator != (control.Designator{}) {
+		return primary.getPeer()
+	}
+	return primary
+}
+
+// checkRestore verifies that no file shows another's data, and that no block that
+// a file has held since the backup has lost a saved write. It returns the restored state.
+func (c *checker) checkRestore(backup *metadata.State, backupTime time.Duration) *metadata.State {
+	input := metadata.RestoreInput{Term: c.state.Term() + metadata.RestoreTermGap, HighestKey: c.state.HighestKey(), Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for _, unit := range backup.ListUnits() {
-		current, _ := c.state.GetUnit(unit.ID)
-		primary := c.units[unit.ID-1].replicas[current.Mirror.PrimaryIndex]
-		if primary.disk.designator != (control.Designator{}) {
-			primary = primary.getPeer() // It has lost its disk.
+		u := c.units[unit.ID-1]
+		newest := u.findNewestReplica(c.state)
+		input.Units[unit.ID] = metadata.RestoredUnit{
+			Records: newest.disk.records[unit.GetReuseLogStart():], Replicas: u.newAddCommand().Replicas,
+			Mirror: base.ReplicaSet{Epoch: newest.disk.epoch + restoreEpochGap, PrimaryIndex: newest.index},
 		}
-		primaries[unit.ID] = primary
-		input.Units[unit.ID] = metadata.RestoredUnit{Records: primary.disk.records[unit.GetReuseLogStart():], Replicas: unit.Replicas, Mirror: unit.Mirror}
 	}
-	readBlocks := func(extent base.Extent) []*write {
-		if extent.State == base.NoneData {
-			return []*write{nil}
-		}
-		return primaries[extent.Unit].cache[extent.Storage/base.BlockSize : extent.StorageRange().End/base.BlockSize]
-	}
-	input.ComputeChecksum = func(extent base.Extent) (uint32, error) { return computeChecksum(readBlocks(extent)), nil }
+	input.ComputeChecksum = func(extent base.Extent) (uint32, error) { return computeChecksum(c.readBlocks(c.state, extent)), nil }
 	restored := backup.Clone()
 	report, err := restored.PrepareRestore(input)
 	if problems := restored.Check(); err != nil || len(problems) > 0 || len(report.MissingPaths) > 0 {
@@ -109,7 +125,7 @@ func (c *checker) checkRestore(backup *metadata.State, backupTime time.Duration)
 		file, err := restored.Lookup(metadata.RootID, name)
 		for index := 0; index < blocksPerFile && err == nil; index++ {
 			address := blockAddress{file.ID, index}
-			data := readBlocks(restored.MapExtents(file, address.getRange(), 1)[0])[0]
+			data := c.readBlocks(c.state, restored.MapExtents(file, address.getRange(), 1)[0])[0]
 			if data != nil && data.blockAddress != address {
 				c.reportFailure("the restore of the backup at %s shows the %s in file %d block %d", backupTime, data, file.ID, index)
 			}
@@ -122,6 +138,7 @@ func (c *checker) checkRestore(backup *metadata.State, backupTime time.Duration)
 	if len(report.FollowedPaths) > 0 {
 		c.record("restore followed a relocation")
 	}
+	return restored
 }
 
 // hasHeldBlock reports whether backup maps a block that has been neither discarded nor deleted since.

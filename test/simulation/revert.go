@@ -64,6 +64,7 @@ func (m *stateMachine) checkEntry(entry []byte) {
 	c, index := m.checker, m.appliedCount
 	switch {
 	case m.hasDiverged:
+	case m.GetHistory().ID != c.state.GetHistory().ID: // A stranger replays its own log.
 	case c.revert == nil || !c.revert.hasReverted || index >= len(c.log) || bytes.Equal(entry, c.log[index]):
 		c.checkEntry(index, entry)
 	case index >= c.revert.witnessedCount:
@@ -158,7 +159,7 @@ func (l *leader) swapMarks(t *task) error {
 			return replication.ErrMissingMark
 		}
 		expected, next := l.revert.marks[u.id], l.server.replica.Core().GetAppliedMark()
-		primary := u.replicas[getReplicaSet(l.state, u.id).PrimaryIndex]
+		primary := u.getPrimary(l.state)
 		_, err := call(t, primary.process, func(reply func(struct{}, error)) { reply(struct{}{}, l.revert.swapMark(u.id, l.term, expected, next)) })
 		if err != nil {
 			return err

@@ -20,12 +20,14 @@ type server struct {
 	leader  *leader // Nil unless the core leads.
 
 	isSyncing bool
-	hasJoined bool // It has applied a committed entry, on any disk.
+	hasJoined bool // It has applied a committed entry of the present history, on any disk.
 	// oldDisk is the disk that the next crash may bring back. Only one server
 	// has one, because no protocol survives the rollback of a majority.
 	oldDisk *replicationtest.Disk
 	// detachedDisk is the server's own disk while it runs on an empty one.
 	detachedDisk *replicationtest.Disk
+	// restoredState is set while the server founds a cluster from it.
+	restoredState *metadata.State
 }
 
 func newServer(s *simulation, name string, peerNames []string) *server {
@@ -33,6 +35,9 @@ func newServer(s *simulation, name string, peerNames []string) *server {
 	v.node = s.addNode(name, v.startDaemon, v.crashDaemon)
 	v.replica = replicationtest.NewReplica(name, peerNames, s.Seed, func() replication.StateMachine {
 		v.machine = &stateMachine{checker: s.checker, state: metadata.NewState()}
+		if v.restoredState != nil {
+			v.machine.state = v.restoredState.Clone()
+		}
 		return v.machine
 	})
 	v.replica.SnapshotLogBytes = 2 << 10
@@ -54,9 +59,7 @@ func (v *server) crashDaemon() {
 		v.record("server power loss", v.name)
 		v.replica.CutPower()
 	}
-	// Until every server has joined, one lost disk could leave a majority empty.
-	isBlank := func(other *server) bool { return !other.hasJoined }
-	if v.oldDisk != nil && v.detachedDisk == nil && v.drawChance(0.4) && !slices.ContainsFunc(v.servers, isBlank) {
+	if v.oldDisk != nil && v.detachedDisk == nil && v.drawChance(0.4) && v.haveServersJoined() {
 		v.record("old or empty server disk", v.name)
 		v.replica.ReplaceDisk(*v.oldDisk)
 	}
@@ -64,13 +67,14 @@ func (v *server) crashDaemon() {
 
 func (v *server) tick() {
 	v.replica.Core().Tick()
-	v.hasJoined = v.hasJoined || v.replica.Core().Status().HasCommitted()
+	v.hasJoined = v.hasJoined || v.replica.Core().Status().HasCommitted() && !v.isStranger()
 	v.resolveConflict()
 	v.advance()
 	if v.oldDisk != nil && v.drawChance(0.003) {
 		*v.oldDisk = v.replica.CopyDisk()
 	}
 	v.process.runAfter(replication.TickInterval, v.tick)
+	v.runServerCommands()
 }
 
 // advance performs the work that the core has produced.

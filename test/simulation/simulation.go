@@ -38,6 +38,8 @@ const (
 // fileNames are the files that hosts use. The last is an ordinary file and the others are images.
 var fileNames = []string{"image0", "image1", "shared"}
 
+var firstHistory = base.History{ID: 1}
+
 // Options configure one run.
 type Options struct {
 	Seed  uint64
@@ -89,14 +91,18 @@ func Run(options Options) (report Report, err error) {
 		}
 	}()
 	s.buildCluster()
-	s.runUntil("founding", func() bool { return s.servers[0].replica.Core().Bootstrap(base.History{ID: 1}) == nil })
+	s.runUntil("founding", func() bool { return s.servers[0].replica.Core().Bootstrap(firstHistory) == nil })
 	s.runUntil("bootstrap", func() bool { return s.checker.state.IsBootstrapped() })
 	s.enableFaults()
 	if s.revert != nil {
 		s.scheduleRevert()
 	}
-	end := s.now + faultPhaseDuration
-	s.runUntil("fault phase", func() bool { return s.now >= end })
+	if s.Seed%4 == 1 {
+		s.loseAndRestoreServers()
+		s.runFor(faultPhaseDuration / 2)
+	} else {
+		s.runFor(faultPhaseDuration)
+	}
 	s.faults = faultSettings{}
 	s.checkLiveness()
 	return

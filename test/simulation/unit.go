@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -89,6 +90,26 @@ func (u *unit) newAddCommand() metadata.AddUnit {
 		command.Replicas = append(command.Replicas, metadata.Replica{Name: r.name})
 	}
 	return command
+}
+
+// listMembers returns the replicas that state lists, in its order.
+func (u *unit) listMembers(state *metadata.State) (members []*replica) {
+	record, _ := state.GetUnit(u.id)
+	for _, member := range record.Replicas {
+		members = append(members, u.replicas[slices.IndexFunc(u.replicas, func(r *replica) bool { return r.name == member.Name })])
+	}
+	return members
+}
+
+func (u *unit) getPrimary(state *metadata.State) *replica {
+	if members := u.listMembers(state); len(members) > 0 {
+		return members[getReplicaSet(state, u.id).PrimaryIndex]
+	}
+	return u.replicas[0] // The unit has yet to be added.
+}
+
+func (r *replica) fetchStatus(t *task) (*control.Status, error) {
+	return call(t, r.process, func(reply func(*control.Status, error)) { reply(r.getStatus(), nil) })
 }
 
 func (r *replica) startDaemon() {

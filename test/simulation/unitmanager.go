@@ -78,12 +78,11 @@ func (m *unitManager) runZeroing(t *task) {
 
 // reconcile polls the replicas, lets the shipped planner choose their roles, and sends them their configuration.
 func (m *unitManager) reconcile() error {
-	record := getReplicaSet(m.leader.state, m.unit.id)
+	record, members := getReplicaSet(m.leader.state, m.unit.id), m.unit.listMembers(m.leader.state)
 	var statuses [2]*control.Status
-	for offset := range m.unit.replicas {
+	for offset := range members {
 		index := (record.PrimaryIndex + offset) % 2
-		target := m.unit.replicas[index]
-		statuses[index], _ = call(m.task, target.process, func(reply func(*control.Status, error)) { reply(target.getStatus(), nil) })
+		statuses[index], _ = members[index].fetchStatus(m.task)
 		if statuses[record.PrimaryIndex] == nil {
 			m.unit.suspectedEpoch = max(m.unit.suspectedEpoch, record.Epoch)
 		}
@@ -101,7 +100,7 @@ func (m *unitManager) reconcile() error {
 	for index, status := range statuses {
 		hasNewKeys := index == record.PrimaryIndex && m.admittedKey < m.leader.state.HighestKey()
 		if status != nil && (hasNewKeys || status.NeedsReconcile(m.leader.term, record.Epoch)) {
-			if err := m.configureReplica(index, record); err != nil {
+			if err := m.configureReplica(members[index], index, record); err != nil {
 				return err
 			}
 		}
@@ -112,7 +111,7 @@ func (m *unitManager) reconcile() error {
 	return nil
 }
 
-func (m *unitManager) configureReplica(index int, record base.ReplicaSet) error {
+func (m *unitManager) configureReplica(target *replica, index int, record base.ReplicaSet) error {
 	request := configuration{
 		term: m.leader.term, highestKey: m.leader.state.HighestKey(),
 		epoch: record.Epoch, isPrimary: index == record.PrimaryIndex,
@@ -120,7 +119,6 @@ func (m *unitManager) configureReplica(index int, record base.ReplicaSet) error 
 	for _, holder := range m.leader.state.ListKeyHolders() {
 		request.grants = append(request.grants, admission.Grant{Key: holder.Key, InitiatorName: holder.Host})
 	}
-	target := m.unit.replicas[index]
 	_, err := call(m.task, target.process, func(reply func(struct{}, error)) { reply(struct{}{}, target.configure(request)) })
 	if err == nil && request.isPrimary {
 		m.admittedKey = request.highestKey

@@ -56,7 +56,11 @@ func (c *client) runWorkload(t *task) {
 // runOperation repeats attempt on one block of one file until it succeeds, or the handle fails permanently.
 func (c *client) runOperation(name string, index int, attempt func(target) error) {
 	var opened handle
+	startTime := c.now
 	c.task.retry(func() error {
+		if startTime < c.checker.restoreTime {
+			return nil // A client repeats nothing in a restored history.
+		}
 		current, err := c.openFile(name)
 		if err == nil && opened.file != 0 && (opened.file != current.file || opened.attachment != current.attachment) {
 			return nil // The file has been deleted and created again.
