@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,20 +28,41 @@ const (
 // errEpochSuperseded ends an epoch whose primary is also the primary of the next one.
 var errEpochSuperseded = errors.New("mirror epoch superseded")
 
+// primary is the role of the primary in one epoch. Its state goes from MirrorAlone to
+// MirrorSynchronized to MirrorBlocked. It may skip the second, and never goes back.
+type primary struct {
+	volume     *Volume
+	assignment control.MirrorAssignment
+	state      atomic.Pointer[control.MirrorState]
+	cancel     context.CancelCauseFunc
+	workers    sync.WaitGroup
+}
+
+func (p *primary) getState() control.MirrorState { return *p.state.Load() }
+
+func (p *primary) setState(state control.MirrorState) { p.state.Store(&state) }
+
+func (p *primary) end(cause error) {
+	p.cancel(cause)
+	p.workers.Wait()
+}
+
 // BecomePrimary starts an epoch in which this replica alone is in sync. Barriers
 // that wait for the previous epoch's secondary therefore pass.
 func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
-	v.endRole(errEpochSuperseded, control.MirrorAlone)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	p := &primary{volume: v, assignment: assignment, cancel: cancel}
+	p.setState(control.MirrorAlone)
+	v.replaceRole(p, errEpochSuperseded)
 	v.requiredLink.Store(nil)
 	v.resyncOffset.Store(0)
 	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
 
-	ctx, cancel := context.WithCancelCause(context.Background())
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.assignment, v.cancel = assignment, cancel
+	v.assignment = assignment
 	if assignment.Peer != (control.Replica{}) {
-		v.workers.Go(func() { v.runEpoch(ctx, assignment) })
+		p.workers.Go(func() { p.runEpoch(ctx) })
 	}
 }
 
@@ -52,17 +75,18 @@ func (v *Volume) SendState(state []byte) {
 }
 
 // runEpoch opens streams until one brings the secondary up to date. There is none after that one.
-func (v *Volume) runEpoch(ctx context.Context, assignment control.MirrorAssignment) {
+func (p *primary) runEpoch(ctx context.Context) {
+	v, assignment := p.volume, p.assignment
 	logger := v.options.Logger.With("epoch", assignment.Epoch, "peer", assignment.Peer.Name)
 	failureLog := rate.Sometimes{First: 2, Interval: time.Minute}
 	for {
-		err := v.runStream(ctx, assignment)
+		err := p.runStream(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if v.requiredLink.Load() != nil {
 			logger.Warn("lost the secondary; flushes and reads wait for a new epoch", "error", err)
-			v.setPrimaryState(ctx, control.MirrorBlocked)
+			p.setState(control.MirrorBlocked)
 			if wait.Sleep(ctx, blockedSessionTimeout) {
 				v.options.Owner.DisconnectHosts()
 			}
@@ -73,7 +97,8 @@ func (v *Volume) runEpoch(ctx context.Context, assignment control.MirrorAssignme
 	}
 }
 
-func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignment) error {
+func (p *primary) runStream(ctx context.Context) error {
+	v, assignment := p.volume, p.assignment
 	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", assignment.Peer.MirrorAddress)
 	if err != nil {
 		return err
@@ -94,25 +119,26 @@ func (v *Volume) runStream(ctx context.Context, assignment control.MirrorAssignm
 	}()
 
 	startTime, copiedBytes := time.Now(), v.copiedBytes.Load()
-	peerCounter, err := v.exchangeHello(link, assignment.Epoch)
+	peerCounter, err := p.exchangeHello(link)
 	if err != nil {
 		return err
 	}
 	if err := v.resynchronize(ctx, link, peerCounter); err != nil {
 		return err
 	}
-	if err := v.requireSecondary(ctx, link); err != nil {
+	if err := p.requireSecondary(ctx, link); err != nil {
 		return err
 	}
 	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.peerName,
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
-	v.setPrimaryState(ctx, control.MirrorSynchronized)
+	p.setState(control.MirrorSynchronized)
 	<-link.ended
 	return link.err
 }
 
-func (v *Volume) exchangeHello(link *link, epoch control.Epoch) (peerCounter uint64, err error) {
-	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(epoch), payload: v.encodeIdentity()}
+func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
+	v := p.volume
+	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(p.assignment.Epoch), payload: v.encodeIdentity()}
 	reply, err := link.call(hello)
 	if len(reply.payload) > 0 {
 		return 0, fmt.Errorf("secondary refused the stream: %s", reply.payload)
@@ -123,9 +149,10 @@ func (v *Volume) exchangeHello(link *link, epoch control.Epoch) (peerCounter uin
 
 // requireSecondary makes barriers wait for link for the rest of the epoch. It
 // returns once the secondary durably has everything acknowledged without it.
-func (v *Volume) requireSecondary(ctx context.Context, link *link) error {
+func (p *primary) requireSecondary(ctx context.Context, link *link) error {
+	v := p.volume
 	v.requiredLink.Store(link)
-	v.workers.Go(func() {
+	p.workers.Go(func() {
 		<-ctx.Done()
 		<-link.ended
 		if errors.Is(context.Cause(ctx), errEpochSuperseded) {
@@ -137,7 +164,7 @@ func (v *Volume) requireSecondary(ctx context.Context, link *link) error {
 
 	// These barriers outlast a failure of the link, which must be reported meanwhile.
 	result := make(chan error, 1)
-	v.workers.Go(func() {
+	p.workers.Go(func() {
 		err := WaitFor(v.Flush)
 		if err == nil {
 			err = v.options.Owner.ResendState()
@@ -149,14 +176,6 @@ func (v *Volume) requireSecondary(ctx context.Context, link *link) error {
 		return err
 	case <-link.ended:
 		return link.err
-	}
-}
-
-func (v *Volume) setPrimaryState(epochContext context.Context, state control.MirrorState) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if epochContext.Err() == nil {
-		v.state = state
 	}
 }
 

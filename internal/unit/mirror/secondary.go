@@ -1,26 +1,78 @@
 package mirror
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
-	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const (
 	maxConnectionCount = 16
 	helloTimeout       = 5 * time.Second
 )
+
+type secondaryState int
+
+const (
+	secondaryWaiting secondaryState = iota // For a stream.
+	secondaryStreaming
+	secondaryEnded // Final.
+)
+
+// secondary is the role of the secondary in one epoch. It has one stream at a time.
+type secondary struct {
+	assignment control.MirrorAssignment
+	streams    sync.WaitGroup
+
+	mutex  sync.Mutex
+	state  secondaryState
+	stream net.Conn // In state secondaryStreaming.
+}
+
+func (*secondary) getState() control.MirrorState { return control.MirrorSecondary }
+
+func (s *secondary) end(error) {
+	s.mutex.Lock()
+	if s.state == secondaryStreaming {
+		s.stream.Close()
+	}
+	s.state = secondaryEnded
+	s.mutex.Unlock()
+	s.streams.Wait()
+}
+
+// claimStream makes stream the current one until releaseStream.
+func (s *secondary) claimStream(stream net.Conn) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.state {
+	case secondaryStreaming:
+		return errors.New("the previous stream is still open")
+	case secondaryEnded:
+		return fmt.Errorf("epoch %d has ended on this replica", s.assignment.Epoch)
+	default:
+		s.state, s.stream = secondaryStreaming, stream
+		s.streams.Add(1)
+		return nil
+	}
+}
+
+func (s *secondary) releaseStream() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state == secondaryStreaming {
+		s.state = secondaryWaiting
+	}
+	s.streams.Done()
+}
 
 // BecomeSecondary accepts a stream from the primary of assignment, and from no
 // other. The caller has drained all calls of Write and Deallocate.
@@ -31,7 +83,7 @@ func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
 	v.locks.excludeChanges(v.getBounds())() // Waits for any repair in progress.
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.state, v.assignment = control.MirrorSecondary, assignment
+	v.role, v.assignment = &secondary{assignment: assignment}, assignment
 }
 
 // Serve accepts streams until ctx ends. It returns once they have ended too, which Resign forces.
@@ -72,154 +124,37 @@ func (v *Volume) serveStream(socket *monitoredSocket) error {
 	if err != nil {
 		return err
 	}
-	if err := v.claimStream(socket, transport.peerName, hello); err != nil {
+	s, err := v.findSecondary(transport.peerName, hello)
+	if err == nil {
+		err = s.claimStream(socket)
+	}
+	if err != nil {
 		refusal := record{recordType: recordReply, id: hello.id, payload: []byte(err.Error())}
 		return errors.Join(err, transport.send(refusal.appendTo(nil)))
 	}
-	defer v.releaseStream()
+	defer s.releaseStream()
 
-	applier := applier{Volume: v, outbox: newOutbox(transport)}
+	applier := applier{volume: v, outbox: newOutbox(transport)}
 	go applier.outbox.runSender(func() {})
 	applier.sendReply(record{id: hello.id, value: uint64(v.store.FlushCounter())})
 	v.options.Logger.Info("stream from the primary ended", "epoch", hello.value, "error", applier.run())
 	return nil
 }
 
-func (v *Volume) claimStream(stream net.Conn, peerName string, hello record) error {
+// findSecondary returns the current role, if it is the one that hello addresses.
+func (v *Volume) findSecondary(peerName string, hello record) (*secondary, error) {
 	err := v.checkHello(hello)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	switch {
+	switch s, isSecondary := v.role.(*secondary); {
 	case uint64(hello.offset) > v.store.Size():
-		return fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
-	case v.state != control.MirrorSecondary || v.assignment.Epoch != control.Epoch(hello.value) || v.assignment.Peer.Name != peerName:
-		return fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, hello.value)
-	case v.stream != nil:
-		return errors.New("the previous stream is still open")
-	}
-	v.stream = stream
-	v.workers.Add(1)
-	return nil
-}
-
-func (v *Volume) releaseStream() {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.stream = nil
-	v.workers.Done()
-}
-
-// applier is the secondary's end of one stream.
-type applier struct {
-	*Volume
-	outbox      *outbox
-	comparisons errgroup.Group
-	// prefetchedCount records after the current one have been seen by prefetchWrites.
-	prefetchedCount int
-	prefetchExtents [32]base.DeviceRange
-}
-
-// run applies records in order. Any error ends the stream, so that the secondary
-// never acknowledges anything after a change that it failed to make.
-func (a *applier) run() error {
-	a.comparisons.SetLimit(2 * concurrentChunkCount) // Of a resynchronization and a scrub.
-	defer func() {
-		_ = a.outbox.socket.Close()
-		_ = a.comparisons.Wait()
-	}()
-	for {
-		message, err := a.outbox.reader.readRecord()
-		if err == nil {
-			a.prefetchWrites()
-			err = a.applyRecord(&message)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// prefetchWrites is called for each record. It announces the writes that follow
-// to the store, which would otherwise read partly written blocks one at a time.
-func (a *applier) prefetchWrites() {
-	if a.prefetchedCount--; a.prefetchedCount <= 0 {
-		var extents []base.DeviceRange
-		extents, a.prefetchedCount = a.outbox.reader.peekWrites(a.prefetchExtents[:])
-		a.store.Prefetch(extents)
-	}
-}
-
-func (a *applier) applyRecord(message *record) error {
-	switch message.recordType {
-	case recordHeartbeat:
-	case recordWrite, recordDeallocate:
-		return message.applyTo(a.store)
-	case recordInvalidate:
-		return a.store.InvalidateBlock(message.offset)
-	case recordState:
-		return a.options.Owner.AdoptState(message.payload)
-	case recordFlush:
-		a.startFlush(message.id, base.FlushCounter(message.value))
-	case recordConfirm:
-		a.sendReply(record{id: message.id})
-	case recordCompare:
-		a.startComparison(message.id, message.getRange(), bytes.Clone(message.payload))
-	case recordFetch:
-		buffer := chunkBuffers.Get().(*[chunkSize]byte)
-		defer chunkBuffers.Put(buffer)
-		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange(), buffer)})
+		return nil, fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
+	case !isSecondary || s.assignment.Epoch != control.Epoch(hello.value) || s.assignment.Peer.Name != peerName:
+		return nil, fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, hello.value)
 	default:
-		return fmt.Errorf("unknown mirror record type %d", message.recordType)
+		return s, nil
 	}
-	return nil
-}
-
-// startComparison reads while later records are applied, which cannot hide a
-// stale byte (see resynchronize). In order, each read would stall all writes.
-func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected []byte) {
-	a.comparisons.Go(func() error {
-		buffer := chunkBuffers.Get().(*[chunkSize]byte)
-		defer chunkBuffers.Put(buffer)
-		reply := record{id: id}
-		if digest := sha256.Sum256(a.readRange(extent, buffer)); bytes.Equal(digest[:], expected) {
-			reply.value = 1
-		}
-		a.sendReply(reply)
-		return nil
-	})
-}
-
-func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
-	acknowledge := func(_ base.FlushCounter, err error) {
-		if err != nil {
-			a.options.Logger.Error("cannot flush the primary's writes", "error", err)
-			_ = a.outbox.socket.Close()
-			return
-		}
-		a.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
-		a.sendReply(record{id: id})
-	}
-	a.store.RaiseFlushCounter(minimumCounter)
-	if counter, isComplete := a.store.Flush(store.FlushWaiterFunc(acknowledge)); isComplete {
-		acknowledge(counter, nil)
-	}
-}
-
-// readRange returns at most one chunk, or nil if extent is unreadable.
-func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte) []byte {
-	data := buffer[:min(extent.Length(), chunkSize)]
-	if err := a.Read(data, extent.Start); err != nil {
-		a.options.Logger.Warn("cannot read a range for the primary", "offset", extent.Start, "error", err)
-		return nil
-	}
-	return data
-}
-
-func (a *applier) sendReply(reply record) {
-	reply.recordType = recordReply
-	a.outbox.enqueue(reply)
-	a.outbox.wakeSender()
 }

@@ -14,10 +14,8 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 
@@ -85,18 +83,26 @@ type Volume struct {
 	resyncOffset atomic.Uint64
 	copiedBytes  atomic.Uint64
 
-	workers sync.WaitGroup // The goroutines of the current role.
-
 	mutex      sync.Mutex
-	state      control.MirrorState
-	assignment control.MirrorAssignment
-	cancel     context.CancelCauseFunc // Ends a primary's epoch.
-	stream     net.Conn                // A secondary's connection.
+	role       role
+	assignment control.MirrorAssignment // The latest one. It outlasts its role.
 }
+
+// role is what a replica does in one epoch: a *primary, a *secondary or unassigned.
+type role interface {
+	getState() control.MirrorState
+	// end returns once the role's goroutines have stopped.
+	end(cause error)
+}
+
+type unassigned struct{}
+
+func (unassigned) getState() control.MirrorState { return control.MirrorUnassigned }
+func (unassigned) end(error)                     {}
 
 // NewVolume returns a volume with no role.
 func NewVolume(options Options) *Volume {
-	return &Volume{options: options, store: options.Store, state: control.MirrorUnassigned, cancel: func(error) {}}
+	return &Volume{options: options, store: options.Store, role: unassigned{}}
 }
 
 // GetStatus returns the replica's status.
@@ -104,7 +110,7 @@ func (v *Volume) GetStatus() control.MirrorStatus {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return control.MirrorStatus{
-		State:             v.state,
+		State:             v.role.getState(),
 		Epoch:             v.assignment.Epoch,
 		WasSecondary:      v.assignment.IsSecondary,
 		LocalFlushCounter: v.store.FlushCounter(),
@@ -115,17 +121,14 @@ func (v *Volume) GetStatus() control.MirrorStatus {
 
 // Resign ends the current role. Outstanding barriers that need the secondary
 // fail, and a secondary applies nothing more once it returns.
-func (v *Volume) Resign() { v.endRole(ErrNotPrimary, control.MirrorUnassigned) }
+func (v *Volume) Resign() { v.replaceRole(unassigned{}, ErrNotPrimary) }
 
-func (v *Volume) endRole(cause error, nextState control.MirrorState) {
+func (v *Volume) replaceRole(next role, cause error) {
 	v.mutex.Lock()
-	v.state = nextState
-	v.cancel(cause)
-	if v.stream != nil {
-		v.stream.Close()
-	}
+	previous := v.role
+	v.role = next
 	v.mutex.Unlock()
-	v.workers.Wait()
+	previous.end(cause)
 }
 
 // Write stores data and queues it for the secondary.

@@ -1,0 +1,124 @@
+package mirror
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+// applier is the secondary's end of one stream.
+type applier struct {
+	volume      *Volume
+	outbox      *outbox
+	comparisons errgroup.Group
+	// prefetchedCount records after the current one have been seen by prefetchWrites.
+	prefetchedCount int
+	prefetchExtents [32]base.DeviceRange
+}
+
+// run applies records in order. Any error ends the stream, so that the secondary
+// never acknowledges anything after a change that it failed to make.
+func (a *applier) run() error {
+	a.comparisons.SetLimit(2 * concurrentChunkCount) // Of a resynchronization and a scrub.
+	defer func() {
+		_ = a.outbox.socket.Close()
+		_ = a.comparisons.Wait()
+	}()
+	for {
+		message, err := a.outbox.reader.readRecord()
+		if err == nil {
+			a.prefetchWrites()
+			err = a.applyRecord(&message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// prefetchWrites is called for each record. It announces the writes that follow
+// to the store, which would otherwise read partly written blocks one at a time.
+func (a *applier) prefetchWrites() {
+	if a.prefetchedCount--; a.prefetchedCount <= 0 {
+		var extents []base.DeviceRange
+		extents, a.prefetchedCount = a.outbox.reader.peekWrites(a.prefetchExtents[:])
+		a.volume.store.Prefetch(extents)
+	}
+}
+
+func (a *applier) applyRecord(message *record) error {
+	switch message.recordType {
+	case recordHeartbeat:
+	case recordWrite, recordDeallocate:
+		return message.applyTo(a.volume.store)
+	case recordInvalidate:
+		return a.volume.store.InvalidateBlock(message.offset)
+	case recordState:
+		return a.volume.options.Owner.AdoptState(message.payload)
+	case recordFlush:
+		a.startFlush(message.id, base.FlushCounter(message.value))
+	case recordConfirm:
+		a.sendReply(record{id: message.id})
+	case recordCompare:
+		a.startComparison(message.id, message.getRange(), bytes.Clone(message.payload))
+	case recordFetch:
+		buffer := chunkBuffers.Get().(*[chunkSize]byte)
+		defer chunkBuffers.Put(buffer)
+		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange(), buffer)})
+	default:
+		return fmt.Errorf("unknown mirror record type %d", message.recordType)
+	}
+	return nil
+}
+
+// startComparison reads while later records are applied, which cannot hide a
+// stale byte (see resynchronize). In order, each read would stall all writes.
+func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected []byte) {
+	a.comparisons.Go(func() error {
+		buffer := chunkBuffers.Get().(*[chunkSize]byte)
+		defer chunkBuffers.Put(buffer)
+		reply := record{id: id}
+		if digest := sha256.Sum256(a.readRange(extent, buffer)); bytes.Equal(digest[:], expected) {
+			reply.value = 1
+		}
+		a.sendReply(reply)
+		return nil
+	})
+}
+
+func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
+	acknowledge := func(_ base.FlushCounter, err error) {
+		if err != nil {
+			a.volume.options.Logger.Error("cannot flush the primary's writes", "error", err)
+			_ = a.outbox.socket.Close()
+			return
+		}
+		a.volume.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
+		a.sendReply(record{id: id})
+	}
+	a.volume.store.RaiseFlushCounter(minimumCounter)
+	if counter, isComplete := a.volume.store.Flush(store.FlushWaiterFunc(acknowledge)); isComplete {
+		acknowledge(counter, nil)
+	}
+}
+
+// readRange returns at most one chunk, or nil if extent is unreadable.
+func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte) []byte {
+	data := buffer[:min(extent.Length(), chunkSize)]
+	if err := a.volume.Read(data, extent.Start); err != nil {
+		a.volume.options.Logger.Warn("cannot read a range for the primary", "offset", extent.Start, "error", err)
+		return nil
+	}
+	return data
+}
+
+func (a *applier) sendReply(reply record) {
+	reply.recordType = recordReply
+	a.outbox.enqueue(reply)
+	a.outbox.wakeSender()
+}
