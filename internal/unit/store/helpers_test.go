@@ -153,3 +153,11 @@ func (m *model) verifyLatest(store Store) {
 		m.t.Fatalf("%d sectors are stale", lostCount)
 	}
 }
+
+// runWithEachPolicy runs test with the cleaning and growth of a disk, and with those of tmpfs.
+// The test sets memory in its fileOperations, whose functions it still chooses.
+func runWithEachPolicy(t *testing.T, test func(t *testing.T, memory *memoryLog)) {
+	t.Parallel()
+	t.Run("disk", func(t *testing.T) { test(t, nil) })
+	t.Run("memory", func(t *testing.T) { test(t, new(memoryLog)) })
+}

@@ -14,8 +14,9 @@ import (
 )
 
 // newSmallDisk returns operations under which the log cannot occupy more than diskSize bytes.
-func newSmallDisk(diskSize uint64) fileOperations {
+func newSmallDisk(diskSize uint64, memory *memoryLog) fileOperations {
 	disk := osFileOperations
+	disk.memory = memory
 	disk.allocate = func(target file, mode uint32, offset, length int64) error {
 		err := target.allocate(mode, offset, length)
 		if measureSpace(target).UsedBytes > diskSize {
@@ -37,10 +38,11 @@ func fillDisk(t *testing.T, store Store) (end base.DeviceOffset) {
 	}
 }
 
-func TestFullLogAcceptsOverwrites(t *testing.T) {
-	t.Parallel()
+func TestFullLogAcceptsOverwrites(t *testing.T) { runWithEachPolicy(t, testFullLogAcceptsOverwrites) }
+
+func testFullLogAcceptsOverwrites(t *testing.T, memory *memoryLog) {
 	const size, diskSize, writerCount = 256 << 20, 160 << 20, 4
-	options, disk := createLogStore(t, size), newSmallDisk(diskSize)
+	options, disk := createLogStore(t, size), newSmallDisk(diskSize, memory)
 	store, err := openLogStore(options, size, disk)
 	require.NoError(t, err)
 	end := fillDisk(t, store)
@@ -81,9 +83,12 @@ func TestFullLogAcceptsOverwrites(t *testing.T) {
 }
 
 func TestFullLogRecoversAfterDeallocation(t *testing.T) {
-	t.Parallel()
+	runWithEachPolicy(t, testFullLogRecoversAfterDeallocation)
+}
+
+func testFullLogRecoversAfterDeallocation(t *testing.T, memory *memoryLog) {
 	const size, diskSize, chunkSize = 256 << 20, 96 << 20, 64 << 10
-	store, err := openLogStore(createLogStore(t, size), size, newSmallDisk(diskSize))
+	store, err := openLogStore(createLogStore(t, size), size, newSmallDisk(diskSize, memory))
 	require.NoError(t, err)
 	end := fillDisk(t, store)
 	for range 500 { // A mirrored unit raises the counter at every flush, and its guests retry.

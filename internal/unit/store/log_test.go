@@ -89,14 +89,15 @@ func createLogStore(t *testing.T, size uint64) Options {
 	return options
 }
 
-func TestLogSurvivesPowerLoss(t *testing.T) {
-	t.Parallel()
+func TestLogSurvivesPowerLoss(t *testing.T) { runWithEachPolicy(t, testLogSurvivesPowerLoss) }
+
+func testLogSurvivesPowerLoss(t *testing.T, memory *memoryLog) {
 	const size = 32 << 20
 	options, m := createLogStore(t, size), newModel(t, 1, base.DeviceRange{End: size})
 	random, relocatedBytes, lostCount := rand.New(rand.NewPCG(1, 1)), uint64(0), 0
 	for crashIndex := 0; crashIndex < *crashCount || relocatedBytes == 0 || lostCount == 0; crashIndex++ {
 		disk := &crashingDisk{t: t, operationCount: random.IntN(8 << random.IntN(7))}
-		if store, err := openLogStore(options, size, fileOperations{readAt: file.readAt, writeAt: disk.writeAt, allocate: disk.allocate, sync: disk.sync}); err == nil {
+		if store, err := openLogStore(options, size, fileOperations{readAt: file.readAt, writeAt: disk.writeAt, allocate: disk.allocate, sync: disk.sync, memory: memory}); err == nil {
 			disk.mutex.Lock() // The power stays on during the verification.
 			lostCount += m.verifyAfterCrash(store)
 			disk.mutex.Unlock()
