@@ -51,7 +51,7 @@ func (r ServerReport) HasState() bool { return r.AppliedIndex > 0 || r.HasRestor
 type Finding struct {
 	Subject string `json:"subject"`
 	Cause   string `json:"cause"`
-	// Remedy is the least destructive way on, and Loss is what that would lose.
+	// Remedy is the least destructive action that ends the wait, and Loss is what that would lose.
 	Remedy string `json:"remedy"`
 	Loss   string `json:"loss"`
 	// Images are those that Loss concerns, if it is known.

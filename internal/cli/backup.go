@@ -82,7 +82,8 @@ never as another image's data, and the command names the images affected.`,
 			return err
 		}
 		plan, err := server.Restore(ctx, settings, node, backup, options)
-		if err = errors.Join(err, backup.Close()); err != nil {
+		err = errors.Join(err, backup.Close())
+		if err != nil {
 			return fmt.Errorf("restore %s: %w", backup.Name(), err)
 		}
 		printRestorePlan(command.OutOrStdout(), plan)

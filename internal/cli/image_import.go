@@ -64,10 +64,12 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 		}
 	}()
 	err = s.runWithClient(ctx, instance, func(connection *client.Client) error {
-		if err := s.prepareImport(ctx, rename, instance); err != nil {
+		err := s.prepareImport(ctx, rename, instance)
+		if err != nil {
 			return err
 		}
-		if err := connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size}); err != nil {
+		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size})
+		if err != nil {
 			return err
 		}
 		image, err := connection.Open(ctx, rename.Name, client.OpenOptions{})

@@ -15,18 +15,18 @@ import (
 )
 
 const (
-	// settlingTime is how long a finding must last. It covers an election, and the takeover of the units.
-	settlingTime        = 6 * time.Second
+	// minFindingDuration is how long a finding must last. It covers an election, and the takeover of the units.
+	minFindingDuration  = 6 * time.Second
 	findingPollInterval = 200 * time.Millisecond
 )
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Say why the cluster or a unit waits, and how to go on",
+		Short: "Print why the cluster or a unit waits, and the remedy",
 		Long: `First start every server and unit replica that can run, with an empty data directory
 if its disk is lost. The command asks each server, so it needs no quorum. For each
-cause of a wait it prints the least destructive way on, and what that would lose.
+cause of a wait it prints the least destructive remedy, and what that would lose.
 
 It changes nothing without --apply. With it, it takes the steps that it can take
 itself, and fails if anything still waits.`,
@@ -35,7 +35,7 @@ itself, and fails if anything still waits.`,
 	shouldApply := command.Flags().Bool("apply", false, "take the steps, and accept the loss")
 	useJSON := addJSONFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
-		findings, err := fetchLastingFindings(ctx, s)
+		findings, err := fetchPersistentFindings(ctx, s)
 		if err == nil {
 			err = writeResult(s.stdout, findings, *useJSON, printFindings)
 		}
@@ -54,20 +54,20 @@ func applyFindings(ctx context.Context, s *session, findings []admin.Finding) er
 	for _, finding := range findings {
 		for _, step := range finding.Steps {
 			fmt.Fprintf(s.stderr, "Running '%v'.\n", step)
-			err := takeStep(ctx, s, step)
+			err := runRecoveryStep(ctx, s, step)
 			if err != nil {
 				return fmt.Errorf("%v: %w", step, err)
 			}
 		}
 	}
-	remaining, err := fetchLastingFindings(ctx, s)
+	remaining, err := fetchPersistentFindings(ctx, s)
 	if err == nil && len(remaining) > 0 {
 		err = fmt.Errorf("the steps were taken, but there is another wait (%s: %s); run 'fencefs recover' again", remaining[0].Subject, remaining[0].Cause)
 	}
 	return err
 }
 
-func takeStep(ctx context.Context, s *session, step admin.RecoveryStep) (err error) {
+func runRecoveryStep(ctx context.Context, s *session, step admin.RecoveryStep) (err error) {
 	switch step.Action {
 	case admin.ActionTrustDisk:
 		err = trustDisk(ctx, s, step.Name)
@@ -79,10 +79,11 @@ func takeStep(ctx context.Context, s *session, step admin.RecoveryStep) (err err
 	return err
 }
 
-// trustDisk allows for an earlier step, which can admit the server, or give it a log to wait for.
+// trustDisk retries, because an earlier step can admit the server, or give it a log to wait for.
 func trustDisk(ctx context.Context, s *session, name string) error {
 	hasRecovered := func(report admin.ServerReport) bool { return report.Name == name && !report.IsRecovering }
-	for deadline := time.Now().Add(settlingTime); ; time.Sleep(findingPollInterval) {
+	deadline := time.Now().Add(minFindingDuration)
+	for {
 		_, err := admin.TrustDisk.Call(ctx, s.client, admin.NameRequest{Name: name})
 		if err == nil || slices.ContainsFunc(s.client.ListServerReports(ctx), hasRecovered) {
 			return nil
@@ -90,17 +91,18 @@ func trustDisk(ctx context.Context, s *session, name string) error {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
+		time.Sleep(findingPollInterval)
 	}
 }
 
-// fetchLastingFindings returns as soon as nothing waits, or once the servers, or else the units, have waited for settlingTime.
-func fetchLastingFindings(ctx context.Context, s *session) (findings []admin.Finding, err error) {
-	deadline, hasHadLeader := time.Now().Add(settlingTime), false
+// fetchPersistentFindings returns as soon as nothing waits, or once the servers, or else the units, have waited for minFindingDuration.
+func fetchPersistentFindings(ctx context.Context, s *session) (findings []admin.Finding, err error) {
+	deadline, hasHadLeader := time.Now().Add(minFindingDuration), false
 	for {
 		reports := s.client.ListServerReports(ctx)
 		if slices.ContainsFunc(reports, func(report admin.ServerReport) bool { return report.Role == string(replication.RoleLeader) }) {
 			if !hasHadLeader {
-				deadline, hasHadLeader = time.Now().Add(settlingTime), true
+				deadline, hasHadLeader = time.Now().Add(minFindingDuration), true
 			}
 			findings, err = admin.ListFindings.Call(ctx, s.client, admin.Empty{})
 		} else {
@@ -126,7 +128,7 @@ func printFindings(t *table, findings []admin.Finding) {
 		}
 		t.addRow("Waiting:", finding.Subject)
 		t.addRow("Cause:", finding.Cause)
-		t.addRow("Way on:", finding.Remedy)
+		t.addRow("Remedy:", finding.Remedy)
 		for _, step := range finding.Steps {
 			t.addRow("--apply runs:", step.String())
 		}

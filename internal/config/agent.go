@@ -13,9 +13,6 @@ type Agent struct {
 	NBDSocketAccess SocketAccess `toml:"nbd_socket_access,omitempty"`
 }
 
-// MaxSocketPathBytes is the length limit of a Unix socket's path.
-const MaxSocketPathBytes = maxSocketPathBytes
-
 // SocketAccess is a value of nbd_socket_access.
 type SocketAccess string
 

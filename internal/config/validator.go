@@ -11,8 +11,8 @@ import (
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
-// maxSocketPathBytes is the size of sun_path on Linux, less its terminator.
-const maxSocketPathBytes = 107
+// MaxSocketPathBytes is the size of sun_path on Linux, less its terminator.
+const MaxSocketPathBytes = 107
 
 // Node and unit names appear in iSCSI names, so they keep to the characters of RFC 3722.
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
@@ -83,6 +83,6 @@ func (v *Validator) ResolvePath(key string, path *string) {
 // ResolveSocketPath is ResolvePath for a Unix socket, whose path length is limited.
 func (v *Validator) ResolveSocketPath(key string, path *string) {
 	v.ResolvePath(key, path)
-	v.Require(len(*path) <= maxSocketPathBytes,
-		"%s = %q exceeds the %d bytes of a Unix socket address; choose a shorter path", key, *path, maxSocketPathBytes)
+	v.Require(len(*path) <= MaxSocketPathBytes,
+		"%s = %q exceeds the %d bytes of a Unix socket address; choose a shorter path", key, *path, MaxSocketPathBytes)
 }

@@ -32,6 +32,9 @@ type Attachment struct {
 	WasFenced bool `since:"2"`
 }
 
+// IsInUse reports whether a is a member, silent or not, or is open for writing.
+func (a Attachment) IsInUse() bool { return a.Role.IsMember() || a.Role.IsWritable() && a.Client != 0 }
+
 // deriveRole completes an attachment that was stored without a role.
 func (a *Attachment) deriveRole(image Image) {
 	switch {
@@ -44,7 +47,7 @@ func (a *Attachment) deriveRole(image Image) {
 }
 
 func (s *State) storeAttachment(attachment Attachment) {
-	attachment.Barred = attachment.Role == RoleYielded || attachment.Role == RoleRevoked || attachment.Barred && attachment.Role == RoleLegacy
+	attachment.Barred = attachment.Role.isBarred() || attachment.Barred && attachment.Role == RoleLegacy
 	if !s.hasRoles() {
 		attachment.Role = RoleLegacy
 	}
@@ -69,8 +72,7 @@ func (s *State) FindAttachmentClient(attachment Attachment) (Client, bool) {
 	if attachment.Client != 0 {
 		return s.clients.Get(attachment.Client)
 	}
-	owner, _ := s.clientOwners.Get(attachment.Instance)
-	return s.clients.Get(owner.Confirmed)
+	return s.findOwnerClient(attachment.Instance)
 }
 
 // CheckNotRevoked fails with ErrOwnershipLost for an open or lock stateid of a revoked attachment.
@@ -80,7 +82,7 @@ func (s *State) CheckNotRevoked(client Client, info StateInfo) error {
 	}
 	attachment, _ := s.attachments.Get(info.File, info.Attachment)
 	if info.Attachment == 0 && !client.Stock && info.Access&ShareWrite != 0 {
-		// Release 0.2.0 goes on reading through an open whose AttachImage has failed.
+		// Release 0.2.0 continues to read through an open whose AttachImage has failed.
 		open, _ := s.opens.Get(info.File, info.Current.Number)
 		attachment, _ = s.findOwnedAttachment(info.File, client.Host, open.Owner)
 	}

@@ -105,6 +105,17 @@ func (c ExchangeID) apply(s *State) (Client, error) {
 	return s.createClient(c.ClientIdentity)            // Cases 1 and 5.
 }
 
+// FindConfirmedClient returns the incarnation that a new client with identity would replace.
+func (s *State) FindConfirmedClient(identity ClientIdentity) (client Client, found bool) {
+	return s.findOwnerClient(identity.getOwnerID())
+}
+
+// findOwnerClient returns the confirmed incarnation of a client owner.
+func (s *State) findOwnerClient(id ownerID) (client Client, found bool) {
+	owner, _ := s.clientOwners.Get(id)
+	return s.clients.Get(owner.Confirmed)
+}
+
 // HasSeenStockClient reports whether a stock client has connected since cluster version 2.
 func (s *State) HasSeenStockClient() bool { return s.last.HasSeenStockClient }
 

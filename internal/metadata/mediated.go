@@ -32,11 +32,13 @@ func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
 	s.recordWriter(&a, a.blocks)
 	s.commitExtents(c.File, a.blocks)
 	if !c.SkipAllocation {
-		if err := s.assignHomeUnit(&a.file); err != nil {
+		err = s.assignHomeUnit(&a.file)
+		if err != nil {
 			return nil, err
 		}
 		// A hole under another client's write layout is that client's to allocate.
-		if err := s.allocateHoles(&s.committed, a.file, a.blocks, s.findGrantWindow(a, s.getMediatedBounds(a))); err != nil {
+		err = s.allocateHoles(&s.committed, a.file, a.blocks, s.findGrantWindow(a, s.getMediatedBounds(a)))
+		if err != nil {
 			return nil, err
 		}
 	}

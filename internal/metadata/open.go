@@ -90,7 +90,8 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 		return result, err
 	}
 	if client, _ := s.clients.Get(c.Client); client.Stock && result.File.IsImage && c.Access&ShareWrite != 0 {
-		if open.Attachment, err = s.attachStockClient(client, open.File, c.Answers); err != nil {
+		open.Attachment, err = s.attachStockClient(client, open.File, c.Answers)
+		if err != nil {
 			return result, err
 		}
 	}

@@ -62,7 +62,7 @@ func (s *State) freeOrphans(id base.FileID, blocks base.FileRange) {
 
 // resolveOrphans precedes a checked write access that lists, commits or allocates the extents in window.
 // It returns the orphans that it has unmapped. The caller releases them after it allocates: otherwise, in a
-// full pool, it would fail with ErrZeroingPending for ever, since the failure undoes their release.
+// full pool, it would fail with ErrZeroingPending indefinitely, since the failure undoes their release.
 func (s *State) resolveOrphans(a access, window base.FileRange) (abandoned []base.Extent) {
 	resumed, isResuming := a.blocks, a.Resume
 	if a.file.IsImage {

@@ -44,7 +44,10 @@ func (r Role) MayRunGuest() bool { return r.IsMember() || r == RoleLegacy }
 // IsWritable reports whether an attachment of role r holds the image or may take it.
 func (r Role) IsWritable() bool { return r.MayRunGuest() || r == RoleCandidate }
 
-// UserKind is what stands behind an attachment. Kinds are stored: never renumber them.
+// isBarred reports whether an attachment of role r has lost the image.
+func (r Role) isBarred() bool { return r == RoleYielded || r == RoleRevoked }
+
+// UserKind is the kind of program that uses an attachment. Kinds are stored: never renumber them.
 type UserKind uint8
 
 // The kinds of user.
@@ -121,7 +124,7 @@ func (o *Ownership) findAttachment(id base.AttachmentID) *Attachment {
 	return &o.Attachments[index]
 }
 
-// GetRole returns the role of an attachment. One that the servers have forgotten is revoked.
+// GetRole returns the role of an attachment. One that has been deleted is revoked.
 func (o *Ownership) GetRole(id base.AttachmentID) Role {
 	if attachment := o.findAttachment(id); attachment != nil {
 		return attachment.Role
@@ -150,7 +153,7 @@ func (o *Ownership) HasOpenCandidate() bool {
 // CheckUnused fails with ErrInUse if the image has a member, silent or not, or is open for writing.
 func (o *Ownership) CheckUnused() error {
 	for _, attachment := range o.Attachments {
-		if attachment.Role.IsMember() || attachment.Role.IsWritable() && attachment.Client != 0 {
+		if attachment.IsInUse() {
 			return o.newInUseError(attachment)
 		}
 	}
@@ -227,7 +230,7 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 func (o *Ownership) checkWrite(requester Requester, answers Answers) error {
 	writer := o.findAttachment(requester.Attachment)
 	switch {
-	case writer != nil && (writer.Role == RoleYielded || writer.Role == RoleRevoked):
+	case writer != nil && writer.Role.isBarred():
 		return newRevokedError(o.Image)
 	case writer != nil && writer.Role == RoleCandidate && requester.Resume:
 		return fmt.Errorf("%w: attachment %d of image %q has been released", ErrOwnershipLost, writer.ID, o.Name)
@@ -240,7 +243,7 @@ func (o *Ownership) checkWrite(requester Requester, answers Answers) error {
 	return o.checkNoLiveMember(answers)
 }
 
-// isDisplaced reports whether a take by taker revokes other. A member spares the
+// isDisplaced reports whether a take by taker revokes other. A member's take excludes the
 // destinations that have joined after it, because they are waiting to continue its guest.
 func isDisplaced(other, taker Attachment) bool {
 	isWaiting := other.ID > taker.ID && taker.Role.MayRunGuest() && (other.Role == RoleDestination || other.Role == RoleLegacy)
@@ -282,7 +285,7 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 }
 
 // revoke revokes the selected attachments. With mayYield, a holder that has returned its layout
-// yields instead. So does RoleLegacy: release 0.2.0 cannot declare a reader, and promised that it could go on reading.
+// yields instead. So does RoleLegacy: release 0.2.0 cannot declare a reader, and promised that it could continue to read.
 func (o *Ownership) revoke(cause RevocationCause, mayYield bool, isSelected func(Attachment) bool) {
 	o.cause = cause
 	for index := range o.Attachments {

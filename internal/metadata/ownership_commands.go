@@ -32,7 +32,8 @@ func (c OpenAttachment) apply(s *State) (Attachment, error) {
 	}
 	if opener.ID > s.last.Attachment {
 		file, _ := s.files.Get(c.File)
-		if _, err := s.createAttachment(file, opener.Host, c.Owner); err != nil {
+		_, err = s.createAttachment(file, opener.Host, c.Owner)
+		if err != nil {
 			return Attachment{}, err
 		}
 	}
@@ -242,7 +243,7 @@ func (s *State) storeOwnership(id base.FileID, ownership Ownership) {
 			continue
 		}
 		s.storeAttachment(attachment)
-		if s.hasRoles() && stored.Role != attachment.Role && (attachment.Role == RoleYielded || attachment.Role == RoleRevoked) {
+		if s.hasRoles() && stored.Role != attachment.Role && attachment.Role.isBarred() {
 			s.logEvent(Event{
 				Kind: EventRevocation, Subject: ownership.Name, Cause: string(ownership.cause),
 				Detail: fmt.Sprintf("attachment %d on %s, from %s to %s", attachment.ID, attachment.Host, stored.Role, attachment.Role),

@@ -114,3 +114,15 @@ func alignInward(r base.FileRange, alignment uint64) base.FileRange {
 
 // allBlocks covers every block that a file can have.
 var allBlocks = base.FileRange{End: MaxFileSize}
+
+// mergeRanges returns the union of ranges as sorted, disjoint ranges.
+func mergeRanges[Offset base.FileOffset | base.DeviceOffset](ranges []base.Range[Offset]) (merged []base.Range[Offset]) {
+	for _, r := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
+		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, r.End)
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	return merged
+}

@@ -3,8 +3,6 @@ package metadata
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -119,77 +117,4 @@ func (s *State) ListDirtyRangesWithin(unit base.UnitID, bounds []base.DeviceRang
 		}
 	}
 	return ranges
-}
-
-// mergeRanges returns the union of ranges as sorted, disjoint ranges.
-func mergeRanges[Offset base.FileOffset | base.DeviceOffset](ranges []base.Range[Offset]) (merged []base.Range[Offset]) {
-	for _, r := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
-		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
-			merged[last].End = max(merged[last].End, r.End)
-		} else {
-			merged = append(merged, r)
-		}
-	}
-	return merged
-}
-
-const (
-	// backupSpacing bounds the number of rows: a Backup also stands for the backups that follow it this closely.
-	backupSpacing = time.Hour
-	// BackupProtectionTime is how long the reuse logs keep the records of a Backup. It gives every backup a day.
-	BackupProtectionTime = 24*time.Hour + backupSpacing
-)
-
-// Backup is the position of a recent backup in the reuse logs.
-type Backup struct {
-	Time      Timestamp
-	Positions []LogPosition
-}
-
-// LogPosition is a sequence number in the reuse log of a unit.
-type LogPosition struct {
-	Unit     base.UnitID
-	Sequence uint64
-}
-
-// GetSequence returns the first record of unit that the backup needs. It needs all of a unit that was added later.
-func (b Backup) GetSequence(unit base.UnitID) uint64 {
-	for _, position := range b.Positions {
-		if position.Unit == unit {
-			return position.Sequence
-		}
-	}
-	return 0
-}
-
-// GetAge returns the time between the backup and now. A clock that was set back does not make it negative.
-func (b Backup) GetAge(now time.Time) time.Duration { return now.Sub(b.Time.Time()).Abs() }
-
-// ListProtectedBackups returns the backups that must still be restorable at now.
-func (s *State) ListProtectedBackups(now time.Time) []Backup {
-	return slices.DeleteFunc(s.backups.Values(), func(backup Backup) bool { return backup.GetAge(now) >= BackupProtectionTime })
-}
-
-// RecordBackup precedes a backup. It closes the open records, which would make a
-// restore take blocks for reused that were zeroed only before the backup.
-type RecordBackup struct{}
-
-func (RecordBackup) apply(s *State) (None, error) {
-	backup := Backup{Time: s.now}
-	for _, unit := range s.units.Values() {
-		unit.OpenRecordCount = 0
-		s.units.Set(unit.ID, unit)
-		backup.Positions = append(backup.Positions, LogPosition{unit.ID, unit.ZeroingCount})
-	}
-	isRepresented := false
-	for _, earlier := range s.backups.Values() {
-		age := earlier.GetAge(s.now.Time())
-		if isRepresented = isRepresented || age < backupSpacing; age >= BackupProtectionTime {
-			s.backups.Delete(earlier.Time)
-		}
-	}
-	if !isRepresented {
-		s.backups.Set(backup.Time, backup)
-	}
-	return None{}, nil
 }

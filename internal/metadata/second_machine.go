@@ -2,12 +2,6 @@ package metadata
 
 const causeSecondMachine = "refused a second machine under this name"
 
-// FindConfirmedClient returns the incarnation that a new client with identity would replace.
-func (s *State) FindConfirmedClient(identity ClientIdentity) (client Client, found bool) {
-	owner, _ := s.clientOwners.Get(identity.getOwnerID())
-	return s.clients.Get(owner.Confirmed)
-}
-
 // ReportSecondMachine logs the event that a machine was refused because another answers under the name Host.
 type ReportSecondMachine struct {
 	Host string

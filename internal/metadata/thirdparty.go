@@ -23,9 +23,9 @@ func (c SetUnitCredentials) apply(s *State) (Unit, error) {
 	})
 }
 
-// distrustThirdPartyZeroing makes the free space of third-party units dirty.
+// markThirdPartySpaceDirty makes the free space of third-party units dirty.
 // Release 0.2.0 zeroed it with the UNMAP bit, which can leave another file's data.
-func (s *State) distrustThirdPartyZeroing() {
+func (s *State) markThirdPartySpaceDirty() {
 	for _, unit := range s.units.Values() {
 		if !unit.ThirdParty {
 			continue

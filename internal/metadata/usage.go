@@ -3,11 +3,9 @@ package metadata
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/metadata/table"
 )
 
 // Resource is a kind of state that the clients of a host can multiply. Its
@@ -45,133 +43,6 @@ func (r Resource) String() string { return resourceDescriptions[r].name }
 
 // Limit returns how much of r one host may use, from cluster version 2.
 func (r Resource) Limit() int64 { return resourceDescriptions[r].limit }
-
-// tallies are derived from the tables, so they are in no snapshot and no command updates them.
-type tallies struct {
-	hostUsage [ResourceCount]table.Tally[string]
-	// stateRows counts the opens, locks, layouts and claims of a file, which its commands scan.
-	stateRows          table.Tally[base.FileID]
-	fragments          table.Tally[base.FileID] // See maxFragmentSize.
-	unalignedExtents   table.Tally[base.FileID] // See MaxUnalignedExtentsPerImage.
-	provisionalExtents table.Tally[base.FileID]
-	// imageWeights sums File.getPlacementWeight by home unit.
-	imageWeights table.Tally[base.UnitID]
-}
-
-func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
-	return []*table.Tally[base.FileID]{&t.stateRows, &t.fragments, &t.unalignedExtents, &t.provisionalExtents}
-}
-
-func (t *tallies) copyFrom(source *tallies) {
-	t.imageWeights.CopyFrom(&source.imageWeights)
-	for resource := range ResourceCount {
-		t.hostUsage[resource].CopyFrom(&source.hostUsage[resource])
-	}
-	for index, tally := range source.listFileTallies() {
-		t.listFileTallies()[index].CopyFrom(tally)
-	}
-}
-
-func (t *tallies) isEqual(other *tallies) bool {
-	isEqual := maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All()))
-	for resource := range ResourceCount {
-		isEqual = isEqual && maps.Equal(maps.Collect(t.hostUsage[resource].All()), maps.Collect(other.hostUsage[resource].All()))
-	}
-	for index, tally := range other.listFileTallies() {
-		isEqual = isEqual && maps.Equal(maps.Collect(t.listFileTallies()[index].All()), maps.Collect(tally.All()))
-	}
-	return isEqual
-}
-
-// observeTables keeps the tallies current. The rows of a client are deleted before it is.
-func (s *State) observeTables() {
-	charge := func(host string, resource Resource, amount int64) {
-		if host != "" { // The operator, or a row from before version 2.
-			s.tallies.hostUsage[resource].Add(host, amount)
-		}
-	}
-	chargeRow := func(host string, resource Resource, file base.FileID, rangeCount int, sign int64) {
-		charge(host, resource, sign)
-		charge(host, ResourceRanges, sign*int64(rangeCount))
-		s.tallies.stateRows.Add(file, sign)
-	}
-	s.entriesByName.Observe(func(_ base.FileID, _ string, entry DirectoryEntry, sign int64) {
-		charge(entry.Creator, ResourceFiles, sign*entry.Weight)
-	})
-	s.opens.Observe(func(file base.FileID, _ StateNumber, open Open, sign int64) {
-		chargeRow(s.getClientHost(open.Client), ResourceOpens, file, 0, sign)
-	})
-	s.locks.Observe(func(file base.FileID, _ StateNumber, lock lockState, sign int64) {
-		chargeRow(s.getClientHost(lock.Client), ResourceOpens, file, lock.countRanges(), sign)
-	})
-	s.layouts.Observe(func(file base.FileID, _ base.Key, layout Layout, sign int64) {
-		chargeRow(layout.Host, ResourceLayouts, file, layout.countRanges(), sign)
-		charge(layout.Host, ResourceWritableExtents, sign*layout.WritableExtentCount)
-	})
-	s.claims.Observe(func(file base.FileID, owner ownerID, claimed claim, sign int64) {
-		chargeRow(owner.getHost(), ResourceLayouts, file, len(claimed.Ranges), sign)
-	})
-	s.clientOwners.Observe(func(id ownerID, owner clientOwner, sign int64) {
-		if owner.FencedVerifier != nil {
-			charge(id.getHost(), ResourceLayouts, sign)
-		}
-	})
-	s.sessions.Observe(func(client base.ClientID, _ uint64, session Session, sign int64) {
-		charge(s.getClientHost(client), ResourceSlots, sign*int64(session.SlotCount))
-	})
-	s.slots.Observe(func(_ uint64, _ uint32, stored slot, sign int64) {
-		charge(stored.Host, ResourceReplyBytes, sign*stored.countBytes())
-	})
-	s.attachments.Observe(func(_ base.FileID, _ base.AttachmentID, attachment Attachment, sign int64) {
-		charge(attachment.Host, ResourceAttachments, sign)
-	})
-	s.files.Observe(func(_ base.FileID, file File, sign int64) {
-		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
-	})
-	countExtent := func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
-		s.tallies.fragments.Add(file, sign*row.countFragments())
-		s.tallies.unalignedExtents.Add(file, sign*row.countUnaligned(start))
-	}
-	s.committed.rows.Observe(countExtent)
-	s.provisional.rows.Observe(func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
-		countExtent(file, start, row, sign)
-		s.tallies.provisionalExtents.Add(file, sign)
-	})
-}
-
-// recountTallies derives the tallies anew, for tables that were loaded.
-func (s *State) recountTallies() {
-	s.tallies = tallies{}
-	for _, t := range s.listTables() {
-		if t != table.OfGrouped(&s.committed.rows) {
-			t.ReplayRows()
-		}
-	}
-	// One update per file, not per extent, saves seconds of a large cluster's restart.
-	var file base.FileID
-	var fragmentCount, unalignedCount int64
-	addCounts := func() {
-		s.tallies.fragments.Add(file, fragmentCount)
-		s.tallies.unalignedExtents.Add(file, unalignedCount)
-	}
-	for row := range s.committed.rows.All() {
-		if row.Group != file {
-			addCounts()
-			file, fragmentCount, unalignedCount = row.Group, 0, 0
-		}
-		fragmentCount += row.Value.countFragments()
-		unalignedCount += row.Value.countUnaligned(row.Key)
-	}
-	addCounts()
-}
-
-func (c *checker) checkTallies() {
-	recounted := c.Clone()
-	recounted.recountTallies()
-	if !c.tallies.isEqual(&recounted.tallies) {
-		c.report("the usage of hosts or files differs from their rows")
-	}
-}
 
 func (s *State) getClientHost(id base.ClientID) string {
 	client, _ := s.clients.Get(id)

@@ -49,7 +49,7 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 
 // migrateToVersion2 converts the rows of version 1.
 func (s *State) migrateToVersion2() {
-	s.distrustThirdPartyZeroing()
+	s.markThirdPartySpaceDirty()
 	for _, id := range s.listFilesWithProvisionalExtents() {
 		s.freeOrphans(id, allBlocks) // Version 1 keeps none for a replay, so a grant has leaked them.
 	}

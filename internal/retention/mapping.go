@@ -53,7 +53,8 @@ func Create(directory string, file base.FileID, capacity int, label []byte) (Log
 		return Log{}, fmt.Errorf("retention log label has %d bytes, limit is %d", len(label), MaxLabelSize)
 	}
 	log := Log{hasChecks: true}
-	if err := log.createMapping(directory, getNamePattern(file), dataOffset+capacity/segmentSize*segmentSize); err != nil {
+	err := log.createMapping(directory, getNamePattern(file), dataOffset+capacity/segmentSize*segmentSize)
+	if err != nil {
 		return Log{}, errors.Join(fmt.Errorf("create retention log: %w", err), log.Close())
 	}
 	log.header.version = formatVersion
@@ -67,7 +68,8 @@ func (l *Log) createMapping(directory, namePattern string, size int) (err error)
 	if directory == "" {
 		return l.mapMemory(-1, size, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	}
-	if l.file, err = os.CreateTemp(directory, namePattern); err != nil {
+	l.file, err = os.CreateTemp(directory, namePattern)
+	if err != nil {
 		return err
 	}
 	l.path = l.file.Name()
@@ -134,7 +136,8 @@ func (l *Log) openFile(path string) (err error) {
 		return err
 	}
 	l.path = path
-	if err := os.RemoveAll(path + rewriteSuffix); err != nil {
+	err = os.RemoveAll(path + rewriteSuffix)
+	if err != nil {
 		return err
 	}
 	info, err := l.file.Stat()

@@ -144,9 +144,13 @@ func (t groupedTable[G, K, V]) Load(reader *codec.Reader) error {
 	}
 	defer insertSkipped()
 	return loadRows(reader, func(row Row[G, K, V]) {
-		if isSkipped = !isSkipped; !isSkipped {
+		isSkipped = !isSkipped
+		if !isSkipped {
 			t.getTree().Load(row)
-		} else if skipped = append(skipped, row); len(skipped) == batchSize {
+			return
+		}
+		skipped = append(skipped, row)
+		if len(skipped) == batchSize {
 			insertSkipped()
 		}
 	})

@@ -71,7 +71,8 @@ func Dial(ctx context.Context, config Config) (*Connection, error) {
 	c := &Connection{config: config, history: newHistoryBinding(config.History), monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
 	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1)}
 	var err error
-	if c.leader, err = c.joinLeader(ctx); err != nil {
+	c.leader, err = c.joinLeader(ctx)
+	if err != nil {
 		return nil, err
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())

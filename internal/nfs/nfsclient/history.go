@@ -51,7 +51,7 @@ func (c *Connection) GetHistory() base.History {
 	return c.history.adopted
 }
 
-// checkHistory returns the history of a leader, unless it is a stranger.
+// checkHistory returns the history of a leader, or fails with ErrOtherHistory.
 func (c *Connection) checkHistory(ctx context.Context, server companion.Client) (base.History, error) {
 	own := c.history.getID()
 	history, err := server.ExchangeHistory(ctx, own)
@@ -101,7 +101,8 @@ func (c *Connection) joinLeader(ctx context.Context) (*oncrpc.Conn, error) {
 			return leader, nil
 		}
 		leader.Close()
-		if !wait.Sleep(ctx, minProbeInterval) {
+		wait.Sleep(ctx, minProbeInterval)
+		if ctx.Err() != nil {
 			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}

@@ -50,14 +50,10 @@ func (l leader) getHolder(file metadata.File) string {
 	return ""
 }
 
-func canWrite(attachment metadata.Attachment) bool {
-	return attachment.Role.IsMember() || attachment.Client != 0 && attachment.Role.IsWritable()
-}
-
 func listAttachedHosts(state *metadata.State, file metadata.File) []string {
 	hosts := []string{}
 	for _, attachment := range state.ListAttachments(file.ID) {
-		if canWrite(attachment) && !slices.Contains(hosts, attachment.Host) {
+		if attachment.IsInUse() && !slices.Contains(hosts, attachment.Host) {
 			hosts = append(hosts, attachment.Host)
 		}
 	}

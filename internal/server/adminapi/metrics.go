@@ -10,6 +10,8 @@ import (
 // gauges. Only the leader has them.
 func NewStatusCollector(config Config) prometheus.Collector { return statusCollector{config} }
 
+const clusterMetricPrefix = "fencefs_cluster_"
+
 type statusCollector struct{ Config }
 
 // Describe implements prometheus.Collector. The set of metrics varies, so it describes none.
@@ -26,7 +28,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status := l.summarizeCluster()
 	var labels prometheus.Labels
 	emitGauge := func(name, help string, value float64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("fencefs_cluster_"+name, help, nil, labels), prometheus.GaugeValue, value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(clusterMetricPrefix+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
 	emitGauge("healthy", "1 if every server and unit replica is up and caught up.", convertBool(status.IsHealthy))
 	emitGauge("capacity_bytes", "Capacity of the pool.", float64(status.CapacityBytes))

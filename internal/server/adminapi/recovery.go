@@ -63,14 +63,14 @@ func (l leader) listFindings(context.Context, admin.Empty) ([]admin.Finding, err
 	return findings, nil
 }
 
-// listRecoveryWarnings returns the way on for each unit that waits.
+// listRecoveryWarnings returns the remedy for each unit that waits.
 func (l leader) listRecoveryWarnings() (warnings []string) {
 	for _, unit := range l.state.ListUnits() {
 		finding, isWaiting := l.diagnoseUnit(unit)
 		if !isWaiting {
 			continue
 		}
-		warning := fmt.Sprintf("%s waits: %s; 'fencefs recover' gives the way on", finding.Subject, finding.Cause)
+		warning := fmt.Sprintf("%s waits: %s; 'fencefs recover' prints the remedy", finding.Subject, finding.Cause)
 		for _, step := range finding.Steps {
 			warning += fmt.Sprintf(", such as '%v'", step)
 		}
@@ -84,7 +84,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 	wait := l.Units.DiagnoseUnit(l.state, unit)
 	name, primary := wait.Replica.Name, unit.GetPrimary().Name
 	finding.Subject = "unit " + unit.Name
-	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, relocate those without data on it, and run 'fencefs unit remove %s'", unit.Name)
+	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, with --force if they are attached, relocate those without data on it, and run 'fencefs unit remove %s'", unit.Name)
 	switch wait.Kind {
 	case units.WaitNone:
 		return finding, false

@@ -33,7 +33,7 @@ func (l leader) listUsageWarnings() (warnings []string) {
 }
 
 func newClusterDescription(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("fencefs_cluster_"+name, help, labels, nil)
+	return prometheus.NewDesc(clusterMetricPrefix+name, help, labels, nil)
 }
 
 var (

@@ -25,9 +25,7 @@ var wireRoles = [...]companion.Role{
 func (s *service) serveRole(client uint64, file base.FileID, handle func(caller) (base.AttachmentID, error)) (*companion.RoleResult, error) {
 	result := &companion.RoleResult{}
 	result.Status = s.serve(client, func(c caller) error {
-		var version base.ClusterVersion
-		c.View(func(state *metadata.State) { version = state.GetClusterVersion() })
-		if version < base.ClusterVersion2 || mutation.IsDisabled(mutation.TakeAtOpen) {
+		if c.GetClusterVersion() < base.ClusterVersion2 || mutation.IsDisabled(mutation.TakeAtOpen) {
 			return companion.ERR_UNSUPPORTED
 		}
 		id, err := handle(c)

@@ -25,7 +25,7 @@ var drainJob = jobs.Kind{Name: "drain", WorkerCount: 1, MinBackoff: time.Second,
 
 // drainUnits moves the files off every draining unit.
 func (c *Coordinator) drainUnits(ctx context.Context) {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, drainInterval) {
+	for ctx.Err() == nil {
 		var units []metadata.Unit
 		c.View(func(state *metadata.State) {
 			units = slices.DeleteFunc(state.ListUnits(), func(unit metadata.Unit) bool { return !unit.Draining || !state.IsUnitReady(unit) })
@@ -41,6 +41,7 @@ func (c *Coordinator) drainUnits(ctx context.Context) {
 				c.Units.Jobs.Add(drainJob, subject, drain.runStep)
 			}
 		}
+		wait.Sleep(ctx, drainInterval)
 	}
 }
 

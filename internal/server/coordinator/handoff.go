@@ -9,7 +9,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // HandoffStage is a step of a destination whose guest migrates without a flush.
@@ -17,7 +16,7 @@ type HandoffStage uint8
 
 const (
 	// HandoffJoin follows the destination's open, which has made the holder write-through. A member is
-	// ready once it has saved its earlier writes and completes its requests in order, so that it may vanish at any time.
+	// ready once it has saved its earlier writes and completes its requests in order, so that it may crash at any time.
 	HandoffJoin HandoffStage = iota
 	// HandoffStart precedes the destination's first request. A member is ready unless it is running the guest.
 	HandoffStart
@@ -66,15 +65,15 @@ func (c *Coordinator) CheckHandoff(ctx context.Context, file base.FileID, id bas
 	return fmt.Errorf("%w for attachment %d", metadata.ErrNoHandoff, id)
 }
 
-// askOlderMembers admits a destination at HandoffJoin if no holder refuses and something vouches for the guest's
-// state: the holder, an earlier destination that it was ready for, or the record that it left.
+// askOlderMembers admits a destination at HandoffJoin if no holder refuses, and the guest's state is
+// confirmed by the holder, by an earlier destination that it was ready for, or by its RecordHandoff.
 func (c *Coordinator) askOlderMembers(ctx context.Context, file base.FileID, id base.AttachmentID, stage HandoffStage) (isReady bool, err error) {
 	hasReadyMember := false
 	for _, member := range c.GetOwnership(file).ListAttachments(metadata.Role.MayRunGuest) {
 		if member.ID >= id {
 			break
 		}
-		answer, err := c.askForHandoff(ctx, member, stage)
+		answer, err := repeatQuery(ctx, c, HandoffPending, func() (HandoffAnswer, error) { return c.queryHandoff(ctx, member, stage), nil })
 		if err != nil || answer == HandoffRefused && (stage == HandoffStart || member.Role != metadata.RoleDestination) {
 			return false, err
 		}
@@ -85,33 +84,13 @@ func (c *Coordinator) askOlderMembers(ctx context.Context, file base.FileID, id 
 	return stage == HandoffStart || hasReadyMember || index >= 0 && ownership.HasHandoffFor(ownership.Attachments[index].GuestID), nil
 }
 
-// askForHandoff returns an answer other than HandoffPending.
-func (c *Coordinator) askForHandoff(ctx context.Context, member metadata.Attachment, stage HandoffStage) (HandoffAnswer, error) {
-	for interval := minQueryInterval; ctx.Err() == nil; interval = min(2*interval, maxQueryInterval) {
-		if c.Context().Err() != nil {
-			return HandoffPending, ErrTermEnded
-		}
-		answer := c.queryHandoff(ctx, member, stage)
-		if answer != HandoffPending {
-			return answer, nil
-		}
-		wait.Sleep(ctx, interval)
-	}
-	return HandoffPending, context.Cause(ctx)
-}
-
 func (c *Coordinator) queryHandoff(ctx context.Context, member metadata.Attachment, stage HandoffStage) HandoffAnswer {
-	var client metadata.Client
-	var exists, hasClient bool
-	c.View(func(state *metadata.State) {
-		member, exists = state.FindAttachment(member.File, member.ID)
-		client, hasClient = state.FindAttachmentClient(member)
-	})
+	client, isMember := c.findMemberClient(member)
 	untilSilent := c.getSilenceTimeout(client.Stock) - c.GetSilenceTime(client.ID)
 	switch {
-	case !exists || !member.Role.MayRunGuest():
+	case !isMember:
 		return handoffGone
-	case !hasClient || untilSilent <= 0:
+	case client.ID == 0 || untilSilent <= 0:
 		return handoffSilent
 	}
 	answer, err := HandoffRefused, ErrCannotAnswer

@@ -77,34 +77,43 @@ func (c *Coordinator) AskMembers(ctx context.Context, file base.FileID) (answers
 
 func (c *Coordinator) askMember(ctx context.Context, member metadata.Attachment) (memberState, error) {
 	startTime := time.Now()
+	return repeatQuery(ctx, c, memberUndecided, func() (memberState, error) { return c.queryMember(ctx, member, startTime) })
+}
+
+// repeatQuery calls query until it fails or returns another answer than pending.
+func repeatQuery[Answer comparable](ctx context.Context, c *Coordinator, pending Answer, query func() (Answer, error)) (Answer, error) {
 	for interval := minQueryInterval; ctx.Err() == nil; interval = min(2*interval, maxQueryInterval) {
 		if c.Context().Err() != nil {
-			return memberUndecided, ErrTermEnded
+			return pending, ErrTermEnded
 		}
-		state, err := c.queryMember(ctx, member, startTime)
-		if state != memberUndecided || err != nil {
-			return state, err
+		answer, err := query()
+		if answer != pending || err != nil {
+			return answer, err
 		}
 		wait.Sleep(ctx, interval)
 	}
-	return memberUndecided, context.Cause(ctx)
+	return pending, context.Cause(ctx)
+}
+
+// findMemberClient returns the client that answers for member, which is zero if there is none.
+// isMember is false once the attachment has been deleted, or may no longer run a guest.
+func (c *Coordinator) findMemberClient(member metadata.Attachment) (client metadata.Client, isMember bool) {
+	c.View(func(state *metadata.State) {
+		current, exists := state.FindAttachment(member.File, member.ID)
+		client, _ = state.FindAttachmentClient(current)
+		isMember = exists && current.Role.MayRunGuest()
+	})
+	return client, isMember
 }
 
 // queryMember makes one attempt to decide the state of a member that has been asked about since startTime.
 func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachment, startTime time.Time) (memberState, error) {
-	var client metadata.Client
-	var exists, hasClient bool
-	c.View(func(state *metadata.State) {
-		member, exists = state.FindAttachment(member.File, member.ID)
-		client, hasClient = state.FindAttachmentClient(member)
-	})
+	client, isMember := c.findMemberClient(member)
 	untilSilent := c.getSilenceTimeout(client.Stock) - c.GetSilenceTime(client.ID)
 	switch {
-	case !exists || !member.Role.MayRunGuest():
+	case !isMember:
 		return memberGone, nil
-	case !hasClient:
-		return memberSilent, nil
-	case untilSilent <= 0 && client.Key == 0:
+	case client.ID == 0, untilSilent <= 0 && client.Key == 0:
 		return memberSilent, nil
 	case untilSilent <= 0:
 		return memberSilent, c.FenceKey(client.Key, fmt.Sprintf("silent for %v with an open waiting", c.getSilenceTimeout(client.Stock)))
@@ -134,7 +143,7 @@ func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachmen
 	return memberUndecided, nil
 }
 
-// ReleaseEndedMembers asks once about each member of an image, and releases those that have ended. It fences nobody.
+// ReleaseEndedMembers asks once about each member of an image, and releases those that have ended. It fences no host.
 func (c *Coordinator) ReleaseEndedMembers(ctx context.Context, file base.FileID) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()

@@ -18,7 +18,7 @@ func (c *Coordinator) GetOwnership(file base.FileID) *metadata.Ownership {
 	return &ownership
 }
 
-// RunWithAnswers calls attempt without answers, and then with fresh ones from
+// RunWithAnswers calls attempt without answers, and then with new ones from
 // the members of file for as long as it fails with metadata.ErrMembersUnknown.
 func (c *Coordinator) RunWithAnswers(ctx context.Context, file base.FileID, attempt func(metadata.Answers) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)

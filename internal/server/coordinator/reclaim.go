@@ -21,7 +21,7 @@ var reclaimJob = jobs.Kind{Name: "reclaim", WorkerCount: 256, MinBackoff: reclai
 
 // reclaimFiles frees the storage of deleted files, those of earlier terms included.
 func (c *Coordinator) reclaimFiles(ctx context.Context) {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, reclaimInterval) {
+	for ctx.Err() == nil {
 		var files []base.FileID
 		c.View(func(state *metadata.State) { files = state.ListDeletedFiles() })
 		for _, id := range files {
@@ -33,5 +33,6 @@ func (c *Coordinator) reclaimFiles(ctx context.Context) {
 				return jobs.Progress{IsDone: isDone}, err
 			})
 		}
+		wait.Sleep(ctx, reclaimInterval)
 	}
 }

@@ -61,7 +61,8 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 		if metadata.IsTemporary(err) {
 			failure, err = err, nil
 		}
-		if moveCount = len(relocation.Moves); moveCount == 0 {
+		moveCount = len(relocation.Moves)
+		if moveCount == 0 {
 			return err
 		}
 		id = c.Units.IdentifyRelocation(relocation)
@@ -74,7 +75,8 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 		})
 	}
 	err = c.runAccess(ctx, a)
-	if err = cmp.Or(err, failure); err == nil {
+	err = cmp.Or(err, failure)
+	if err == nil {
 		recordContext, cancel := context.WithTimeoutCause(c.Context(), copyTimeout, errCopyTimeout)
 		defer cancel()
 		c.logFailure("cannot record the commit of a relocation", c.Units.RecordCommit(recordContext, id, relocation), "file", command.File)

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// answerCount lease renewals after a newcomer's request prove that a client runs.
+	// minRenewalCount lease renewals after a new client's request prove that a client runs.
 	// Fewer could have been delayed in the network since before its machine rebooted.
-	answerCount = 3
-	// probeTimeout bounds one call of WaitForSilentPredecessor. It spans more than answerCount heartbeats.
+	minRenewalCount = 3
+	// probeTimeout bounds one call of WaitForSilentPredecessor. It spans more than minRenewalCount heartbeats.
 	probeTimeout      = 3 * time.Second
 	probePollInterval = 50 * time.Millisecond
 )
@@ -27,7 +27,7 @@ func (c *Coordinator) WaitForSilentPredecessor(predecessor metadata.Client, sile
 	silenceTime := c.GetSilenceTime(predecessor.ID)
 	for silenceTime < silenceTimeout {
 		switch {
-		case renewalCount >= answerCount:
+		case renewalCount >= minRenewalCount:
 			c.reportSecondMachine(predecessor.Host)
 			return fmt.Errorf("%w: host %q answers on another machine", metadata.ErrClientInUse, predecessor.Host)
 		case time.Now().After(deadline):

@@ -19,11 +19,12 @@ const pollInterval = 100 * time.Millisecond
 
 // Run gives an upgraded cluster its history id, and logs each node's disk, until the term of leader ends.
 func Run(ctx context.Context, leader *metastore.Leader, raft *replication.Node, manager *units.Manager, logger *slog.Logger) {
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) {
+	for ctx.Err() == nil {
 		err := recordChanges(leader, raft, manager)
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot record the identity of the cluster's nodes", "error", err)
 		}
+		wait.Sleep(ctx, pollInterval)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package jobs is the leader's queue of background work. A job is a sequence of
-// short steps. Jobs of one kind take turns, one that fails backs off without
+// short steps. Jobs of one kind run round-robin, one that fails backs off without
 // delaying the others, and its last error stays visible until it succeeds.
 //
 // The queue lasts for one term. Scanners find the work in the replicated state
@@ -50,8 +50,8 @@ type job struct {
 	backoff time.Duration
 }
 
-// lane holds the jobs of one kind.
-type lane struct {
+// kindQueue holds the jobs of one kind.
+type kindQueue struct {
 	Kind
 	jobsBySubject map[string]*job
 	runnable      []*job
@@ -65,13 +65,13 @@ type Queue struct {
 	logger   *slog.Logger
 	workers  sync.WaitGroup
 
-	mutex sync.Mutex
-	lanes map[Kind]*lane
+	mutex        sync.Mutex
+	queuesByKind map[Kind]*kindQueue
 }
 
 // NewQueue returns an empty queue.
 func NewQueue(logger *slog.Logger) *Queue {
-	q := &Queue{logger: logger, lanes: map[Kind]*lane{}}
+	q := &Queue{logger: logger, queuesByKind: map[Kind]*kindQueue{}}
 	q.lifetime, q.cancel = context.WithCancel(context.Background())
 	return q
 }
@@ -80,70 +80,70 @@ func NewQueue(logger *slog.Logger) *Queue {
 func (q *Queue) Add(kind Kind, subject string, step Step) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	l := q.lanes[kind]
-	if l == nil {
-		l = &lane{Kind: kind, jobsBySubject: map[string]*job{}}
-		q.lanes[kind] = l
+	k := q.queuesByKind[kind]
+	if k == nil {
+		k = &kindQueue{Kind: kind, jobsBySubject: map[string]*job{}}
+		q.queuesByKind[kind] = k
 	}
-	if l.jobsBySubject[subject] == nil {
-		l.jobsBySubject[subject] = &job{Failure: Failure{Kind: kind.Name, Subject: subject}, step: step}
-		q.makeRunnableLocked(l, l.jobsBySubject[subject])
-	}
-}
-
-func (q *Queue) makeRunnableLocked(l *lane, j *job) {
-	l.runnable = append(l.runnable, j)
-	if l.runningCount < l.WorkerCount && q.lifetime.Err() == nil {
-		l.runningCount++
-		q.workers.Go(func() { q.runWorker(l) })
+	if k.jobsBySubject[subject] == nil {
+		k.jobsBySubject[subject] = &job{Failure: Failure{Kind: kind.Name, Subject: subject}, step: step}
+		q.makeRunnableLocked(k, k.jobsBySubject[subject])
 	}
 }
 
-func (q *Queue) runWorker(l *lane) {
+func (q *Queue) makeRunnableLocked(k *kindQueue, j *job) {
+	k.runnable = append(k.runnable, j)
+	if k.runningCount < k.WorkerCount && q.lifetime.Err() == nil {
+		k.runningCount++
+		q.workers.Go(func() { q.runWorker(k) })
+	}
+}
+
+func (q *Queue) runWorker(k *kindQueue) {
 	for {
-		j := q.takeJob(l)
+		j := q.takeJob(k)
 		if j == nil {
 			return
 		}
 		progress, err := j.step(q.lifetime)
 		if err != nil && q.lifetime.Err() == nil {
-			q.logger.Warn("a background job failed and will be retried", "kind", l.Name, "subject", j.Subject, "error", err)
+			q.logger.Warn("a background job failed and will be retried", "kind", k.Name, "subject", j.Subject, "error", err)
 		}
-		q.finishStep(l, j, progress, err)
+		q.finishStep(k, j, progress, err)
 	}
 }
 
 // takeJob returns nil if the calling worker must end.
-func (q *Queue) takeJob(l *lane) *job {
+func (q *Queue) takeJob(k *kindQueue) *job {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(l.runnable) == 0 || q.lifetime.Err() != nil {
-		l.runningCount--
+	if len(k.runnable) == 0 || q.lifetime.Err() != nil {
+		k.runningCount--
 		return nil
 	}
-	j := l.runnable[0]
-	l.runnable = l.runnable[1:]
+	j := k.runnable[0]
+	k.runnable = k.runnable[1:]
 	return j
 }
 
-func (q *Queue) finishStep(l *lane, j *job, progress Progress, err error) {
+func (q *Queue) finishStep(k *kindQueue, j *job, progress Progress, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	j.LastError = err
 	if err == nil {
 		j.Count, j.backoff = 0, 0
 	} else {
-		j.Count, j.backoff = j.Count+1, min(max(2*j.backoff, l.MinBackoff), l.MaxBackoff)
+		j.Count, j.backoff = j.Count+1, min(max(2*j.backoff, k.MinBackoff), k.MaxBackoff)
 		progress = Progress{Pause: j.backoff}
 	}
 	if progress.IsDone {
-		delete(l.jobsBySubject, j.Subject)
+		delete(k.jobsBySubject, j.Subject)
 		return
 	}
 	time.AfterFunc(progress.Pause, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.makeRunnableLocked(l, j)
+		q.makeRunnableLocked(k, j)
 	})
 }
 
@@ -159,8 +159,8 @@ func (q *Queue) Close() {
 func (q *Queue) ListFailures() (failures []Failure) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, l := range q.lanes {
-		for _, j := range l.jobsBySubject {
+	for _, k := range q.queuesByKind {
+		for _, j := range k.jobsBySubject {
 			if j.LastError != nil {
 				failures = append(failures, j.Failure)
 			}
@@ -175,12 +175,12 @@ func (q *Queue) GetStatistics() map[string]Statistics {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	statisticsByKind := map[string]Statistics{}
-	for _, l := range q.lanes {
-		statistics := Statistics{JobCount: len(l.jobsBySubject)}
-		for _, j := range l.jobsBySubject {
+	for _, k := range q.queuesByKind {
+		statistics := Statistics{JobCount: len(k.jobsBySubject)}
+		for _, j := range k.jobsBySubject {
 			statistics.FailingCount += min(j.Count, 1)
 		}
-		statisticsByKind[l.Name] = statistics
+		statisticsByKind[k.Name] = statistics
 	}
 	return statisticsByKind
 }

@@ -76,7 +76,8 @@ func (t *term) runCompound(peer Peer, request *oncrpc.Request) ([]byte, error) {
 	mark := t.coordinator.BeginRead()
 	reply, err := c.run()
 	if err == nil {
-		if err = t.coordinator.ConfirmFiles(c.getLifetime(), mark, c.describedFiles...); err != nil {
+		err = t.coordinator.ConfirmFiles(c.getLifetime(), mark, c.describedFiles...)
+		if err != nil {
 			reply, err = nil, errors.Join(coordinator.ErrTermEnded, err)
 		}
 	}

@@ -1,0 +1,70 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+const (
+	// backupSpacing bounds the number of rows: a Backup also stands for the backups that follow it this closely.
+	backupSpacing = time.Hour
+	// BackupProtectionTime is how long the reuse logs keep the records of a Backup. It gives every backup a day.
+	BackupProtectionTime = 24*time.Hour + backupSpacing
+)
+
+// Backup is the position of a recent backup in the reuse logs.
+type Backup struct {
+	Time      Timestamp
+	Positions []LogPosition
+}
+
+// LogPosition is a sequence number in the reuse log of a unit.
+type LogPosition struct {
+	Unit     base.UnitID
+	Sequence uint64
+}
+
+// GetSequence returns the first record of unit that the backup needs. It needs all of a unit that was added later.
+func (b Backup) GetSequence(unit base.UnitID) uint64 {
+	for _, position := range b.Positions {
+		if position.Unit == unit {
+			return position.Sequence
+		}
+	}
+	return 0
+}
+
+// GetAge returns the time between the backup and now. A clock that was set back does not make it negative.
+func (b Backup) GetAge(now time.Time) time.Duration { return now.Sub(b.Time.Time()).Abs() }
+
+// ListProtectedBackups returns the backups that must still be restorable at now.
+func (s *State) ListProtectedBackups(now time.Time) []Backup {
+	return slices.DeleteFunc(s.backups.Values(), func(backup Backup) bool { return backup.GetAge(now) >= BackupProtectionTime })
+}
+
+// RecordBackup precedes a backup. It closes the open records, which would make a
+// restore take blocks for reused that were zeroed only before the backup.
+type RecordBackup struct{}
+
+func (RecordBackup) apply(s *State) (None, error) {
+	backup := Backup{Time: s.now}
+	for _, unit := range s.units.Values() {
+		unit.OpenRecordCount = 0
+		s.units.Set(unit.ID, unit)
+		backup.Positions = append(backup.Positions, LogPosition{unit.ID, unit.ZeroingCount})
+	}
+	isRepresented := false
+	for _, earlier := range s.backups.Values() {
+		age := earlier.GetAge(s.now.Time())
+		isRepresented = isRepresented || age < backupSpacing
+		if age >= BackupProtectionTime {
+			s.backups.Delete(earlier.Time)
+		}
+	}
+	if !isRepresented {
+		s.backups.Set(backup.Time, backup)
+	}
+	return None{}, nil
+}
