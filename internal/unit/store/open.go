@@ -74,7 +74,10 @@ func openDirectory(options Options) (Store, error) {
 	existing, isCurrent, err := loadManifest(options)
 	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = createManifest(options)
+		err = checkEngine(options) // A manifest would keep the engine after its setting is corrected.
+		if err == nil {
+			err = createManifest(options)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -98,17 +101,27 @@ func selectEngine(directory string) Engine {
 	return EngineLog
 }
 
+// checkEngine fails unless options.Engine can run in options.Directory.
+func checkEngine(options Options) error {
+	switch {
+	case options.Engine != EngineInPlace && options.Engine != EngineLog:
+		return fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
+	case options.Engine == EngineInPlace && !IsMemoryBacked(options.Directory):
+		return fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit. For a new store, set store_engine to %q", options.Engine, EngineLog)
+	default:
+		return nil
+	}
+}
+
 // openEngine opens a store whose capacity was previousSize, or creates one if that is 0.
 func openEngine(options Options, previousSize uint64) (Store, error) {
-	switch options.Engine {
-	case EngineInPlace:
-		if !IsMemoryBacked(options.Directory) {
-			return nil, fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit", options.Engine)
-		}
+	err := checkEngine(options)
+	switch {
+	case err != nil:
+		return nil, err
+	case options.Engine == EngineInPlace:
 		return openInPlaceStore(options, previousSize)
-	case EngineLog:
-		return openLogStore(options, previousSize, selectFileOperations(options.Directory))
 	default:
-		return nil, fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
+		return openLogStore(options, previousSize, selectFileOperations(options.Directory))
 	}
 }
