@@ -21,7 +21,7 @@ type Unit struct {
 	// StoreSpareRatio is the obsolete data that the log engine keeps per byte of live data. 0 selects the default.
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
 	// MirrorCleartext, set on both replicas, uses TLS only to authenticate the mirror
-	// stream. That saves a third of the units' CPU time at saturation.
+	// stream. That saves some of the units' CPU time.
 	// It is off because the stream is then as open to reading and tampering as
 	// iSCSI is; turn it on for a private link. See journal/mirroring.md.
 	MirrorCleartext bool `toml:"mirror_cleartext,omitempty"`
