@@ -256,7 +256,7 @@ func (c *Core) abandonLog(voteFloor EntryID) {
 	hardState := &pb.HardState{Term: new(c.submitted.hardState.GetTerm()), Vote: new(c.submitted.hardState.GetVote())}
 	c.raft, c.log, c.applied = nil, raft.NewMemoryStorage(), EntryID{}
 	c.submitted.lastEntry, c.submitted.snapshotIndex, c.submitted.chain = EntryID{}, 0, hashChain{}
-	c.submitWrite(&Write{HardState: hardState, VoteFloor: &voteFloor, MustSync: true, endsRecovery: true})
+	c.submitWrite(&Write{HardState: hardState, VoteFloor: &voteFloor, MustSync: true, endsRecovery: true, lowersFloor: true})
 }
 
 func (c *Core) describeConflict() *ConflictStatus {

@@ -126,6 +126,9 @@ func (s *logStore) loadEntries() (entries []*pb.Entry, err error) {
 func (s *logStore) storeWrites(writes []*Write, mustSync bool) error {
 	batch := logBatch{Batch: s.database.NewBatch()}
 	for _, write := range writes {
+		if relaxed := write.RelaxProof(s.proofs.load); relaxed != nil {
+			batch.failure = errors.Join(batch.failure, s.proofs.store(*relaxed))
+		}
 		s.addWrite(&batch, write)
 	}
 	if batch.failure == nil && !batch.Empty() {

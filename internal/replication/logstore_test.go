@@ -39,3 +39,18 @@ func TestShorterSuffixReplacesTheWholeConflictingOne(t *testing.T) {
 		t.Errorf("the log is %v, expected %v", actual, expected)
 	}
 }
+
+// With the higher floor in its proof, the only server with a log would count as one that has lost data, and never vote.
+func TestCrashAfterALowerVoteFloorLeavesTheDiskProven(t *testing.T) {
+	t.Parallel()
+	store, err := openLogStore(Config{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.close()) }()
+	higher, lower := EntryID{Term: 5, Index: 3}, EntryID{Term: 4, Index: 7}
+	require.NoError(t, store.storeWrites([]*Write{{VoteFloor: &higher, Proof: Proof{LastEntry: higher}}}, true))
+	lowering := &Write{VoteFloor: &lower, Proof: Proof{LastEntry: lower}, lowersFloor: true}
+	require.NoError(t, store.storeWrites([]*Write{lowering}, false)) // It ends where the crash does, before the new proof.
+	if proof := store.proofs.load(); !lowering.Proof.covers(*proof) {
+		t.Errorf("the proof is %+v, expected one that a disk with the floor %v covers", proof, lower)
+	}
+}

@@ -281,7 +281,7 @@ func (c *Core) evaluateReplies() {
 	if isSafe && !r.isFinished {
 		c.finishRecovery(survey.latest)
 	} else if isSafe && survey.latest.LastEntry.isBefore(c.submitted.voteFloor) {
-		c.submitWrite(&Write{VoteFloor: &survey.latest.LastEntry, MustSync: true})
+		c.submitWrite(&Write{VoteFloor: &survey.latest.LastEntry, MustSync: true, lowersFloor: true})
 	}
 }
 

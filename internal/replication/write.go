@@ -73,6 +73,22 @@ type Write struct {
 	responses     []*pb.Message
 	responseStamp Stamp
 	endsRecovery  bool
+	lowersFloor   bool
+}
+
+// RelaxProof returns what must replace the recorded Proof before w is stored, or nil. If a crash left the
+// higher vote floor in the Proof and the lower one on the disk, the server would take its disk for an old one.
+func (w *Write) RelaxProof(getRecorded func() *Proof) *Proof {
+	if !w.lowersFloor {
+		return nil
+	}
+	recorded := getRecorded()
+	if recorded == nil || !w.Proof.LastEntry.isBefore(recorded.LastEntry) {
+		return nil
+	}
+	relaxed := *recorded
+	relaxed.LastEntry = w.Proof.LastEntry
+	return &relaxed
 }
 
 // isAwaited is false for a Write that only advances the commit index.

@@ -115,7 +115,9 @@ func (r *Replica) Start() {
 func (r *Replica) Kill() {
 	if r.process != nil {
 		pending := r.process.pendingWrites
-		r.unsynced = append(r.unsynced, pending[:r.random.IntN(len(pending)+1)]...)
+		for _, write := range pending[:r.random.IntN(len(pending)+1)] {
+			r.beginWrite(write)
+		}
 		r.process = nil
 	}
 }
@@ -208,7 +210,8 @@ func (r *Replica) SyncDisk() {
 		return
 	}
 	for _, write := range p.pendingWrites {
-		if r.unsynced = append(r.unsynced, write); write.MustSync {
+		r.beginWrite(write)
+		if write.MustSync {
 			r.syncWrites()
 			r.proof = &write.Proof
 		}
@@ -222,6 +225,12 @@ func (r *Replica) SyncDisk() {
 		p.core.CompleteSnapshot(task, size)
 	}
 	p.pendingWrites, p.snapshotTask = nil, nil
+}
+
+// beginWrite hands write to the operating system.
+func (r *Replica) beginWrite(write *replication.Write) {
+	r.proof = cmp.Or(write.RelaxProof(func() *replication.Proof { return r.proof }), r.proof)
+	r.unsynced = append(r.unsynced, write)
 }
 
 func (r *Replica) syncWrites() {
