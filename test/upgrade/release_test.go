@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -42,12 +43,14 @@ type cluster struct {
 	testcluster.CLI
 	localcluster.Manifest
 	up *testcluster.Process
+	// restarted has the latest process of each node that startNode has started.
+	restarted map[string]*testcluster.Process
 }
 
 func startCluster(t *testing.T, binary, directory string) *cluster {
 	manifestPath := filepath.Join(directory, "cluster.json")
 	require.NoError(t, os.RemoveAll(manifestPath))
-	c := &cluster{t: t}
+	c := &cluster{t: t, restarted: map[string]*testcluster.Process{}}
 	c.up = testcluster.NewCLI(t, binary).StartCLI("up", "--dir", directory, "--units=2", "--unit-replicas=2", "--unit-size=4GiB")
 	c.up.WaitForOutput("qemu-img")
 	testcluster.WaitUntil(t, "cluster.json exists", func() bool {
@@ -78,21 +81,48 @@ func (c *cluster) findNode(name string) localcluster.ManifestNode {
 	return localcluster.ManifestNode{}
 }
 
-// upgradeNode follows docs/operations.md for a node that 'up' has started.
-func (c *cluster) upgradeNode(name string) {
+// stopNode ends the process of a node, whether 'up' or startNode has started it.
+func (c *cluster) stopNode(name string) {
+	if process := c.restarted[name]; process != nil {
+		require.NoError(c.t, process.Stop(syscall.SIGTERM))
+		return
+	}
 	node := c.findNode(name)
 	require.NoError(c.t, syscall.Kill(node.PID, syscall.SIGTERM))
 	testcluster.WaitUntil(c.t, name+" exits", func() bool { return syscall.Kill(node.PID, 0) != nil })
-	process := c.StartCLI(node.Argv[1:]...)
+}
+
+// startNode starts a stopped node with the release of cli.
+func (c *cluster) startNode(cli testcluster.CLI, name string) {
+	process := cli.StartCLI(c.findNode(name).Argv[1:]...)
+	c.restarted[name] = process
 	c.t.Cleanup(func() {
 		if c.t.Failed() {
-			c.t.Logf("output of the upgraded %s:\n%s", name, process.ReadOutput())
+			c.t.Logf("output of the restarted %s:\n%s", name, process.ReadOutput())
 		}
 	})
+}
+
+// wipeNode empties the directories of a stopped node.
+func (c *cluster) wipeNode(name string) {
+	node := c.findNode(name)
+	for _, directory := range []string{node.DataDirectory, node.RuntimeDirectory} {
+		require.NoError(c.t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
+	}
+}
+
+func (c *cluster) waitForNode(name string) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testcluster.Timeout)
 	defer cancel()
-	require.NoError(c.t, node.WaitUntilReady(ctx))
-	c.waitForStatus("it is healthy with the upgraded "+name, func(status admin.Status) bool { return status.IsHealthy })
+	require.NoError(c.t, c.findNode(name).WaitUntilReady(ctx))
+	c.waitForStatus("it is healthy with the restarted "+name, func(status admin.Status) bool { return status.IsHealthy })
+}
+
+// upgradeNode follows docs/operations.md.
+func (c *cluster) upgradeNode(name string) {
+	c.stopNode(name)
+	c.startNode(c.CLI, name)
+	c.waitForNode(name)
 }
 
 func (c *cluster) waitForStatus(description string, condition func(admin.Status) bool) {
