@@ -36,6 +36,23 @@ Where both copies are partly zeroed and no commit is recorded, the restore canno
 A zeroing record is now durable before the zeroing. Otherwise a source that was zeroed without a record would pass for the file's data.
 That order deadlocked on a full disk, where only the zeroing makes room for the record, so there the old order applies.
 
+## A source with a full disk
+
+A full source accepts no record, and must still be relieved. With the target lost as well, a restore took the source's stale or zeroed blocks for the image.
+
+| Option | Why not |
+|---|---|
+| Refuse the relocation | It is the documented way out of a full disk. Chosen only for third-party units, which have no other storage |
+| Allocate blocks of the ring in advance | Zeroing uses them up while guests take the freed space, and an upgraded unit that is already full has none |
+| Record the move on the other units | There may be none |
+| Ask for a flag whenever a unit is absent | The usual target was added after the backup, so the restore does not know that it is absent |
+| Store the latest relocation number per target in the unit's `state`, whose space is reserved | Chosen |
+
+That is bounded, but names no file, so the restore names every image that may have been on the source. It asks for nothing if a readable log has that relocation.
+
+Letting the model omit the source's record failed after 7,914 cases: an abandoned move again hid the unknown outcome of an earlier one. A leader that fails between
+the two records has the same effect. Such an image is now named.
+
 ## Keeping a backup for a day
 
 These were compared by reasoning; only the last was built.

@@ -33,6 +33,31 @@ Each Raft message carries a stamp, and the Core drops one that would join two lo
    It now reports no log to a server whose vote it has refused.
 3. **A follower that never caught up** (1 seed). It had another entry at the index that the leader had matched. A heartbeat's hash now starts its recovery.
 
+## Writes without a log entry
+
+The model leaves out mediated I/O. An overwrite by a fencefs client has no entry, so a leader that is reverted to a time when it held one
+logs in again, gets every server's confirmation, and writes old data over newer. Only the next entry, about a second later, ended that window.
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| An entry after every overwrite | Safe and simple, but a log sync for each call on a path with a throughput target |
+| Never repeat a write after a lost session | The request may have been unread, or queued, at the snapshot, and then it is a first attempt |
+| The unit counts the leader's writes | The count agrees if the write had been sent before the snapshot. Third-party units cannot count |
+| Followers refuse a round that goes backwards | The reverted leader's round catches up while it is disconnected |
+| Ping the client after a unit session opens | Chosen: one round trip per connection and session |
+
+The ping rests on the assumption that the model already makes for sessions: a connection that has carried data since the snapshot does not survive the
+revert. It has no timeout of its own. Its answer can be queued behind requests that wait for memory, so only the writes give up, which lets it through.
+
+## Two later faults of adoption
+
+- **A snapshot file was named by its index alone.** The other log's file replaced it on arrival, before the core had accepted it. Deferring the rename until the
+  log store's write would leave a window on the other side, so the name now includes the chain hash, and the log store's record selects the file.
+- **A lowered vote floor outlived its proof** (1 simulated seed of 50,000). The only server with every mark had taken the reverted log as its floor, lowered it
+  when the others abandoned that log, and crashed before it recorded the proof. It then took its disk for an old one, and waited forever beside two empty logs.
+  A proof is raised after the disk, and so must be lowered before it. Trusting any disk with a later term than the proof was rejected: a disk that was replaced earlier can have one.
+
 ## Departures from the model
 
 - **The marks are read before a term's first swap.** Otherwise a leader that lacks one unit's mark gives its own to the other units, and then no log
