@@ -26,8 +26,9 @@ replayed, because its rings may have gaps; the model has no rings. And a silent 
 ## A wrong guess
 
 The first version refused a destination at ring start whenever the source's rings ran. QEMU starts the rings on a reconnection even if the
-guest has migrated away, so a source agent that restarted just after the switchover would have revoked the only running copy. Rings that
-start on a reconnection beside a destination now count as stopped.
+guest has migrated away, so a source agent that restarted just after the switchover would have revoked the only running copy. Exempting only
+reconnections beside a destination missed a guest that is paused while its agent is down, and migrates later. Reconnected rings now count as running
+once the guest has made a new request.
 
 ## A full pool
 

@@ -29,8 +29,8 @@ type ringOrder struct {
 	mutex     sync.Mutex
 	hasMarker bool
 	running   *vhostuser.Session // Nil while the rings are stopped.
-	// mayHaveMigrated means that the rings have started for a guest that may be paused, beside a destination.
-	mayHaveMigrated bool
+	// mayBePaused means that the rings were started by a reconnection, which QEMU does for a paused guest too.
+	mayBePaused bool
 	// changeCount outdates an answer of the servers that no destination is attached.
 	changeCount uint64
 }
@@ -60,13 +60,13 @@ func (o *ringOrder) isOrdered() bool {
 func (o *ringOrder) IsRunning() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.running != nil && !o.mayHaveMigrated
+	return o.running != nil && (!o.mayBePaused || o.running.HasNewRequest())
 }
 
 func (o *ringOrder) recordStart(session *vhostuser.Session, mayBePaused bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.running, o.mayHaveMigrated = session, mayBePaused && o.hasMarker
+	o.running, o.mayBePaused = session, mayBePaused
 	sendSignal(o.checkRequests)
 }
 
@@ -132,7 +132,7 @@ func (o *ringOrder) relax(hasDestination func() (bool, error)) (mustRepeat bool)
 	}
 	err = os.RemoveAll(o.markerPath)
 	if err == nil {
-		o.hasMarker, o.mayHaveMigrated = false, false
+		o.hasMarker = false
 		o.isRequired.Store(false)
 	}
 	return err != nil

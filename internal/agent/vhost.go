@@ -52,7 +52,7 @@ type vhostBackend struct {
 	// observeStart, unless nil, is called when the rings start, which ends a migration.
 	observeStart func()
 	lastStop     vhostuser.StopKind
-	// mayBePaused holds until the first start on a reconnection, which QEMU also makes for a guest that has migrated away.
+	// mayBePaused holds until the first start of a reconnection.
 	mayBePaused bool
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/eventloop"
@@ -38,7 +39,10 @@ type queue struct {
 	watch       *eventloop.Watch
 	isUntracked bool // inflight is private, so only in-order completion survives a reconnection.
 	reportFault func(error)
-	drained     chan struct{} // Closed once the queue is stopping and activeCount is 0.
+	// hasNewRequest is set once the available index differs from initialAvailableEnd, its value at the start.
+	hasNewRequest       *atomic.Bool
+	initialAvailableEnd uint16
+	drained             chan struct{} // Closed once the queue is stopping and activeCount is 0.
 
 	// Used only by handleKick.
 	batch      []*block.Request
@@ -78,7 +82,7 @@ const (
 // start continues from the ring's used index and the inflight table. It ignores the base that
 // the front end has set, which is that used index, and says nothing about out-of-order completions.
 func (q *queue) start(kick eventFile) error {
-	q.usedIndex = q.ring.UsedIndex.Load()
+	q.usedIndex, q.initialAvailableEnd = q.ring.UsedIndex.Load(), q.ring.AvailableIndex.Load()
 	recovered, err := q.inflight.recoverRequests(&q.ring, q.usedIndex)
 	if err != nil {
 		return err
@@ -156,6 +160,9 @@ func (q *queue) takeRequests() error {
 	availableEnd := q.ring.AvailableIndex.Load()
 	if availableEnd-q.availableIndex > q.ring.Size {
 		return fmt.Errorf("the available index jumped from %d to %d in a queue of %d entries", q.availableIndex, availableEnd, q.ring.Size)
+	}
+	if availableEnd != q.initialAvailableEnd && !q.hasNewRequest.Load() {
+		q.hasNewRequest.Store(true)
 	}
 	q.batchBytes = 0
 	for range maxBatchSize {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -80,6 +81,8 @@ type Session struct {
 	connection *net.UnixConn
 	backend    Backend
 	options    Options
+
+	hasNewRequest atomic.Bool
 
 	mutex      sync.Mutex // Held while a message is handled, which may wait for the device.
 	properties block.Properties
@@ -269,7 +272,7 @@ func (s *Session) runQueue(r *ring) error {
 		s.backend.ReportFault(fmt.Errorf("ring %d: %w", r.index, err))
 		failure.signal()
 	}
-	q := &queue{backend: s.backend, memory: s.memory, reportFault: reportFault, queueSettings: s.newQueueSettings(r)}
+	q := &queue{backend: s.backend, memory: s.memory, reportFault: reportFault, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r)}
 	if r.index < s.inflight.queueCount {
 		q.inflight = s.inflight.getTable(r.index)
 	} else {
@@ -341,6 +344,9 @@ func (s *Session) isOrderedLocked() bool {
 	}
 	return true
 }
+
+// HasNewRequest reports whether the guest has made a request while this session's rings ran, which proves that it has run too.
+func (s *Session) HasNewRequest() bool { return s.hasNewRequest.Load() }
 
 // UpdateSize reads the device's size, and tells the guest if that has changed.
 func (s *Session) UpdateSize() {

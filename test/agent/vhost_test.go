@@ -73,6 +73,8 @@ func TestVhostUserRestoreNeedsAnOrderlyEnd(t *testing.T) {
 	guest = startMachine(t, s.describeVhostMachine(1, restoreArguments...))
 	guest.waitForStatus("query-status", "paused")
 	guest.resume()
+	s.restartAgent(1)
+	guest.serial.requireProgress(t)
 
 	t.Log("a copy that starts beside the running guest is revoked")
 	stale := startMachine(t, s.describeVhostMachine(0, restoreArguments...))
@@ -111,10 +113,25 @@ func TestVhostUserDestinationNeedsTheSourcesAgent(t *testing.T) {
 	destination := startMachine(t, s.describeVhostMachine(1, incomingArguments...))
 	s.Agents[0].Kill()
 	source.migrateTo(destination)
-	s.StartNode(s.Agents[0])
-	testcluster.WaitUntil(t, "the source has reconnected", func() bool { return readMetric(t, s.Agents[0], "fencefs_agent_connections") == 1 })
-	require.NoError(t, source.tryExecute("query-status", nil, nil))
+	s.resumeAgent(0, source)
 	destination.resume()
+	source.kill()
+
+	t.Log("a guest that was paused while its agent was dead migrates later")
+	source = destination
+	s.Agents[1].Kill()
+	source.execute("stop", nil)
+	s.resumeAgent(1, source)
+	destination = startMachine(t, s.describeVhostMachine(0, incomingArguments...))
+	source.migrateTo(destination)
+	destination.resume()
+}
+
+// resumeAgent starts an agent, and waits until its only guest has reconnected.
+func (s *guestScenario) resumeAgent(hostIndex int, guest *machine) {
+	s.StartNode(s.Agents[hostIndex])
+	testcluster.WaitUntil(s.t, "the guest has reconnected", func() bool { return readMetric(s.t, s.Agents[hostIndex], "fencefs_agent_connections") == 1 })
+	guest.execute("query-status", nil) // QEMU answers after its handshake.
 }
 
 func dialVhostDevice(t *testing.T, socketPath string) *frontend.Device {
@@ -187,7 +204,20 @@ func TestVhostUserAttachmentEndsWhenItIsUnpluggedAndDetached(t *testing.T) {
 	device := dialVhostDevice(t, attachVhostSocket(cluster, agent))
 	require.NoError(t, <-submitVhostRequest(device, virtio.BlockWrite, 512, data))
 	reader := dialVhostDevice(t, attachVhostSocket(cluster, cluster.Agents[1], "--read-only"))
-	require.NoError(t, device.Close(t.Context())) // It stops the ring without a flush.
+
+	t.Log("the ring stops only once its unflushed writes are saved")
+	require.NoError(t, <-submitVhostRequest(device, virtio.BlockFlush, 0, nil))
+	for _, unit := range cluster.Units {
+		require.NoError(t, unit.Pause())
+	}
+	require.NoError(t, <-submitVhostRequest(device, virtio.BlockWrite, 512, data[:512]))
+	closed := make(chan error, 1)
+	go func() { closed <- device.Close(t.Context()) }()
+	requireWaiting(t, closed)
+	for _, unit := range cluster.Units {
+		require.NoError(t, unit.Resume())
+	}
+	require.NoError(t, <-closed)
 	requireVhostData(t, reader, 512, data)
 	require.ErrorIs(t, <-submitVhostRequest(reader, virtio.BlockWrite, 0, data[:512]), syscall.EIO)
 	require.NoError(t, reader.Close(t.Context()))

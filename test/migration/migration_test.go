@@ -165,6 +165,25 @@ func (s *scenario) migrate(injectFault func()) {
 	_ = source.Execute("quit", nil, nil) // QEMU may exit before it replies.
 }
 
+// migrateAndAbort makes the round trips, and then two migrations that fail.
+func (s *scenario) migrateAndAbort() {
+	for range 2 * *roundTripCount {
+		s.migrate(func() {})
+	}
+
+	s.t.Log("cancel the migration")
+	destination := s.startMigration()
+	s.execute(s.machine, "migrate_cancel", nil, nil)
+	s.waitForStatus(s.machine, "query-migrate", "cancelled")
+	s.verifyProgress()
+	destination.Kill()
+
+	s.t.Log("kill the destination")
+	s.startMigration().Kill()
+	s.waitForStatus(s.machine, "query-migrate", "failed")
+	s.verifyProgress()
+}
+
 func (s *scenario) restartNode(node *localcluster.Node) {
 	node.Kill()
 	s.cluster.StartNode(node)
@@ -190,21 +209,7 @@ func TestLiveMigration(t *testing.T) {
 			t.Parallel()
 			s := createScenario(t, format)
 			s.bootGuest()
-			for range 2 * *roundTripCount {
-				s.migrate(func() {})
-			}
-
-			t.Log("cancel the migration")
-			destination := s.startMigration()
-			s.execute(s.machine, "migrate_cancel", nil, nil)
-			s.waitForStatus(s.machine, "query-migrate", "cancelled")
-			s.verifyProgress()
-			destination.Kill()
-
-			t.Log("kill the destination")
-			s.startMigration().Kill()
-			s.waitForStatus(s.machine, "query-migrate", "failed")
-			s.verifyProgress()
+			s.migrateAndAbort()
 
 			t.Log("kill each agent, then the leader")
 			s.migrate(func() { s.restartNode(s.cluster.Agents[s.agentIndex]) })
@@ -219,7 +224,7 @@ func TestLiveMigration(t *testing.T) {
 			s.cluster.StartAll()
 
 			t.Log("kill the source before the switchover, and boot on the other host")
-			destination = s.startMigration()
+			destination := s.startMigration()
 			s.machine.Kill()
 			destination.Kill()
 			s.agentIndex = 1 - s.agentIndex

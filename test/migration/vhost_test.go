@@ -48,20 +48,7 @@ func (s *scenario) checkVhostFileSystem() {
 
 func TestVhostUserLiveMigration(t *testing.T) {
 	s := bootVhostScenario(t)
-	for range 2 * *roundTripCount {
-		s.migrate(func() {})
-	}
-
-	t.Log("cancel the migration")
-	destination := s.startMigration()
-	s.execute(s.machine, "migrate_cancel", nil, nil)
-	s.waitForStatus(s.machine, "query-migrate", "cancelled")
-	s.verifyProgress()
-	destination.Kill()
-
-	t.Log("kill the destination")
-	s.startMigration().Kill()
-	s.waitForStatus(s.machine, "query-migrate", "failed")
+	s.migrateAndAbort()
 	s.checkVhostFileSystem()
 }
 

@@ -54,6 +54,22 @@ func TestEveryUseOfTheAgentGetsASocket(t *testing.T) {
 	}
 }
 
+func TestVhostUserSocketNamesItsImage(t *testing.T) {
+	text := "<domain><devices>"
+	for _, path := range []string{"/run/nbd.d/x/a@b@vhost.sock", "/run/nbd.d/iso@vhost@readonly.sock", "/run/spdk/disk"} {
+		text += fmt.Sprintf("<disk type='vhostuser'><source type='unix' path='%s'/></disk>", path)
+	}
+	sockets, err := listDomainSockets(t, text+"</devices></domain>")
+	require.NoError(t, err)
+	expected := []agent.Socket{
+		{Image: "a@b", Protocol: agent.ProtocolVhostUser, Path: "/run/nbd.d/x/a@b@vhost.sock"},
+		{Image: "iso", Protocol: agent.ProtocolVhostUser, Role: agent.RoleReadOnly, Path: "/run/nbd.d/iso@vhost@readonly.sock"},
+	}
+	if !reflect.DeepEqual(sockets, expected) {
+		t.Errorf("the sockets are %+v, expected %+v", sockets, expected)
+	}
+}
+
 func TestAmbiguousDisksAreRefused(t *testing.T) {
 	for expected, text := range map[string]string{
 		"no export name":      formatDomain(formatSource("", "/run/nbd.d/a.sock")),
