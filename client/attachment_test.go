@@ -179,8 +179,8 @@ func testHolderIsWriteThrough(t *testing.T, cluster *testcluster.Cluster) {
 func testImplicitDestination(t *testing.T, cluster *testcluster.Cluster) {
 	_, source := startGuest(t, cluster, client.Config{})
 	other := startHost(t, cluster, client.Config{})
-	stranger := other.openWithOptions(source.Name(), client.OpenOptions{Guest: true, GuestID: "another", MayBeIncoming: true})
-	require.ErrorIs(t, stranger.tryWrite(0, firstData), client.ErrInUse)
+	otherGuest := other.openWithOptions(source.Name(), client.OpenOptions{Guest: true, GuestID: "another", MayBeIncoming: true})
+	require.ErrorIs(t, otherGuest.tryWrite(0, firstData), client.ErrInUse)
 	destination := other.openWithOptions(source.Name(), client.OpenOptions{Guest: true, GuestID: "vm", MayBeIncoming: true})
 	source.save(0, firstData)
 	destination.save(0, secondData)

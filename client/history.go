@@ -72,7 +72,7 @@ func (c *Client) storeHistory(change nfsclient.HistoryChange) error {
 	return atomicfile.WriteJSON(c.getHistoryPath(), historyFormatVersion, historyRecord{change.ID}, 0o600)
 }
 
-// voidInodes fails every File for good. A later Open of the same file gets a new inode.
+// voidInodes fails every File permanently. A later Open of the same file gets a new inode.
 func (c *Client) voidInodes() {
 	c.mutex.Lock()
 	inodes := slices.Collect(maps.Values(c.inodes))

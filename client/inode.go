@@ -40,7 +40,7 @@ type inode struct {
 	completed     requestQueue // OnComplete not called yet.
 	isDelivering  bool
 	isStepRunning bool
-	// isVoid is set for good when the cluster is restored: see history.go.
+	// isVoid is set permanently when the cluster is restored: see history.go.
 	isVoid bool
 	// mustRecover is set when a command fails. No request starts until recovery clears it.
 	mustRecover bool

@@ -31,7 +31,7 @@ is in both: the log store's copy decides, and takes the state machine's while it
 blank server joins or an upgrade assigns the id, and only the core runs in the simulations. The wire repeats the hello at such a change. Snapshots
 need a check in the transport as well: the file is stored before the core sees the message, and every history has a snapshot 1.
 
-**A stranger counts as an empty disk, not as a silent server.** Counting it as silent would block two rebooted servers beside one wrong disk,
+**A foreign node counts as an empty disk, not as a silent server.** Counting it as silent would block two rebooted servers beside one wrong disk,
 although the same two may proceed beside an empty one.
 
 **Upgraded clusters.** A server that was down while the id was logged has none, and must be accepted, whereas a founded or restored cluster must
@@ -41,7 +41,7 @@ refuse a log without an id. Hence `IsUpgraded`. Two clusters of version 1 with t
 old history's keys before it reads the reuse log. The switch also lowers the unit's term if need be, since terms of two histories are not comparable.
 
 **iSCSI has no field for the id.** Both histories derive their CHAP secrets from one cluster secret, and both number their keys from 1, so a host
-could have logged in to a stranger's unit. The id is now an input of the derivation. Stock hosts are exempt, because their secrets are stored on
+could have logged in to a foreign unit. The id is now an input of the derivation. Stock hosts are exempt, because their secrets are stored on
 them, and so are upgraded clusters, whose sessions must survive.
 
 **Verdicts.** The permanent quarantine came from a counter that another disk had issued. The runtime file now names the designator that its counter
@@ -53,6 +53,6 @@ copy into a range of skipped counters, which is evidence of a rollback. Now both
 every data directory has a random id, the metadata records the last one of each node, and a change raises the event. That needs no message at the
 right moment, and survives a failover. A disk that returns after a substitute is reported too.
 
-**Clients.** A client that meets a stranger waits instead of failing, because the right disks may be mounted a minute later. The id is stored beside
+**Clients.** A client that meets a foreign node waits instead of failing, because the right disks may be mounted a minute later. The id is stored beside
 the retained writes, which a restarted agent would otherwise replay into, or drop because of, the wrong cluster. After a restore the servers cannot
 bar an attachment that is newer than the backup, so the client fails its open files itself.

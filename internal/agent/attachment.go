@@ -40,7 +40,7 @@ type attachment struct {
 	disk    *vhostDisk // Nil for NBD.
 
 	file     atomic.Pointer[client.File] // Set once, under mutex.
-	isBarred atomic.Bool                 // A request was refused for good, and no write has succeeded since.
+	isBarred atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
 	counters [len(operationLabels)]requestCounters
 	faultLog rate.Sometimes
 
@@ -200,7 +200,8 @@ func (a *attachment) watchPeer(ctx context.Context) {
 			break
 		}
 		a.logFailure("cannot watch a client process", ignoreIfDone(ctx, err))
-		if !wait.Sleep(ctx, watchRetryInterval) {
+		wait.Sleep(ctx, watchRetryInterval)
+		if ctx.Err() != nil {
 			return
 		}
 	}

@@ -44,7 +44,7 @@ func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits 
 		logger.Error("refusing the process of a corrupt attachment record; restart that guest, then delete the file", "error", corruption)
 	}
 	for _, record := range loaded {
-		// A first open that did not finish was never reported to its client, which opens afresh.
+		// A first open that did not finish was never reported to its client, which opens the image again.
 		record.IsEnding = record.IsEnding || record.ImageID == 0
 		t.byKey[record.attachmentKey] = newAttachment(t, record, record.ImageID)
 	}

@@ -134,7 +134,7 @@ func (c *connection) parseName(name string) (attachmentKey, error) {
 
 func explainMissingImage(image string, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("image %.255q does not exist; see `fencefs image list`", image)
+		return fmt.Errorf("image %.255q does not exist; see 'fencefs image list'", image)
 	}
 	return err
 }

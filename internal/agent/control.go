@@ -37,7 +37,7 @@ type DomainReport struct {
 // DetachRequest selects sockets of Image. An empty Role or Domain matches every one.
 type DetachRequest struct {
 	Image string
-	// IsNBDOnly spares the vhost-user sockets.
+	// IsNBDOnly excludes the vhost-user sockets.
 	IsNBDOnly bool
 	Role      Role
 	Domain    string

@@ -245,7 +245,7 @@ func (s *State) extendLayout(a access, grant Grant) (_ StateID, err error) {
 		layout.Read = layout.Read.Add(held)
 	}
 	err = s.checkLayoutGrowth(previous, layout)
-	stateID := s.advanceLayout(layout) // Until then, recordWriter would take the new extents for orphans.
+	stateID := s.advanceLayout(layout) // Until then, recordWriter would treat the new extents as orphans.
 	if a.kind == accessWriteLayout {
 		s.recordWriter(&a, held)
 		if len(previous.Write) == 0 {

@@ -285,8 +285,8 @@ func (r *storageRestore) mapStorage(id base.FileID, extent base.Extent) {
 		r.freeExtents(id, part.Range)
 		r.chargeStorage(id, part.Unit, storage.Length())
 		r.committed.insertMerged(id, part)
-		for _, doubts := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain} {
-			doubts.remove(id, part.Range)
+		for _, ranges := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain} {
+			ranges.remove(id, part.Range)
 		}
 		r.followedFiles[id] = true
 	}

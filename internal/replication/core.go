@@ -80,8 +80,8 @@ type Core struct {
 	raft     *raft.RawNode
 	recovery *recovery
 	// isFounder is set once an operator has told this process to found a cluster.
-	isFounder bool
-	strangers map[MemberID]*strangerRecord
+	isFounder    bool
+	foreignPeers map[MemberID]*foreignPeerRecord
 	// leadership is set while this server leads and has applied an entry of its term.
 	leadership *leadership
 	election   electionTimer
@@ -103,7 +103,7 @@ type Core struct {
 // completed Write, or nil if it was lost.
 func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), strangers: map[MemberID]*strangerRecord{}}
+	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), foreignPeers: map[MemberID]*foreignPeerRecord{}}
 	c.round = 1 // The zero Stamp confirms nothing.
 	if err := c.loadDisk(disk); err != nil {
 		return nil, err
@@ -178,7 +178,7 @@ func (c *Core) startRaft() (err error) {
 
 // Tick advances the logical clock by TickInterval.
 func (c *Core) Tick() {
-	c.tickStrangers()
+	c.tickForeignPeers()
 	c.tickConflict()
 	if c.isPollingPeers() {
 		c.tickRecovery()
@@ -342,7 +342,7 @@ func (c *Core) Status() Status {
 	status := Status{
 		Role: RoleRecovering, Term: base.Term(c.submitted.hardState.GetTerm()),
 		AppliedIndex: c.applied.Index, SnapshotIndex: c.submitted.snapshotIndex,
-		Members: c.describeMembers(), History: c.getHistory(), Strangers: c.listStrangers(), Conflict: c.describeConflict(),
+		Members: c.describeMembers(), History: c.getHistory(), ForeignPeers: c.listForeignPeers(), Conflict: c.describeConflict(),
 	}
 	if c.raft == nil {
 		status.Recovery = new(c.describeRecovery())

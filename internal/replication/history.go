@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A stranger is told this server's history every strangerNoticeTicks, and
-	// is listed until it has been silent for strangerExpiryTicks.
-	strangerNoticeTicks = 40
-	strangerExpiryTicks = 200
+	// A foreign peer is told this server's history every foreignPeerNoticeTicks, and
+	// is listed until it has been silent for foreignPeerExpiryTicks.
+	foreignPeerNoticeTicks = 40
+	foreignPeerExpiryTicks = 200
 )
 
 // HistoryRecorder is a StateMachine that contains the history of its log, so that its backups do too.
@@ -22,18 +22,18 @@ type HistoryRecorder interface {
 	BeginHistory(history base.History)
 }
 
-// Stranger is a server whose disk belongs to another history. Equal terms and
+// ForeignPeer is a server whose disk belongs to another history. Equal terms and
 // indexes name different entries there, so none of its messages reaches raft.
 // With IsOutdated, it is a server whose release cannot read this history's log.
-type Stranger struct {
+type ForeignPeer struct {
 	Name       string         `json:"name"`
 	History    base.HistoryID `json:"history"`
 	IsOutdated bool           `json:"is_outdated,omitempty"`
 }
 
-// strangerRecord is the latest evidence that a peer is a Stranger.
-type strangerRecord struct {
-	Stranger
+// foreignPeerRecord is the latest evidence that a peer is a ForeignPeer.
+type foreignPeerRecord struct {
+	ForeignPeer
 	silentTicks, noticeTicks int
 }
 
@@ -82,25 +82,25 @@ func (c *Core) AcceptsSender(message Message) bool {
 	return !c.isOutdated(message) && (c.sharesHistory(message.History) || message.isFromBlankServer())
 }
 
-// checkSender is AcceptsSender that also records a stranger, and tells it this server's history.
+// checkSender is AcceptsSender that also records a foreign peer, and tells it this server's history.
 func (c *Core) checkSender(message Message) bool {
 	if c.AcceptsSender(message) {
-		delete(c.strangers, message.From)
+		delete(c.foreignPeers, message.From)
 		return true
 	}
 	if c.isBlank() {
 		return false
 	}
-	record := c.strangers[message.From]
+	record := c.foreignPeers[message.From]
 	if record == nil || record.History != message.History.ID || record.IsOutdated != message.IsOutdated {
-		record = &strangerRecord{Stranger: Stranger{c.findPeerName(message.From), message.History.ID, message.IsOutdated}}
-		c.strangers[message.From] = record
+		record = &foreignPeerRecord{ForeignPeer: ForeignPeer{c.findPeerName(message.From), message.History.ID, message.IsOutdated}}
+		c.foreignPeers[message.From] = record
 		c.config.Logger.Error("refusing a server of another history or an old release",
 			"server", record.Name, "server_history", record.History, "is_outdated", record.IsOutdated, "history", c.getHistory().ID)
 	}
 	record.silentTicks = 0
 	if message.Raft != nil && record.noticeTicks <= 0 {
-		record.noticeTicks = strangerNoticeTicks
+		record.noticeTicks = foreignPeerNoticeTicks
 		c.sendMessage(Message{To: message.From, RecoveryReply: new(c.describeDisk())})
 	}
 	return false
@@ -110,11 +110,11 @@ func (m Message) isFromBlankServer() bool {
 	return m.RecoveryRequest != nil && m.RecoveryRequest.IsBlank || m.RecoveryReply != nil && m.RecoveryReply.isBlank()
 }
 
-func (c *Core) tickStrangers() {
-	maps.DeleteFunc(c.strangers, func(_ MemberID, record *strangerRecord) bool {
+func (c *Core) tickForeignPeers() {
+	maps.DeleteFunc(c.foreignPeers, func(_ MemberID, record *foreignPeerRecord) bool {
 		record.noticeTicks--
 		record.silentTicks++
-		return record.silentTicks > strangerExpiryTicks
+		return record.silentTicks > foreignPeerExpiryTicks
 	})
 }
 
@@ -127,13 +127,13 @@ func (c *Core) findPeerName(id MemberID) string {
 	return ""
 }
 
-func (c *Core) listStrangers() (strangers []Stranger) {
-	for _, id := range slices.Sorted(maps.Keys(c.strangers)) {
-		if record := c.strangers[id]; record.Name != "" {
-			strangers = append(strangers, record.Stranger)
+func (c *Core) listForeignPeers() (foreignPeers []ForeignPeer) {
+	for _, id := range slices.Sorted(maps.Keys(c.foreignPeers)) {
+		if record := c.foreignPeers[id]; record.Name != "" {
+			foreignPeers = append(foreignPeers, record.ForeignPeer)
 		}
 	}
-	return strangers
+	return foreignPeers
 }
 
 // selectHistory returns the history that a recovery without a leader is about. A blank

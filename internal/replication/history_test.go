@@ -106,11 +106,11 @@ func (s *simulation) raiseTerm(count int) {
 	}
 }
 
-func (s *simulation) requireStranger(observer, stranger *replicationtest.Replica, history base.HistoryID) {
+func (s *simulation) requireForeignPeer(observer, foreignPeer *replicationtest.Replica, history base.HistoryID) {
 	s.t.Helper()
-	expected := []replication.Stranger{{Name: stranger.Name(), History: history}}
-	if actual := observer.Core().Status().Strangers; !slices.Equal(actual, expected) {
-		s.t.Fatalf("%s lists the strangers %v, expected %v", observer.Name(), actual, expected)
+	expected := []replication.ForeignPeer{{Name: foreignPeer.Name(), History: history}}
+	if actual := observer.Core().Status().ForeignPeers; !slices.Equal(actual, expected) {
+		s.t.Fatalf("%s lists the foreign peers %v, expected %v", observer.Name(), actual, expected)
 	}
 }
 
@@ -202,9 +202,9 @@ func TestEmptyServersJoinOnlyAFounderThatAnOperatorStarted(t *testing.T) {
 	s.bootstrap(base.History{ID: 2})
 }
 
-// The stranger's log is longer than the cluster's and has a higher term. Raft
+// The foreign peer's log is longer than the cluster's and has a higher term. Raft
 // alone would elect it, or take its commit index for an acknowledgement.
-func TestStrangerCountsInNoQuorumAndGivesNoTerm(t *testing.T) {
+func TestForeignPeerCountsInNoQuorumAndGivesNoTerm(t *testing.T) {
 	t.Parallel()
 	for name, oldHistory := range map[string]base.History{"with id": {ID: 1}, "version 1": {}} {
 		t.Run(name, func(t *testing.T) {
@@ -214,12 +214,12 @@ func TestStrangerCountsInNoQuorumAndGivesNoTerm(t *testing.T) {
 			disks, _ := s.detachDisks()
 			s.bootstrap(base.History{ID: 2})
 			leader, followers := s.findReplicas(replication.RoleLeader)[0], s.findReplicas(replication.RoleFollower)
-			stranger, term := followers[0], leader.Core().Status().Term
-			stranger.ReplaceDisk(disks[slices.Index(s.replicas, stranger)])
-			stranger.Start()
+			foreignPeer, term := followers[0], leader.Core().Status().Term
+			foreignPeer.ReplaceDisk(disks[slices.Index(s.replicas, foreignPeer)])
+			foreignPeer.Start()
 			s.runTicks(300)
-			strangerCommands := s.states[stranger.Name()].getCommands()
-			s.requireStranger(leader, stranger, oldHistory.ID)
+			foreignCommands := s.states[foreignPeer.Name()].getCommands()
+			s.requireForeignPeer(leader, foreignPeer, oldHistory.ID)
 			if status := leader.Core().Status(); status.Term != term || status.Role != replication.RoleLeader {
 				t.Fatalf("the leader of term %d became a %s in term %d", term, status.Role, status.Term)
 			}
@@ -227,17 +227,17 @@ func TestStrangerCountsInNoQuorumAndGivesNoTerm(t *testing.T) {
 			followers[1].Kill()
 			leader.Core().Propose([]byte("unsaved"), func(_ any, err error) {
 				if err == nil {
-					t.Error("a command was committed by the leader and a stranger")
+					t.Error("a command was committed by the leader and a foreign peer")
 				}
 			})
 			s.runTicks(300)
-			if !slices.Equal(s.states[stranger.Name()].getCommands(), strangerCommands) || len(s.findReplicas(replication.RoleLeader)) > 0 {
-				t.Fatal("a stranger applied a command, or took part in an election")
+			if !slices.Equal(s.states[foreignPeer.Name()].getCommands(), foreignCommands) || len(s.findReplicas(replication.RoleLeader)) > 0 {
+				t.Fatal("a foreign peer applied a command, or took part in an election")
 			}
-			stranger.ReplaceDisk(replicationtest.Disk{})
+			foreignPeer.ReplaceDisk(replicationtest.Disk{})
 			s.requireConvergence()
-			if strangers := leader.Core().Status().Strangers; len(strangers) > 0 {
-				t.Errorf("strangers = %v after the disk was emptied", strangers)
+			if foreignPeers := leader.Core().Status().ForeignPeers; len(foreignPeers) > 0 {
+				t.Errorf("foreign peers = %v after the disk was emptied", foreignPeers)
 			}
 		})
 	}
@@ -258,7 +258,7 @@ func TestRestoreBesideAServerOfThePredecessor(t *testing.T) {
 	leader := s.findReplicas(replication.RoleLeader)[0]
 	s.submitRequests(leader)
 	s.runTicks(10)
-	s.requireStranger(leader, s.replicas[2], 1)
+	s.requireForeignPeer(leader, s.replicas[2], 1)
 	if commands := s.states["server1"].getCommands(); len(commands) != len(backup.Commands)+1 || !hasPrefix(commands, backup.Commands) {
 		t.Fatalf("the empty server has the commands %v, expected %v and one more", commands, backup.Commands)
 	}
@@ -324,7 +324,7 @@ func TestServerOfAnOldReleaseIsRefusedOnceTheHistoryHasAnID(t *testing.T) {
 		core := s.findReplicas(replication.RoleLeader)[0].Core()
 		sender := s.findReplicas(replication.RoleFollower)[0].Name()
 		core.Step(replication.Message{From: replication.NewMemberID(sender), IsOutdated: true, RecoveryRequest: &replication.RecoveryRequest{Nonce: 1}})
-		isRefused := slices.Equal(core.Status().Strangers, []replication.Stranger{{Name: sender, IsOutdated: true}})
+		isRefused := slices.Equal(core.Status().ForeignPeers, []replication.ForeignPeer{{Name: sender, IsOutdated: true}})
 		if isRefused != history.IsUpgraded {
 			t.Errorf("isRefused = %t in history %v", isRefused, history.ID)
 		}

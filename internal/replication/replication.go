@@ -67,7 +67,7 @@ type Status struct {
 	SnapshotIndex uint64         `json:"snapshot_index"`
 	Members       []MemberStatus `json:"members"`
 	History       base.History   `json:"history"`
-	Strangers     []Stranger     `json:"strangers,omitempty"`
+	ForeignPeers  []ForeignPeer  `json:"foreign_peers,omitempty"`
 	// Recovery is nil unless Role is RoleRecovering.
 	Recovery *RecoveryStatus `json:"recovery,omitempty"`
 	// Conflict is nil unless a server has been reverted.

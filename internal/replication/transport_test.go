@@ -106,12 +106,12 @@ func requireSnapshotState(t *testing.T, snapshots snapshotStore, mark base.Mark,
 }
 
 // Every history has a snapshot with index 1.
-func TestSnapshotOfAStrangerReplacesNoFile(t *testing.T) {
+func TestSnapshotOfAForeignPeerReplacesNoFile(t *testing.T) {
 	t.Parallel()
 	receiver, _ := newTestTransport(t)
 	mark := base.Mark{Index: initialIndex}
 	require.NoError(t, transferSnapshot(t, receiver, 1, mark, "own"))
-	if err := transferSnapshot(t, receiver, 2, mark, "stranger"); err == nil {
+	if err := transferSnapshot(t, receiver, 2, mark, "foreign peer"); err == nil {
 		t.Error("the snapshot of another history was accepted")
 	}
 	requireSnapshotState(t, receiver.snapshots, mark, "own")

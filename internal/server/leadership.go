@@ -107,9 +107,9 @@ func (s *server) GetRaftStatus() replication.Status { return s.raft.Status() }
 // GetHistory implements companiond.Leadership.
 func (s *server) GetHistory() base.History { return s.store.GetHistory() }
 
-// RecordStranger implements companiond.Leadership.
-func (s *server) RecordStranger(host string, history base.HistoryID) {
-	s.strangerHosts.Record(host, history)
+// RecordForeignHost implements companiond.Leadership.
+func (s *server) RecordForeignHost(host string, history base.HistoryID) {
+	s.foreignHosts.Record(host, history)
 }
 
 func (s *server) getRemoteLeaderAddress() string {

@@ -48,8 +48,8 @@ type server struct {
 	// restoredTerm is the term of the restore file, or 0 without one.
 	restoredTerm base.Term
 
-	coordinator   atomic.Pointer[coordinator.Coordinator] // nil unless this server leads.
-	strangerHosts identity.StrangerHosts
+	coordinator  atomic.Pointer[coordinator.Coordinator] // nil unless this server leads.
+	foreignHosts identity.ForeignHosts
 }
 
 func newServer(settings config.Server, node *daemon.Node) (*server, error) {
@@ -123,7 +123,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
 	adminConfig := adminapi.Config{
-		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, StrangerHosts: &s.strangerHosts, Logger: s.node.Logger,
+		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, ForeignHosts: &s.foreignHosts, Logger: s.node.Logger,
 		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
 		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
 	}

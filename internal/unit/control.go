@@ -70,7 +70,7 @@ func (u *unit) getStatus() control.Status {
 	return status
 }
 
-// applyInOrder runs change under the mutex, unless stamp is a stranger's, or a request with a later one has arrived.
+// applyInOrder runs change under the mutex, unless stamp is a foreign leader's, or a request with a later one has arrived.
 func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -85,7 +85,7 @@ func (u *unit) applyInOrder(stamp control.Stamp, change func() error) error {
 	return change()
 }
 
-// observeLeaderLocked refuses a stranger, and the leader of an older term.
+// observeLeaderLocked refuses a foreign leader, and the leader of an older term.
 func (u *unit) observeLeaderLocked(stamp control.Stamp) error {
 	err := u.checkHistoryLocked(stamp.History)
 	if err != nil {

@@ -22,7 +22,7 @@ func (u *unit) isOwnHistoryLocked(history base.History) bool {
 	return u.state.Shared.Keys.Term == 0 || history.Includes(u.state.History.ID)
 }
 
-// checkHistoryLocked refuses a stranger, before any of its terms, keys or counters can have an effect.
+// checkHistoryLocked refuses a foreign leader, before any of its terms, keys or counters can have an effect.
 func (u *unit) checkHistoryLocked(history base.History) error {
 	if !u.isOwnHistoryLocked(history) {
 		return fmt.Errorf("%w: its history is %v, not %v", control.ErrOtherHistory, u.state.History.ID, history.ID)

@@ -15,24 +15,24 @@ import (
 
 var firstHistory = base.History{ID: 1}
 
-func TestStrangerChangesNothing(t *testing.T) {
+func TestForeignLeaderChangesNothing(t *testing.T) {
 	for _, history := range []base.History{firstHistory, {}} {
 		u := unittest.StartUnitInHistory(t, 1, history)
 		host := registerKey(t, u, 1)
 		host.saveBlocks(0, 1, 1)
 
-		stranger := *u
-		stranger.History, stranger.Term = base.History{ID: 2}, 100
-		stranger.Request.Identity.MinimumFlushCounter, stranger.Request.HighestKey, stranger.Request.Admissions = 1<<62, 100, control.Admissions{}
-		requireError(t, stranger.Reconcile(0), control.ErrOtherHistory)
-		requireError(t, stranger.GetClient(0).Admit(t.Context(), u.Request.Admissions), control.ErrOtherHistory)
-		requireError(t, stranger.GetClient(0).Withdraw(t.Context(), nil), control.ErrOtherHistory)
-		_, err := stranger.GetClient(0).SwitchHistory(t.Context(), control.SwitchRequest{})
+		foreignLeader := *u
+		foreignLeader.History, foreignLeader.Term = base.History{ID: 2}, 100
+		foreignLeader.Request.Identity.MinimumFlushCounter, foreignLeader.Request.HighestKey, foreignLeader.Request.Admissions = 1<<62, 100, control.Admissions{}
+		requireError(t, foreignLeader.Reconcile(0), control.ErrOtherHistory)
+		requireError(t, foreignLeader.GetClient(0).Admit(t.Context(), u.Request.Admissions), control.ErrOtherHistory)
+		requireError(t, foreignLeader.GetClient(0).Withdraw(t.Context(), nil), control.ErrOtherHistory)
+		_, err := foreignLeader.GetClient(0).SwitchHistory(t.Context(), control.SwitchRequest{})
 		requireError(t, err, control.ErrOtherHistory)
 
 		host.saveBlocks(1, 1, 1)
 		if status := u.GetStatus(0); status.NewestTerm != u.Term || status.HighestKey != unittest.HostCount || status.QuarantineReason != "" {
-			t.Errorf("the unit has taken a term, a key or a verdict from a stranger: %+v", status)
+			t.Errorf("the unit has taken a term, a key or a verdict from a foreign leader: %+v", status)
 		}
 	}
 }
@@ -108,11 +108,11 @@ func TestCounterOfAnotherDiskIsNoEvidence(t *testing.T) {
 	registerKey(t, u, 1).saveBlocks(0, 1, 1)
 	process.Stop()
 	require.NoError(t, os.Rename(process.Settings.DataDirectory, savedDirectory))
-	stranger := *u
+	foreignLeader := *u
 	for range 3 {
 		process.Start()
-		stranger.Request.Identity.Designator = u.GetStatus(0).Designator
-		stranger.Converge()
+		foreignLeader.Request.Identity.Designator = u.GetStatus(0).Designator
+		foreignLeader.Converge()
 		process.Stop()
 	}
 	require.NoError(t, os.RemoveAll(process.Settings.DataDirectory))

@@ -47,15 +47,15 @@ func TestOnlyBootstrapFoundsACluster(t *testing.T) {
 	cluster.RequireHealthy()
 }
 
-func TestStrangersAreRefusedAndNamed(t *testing.T) {
+func TestForeignNodesAreRefusedAndNamed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2, UnitSize: 64 * config.MiB})
 	data := generateData(1, mebibyte)
 	cluster.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
 	history := getStatus(cluster).History
 	cluster.FoundOnEmptyDisks()
-	stranger := getStatus(cluster).History
-	for range 2 { // The stranger gets higher terms and flush counters.
+	foreignHistory := getStatus(cluster).History
+	for range 2 { // The foreign node gets higher terms and flush counters.
 		for _, node := range slices.Concat(cluster.Servers, cluster.Units) {
 			node.Kill()
 		}
@@ -69,10 +69,10 @@ func TestStrangersAreRefusedAndNamed(t *testing.T) {
 	require.NoError(t, server.Start())
 	require.NoError(t, replica.Start())
 	for _, subject := range []string{"server " + server.Name, "replica " + replica.Name} {
-		cluster.WaitForWarning(fmt.Sprintf("%s is refused: its disk belongs to history %v, not %v", subject, stranger, history))
+		cluster.WaitForWarning(fmt.Sprintf("%s is refused: its disk belongs to history %v, not %v", subject, foreignHistory, history))
 	}
 	if getStatus(cluster).IsHealthy {
-		t.Error("the cluster is healthy with two strangers")
+		t.Error("the cluster is healthy with two foreign nodes")
 	}
 
 	cluster.RestartWithDisks((*localcluster.Node).SwapDisks, server, replica)

@@ -33,7 +33,7 @@ type leader struct {
 
 func startLeader(v *server, term base.Term) *leader {
 	v.record("election", v.name, term)
-	if v.isStranger() {
+	if v.isForeign() {
 		v.reportFailure("%s leads with a log from before the restore", v.name)
 	}
 	l := &leader{

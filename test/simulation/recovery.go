@@ -100,20 +100,20 @@ func (c *checker) beginHistory(state *metadata.State) {
 	}
 }
 
-// isStranger reports whether the running server has a disk from before a restore.
-func (v *server) isStranger() bool {
+// isForeign reports whether the running server has a disk from before a restore.
+func (v *server) isForeign() bool {
 	id := v.replica.Core().Status().History.ID
 	return id != base.NoHistoryID && id != v.checker.state.GetHistory().ID
 }
 
-// runServerCommands now and then empties the disk of a stranger, or trusts a waiting server's disk that is in fact current.
+// runServerCommands now and then empties the disk of a foreign node, or trusts a waiting server's disk that is in fact current.
 func (v *server) runServerCommands() {
 	if !v.drawChance(0.02) || v.detachedDisk != nil {
 		return
 	}
 	switch core := v.replica.Core(); {
-	case v.isStranger():
-		v.record("stranger emptied", v.name)
+	case v.isForeign():
+		v.record("foreign node emptied", v.name)
 		v.crashFor(v.drawDuration(retryInterval))
 		v.replica.ReplaceDisk(replicationtest.Disk{})
 	case v.oldDisk == nil && v.revert == nil && v.haveServersJoined() && core.Status().Role == replication.RoleRecovering && core.TrustDisk() == nil:

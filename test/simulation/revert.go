@@ -64,7 +64,7 @@ func (m *stateMachine) checkEntry(entry []byte) {
 	c, index := m.checker, m.appliedCount
 	switch {
 	case m.hasDiverged:
-	case m.GetHistory().ID != c.state.GetHistory().ID: // A stranger replays its own log.
+	case m.GetHistory().ID != c.state.GetHistory().ID: // A foreign node replays its own log.
 	case c.revert == nil || !c.revert.hasReverted || index >= len(c.log) || bytes.Equal(entry, c.log[index]):
 		c.checkEntry(index, entry)
 	case index >= c.revert.witnessedCount:

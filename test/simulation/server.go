@@ -67,7 +67,7 @@ func (v *server) crashDaemon() {
 
 func (v *server) tick() {
 	v.replica.Core().Tick()
-	v.hasJoined = v.hasJoined || v.replica.Core().Status().HasCommitted() && !v.isStranger()
+	v.hasJoined = v.hasJoined || v.replica.Core().Status().HasCommitted() && !v.isForeign()
 	v.resolveConflict()
 	v.advance()
 	if v.oldDisk != nil && v.drawChance(0.003) {

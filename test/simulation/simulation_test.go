@@ -30,7 +30,7 @@ var requiredSituations = []string{
 	"old or empty server disk", "partition", "pause",
 	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",
 	"restore followed a relocation", "interrupted reuse record counted", "unit replica wiped", "write resumed after a fence", "server reverted", "leader lacks a mark",
-	"cluster restored", "stranger emptied", "disk trusted", "replica removed", "replica removal refused",
+	"cluster restored", "foreign node emptied", "disk trusted", "replica removed", "replica removal refused",
 }
 
 func TestSeeds(t *testing.T) {

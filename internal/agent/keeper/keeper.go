@@ -1,6 +1,6 @@
 // Package keeper keeps idle vhost-user connections open while the agent restarts.
 //
-// QEMU 7.2 removes its handlers for good if it loses a connection while the device's rings are
+// QEMU 7.2 removes its handlers permanently if it loses a connection while the device's rings are
 // stopped, as they are in a paused guest and in the destination of a migration. The guest's disk
 // then hangs, at once or at the agent's next restart. So a small process holds a duplicate of
 // each such connection, and gives it to the next agent. See journal/vhost-user-reconnection.md.
@@ -78,7 +78,7 @@ func removeClosedConnections(held map[connectionID]protocol.Message) {
 	})
 }
 
-// serveAgent reads on after a failed write, because a dead agent may have left messages.
+// serveAgent continues to read after a failed write, because a dead agent may have left messages.
 func serveAgent(agent *net.UnixConn, held map[connectionID]protocol.Message) {
 	defer func() { _ = agent.Close() }()
 	for _, message := range held {

@@ -13,7 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 )
 
-// releaseTimeout is short because the domain's next start, or a reboot, makes up for a missed release.
+// releaseTimeout is short because the domain's next start, or a reboot, also removes the sockets of a missed release.
 const releaseTimeout = 3 * time.Second
 
 var reportedEvents = []agent.DomainEvent{agent.DomainMigrating, agent.DomainRestoring, agent.DomainStarting, agent.DomainReleased}

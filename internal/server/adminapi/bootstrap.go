@@ -43,8 +43,8 @@ func describeRole(status replication.Status) string {
 	if status.Conflict != nil {
 		description += ": " + status.Conflict.Reason
 	}
-	for _, stranger := range status.Strangers {
-		description += "; " + describeStranger(stranger, status)
+	for _, foreignPeer := range status.ForeignPeers {
+		description += "; " + describeForeignPeer(foreignPeer, status)
 	}
 	return description
 }

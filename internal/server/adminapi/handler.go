@@ -37,7 +37,7 @@ type Config struct {
 	Store     *metastore.Store
 	// GetCoordinator returns nil unless this server is the leader.
 	GetCoordinator func() *coordinator.Coordinator
-	StrangerHosts  *identity.StrangerHosts
+	ForeignHosts   *identity.ForeignHosts
 	// FounderName is the server that founds the cluster, after CheckUnitsUnused has succeeded.
 	FounderName      string
 	CheckUnitsUnused func(context.Context) error
@@ -47,9 +47,9 @@ type Config struct {
 // leader is the context of one operation.
 type leader struct {
 	*coordinator.Coordinator
-	name          string
-	raft          *replication.Node
-	strangerHosts *identity.StrangerHosts
+	name         string
+	raft         *replication.Node
+	foreignHosts *identity.ForeignHosts
 	// state is a private copy that reflects every change completed before the request arrived.
 	state *metadata.State
 }
@@ -150,7 +150,7 @@ func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Emp
 }
 
 func (c Config) newLeader(current *coordinator.Coordinator) leader {
-	return leader{current, c.Name, c.Raft, c.StrangerHosts, current.Clone()}
+	return leader{current, c.Name, c.Raft, c.ForeignHosts, current.Clone()}
 }
 
 func (c Config) confirmLeadership(ctx context.Context) (leader, error) {

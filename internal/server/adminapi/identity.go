@@ -12,22 +12,22 @@ import (
 	"github.com/fencefs/fencefs/internal/replication"
 )
 
-func describeStranger(stranger replication.Stranger, status replication.Status) string {
-	if stranger.IsOutdated {
-		return fmt.Sprintf("server %s is refused: its release is too old for this cluster, so upgrade it", stranger.Name)
+func describeForeignPeer(foreignPeer replication.ForeignPeer, status replication.Status) string {
+	if foreignPeer.IsOutdated {
+		return fmt.Sprintf("server %s is refused: its release is too old for this cluster, so upgrade it", foreignPeer.Name)
 	}
 	return fmt.Sprintf("server %s is refused: its disk belongs to history %v, not %v, so mount its own disk or empty its data directory",
-		stranger.Name, stranger.History, status.History.ID)
+		foreignPeer.Name, foreignPeer.History, status.History.ID)
 }
 
-// listIdentityWarnings names the strangers, and the nodes whose new disks no operator has acknowledged.
+// listIdentityWarnings names the foreign nodes, and the nodes whose new disks no operator has acknowledged.
 func (l leader) listIdentityWarnings() (warnings []string) {
 	status := l.raft.Status()
-	for _, stranger := range status.Strangers {
-		warnings = append(warnings, describeStranger(stranger, status))
+	for _, foreignPeer := range status.ForeignPeers {
+		warnings = append(warnings, describeForeignPeer(foreignPeer, status))
 	}
 	warnings = append(warnings, l.Units.ListRefusals()...)
-	histories := l.strangerHosts.List()
+	histories := l.foreignHosts.List()
 	for _, host := range slices.Sorted(maps.Keys(histories)) {
 		warnings = append(warnings, fmt.Sprintf("host %s waits for history %v, not %v; start the servers on its disks, or end the host's guests and reboot it",
 			host, histories[host], status.History.ID))

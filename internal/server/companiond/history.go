@@ -10,7 +10,7 @@ import (
 func (s *service) CompanionV1ExchangeHistory(_ context.Context, arguments *companion.HistoryArguments) (*companion.HistoryResult, error) {
 	history := s.leadership.GetHistory()
 	if id := base.HistoryID(arguments.History); arguments.HasHistory && !history.Includes(id) && !history.Succeeds(id) {
-		s.leadership.RecordStranger(s.host, id)
+		s.leadership.RecordForeignHost(s.host, id)
 	}
 	result := &companion.HistoryResult{History: uint64(history.ID), IsUpgraded: history.IsUpgraded}
 	for _, id := range history.Predecessors {

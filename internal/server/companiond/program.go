@@ -26,8 +26,8 @@ type Leadership interface {
 	GetRaftStatus() replication.Status
 	// GetHistory returns the history of this server's metadata.
 	GetHistory() base.History
-	// RecordStranger notes that a client on host belongs to another history.
-	RecordStranger(host string, history base.HistoryID)
+	// RecordForeignHost notes that a client on host belongs to another history.
+	RecordForeignHost(host string, history base.HistoryID)
 }
 
 // NewProgram returns the program for one connection, whose peer is the authenticated host.

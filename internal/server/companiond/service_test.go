@@ -143,7 +143,7 @@ type follower struct{}
 func (follower) GetCoordinator() *coordinator.Coordinator { return nil }
 func (follower) GetRaftStatus() replication.Status        { return replication.Status{} }
 func (follower) GetHistory() base.History                 { return base.History{} }
-func (follower) RecordStranger(string, base.HistoryID)    {}
+func (follower) RecordForeignHost(string, base.HistoryID) {}
 
 func FuzzProgram(f *testing.F) {
 	for procedure := range uint32(13) {

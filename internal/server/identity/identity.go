@@ -48,7 +48,7 @@ func recordChanges(leader *metastore.Leader, raft *replication.Node, manager *un
 	return err
 }
 
-// listServerDisks leaves out the id of a server that has not joined, such as a stranger.
+// listServerDisks leaves out the id of a server that has not joined, such as a foreign node.
 func listServerDisks(raft *replication.Node) (disks []metadata.NodeDisk) {
 	for _, member := range raft.Status().Members {
 		disk := metadata.NodeDisk{Node: member.Name}

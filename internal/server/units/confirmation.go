@@ -81,7 +81,7 @@ func (m *Manager) isSettled(swap pendingSwap) bool {
 }
 
 // needsFirstSwap reports whether the unit may hold a mark that this leader has not compared. The other servers
-// cannot vouch for that: the leader may have truncated its entry. A unit that is out of service is exempt, or
+// cannot confirm that: the leader may have truncated its entry. A unit that is out of service is exempt, or
 // its images could be neither closed nor backed up. It gets no grant and no I/O until the leader has its mark.
 func (m *Manager) needsFirstSwap(swap pendingSwap) bool {
 	if l, found := m.links.find(swap.id); found && l.swaps.hasSwapped.Load() {

@@ -30,7 +30,7 @@ func (c Config) deriveKey(purpose string) []byte {
 }
 
 // qualifyPurpose makes a derived key differ between histories, so that a login to a
-// stranger's unit fails, and so does a stranger's receipt. An upgrade changes no key.
+// foreign unit fails, and so does its receipt. An upgrade changes no key.
 func (c Config) qualifyPurpose(purpose string) string {
 	if c.GetHistory == nil {
 		return purpose

@@ -40,7 +40,7 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 	}
 }
 
-// fetchStatus returns the present status of a replica, or nil if it is silent or a stranger.
+// fetchStatus returns the present status of a replica, or nil if it is silent or a foreign node.
 func (m *Manager) fetchStatus(ctx context.Context, unit metadata.Unit, address metadata.Replica) *control.Status {
 	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
 	defer cancel()

@@ -1,7 +1,6 @@
 package units
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -87,7 +86,7 @@ func (r *replica) pollStatus(ctx context.Context) {
 
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.
 func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
-	if unit, _, _ := r.link.getUnit(r.link.id); bytes.Equal(status.Designator[:], unit.Designator) {
+	if unit, _, _ := r.link.getUnit(r.link.id); holdsDataOf(status, unit) {
 		r.link.raiseFlushCounter(status.FlushCounter)
 	}
 	r.mutex.Lock()

@@ -29,7 +29,7 @@ func TestSecondaryStatusFromBeforeThePrimaryRestartedDecidesNothing(t *testing.T
 	}
 }
 
-// At cluster version 1, only the designator tells a stranger's serving replica from this unit's.
+// At cluster version 1, only the designator tells a foreign serving replica from this unit's.
 func TestCounterOfAnotherDesignatorIsNotRecorded(t *testing.T) {
 	state, designator := metadata.NewVersion1State(), control.Designator{1}
 	spec := metadata.UnitSpec{Name: "unit", Size: 1 << 30, Designator: designator[:]}
@@ -60,8 +60,8 @@ func TestExplainRefusal(t *testing.T) {
 		"old release at version 1":  {oldRelease, base.History{}, ""},
 		"old release at version 2":  {oldRelease, upgraded, "too old"},
 		"another unit":              {control.Status{TargetName: "other"}, founded, "serves target"},
-		"stranger":                  {newStatus(2), founded, "belongs to history"},
-		"stranger of version 1":     {newStatus(0), founded, "belongs to history"},
+		"foreign node":              {newStatus(2), founded, "belongs to history"},
+		"foreign node of version 1": {newStatus(0), founded, "belongs to history"},
 		"successor of this history": {newStatus(2), base.History{}, "belongs to history"},
 	} {
 		actual := explainRefusal(testCase.status, "unit", testCase.history)

@@ -62,7 +62,8 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	for _, unit := range s.units {
 		err = errors.Join(err, p.addUnit(ctx, unit))
 	}
-	if err = cmp.Or(ctx.Err(), err); err != nil {
+	err = cmp.Or(ctx.Err(), err)
+	if err != nil {
 		return RestorePlan{}, err
 	}
 	p.State.SetHistory(s.history)
@@ -178,9 +179,10 @@ func (p *planner) assessRisks() {
 		if paths := p.MissingPaths[id]; len(paths) > 0 {
 			p.Risks = append(p.Risks, Risk{RiskOther, "", fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), paths})
 		}
-		for _, doubt := range unit.listDoubts() {
-			if doubt.Paths = p.State.ListUnitPaths(id); len(doubt.Paths) > 0 {
-				p.Risks = append(p.Risks, doubt)
+		for _, risk := range unit.listRisks() {
+			risk.Paths = p.State.ListUnitPaths(id)
+			if len(risk.Paths) > 0 {
+				p.Risks = append(p.Risks, risk)
 			}
 		}
 		if len(unit.Replicas) > 1 {

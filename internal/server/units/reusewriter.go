@@ -173,7 +173,8 @@ func (m *Manager) RunUnsettled(ctx context.Context, operation Operation) error {
 		}()
 		return operation(termContext, func(sessionContext context.Context, id base.UnitID) (*initiator.Session, error) {
 			session, err := sessions(sessionContext, id)
-			if err = cmp.Or(err, context.Cause(ctx)); err == nil {
+			err = cmp.Or(err, context.Cause(ctx))
+			if err == nil {
 				stops = append(stops, context.AfterFunc(ctx, session.Close))
 			}
 			return session, err

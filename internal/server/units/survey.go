@@ -41,12 +41,12 @@ type device interface {
 	readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error)
 	// takeOver ends the access of every older host and server.
 	takeOver(ctx context.Context, history base.History, term base.Term) error
-	// listDoubts says why the copy that inspect has chosen may not be the newest.
-	listDoubts() []Risk
+	// listRisks says why the copy that inspect has chosen may not be the newest.
+	listRisks() []Risk
 	close(ctx context.Context)
 }
 
-// inspection is what the replicas of a unit remember of earlier clusters.
+// inspection is what the replicas of a unit have stored about earlier clusters.
 type inspection struct {
 	histories  []base.History
 	term       base.Term
@@ -54,7 +54,7 @@ type inspection struct {
 	omissions  []control.Omission
 }
 
-// errUpgradeRequired is no reason to give a unit up.
+// errUpgradeRequired fails the survey, so that the unit does not count as lost.
 var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
 
 // BeginSurvey inspects the units of backup and those in configured. Unless it fails, the caller calls Close.

@@ -1,7 +1,6 @@
 package units
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -50,12 +49,13 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			continue
 		}
 		newestEpoch = max(newestEpoch, r.status.Mirror.Epoch)
-		if r.failure == nil || bytes.Equal(r.status.Designator[:], unit.Designator) {
+		if r.failure == nil || holdsDataOf(*r.status, *unit) {
 			found.histories = append(found.histories, r.status.History)
 			found.term, found.highestKey = max(found.term, r.status.NewestTerm), max(found.highestKey, r.status.HighestKey)
 		}
 	}
-	if d.newest = selectNewestReplica(d.replicas, newestEpoch); d.newest == nil {
+	d.newest = selectNewestReplica(d.replicas, newestEpoch)
+	if d.newest == nil {
 		return found, errors.New(strings.Join(failures, ", "))
 	}
 	found.omissions = d.newest.status.Omissions
@@ -63,7 +63,8 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
 	}
 	epoch := max(unit.Mirror.Epoch, newestEpoch, 1)
-	if unit.Replicas = d.selectMembers(unit.Replicas); epoch > 1 || newestEpoch > 0 || len(unit.Replicas) > 1 {
+	unit.Replicas = d.selectMembers(unit.Replicas)
+	if epoch > 1 || newestEpoch > 0 || len(unit.Replicas) > 1 {
 		epoch += restoreEpochGap
 	}
 	unit.Mirror = base.ReplicaSet{Epoch: epoch, PrimaryIndex: slices.Index(unit.Replicas, d.newest.Replica)}
@@ -80,7 +81,8 @@ func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit)
 		d.replicas = append(d.replicas, r)
 		group.Go(func() {
 			status, err := r.client.GetStatus(ctx)
-			if r.failure = err; err == nil {
+			r.failure = err
+			if err == nil {
 				r.status, r.failure = &status, checkCopy(unit, status)
 			}
 		})
@@ -95,7 +97,7 @@ func checkCopy(unit metadata.Unit, status control.Status) error {
 		return errUpgradeRequired
 	case status.TargetName != unit.TargetName:
 		return fmt.Errorf("it serves target %q, not %q", status.TargetName, unit.TargetName)
-	case status.NewestTerm == 0 || unit.ID != 0 && !bytes.Equal(status.Designator[:], unit.Designator):
+	case status.NewestTerm == 0 || unit.ID != 0 && !holdsDataOf(status, unit):
 		return errors.New("its disk is empty or another unit's")
 	case status.QuarantineReason != "":
 		return errors.New(status.QuarantineReason)
@@ -148,14 +150,14 @@ func (d *replicatedDevice) selectMembers(recorded []metadata.Replica) []metadata
 	return recorded
 }
 
-func (d *replicatedDevice) listDoubts() (doubts []Risk) {
+func (d *replicatedDevice) listRisks() (risks []Risk) {
 	newest := d.newest.status.Mirror
 	if newest.State == control.MirrorAlone || newest.State == control.MirrorSynchronized {
 		return nil // No other replica has replaced a primary in these states.
 	}
 	if newest.IsResynchronizing {
 		cause := fmt.Sprintf("replica %s has not finished a resynchronization, so its blocks may be old or another image's", d.newest.Name)
-		doubts = append(doubts, Risk{Kind: RiskOther, Cause: cause})
+		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
 	for _, r := range d.replicas {
 		hasOtherAddress := slices.ContainsFunc(d.replicas, func(other *surveyedReplica) bool { return other.Name == r.Name && other.status != nil })
@@ -168,9 +170,9 @@ func (d *replicatedDevice) listDoubts() (doubts []Risk) {
 		default:
 			continue
 		}
-		doubts = append(doubts, Risk{Kind: RiskLostReplica, Name: r.Name, Cause: fmt.Sprintf("replica %s %s %s lacks", r.Name, cause, d.newest.Name)})
+		risks = append(risks, Risk{Kind: RiskLostReplica, Name: r.Name, Cause: fmt.Sprintf("replica %s %s %s lacks", r.Name, cause, d.newest.Name)})
 	}
-	return doubts
+	return risks
 }
 
 func (d *replicatedDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {

@@ -78,7 +78,7 @@ func (d *thirdPartyDevice) takeOver(ctx context.Context, _ base.History, term ba
 	return errors.Join(err, device.Reserve(ctx), device.Flush(ctx))
 }
 
-func (d *thirdPartyDevice) listDoubts() []Risk { return nil }
+func (d *thirdPartyDevice) listRisks() []Risk { return nil }
 
 func (d *thirdPartyDevice) close(ctx context.Context) {
 	if d.session == nil {
