@@ -189,7 +189,8 @@ func (c *Client) acquireInode(id base.FileID, size base.FileOffset) *inode {
 func (c *Client) releaseInode(n *inode) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if n.referenceCount--; n.referenceCount == 0 && c.inodes[n.id] == n {
+	n.referenceCount--
+	if n.referenceCount == 0 && c.inodes[n.id] == n {
 		delete(c.inodes, n.id)
 	}
 }

@@ -64,7 +64,7 @@ func (c *Client) loadHistory() (id *base.HistoryID, err error) {
 func (c *Client) storeHistory(change nfsclient.HistoryChange) error {
 	if change.IsRestore {
 		c.config.Logger.Error("the cluster was restored from a backup, so every open file fails", "history", change.ID)
-		c.voidInodes()
+		c.invalidateInodes()
 	}
 	if c.config.RetentionDirectory == "" {
 		return nil
@@ -72,8 +72,8 @@ func (c *Client) storeHistory(change nfsclient.HistoryChange) error {
 	return atomicfile.WriteJSON(c.getHistoryPath(), historyFormatVersion, historyRecord{change.ID}, 0o600)
 }
 
-// voidInodes fails every File permanently. A later Open of the same file gets a new inode.
-func (c *Client) voidInodes() {
+// invalidateInodes fails every File permanently. A later Open of the same file gets a new inode.
+func (c *Client) invalidateInodes() {
 	c.mutex.Lock()
 	inodes := slices.Collect(maps.Values(c.inodes))
 	clear(c.inodes)
@@ -81,7 +81,7 @@ func (c *Client) voidInodes() {
 	c.mutex.Unlock()
 	for _, n := range inodes {
 		n.mutex.Lock()
-		n.isVoid = true
+		n.isInvalidated = true
 		n.mutex.Unlock()
 	}
 	c.background.Go(func() { // It may run the callbacks of requests.
@@ -92,8 +92,8 @@ func (c *Client) voidInodes() {
 	})
 }
 
-// failVoidInode is advance for an inode from before a restore, once its step and its commands have ended.
-func (n *inode) failVoidInode() {
+// failInvalidatedInode is advance for an inode from before a restore, once its step and its commands have ended.
+func (n *inode) failInvalidatedInode() {
 	if !n.log.IsEmpty() {
 		n.client.config.Logger.Warn("dropping unsynced writes", "file", n.writers[0].name, "cause", errRestored)
 	}

@@ -40,8 +40,8 @@ type inode struct {
 	completed     requestQueue // OnComplete not called yet.
 	isDelivering  bool
 	isStepRunning bool
-	// isVoid is set permanently when the cluster is restored: see history.go.
-	isVoid bool
+	// isInvalidated is set permanently when the cluster is restored: see history.go.
+	isInvalidated bool
 	// mustRecover is set when a command fails. No request starts until recovery clears it.
 	mustRecover bool
 	// inFlightCount counts SCSI commands and layout commits.
@@ -153,9 +153,9 @@ func (n *inode) advance() {
 		n.requeueBlockedRequests()
 	}
 	switch {
-	case n.isVoid:
+	case n.isInvalidated:
 		if n.inFlightCount == 0 {
-			n.failVoidInode()
+			n.failInvalidatedInode()
 		}
 	case !n.isUsable():
 		if n.inFlightCount == 0 && (!n.log.IsEmpty() || !n.waiting.isEmpty() || len(n.recalls) > 0) {
@@ -174,7 +174,9 @@ func (n *inode) advance() {
 	}
 }
 
-func (n *inode) isUsable() bool { return !n.mustRecover && !n.isVoid && !n.epoch.isRevoked.Load() }
+func (n *inode) isUsable() bool {
+	return !n.mustRecover && !n.isInvalidated && !n.epoch.isRevoked.Load()
+}
 
 // startWaitingRequests returns the first request that cannot start, and its
 // step. The step is nil if the request waits for a completion instead.

@@ -77,7 +77,7 @@ func (n *inode) saveMediatedLog(request *Request) error {
 		n.flushedEnd, n.sentEnd, n.isLogMediated = n.log.End(), n.log.End(), false
 		if n.rejection != nil {
 			n.rejection = nil
-			n.forgetExtents()
+			n.invalidateAllExtents()
 		}
 	case isRejected:
 		isFirstRejection := n.rejection == nil
@@ -126,7 +126,8 @@ func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention
 			continue
 		}
 		err := n.writeThroughServer(file, writes)
-		if writes = nil; err == nil {
+		writes = nil
+		if err == nil {
 			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range)
 		}
 		if err != nil {

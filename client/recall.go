@@ -14,7 +14,7 @@ func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.invalidateExtents(fileRange)
 	n.prefetch.reset()
 	n.discards = discardPolicy{}
-	n.forgetRoles()
+	n.invalidateRoles()
 }
 
 func (n *inode) returnRecalledLayout(*Request) error {

@@ -70,7 +70,7 @@ func (n *inode) replayLog() error {
 		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
 		n.isLogMediated = true
-		n.forgetExtents()
+		n.invalidateAllExtents()
 		n.mutex.Unlock()
 	}
 	return n.replayThroughServer()
@@ -86,14 +86,14 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.isVoid {
+	if n.isInvalidated {
 		return errTransient // advance fails it.
 	}
 	n.links = nil
 	if n.epoch != current {
 		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
 		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
-		n.forgetRoles()
+		n.invalidateRoles()
 		n.prefetch.reset()
 		n.discards = discardPolicy{}
 	}

@@ -42,12 +42,12 @@ func (n *inode) mediateRejectedLog() {
 	}
 	if failure == failureRejected || n.rejection != nil {
 		n.isLogMediated = true
-		n.forgetExtents()
+		n.invalidateAllExtents()
 	}
 }
 
-// forgetExtents precedes a replay through the server, which commits other extents than the batches would.
-func (n *inode) forgetExtents() {
+// invalidateAllExtents precedes a replay through the server, which commits other extents than the batches would.
+func (n *inode) invalidateAllExtents() {
 	n.invalidateExtents(base.WholeFile())
 	n.prefetch.reset()
 	n.discards = discardPolicy{}
@@ -73,7 +73,7 @@ func (n *inode) recordRejection(cause error) {
 		n.client.config.Logger.Warn("keeping unsynced writes that a unit rejects", "file", n.writers[0].name, "cause", cause)
 	}
 	n.rejection, n.isLogMediated, n.mediatedSaveTime = cause, true, time.Now().Add(rejectionRetryInterval)
-	n.forgetExtents()
+	n.invalidateAllExtents()
 }
 
 // resolveRejection ends the step that tried to save the log for request, or for a recall if that is nil.

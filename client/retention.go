@@ -61,7 +61,8 @@ func (n *inode) setWriters(writers []*File) error {
 	if err != nil {
 		return err
 	}
-	if n.log, err = retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel); err != nil {
+	n.log, err = retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel)
+	if err != nil {
 		return err
 	}
 	for _, file := range writers {

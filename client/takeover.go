@@ -99,7 +99,7 @@ func (n *inode) prepareTake(file *File) {
 	}
 	n.discards = discardPolicy{}
 	n.prefetch.reset()
-	n.forgetRoles()
+	n.invalidateRoles()
 }
 
 // retakeImage precedes the replay of the records of file.
@@ -116,8 +116,8 @@ func (n *inode) retakeImage(file *File) error {
 	}
 }
 
-// forgetRoles follows the loss of a layout, which no longer protects what the Files know about their attachments.
-func (n *inode) forgetRoles() {
+// invalidateRoles follows the loss of a layout, which no longer protects what the Files know about their attachments.
+func (n *inode) invalidateRoles() {
 	n.holder = nil
 	for _, file := range n.files {
 		file.attachment.isCurrent = false

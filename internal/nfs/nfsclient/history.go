@@ -21,7 +21,7 @@ var ErrOtherHistory = errors.New("the leader belongs to another history")
 // HistoryChange is the client's adoption of a history.
 type HistoryChange struct {
 	ID base.HistoryID
-	// IsRestore is set if ID replaces the client's previous history, whose files, keys and writes are void.
+	// IsRestore is set if ID replaces the client's previous history, whose files, keys and writes are invalid.
 	IsRestore bool
 }
 
