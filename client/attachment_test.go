@@ -69,9 +69,9 @@ func listRevocations(cluster *testcluster.Cluster, image string) []admin.Event {
 
 func testIdleGuestKeepsItsImage(t *testing.T, cluster *testcluster.Cluster) {
 	host, guest := startGuest(t, cluster, client.Config{})
-	for _, intruder := range []*testHost{host, startHost(t, cluster, client.Config{})} {
+	for _, otherHost := range []*testHost{host, startHost(t, cluster, client.Config{})} {
 		for _, options := range []client.OpenOptions{{}, {Guest: true, GuestID: "vm"}} {
-			file := intruder.openWithOptions(guest.Name(), options)
+			file := otherHost.openWithOptions(guest.Name(), options)
 			file.requireData(0, make([]byte, blockSize))
 			require.ErrorIs(t, file.tryWrite(0, secondData), fs.ErrPermission)
 			require.ErrorIs(t, file.Truncate(newContext(t), 0), client.ErrInUse)
@@ -80,7 +80,7 @@ func testIdleGuestKeepsItsImage(t *testing.T, cluster *testcluster.Cluster) {
 			}
 		}
 		for _, options := range []client.OpenOptions{{RequireWritable: true}, {Exclusive: true}} {
-			_, err := intruder.Open(newContext(t), guest.Name(), options)
+			_, err := otherHost.Open(newContext(t), guest.Name(), options)
 			require.ErrorIs(t, err, client.ErrInUse)
 		}
 	}

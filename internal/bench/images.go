@@ -57,7 +57,8 @@ func (r *runner) createImage(ctx context.Context, created *image) error {
 		return nil
 	}
 	request := admin.CreateImageRequest{Name: created.Name, SizeBytes: uint64(r.Workload.ImageSize())}
-	if err := callUntilApplied(ctx, r.admin, admin.CreateImage, request, http.StatusConflict); err != nil {
+	err := callUntilApplied(ctx, r.admin, admin.CreateImage, request, http.StatusConflict)
+	if err != nil {
 		return fmt.Errorf("create image %s: %w", created.Name, err)
 	}
 	r.reportProgress()
@@ -78,7 +79,8 @@ func (r *runner) startImage(ctx context.Context, created *image, hostIndex int, 
 }
 
 func (r *runner) deleteImage(ctx context.Context, deleted *image) error {
-	if err := callUntilApplied(ctx, r.admin, admin.DeleteImage, admin.DeleteImageRequest{Name: deleted.Name, Force: true}, http.StatusNotFound); err != nil {
+	err := callUntilApplied(ctx, r.admin, admin.DeleteImage, admin.DeleteImageRequest{Name: deleted.Name, Force: true}, http.StatusNotFound)
+	if err != nil {
 		return fmt.Errorf("delete image %s: %w", deleted.Name, err)
 	}
 	r.reportProgress()
@@ -107,7 +109,8 @@ func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
 	}
 	r.markImagesInvolved(ctx, claimed.Index) // It may get any home unit.
 	claimed.Image, claimed.lastEpoch = newImageIdentity(claimed.Index), 0
-	if err := r.createImage(ctx, claimed); err != nil {
+	err := r.createImage(ctx, claimed)
+	if err != nil {
 		return err
 	}
 	return r.startImage(ctx, claimed, claimed.owner.HostIndex, host.Start)

@@ -136,7 +136,8 @@ func (r *runner) readCounters(ctx context.Context) (map[counterID]float64, error
 
 func (r *runner) measureUsage(ctx context.Context) (err error) {
 	endTime := r.origin.Add(r.period.End)
-	if err = wait.UntilTime(ctx, r.origin.Add(r.period.Start)); err != nil {
+	err = wait.UntilTime(ctx, r.origin.Add(r.period.Start))
+	if err != nil {
 		return err
 	}
 	if r.meter.atStart, err = r.readCounters(ctx); err != nil {
@@ -148,7 +149,8 @@ func (r *runner) measureUsage(ctx context.Context) (err error) {
 			break // The last sample reports the error.
 		}
 	}
-	if err = wait.UntilTime(ctx, endTime); err == nil {
+	err = wait.UntilTime(ctx, endTime)
+	if err == nil {
 		r.meter.atEnd, err = r.readCounters(ctx)
 	}
 	return err

@@ -27,7 +27,8 @@ func (r *runner) runMigrations(ctx, loadContext context.Context) error {
 	}
 	p, interval := r.placement, 3600/r.Workload.MigrationsPerHour
 	for at := interval/2 - float64(r.Workload.Warmup); at < float64(r.Workload.Duration); at += interval {
-		if err := wait.UntilTime(loadContext, r.origin.Add(time.Duration(at*float64(time.Second)))); err != nil {
+		err := wait.UntilTime(loadContext, r.origin.Add(time.Duration(at*float64(time.Second))))
+		if err != nil {
 			return context.Cause(ctx)
 		}
 		destinations, err := p.chooseHosts(ctx, 1)
@@ -95,7 +96,8 @@ func (r *runner) openSuccessor(ctx context.Context, claimed *image, destination 
 			return next, fmt.Errorf("%s is still refused image %s", getHostName(destination), claimed.Name)
 		}
 	}
-	if next.Handle = next.opening.Handle; kind.isTakeover() {
+	next.Handle = next.opening.Handle
+	if kind.isTakeover() {
 		next.openLatency = time.Since(startTime)
 	}
 	return next, err

@@ -35,7 +35,8 @@ func (r *runner) pinProcesses(ctx context.Context) error {
 func (r *runner) listPinnedGroups(ctx context.Context) (groups [][]int) {
 	pidsByHost, _ := r.machines[0].ListHostPIDs(ctx) // A failure also ends the load.
 	addGroup := func(pids ...int) {
-		if pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == 0 }); len(pids) > 0 { // A node that is down has 0.
+		pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == 0 })
+		if len(pids) > 0 { // A node that is down has 0.
 			groups = append(groups, pids)
 		}
 	}

@@ -17,7 +17,8 @@ import (
 
 // writeProfiles profiles every process during the measured period. A node that a fault interrupts has no profile.
 func (r *runner) writeProfiles(ctx context.Context) error {
-	if err := wait.UntilTime(ctx, r.origin.Add(r.period.Start)); err != nil {
+	err := wait.UntilTime(ctx, r.origin.Add(r.period.Start))
+	if err != nil {
 		return err
 	}
 	duration := r.period.Duration()

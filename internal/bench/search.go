@@ -83,7 +83,8 @@ func (s *SearchOptions) validate(w *workload.Workload) error {
 // extendWorkload returns w with the rate of the first step, and a duration that covers the longest search.
 func (s *SearchOptions) extendWorkload(w workload.Workload) *workload.Workload {
 	const firstRatePerHost = 250
-	if w.OpsPerSecond = s.FirstRate; s.FirstRate == 0 {
+	w.OpsPerSecond = s.FirstRate
+	if s.FirstRate == 0 {
 		w.OpsPerSecond = max(firstRatePerHost*float64(w.HostCount), 2*minSearchRate)
 	}
 	shortSteps := maxShortStepCount * (maxStepWarmup + s.StepDuration + stepAllowance)
@@ -112,7 +113,8 @@ func (r *runner) runStep(ctx context.Context, rate float64, isConfirmation bool)
 	}
 	start := time.Since(r.origin) + startDelay + warmup
 	step := load.Step{Period: load.Period{Start: start, End: start + duration}, OpsPerSecond: rate}
-	if r.period = step.Period; r.origin.Add(step.End).After(r.endTime) {
+	r.period = step.Period
+	if r.origin.Add(step.End).After(r.endTime) {
 		return StepResult{}, fmt.Errorf("the search exceeded the %v s for which allocations and migrations were planned", r.Workload.Duration)
 	}
 	r.placement.update(func() { r.placement.handoffLatency = load.Histogram{} })

@@ -69,7 +69,8 @@ func (r *storageRestore) run() error {
 	r.unmapReusedStorage()
 	r.markFreeSpaceDirty()
 	for _, move := range moves {
-		if err := r.followMove(move); err != nil {
+		err := r.followMove(move)
+		if err != nil {
 			return err
 		}
 		r.undo.Commit()

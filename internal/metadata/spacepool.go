@@ -70,7 +70,8 @@ func (p *spacePool) listGaps(unit base.UnitID, bounds base.DeviceRange) (gaps []
 // findFit returns, clipped to bounds, a short run of at least length bytes, or else one of the longest.
 func (p *spacePool) findFit(unit base.UnitID, length uint64, bounds base.DeviceRange) (run base.DeviceRange) {
 	selectIfLonger := func(candidate base.DeviceRange) {
-		if candidate = candidate.Intersect(bounds); run.Length() < min(length, candidate.Length()) {
+		candidate = candidate.Intersect(bounds)
+		if run.Length() < min(length, candidate.Length()) {
 			run = candidate
 		}
 	}
@@ -111,7 +112,8 @@ func (p *spacePool) alignRun(unit base.UnitID, run, bounds base.DeviceRange, see
 				if aligned := alignToExtents(bounds.Intersect(base.DeviceRange{Start: start, End: end})); !aligned.IsEmpty() {
 					return aligned
 				}
-				if probedCount++; probedCount == maxProbedRunCount {
+				probedCount++
+				if probedCount == maxProbedRunCount {
 					break
 				}
 			}

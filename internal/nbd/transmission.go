@@ -124,7 +124,8 @@ func (t *transmission) readRequest(ctx context.Context) error {
 		r.allocateData()
 	}
 	if command == CommandWrite {
-		if err := t.readFull(r.data[0]); err != nil {
+		err := t.readFull(r.data[0])
+		if err != nil {
 			r.reply(EINVAL)
 			return err
 		}

@@ -171,7 +171,7 @@ func (c *Core) describeDisk() RecoveryReply {
 }
 
 // answerRecoveryRequest must run when raft has no unsubmitted entry, so that the reply covers the whole log.
-// A stranger gets a reply too, from which it learns that this server holds nothing of its history.
+// A foreign peer gets a reply too, from which it learns that this server holds nothing of its history.
 func (c *Core) answerRecoveryRequest(message Message) {
 	requester, request, reply := message.From, message.RecoveryRequest, c.describeDisk()
 	reply.Nonce = request.Nonce
@@ -219,13 +219,13 @@ type recoverySurvey struct {
 func (c *Core) surveyReplies() recoverySurvey {
 	replies, survey := c.recovery.replies, recoverySurvey{latest: c.describeDisk()}
 	history, isKnown := c.selectHistory()
-	isStranger := func(reply RecoveryReply) bool {
+	isForeign := func(reply RecoveryReply) bool {
 		return !reply.isBlank() && (!isKnown || !history.IsSameAs(reply.History))
 	}
 	survey.latest.History = history
 	for _, sender := range slices.Sorted(maps.Keys(replies)) {
 		reply := replies[sender]
-		if isStranger(reply) {
+		if isForeign(reply) {
 			survey.hasRivalHistories = !isKnown
 			continue
 		}
@@ -239,7 +239,7 @@ func (c *Core) surveyReplies() recoverySurvey {
 		case voter.id() == c.id:
 		case !hasReplied:
 			survey.silentNames = append(survey.silentNames, voter.Name)
-		case isStranger(reply):
+		case isForeign(reply):
 			survey.lostDataNames = append(survey.lostDataNames, voter.Name)
 		default:
 			survey.addVoter(voter.Name, reply)

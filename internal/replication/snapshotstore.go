@@ -90,7 +90,8 @@ func (s snapshotStore) createFile(mark base.Mark, write func(io.Writer) error) e
 }
 
 func (s snapshotStore) openFile(mark base.Mark) (file *os.File, size int64, err error) {
-	if file, err = os.Open(filepath.Join(s.directory, formatSnapshotName(mark))); err != nil {
+	file, err = os.Open(filepath.Join(s.directory, formatSnapshotName(mark)))
+	if err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()

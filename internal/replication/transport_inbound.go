@@ -63,7 +63,8 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 	if greeting.SnapshotSize == 0 {
 		return t.receiveMessages(reader, sender, greeting, number)
 	}
-	if err := t.receiveSnapshot(ctx, reader, sender, greeting); err != nil {
+	err = t.receiveSnapshot(ctx, reader, sender, greeting)
+	if err != nil {
 		t.config.Logger.Warn("cannot receive a snapshot", "server", sender.Name, "error", err)
 		return err
 	}

@@ -46,8 +46,8 @@ func (s *guestScenario) restartAgent(hostIndex int) {
 	s.StartNode(s.Agents[hostIndex])
 }
 
-// runIntruders runs, on each host, the programs that a local file's lock would refuse.
-func (s *guestScenario) runIntruders() {
+// runOtherWriters runs, on each host, the programs that a local file's lock would refuse.
+func (s *guestScenario) runOtherWriters() {
 	s.t.Helper()
 	for hostIndex, agent := range s.Agents {
 		url := formatURL(agent, imageName)
@@ -62,15 +62,15 @@ func (s *guestScenario) runIntruders() {
 	}
 }
 
-func TestIntrudersAreRefusedBesideAGuest(t *testing.T) {
+func TestOtherWritersAreRefusedBesideAGuest(t *testing.T) {
 	s := startGuestScenario(t, "qcow2", "-o", "lazy_refcounts=on")
 	guest := startMachine(t, s.describeMachine(0, "-S"))
 	t.Log("the guest is idle and has never written")
-	s.runIntruders()
+	s.runOtherWriters()
 	guest.resume()
 	t.Log("the guest runs, and has allocated a cluster, which marks the image as dirty")
 	guest.execute("human-monitor-command", map[string]any{"command-line": `qemu-io disk "write 4M 64k"`})
-	s.runIntruders()
+	s.runOtherWriters()
 	guest.serial.requireProgress(t)
 	t.Log("the guest is idle and pinned, and its agent has restarted")
 	guest.execute("stop", nil)

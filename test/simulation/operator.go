@@ -81,7 +81,8 @@ func (l *leader) relocate(t *task, command metadata.BeginRelocation) error {
 	}
 	l.injectFaultSoon(0.05)
 	err = submit(l, t, metadata.EndRelocation{File: command.File, Commit: copyErr == nil})
-	if err = cmp.Or(copyErr, err); err != nil {
+	err = cmp.Or(copyErr, err)
+	if err != nil {
 		return err
 	}
 	return l.getManager(relocation.Moves[0].Target.Unit).appendRecord(t, metadata.ReuseRecord{Commits: []metadata.RelocationID{id}})

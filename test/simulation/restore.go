@@ -24,7 +24,8 @@ func (c command) writeRecord(sequence uint64, record metadata.ReuseRecord) (reco
 		return 0, err
 	}
 	records := &c.replica.disk.records
-	if recordCount = uint64(len(*records)); recordCount == sequence {
+	recordCount = uint64(len(*records))
+	if recordCount == sequence {
 		*records = append(slices.Clip(*records), record)
 	}
 	return recordCount, c.replica.passBarrier(c.task)

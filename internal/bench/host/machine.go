@@ -182,7 +182,8 @@ func (m *Machine) StartLoad(delay time.Duration, _ *Empty) error {
 
 // RunStep runs step, and returns the sum of the hosts' statistics.
 func (m *Machine) RunStep(step load.Step, statistics *load.Statistics) error {
-	if err := m.callChildren(m.listChildren(), "RunStep", step); err != nil {
+	err := m.callChildren(m.listChildren(), "RunStep", step)
+	if err != nil {
 		return err
 	}
 	m.mutex.Lock()
@@ -254,7 +255,8 @@ func (m *Machine) Execute(command Command, reply *Reply) (err error) {
 	case Resume:
 		err = c.command.Process.Signal(syscall.SIGCONT)
 	case TakeCheckpoint:
-		if reply.WasKilled = command.Handle == 0; !reply.WasKilled {
+		reply.WasKilled = command.Handle == 0
+		if !reply.WasKilled {
 			reply.Checkpoint = memory.journal.TakeCheckpoint(command.Handle)
 		}
 	case Depose, Supersede:

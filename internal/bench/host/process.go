@@ -72,7 +72,8 @@ func (p *Process) StartLoad(origin time.Time, _ *Empty) error {
 	now := time.Now()
 	origin = now.Add(origin.Sub(now)) // Regain the monotonic clock reading.
 	for _, host := range p.hosts {
-		if err := host.engine.Start(p.ctx, origin); err != nil {
+		err := host.engine.Start(p.ctx, origin)
+		if err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,8 @@ var proposalAnswers = map[string]string{
 }
 
 func (n *negotiator) negotiate(ctx context.Context) error {
-	if err := n.authenticate(ctx); err != nil {
+	err := n.authenticate(ctx)
+	if err != nil {
 		return err
 	}
 	var offer iscsi.Text
@@ -117,7 +118,8 @@ func (n *negotiator) authenticate(ctx context.Context) error {
 	}
 	var credentials iscsi.Text
 	if answer.Get("AuthMethod") == "CHAP" {
-		if credentials, err = n.answerChallenge(ctx); err != nil {
+		credentials, err = n.answerChallenge(ctx)
+		if err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,8 @@ func (a *applier) run() error {
 // prefetchWrites is called for each record. It announces the writes that follow
 // to the store, which would otherwise read partly written blocks one at a time.
 func (a *applier) prefetchWrites() {
-	if a.prefetchedCount--; a.prefetchedCount <= 0 {
+	a.prefetchedCount--
+	if a.prefetchedCount <= 0 {
 		var extents []base.DeviceRange
 		extents, a.prefetchedCount = a.outbox.reader.peekWrites(a.prefetchExtents[:])
 		a.volume.store.Prefetch(extents)

@@ -97,7 +97,8 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
-	if err = index.locations.file.accessMapping(func() error { return s.recoverState(previousSize) }); err == nil {
+	err = index.locations.file.accessMapping(func() error { return s.recoverState(previousSize) })
+	if err == nil {
 		err = errors.Join(cachedLog.disableReadahead(), s.allocateRecords())
 	}
 	if err != nil {

@@ -68,7 +68,8 @@ func (s *logStore) readStoredBlocks(source file, blocks []storedBlock) error {
 // readEachBlock is readStoredBlocks for a device that gains nothing from larger or parallel reads.
 func (s *logStore) readEachBlock(source file, blocks []storedBlock) error {
 	for _, block := range blocks {
-		if err := s.disk.readAt(source, block.data, block.source.slot().offset()); err != nil {
+		err := s.disk.readAt(source, block.data, block.source.slot().offset())
+		if err != nil {
 			return &ChecksumError{Offset: block.number.offset(), ReadError: err}
 		}
 	}

@@ -199,7 +199,8 @@ func (d *Device) superviseSessions(ctx context.Context) (err error) {
 			close(stopped)
 		case reply, isOpen := <-d.session.replies:
 			reply.CloseFiles()
-			if err = errDisconnected; isOpen {
+			err = errDisconnected
+			if isOpen {
 				err = fmt.Errorf("the back end answered request %d, which was not sent", reply.Request)
 			}
 		}
@@ -241,7 +242,8 @@ func (d *Device) tryToConnect(ctx context.Context, startsRing bool) error {
 	if err != nil {
 		return err
 	}
-	if d.session = opened; startsRing {
+	d.session = opened
+	if startsRing {
 		err = opened.startRing(ctx, d)
 	}
 	if err != nil {

@@ -88,7 +88,8 @@ func (s *session) startRing(ctx context.Context, d *Device) error {
 	s.send(protocol.SetRingCall, []int{d.call.descriptor}, uint64(0))
 	s.send(protocol.SetRingEnable, nil, protocol.RingState{Value: 1})
 	s.negotiateFeatures(ctx, protocol.GetFeatures, 0, 0) // Its reply shows that the back end has accepted the above.
-	if s.isRingRunning = s.err == nil; s.isRingRunning {
+	s.isRingRunning = s.err == nil
+	if s.isRingRunning {
 		d.kick.signal()
 		d.call.signal() // A previous back end may have died between a used entry and its interrupt.
 	}
@@ -142,7 +143,8 @@ func (s *session) receiveReply(ctx context.Context, request protocol.Request) (r
 	case <-ctx.Done():
 		s.err = context.Cause(ctx)
 	case received, isOpen := <-s.replies:
-		if reply = received; !isOpen {
+		reply = received
+		if !isOpen {
 			s.err = fmt.Errorf("request %d: %w", request, errDisconnected)
 		} else if reply.Request != request {
 			s.err = fmt.Errorf("request %d was answered as request %d", request, reply.Request)
