@@ -49,7 +49,7 @@ func (c *Core) tickElection() {
 	}
 	if c.election.campaignTicks--; c.election.campaignTicks <= 0 {
 		c.election.scheduleCampaign(c.config.Random)
-		if self, _ := c.members.find(c.id); self.IsVoter && c.hasReachedVoteFloor() && !c.lacksUnitMark() {
+		if self, _ := c.members.find(c.id); self.IsVoter && c.hasReachedVoteFloor() && c.mayLead() {
 			_ = c.raft.Campaign() // Cannot fail.
 		}
 	}

@@ -38,6 +38,10 @@ type MarkSurvey struct {
 	IsComplete bool
 }
 
+func (s MarkSurvey) lacksOnlyEmptyUnits() bool {
+	return len(s.SilentUnits) == 0 && len(s.EmptyUnits) > 0
+}
+
 // Comparison is a message about conflicting logs. It has exactly one field.
 type Comparison struct {
 	// RejectedEntry is a committed entry of the recipient that its leader lacks.
@@ -84,6 +88,7 @@ type conflict struct {
 	refusedVoters []MemberID
 	// hasEveryMark holds the latest answer of each peer.
 	hasEveryMark map[MemberID]bool
+	suspension   suspension
 }
 
 // deferredComparison is a request that a leader answers once a majority has confirmed round.
@@ -106,11 +111,13 @@ func (c *Core) reportConflict(peer MemberID, index uint64) {
 		c.config.Logger.Error("the log conflicts with another server's, so a server has been reverted; comparing both with the units' marks",
 			"server", c.findName(peer), "index", index)
 	}
+	c.suspendElections(peer, index)
 	c.conflict.remainingTicks = conflictTicks
 }
 
 func (c *Core) tickConflict() {
 	c.conflict.remainingTicks = max(0, c.conflict.remainingTicks-1)
+	c.tickSuspension()
 	if c.conflict.remainingTicks == 0 && !c.lacksUnitMark() {
 		c.conflict = conflict{}
 	}
@@ -143,6 +150,7 @@ func (c *Core) ReportMarks(survey MarkSurvey) {
 	known := &c.conflict.survey
 	known.IsComplete, known.SilentUnits, known.EmptyUnits = survey.IsComplete, survey.SilentUnits, survey.EmptyUnits
 	c.recordMarks(survey.Marks, survey.IsComplete)
+	c.endSuspensionIfDecided(survey)
 	request := ComparisonRequest{Marks: maps.Clone(c.conflict.survey.Marks), LastEntry: c.submitted.getLastMark()}
 	if c.canCompareLogs() {
 		request.Nonce = c.conflict.nonce
@@ -156,7 +164,7 @@ func (c *Core) ReportMarks(survey MarkSurvey) {
 // replica, so a server that cannot lead does not wait for one. Any other waits, because the missing disk may prefer its log.
 func (c *Core) canCompareLogs() bool {
 	survey := c.conflict.survey
-	return survey.IsComplete || len(survey.SilentUnits) == 0 && len(survey.EmptyUnits) > 0 && c.lacksUnitMark()
+	return survey.IsComplete || survey.lacksOnlyEmptyUnits() && c.lacksUnitMark()
 }
 
 // recordMarks adds marks to the known ones, or replaces those if isComplete.

@@ -63,6 +63,8 @@ func (c *Core) admitMessage(message Message) bool {
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
 		isCandidate := status.RaftState == raft.StateCandidate || status.RaftState == raft.StatePreCandidate
 		return !isCandidate || message.Raft.GetReject() || c.admitVote(message)
+	case pb.MsgVote, pb.MsgPreVote:
+		return c.mayVoteFor(message.From)
 	default:
 		return true
 	}
@@ -153,7 +155,7 @@ func (c *Core) admitVote(message Message) bool {
 		}
 		return false
 	}
-	return !c.lacksUnitMark()
+	return c.mayLead()
 }
 
 // stepDown ends this server's term, and gives the other servers time to elect one of them.
