@@ -30,6 +30,8 @@ type Injector struct {
 	random    *rand.Rand
 	isClaimed map[*node]bool
 	healTimes map[*node]time.Time
+	// areUnitsReserved prevents new claims of units. Only the fault that has claimed every server sets it.
+	areUnitsReserved bool
 }
 
 // NewInjector returns an injector that draws victims from random.

@@ -3,12 +3,16 @@ package nodefault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/wait"
 )
+
+// healingTimeout bounds the time from the old leader's restart until every server has the same log.
+const healingTimeout = 90 * time.Second
 
 func (i *Injector) listFollowers(leader *node) []*node {
 	return slices.DeleteFunc(slices.Clone(i.cluster.Servers), func(server *node) bool { return server == leader })
@@ -34,4 +38,43 @@ func (i *Injector) revertFollower(ctx context.Context, leader *node) error {
 	}
 	leader.Kill()
 	return errors.Join(reverted.RevertToSnapshot(), reverted.Start(), lagging.Start(), waitUntilListening(ctx, reverted), waitUntilListening(ctx, lagging))
+}
+
+// reserveUnits delays new faults of units, and waits for the end of the current ones. That keeps a revert inside the fault
+// model: a leader that cannot read the only mark that it lacks swaps the other units, and then no log has every mark.
+func (i *Injector) reserveUnits(ctx context.Context, _ *node) error {
+	i.setUnitsReserved(true)
+	return wait.UntilSuccess(ctx, func() error {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		if slices.ContainsFunc(i.cluster.Units, func(unit *node) bool { return i.isClaimed[unit] }) {
+			return errors.New("a unit has a fault")
+		}
+		return nil
+	})
+}
+
+// releaseUnitsAfterHealing ends the reservation once every server follows one leader's log, and fails after healingTimeout.
+func (i *Injector) releaseUnitsAfterHealing(ctx context.Context, _ *node) error {
+	defer i.setUnitsReserved(false)
+	ctx, cancel := context.WithTimeout(ctx, healingTimeout)
+	defer cancel()
+	return wait.UntilSuccess(ctx, func() error {
+		status, err := i.getStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("no leader after the revert: %w", err)
+		}
+		for _, server := range status.Servers {
+			if !server.IsCaughtUp {
+				return fmt.Errorf("%s has not caught up after the revert", server.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func (i *Injector) setUnitsReserved(isReserved bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.areUnitsReserved = isReserved
 }

@@ -64,7 +64,7 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 	case workload.WipeFollower, workload.WipeUnitReplica:
 		return faultSteps{[]step{i.killNode, newStep((*node).Wipe)}, restart}
 	case workload.RevertFollower: // Its victim is the leader.
-		return faultSteps{[]step{i.revertFollower}, restart}
+		return faultSteps{[]step{i.reserveUnits, i.revertFollower}, append(restart, i.releaseUnitsAfterHealing)}
 	case workload.RollBackUnitReplica:
 		return faultSteps{[]step{i.rollBackDisk, reboot}, restart}
 	default:
