@@ -1,7 +1,7 @@
 # Aged images
 
 After a simulated month an 80 GiB image has about 10,000 extents. Three things then cost far more than on a fresh one.
-Every figure here is from 32 shared cores with a load average of 100 to 400, with units on the machine's virtual disk, so times are upper bounds.
+Every figure here is from 32 shared cores with a load average of 30 to 400, so times are upper bounds.
 
 ## One server call stopped a whole image
 
@@ -17,6 +17,10 @@ stopped every later read and overwrite.
 Replies now overtake each other. A fetch therefore carries the ranges that were freed or written through the server while it ran, and the
 cache wins there. With that list removed, `TestModel/DelayedServer` reads wrong data. A deallocation drains only its own blocks: their
 records, their layout commits and the reads in flight. An overwrite pays one more branch.
+
+Throughput did not change measurably. `fencefs bench` with 4 hosts, 2 units on tmpfs, 32 empty images with working sets of 512 MiB, 4 KiB writes at
+depth 128 and 1 s per run, alternated, saved 311,824; 279,360; 234,840 writes a second before, and 276,632; 124,888; 322,256 after. At most 4,200 writes
+of each run were first writes, so that is not their rate.
 
 What failed:
 
@@ -34,7 +38,7 @@ fetches 4,096 entries per call in the background, four calls per client at most.
 | 20,000 (80 GiB, aged) | 19; 26; 17 ms | 1 |
 | 120,000 | 111; 147; 101 ms | not counted |
 
-The images were those of `createFragmentedImage`. A 2 TiB image has up to 500,000 entries, so about 0.6 s by extrapolation.
+The images were those of `createFragmentedImage`, in a test cluster. A 2 TiB image has up to 500,000 entries, so about 0.6 s by extrapolation.
 
 The take keeps a read layout's extents without a version number, because nothing changes them while the layout is held. Wrong guess: that holds for
 every take. A former holder's take commits its orphans, which the read layout has listed as holes, so its cache is dropped.
