@@ -57,7 +57,9 @@ One hypervisor with `GOMAXPROCS=32` on a quiet machine, closed loop, 1.5 s runs.
 | 64 KiB reads | 20,698; 21,990 (175) | 18,761; 19,413 (149) | |
 | 1 MiB writes | 2,528; 2,510 (2,470) | 2,321; 2,198 (2,030) | |
 
-Large requests cost 15% less CPU, but their closed-loop rate fell by about 10%.
+Large requests cost 15% less CPU, but their closed-loop rate fell by about 10%. On the loaded machine, three runs each could not repeat that
+(1 MiB writes: 2,828-3,495 on ae63efc, 3,838-4,697 now), nor separate a parallel threshold of 40% from the 75% that we kept (3,011-4,488).
+There, depth 1 was slower than on ae63efc: 1,239-1,363 against 1,542-1,828, and 1,597-1,683 with 40%. That needs a quiet machine.
 
 ## What did not pay
 
