@@ -86,7 +86,9 @@ func TestServerIsWipedDuringARollingUpgrade(t *testing.T) {
 	c.waitForNewestVersion()
 	for _, name := range serverNames { // Each pair is a quorum.
 		c.stopNode(name)
-		c.startGuest("host1", "without-"+name, 3).WaitForProgress()
+		guest := c.startGuest("host1", "without-"+name, 3)
+		guest.WaitForProgress()
+		guests = append(guests, guest) // It must stop before the cleanups, which end the servers that start after it.
 		c.startNode(c.CLI, name)
 		c.waitForNode(name)
 	}
