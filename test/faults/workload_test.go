@@ -53,10 +53,12 @@ func TestHostDeathInStorm(t *testing.T) {
 	}
 }
 
+// The pause names no image count, because a migration that gathers images on the victim would wait for
+// the end of the stall, and so delay the pause. The stall lasts as long as the preset's, to include the fence.
 func TestHostPauseWithQueuedWrites(t *testing.T) {
-	result := runWorkload(t, "host-pause-with-queued-writes", "duration_s=7", `events=[
-		{"at_s": 1, "action": "stall_unit_queue", "duration_s": 4},
-		{"at_s": 2, "action": "pause_host", "duration_s": 4, "images": 8, "hosts": 2}]`)
+	result := runWorkload(t, "host-pause-with-queued-writes", "duration_s=11", `events=[
+		{"at_s": 1, "action": "stall_unit_queue", "count": 2, "duration_s": 8},
+		{"at_s": 2, "action": "pause_host", "duration_s": 8, "hosts": 2}]`)
 	if result.AbortedCommandCount == 0 {
 		t.Fatal("no queued command was aborted")
 	}
