@@ -224,6 +224,28 @@ func (m *machine) resume() {
 	m.serial.requireProgress(m.t)
 }
 
+func (m *machine) executeMonitorCommand(commandLine string) (output string) {
+	m.t.Helper()
+	require.NoError(m.t, m.tryExecute("human-monitor-command", map[string]any{"command-line": commandLine}, &output))
+	return output
+}
+
+// disableTimer masks IRQ 0 in the interrupt controller, and waits until bootProgram
+// has halted at the end of its loop. It then has no request in flight, and makes none.
+func (m *machine) disableTimer() {
+	m.t.Helper()
+	m.executeMonitorCommand("o /b 0x21 0xff")
+	testcluster.WaitUntil(m.t, "the guest halts", func() bool {
+		registers := m.executeMonitorCommand("info registers")
+		return strings.Contains(registers, "EIP=00007c38") && strings.Contains(registers, "HLT=1")
+	})
+}
+
+func (m *machine) enableTimer() {
+	m.t.Helper()
+	m.executeMonitorCommand("o /b 0x21 0xfe")
+}
+
 // incomingArguments start the paused destination of a migration, as libvirt does.
 var incomingArguments = []string{"-incoming", "defer", "-S"}
 

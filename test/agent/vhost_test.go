@@ -119,9 +119,11 @@ func TestVhostUserDestinationNeedsTheSourcesAgent(t *testing.T) {
 
 	t.Log("a guest that was paused while its agent was dead migrates later")
 	source = destination
+	source.disableTimer() // QEMU cannot load a ring in which a request has completed since the pause.
 	s.Agents[1].Kill()
 	source.execute("stop", nil)
 	s.resumeAgent(1, source)
+	source.enableTimer()
 	destination = startMachine(t, s.describeVhostMachine(0, incomingArguments...))
 	source.migrateTo(destination)
 	destination.resume()
