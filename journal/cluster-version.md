@@ -16,3 +16,7 @@ The encoder looks at the bytes that it has just written instead.
 off, and programs link the client. They negotiate each call instead.
 
 **The cost** is that apply keeps the old rules beside the new ones, because a log of version 1 must replay to the same state.
+
+**A side effect of the new tables.** Every package that could reach `metadata.State` instantiated all its B-trees again, which took 26 s of CPU
+and 44 MB of object code each. Behind interfaces, an importer takes 7 s and 9 MB. That made each loop's body escape to the heap: an allocation and
+commit rose from 53 to 154 allocations and from 41 to 57 µs. With `keepOnStack` it takes 60 and 42 µs.
