@@ -49,6 +49,12 @@ They count as members for other openers, which protects an idle guest that was a
 **A host that answers heartbeats is never fenced by an open.** If it cannot answer the question, the member counts as live. If it says that the member has ended but
 never finishes, the member is released after at most a lease, and the usual recall bounds the rest.
 
+**A candidate's open waits for the fence.** The model's fence is one step. In the product it begins in the log, and the holder can save writes until each of the
+image's units has preempted its key. Guests and destinations waited for that, but a candidate did not. The simulation found 2 seeds in 100,000 in which the holder saved a write
+after a candidate's open had returned, and the candidate then took the image. Neither candidate had read anything by then, because reads wait for the same fence.
+So the checker could have dated a view from its first read instead. That would make the rule depend on every read path and cache, whereas the wait costs a tool
+only what its first read or write would have waited.
+
 ## Not built
 
 The model's clause for vhost-user (in-order completion, and stricter refusals of a destination). `OpenOptions.RequireWritable` exists for it, and write-through

@@ -81,6 +81,8 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 		err = s.checkNoLayouts(c.File, base.WholeFile())
 	case opener.Role == RoleDestination:
 		err = s.checkNoWriteLayouts(c.File, func(Layout) bool { return true })
+	case opener.Role == RoleCandidate: // Until its fence is confirmed, a former writer can still save writes.
+		err = s.checkSettled(c.File, base.WholeFile())
 	}
 	return ownership, *opener, err
 }

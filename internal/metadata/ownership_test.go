@@ -145,6 +145,18 @@ func TestCandidateLosesToAHolderThatReturns(t *testing.T) {
 	f.requireRole(f.holder, RoleRevoked)
 }
 
+func TestCandidateOpensOnlyAfterTheHoldersFenceIsConfirmed(t *testing.T) {
+	f := newImageFixture(t)
+	toolOpen := f.newOpen(1, Intent{}, listSilent(f.holder))
+	kernelOpen := OpenFile{Client: f.connectStock(1).ID, File: f.image, Access: ShareBoth, Answers: toolOpen.Answers}
+	mustApply(f.fixture, FenceHost{Name: "host0"})
+	requireConflict(f.fixture, toolOpen, f.hosts[0])
+	requireConflict(f.fixture, kernelOpen, f.hosts[0])
+	f.confirmFences()
+	f.open(toolOpen, RoleCandidate)
+	mustApply(f.fixture, kernelOpen)
+}
+
 func TestReleasedHolderCannotReplay(t *testing.T) {
 	f := newImageFixture(t)
 	requireError(f.fixture, ReleaseAttachment{f.image, f.holder.Attachment, false}, ErrInUse)

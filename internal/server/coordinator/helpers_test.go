@@ -227,9 +227,9 @@ func (f *fixture) waitForUnitStatus(id base.UnitID, expected metadata.UnitStatus
 }
 
 // waitForReasons waits until count of the wait reasons of file contain text.
-func (f *fixture) waitForReasons(file base.FileID, text string, count int) {
+func (f *fixture) waitForReason(file base.FileID, text string) {
 	f.t.Helper()
-	testcluster.WaitUntil(f.t, text, func() bool { return strings.Count(strings.Join(f.ListWaitReasons(file), "\n"), text) == count })
+	testcluster.WaitUntil(f.t, text, func() bool { return strings.Count(strings.Join(f.ListWaitReasons(file), "\n"), text) == 1 })
 }
 
 // holdQueue makes the first unit hold data commands. It returns once start has caused one.

@@ -59,7 +59,7 @@ func TestCostlyCommandsEnterTheLogWithinABudget(t *testing.T) {
 		}))
 	}
 	for _, file := range files {
-		f.waitForReasons(file, "deallocation", 1)
+		f.waitForReason(file, "deallocation")
 	}
 	_, hugeError := writer.requestLayout(emptyFile, base.IOModeReadWrite, base.FileRange{End: 1 << 30})
 	queuedCount := f.log.countQueued()

@@ -76,7 +76,7 @@ func TestTakeoverWaitsForMediatedWrite(t *testing.T) {
 		write = startAsync(func() error { return source.writeMediated(image, Segment{32 << 20, newBlock(1)}) })
 	})
 	takeover := destination.startLayoutRequest(image, firstBlock)
-	f.waitForReasons(image, "layout request is in progress", 1)
+	f.waitForReason(image, "layout request is in progress")
 	if _, isGranted := f.findLayout(destination.Client, image); isGranted {
 		t.Fatal("the image was granted while a mediated write of its previous writer was queued in the unit")
 	}

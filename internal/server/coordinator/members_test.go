@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -75,6 +76,28 @@ func TestOpenFencesASilentMemberThatHasNoLayout(t *testing.T) {
 	if _, isLive := f.Clone().FindKeyHolder(holder.key); isLive {
 		t.Error("the silent host still has its key")
 	}
+}
+
+func TestToolOpensOnlyOnceTheSilentHolderCannotWrite(t *testing.T) {
+	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.RecallTimeout = shortTimeout })
+	image, holder, tool := f.createImage(), f.addHost("holder"), f.addHost("tool")
+	holder.Attachment = holder.openGuest(image).ID
+	writeDirect := holder.register(holder.getWriteLayout(image, firstBlock))
+	node := f.getPrimaryNode(image)
+	f.check(node.Pause()) // It cannot confirm the fence.
+
+	var attachment metadata.Attachment
+	opened := startAsync(func() (err error) {
+		attachment, err = f.OpenAttachment(t.Context(), metadata.OpenAttachment{Client: tool.Client, File: image, Owner: "tool"})
+		return err
+	})
+	f.waitForReason(image, "conflicting layouts")
+	f.check(node.Resume())
+	f.check(<-opened)
+	if attachment.Role != metadata.RoleCandidate {
+		t.Errorf("the tool is %v, expected a candidate", attachment.Role)
+	}
+	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
 }
 
 func (f *fixture) QueryHandoff(context.Context, base.ClientID, base.FileID, string, HandoffStage) (HandoffAnswer, error) {

@@ -89,7 +89,7 @@ func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
 
 	result := successor.startLayoutRequest(blocked, firstBlock)
 	successor.getWriteLayout(unaffected, firstBlock)
-	f.waitForReasons(blocked, metadata.ErrUnitUnavailable.Error(), 1)
+	f.waitForReason(blocked, metadata.ErrUnitUnavailable.Error())
 	f.check(node.Resume())
 	f.check(<-result)
 	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)

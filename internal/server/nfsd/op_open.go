@@ -130,7 +130,7 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 			continue
 		}
 		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict {
-			// The deny mode contradicts a layout that has outlived its open.
+			// The deny mode contradicts a layout that has outlived its open, or a writer's fence is unconfirmed.
 			result, err = coordinator.ProposeExclusive(c.session.lifetime, c.coordinator, "open", command.File, command)
 		}
 		if !result.Created {
