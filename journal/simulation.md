@@ -30,6 +30,11 @@ Faults are drawn after steps, not at times, so busy protocols get more of them. 
 Three other failures were mistakes of the simulation: a wiped replica without an identity check, zeroing that
 blocked the unit's polling, and a checker that ignored writes on a primary between its deposal and its peer's promotion.
 
+Once runs continued from a restore, 15 seeds of 100,000 read a write that the checker did not know. Each write had begun in the last event before the
+restore, and so at the same virtual time. A comparison with `<` took it for a write of the new history, which the model host then repeated there, while the checker had
+dropped it with the old one. Only the shared file showed it, since an image's old attachment is refused. The real client compares history ids, not times.
+Two more seeds found that [a candidate's open did not wait for a fence](image-ownership.md).
+
 It missed one. The model unit returned the shared `scsi.ErrReservationConflict` value, and the real initiator a
 new error with that status, so the driver's `errors.Is` held only in the model. A test on real processes found the hung fence.
 

@@ -95,7 +95,7 @@ func (c *checker) beginWrite(host string, block target, isDiscard bool) *write {
 }
 
 func (c *checker) recordSave(w *write, isResumed bool) {
-	if w.startTime < c.restoreTime {
+	if c.isBeforeRestore(w.startTime) {
 		return // Its reply was in transit, and the restore has decided its outcome.
 	}
 	w.saveTime = c.now
@@ -108,7 +108,7 @@ func (c *checker) recordSave(w *write, isResumed bool) {
 // checkRead verifies that a read returned data of its own block, which no write
 // had superseded: none began after it was saved, and was saved before the read began.
 func (c *checker) checkRead(host string, address blockAddress, startTime time.Duration, data *write) {
-	if startTime < c.restoreTime {
+	if c.isBeforeRestore(startTime) {
 		return
 	}
 	c.record("read verified", host, address, data)

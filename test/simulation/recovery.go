@@ -100,6 +100,10 @@ func (c *checker) beginHistory(state *metadata.State) {
 	}
 }
 
+// isBeforeRestore reports whether the event at eventTime belongs to an earlier history.
+// A restore runs between two events, so restoreTime is the time of the last event before it.
+func (c *checker) isBeforeRestore(eventTime time.Duration) bool { return eventTime <= c.restoreTime }
+
 // isForeign reports whether the running server has a disk from before a restore.
 func (v *server) isForeign() bool {
 	id := v.replica.Core().Status().History.ID

@@ -80,7 +80,7 @@ func computeChecksum(blocks []*write) uint32 { return crc32.ChecksumIEEE(fmt.App
 func (c *checker) scheduleRestore() {
 	backup, backupTime := c.state.Clone(), c.now
 	c.schedule(c.drawDuration(maxBackupAge), func() {
-		if backupTime > c.restoreTime {
+		if !c.isBeforeRestore(backupTime) {
 			c.checkRestore(backup, backupTime)
 		}
 	})

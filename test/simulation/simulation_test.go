@@ -65,6 +65,27 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// TestRegressionSeeds runs seeds that have failed. A change to the order of random draws gives them other runs.
+func TestRegressionSeeds(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"write begins in the last event before a restore": {
+			15001585, 15005693, 15015849, 15018761, 15040233, 15042033, 15045349, 15047785,
+			15048241, 15056969, 15063889, 15069477, 15071269, 15078061, 15093581,
+		},
+		"candidate opens during an unconfirmed fence": {15012607, 15023487},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range seeds {
+				_, err := Run(Options{Seed: seed})
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+}
+
 func TestReplay(t *testing.T) {
 	if *replaySeed != 0 {
 		if _, err := Run(Options{Seed: *replaySeed, Trace: os.Stdout}); err != nil {

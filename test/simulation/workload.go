@@ -58,7 +58,7 @@ func (c *client) runOperation(name string, index int, attempt func(target) error
 	var opened handle
 	startTime := c.now
 	c.task.retry(func() error {
-		if startTime < c.checker.restoreTime {
+		if c.checker.isBeforeRestore(startTime) {
 			return nil // A client repeats nothing in a restored history.
 		}
 		current, err := c.openFile(name)
