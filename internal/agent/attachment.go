@@ -52,8 +52,6 @@ type attachment struct {
 	record        attachmentRecord
 	stopWatching  context.CancelFunc // Nil until the first open has succeeded.
 	hasPeerExited bool
-	// unpluggedSocket is the vhost-user socket whose last connection the process has closed with its rings stopped.
-	unpluggedSocket *imageSocket
 }
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
@@ -115,11 +113,16 @@ func (a *attachment) resumeAndUnlock() {
 // addConnectionLocked opens the file unless it is open.
 func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	a.updateState(func() { a.connections = append(a.connections, request.connection) })
-	switch {
+	switch socket := request.connection.socket; {
+	case socket != nil && socket.isDetached():
+		err = fmt.Errorf("socket %s is detached", socket.Path)
 	case a.record.ImageID == 0:
 		err = a.openFirstLocked(request)
 	case a.file.Load() == nil:
 		err = a.reopenLocked()
+	}
+	if err == nil {
+		err = a.saveUnpluggedLocked(false)
 	}
 	if err != nil {
 		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
@@ -218,6 +221,9 @@ func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.removeConnectionLocked(removed, isOrderly && !a.isBarred.Load())
+	if removed.socket != nil {
+		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
+	}
 }
 
 func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) {

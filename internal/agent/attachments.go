@@ -25,6 +25,7 @@ import (
 // It ends when its process exits, or when the process closes the image with
 // NBD_CMD_DISC and has not been refused it. Not even the deletion of the image
 // ends it, or the process could reconnect to another image of the same name.
+// The detach of its socket does, and then a staleClientRecord keeps the process out.
 type attachmentTable struct {
 	ctx     context.Context // Ends with the agent.
 	cluster *client.Client  // Set by resume.
@@ -143,6 +144,10 @@ func (t *attachmentTable) checkNewAttachment(request openRequest, imageID uint64
 	}
 	if request.connection.socket == nil {
 		return nil
+	}
+	err := t.records.checkStaleClient(request.key)
+	if err != nil {
+		return err
 	}
 	imageAttachmentCount := 0
 	for _, a := range t.byKey {

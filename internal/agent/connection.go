@@ -129,7 +129,7 @@ func (c *connection) parseName(name string) (attachmentKey, error) {
 	case image != "" && image != c.socket.Image:
 		return attachmentKey{}, fmt.Errorf("this socket serves only image %q, not %.255q", c.socket.Image, image)
 	}
-	return attachmentKey{Image: c.socket.Image, Peer: c.peer.process, Tag: c.socket.Role.applyTo(tag)}, nil
+	return attachmentKey{Image: c.socket.Image, Peer: c.peer.process, Tag: c.socket.Role.applyTo(tag), SocketPath: c.socket.Path}, nil
 }
 
 func explainMissingImage(image string, err error) error {

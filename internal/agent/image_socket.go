@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -84,9 +85,26 @@ func (s *imageSocket) authorize(p peer) error {
 	case err != nil || claimed == s.record:
 		return err
 	}
-	err = s.table.records.save(claimed)
+	request := s.record
+	request.UserID = nil
+	// One attach can create two sockets, and the unused one must not stay open to other users.
+	for _, other := range s.table.byPath {
+		if other != s && other.record.UserID == nil && other.record.satisfies(request) {
+			record := other.record
+			record.UserID = claimed.UserID
+			err = errors.Join(err, other.saveLocked(record))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.saveLocked(claimed)
+}
+
+func (s *imageSocket) saveLocked(record socketRecord) error {
+	err := s.table.records.save(record)
 	if err == nil {
-		s.record = claimed
+		s.record = record
 	}
 	return err
 }

@@ -19,11 +19,17 @@ type attachmentKey struct {
 	// Tag separates the attachments of one process that serves several guests, and may declare a role.
 	Tag      string   `json:"tag"`
 	Protocol Protocol `json:"protocol,omitempty"`
+	// SocketPath is empty for the socket of all images.
+	SocketPath string `json:"socket_path,omitempty"`
 }
 
 // formatOwner returns the identity under which the servers know the attachment.
 func (k attachmentKey) formatOwner() string {
 	owner := fmt.Sprintf("pid %d/%s/%s/%s", k.Peer.PID, k.Peer.StartTime, k.Peer.BootID, k.Tag)
+	if k.SocketPath != "" {
+		hash := sha256.Sum256([]byte(k.SocketPath))
+		owner = fmt.Sprintf("socket %x %s", hash[:nameHashSize], owner)
+	}
 	if k.Protocol != ProtocolNBD {
 		return string(k.Protocol) + " " + owner
 	}
@@ -42,6 +48,8 @@ type attachmentRecord struct {
 	IsReadOnlyExport bool `json:"is_read_only_export,omitempty"`
 	// IsReadOnly is the flag that the client was told. A reconnect keeps it.
 	IsReadOnly bool `json:"is_read_only,omitempty"`
+	// IsUnplugged means that the process has closed its last vhost-user connection with the rings stopped.
+	IsUnplugged bool `json:"is_unplugged,omitempty"`
 	// IsEnding means that only the detach remains to be done.
 	IsEnding bool `json:"is_ending,omitempty"`
 	// HasLostWrites means that a retention log vanished or was damaged, perhaps with unsynced writes of this attachment.
@@ -52,11 +60,16 @@ type attachmentRecord struct {
 // so that the agent can detach those whose process exited while it was down.
 type attachmentRecords struct {
 	store[attachmentRecord]
+	staleClients     store[staleClientRecord]
 	runtimeDirectory string
 }
 
 func newAttachmentRecords(dataDirectory, runtimeDirectory string) attachmentRecords {
-	return attachmentRecords{store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")}, runtimeDirectory}
+	return attachmentRecords{
+		store:            store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")},
+		staleClients:     store[staleClientRecord]{filepath.Join(dataDirectory, "stale-clients")},
+		runtimeDirectory: runtimeDirectory,
+	}
 }
 
 // getOrderMarkerPath returns the path of ringOrder's marker. It is in memory, since a migration's downtime includes it.

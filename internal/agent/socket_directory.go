@@ -22,13 +22,15 @@ const (
 	// socketDirectoryMode lets a client reach a socket, but not list the others.
 	socketDirectoryMode = 0o711
 	nameHashSize        = 8
+	// firstGeneration selects the default path of a socket. Later generations have their number in the name.
+	firstGeneration = 1
 )
 
 var (
 	uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	// plainNamePattern matches the names that need no quoting in a URL, a shell or QEMU's options.
 	plainNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
-	vhostNamePattern = regexp.MustCompile(`^([^@].*)` + vhostMarker + `(?:@(guest|incoming|readonly))?\.sock$`)
+	vhostNamePattern = regexp.MustCompile(`^([^@].*)` + vhostMarker + `(?:@(guest|incoming|readonly))?(?:@\d+)?\.sock$`)
 )
 
 // SocketDirectory holds the sockets that serve one image each. Their paths depend
@@ -49,9 +51,12 @@ func (d SocketDirectory) getDomainDirectory(uuid string) string {
 	return filepath.Join(string(d), domainDirectoryPrefix+uuid)
 }
 
-// getDefaultPath names a socket after its image, or after a hash if the name is unsuitable. domain may be empty.
-func (d SocketDirectory) getDefaultPath(socket *Socket, domain string) string {
+// getPath names a socket after its image, or after a hash if the name is unsuitable. domain may be empty.
+func (d SocketDirectory) getPath(socket *Socket, domain string, generation int) string {
 	image, directory, suffix := socket.Image, string(d), socketSuffix
+	if generation != firstGeneration {
+		suffix = fmt.Sprintf("@%d%s", generation, suffix)
+	}
 	if domain != "" {
 		directory = d.getDomainDirectory(domain)
 	}
@@ -81,7 +86,7 @@ func ParseVhostPath(path string) (Socket, error) {
 // resolvePath checks the path of socket, or gives it the default one. A domain may use
 // any name in its own directory, or the path that the image has without a domain.
 func (d SocketDirectory) resolvePath(socket *Socket) error {
-	defaultPath := d.getDefaultPath(socket, socket.Domain)
+	defaultPath := d.getPath(socket, socket.Domain, firstGeneration)
 	if socket.Path == "" {
 		socket.Path = defaultPath
 	}
@@ -92,7 +97,7 @@ func (d SocketDirectory) resolvePath(socket *Socket) error {
 		return fmt.Errorf("this agent does not know the protocol %q", socket.Protocol)
 	case socket.Domain != "" && !uuidPattern.MatchString(socket.Domain):
 		return fmt.Errorf("domain %q is not a UUID in lower case; see 'virsh domuuid'", socket.Domain)
-	case !isInDomainDirectory && socket.Path != d.getDefaultPath(socket, ""):
+	case !isInDomainDirectory && socket.Path != d.getPath(socket, "", firstGeneration):
 		return fmt.Errorf("socket %q of image %q is not this domain's own; use %s", socket.Path, socket.Image, defaultPath)
 	case len(socket.Path) > config.MaxSocketPathBytes:
 		return fmt.Errorf("socket %q exceeds the %d bytes of a Unix socket address; choose a shorter name or nbd_socket", socket.Path, config.MaxSocketPathBytes)

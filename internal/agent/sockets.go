@@ -3,7 +3,10 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 )
 
@@ -61,30 +64,60 @@ func (t *socketTable) listenLocked(record socketRecord) error {
 	return nil
 }
 
-// attach creates socket, or replaces it if it differs, and returns its path.
+// attach creates socket, and returns its path. If a running process is refused at the
+// default path, it adds a second socket at which none is, and returns the path of that.
 func (t *socketTable) attach(socket Socket) (path string, err error) {
+	hasDefaultPath := socket.Path == ""
 	err = t.directory.resolvePath(&socket)
-	if err != nil {
-		return "", err
+	if err == nil {
+		err = t.createSocket(socket)
 	}
+	if err != nil || !hasDefaultPath {
+		return socket.Path, err
+	}
+	for generation := firstGeneration; ; generation++ {
+		socket.Path = t.directory.getPath(&socket, socket.Domain, generation)
+		err = t.lockForAttach(socket.Path) // An attachment that it ends may make the path stale.
+		if err != nil {
+			return "", err
+		}
+		t.mutex.Unlock()
+		stalePaths, err := t.server.attachments.records.listStalePaths()
+		switch {
+		case err != nil:
+			return "", err
+		case slices.Contains(stalePaths, socket.Path):
+		case generation == firstGeneration:
+			return socket.Path, nil
+		default:
+			return socket.Path, t.createSocket(socket)
+		}
+	}
+}
+
+// createSocket creates socket, or replaces it if it differs.
+func (t *socketTable) createSocket(socket Socket) (err error) {
 	record := socketRecord{Socket: socket}
 	record.BootID, _ = getBootID()
 	record.ImageID, err = t.server.attachments.cluster.LookUpID(t.server.ctx, socket.Image)
 	if err != nil {
-		return "", explainMissingImage(socket.Image, err)
+		return explainMissingImage(socket.Image, err)
 	}
 
-	t.mutex.Lock()
+	err = t.lockForAttach(socket.Path)
+	if err != nil {
+		return err
+	}
 	defer t.mutex.Unlock()
 	existing := t.byPath[socket.Path]
 	switch {
 	case existing == nil && len(t.byPath) >= t.server.limits.socketCount:
-		return "", fmt.Errorf("the agent has reached its limit of %d sockets; run 'fencefs agent detach' for unused ones", t.server.limits.socketCount)
+		return fmt.Errorf("the agent has reached its limit of %d sockets; run 'fencefs agent detach' for unused ones", t.server.limits.socketCount)
 	case existing == nil:
 	case existing.record.satisfies(record):
-		return socket.Path, nil
+		return nil
 	case existing.record.isUsedByOtherDomain(socket.Domain):
-		return "", fmt.Errorf("socket %s is in use by domain %s", socket.Path, existing.Domain)
+		return fmt.Errorf("socket %s is in use by domain %s", socket.Path, existing.Domain)
 	default:
 		err = t.removeLocked(existing)
 	}
@@ -95,10 +128,10 @@ func (t *socketTable) attach(socket Socket) (path string, err error) {
 		err = t.listenLocked(record)
 	}
 	if err != nil {
-		return "", errors.Join(err, t.records.remove(record.Path))
+		return errors.Join(err, t.records.remove(record.Path))
 	}
 	t.server.logger.Info("created a socket", "image", socket.Image, "path", socket.Path)
-	return socket.Path, nil
+	return nil
 }
 
 // satisfies reports whether requested repeats the request that created r.
@@ -126,9 +159,7 @@ func (t *socketTable) detach(isSelected func(Socket) bool) (result DetachResult,
 	}
 	t.mutex.Unlock()
 	for _, socket := range removed {
-		if socket.Protocol == ProtocolVhostUser {
-			t.server.attachments.endUnplugged(socket)
-		}
+		err = errors.Join(err, t.endDetached(socket.Path))
 		result.SocketCount++
 		result.ConnectionCount += int(socket.connectionCount.Load())
 	}
@@ -150,6 +181,18 @@ func (t *socketTable) countSockets() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return len(t.byPath)
+}
+
+func (t *socketTable) isAttached(path string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isAttachedLocked(path)
+}
+
+// isAttachedLocked is also true for a socket that could not be restored, so that its guest resumes after a repair.
+func (t *socketTable) isAttachedLocked(path string) bool {
+	_, err := os.Stat(t.records.getPath(path))
+	return t.byPath[path] != nil || !errors.Is(err, fs.ErrNotExist)
 }
 
 // findSocket returns the socket at path, or nil.

@@ -14,7 +14,6 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -22,8 +21,6 @@ const (
 	destinationPollInterval = time.Second
 	// sizePollInterval makes up for a lost report of a resize.
 	sizePollInterval = time.Minute
-	// unplugTimeout bounds a detach's wait for the last requests of a connection that its process has closed.
-	unplugTimeout = 5 * time.Second
 )
 
 // vhostDisk is the part of a vhost-user attachment that outlasts its connections. It implements client.Observer.
@@ -163,7 +160,7 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 	s, socket := c.server, c.socket
 	releaseSlots := sync.OnceFunc(c.releaseSlots)
 	defer releaseSlots()
-	key := attachmentKey{Image: socket.Image, Peer: c.peer.process, Tag: string(socket.Role), Protocol: ProtocolVhostUser}
+	key := attachmentKey{Image: socket.Image, Peer: c.peer.process, Tag: string(socket.Role), Protocol: ProtocolVhostUser, SocketPath: socket.Path}
 	options := s.guests.chooseOpenOptions(c.peer, key.Tag)
 	if !options.ReadOnly {
 		options.Guest, options.RequireWritable = true, true
@@ -219,33 +216,26 @@ func (a *attachment) hasOtherOpenConnection(c *connection) bool {
 }
 
 // removeVhostConnection undoes addConnection. The protocol has no orderly end, so the attachment
-// of a running process ends only once it has unplugged the device and the socket is detached.
+// of a running process ends only once the socket is detached too.
 func (a *attachment) removeVhostConnection(removed *connection, isUnplugged bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.unpluggedSocket = nil
-	if isUnplugged {
-		a.unpluggedSocket = removed.socket
-	}
 	a.removeConnectionLocked(removed, isUnplugged && removed.socket.isDetached())
+	if a.phase == phaseActive {
+		a.logFailure("cannot update an attachment record", a.saveUnpluggedLocked(isUnplugged && len(a.connections) == 0))
+		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
+	}
 }
 
-// endUnplugged ends the attachments that were unplugged from a socket that has just been detached.
-func (t *attachmentTable) endUnplugged(socket *imageSocket) {
-	ctx, cancel := context.WithTimeout(t.ctx, unplugTimeout)
-	defer cancel()
-	isClosing := func(c *connection) bool { return c.socket == socket && !c.isOpen() }
-	for _, a := range t.listAttachments() {
-		if a.disk == nil || a.imageID != socket.imageID || a.key.Tag != string(socket.Role) || a.key.Peer.hasExited() {
-			continue
-		}
-		for ctx.Err() == nil && slices.ContainsFunc(a.listConnections(), isClosing) {
-			wait.Sleep(ctx, hangUpPollInterval)
-		}
-		a.mutex.Lock()
-		if a.phase == phaseActive && a.unpluggedSocket == socket {
-			a.removeConnectionLocked(nil, true)
-		}
-		a.mutex.Unlock()
+func (a *attachment) saveUnpluggedLocked(isUnplugged bool) error {
+	if a.record.IsUnplugged == isUnplugged {
+		return nil
 	}
+	updated := a.record
+	updated.IsUnplugged = isUnplugged
+	err := a.table.records.save(updated)
+	if err == nil {
+		a.record = updated
+	}
+	return err
 }

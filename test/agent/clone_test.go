@@ -132,5 +132,5 @@ func TestRebootedHostReleasesItsImages(t *testing.T) {
 	if !bootCopy(t, agent, "").waitForVerdict(t) {
 		t.Fatal("the rebooted host was refused")
 	}
-	testcluster.WaitUntil(t, "the attachment has ended", func() bool { return !strings.Contains(cluster.RunCLI("image", "info", imageName), "pid ") })
+	waitUntilImageIsUnused(t, cluster)
 }
