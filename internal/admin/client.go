@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,9 @@ const (
 	leaderTimeout = 8 * time.Second
 	// connectTimeout includes the TLS handshake, which a paused server never completes.
 	connectTimeout = 2 * time.Second
-	retryInterval  = 50 * time.Millisecond
+	// readTimeout bounds each wait for a part of a response. TCP keepalives do not detect a paused server.
+	readTimeout   = OperationTimeout + 10*time.Second
+	retryInterval = 50 * time.Millisecond
 )
 
 // ErrNoLeader is the error of a call that found no leader. The call can safely be repeated.
@@ -41,8 +44,25 @@ type Client struct {
 // notExecutedError marks a failed attempt that had no effect.
 type notExecutedError struct{ error }
 
+// timeoutConn fails a Read that receives nothing for timeout.
+type timeoutConn struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c timeoutConn) Read(buffer []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(c.timeout)) // Read reports a closed connection.
+	count, err := c.Conn.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("the server sent nothing for %v: %w", c.timeout, err)
+	}
+	return count, err
+}
+
 // NewClient returns a client of the cluster that settings describes.
-func NewClient(settings config.Admin) (*Client, error) {
+func NewClient(settings config.Admin) (*Client, error) { return newClient(settings, readTimeout) }
+
+func newClient(settings config.Admin, readTimeout time.Duration) (*Client, error) {
 	credentials, err := pki.LoadCredentials(settings.CredentialsFile)
 	if err != nil {
 		return nil, err
@@ -57,7 +77,7 @@ func NewClient(settings config.Admin) (*Client, error) {
 			if err != nil {
 				return nil, notExecutedError{err}
 			}
-			return connection, nil
+			return timeoutConn{connection, readTimeout}, nil
 		},
 	}
 	return &Client{addresses: settings.AdminAddresses, httpClient: &http.Client{Transport: transport}}, nil

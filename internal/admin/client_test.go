@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
@@ -29,6 +33,33 @@ func newRefusingHandler(status int) http.HandlerFunc {
 	}
 }
 
+// testReadTimeout replaces readTimeout.
+const testReadTimeout = 2 * time.Second
+
+// waitForDisconnect is the handler of a server that was paused after it had accepted the request.
+func waitForDisconnect(_ http.ResponseWriter, request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+}
+
+func newCallContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*testReadTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestStalledDownloadFails(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	address := startServer(t, authority, func(response http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(response, "first part")
+		response.(http.Flusher).Flush()
+		waitForDisconnect(response, request)
+	})
+	client, err := newClient(config.Admin{CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"), AdminAddresses: []string{address}}, testReadTimeout)
+	require.NoError(t, err)
+	require.ErrorIs(t, client.DownloadBackup(newCallContext(t), io.Discard), os.ErrDeadlineExceeded)
+}
+
 func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
 	disconnect := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 	for name, test := range map[string]struct {
@@ -40,6 +71,8 @@ func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
 		"Refusal":                  {newRefusingHandler(http.StatusConflict), true, "refused"},
 		"Disconnect":               {disconnect, false, "outcome is unknown"},
 		"DisconnectIdempotent":     {disconnect, true, ""},
+		"Paused":                   {waitForDisconnect, false, "outcome is unknown"},
+		"PausedIdempotent":         {waitForDisconnect, true, ""},
 		"LeadershipLost":           {newRefusingHandler(http.StatusGatewayTimeout), false, "outcome is unknown"},
 		"LeadershipLostIdempotent": {newRefusingHandler(http.StatusGatewayTimeout), true, ""},
 	} {
@@ -50,12 +83,12 @@ func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
 				isRepeated.Store(true)
 				fmt.Fprint(response, "{}")
 			})
-			client, err := NewClient(config.Admin{
+			client, err := newClient(config.Admin{
 				CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"),
 				AdminAddresses:  []string{startServer(t, authority, test.firstServer), secondAddress},
-			})
+			}, testReadTimeout)
 			require.NoError(t, err)
-			_, err = Endpoint[Empty, Empty]{"/v1/test", test.isIdempotent}.Call(t.Context(), client, Empty{})
+			_, err = Endpoint[Empty, Empty]{"/v1/test", test.isIdempotent}.Call(newCallContext(t), client, Empty{})
 			expectSuccess := test.expectedError == ""
 			if (err == nil) != expectSuccess || isRepeated.Load() != expectSuccess || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 				t.Errorf("Call returned %v, repeated: %v; expected error %q", err, isRepeated.Load(), test.expectedError)

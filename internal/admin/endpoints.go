@@ -8,6 +8,7 @@ package admin
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
 )
@@ -62,6 +63,9 @@ var (
 	// Bootstrap is answered by a server without a leader; see Client.Bootstrap.
 	Bootstrap = Endpoint[Empty, Empty]{"/v1/bootstrap", true}
 )
+
+// OperationTimeout bounds, on the server, an operation that waits for a recall, a fence or a unit.
+const OperationTimeout = time.Minute
 
 // BackupPath streams a snapshot of the metadata instead of JSON.
 const BackupPath = "/v1/backup"

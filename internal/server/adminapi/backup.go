@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
@@ -23,7 +24,7 @@ func (c Config) serveBackup(writer http.ResponseWriter, request *http.Request) {
 
 // captureBackup replaces l.state with the state to save, once no reverted server can undo it (safety rule 15).
 func (l *leader) captureBackup(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.OperationTimeout)
 	defer cancel()
 	start := l.BeginRead()
 	err := l.recordBackup()

@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
@@ -21,11 +20,7 @@ import (
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
-const (
-	maxRequestBytes = 64 << 10
-	// operationTimeout bounds an operation that waits for a recall, a fence or a unit.
-	operationTimeout = time.Minute
-)
+const maxRequestBytes = 64 << 10
 
 // Config connects the API to its server.
 type Config struct {
@@ -113,7 +108,7 @@ func NewHandler(config Config) http.Handler {
 // addEndpoint serves an operation on any server.
 func addEndpoint[Request, Response any](r router, endpoint admin.Endpoint[Request, Response], execute func(context.Context, Request) (Response, error)) {
 	r.HandleFunc("POST "+endpoint.Path, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		ctx, cancel := context.WithTimeout(httpRequest.Context(), operationTimeout)
+		ctx, cancel := context.WithTimeout(httpRequest.Context(), admin.OperationTimeout)
 		defer cancel()
 		var request Request
 		var response Response
