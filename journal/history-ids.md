@@ -18,6 +18,8 @@ found two clusters, and a restore needs its file on one server only. The cost is
 in that window the others are empty servers that outnumber it, so they wait. They make an exception only for a process that an operator has told
 to found, and repeating `bootstrap` resumes. The alternative, to join any server that has only an initial snapshot, would restart a cluster from
 nothing if the two servers that were ahead of it booted without their disks.
+The exception also holds if a follower has the same log as the founder. It first depended on which of the two had the lower member id, and one simulated
+restore of five servers waited for good. A follower that is ahead of the founder gets no exception, since that cluster may have run without the founder.
 
 `bootstrap` first used the answers that the founder had already collected. A test mounted one real disk between that server's answer and the
 command, and the founding succeeded. It now asks again under a new nonce. It also refuses while a running replica holds data, since that shows

@@ -202,6 +202,31 @@ func TestEmptyServersJoinOnlyAFounderThatAnOperatorStarted(t *testing.T) {
 	s.bootstrap(base.History{ID: 2})
 }
 
+// The founder and one follower are no quorum of five, so the founding needs the empty servers.
+func TestEmptyServersJoinAFounderWhoseLogAFollowerHas(t *testing.T) {
+	t.Parallel()
+	for founderIndex := range 2 { // Both orders of their member ids.
+		s := newBlankSimulation(t, 1, 5)
+		s.runTicks(10)
+		founder, follower := s.replicas[founderIndex], s.replicas[1-founderIndex]
+		require.NoError(t, founder.Core().Bootstrap(base.History{ID: 1}))
+		s.isolated[founder.Name()] = true
+		s.runTicks(10)
+		follower.ReplaceDisk(founder.CopyDisk())
+		for _, replica := range s.replicas {
+			if replica != founder {
+				replica.Start()
+			}
+		}
+		clear(s.isolated)
+		s.runTicks(300)
+		if len(s.leaders) == 0 {
+			t.Fatalf("the cluster that %s founds has elected no leader", founder.Name())
+		}
+		s.requireConvergence()
+	}
+}
+
 // The foreign peer's log is longer than the cluster's and has a higher term. Raft
 // alone would elect it, or take its commit index for an acknowledgement.
 func TestForeignPeerCountsInNoQuorumAndGivesNoTerm(t *testing.T) {

@@ -233,6 +233,9 @@ func (c *Core) surveyReplies() recoverySurvey {
 		if survey.latest.LastEntry.isBefore(reply.LastEntry) {
 			survey.latest.LastEntry, survey.latest.Voters, survey.latest.IsFounding = reply.LastEntry, reply.Voters, reply.IsFounding
 		}
+		if c.isDiskEmpty() && reply.IsFounding && reply.LastEntry == survey.latest.LastEntry {
+			survey.latest.IsFounding = true // A follower with the same log may have a lower id than the founder.
+		}
 	}
 	for _, voter := range survey.latest.Voters {
 		switch reply, hasReplied := replies[voter.id()]; {

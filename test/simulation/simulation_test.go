@@ -72,7 +72,8 @@ func TestRegressionSeeds(t *testing.T) {
 			15001585, 15005693, 15015849, 15018761, 15040233, 15042033, 15045349, 15047785,
 			15048241, 15056969, 15063889, 15069477, 15071269, 15078061, 15093581,
 		},
-		"candidate opens during an unconfirmed fence": {15012607, 15023487},
+		"candidate opens during an unconfirmed fence":      {15012607, 15023487},
+		"founder and one follower of five have equal logs": {15001901},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
