@@ -211,7 +211,9 @@ func (s *scenario) openDestination(image history.ImageID) attachment {
 }
 
 func (s *scenario) openWithOptions(image history.ImageID, settings client.Config, options client.OpenOptions) attachment {
-	file, err := s.dialNewHost(settings).Open(s.t.Context(), image.String(), options)
+	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
+	defer cancel()
+	file, err := s.dialNewHost(settings).Open(ctx, image.String(), options)
 	s.requireSuccess(err)
 	return s.newAttachment(image, load.FileDevice{File: file})
 }
@@ -223,12 +225,19 @@ func (s *scenario) injectFault(action workload.Action, victim *localcluster.Node
 	return func() { s.requireSuccess(healFault()) }
 }
 
-// startTakeover makes a new host save span, while holder cannot return its layout.
+// startTakeover makes a new host open image and save span, while holder cannot return its layout.
+// The open waits for the holder's fence, so the successor is usable only after the completion.
 func (s *scenario) startTakeover(image history.ImageID, holder attachment, span history.Span) (attachment, completion) {
-	successor := s.openOnNewHost(image, client.Config{})
-	s.journal.Depose(holder.Handle())
+	host, device := s.dialNewHost(client.Config{}), new(load.FileDevice)
+	successor := s.newAttachment(image, device)
 	s.takeovers = append(s.takeovers, history.Takeover{Image: image, OldEpoch: holder.epoch, NewEpoch: successor.epoch})
-	return successor, startRequest(func() error {
+	return successor, startRequest(func() (err error) {
+		device.File, err = host.Open(successor.ctx, image.String(), client.OpenOptions{})
+		if err != nil {
+			s.t.Errorf("the successor's open of %v: %v", image, err)
+			return err
+		}
+		s.journal.Depose(holder.Handle())
 		defer s.journal.Supersede(holder.Handle(), span)
 		return successor.Save(successor.ctx, span)
 	})
