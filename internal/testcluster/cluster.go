@@ -136,6 +136,15 @@ func (c *Cluster) CreateImage(name string, size config.Size) {
 	CallAdmin(c, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: uint64(size)})
 }
 
+// WaitUntilImageIsUnused waits until the image called name has no attachment.
+func (c *Cluster) WaitUntilImageIsUnused(name string) {
+	c.t.Helper()
+	WaitUntil(c.t, "the image has no attachment", func() bool {
+		details, err := admin.GetImage.Call(c.t.Context(), c.Admin, admin.NameRequest{Name: name})
+		return err == nil && len(details.Attachments) == 0
+	})
+}
+
 // NewHostTLSConfig returns the configuration with which a client connects to
 // AdminConfig.NFSAddresses as the host called name.
 func (c *Cluster) NewHostTLSConfig(name string) *tls.Config {

@@ -132,5 +132,5 @@ func TestRebootedHostReleasesItsImages(t *testing.T) {
 	if !bootCopy(t, agent, "").waitForVerdict(t) {
 		t.Fatal("the rebooted host was refused")
 	}
-	waitUntilImageIsUnused(t, cluster)
+	cluster.WaitUntilImageIsUnused(imageName)
 }

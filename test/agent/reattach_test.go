@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
@@ -27,14 +26,6 @@ func restartAgent(cluster *testcluster.Cluster, agent *localcluster.Node) {
 func writeVhostBlock(t *testing.T, device *frontend.Device, pattern byte) {
 	t.Helper()
 	require.NoError(t, <-submitVhostRequest(device, virtio.BlockWrite, 0, bytes.Repeat([]byte{pattern}, 4096)))
-}
-
-func waitUntilImageIsUnused(t *testing.T, cluster *testcluster.Cluster) {
-	t.Helper()
-	testcluster.WaitUntil(t, "the image has no attachment", func() bool {
-		details, err := admin.GetImage.Call(t.Context(), cluster.Admin, admin.NameRequest{Name: imageName})
-		return err == nil && len(details.Attachments) == 0
-	})
 }
 
 // vhostUnplugs are the ways in which an unplug and a detach interleave with a restart of the agent.
@@ -94,7 +85,7 @@ func TestDetachReleasesTheImageAcrossARestart(t *testing.T) {
 			device := dialVhostDevice(t, attachVhostSocket(cluster, cluster.Agents[0]))
 			writeVhostBlock(t, device, 1)
 			unplug(t, cluster, cluster.Agents[0], device)
-			waitUntilImageIsUnused(t, cluster)
+			cluster.WaitUntilImageIsUnused(imageName)
 			startQEMUIO(t, cluster.Agents[1]).runCommands("read -P 1 0 4k", "write -f -P 2 0 4k")
 		})
 	}
@@ -138,7 +129,7 @@ func TestNewNBDSocketServesANewAttachmentAndRefusesAReconnection(t *testing.T) {
 	}
 	require.NoError(t, beside.Close(t.Context()))
 	destination.kill()
-	waitUntilImageIsUnused(t, cluster)
+	cluster.WaitUntilImageIsUnused(imageName)
 	for range 2 {
 		_, err = dialSocket(t, oldPath, "//guest")
 		requireErrorText(t, err, "cannot reconnect")

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/config"
@@ -192,9 +191,7 @@ func (s *scenario) restartNode(node *localcluster.Node) {
 func (s *scenario) checkFileSystem() {
 	s.machine.Runf("touch /expected/stop; while [ ! -e /expected/finished ]; do sleep 0.1; done; umount /disk")
 	_ = s.machine.Execute("quit", nil, nil)
-	testcluster.WaitUntil(s.t, "every attachment has ended", func() bool {
-		return !strings.Contains(s.cluster.RunCLI("image", "info", "disk"), "pid ")
-	})
+	s.cluster.WaitUntilImageIsUnused("disk")
 	url, rawPath := formatURL(s.cluster.Agents[1-s.agentIndex]), filepath.Join(s.t.TempDir(), "raw")
 	if s.format == "qcow2" {
 		s.runTool("qemu-img", "check", "-r", "leaks", url) // Killing a QEMU leaks clusters by design.
