@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/client/session"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
@@ -28,9 +29,9 @@ type Client struct {
 	cancel           context.CancelCauseFunc
 	background       sync.WaitGroup
 
-	hasStarted     atomic.Bool // Every File of an earlier process's retention logs exists.
-	counters       counters
-	busyInodeCount atomic.Int32 // Inodes with commands in flight.
+	hasStarted atomic.Bool // Every File of an earlier process's retention logs exists.
+	counters   counters
+	traffic    session.Traffic
 
 	// mutex is never held together with an inode's.
 	mutex         sync.Mutex
@@ -56,7 +57,7 @@ type Statistics struct {
 }
 
 type counters struct {
-	directReadBytes, directWriteBytes     atomic.Uint64
+	directReadBytes                       atomic.Uint64
 	mediatedReadBytes, mediatedWriteBytes atomic.Uint64
 	recallCount, replayCount, rejoinCount atomic.Uint64
 }
@@ -166,7 +167,7 @@ func (c *Client) Err() error { return context.Cause(c.lifetime) }
 func (c *Client) Statistics() Statistics {
 	return Statistics{
 		DirectReadBytes:    c.counters.directReadBytes.Load(),
-		DirectWriteBytes:   c.counters.directWriteBytes.Load(),
+		DirectWriteBytes:   c.traffic.WrittenBytes.Load(),
 		MediatedReadBytes:  c.counters.mediatedReadBytes.Load(),
 		MediatedWriteBytes: c.counters.mediatedWriteBytes.Load(),
 		RecallCount:        c.counters.recallCount.Load(),

@@ -9,6 +9,8 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/client/layout"
+	"github.com/fencefs/fencefs/internal/client/writeback"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -16,7 +18,7 @@ import (
 )
 
 // recoverSessions is the step that follows a failed command or a revoked key,
-// once nothing is in flight. It sends all retained records again, in order,
+// once nothing is in flight. It sends all dirty records again, in order,
 // after the old copies have been settled (safety rules 6 and 10):
 //
 //   - While the key is live, a new login settles them. The layouts still hold,
@@ -49,7 +51,7 @@ func (n *inode) recoverSessions(*Request) error {
 		n.recoveryDelay = 0 // The step's own delay applies.
 		return fmt.Errorf("%w: replay: %w", errTransient, err)
 	default:
-		return n.dropRetainedWrites(err)
+		return n.dropDirtyRecords(err)
 	}
 	return nil
 }
@@ -62,18 +64,24 @@ func mayReplaySucceedLater(err error) bool {
 }
 
 func (n *inode) replayLog() error {
-	if !n.mustRegrant && !n.isLogMediated {
+	n.mutex.Lock()
+	state := n.pipeline.State()
+	n.mutex.Unlock()
+	switch state {
+	case writeback.StateFailed:
+		return errTransient // advance fails it.
+	case writeback.StateReplaying:
 		err := n.replayDirectly()
 		if !errors.Is(err, companion.ERR_QUARANTINED) {
 			return err
 		}
 		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
-		n.isLogMediated = true
+		n.pipeline.Mediate()
 		n.invalidateAllExtents()
 		n.mutex.Unlock()
 	}
-	return n.replayThroughServer()
+	return n.replayThroughServer(state)
 }
 
 func (n *inode) adoptCurrentEpoch() error {
@@ -86,13 +94,14 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.isInvalidated {
+	if n.pipeline.State() == writeback.StateFailed {
 		return errTransient // advance fails it.
 	}
-	n.links = nil
+	n.sessions.Clear()
 	if n.epoch != current {
-		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
-		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
+		n.epoch, n.regrantedEnd = current, 0
+		n.cache, n.layoutStateID, n.unnamedGrant = layout.Cache{}, nfsclient.StateID{}, nil
+		n.pipeline.ChangeKey()
 		n.invalidateRoles()
 		n.prefetch.reset()
 		n.discards = discardPolicy{}
@@ -100,55 +109,41 @@ func (n *inode) adoptCurrentEpoch() error {
 	return nil
 }
 
-// mergeBatches replaces all batches by an empty one, and returns their syncs and layout updates.
-func (n *inode) mergeBatches() (syncs requestQueue, update layoutUpdate) {
-	for _, b := range append(n.flushingBatches, n.openBatch) {
-		syncs.pushAll(&b.syncs)
-		update.absorb(&b.update)
-	}
-	n.flushingBatches, n.openBatch = nil, n.newBatch()
-	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
-	return syncs, update
-}
-
 func (n *inode) replayDirectly() error {
 	var units []base.UnitID
-	for record := range n.log.All() {
-		units = n.appendUnlinkedUnits(units, record.Range)
+	for record := range n.pipeline.Records() {
+		units = n.sessions.AppendMissingUnits(units, n.cache.Extents(), record.Range)
 	}
 	for _, unit := range units {
 		n.epoch.getNexus(unit).waitForSettlement(n.hasRecall)
 	}
-	err := n.linkUnitsForReplay(units)
+	err := n.logInForReplay(units)
 	if err != nil {
 		return err
 	}
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.mustRecover = false
-	if n.log.IsEmpty() {
-		return nil
+	if !n.pipeline.IsClean() {
+		n.client.counters.replayCount.Add(1)
 	}
-	n.client.counters.replayCount.Add(1)
-	sentEnd := n.sentEnd
-	syncs, update := n.mergeBatches()
-	n.openBatch.syncs, n.openBatch.update = syncs, update
-	if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
-		n.sentEnd, n.links[0].needsFlush = sentEnd, true
-	}
-	n.flush()
+	n.pipeline.Replay()
 	return nil
 }
 
-// linkUnitsForReplay is linkUnits that reports a quarantine only if logins have settled the commands at the other units.
-func (n *inode) linkUnitsForReplay(units []base.UnitID) (quarantineError error) {
+// logInForReplay adds a session for each of units. It reports a quarantine only if logins have settled the commands at the other units.
+func (n *inode) logInForReplay(units []base.UnitID) (quarantineError error) {
 	for _, unit := range units {
-		err := n.linkUnits([]base.UnitID{unit})
-		if errors.Is(err, companion.ERR_QUARANTINED) {
+		added, err := n.epoch.getUnitSession(unit)
+		switch {
+		case errors.Is(err, companion.ERR_QUARANTINED):
 			quarantineError = err
-		} else if err != nil {
+		case err != nil:
 			return err
+		default:
+			n.mutex.Lock()
+			n.sessions.Add(unit, added)
+			n.mutex.Unlock()
 		}
 	}
 	return quarantineError
@@ -160,9 +155,9 @@ func (n *inode) hasRecall() bool {
 	return len(n.recalls) > 0
 }
 
-func (n *inode) replayThroughServer() error {
+func (n *inode) replayThroughServer(state writeback.State) error {
 	file := n.writers[0]
-	err := n.regrantRetainedRanges(file)
+	err := n.regrantDirtyRanges(file, state)
 	if errors.Is(err, companion.ERR_QUARANTINED) && file.isImage() { // Its records need no layout to be refused after a takeover.
 		return fmt.Errorf("%w: a unit of the image is quarantined", ErrWriteRejected)
 	} else if err != nil {
@@ -171,19 +166,19 @@ func (n *inode) replayThroughServer() error {
 	n.client.counters.replayCount.Add(1)
 	if !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
 		if err := n.writeLogThroughServer(file); err != nil {
-			return file.detectBarring(err)
+			return file.detectRevocation(err)
 		}
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.releaseAllRecords(nil)
+	n.pipeline.FinishRecovery(nil)
 	return nil
 }
 
-// regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
+// regrantDirtyRanges gets back, under the new key, the ranges of the records of an earlier epoch.
 // It asks for each only once, because a recall that waits for the replay would block a repetition.
-func (n *inode) regrantRetainedRanges(file *File) error {
-	if !file.isImage() && !n.mustRegrant {
+func (n *inode) regrantDirtyRanges(file *File, state writeback.State) error {
+	if !file.isImage() && state != writeback.StateRegranting {
 		return nil
 	}
 	if !file.isImage() && n.client.mayShareInstance && file.session != n.epoch.session {
@@ -198,7 +193,7 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 		return n.retakeImage(file)
 	}
 	var ranges extentio.Map
-	for record := range n.log.All() {
+	for record := range n.pipeline.Records() {
 		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
 	}
 	session := n.epoch.session
@@ -211,22 +206,14 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	return nil
 }
 
-// releaseAllRecords ends a recovery with an empty log, and completes the pending syncs with result.
-func (n *inode) releaseAllRecords(result error) {
-	n.log.Release(n.log.End())
-	syncs, _ := n.mergeBatches()
-	n.completeAll(&syncs, result)
-	n.mustRecover, n.mustRegrant, n.isLogMediated, n.rejection = false, false, false, nil
-}
-
 func (n *inode) completeAll(requests *requestQueue, result error) {
 	for request := requests.pop(); request != nil; request = requests.pop() {
 		n.complete(request, result)
 	}
 }
 
-// dropRetainedWrites permanently fails the Files whose completed writes can no longer be saved.
-func (n *inode) dropRetainedWrites(cause error) error {
+// dropDirtyRecords permanently fails the Files whose completed writes can no longer be saved.
+func (n *inode) dropDirtyRecords(cause error) error {
 	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
 		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)
 	}
@@ -245,8 +232,7 @@ func (n *inode) dropRetainedWrites(cause error) error {
 	for _, file := range n.writers {
 		file.lossError = cause
 	}
-	n.size = n.committedSize
-	n.releaseAllRecords(cause)
+	n.pipeline.FinishRecovery(cause)
 	return nil
 }
 
@@ -254,9 +240,8 @@ func (n *inode) dropRetainedWrites(cause error) error {
 func (n *inode) abandonRequests(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	cause = errors.Join(cause, n.log.Close())
-	syncs, _ := n.mergeBatches()
-	n.completeAll(&syncs, cause)
+	cause = errors.Join(cause, n.pipeline.CloseLog())
+	n.pipeline.Abandon(cause)
 	n.completeAll(&n.waiting, cause)
-	n.recalls, n.isLogMediated, n.rejection = nil, false, nil
+	n.recalls = nil
 }

@@ -33,14 +33,17 @@ func requireMap(t *testing.T, actual extentio.Map, expected string) {
 }
 
 func TestMergeKeepsWhatMayBeNewerThanTheReply(t *testing.T) {
-	cache := parseMap("W0WI 0  0")
-	Merge(&cache, parseMap(" II0WWWW"), []base.FileRange{{Start: 5 * base.BlockSize, End: 7 * base.BlockSize}})
-	requireMap(t, cache, "WIWIW0 W0")
+	cache, call := Cache{extents: parseMap("W0WI 00 0")}, &Call{}
+	cache.BeginCall(call)
+	cache.MarkDeallocated(base.NewRange[base.FileOffset](5*base.BlockSize, base.BlockSize))
+	cache.Invalidate(base.NewRange[base.FileOffset](6*base.BlockSize, base.BlockSize))
+	cache.Merge(call, parseMap(" II0WWWW"))
+	requireMap(t, cache.Extents(), "WIWIW0 W0")
 }
 
 func TestUpgradeKeepsOnlyTheExtentsOfAReadLayout(t *testing.T) {
-	cache := parseMap("R0WI R")
-	KeepReadExtents(&cache)
-	Upgrade(cache)
-	requireMap(t, cache, "W0   W")
+	cache := Cache{extents: parseMap("R0WI R")}
+	cache.KeepReadExtents()
+	cache.Upgrade()
+	requireMap(t, cache.Extents(), "W0   W")
 }
