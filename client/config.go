@@ -56,6 +56,9 @@ type Config struct {
 	//
 	// It may be called concurrently, before Dial returns, and during any request.
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
+	// OnImageChange is a hint that the size or the Limits of the open image with
+	// the given File.ID have changed. It must not block.
+	OnImageChange func(imageID uint64)
 	// DialServer and DialUnit open connections. The default is a net.Dialer.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.

@@ -105,7 +105,8 @@ type Image struct {
 	// Host wrote the image last, or is the destination of its last move.
 	Host string `json:"host"`
 	// IsPinned means that only Host may write.
-	IsPinned bool `json:"pinned"`
+	IsPinned bool        `json:"pinned"`
+	Limits   base.Limits `json:"limits"`
 }
 
 // ImageDetails says who holds an image and what it is waiting for.

@@ -53,7 +53,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	isSocketShared := host.isSocketShared(settings.NBDSocketAccess)
 	sockets, err := server.listen(settings, node, isSocketShared)
 	if err == nil {
-		clientConfig.IsOwnerLive = attachments.isOwnerLive
+		clientConfig.IsOwnerLive, clientConfig.OnImageChange = attachments.isOwnerLive, attachments.handleImageChange
 		err = joinCluster(ctx, clientConfig, attachments)
 	}
 	if err == nil {

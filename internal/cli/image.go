@@ -21,6 +21,7 @@ func newImageCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
+		newImageLimitCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)
@@ -98,6 +99,7 @@ func printImageDetails(t *table, image admin.ImageDetails) {
 	t.addRow("Units:", strings.Join(image.Units, ", "))
 	t.addRow("Holder:", describeHolder(image.Image))
 	t.addRow("Pinned to:", describePin(image.Image))
+	t.addRow("Limits:", describeLimits(image.Limits))
 	for _, attachment := range image.Attachments {
 		t.addRow("Attachment:", fmt.Sprintf("%d on %s (%s)", attachment.ID, attachment.Host, attachment.State))
 	}

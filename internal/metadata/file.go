@@ -54,6 +54,7 @@ type File struct {
 	Image     Image
 	// IsWatched makes the next write advance Change, even an overwrite; see WatchFile.
 	IsWatched bool
+	Limits    base.Limits `since:"2"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

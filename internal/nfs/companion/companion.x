@@ -269,7 +269,7 @@ struct handoff_result {
     handoff_answer answer;
 };
 
-/* REPORT_RESIZE is procedure 3 of that program. It takes the usage_arguments of an open, and returns a status_result. */
+/* REPORT_CHANGE, of a size or a limit, is procedure 3 of that program. It takes the usage_arguments of an open, and returns a status_result. */
 
 const MAX_CHALLENGE_LENGTH = 1024;
 
@@ -302,6 +302,31 @@ struct history_result {
     bool is_upgraded;
 };
 
+const MAX_LOAD_COUNT = 1024;
+
+struct file_load {
+    unsigned hyper file;
+    /* Requests per second, as a mean over hours. 0 reports nothing. */
+    unsigned hyper load;
+};
+
+struct load_arguments {
+    unsigned hyper client;
+    file_load loads<MAX_LOAD_COUNT>;
+};
+
+/* 0 is no limit. */
+struct file_limits {
+    unsigned hyper file;
+    unsigned hyper iops;
+    unsigned hyper bytes_per_second;
+};
+
+struct limits_result {
+    status status;
+    file_limits limits<MAX_LOAD_COUNT>;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -324,5 +349,6 @@ program COMPANION_PROGRAM {
         role_result RECORD_HANDOFF(attachment_reference) = 25;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
+        limits_result EXCHANGE_LOADS(load_arguments) = 60;
     } = 1;
 } = 543581542;

@@ -75,6 +75,7 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.RenameImage, leader.renameImage)
 	addChange(r, admin.MoveImage, leader.moveImage)
 	addChange(r, admin.PinImage, leader.pinImage)
+	addChange(r, admin.LimitImage, leader.limitImage)
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
 	addQuery(r, admin.WatchImage, leader.watchImage)
 

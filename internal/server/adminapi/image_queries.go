@@ -40,6 +40,7 @@ func (l leader) describeImage(name string, file metadata.File) admin.Image {
 		AttachedHosts:  listAttachedHosts(l.state, file),
 		Host:           file.Image.Host,
 		IsPinned:       file.Image.Pinned,
+		Limits:         file.Limits,
 	}
 }
 

@@ -140,7 +140,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	command := metadata.ResizeImage{
 		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force && l.state.GetClusterVersion() >= base.ClusterVersion2,
 	}
-	defer l.ReportResize(file.ID)
+	defer l.ReportChange(file.ID)
 	resize := func() error {
 		for { // One command frees a bounded number of extents.
 			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)
@@ -217,6 +217,21 @@ func (l leader) pinImage(ctx context.Context, request admin.PinImageRequest) err
 		return fmt.Errorf("%w; finish or cancel its migration first", err)
 	}
 	return err
+}
+
+// minBandwidthLimit catches a missing size suffix, with which each request would wait for minutes.
+const minBandwidthLimit = 64 << 10
+
+func (l leader) limitImage(_ context.Context, request admin.LimitImageRequest) error {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
+		return err
+	}
+	if bandwidth := request.BytesPerSecond; bandwidth != nil && *bandwidth > 0 && *bandwidth < minBandwidthLimit {
+		return fmt.Errorf("bandwidth is %d bytes per second, expected 0 or at least %v", *bandwidth, config.Size(minBandwidthLimit))
+	}
+	defer l.ReportChange(file.ID)
+	return propose(l, metadata.LimitImage{File: file.ID, IOPS: request.IOPS, BytesPerSecond: request.BytesPerSecond})
 }
 
 func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRequest) (progress admin.RelocationProgress, err error) {

@@ -21,6 +21,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/balance"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/rangelock"
 	"github.com/fencefs/fencefs/internal/server/units"
@@ -72,6 +73,8 @@ type Coordinator struct {
 	*metastore.Leader
 	// Units manages the storage units.
 	Units *units.Manager
+	// Loads has the hosts' reports.
+	Loads balance.Loads
 
 	config    Config
 	startTime time.Time
