@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"path"
 	"slices"
 
@@ -158,8 +157,4 @@ func (s *State) walkFiles(directory base.FileID, prefix string, visit func(fileP
 			visit(path.Join(prefix, entry.Name), file)
 		}
 	}
-}
-
-func compareStarts[Offset base.FileOffset | base.DeviceOffset](a, b base.Range[Offset]) int {
-	return cmp.Compare(a.Start, b.Start)
 }

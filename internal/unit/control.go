@@ -157,12 +157,14 @@ func (u *unit) addAdmissionsLocked(admissions control.Admissions) {
 		u.initiators[initiator.Name] = initiator
 	}
 	u.state.Shared.Keys.Admit(admissions.Grants)
-	u.updateWritableRangesLocked(admissions.WritableRanges, rangeSet.union)
+	u.updateWritableRangesLocked(admissions.WritableRanges, rangeSet.Union)
 }
 
-func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine func(rangeSet, []base.DeviceRange) rangeSet) {
+type rangeSet = base.RangeSet[base.DeviceOffset]
+
+func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine func(rangeSet, rangeSet) rangeSet) {
 	for _, update := range updates {
-		u.writableRanges[update.Key] = combine(u.writableRanges[update.Key], update.Ranges)
+		u.writableRanges[update.Key] = combine(u.writableRanges[update.Key], base.NewRangeSet(update.Ranges))
 	}
 	u.refreshPermissionsLocked(func(n *nexus) bool {
 		return slices.ContainsFunc(updates, func(update control.KeyRanges) bool { return update.Key == n.permission.Load().key })
@@ -176,7 +178,7 @@ func (u *unit) admit(request *control.AdmitRequest) error {
 
 func (u *unit) withdraw(request *control.WithdrawRequest) error {
 	err := u.applyWhileServing(request.Stamp, func() {
-		u.updateWritableRangesLocked(request.Ranges, rangeSet.subtract)
+		u.updateWritableRangesLocked(request.Ranges, rangeSet.Difference)
 		u.version++
 	})
 	if err != nil {

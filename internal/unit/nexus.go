@@ -143,7 +143,7 @@ func (n *nexus) restrictStockRequest(permission *permission) error {
 	request.IsFUA = request.IsFUA || request.IsChange()
 	for _, extent := range request.Ranges {
 		isProbe := request.Operation == disk.OperationRead && !extent.IsEmpty() && !base.GetUnprobedRange(n.disk.Size).Covers(extent)
-		if isProbe || request.IsChange() && !permission.writableRanges.covers(extent) {
+		if isProbe || request.IsChange() && !permission.writableRanges.Covers(extent) {
 			return scsi.ErrReservationConflict
 		}
 	}

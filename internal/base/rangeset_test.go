@@ -1,4 +1,4 @@
-package unit
+package base_test
 
 import (
 	"math/rand/v2"
@@ -13,18 +13,18 @@ func TestRangeSetMatchesABitmap(t *testing.T) {
 		extent := base.NewRange(base.DeviceOffset(random.IntN(48)), random.Uint64N(16))
 		return extent, (1<<extent.Length() - 1) << extent.Start
 	}
-	var set rangeSet
+	var set base.RangeSet[base.DeviceOffset]
 	var bitmap uint64
 	for range 20000 {
 		first, firstBits := drawRange()
 		second, secondBits := drawRange()
-		if ranges := []base.DeviceRange{first, second}; random.IntN(2) == 0 {
-			set, bitmap = set.union(ranges), bitmap|firstBits|secondBits
+		if ranges := base.NewRangeSet([]base.DeviceRange{first, second}); random.IntN(2) == 0 {
+			set, bitmap = set.Union(ranges), bitmap|firstBits|secondBits
 		} else {
-			set, bitmap = set.subtract(ranges), bitmap&^(firstBits|secondBits)
+			set, bitmap = set.Difference(ranges), bitmap&^(firstBits|secondBits)
 		}
-		if extent, bits := drawRange(); set.covers(extent) != (bitmap&bits == bits) {
-			t.Fatalf("%v.covers(%v) disagrees with bitmap %064b", set, extent, bitmap)
+		if extent, bits := drawRange(); set.Covers(extent) != (bitmap&bits == bits) {
+			t.Fatalf("%v.Covers(%v) disagrees with bitmap %064b", set, extent, bitmap)
 		}
 	}
 }
