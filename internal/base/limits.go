@@ -14,3 +14,6 @@ const LoadRequestSize = 32 << 10
 
 // MaxLoad bounds one host's report, so that sums cannot overflow.
 const MaxLoad Load = 1 << 24
+
+// NegligibleLoad is a load that no unit notices. Smaller differences between units do not affect placement.
+const NegligibleLoad Load = 1000

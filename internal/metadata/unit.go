@@ -60,6 +60,8 @@ type Unit struct {
 	FreedEnd base.DeviceOffset `since:"2"`
 	// MarkWindow is zero until a leader has swapped the unit's mark.
 	MarkWindow base.MarkWindow `since:"2"`
+	// Load is that of the files whose home it is.
+	Load base.Load `since:"2"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

@@ -243,7 +243,13 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 	if err != nil {
 		return progress, admin.NewNotFoundError("unit", request.Unit)
 	}
-	_, err = l.RelocateBatch(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
+	if file.DestinationUnit != 0 { // A rebalance would move the data back.
+		err = l.planRelocation(file.ID, 0)
+		if err != nil {
+			return progress, err
+		}
+	}
+	_, err = l.RelocatePaced(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
 	l.View(func(state *metadata.State) { progress.RemainingBytes = state.GetBytesOutsideUnit(file.ID, unit.ID) })
 	return progress, err
 }
