@@ -14,6 +14,8 @@ const (
 	// underusedShare is how many new files an underused unit gets for each that another unit gets.
 	// New images are the busiest, so a unit that got all of them would be overloaded before it is full.
 	underusedShare = 2
+	// Below minEstablishedFileCount files on a unit, a single one decides its score.
+	minEstablishedFileCount = 4
 )
 
 // PlanRelocation sets File.DestinationUnit. A Destination of 0 ends the relocation, and what has moved stays.
@@ -105,7 +107,7 @@ func (s *State) selectHomeUnit() (Unit, error) {
 		return candidates[0].Unit, nil
 	}
 	for _, other := range others {
-		if space := s.GetUnitSpace(other.ID); other.HomeFileCount > 1 && space.Free() > space.Total/4 {
+		if space := s.GetUnitSpace(other.ID); other.HomeFileCount >= minEstablishedFileCount && space.Free() > space.Total/4 {
 			return other.Unit, nil
 		}
 	}

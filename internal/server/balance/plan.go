@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -102,9 +103,10 @@ func (p *planner) applyNextMove() (Move, bool) {
 	return Move{}, false
 }
 
-// findBestMove returns a nil destination if no move from source gains enough.
+// findBestMove returns a nil destination if no move from source gains enough. It prefers a file whose mix of
+// size and load is that of the imbalance. The largest gain would select the busiest files, and leave the fill uneven.
 func (p *planner) findBestMove(source *Unit) (bestIndex int, bestDestination *Unit) {
-	bestGain := 0.0
+	bestScore := 0.0
 	for unitIndex := range p.units {
 		destination := &p.units[unitIndex]
 		if destination == source || p.getExcess(source) <= tolerance && p.getExcess(destination) >= -tolerance {
@@ -115,8 +117,9 @@ func (p *planner) findBestMove(source *Unit) (bestIndex int, bestDestination *Un
 			received := destination.add(file.Usage, 1)
 			gain := cost - p.getCost(source, source.add(file.Usage, -1)) - p.getCost(destination, received)
 			fileCost := p.getCost(source, file.Usage) + p.getCost(destination, file.Usage)
-			if fileCost > 0 && gain > max(bestGain, minGain*fileCost) && received.Bytes <= maxDestinationFill*destination.Capacity {
-				bestGain, bestIndex, bestDestination = gain, index, destination
+			score := gain / math.Sqrt(fileCost)
+			if gain > minGain*fileCost && fileCost > 0 && score > bestScore && received.Bytes <= maxDestinationFill*destination.Capacity {
+				bestScore, bestIndex, bestDestination = score, index, destination
 			}
 		}
 	}
