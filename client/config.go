@@ -11,6 +11,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -28,6 +29,9 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 type Config struct {
 	// Servers lists the NFS addresses (host:port) of the servers. The client learns of later membership changes.
 	Servers []string
+	// ObserveServers, if set, receives the servers' addresses whenever they change, so that
+	// a program can store them for its next start. Calls are serial, and must not block.
+	ObserveServers func(addresses []string)
 	// TLS holds the host's certificate and the cluster's CA. LoadTLSConfig returns it.
 	TLS *tls.Config
 	// Instance distinguishes the clients of one host. Dialing with the Instance
@@ -59,7 +63,7 @@ type Config struct {
 	// OnImageChange is a hint that the size or the Limits of the open image with
 	// the given File.ID have changed. It must not block.
 	OnImageChange func(imageID uint64)
-	// DialServer and DialUnit open connections. The default is a net.Dialer.
+	// DialServer and DialUnit open connections. The default avoids large packets on a path that drops them.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.
 	Logger *slog.Logger
@@ -83,10 +87,10 @@ func (c *Config) applyDefaults() error {
 	c.HoldTimeout = cmp.Or(c.HoldTimeout, defaultHoldTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.DialServer == nil {
-		c.DialServer = new(net.Dialer).DialContext
+		c.DialServer = pathmtu.Dial
 	}
 	if c.DialUnit == nil {
-		c.DialUnit = new(net.Dialer).DialContext
+		c.DialUnit = pathmtu.Dial
 	}
 	return nil
 }

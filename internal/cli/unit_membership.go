@@ -68,6 +68,7 @@ Repeating the command with other CHAP credentials in the URL replaces them.`,
 	var external admin.AddExternalUnitRequest
 	command.Flags().StringVar(&external.URL, "url", "", "iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN of a third-party logical unit")
 	command.Flags().BoolVar(&external.Overwrite, "overwrite", false, "add a third-party logical unit that holds data, destroying the data")
+	policy := addDomainFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		switch {
 		case external.URL != "":
@@ -77,19 +78,22 @@ Repeating the command with other CHAP credentials in the URL replaces them.`,
 		case external.Overwrite:
 			return newUsageError(command, errors.New("--overwrite requires --url"))
 		default:
-			return addDescribedUnit(ctx, s)
+			return addDescribedUnit(ctx, s, policy)
 		}
 	})
 }
 
-func addDescribedUnit(ctx context.Context, s *session) error {
+func addDescribedUnit(ctx context.Context, s *session, policy domainPolicy) error {
 	description, err := s.loadDescription()
 	if err != nil {
 		return err
 	}
 	for _, unit := range description.ListLogicalUnits() {
 		if unit.Name == s.arguments[0] {
-			_, err := admin.AddUnit.Call(ctx, s.client, unit)
+			err := policy.checkNewNode(description, unit.Replicas[0].Name)
+			if err == nil {
+				_, err = admin.AddUnit.Call(ctx, s.client, unit)
+			}
 			return err
 		}
 	}
@@ -157,8 +161,12 @@ func newUnitAddReplicaCommand() *cobra.Command {
 		Long: `First add the replica to its unit in the cluster description, run 'fencefs init'
 again and start it. 'fencefs unit list' shows the progress of its synchronization.`,
 	}
+	policy := addDomainFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		description, err := s.loadDescription()
+		if err == nil {
+			err = policy.checkNewNode(description, s.arguments[0])
+		}
 		if err != nil {
 			return err
 		}

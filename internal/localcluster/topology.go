@@ -104,6 +104,7 @@ func (c *Cluster) generateNodes() (err error) {
 	if c.countAssignedPorts() > c.reservation.PortCount {
 		return fmt.Errorf("the cluster in %s needs more than its %d reserved ports; create a larger one in a new directory", c.Directory, c.reservation.PortCount)
 	}
+	c.description.IsSingleMachine = true
 	if err := config.Validate(&c.description, c.options.Directory); err != nil {
 		return err
 	}

@@ -115,6 +115,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} delays allocations and migrations."
+      - alert: FencefsNodeWarning
+        expr: fencefs_node_warnings > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a warning; fencefs status names its cause and remedy."
       - alert: FencefsCertificateExpiring
         expr: fencefs_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

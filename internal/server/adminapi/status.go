@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
@@ -18,6 +19,7 @@ const poolWarningPercent = 80
 
 func (l leader) getStatus(context.Context, admin.Empty) (admin.Status, error) {
 	status := l.summarizeCluster()
+	status.Warnings = append(status.Warnings, listRepeatedFences(l.state.ListEvents(0), time.Now())...)
 	for range l.scanImages {
 		status.ImageCount++
 	}

@@ -68,8 +68,11 @@ func (r *replica) run(ctx context.Context) {
 
 func (r *replica) pollStatus(ctx context.Context) {
 	requestTime := time.Now()
-	status, err := r.client.GetStatus(ctx)
+	pollContext, cancel := context.WithTimeout(ctx, failureTimeout)
+	defer cancel()
+	status, err := r.client.GetStatus(pollContext)
 	if err != nil {
+		r.client.HTTP.CloseIdleConnections() // They share the path that failed, and a new dial can find another.
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
 		r.setRefusal("")
 		return
