@@ -73,9 +73,13 @@ func (t *trial) runFio(arguments ...string) (report fioReport) {
 	arguments = append(arguments, "--iodepth=16", "--group_reporting", "--verify_state_save=0", "--output-format=json", "--output="+reportPath)
 	for index := range t.imageCount {
 		url := strings.ReplaceAll(t.urls[index%len(t.urls)], "{image}", strconv.Itoa(index))
-		if name, isRBD := strings.CutPrefix(url, rbdScheme); isRBD {
+		scheme, name, _ := strings.Cut(url, ":")
+		switch scheme + ":" {
+		case rbdScheme:
 			arguments = append(arguments, "--name=job", "--ioengine=rbd", "--pool=rbd", "--rbdname="+name, "--thread", "--fsync=0", "--end_fsync=0")
-		} else {
+		case vitastorScheme:
+			arguments = append(arguments, "--name=job", "--ioengine=libfio_vitastor.so", "--conf="+t.getPath("vitastor.conf"), "--image="+name, "--thread")
+		default:
 			arguments = append(arguments, "--name=job", "--ioengine=nbd", "--uri="+url)
 		}
 	}
