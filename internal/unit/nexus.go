@@ -29,6 +29,7 @@ type nexus struct {
 	attentions    []scsi.Sense // Guarded by unit.mutex.
 	reads         sync.WaitGroup
 	backlog       backlog
+	share         writeShare
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
 	mutex           sync.Mutex
@@ -49,6 +50,7 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 		disk:    disk.Disk{Designator: designator, Size: u.store.Size(), MaxTransferLength: target.MaxTransferLength},
 		closed:  make(chan struct{}),
 	}
+	n.share.flow = u.arbiter.NewFlow()
 	n.backlog.decreased.L = &n.backlog.mutex
 	return n
 }
@@ -61,6 +63,7 @@ func (n *nexus) Execute(tasks []target.Task) (hasPendingFlush bool) {
 			hasPendingFlush = hasPendingFlush || n.hasPendingFlush
 		})
 		n.backlog.waitUntilAtMost(maxBacklogSize)
+		n.yieldToOtherSessions()
 	}
 	return hasPendingFlush
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/throttle/fairshare"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -40,6 +41,7 @@ type unit struct {
 	acknowledgedCounter *control.WitnessCounter
 	witness             *runtimeWitness // It contains acknowledgedCounter. mutex guards its other fields.
 	statistics          sharedStatistics
+	arbiter             fairshare.Arbiter
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
