@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -36,6 +37,9 @@ func (s *session) listLocalWarnings() (warnings []string) {
 		for _, warning := range credentials.ListWarnings() {
 			warnings = append(warnings, credentials.Identity().Name+": "+warning)
 		}
+	}
+	if localcluster.HasManifest(string(s.directory)) { // 'fencefs up' of release 0.2.0 did not set single_machine.
+		return warnings
 	}
 	description, err := s.loadDescription()
 	if err == nil { // An administrator may have only admin.toml and admin.pem.
