@@ -44,13 +44,16 @@ const (
 // and that no command of the current epoch can be outstanding there.
 var errUnreachable = fmt.Errorf("%w: unit is unreachable from this host", errTransient)
 
+// errLoginTooSlow ends a login after urgentLoginTimeout.
+var errLoginTooSlow = errors.New("the login delays a recall")
+
 // errWrongUnit is the cause of a login that led to another logical unit.
 var errWrongUnit = errors.New("the login reached another logical unit")
 
 // unit is what the client remembers about a unit across epochs.
 type unit struct {
-	lastSession   atomic.Pointer[initiator.Session]
-	isUnreachable atomic.Bool
+	lastSession    atomic.Pointer[initiator.Session]
+	wasUnreachable atomic.Bool // The first value of nexus.isUnreachable in the next epoch.
 }
 
 // getFlushReceipt returns the latest flush receipt, which proves a later rollback (safety rule 13).
@@ -77,6 +80,8 @@ type nexus struct {
 	epoch *epoch
 	id    base.UnitID
 	unit  *unit
+	// isUnreachable is set only while no command of the epoch can be outstanding at the unit.
+	isUnreachable atomic.Bool
 
 	mutex   sync.Mutex
 	attempt *loginAttempt // The newest, running or not.
@@ -89,6 +94,7 @@ type nexus struct {
 
 type loginAttempt struct {
 	reachedByServer chan struct{} // Closed once the server has said that the unit answers.
+	abortLogin      context.CancelCauseFunc
 	done            chan struct{}
 	session         *initiator.Session
 	err             error
@@ -105,6 +111,7 @@ func (e *epoch) getNexus(id base.UnitID) *nexus {
 	defer e.mutex.Unlock()
 	if e.nexuses[id] == nil {
 		e.nexuses[id] = &nexus{epoch: e, id: id, unit: unit}
+		e.nexuses[id].isUnreachable.Store(unit.wasUnreachable.Load())
 	}
 	return e.nexuses[id]
 }
@@ -128,17 +135,20 @@ func (e *epoch) connectAllUnits() {
 func (e *epoch) getUnitSession(id base.UnitID) (*initiator.Session, error) {
 	x := e.getNexus(id)
 	attempt := x.startLogin(nil)
-	if x.unit.isUnreachable.Load() {
+	if x.isUnreachable.Load() {
 		return nil, errUnreachable // The attempt goes on as a probe.
 	}
 	<-attempt.done
 	return attempt.session, attempt.err
 }
 
-// waitForSettlement waits for one attempt to log in. If only this host fails to
-// reach the unit while isUrgent holds, it settles the old session by retiring the key.
+// waitForSettlement waits for one attempt to log in. While isUrgent holds, it shortens
+// a login at a unit that the server reaches, so that the server settles the old session.
 func (x *nexus) waitForSettlement(isUrgent func() bool) {
 	attempt := x.startLogin(nil)
+	if x.isUnreachable.Load() {
+		return
+	}
 	select {
 	case <-attempt.reachedByServer:
 	case <-attempt.done:
@@ -149,7 +159,7 @@ func (x *nexus) waitForSettlement(isUrgent func() bool) {
 			return
 		case <-time.After(urgentLoginTimeout):
 			if isUrgent() {
-				x.epoch.revoke(errUnreachable)
+				attempt.abortLogin(errLoginTooSlow)
 			}
 		}
 	}
@@ -161,18 +171,21 @@ func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.attempt == nil || x.attempt.hasFailed() {
-		attempt := &loginAttempt{reachedByServer: make(chan struct{}), done: make(chan struct{})}
+		ctx, abortLogin := context.WithCancelCause(x.epoch.lifetime)
+		attempt := &loginAttempt{reachedByServer: make(chan struct{}), abortLogin: abortLogin, done: make(chan struct{})}
 		x.attempt = attempt
 		go func() {
 			defer close(attempt.done)
-			attempt.session, attempt.err = x.connect(parameters, attempt.reachedByServer)
+			defer abortLogin(nil)
+			attempt.session, attempt.err = x.connect(ctx, parameters, attempt.reachedByServer)
 			x.epoch.checkRevocation(attempt.err)
 		}()
 	}
 	return x.attempt
 }
 
-func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
+// connect makes one attempt. loginContext bounds only its login.
+func (x *nexus) connect(loginContext context.Context, parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
 	var lookupError error
 	if parameters == nil {
 		parameters, lookupError = x.fetchParameters(x.epoch.lifetime)
@@ -184,9 +197,9 @@ func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- 
 		return nil, lookupError
 	}
 	startTime := time.Now()
-	session, err := x.logIn()
+	session, err := x.logIn(loginContext)
 	if err != nil {
-		x.recordLoginFailure(startTime, lookupError == nil, err)
+		x.recordLoginFailure(startTime, lookupError == nil, cmp.Or(context.Cause(loginContext), err))
 		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
 	}
 	err = x.establishKey(session)
@@ -199,7 +212,8 @@ func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- 
 		session.Close()
 		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
 	}
-	if x.unit.isUnreachable.Swap(false) {
+	if x.isUnreachable.Load() {
+		x.setUnreachable(false)
 		x.epoch.client.config.Logger.Info("returning to direct I/O", "unit", x.id)
 	}
 	return session, nil
@@ -220,8 +234,8 @@ func (x *nexus) fetchParameters(ctx context.Context) (*companion.UnitLogin, erro
 }
 
 // logIn opens a session that ends with the epoch.
-func (x *nexus) logIn() (*initiator.Session, error) {
-	ctx, cancel := context.WithCancelCause(x.epoch.lifetime)
+func (x *nexus) logIn(ctx context.Context) (*initiator.Session, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if len(x.parameters.Portals) > 1 {
 		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
@@ -330,7 +344,7 @@ func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, 
 		x.unreachableSince = startTime
 	}
 	failureDuration := time.Since(x.unreachableSince)
-	if failureDuration < fallbackTimeout {
+	if x.isUnreachable.Load() || failureDuration < fallbackTimeout && !errors.Is(cause, errLoginTooSlow) {
 		return
 	}
 	// The server may have lost the unit since the login began. A lookup then waits
@@ -340,11 +354,31 @@ func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, 
 	if current, err := x.fetchParameters(ctx); err != nil || !slices.Equal(current.Portals, x.parameters.Portals) {
 		return
 	}
-	if x.isKeyConfirmed {
-		// Without a new login, only a preempt settles the last session's commands.
-		x.epoch.revoke(errUnreachable)
-	}
-	if !x.unit.isUnreachable.Swap(true) {
+	err := x.settleWithoutLogin()
+	if err == nil {
+		x.setUnreachable(true)
 		x.epoch.client.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
 	}
+}
+
+// settleWithoutLogin has the leader close the sessions, all of which have ended here (safety rule 6).
+// At a unit that cannot do that, only a preempt settles their commands, so it ends the epoch.
+func (x *nexus) settleWithoutLogin() error {
+	if !x.isKeyConfirmed {
+		return nil // No command has been sent.
+	}
+	ctx, cancel := context.WithTimeout(x.epoch.lifetime, portalLookupTimeout)
+	defer cancel()
+	err := x.epoch.session.Companion.CloseSessions(ctx, x.epoch.session.ClientID, x.epoch.key, x.id)
+	x.epoch.checkRevocation(err)
+	if errors.Is(err, errors.ErrUnsupported) {
+		x.unit.wasUnreachable.Store(true)
+		x.epoch.revoke(fmt.Errorf("unit %d is unreachable from this host", x.id))
+	}
+	return err
+}
+
+func (x *nexus) setUnreachable(isUnreachable bool) {
+	x.isUnreachable.Store(isUnreachable)
+	x.unit.wasUnreachable.Store(isUnreachable)
 }

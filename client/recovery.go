@@ -23,6 +23,8 @@ import (
 //
 //   - While the key is live, a new login settles them. The layouts still hold,
 //     so the records go straight to the units.
+//   - If no login succeeds, the leader settles them by closing the sessions.
+//     The records then go through the server, under the same key and layouts.
 //   - Once the key is revoked, its preempt settles them, and the layouts and
 //     uncommitted extents are gone. The server regrants the ranges only after
 //     that preempt, and only if no other writer has touched them (safety rule 9).
@@ -72,10 +74,9 @@ func (n *inode) replayLog() error {
 		return errTransient // advance fails it.
 	case writeback.StateReplaying:
 		err := n.replayDirectly()
-		if !errors.Is(err, companion.ERR_QUARANTINED) {
+		if !isSettledWithoutSession(err) {
 			return err
 		}
-		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
 		n.pipeline.Mediate()
 		n.invalidateAllExtents()
@@ -131,13 +132,19 @@ func (n *inode) replayDirectly() error {
 	return nil
 }
 
-// logInForReplay adds a session for each of units. It reports a quarantine only if logins have settled the commands at the other units.
-func (n *inode) logInForReplay(units []base.UnitID) (quarantineError error) {
+// isSettledWithoutSession reports whether err, in place of a session, proves that no earlier command
+// can reach the unit. A unit ends all its sessions before it is quarantined.
+func isSettledWithoutSession(err error) bool {
+	return errors.Is(err, errUnreachable) || errors.Is(err, companion.ERR_QUARANTINED)
+}
+
+// logInForReplay adds a session for each of units. Its error is isSettledWithoutSession only if the commands at all of them are settled.
+func (n *inode) logInForReplay(units []base.UnitID) (settledError error) {
 	for _, unit := range units {
 		added, err := n.epoch.getUnitSession(unit)
 		switch {
-		case errors.Is(err, companion.ERR_QUARANTINED):
-			quarantineError = err
+		case isSettledWithoutSession(err):
+			settledError = err
 		case err != nil:
 			return err
 		default:
@@ -146,7 +153,7 @@ func (n *inode) logInForReplay(units []base.UnitID) (quarantineError error) {
 			n.mutex.Unlock()
 		}
 	}
-	return quarantineError
+	return settledError
 }
 
 func (n *inode) hasRecall() bool {

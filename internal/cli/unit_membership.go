@@ -25,17 +25,28 @@ func fetchUnits(ctx context.Context, s *session) ([]admin.Unit, error) {
 }
 
 func printUnits(t *table, units []admin.Unit) {
-	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS")
+	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS", "DISK")
 	for _, unit := range units {
 		if unit.IsDraining {
 			unit.State += ", draining"
 		}
 		cells := []any{unit.Name, unit.State, formatSpace(unit.Space)}
 		for _, replica := range unit.Replicas {
-			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress)...)
+			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress, describeDisk(replica.Disk))...)
 			cells = []any{blankCell{}, blankCell{}, blankCell{}}
 		}
 	}
+}
+
+func describeDisk(disk admin.Disk) string {
+	if disk.SizeBytes == 0 {
+		return ""
+	}
+	description := fmt.Sprintf("%s used, %s free", formatBytes(disk.StoreBytes), formatBytes(disk.AvailableBytes))
+	if disk.Problem != "" {
+		description += ", " + string(disk.Condition)
+	}
+	return description
 }
 
 func describeReplica(replica admin.UnitReplica) string {
@@ -48,6 +59,8 @@ func describeReplica(replica admin.UnitReplica) string {
 		return "primary"
 	case replica.IsInSync:
 		return "in sync"
+	case replica.EvictionSeconds > 0:
+		return "evicted"
 	default:
 		return "resynchronizing, " + formatBytes(replica.ResyncRemainingBytes) + " left"
 	}

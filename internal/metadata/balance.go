@@ -71,10 +71,11 @@ func (c homeCandidate) getScore(addedWeight uint64) uint64 {
 	return c.freeBytes / (c.weight + addedWeight)
 }
 
-// listHomeCandidates returns those in service if there are any, the highest score first.
+// listHomeCandidates returns those in service on healthy disks if there are any, the highest score first.
 func (s *State) listHomeCandidates() (candidates []homeCandidate) {
 	units := s.ListAllocatableUnits()
-	if inService := slices.DeleteFunc(slices.Clone(units), func(unit Unit) bool { return unit.Status != UnitInService }); len(inService) > 0 {
+	isImpaired := func(unit Unit) bool { return unit.Status != UnitInService || unit.DiskState != DiskHealthy }
+	if inService := slices.DeleteFunc(slices.Clone(units), isImpaired); len(inService) > 0 {
 		units = inService
 	}
 	meanLoad := base.NegligibleLoad

@@ -83,6 +83,8 @@ var commandTypes = [...]commandType{
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 
+	185: describe[SetDiskState]().since(base.ClusterVersion2),
+
 	190: describe[SetUnitCredentials]().since(base.ClusterVersion2), 191: describe[SetReplicaAddresses]().since(base.ClusterVersion2),
 
 	150: describe[LimitImage]().since(base.ClusterVersion2), 151: describe[PlanRelocation]().since(base.ClusterVersion2),

@@ -61,10 +61,13 @@ type Unit struct {
 	// MarkWindow is zero until a leader has swapped the unit's mark.
 	MarkWindow base.MarkWindow `since:"2"`
 	// Load is that of the files whose home it is.
-	Load base.Load `since:"2"`
+	Load      base.Load `since:"2"`
+	DiskState DiskState `since:"2"`
 }
 
-func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
+func (u Unit) acceptsAllocations() bool {
+	return !u.Draining && u.Status != UnitQuarantined && u.DiskState != DiskFull
+}
 
 // GetUnit returns the unit with the given id.
 func (s *State) GetUnit(id base.UnitID) (Unit, error) {

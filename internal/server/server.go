@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -39,13 +40,14 @@ import (
 const heapBallastSize = 64 << 20
 
 type server struct {
-	settings config.Server
-	node     *daemon.Node
-	secret   pki.Secret
-	gate     *netfault.Gate // nil without fault injection.
-	store    *metastore.Store
-	raft     *replication.Node
-	nfs      *nfsd.Server
+	settings  config.Server
+	node      *daemon.Node
+	secret    pki.Secret
+	gate      *netfault.Gate // nil without fault injection.
+	diskFault diskhealth.Fault
+	store     *metastore.Store
+	raft      *replication.Node
+	nfs       *nfsd.Server
 	// restoredTerm is the term of the restore file, or 0 without one.
 	restoredTerm base.Term
 
@@ -71,6 +73,7 @@ func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
 	if settings.FaultInjection {
 		s.gate = &netfault.Gate{}
 		node.Mux.Handle("/faults/network", s.gate)
+		node.Mux.Handle(diskhealth.FaultPath, &s.diskFault)
 	}
 	raftListener, err := s.listen("raft_address", settings.RaftAddress)
 	if err != nil {
@@ -107,7 +110,7 @@ func (s *server) openReplica(listener net.Listener) error {
 		Listener: listener, Dial: s.dialPeer,
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
 		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
-		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,
+		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection, DiskFault: &s.diskFault,
 	})
 	return err
 }

@@ -21,6 +21,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.HandleFunc("POST "+control.ReadPath, u.serveBlocks)
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
+	mux.Handle("POST "+control.CloseSessionsPath, newChangeHandler(u, u.closeSessions))
 	return mux
 }
 
@@ -51,6 +52,7 @@ func (u *unit) getStatus() control.Status {
 		SizeBytes:        u.store.Size(),
 		AllocatedBytes:   u.store.Statistics().UsedBytes,
 		Mirror:           u.volume.GetStatus(),
+		Disk:             u.getDiskReport(),
 		Counters:         u.statistics.getCounters(),
 	}
 	u.mutex.Lock()

@@ -131,6 +131,7 @@ func (u *unit) saveState() error {
 	state := encodeJSON(u.state)
 	u.mutex.Unlock()
 	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
+	u.faults.disk.Delay()
 	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))
 	if err != nil {
 		u.failStorage(err)

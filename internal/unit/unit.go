@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
@@ -26,7 +28,7 @@ import (
 )
 
 // unit is one process of a logical unit. Locks are taken in the order
-// roleMutex, commitMutex, nexus.mutex, fileMutex, mutex.
+// roleMutex, commitMutex, drainMutex, nexus.mutex, fileMutex, mutex.
 type unit struct {
 	// Constant.
 	processID uint64
@@ -36,6 +38,8 @@ type unit struct {
 	volume    *mirror.Volume
 	faults    *faultState
 	stop      context.CancelCauseFunc
+
+	diskMonitor diskhealth.Monitor
 
 	// acknowledgedCounter is the highest flush counter reported to anyone.
 	acknowledgedCounter *control.WitnessCounter
@@ -52,6 +56,9 @@ type unit struct {
 
 	commitMutex      sync.Mutex
 	committedVersion uint64
+	drainMutex       sync.Mutex
+	// unflushedPreemptCount preempts have been answered before their victims' writes were durable.
+	unflushedPreemptCount atomic.Int32
 
 	mutex sync.Mutex // Never held across I/O.
 	state durableState
@@ -84,6 +91,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		state:     state,
 		nexuses:   make(map[reservation.Nexus]*nexus),
 	}
+	u.diskMonitor.Directory = settings.DataDirectory
 	u.store, err = store.Open(store.Options{
 		Directory:  filepath.Join(settings.DataDirectory, "store"),
 		Size:       uint64(settings.Size),
@@ -129,6 +137,7 @@ func (u *unit) initialize(isNew bool) error {
 
 // shutDown ends all service for good.
 func (u *unit) shutDown() {
+	u.faults.disk.SetLatency(0)
 	u.roleMutex.Lock()
 	defer u.roleMutex.Unlock()
 	u.isShutDown = true

@@ -40,7 +40,7 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 		selectVictim = func(context.Context) ([][]*node, error) { return [][]*node{i.cluster.Servers}, nil }
 	case workload.KillAgent, workload.DropAgentPackets:
 		selectVictim = selectAny(i.cluster.Agents)
-	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets:
+	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets, workload.SlowLeaderDisk:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return [][]*node{{i.cluster.FindNode(status.Leader)}} })
 	case workload.WipeFollower:
 		selectVictim = i.selectByStatus(i.listRedundantFollowers)

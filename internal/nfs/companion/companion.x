@@ -350,5 +350,6 @@ program COMPANION_PROGRAM {
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         limits_result EXCHANGE_LOADS(load_arguments) = 60;
+        status_result CLOSE_SESSIONS(units_arguments) = 70;
     } = 1;
 } = 543581542;

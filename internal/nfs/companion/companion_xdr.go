@@ -3368,6 +3368,7 @@ type CompanionProgram interface {
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1ExchangeLoads(context.Context, *LoadArguments) (*LimitsResult, error)
+	CompanionV1CloseSessions(context.Context, *UnitsArguments) (*StatusResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -3907,6 +3908,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				var nTotal int
 				nTotal += m.GetEncodedSizeBytes()
 				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 70:
+				var a0 UnitsArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1CloseSessions(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

@@ -100,7 +100,8 @@
 //  1. Stops using the key: closes its iSCSI sessions and forgets all layouts.
 //     Uncommitted extents keep only their space, so the writes in them count as unsent.
 //  2. RETIRE_KEY, which starts a fence if none has started. A client also uses it
-//     to settle I/O on a unit that it cannot reach (safety rule 6).
+//     to settle I/O on a unit that it cannot reach (safety rule 6), if
+//     CLOSE_SESSIONS answers ERR_INVALID for that unit.
 //  3. ISSUE_KEY, then step 5 of start-up.
 //  4. For each file with retained writes, a take (an image) or REGRANT of each
 //     revoked range that has such writes (an ordinary file). Both wait until the

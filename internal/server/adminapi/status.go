@@ -52,7 +52,10 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
 	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
+	status.Warnings = append(status.Warnings, l.listOverdueFences()...)
 	status.IsHealthy = len(status.Warnings) == 0
+	status.Warnings = append(status.Warnings, describeSilentHosts(l.listSilentHosts())...)
+	status.Warnings = append(status.Warnings, listFileSystemWarnings(status.Units)...)
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
 	if status.ClusterVersion < base.NewestClusterVersion {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
@@ -70,19 +73,15 @@ func listHealthProblems(status admin.Status) []string {
 	for _, server := range status.Servers {
 		if !server.IsCaughtUp {
 			problems = append(problems, fmt.Sprintf("server %s is down or behind", server.Name))
+		} else if server.IsSlow {
+			problems = append(problems, fmt.Sprintf("the disk or link of server %s is slow: it stores log entries over 100 ms after a majority", server.Name))
 		}
 	}
 	for _, unit := range status.Units {
 		if unit.State != admin.UnitInService {
 			problems = append(problems, joinDetail(fmt.Sprintf("unit %s is %s", unit.Name, unit.State), unit.Reason))
 		}
-		for _, replica := range unit.Replicas {
-			if !replica.IsUp {
-				problems = append(problems, fmt.Sprintf("replica %s is down", replica.Name))
-			} else if !replica.IsInSync {
-				problems = append(problems, fmt.Sprintf("replica %s is resynchronizing", replica.Name))
-			}
-		}
+		problems = append(problems, listReplicaProblems(unit)...)
 	}
 	return problems
 }

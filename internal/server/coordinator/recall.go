@@ -164,6 +164,9 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 	silenceTimeout, returnDeadline := c.getSilenceTimeout(r.isStock), r.startTime.Add(c.config.LeaseTime)
 	for ctx.Err() == nil {
 		changed := c.WatchChange()
+		if len(c.ListStalls(r.File)) > 0 { // The holder cannot save its writes, which is not its fault.
+			returnDeadline = time.Now().Add(c.config.LeaseTime)
+		}
 		if time.Now().After(returnDeadline) {
 			// A stall of the log delays the holder's commit and return, so it is not the holder's fault.
 			logDelay := c.measureLogDelay()
@@ -187,10 +190,28 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(timeout):
+		case <-time.After(min(timeout, c.config.LeaseTime/4)):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// ListStalls describes each unit of a file that delays all I/O, with the cause.
+func (c *Coordinator) ListStalls(id base.FileID) (stalls []string) {
+	var fileUnits []metadata.Unit
+	c.View(func(state *metadata.State) {
+		file, _ := state.GetFile(id)
+		for _, unitID := range state.ListFileUnits(file) {
+			unit, _ := state.GetUnit(unitID)
+			fileUnits = append(fileUnits, unit)
+		}
+	})
+	for _, unit := range fileUnits {
+		if cause := c.Units.DescribeStall(unit.ID); cause != "" {
+			stalls = append(stalls, fmt.Sprintf("unit %s, because %s", unit.Name, cause))
+		}
+	}
+	return stalls
 }
 
 // measureLogDelay waits until every earlier proposal has been applied, and returns how long that took.

@@ -16,7 +16,7 @@ import (
 func (l *link) superviseUnit(ctx context.Context) {
 	reachableTime := time.Now()
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
-		// A session alone proves nothing: a unit whose disk hangs answers pings, but no preempt.
+		// A session alone proves nothing: a unit may answer pings, but no preempt.
 		if requestTime := l.fenceRequestTime.Load(); requestTime != nil {
 			reachableTime = *requestTime
 		} else if l.fenceSession.Load() != nil {
@@ -29,6 +29,8 @@ func (l *link) superviseUnit(ctx context.Context) {
 		if !unit.ThirdParty {
 			l.replicas.update(ctx, unit.Replicas, l.newReplica)
 			l.logFailure(ctx, "cannot record the unit's state", l.recordReplicaChanges(unit))
+			l.logFailure(ctx, "cannot evict a replica", l.evictReplica(ctx, unit))
+			l.logFailure(ctx, "cannot record the state of the unit's disks", l.recordDiskState(unit))
 		}
 	})
 }

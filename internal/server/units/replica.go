@@ -6,8 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/eviction"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -20,6 +23,7 @@ type replica struct {
 	// requestMutex makes each request that changes the process atomic with the
 	// read of the state that it carries, so an older state never follows a newer one.
 	requestMutex sync.Mutex
+	closeSlots   *semaphore.Weighted // For calls of CloseSessions.
 
 	mutex sync.Mutex
 	observation
@@ -28,6 +32,7 @@ type replica struct {
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
 	refusal         string   // Why the latest answer was ignored, if it was.
+	backoff         eviction.Backoff
 }
 
 // observation is the latest status of a process.
@@ -38,7 +43,7 @@ type observation struct {
 }
 
 func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
-	transport := &http.Transport{DialContext: c.dialControlPort, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
+	transport := &http.Transport{DialContext: c.dialControlPort, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 5}
 	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term, GetHistory: c.GetHistory}
 }
 
@@ -46,7 +51,7 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 	now := time.Now()
 	return &replica{
 		link: l, address: address, client: l.config.newControlClient(l.leader.Term(), address),
-		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime),
+		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime), closeSlots: semaphore.NewWeighted(1),
 	}
 }
 

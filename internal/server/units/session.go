@@ -169,7 +169,8 @@ func (m *Manager) IsReachable(id base.UnitID) bool {
 }
 
 // awaitsPreempt reports whether key had layouts, and a unit in service has yet to preempt it.
-func (m *Manager) awaitsPreempt(key base.Key) bool {
+// With skipsFailedUnits, a unit that cannot answer does not count.
+func (m *Manager) awaitsPreempt(key base.Key, skipsFailedUnits bool) bool {
 	var pendingUnits []base.UnitID
 	m.leader.View(func(state *metadata.State) {
 		if pending, _ := state.FindFence(key); pending.LayoutCount > 0 {
@@ -183,6 +184,9 @@ func (m *Manager) awaitsPreempt(key base.Key) bool {
 		l, found := m.links.find(id)
 		if !found {
 			return true
+		}
+		if unit, _, _ := m.getUnit(id); skipsFailedUnits && l.describeReplicaFailure(unit) != "" {
+			return false
 		}
 		preemptedKeys := l.preemptedKeys.Load()
 		return preemptedKeys == nil || !slices.Contains(*preemptedKeys, key)
@@ -217,9 +221,11 @@ func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error 
 	l.link.fenceRequestTime.Store(nil)
 	l.link.preemptedKeys.Store(&keys)
 	l.NotifyChange()
-	deadline := time.Now().Add(l.link.config.SuspendTimeout)
+	startTime := time.Now()
 	return l.WaitUntil(ctx, pollInterval, func() bool {
-		return time.Now().After(deadline) || !slices.ContainsFunc(keys, l.link.awaitsPreempt)
+		waitTime := time.Since(startTime)
+		return waitTime > l.link.config.SuspendTimeout ||
+			!slices.ContainsFunc(keys, func(key base.Key) bool { return l.link.awaitsPreempt(key, waitTime > failureTimeout/2) })
 	})
 }
 
