@@ -76,6 +76,7 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.MoveImage, leader.moveImage)
 	addChange(r, admin.PinImage, leader.pinImage)
 	addChange(r, admin.LimitImage, leader.limitImage)
+	addChange(r, admin.PreallocateImage, leader.preallocateImage)
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
 	addQuery(r, admin.WatchImage, leader.watchImage)
 
