@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/client/session"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/throttle/fairshare"
 )
 
 // Client is one host's membership in a cluster. A process needs only one.
@@ -32,6 +33,7 @@ type Client struct {
 	hasStarted atomic.Bool // Every File of an earlier process's retention logs exists.
 	counters   counters
 	traffic    session.Traffic
+	arbiter    fairshare.Arbiter
 
 	// mutex is never held together with an inode's.
 	mutex         sync.Mutex

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/client/writeback"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
+	"github.com/fencefs/fencefs/internal/throttle/fairshare"
 )
 
 // inode is the I/O state of one file. Layouts are granted to a client and not
@@ -70,6 +71,8 @@ type inode struct {
 	regrantedEnd base.FileOffset
 
 	files             []*File
+	flow              fairshare.Flow
+	readingSize       int // Of the direct reads in flight.
 	mediatedReadCount int
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
@@ -88,8 +91,19 @@ type step func(n *inode, request *Request) error
 
 func newInode(e *epoch, id base.FileID, size base.FileOffset) *inode {
 	n := &inode{client: e.client, id: id, epoch: e, sessions: session.NewSet(&e.client.traffic), grant: grantPolicy{size: initialGrantSize}}
+	n.flow = e.client.arbiter.NewFlow()
 	n.pipeline.Initialize(pipelineDriver{n}, &n.cache, size, e.client.config.MaxRetainedBytes)
 	return n
+}
+
+// yieldToOtherFiles reports whether a read or write has to wait, so that the sessions stay
+// free for other files. It then sends the flush whose completion ends the wait.
+func (n *inode) yieldToOtherFiles() (mustWait bool) {
+	mustWait = n.flow.MustDrain(n.pipeline.OutstandingSize() + n.readingSize)
+	if mustWait {
+		n.pipeline.Flush()
+	}
+	return mustWait
 }
 
 // advanceAndUnlock ends the handling of an event.

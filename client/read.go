@@ -50,6 +50,12 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	if n.isLogMediated() && n.pipeline.Rejection() == nil {
 		return n.startSaving(), false
 	}
+	mustWait := n.yieldToOtherFiles()
+	if mustWait {
+		return nil, false
+	}
+	n.flow.Add(len(request.Data))
+	n.readingSize += len(request.Data)
 	read, isReused := n.freeReads.Pop()
 	if !isReused {
 		read = &directRead{inode: n}
@@ -138,6 +144,7 @@ func (r *directRead) Complete(command *initiator.Command, err error) {
 
 func (r *directRead) finish() {
 	n, request := r.inode, r.request
+	n.readingSize -= len(request.Data)
 	if r.sectorBuffer != nil {
 		copy(request.getData(request.remaining), r.sectorBuffer[request.remaining.Start%base.SectorSize:])
 	}

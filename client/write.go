@@ -52,13 +52,19 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		if !request.remaining.Covers(sectors) {
 			return (*inode).patchSector, false
 		}
-		err := n.pipeline.Append(plan, request.getData(sectors), 0)
+		mustWait := n.yieldToOtherFiles()
+		if mustWait {
+			return nil, false
+		}
+		data := request.getData(sectors)
+		err := n.pipeline.Append(plan, data, 0)
 		if errors.Is(err, retention.ErrFull) {
 			return nil, false
 		} else if err != nil {
 			n.complete(request, err)
 			return nil, true
 		}
+		n.flow.Add(len(data))
 		request.remaining.Start = sectors.End
 	}
 	if request.Operation == OperationDiscard {

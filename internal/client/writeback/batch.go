@@ -15,6 +15,7 @@ type Batch[Waiter any] struct {
 	commands     extentio.CommandList
 	pendingCount int     // Commands, or the layout commit, in flight.
 	outcome      Outcome // The worst of its commands.
+	flushingSize int     // Its data, from Flush until its commands have completed.
 	end          retention.Sequence
 	update       layoutUpdate
 	waiters      []Waiter
@@ -94,6 +95,7 @@ func (p *Pipeline[Waiter]) FinishCommand(batch *Batch[Waiter], outcome Outcome) 
 	if batch.pendingCount > 0 {
 		return false
 	}
+	p.flushingSize, batch.flushingSize = p.flushingSize-batch.flushingSize, 0
 	if len(p.flushingBatches) == 0 { // So batch is the open one.
 		p.acknowledgedEnd = p.sentEnd
 	}

@@ -62,6 +62,7 @@ type Pipeline[Waiter any] struct {
 	openBatch       *Batch[Waiter]   // Gets the records from flushedEnd on.
 	flushingBatches []*Batch[Waiter] // Oldest first.
 	freeBatches     base.FreeList[*Batch[Waiter]]
+	flushingSize    int // The sum of the batches' flushingSize.
 	inFlightCount   int // The sum of the batches' pendingCount.
 
 	size          base.FileOffset // Includes dirty records.
@@ -82,6 +83,14 @@ func (p *Pipeline[Waiter]) IsQuiescent() bool { return p.inFlightCount == 0 }
 
 // HasUnflushedRecords reports whether a Sync would send a flush of its own.
 func (p *Pipeline[Waiter]) HasUnflushedRecords() bool { return p.flushedEnd != p.log.End() }
+
+// OutstandingSize returns the data that a unit has yet to flush. It does not wait for a server.
+func (p *Pipeline[Waiter]) OutstandingSize() int {
+	if p.state != StateDirect {
+		return 0
+	}
+	return p.unflushedSize + p.flushingSize
+}
 
 // End returns the sequence that the next record will get.
 func (p *Pipeline[Waiter]) End() retention.Sequence { return p.log.End() }
@@ -201,6 +210,7 @@ func (p *Pipeline[Waiter]) Flush() {
 		p.enqueueCommands(p.openBatch.commands.AddFlush(unit), true)
 	}
 	p.openBatch.end, p.flushedEnd = p.log.End(), p.log.End()
+	p.openBatch.flushingSize, p.flushingSize = p.unflushedSize, p.flushingSize+p.unflushedSize
 	p.unflushedSize, p.unflushedUnits = 0, p.unflushedUnits[:0]
 	p.flushingBatches = append(p.flushingBatches, p.openBatch)
 	p.openBatch = p.newBatch()
