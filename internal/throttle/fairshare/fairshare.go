@@ -2,7 +2,7 @@
 //
 // A flush waits for every write that was queued before it, in a session and in a unit's log. No
 // scheduler can reorder them there, so a flood is held back before it enters: beside a much
-// lighter flow it proceeds in rounds, each of one window.
+// lighter flow it proceeds in rounds, each of one window. See journal/isolation.md.
 //
 // A flow that has less than floodSize outstanding costs an addition and a comparison per request.
 package fairshare
