@@ -88,7 +88,7 @@ var commandTypes = [...]commandType{
 	190: describe[SetUnitCredentials]().since(base.ClusterVersion2), 191: describe[SetReplicaAddresses]().since(base.ClusterVersion2),
 
 	150: describe[LimitImage]().since(base.ClusterVersion2), 151: describe[PlanRelocation]().since(base.ClusterVersion2),
-	152: describe[RecordUnitLoad]().since(base.ClusterVersion2),
+	152: describe[RecordUnitLoad]().since(base.ClusterVersion2), 153: describe[PreallocateExtents]().since(base.ClusterVersion2),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 }
