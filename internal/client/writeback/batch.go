@@ -9,11 +9,15 @@ import (
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
+// maxCommitCount bounds the layout commits of one file in flight. Later updates share the next one.
+const maxCommitCount = 2
+
 // Batch is the records between two flushes.
 type Batch[Waiter any] struct {
 	completer    initiator.Completer
 	commands     extentio.CommandList
-	pendingCount int     // Commands, or the layout commit, in flight.
+	pendingCount int // Commands and the layout commit in flight.
+	isCommitting bool
 	outcome      Outcome // The worst of its commands.
 	flushingSize int     // Its data, from Flush until its commands have completed.
 	end          retention.Sequence
@@ -99,25 +103,25 @@ func (p *Pipeline[Waiter]) FinishCommand(batch *Batch[Waiter], outcome Outcome) 
 	if len(p.flushingBatches) == 0 { // So batch is the open one.
 		p.acknowledgedEnd = p.sentEnd
 	}
-	for len(p.flushingBatches) > 0 && p.flushingBatches[0].isFlushed() {
-		if oldest := p.flushingBatches[0]; oldest.update.isEmpty() {
-			p.retireOldestBatch()
-		} else {
-			p.startCommit(oldest)
-		}
+	for len(p.flushingBatches) > 0 && p.flushingBatches[0].isFlushed() && p.flushingBatches[0].update.isEmpty() {
+		p.retireOldestBatch()
 	}
+	p.startCommit()
 	return true
 }
 
 // FinishCommit takes the outcome of the commit of batch.
 func (p *Pipeline[Waiter]) FinishCommit(batch *Batch[Waiter], outcome Outcome) {
+	batch.isCommitting = false
+	p.commitCount--
 	switch outcome {
 	case OutcomeSucceeded:
 		p.committedSize, batch.update = max(p.committedSize, batch.update.size), layoutUpdate{}
 	case OutcomeRejected:
-		outcome = OutcomeSucceeded // The batch is still flushed, and keeps its update.
+		outcome = OutcomeSucceeded // The batch keeps its update for the next commit.
 	}
 	p.FinishCommand(batch, outcome)
+	p.startCommit()
 }
 
 func (p *Pipeline[Waiter]) retireOldestBatch() {
@@ -136,19 +140,39 @@ func (p *Pipeline[Waiter]) completeWaiters(batch *Batch[Waiter], result error) {
 	batch.waiters = slices.Delete(batch.waiters, 0, len(batch.waiters))
 }
 
-// startCommit commits the update of the oldest batch, together with those of the flushed batches behind it.
-func (p *Pipeline[Waiter]) startCommit(oldest *Batch[Waiter]) {
-	for _, batch := range p.flushingBatches[1:] {
-		if !batch.isFlushed() {
+// startCommit sends one commit for the flushing batches that need one, on behalf of the oldest of them.
+//
+// New extents are zeroed (safety rule 11), so their commit exposes no stale data and travels
+// beside the flush. A new size waits for the flush, or a crash could leave zeros for an append.
+func (p *Pipeline[Waiter]) startCommit() {
+	if p.commitCount == maxCommitCount {
+		return
+	}
+	var oldest *Batch[Waiter]
+	isPrefixFlushed := true
+	for _, batch := range p.flushingBatches {
+		isPrefixFlushed = isPrefixFlushed && batch.isFlushed()
+		if batch.outcome != OutcomeSucceeded || batch.update.size != 0 && !isPrefixFlushed {
 			break
 		}
-		oldest.update.absorb(&batch.update)
+		switch {
+		case batch.isCommitting || batch.update.isEmpty():
+		case oldest == nil:
+			oldest = batch
+		default:
+			oldest.update.absorb(&batch.update)
+		}
+	}
+	if oldest == nil {
+		return
 	}
 	ranges := make([]base.FileRange, len(oldest.update.extents))
 	for index, extent := range oldest.update.extents {
 		ranges[index] = extent.Range
 	}
+	oldest.isCommitting = true
 	oldest.pendingCount++
 	p.inFlightCount++
+	p.commitCount++
 	p.driver.StartCommit(oldest, ranges, oldest.update.size)
 }

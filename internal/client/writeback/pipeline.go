@@ -64,6 +64,7 @@ type Pipeline[Waiter any] struct {
 	freeBatches     base.FreeList[*Batch[Waiter]]
 	flushingSize    int // The sum of the batches' flushingSize.
 	inFlightCount   int // The sum of the batches' pendingCount.
+	commitCount     int // The batches with isCommitting.
 
 	size          base.FileOffset // Includes dirty records.
 	committedSize base.FileOffset // Last known at the server.
@@ -168,6 +169,17 @@ func (p *Pipeline[Waiter]) SendBuffered() {
 	p.bufferedSize = 0
 }
 
+// SendBufferedZeroings precedes a merge into the cache. A zeroing must use the extents, and so the
+// sessions, that it was accepted with. The extent of a write is writable, and no merge changes it.
+func (p *Pipeline[Waiter]) SendBufferedZeroings() {
+	for sequence := p.sentEnd; sequence < p.log.End(); sequence++ {
+		if p.log.Get(sequence).Data == nil {
+			p.SendBuffered()
+			return
+		}
+	}
+}
+
 // PrepareRead sends the records that a read of sectors must observe, and reports whether the read must be ORDERED.
 func (p *Pipeline[Waiter]) PrepareRead(sectors base.FileRange) (isOrdered bool) {
 	sequence, hasOverlap := p.findUnacknowledgedOverlap(sectors, p.log.End())
@@ -214,6 +226,7 @@ func (p *Pipeline[Waiter]) Flush() {
 	p.unflushedSize, p.unflushedUnits = 0, p.unflushedUnits[:0]
 	p.flushingBatches = append(p.flushingBatches, p.openBatch)
 	p.openBatch = p.newBatch()
+	p.startCommit()
 }
 
 // Sync completes waiter once every record is durable. It requires StateDirect.
