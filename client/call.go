@@ -22,8 +22,8 @@ type call struct {
 	// run is called without the mutex, and apply with it if run has succeeded. apply may be nil.
 	run   func() error
 	apply func()
-	// expected is the range that it fetches. Other requests there wait for it, and start no call.
-	expected base.FileRange
+	// expected lists the ranges that it fetches. Other requests there wait for it, and start no call.
+	expected []base.FileRange
 
 	state    callState
 	err      error

@@ -54,6 +54,8 @@ type inode struct {
 	hasReturnedCall  bool
 	mustRetryBlocked bool // The next event may let a blocked request start.
 	prefetch         prefetch
+	openAllocation   *allocationBatch // It may be nil.
+	allocationSlots  chan struct{}    // Has an element for each batch in flight. Constant.
 
 	// Layouts and sessions, all of which belong to epoch.
 	epoch         *epoch
@@ -92,6 +94,7 @@ type step func(n *inode, request *Request) error
 func newInode(e *epoch, id base.FileID, size base.FileOffset) *inode {
 	n := &inode{client: e.client, id: id, epoch: e, sessions: session.NewSet(&e.client.traffic), grant: grantPolicy{size: initialGrantSize}}
 	n.flow = e.client.arbiter.NewFlow()
+	n.allocationSlots = make(chan struct{}, maxConcurrentAllocations)
 	n.pipeline.Initialize(pipelineDriver{n}, &n.cache, size, e.client.config.MaxRetainedBytes)
 	return n
 }

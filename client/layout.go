@@ -55,7 +55,9 @@ func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted 
 	if len(n.recalls) > 0 {
 		return nil, false
 	}
-	isFetching := func(c *call) bool { return c.expected.Overlaps(base.NewRange(plan.Range.Start, 1)) }
+	isFetching := func(c *call) bool {
+		return slices.ContainsFunc(c.expected, base.NewRange(plan.Range.Start, 1).Overlaps)
+	}
 	if index := slices.IndexFunc(n.calls, isFetching); index >= 0 {
 		request.call = n.calls[index]
 		return n.block(request)
@@ -66,9 +68,11 @@ func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted 
 		plan.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
 		plan.Range.End += size
 		plans = slices.Insert(plans, 0, plan) // If the pool has no space for it, the second one is tried.
+	} else if n.canJoinAllocation(request) && n.cache.IsHole(base.NewRange(plan.Range.Start, 1)) {
+		return n.joinAllocation(request)
 	}
 	c := n.newFetchCall(request.file, plans...)
-	c.expected = extentio.AlignOutward(base.NewRange(plan.Range.Start, max(plan.MinLength, 1)), preallocationStepSize)
+	c.expected = append(c.expected, extentio.AlignOutward(base.NewRange(plan.Range.Start, max(plan.MinLength, 1)), preallocationStepSize))
 	return n.blockOnCall(request, c)
 }
 
@@ -182,7 +186,7 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 		return err
 	}
 	c.apply = func() {
-		n.pipeline.SendBuffered() // A buffered zeroing must use the extents, and so the sessions, that it was accepted with.
+		n.pipeline.SendBufferedZeroings()
 		n.layoutStateID.Update(granted.StateID)
 		n.unnamedGrant = nil
 		n.pipeline.UpdateSize(granted.FileSize, minSize)

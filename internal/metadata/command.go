@@ -53,6 +53,7 @@ var commandTypes = [...]commandType{
 	44: describe[RecallLayout]().withoutReplay(),
 	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite](),
 	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
+	49: describe[AllocateExtents]().withoutReplay().since(base.ClusterVersion2),
 
 	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
 	53: describe[ForgetAttachment](), 54: describe[PinImage](), 55: describe[MoveImage](), 56: describe[WatchFile](),

@@ -327,6 +327,31 @@ struct limits_result {
     file_limits limits<MAX_LOAD_COUNT>;
 };
 
+const MAX_RANGE_COUNT = 64;
+
+struct byte_range {
+    unsigned hyper offset;
+    unsigned hyper length;
+};
+
+struct allocate_arguments {
+    attachment_reference reference;
+    byte_range ranges<MAX_RANGE_COUNT>;
+};
+
+struct writable_extent {
+    byte_range bytes;
+    unsigned int unit;
+    unsigned hyper storage;
+    /* READ_WRITE_DATA, and otherwise INVALID_DATA. */
+    bool is_committed;
+};
+
+struct allocate_result {
+    status status;
+    writable_extent extents<>;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -347,6 +372,7 @@ program COMPANION_PROGRAM {
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
         role_result CHECK_HANDOFF(handoff_arguments) = 24;
         role_result RECORD_HANDOFF(attachment_reference) = 25;
+        allocate_result ALLOCATE_EXTENTS(allocate_arguments) = 80;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         limits_result EXCHANGE_LOADS(load_arguments) = 60;

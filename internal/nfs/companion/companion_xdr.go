@@ -3344,6 +3344,336 @@ func (m *LimitsResult) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+const MAX_RANGE_COUNT = 64
+
+// Type definition "byte_range".
+
+type ByteRange struct {
+	Offset uint64
+	Length uint64
+}
+
+func (m *ByteRange) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Offset
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Length
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *ByteRange) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Offset
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Length
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const ByteRangeEncodedSizeBytes = 16
+
+// Type definition "allocate_arguments".
+
+type AllocateArguments struct {
+	Reference AttachmentReference
+	Ranges    []ByteRange
+}
+
+func (m *AllocateArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.Ranges
+		var m []ByteRange
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 64 {
+			err = fmt.Errorf("size of %d elements exceeds allocate_arguments.ranges's maximum of 64 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, ByteRange{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *AllocateArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Ranges
+		if uint(len(m)) > 64 {
+			err = fmt.Errorf("size of %d elements exceeds allocate_arguments.ranges's maximum of 64 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *AllocateArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 32
+	{
+		m := m.Ranges
+		nTotal += 4 + 16*len(m)
+	}
+	return
+}
+
+// Type definition "writable_extent".
+
+type WritableExtent struct {
+	Bytes       ByteRange
+	Unit        uint32
+	Storage     uint64
+	IsCommitted bool
+}
+
+func (m *WritableExtent) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Bytes
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.Unit
+		var m uint32
+		m, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Storage
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsCommitted
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *WritableExtent) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Bytes
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Unit
+		nField, err = runtime.WriteUnsignedInt(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Storage
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsCommitted
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const WritableExtentEncodedSizeBytes = 32
+
+// Type definition "allocate_result".
+
+type AllocateResult struct {
+	Status  Status
+	Extents []WritableExtent
+}
+
+func (m *AllocateResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Extents
+		var m []WritableExtent
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 4294967295 {
+			err = fmt.Errorf("size of %d elements exceeds allocate_result.extents's maximum of 4294967295 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, WritableExtent{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *AllocateResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Extents
+		if uint(len(m)) > 4294967295 {
+			err = fmt.Errorf("size of %d elements exceeds allocate_result.extents's maximum of 4294967295 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *AllocateResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	{
+		m := m.Extents
+		nTotal += 4 + 32*len(m)
+	}
+	return
+}
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -3365,6 +3695,7 @@ type CompanionProgram interface {
 	CompanionV1ReleaseAttachment(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1CheckHandoff(context.Context, *HandoffArguments) (*RoleResult, error)
 	CompanionV1RecordHandoff(context.Context, *AttachmentReference) (*RoleResult, error)
+	CompanionV1AllocateExtents(context.Context, *AllocateArguments) (*AllocateResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1ExchangeLoads(context.Context, *LoadArguments) (*LimitsResult, error)
@@ -3818,6 +4149,34 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1RecordHandoff(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 80:
+				var a0 AllocateArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1AllocateExtents(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

@@ -68,7 +68,11 @@
 // On any file, LAYOUTGET(RW, offset, length, minlength) grants [offset,
 // offset+length) and allocates at least [offset, offset+minlength). New extents
 // are INVALID_DATA and zeroed on the unit. LAYOUTCOMMIT of any byte commits the
-// whole extent.
+// whole extent. Such a commit may be sent before the flush, since it exposes only zeros
+// or the file's own writes. One that changes the size follows the flush.
+//
+// The holder of an image's write layout can instead send ALLOCATE_EXTENTS, which allocates
+// many ranges in one log entry, all or none. It changes neither the layout nor its stateid.
 //
 // # Fetching extents without allocation
 //
