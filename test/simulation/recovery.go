@@ -94,7 +94,7 @@ func (c *checker) beginHistory(state *metadata.State) {
 		for index := 0; index < blocksPerFile && err == nil; index++ {
 			address := blockAddress{file.ID, index}
 			if data := c.readBlocks(state, state.MapExtents(file, address.getRange(), 1)[0])[0]; data != nil {
-				data.saveTime, c.writes[address] = c.now, []*write{data}
+				data.saveTime, data.successor, c.writes[address] = c.now, nil, []*write{data}
 			}
 		}
 	}
