@@ -25,9 +25,11 @@ import (
 // slot and for the loop's own timer, whose resolution is about a millisecond.
 type Engine struct {
 	workload     *workload.Workload
-	newTimer     func(expire func()) (timer, error)
+	newTimer     func(handler func()) (timer, error)
 	syncInterval time.Duration
-	wakeup       chan struct{}
+	// Start sets timer, and origin, which is the end of the warm-up.
+	timer  timer
+	origin time.Time
 
 	mutex      sync.Mutex
 	completed  []*request
@@ -39,6 +41,7 @@ type Engine struct {
 	period           Period
 	timelineInterval time.Duration
 	imageRates       []float64
+	isCancelled      bool
 	stepDrained      chan struct{} // Nil outside a Step.
 	random           *rand.Rand
 	now              time.Duration
@@ -56,7 +59,7 @@ type Engine struct {
 // imageRates is the result of w.ComputeImageRates.
 func NewEngine(w *workload.Workload, hostIndex int, imageRates []float64, statistics *Statistics) *Engine {
 	e := &Engine{
-		workload: w, newTimer: newTickTimer, imageRates: imageRates, syncInterval: w.SyncInterval(), wakeup: make(chan struct{}, 1),
+		workload: w, newTimer: newTickTimer, imageRates: imageRates, syncInterval: w.SyncInterval(),
 		statistics: statistics, random: w.NewRandom("host", hostIndex), nextScanTime: workload.Never,
 	}
 	e.setPeriod(Period{End: w.Duration.Duration()})
@@ -90,31 +93,39 @@ func (e *Engine) StopImage(attachment *Attachment) <-chan struct{} {
 }
 
 // Start starts the loop, which runs until ctx ends. The warm-up ends at origin.
-func (e *Engine) Start(ctx context.Context, origin time.Time) error {
-	timer, err := e.newTimer(e.wakeLoop)
-	if err == nil {
-		go e.runLoop(ctx, origin, timer)
+func (e *Engine) Start(ctx context.Context, origin time.Time) (err error) {
+	e.origin = origin
+	e.timer, err = e.newTimer(e.runUntilIdle)
+	if err != nil {
+		return err
 	}
-	return err
+	e.timer.requestCall()
+	context.AfterFunc(ctx, func() {
+		e.postCommand(func() { e.isCancelled = true })
+		e.timer.close()
+	})
+	return nil
 }
 
-func (e *Engine) runLoop(ctx context.Context, origin time.Time, timer timer) {
-	defer timer.close()
-	isCancelled := false
-	defer context.AfterFunc(ctx, func() { e.postCommand(func() { isCancelled = true }) })()
-	for !isCancelled {
-		e.processEvents(origin)
+// runUntilIdle is the timer's handler.
+func (e *Engine) runUntilIdle() {
+	for !e.isCancelled {
+		e.processEvents()
 		if e.now >= e.nextScanTime {
 			e.scanStreams()
 		}
-		if e.issueNextRequest() || isCancelled || !e.prepareToSleep() {
+		hasIssued := e.issueNextRequest()
+		if hasIssued {
 			continue
 		}
-		e.reportDrainedStep()
-		if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != workload.Never {
-			timer.setDeadline(origin.Add(deadline))
+		isIdle := e.prepareToSleep()
+		if isIdle {
+			e.reportDrainedStep()
+			if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != workload.Never {
+				e.timer.setDeadline(e.origin.Add(deadline))
+			}
+			return
 		}
-		<-e.wakeup
 	}
 }
 
@@ -135,14 +146,7 @@ func (e *Engine) wakeAndUnlock() {
 	e.isSleeping = false
 	e.mutex.Unlock()
 	if wasSleeping {
-		e.wakeLoop()
-	}
-}
-
-func (e *Engine) wakeLoop() {
-	select {
-	case e.wakeup <- struct{}{}:
-	default:
+		e.timer.requestCall()
 	}
 }
 
@@ -154,12 +158,12 @@ func (e *Engine) prepareToSleep() bool {
 	return e.isSleeping
 }
 
-func (e *Engine) processEvents(origin time.Time) {
+func (e *Engine) processEvents() {
 	e.mutex.Lock()
 	completed, commands := e.completed, e.commands
 	e.completed, e.commands, e.isSleeping = e.spareCompleted[:0], nil, false
 	e.mutex.Unlock()
-	e.now = time.Since(origin)
+	e.now = time.Since(e.origin)
 	for _, r := range completed {
 		e.completeRequest(r)
 	}
