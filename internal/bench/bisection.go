@@ -7,6 +7,9 @@ const (
 	// searchResolution is the ratio of a failed to a passed rate at which the bisection ends.
 	searchResolution = 1.05
 
+	// Above maxAllocatingSyncFraction, a p99 can be that of the layout commits and of the syncs queued behind them.
+	maxAllocatingSyncFraction = 0.005
+
 	maxShortStepCount    = 24
 	maxConfirmationCount = 5
 )
@@ -39,12 +42,15 @@ func (s *rateSearch) findHighestRate(firstRate float64) (StepResult, error) {
 // It returns the highest rate that passed, or 0.
 func (s *rateSearch) bisectRates(rate float64) (passedRate float64, err error) {
 	failedRate := math.Inf(1)
-	for s.shortStepCount < maxShortStepCount {
-		hasPassed, err := s.tryRate(rate)
+	for isFirst := true; s.shortStepCount < maxShortStepCount; isFirst = false {
+		step, err := s.tryRate(rate)
+		if err == nil && isFirst {
+			rate, step, err = s.tryHigherRates(rate, step)
+		}
 		if err != nil {
 			return 0, err
 		}
-		if hasPassed {
+		if step.Verdict == VerdictPassed {
 			passedRate = rate
 		} else {
 			failedRate = rate
@@ -63,16 +69,33 @@ func (s *rateSearch) bisectRates(rate float64) (passedRate float64, err error) {
 	return passedRate, nil
 }
 
+// tryHigherRates doubles a rate whose tail may consist of the syncs that commit an allocation. Their number per second
+// is fixed, so the p99 can fall as the rate rises. It returns the first higher rate that passes, or else its arguments.
+func (s *rateSearch) tryHigherRates(firstRate float64, firstStep StepResult) (rate float64, step StepResult, err error) {
+	rate, step = firstRate, firstStep
+	for s.isTailFailure(step) && float64(step.AllocationCount) > maxAllocatingSyncFraction*float64(step.SyncLatency.Count) && s.shortStepCount < maxShortStepCount/3 {
+		rate = roundRate(2 * rate)
+		step, err = s.tryRate(rate)
+		if err != nil || step.Verdict == VerdictPassed {
+			return rate, step, err
+		}
+	}
+	return firstRate, firstStep, nil
+}
+
 // tryRate repeats a step once if only its tail was too slow, because one stall would otherwise bound the rest of the search.
-func (s *rateSearch) tryRate(rate float64) (hasPassed bool, err error) {
+func (s *rateSearch) tryRate(rate float64) (StepResult, error) {
 	s.shortStepCount++
 	step, err := s.runStep(rate, false)
-	isTailFailure := step.Verdict == VerdictTooSlow && step.SyncLatency.P50 <= s.limitMilliseconds
-	if err == nil && isTailFailure && s.shortStepCount < maxShortStepCount {
+	if err == nil && s.isTailFailure(step) && s.shortStepCount < maxShortStepCount {
 		s.shortStepCount++
 		step, err = s.runStep(rate, false)
 	}
-	return step.Verdict == VerdictPassed, err
+	return step, err
+}
+
+func (s *rateSearch) isTailFailure(step StepResult) bool {
+	return step.Verdict == VerdictTooSlow && step.SyncLatency.P50 <= s.limitMilliseconds
 }
 
 // roundRate keeps three significant digits.
