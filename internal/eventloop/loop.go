@@ -4,17 +4,20 @@
 // At moderate load, wake-ups cost more than requests. Go's poller adds to them: it
 // always asks for EPOLLOUT, which a Unix socket raises whenever its peer reads, and
 // each goroutine beyond the first that it readies wakes another thread. The loop has
-// its own epoll set, which is a single descriptor in Go's poller unless the process calls
-// DedicateProcessor. While handlers need most of a core, each runs on a goroutine of its own instead.
+// its own epoll set, which is a single descriptor in Go's poller. While handlers
+// need most of a core, each runs on a goroutine of its own instead.
 // See journal/event-loop.md.
 package eventloop
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,10 +31,9 @@ const (
 
 // loop is the process's epoll set.
 type loop struct {
-	descriptor              int
-	dedicatedProcessorCount int
-	startTime               time.Time
-	busyTime                atomic.Int64 // Nanoseconds in handlers since intervalStart.
+	descriptor int
+	startTime  time.Time
+	busyTime   atomic.Int64 // Nanoseconds in handlers since intervalStart.
 
 	mutex     sync.Mutex
 	watches   []*Watch // Indexed by descriptor.
@@ -42,7 +44,6 @@ type loop struct {
 	events        [maxEventCount]unix.EpollEvent
 	ready         []*Watch // Those whose requestCount the loop has raised from 0.
 	spareDeferred []func()
-	roundStart    time.Duration
 	intervalStart time.Duration
 	isParallel    bool
 }
@@ -63,32 +64,46 @@ func getLoop() (*loop, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	l := &loop{descriptor: descriptor, startTime: time.Now()}
-	err = l.start(processWaitMode)
+	_ = unix.SetNonblock(descriptor, true) // This makes NewFile add it to Go's poller, which SetReadDeadline verifies.
+	file := os.NewFile(uintptr(descriptor), "epoll")
+	err = file.SetReadDeadline(time.Time{})
 	if err != nil {
-		return nil, err
+		_ = file.Close()
+		return nil, fmt.Errorf("add the event loop to Go's poller: %w", err)
 	}
+	l := &loop{descriptor: descriptor, startTime: time.Now()}
 	processLoop.Store(l)
+	go l.run(file)
 	return l, nil
 }
 
-// runUntilIdle runs rounds, the first for events, until one leaves no work.
-func (l *loop) runUntilIdle(events []unix.EpollEvent) {
-	l.runRound(events)
-	for len(events) == maxEventCount || len(l.ready) > 0 {
-		events = l.pollEvents(0)
-		l.runRound(events)
+// run waits in Go's poller whenever a round leaves no work, which lets other goroutines run.
+func (l *loop) run(file *os.File) {
+	raw, err := file.SyscallConn()
+	if err == nil {
+		err = raw.Read(func(uintptr) bool {
+			for isIdle := false; !isIdle; {
+				isIdle = l.runRound()
+			}
+			return false
+		})
 	}
+	panic(fmt.Sprint("event loop has ended: ", err))
 }
 
 // runRound calls the handlers of the ready descriptors, then what they deferred.
-func (l *loop) runRound(events []unix.EpollEvent) {
-	l.roundStart = time.Since(l.startTime)
-	l.updateParallelism(l.roundStart)
+func (l *loop) runRound() (isIdle bool) {
+	// Without a timeout the call neither blocks nor returns EINTR.
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&l.events)), maxEventCount, 0, 0, 0)
+	if errno != 0 {
+		panic(os.NewSyscallError("epoll_pwait", errno))
+	}
+	startTime := time.Since(l.startTime)
+	l.updateParallelism(startTime)
 
 	l.mutex.Lock()
 	l.isInRound = !l.isParallel
-	for _, event := range events {
+	for _, event := range l.events[:count] {
 		if w := l.watches[event.Fd]; w != nil {
 			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 				w.hasHangup.Store(true)
@@ -111,7 +126,8 @@ func (l *loop) runRound(events []unix.EpollEvent) {
 	clear(l.ready[len(unfinished):])
 	l.ready = unfinished
 	l.runDeferred()
-	l.addBusyTime(l.roundStart)
+	l.addBusyTime(startTime)
+	return count < maxEventCount && len(l.ready) == 0
 }
 
 // dispatchCall returns false if w needs another call in the next round.
@@ -148,7 +164,7 @@ func (l *loop) addBusyTime(startTime time.Duration) {
 func (l *loop) updateParallelism(now time.Duration) {
 	if elapsed := now - l.intervalStart; elapsed >= loadInterval {
 		busyTime := time.Duration(l.busyTime.Swap(0))
-		l.intervalStart, l.isParallel = now, busyTime > elapsed/100*parallelLoadPercent && runtime.GOMAXPROCS(0) > 1+l.dedicatedProcessorCount
+		l.intervalStart, l.isParallel = now, busyTime > elapsed/100*parallelLoadPercent && runtime.GOMAXPROCS(0) > 1
 	}
 }
 
