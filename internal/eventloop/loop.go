@@ -139,22 +139,16 @@ func (l *loop) dispatchCall(w *Watch) (isDone bool) {
 	return w.callHandler()
 }
 
-// runDeferred ends the round once no function remains, including those that deferred functions add.
 func (l *loop) runDeferred() {
-	for {
-		l.mutex.Lock()
-		functions := l.deferred
-		l.deferred, l.isInRound = l.spareDeferred, len(functions) > 0
-		l.mutex.Unlock()
-		l.spareDeferred = functions[:0]
-		if len(functions) == 0 {
-			return
-		}
-		for _, function := range functions {
-			function()
-		}
-		clear(functions)
+	l.mutex.Lock()
+	functions := l.deferred
+	l.deferred, l.isInRound = l.spareDeferred, false
+	l.mutex.Unlock()
+	for _, function := range functions {
+		function()
 	}
+	clear(functions)
+	l.spareDeferred = functions[:0]
 }
 
 func (l *loop) addBusyTime(startTime time.Duration) {

@@ -137,18 +137,3 @@ func TestHandlerThatTriggersItselfStarvesNoOther(t *testing.T) {
 	raiseGreedy()
 	waitUntil(t, "both handlers have finished", hasEnded.Load)
 }
-
-func TestScheduleCallsTheHandlerAgainIfItIsRunning(t *testing.T) {
-	var callCount atomic.Int64
-	var scheduled atomic.Pointer[Watch]
-	w, _ := watchEventFile(t, func() {
-		count := callCount.Add(1)
-		if count < 3 {
-			scheduled.Load().Schedule()
-		}
-	})
-	scheduled.Store(w)
-	_, raiseEvent := watchEventFile(t, w.Schedule)
-	raiseEvent()
-	waitUntil(t, "each scheduled call has been made", func() bool { return callCount.Load() == 3 })
-}

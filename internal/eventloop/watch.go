@@ -19,7 +19,6 @@ type Watch struct {
 	// covered. Whoever raises it from 0 calls the handler until it is 0 again.
 	requestCount atomic.Int64
 	hasHangup    atomic.Bool
-	deferredCall func() // Bound once, so that Schedule does not allocate.
 
 	handlerMutex sync.Mutex // Held during a call.
 	handler      func()     // Nil after Close.
@@ -30,12 +29,6 @@ type Watch struct {
 // The first may precede the return of NewWatch.
 func NewWatch(descriptor int, handler func()) (*Watch, error) {
 	w := &Watch{descriptor: descriptor, handler: handler}
-	w.deferredCall = func() {
-		isIdle := w.callHandler()
-		if !isIdle {
-			go w.runUntilIdle()
-		}
-	}
 	err := w.register()
 	if err != nil {
 		return nil, err
@@ -88,14 +81,6 @@ func (w *Watch) Trigger() {
 	isFirst := w.requestCall()
 	if isFirst {
 		go w.runUntilIdle()
-	}
-}
-
-// Schedule requests a call of the handler as Defer would make it: at the end of the current round.
-func (w *Watch) Schedule() {
-	isFirst := w.requestCall()
-	if isFirst {
-		Defer(w.deferredCall)
 	}
 }
 

@@ -25,11 +25,9 @@ import (
 // slot and for the loop's own timer, whose resolution is about a millisecond.
 type Engine struct {
 	workload     *workload.Workload
-	newTimer     func(handler func()) (timer, error)
+	newTimer     func(expire func()) (timer, error)
 	syncInterval time.Duration
-	// Start sets timer, and origin, which is the end of the warm-up.
-	timer  timer
-	origin time.Time
+	wakeup       chan struct{}
 
 	mutex      sync.Mutex
 	completed  []*request
@@ -41,7 +39,6 @@ type Engine struct {
 	period           Period
 	timelineInterval time.Duration
 	imageRates       []float64
-	isCancelled      bool
 	stepDrained      chan struct{} // Nil outside a Step.
 	random           *rand.Rand
 	now              time.Duration
@@ -59,7 +56,7 @@ type Engine struct {
 // imageRates is the result of w.ComputeImageRates.
 func NewEngine(w *workload.Workload, hostIndex int, imageRates []float64, statistics *Statistics) *Engine {
 	e := &Engine{
-		workload: w, newTimer: newTickTimer, imageRates: imageRates, syncInterval: w.SyncInterval(),
+		workload: w, newTimer: newTickTimer, imageRates: imageRates, syncInterval: w.SyncInterval(), wakeup: make(chan struct{}, 1),
 		statistics: statistics, random: w.NewRandom("host", hostIndex), nextScanTime: workload.Never,
 	}
 	e.setPeriod(Period{End: w.Duration.Duration()})
@@ -93,39 +90,31 @@ func (e *Engine) StopImage(attachment *Attachment) <-chan struct{} {
 }
 
 // Start starts the loop, which runs until ctx ends. The warm-up ends at origin.
-func (e *Engine) Start(ctx context.Context, origin time.Time) (err error) {
-	e.origin = origin
-	e.timer, err = e.newTimer(e.runUntilIdle)
-	if err != nil {
-		return err
+func (e *Engine) Start(ctx context.Context, origin time.Time) error {
+	timer, err := e.newTimer(e.wakeLoop)
+	if err == nil {
+		go e.runLoop(ctx, origin, timer)
 	}
-	e.timer.requestCall()
-	context.AfterFunc(ctx, func() {
-		e.postCommand(func() { e.isCancelled = true })
-		e.timer.close()
-	})
-	return nil
+	return err
 }
 
-// runUntilIdle is the timer's handler.
-func (e *Engine) runUntilIdle() {
-	for !e.isCancelled {
-		e.processEvents()
+func (e *Engine) runLoop(ctx context.Context, origin time.Time, timer timer) {
+	defer timer.close()
+	isCancelled := false
+	defer context.AfterFunc(ctx, func() { e.postCommand(func() { isCancelled = true }) })()
+	for !isCancelled {
+		e.processEvents(origin)
 		if e.now >= e.nextScanTime {
 			e.scanStreams()
 		}
-		hasIssued := e.issueNextRequest()
-		if hasIssued {
+		if e.issueNextRequest() || isCancelled || !e.prepareToSleep() {
 			continue
 		}
-		isIdle := e.prepareToSleep()
-		if isIdle {
-			e.reportDrainedStep()
-			if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != workload.Never {
-				e.timer.setDeadline(e.origin.Add(deadline))
-			}
-			return
+		e.reportDrainedStep()
+		if deadline := min(e.getWakeupTime(), e.getStepEnd()); deadline != workload.Never {
+			timer.setDeadline(origin.Add(deadline))
 		}
+		<-e.wakeup
 	}
 }
 
@@ -146,7 +135,14 @@ func (e *Engine) wakeAndUnlock() {
 	e.isSleeping = false
 	e.mutex.Unlock()
 	if wasSleeping {
-		e.timer.requestCall()
+		e.wakeLoop()
+	}
+}
+
+func (e *Engine) wakeLoop() {
+	select {
+	case e.wakeup <- struct{}{}:
+	default:
 	}
 }
 
@@ -158,12 +154,12 @@ func (e *Engine) prepareToSleep() bool {
 	return e.isSleeping
 }
 
-func (e *Engine) processEvents() {
+func (e *Engine) processEvents(origin time.Time) {
 	e.mutex.Lock()
 	completed, commands := e.completed, e.commands
 	e.completed, e.commands, e.isSleeping = e.spareCompleted[:0], nil, false
 	e.mutex.Unlock()
-	e.now = time.Since(e.origin)
+	e.now = time.Since(origin)
 	for _, r := range completed {
 		e.completeRequest(r)
 	}

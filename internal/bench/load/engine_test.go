@@ -93,23 +93,9 @@ func newSimulatedHost(t testing.TB, overrides ...string) *simulatedHost {
 }
 
 // runtimeTimer follows the virtual time of package synctest.
-type runtimeTimer struct {
-	*time.Timer
-	callHandler func()
-}
-
-func newRuntimeTimer(handler func()) (timer, error) {
-	var mutex sync.Mutex
-	callHandler := func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		handler()
-	}
-	return runtimeTimer{time.AfterFunc(workload.Never, callHandler), callHandler}, nil
-}
+type runtimeTimer struct{ *time.Timer }
 
 func (t runtimeTimer) setDeadline(deadline time.Time) { t.Reset(time.Until(deadline)) }
-func (t runtimeTimer) requestCall()                   { go t.callHandler() }
 func (t runtimeTimer) close()                         { t.Stop() }
 
 func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statistics, devices []D) (report history.Report) {
@@ -126,7 +112,7 @@ func runEngine[D Device](t testing.TB, w *workload.Workload, statistics *Statist
 		}
 		engine.StartImage(attachments[index], geometry)
 	}
-	engine.newTimer = newRuntimeTimer
+	engine.newTimer = func(expire func()) (timer, error) { return runtimeTimer{time.AfterFunc(workload.Never, expire)}, nil }
 	require.NoError(t, engine.Start(t.Context(), time.Now()))
 	time.Sleep(w.Duration.Duration() + 10*serviceTime) // The sync of StopImage does not wait for a queue slot.
 	for _, attachment := range attachments {

@@ -9,19 +9,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fencefs/fencefs/internal/eventloop"
+	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
 // tickInterval is the resolution of a tickTimer, as it is of the Go runtime's timers in an idle process.
 const tickInterval = time.Millisecond
 
-// timer calls an Engine's handler. Calls never overlap, and may be spurious.
+// timer wakes an Engine's loop. It may also do so spuriously.
 type timer interface {
 	// setDeadline replaces the previous deadline.
 	setDeadline(deadline time.Time)
-	// requestCall causes a call soon, and does not block.
-	requestCall()
-	// close returns after the last call.
 	close()
 }
 
@@ -29,22 +26,18 @@ type timer interface {
 // also wakes the runtime's monitor thread, which then polls every 20 µs: see journal/generator-overhead.md.
 type tickTimer struct {
 	descriptor int
-	watch      *eventloop.Watch
+	file       *os.File
 	// firstTick is random, so that the hosts of a machine do not wake together.
 	firstTick, armedTick time.Time
 }
 
-func newTickTimer(handler func()) (timer, error) {
+func newTickTimer(expire func()) (timer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	t := &tickTimer{descriptor: descriptor, firstTick: time.Now().Add(-rand.N(tickInterval))}
-	t.watch, err = eventloop.NewWatch(descriptor, handler)
-	if err != nil {
-		_ = unix.Close(descriptor)
-		return nil, err
-	}
+	t := &tickTimer{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timer"), firstTick: time.Now().Add(-rand.N(tickInterval))}
+	go func() { _ = rawsocket.Watch(t.file, expire) }() // It ends at close.
 	return t, nil
 }
 
@@ -58,9 +51,4 @@ func (t *tickTimer) setDeadline(deadline time.Time) {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(t.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
-func (t *tickTimer) requestCall() { t.watch.Schedule() }
-
-func (t *tickTimer) close() {
-	t.watch.Close()
-	_ = unix.Close(t.descriptor)
-}
+func (t *tickTimer) close() { _ = t.file.Close() }

@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fencefs/fencefs/internal/eventloop"
+	"github.com/fencefs/fencefs/internal/rawsocket"
 	"github.com/fencefs/fencefs/internal/virtio"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -145,19 +146,20 @@ func (d *Device) Close(ctx context.Context) error {
 
 func (d *Device) run(ctx context.Context) {
 	defer close(d.ended)
-	interrupts, err := eventloop.NewWatch(d.call.descriptor, d.handleInterrupt)
-	if err == nil {
-		err = d.superviseSessions(ctx)
-		interrupts.Close()
-	}
+	callFile := os.NewFile(uintptr(d.call.descriptor), "call")
+	var interrupts sync.WaitGroup
+	interrupts.Go(func() { d.end(rawsocket.Watch(callFile, d.handleInterrupt)) })
+	err := d.superviseSessions(ctx)
 	d.session.close()
+	_ = callFile.Close() // Closing an eventfd or a memfd loses nothing.
+	interrupts.Wait()
 
 	d.mutex.Lock()
 	d.err = fmt.Errorf("vhost-user device at %s has ended: %w", d.config.SocketPath, err)
 	d.driver.failRequests(d.err)
 	d.unlockAndCompleteRequests()
 	d.inflight.reply.CloseFiles()
-	_, _, _ = unix.Close(d.kick.descriptor), unix.Close(d.call.descriptor), d.driver.memory.close() // Closing an eventfd or a memfd loses nothing.
+	_, _ = unix.Close(d.kick.descriptor), d.driver.memory.close()
 }
 
 func (d *Device) handleInterrupt() {
