@@ -16,7 +16,7 @@ working_set_mib=0.25 rate_ops_per_s=100000` on 8 cores. A *hypervisor* is `hosts
 | `sendmsg` and `recvfrom` | | 21 | 38 |
 | All of the kernel | 40 | 52 | 51 |
 
-The rest is flat. For a hypervisor at 6,800 writes/s, 70% of the agent is in the kernel, and 48% is switches and wake-ups alone. It takes 0.19 core on a quiet machine.
+The rest is flat. For a hypervisor at 6,800 writes/s, 70% of the agent is in the kernel, and 48% is switches and wake-ups alone. One quiet run gave 0.23 core, or 0.19 with the generator on the loop.
 
 ## Removed or not committed
 
