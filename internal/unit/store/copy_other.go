@@ -2,4 +2,8 @@
 
 package store
 
-func copyNonTemporal(destination, source []byte) int { return copy(destination, source) }
+func copyNonTemporal(destination, source []byte) { copy(destination, source) }
+
+func fenceNonTemporalStores() {}
+
+func prefetchMemory(*byte) {}
