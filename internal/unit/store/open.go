@@ -22,7 +22,7 @@ const (
 )
 
 // directoryLockTimeout bounds the wait for the last writes of a killed process.
-var directoryLockTimeout = time.Minute
+const directoryLockTimeout = time.Minute
 
 // Engine is the value of the setting store_engine.
 type Engine string
@@ -59,7 +59,7 @@ func openDirectory(options Options, newDevice func(directory string) device) (St
 	}
 	options.SpareRatio = cmp.Or(options.SpareRatio, DefaultLogRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	lock, err := lockDirectory(options.Directory)
+	lock, err := lockDirectory(options.Directory, directoryLockTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func openDirectory(options Options, newDevice func(directory string) device) (St
 
 // lockDirectory waits until no other process has the store open. The kernel releases the
 // lock of a killed process only after its asynchronous writes have ended (rule 3a).
-func lockDirectory(path string) (*os.File, error) {
+func lockDirectory(path string, timeout time.Duration) (*os.File, error) {
 	err := os.MkdirAll(path, 0o700)
 	if err != nil {
 		return nil, err
@@ -94,9 +94,9 @@ func lockDirectory(path string) (*os.File, error) {
 	if err != nil || !hasRule(ruleWaitForOldWrites) {
 		return directory, err
 	}
-	for deadline := time.Now().Add(directoryLockTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(timeout); ; {
 		err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		if !errors.Is(err, unix.EWOULDBLOCK) {
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
 			break
 		}
 		time.Sleep(10 * time.Millisecond)

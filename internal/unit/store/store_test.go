@@ -166,8 +166,8 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 		require.NoError(t, os.Rename(manifestPath, manifestPath+".saved"))
 		requireError(options, "is missing")
 		require.NoError(t, os.Rename(manifestPath+".saved", manifestPath))
-		for _, name := range []string{"table-00000", "home-00000"} {
-			require.NoError(t, os.Truncate(filepath.Join(options.Directory, name), blockSize))
+		for _, name := range []string{logFileName, "table-00000", "home-00000"} {
+			require.NoError(t, os.Truncate(filepath.Join(options.Directory, name), base.SectorSize))
 			requireError(options, name+" was truncated")
 		}
 		for _, name := range []string{"home-00000", logFileName, checkpointFileNames[0]} {
