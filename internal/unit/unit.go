@@ -93,11 +93,10 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 	}
 	u.diskMonitor.Directory = settings.DataDirectory
 	u.store, err = store.Open(store.Options{
-		Directory:  filepath.Join(settings.DataDirectory, "store"),
-		Size:       uint64(settings.Size),
-		Engine:     store.Engine(settings.StoreEngine),
-		SpareRatio: settings.StoreSpareRatio,
-		Logger:     node.Logger,
+		Directory: filepath.Join(settings.DataDirectory, "store"),
+		Size:      uint64(settings.Size),
+		LogRatio:  settings.StoreSpareRatio,
+		Logger:    node.Logger,
 	})
 	if err != nil {
 		return nil, err

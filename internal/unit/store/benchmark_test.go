@@ -26,7 +26,7 @@ var (
 	flushDepth    = flag.Int("flush-depth", 64, "flushes in progress on each store, each after 8 writes")
 	passCount     = flag.Float64("passes", 3, "working sets to write before the measurement, and during it")
 	zipfExponent  = flag.Float64("zipf", 0.9, "skew across 4 MiB ranges, below 1; 0 is uniform")
-	logRatio      = flag.Float64("log-ratio", 0, "Options.SpareRatio")
+	logRatio      = flag.Float64("log-ratio", 0, "Options.LogRatio")
 	coldFraction  = flag.Float64("cold", 0, "share of the data that is written only once")
 )
 
@@ -88,7 +88,7 @@ func evictPages(b *testing.B, directory string) {
 func BenchmarkSteadyState(b *testing.B) {
 	stores, size, directory := make([]Store, *unitCount), *workingSetMiB<<20, b.TempDir()
 	getOptions := func(index int) Options {
-		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, SpareRatio: *logRatio}
+		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, LogRatio: *logRatio}
 	}
 	measureSeconds := func(action func(index int)) float64 {
 		var group sync.WaitGroup

@@ -1,9 +1,6 @@
 package store
 
-import (
-	"bytes"
-	"hash/crc32"
-)
+import "bytes"
 
 const tableEntrySize = blockSize / BlocksPerRegion
 
@@ -26,8 +23,9 @@ func (v version) toChange(block BlockNumber) Change {
 }
 
 // computeEntryChecksum depends on block, so that a misdirected page is not valid.
+// As the seed of the CRC, a wrong block would look like a flipped bit, and be corrected.
 func computeEntryChecksum(encoded []byte, block BlockNumber) uint32 {
-	return crc32.Update(uint32(block), castagnoliTable, encoded[:12])
+	return uint32(ComputeChecksum(encoded[:12])) ^ uint32(uint64(block)*goldenRatio>>32)
 }
 
 // encodeTableEntry gives each entry its own checksum (rule 7a). Its kind is never 0, so neither is a hole's entry (rule 7b).

@@ -25,8 +25,8 @@ func extractFixture(t *testing.T, name, directory string) *model {
 	return m
 }
 
-func TestOpenFormatVersion1(t *testing.T) {
-	for _, name := range []string{"version1-log", "version1-in-place"} {
+func TestOpenEachFormat(t *testing.T) {
+	for _, name := range []string{"version1-log", "version1-in-place", "version2"} {
 		t.Run(name, func(t *testing.T) {
 			runOnEachDevice(t, version1Size, func(t *testing.T, options Options) {
 				withStore(t, options, extractFixture(t, name, options.Directory).verifyLatest)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// DefaultLogRatio is the default of Options.SpareRatio. With the table and partly used chunks, a store then takes under 1.25 times its data.
+	// DefaultLogRatio is the default of Options.LogRatio. With the table and partly used chunks, a store then takes under 1.25 times its data.
 	DefaultLogRatio = 0.19
 	// MaxSize is the largest capacity of a store, in bytes.
 	MaxSize = 1 << 50
@@ -24,9 +24,6 @@ const (
 // directoryLockTimeout bounds the wait for the last writes of a killed process.
 const directoryLockTimeout = time.Minute
 
-// Engine is the value of the setting store_engine.
-type Engine string
-
 // Options configure Open.
 type Options struct {
 	// Directory holds the store's files and nothing else. Open creates it.
@@ -34,11 +31,9 @@ type Options struct {
 	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
 	// from one Open to the next, but not shrink.
 	Size uint64
-	// SpareRatio is the size of the log on a disk as a multiple of the stored data, while the file
+	// LogRatio is the size of the log on a disk as a multiple of the stored data, while the file
 	// system has space. A shorter log means more random writes. 0 selects DefaultLogRatio.
-	SpareRatio float64
-	// Engine has no effect.
-	Engine Engine
+	LogRatio float64
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }
@@ -57,7 +52,7 @@ func openDirectory(options Options, newDevice func(directory string) device) (St
 	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
 		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, blockSize, MaxSize)
 	}
-	options.SpareRatio = cmp.Or(options.SpareRatio, DefaultLogRatio)
+	options.LogRatio = cmp.Or(options.LogRatio, DefaultLogRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	lock, err := lockDirectory(options.Directory, directoryLockTimeout)
 	if err != nil {

@@ -107,7 +107,7 @@ func (e *engine) measureSegmentTarget(segmentCount int) int {
 		return minSegmentCount
 	}
 	homeBytes, _ := e.home.measureUsedBytes()
-	return computeSegmentTarget(spaceUsage{homeBytes, uint64(segmentCount) * segmentStride, e.device.measureAvailableBytes()}, e.options.SpareRatio)
+	return computeSegmentTarget(spaceUsage{homeBytes, uint64(segmentCount) * segmentStride, e.device.measureAvailableBytes()}, e.options.LogRatio)
 }
 
 // releaseSpace gives the file system some space of the log or of deallocated blocks. It reports false if there is none.

@@ -64,9 +64,10 @@ func (s *logScanner) getSlot(p position) []byte {
 // it must have the checkpoint's incarnation (rules 2a and 2b).
 func (s *logScanner) loadFrame(p position) (frameHeader, bool) {
 	header, isFound := decodeFrameHeader(s.getSlot(p), func(candidate *frameHeader) bool {
-		return (candidate.start == p || !hasRule(ruleCheckPosition) && candidate.start.slot() == p.slot()) &&
-			(candidate.incarnation == s.incarnation || p < s.log.durable || !hasRule(ruleCheckIncarnation))
+		return candidate.start == p || !hasRule(ruleCheckPosition) && candidate.start.slot() == p.slot()
 	})
+	// The incarnation must not select the copy: a torn slot can keep one of a lost frame, which a later Open would prefer.
+	isFound = isFound && (header.incarnation == s.incarnation || p < s.log.durable || !hasRule(ruleCheckIncarnation))
 	if isFound {
 		header.start = p
 		copy(s.log.segments.getSegment(p).entries[p.slot()+1:], header.entries)
@@ -127,7 +128,9 @@ func (s *logScanner) scanNewFrames() error {
 		if frame.end() > knownDurable && !frame.isIntact && hasRule(ruleVerifyTailPayload) {
 			return frame.readError
 		}
-		log.durable, s.durableHead = frame.end(), frame.head
+		if frame.boundary == frameEndsRecord {
+			log.durable, s.durableHead = frame.end(), frame.head
+		}
 	}
 	return nil
 }
