@@ -59,7 +59,7 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.Float64Var(&f.search.FirstRate, "first-rate", 0, "requests per second at which --find-rate starts (default: 250 per host)")
 	flags.StringVar(&f.Directory, "dir", "", "`DIR` for server state and logs (default: the temporary directory)")
 	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
-	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 or 3 for a mirrored unit")
 	flags.String("unit-engine", "", "no effect, because there is one store engine")
 	flags.Lookup("unit-engine").Hidden = true
 	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd or vhost-user for an agent per host")

@@ -199,7 +199,8 @@ func newUnitRemoveReplicaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove-replica REPLICA",
 		Short: "Remove one replica of a mirrored unit",
-		Long: `The other replica must be in sync, and must answer with a current disk. If nothing
+		Long: `The replica that remains or becomes the primary must be in sync,
+and must answer with a current disk. If nothing
 shows that it is current, as after its reboot, the command names the images at risk
 and needs --force. The removed replica's disk is left unchanged.`,
 	}

@@ -42,8 +42,9 @@ func (c *Cluster) describeNewCluster() {
 		if name := fmt.Sprint("unit", index); c.options.UnitReplicaCount == 1 {
 			c.describeUnitReplica(name, name)
 		} else {
-			c.describeUnitReplica(name, name+"a")
-			c.describeUnitReplica(name, name+"b")
+			for _, suffix := range "abc"[:c.options.UnitReplicaCount] {
+				c.describeUnitReplica(name, name+string(suffix))
+			}
 		}
 	}
 	for index := range c.options.AgentCount {

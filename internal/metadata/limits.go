@@ -1,5 +1,7 @@
 package metadata
 
+import "github.com/fencefs/fencefs/internal/base"
+
 // Limits on the state that clients can create. They are part of the state
 // machine: replicas with different values would diverge.
 const (
@@ -18,6 +20,6 @@ const (
 	MaxRangesPerStateID    = 16384
 	MaxAttachmentsPerImage = 1024
 	MaxExtentsPerGrant     = 16384
-	MaxReplicasPerUnit     = 2
+	MaxReplicasPerUnit     = base.MaxReplicaCount
 	MaxEvents              = 10000
 )

@@ -164,7 +164,7 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 	s.last.Unit++
 	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Mirror: base.ReplicaSet{Epoch: 1}}
 	for _, replica := range c.Replicas {
-		if err := unit.addReplica(replica); err != nil {
+		if err := unit.addReplica(replica, s.GetClusterVersion()); err != nil {
 			return Unit{}, err
 		}
 	}

@@ -134,8 +134,9 @@ func (u *unit) drainNexuses() {
 func (u *unit) ResendState() error {
 	u.mutex.Lock()
 	u.version++
+	version := u.version
 	u.mutex.Unlock()
-	return u.commitState()
+	return u.commitVersion(version)
 }
 
 // AdoptState implements mirror.Owner.

@@ -14,6 +14,7 @@ import (
 func (u *unit) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+control.StatusPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.getStatus()) })
+	mux.HandleFunc("POST "+control.WatchPath, u.serveWatch)
 	mux.Handle("POST "+control.ReconcilePath, newChangeHandler(u, u.reconcile))
 	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
@@ -64,7 +65,7 @@ func (u *unit) getStatus() control.Status {
 	if status.Mirror.State == control.MirrorUnassigned {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
-	status.Mirror.IsResynchronizing = u.state.IsResynchronizing
+	status.Mirror.IsResynchronizing, status.Mirror.IsLeaving = u.state.IsResynchronizing, u.mirrorWatch.isLeaving.Load()
 	status.Mirror.IsProvenCurrent = u.acknowledgedCounter.Load() != 0
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())
@@ -103,8 +104,11 @@ func (u *unit) reconcile(request *control.ReconcileRequest) error {
 	if err := u.applyConfiguration(request); err != nil {
 		return err
 	}
-	if err := u.commitState(); err != nil {
-		return err
+	if !request.Mirror.IsSecondary {
+		err := u.commitState()
+		if err != nil {
+			return err
+		}
 	}
 	return u.applyInOrder(request.Stamp, func() error {
 		if !u.isServing && !request.Mirror.IsSecondary {

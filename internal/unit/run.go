@@ -2,13 +2,14 @@
 // behind an iSCSI target, which enforces persistent reservations.
 //
 // In a cluster it also applies the leader's admissions (package admission) and
-// may be one replica of a pair (package mirror). A standalone unit is plain SPC-4.
+// may be one of several replicas (package mirror). A standalone unit is plain SPC-4.
 package unit
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,12 +17,11 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/pki"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Run serves a unit until ctx ends or its disk fails.
 func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
-	runContext, stop := context.WithCancelCause(ctx)
+	runContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	u, err := openUnit(settings, node, stop)
 	if err != nil {
@@ -32,7 +32,12 @@ func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
 	if err := u.startServices(runContext, &group); err != nil {
 		stop(err)
 	}
-	<-runContext.Done()
+	select {
+	case <-runContext.Done():
+	case <-ctx.Done():
+		u.leaveInSyncSet()
+		stop(nil)
+	}
 	u.shutDown()
 	err = errors.Join(group.Wait(), u.closeStorage())
 	if ctx.Err() == nil {
@@ -86,8 +91,22 @@ func (u *unit) checkReadiness(context.Context) error {
 	return errors.Join(u.checkQuarantineLocked(), u.checkDisk())
 }
 
+// RequestScrub implements mirror.Owner.
+func (u *unit) RequestScrub() {
+	select {
+	case u.scrubRequests <- struct{}{}:
+	default:
+	}
+}
+
 func (u *unit) scrubPeriodically(ctx context.Context) {
-	for wait.Sleep(ctx, u.settings.ScrubInterval.Duration) {
+	for {
+		select {
+		case <-time.After(u.settings.ScrubInterval.Duration):
+		case <-u.scrubRequests:
+		case <-ctx.Done():
+			return
+		}
 		if err := u.volume.Scrub(ctx, uint64(u.settings.ScrubRate)); err != nil && ctx.Err() == nil {
 			u.node.Logger.Error("scrub failed", "error", err)
 		}

@@ -46,6 +46,8 @@ type unit struct {
 	witness             *runtimeWitness // It contains acknowledgedCounter. mutex guards its other fields.
 	statistics          sharedStatistics
 	arbiter             fairshare.Arbiter
+	scrubRequests       chan struct{}
+	mirrorWatch         mirrorWatch
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
@@ -92,6 +94,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		nexuses:   make(map[reservation.Nexus]*nexus),
 	}
 	u.diskMonitor.Directory = settings.DataDirectory
+	u.scrubRequests = make(chan struct{}, 1)
 	u.store, err = store.Open(store.Options{
 		Directory: filepath.Join(settings.DataDirectory, "store"),
 		Size:      uint64(settings.Size),
@@ -119,6 +122,7 @@ func (u *unit) initialize(isNew bool) error {
 	}
 	u.volume = mirror.NewVolume(mirror.Options{
 		Store:                u.store,
+		ProcessID:            u.processID,
 		Owner:                u,
 		TargetName:           u.settings.TargetName,
 		Credentials:          u.node.Credentials,
@@ -129,7 +133,7 @@ func (u *unit) initialize(isNew bool) error {
 		AcknowledgedCounter:  u.acknowledgedCounter,
 	})
 	if u.isServing = u.settings.Standalone; u.isServing {
-		u.volume.BecomePrimary(control.MirrorAssignment{})
+		return u.volume.BecomePrimary(control.MirrorAssignment{}) // It saves the state.
 	}
 	return u.saveState()
 }

@@ -110,17 +110,16 @@ func (i *Injector) listRedundantReplicas(status admin.Status, isPrimary bool) (c
 		return nil // A new leader may not yet have logged that a mirror stream has ended.
 	}
 	for _, unit := range status.Units {
-		var pair []*node
+		var members []*node
 		for _, replica := range unit.Replicas {
 			if candidate := i.cluster.FindNode(replica.Name); replica.IsUp && replica.IsInSync && i.isSettled(candidate) {
-				pair = append(pair, candidate)
+				members = append(members, candidate)
 			}
 		}
-		if unit.Replicas[0].IsPrimary != isPrimary {
-			slices.Reverse(pair)
-		}
-		if len(pair) == 2 {
-			claims = append(claims, pair)
+		if len(members) > 1 && len(members) == len(unit.Replicas) {
+			victimIndex := slices.IndexFunc(unit.Replicas, func(replica admin.UnitReplica) bool { return replica.IsPrimary == isPrimary })
+			members[0], members[victimIndex] = members[victimIndex], members[0]
+			claims = append(claims, members)
 		}
 	}
 	return claims

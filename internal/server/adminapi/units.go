@@ -66,7 +66,8 @@ func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) ad
 	l.describeDisk(unit, replica, &result)
 	result.IsInSync = unit.IsInSync(replica) && !result.HasOldDisk
 	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {
-		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(primary.Mirror.ResyncOffset))
+		progress := primary.Mirror.GetSecondary(unit.Mirror, slices.Index(unit.Replicas, replica))
+		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(progress.ResyncOffset))
 	}
 	return result
 }

@@ -59,8 +59,9 @@ func (l *link) evictReplica(ctx context.Context, unit metadata.Unit) error {
 	victim.mutex.Lock()
 	victim.backoff.RecordEviction(time.Now())
 	victim.mutex.Unlock()
+	next := unit.Mirror.BeginEpochKeeping(planned.PrimaryIndex, func(index int) bool { return index != planned.Victim.Index })
 	_, err := metastore.Propose(l.leader, metadata.SetMirrorState{
-		Unit: l.id, Expected: unit.Mirror, Next: unit.Mirror.BeginEpoch(planned.PrimaryIndex), Reason: DescribeDisk(address.Name, planned.Victim.Disk),
+		Unit: l.id, Expected: unit.Mirror, Next: next, Reason: DescribeDisk(address.Name, planned.Victim.Disk),
 	})
 	return err
 }

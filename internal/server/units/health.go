@@ -45,9 +45,10 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 		return err
 	}
 	statuses, _ := l.listStatuses(unit)
-	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
+	primary := statuses[unit.Mirror.PrimaryIndex]
+	hasSilentMember := slices.ContainsFunc(unit.Mirror.ListInSyncSecondaries(), func(index int) bool { return statuses[index] == nil })
 	switch isQuarantined := unit.Status == metadata.UnitQuarantined; {
-	case primary == nil, unit.Mirror.IsRedundant() && secondary == nil: // The silent replica may have the data.
+	case primary == nil, hasSilentMember: // The silent replica may have the data.
 	case !isQuarantined && primary.QuarantineReason != "":
 		_, err = metastore.Propose(l.leader, metadata.QuarantineUnit{Unit: l.id, Reason: primary.QuarantineReason})
 	case isQuarantined && l.findServingPrimary(unit) != nil: // It is back on its current disk.
@@ -66,7 +67,7 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	if next.PrimaryIndex == unit.Mirror.PrimaryIndex {
 		return next, true
 	}
-	// A promotion makes the secondary the only copy, so it must have answered well after the primary last did.
+	// A promotion can make the secondary the only copy, so it must have answered well after the primary last did.
 	secondary, found := l.replicas.find(unit.Replicas[next.PrimaryIndex])
 	if !found {
 		return unit.Mirror, false
@@ -75,10 +76,11 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	return next, latest.status == statuses[next.PrimaryIndex] && time.Since(latest.requestTime) < failureTimeout/2
 }
 
-func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) base.ReplicaSet {
+func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses []*control.Status, isPortalSilent bool) base.ReplicaSet {
 	// A primary that has lost its secondary refuses logins too, but then it is the secondary that failed.
-	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
-	if isPortalSilent && unit.Mirror.IsRedundant() && primary != nil && secondary != nil && primary.Mirror.State == control.MirrorSynchronized {
+	primary := statuses[unit.Mirror.PrimaryIndex]
+	if isPortalSilent && primary != nil && primary.Mirror.State == control.MirrorSynchronized && unit.Mirror.IsRedundant() {
+		statuses = slices.Clone(statuses)
 		statuses[unit.Mirror.PrimaryIndex] = nil
 	}
 	return control.PlanReplicaSet(getAssignedSet(unit), identity, statuses)
@@ -104,9 +106,11 @@ func getAssignment(unit metadata.Unit, replica metadata.Replica) control.MirrorA
 func describeMirrorChange(unit metadata.Unit, next base.ReplicaSet) string {
 	switch {
 	case next.PrimaryIndex != unit.Mirror.PrimaryIndex:
-		return fmt.Sprintf("primary %s failed or restarted", unit.GetPrimary().Name)
-	case next.IsRedundant():
+		return fmt.Sprintf("primary %s failed, stopped or restarted", unit.GetPrimary().Name)
+	case next.Epoch == unit.Mirror.Epoch:
 		return "resynchronization finished"
+	case next.IsRedundant():
+		return "a secondary failed or stopped"
 	default:
 		return "primary continues alone"
 	}

@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,12 +59,15 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 func (r *replica) run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.keepConfigured(ctx) })
+	changes := make(chan struct{})
+	group.Go(func() { r.watchMirror(ctx, changes) })
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		r.pollStatus(ctx)
 		select {
 		case <-ticker.C:
+		case <-changes:
 		case <-ctx.Done():
 		}
 	}
@@ -103,7 +107,7 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 		return
 	}
 	if previous := r.status; previous == nil || previous.ReconciledTerm != status.ReconciledTerm ||
-		previous.IsServing != status.IsServing || previous.Mirror.State != status.Mirror.State {
+		previous.IsServing != status.IsServing || !hasSameMirrorState(&previous.Mirror, &status.Mirror) {
 		defer r.link.leader.NotifyChange()
 	}
 	if r.answerTime = time.Now(); status.ReconciledTerm == 0 && (r.status == nil || r.status.ReconciledTerm != 0) {
@@ -113,6 +117,11 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 	if status.IsServing {
 		r.witnessDeadline = r.answerTime.Add(r.link.config.WitnessTime)
 	}
+}
+
+func hasSameMirrorState(a, b *control.MirrorStatus) bool {
+	isEqual := func(a, b control.SecondaryStatus) bool { return a.State == b.State }
+	return a.State == b.State && a.IsLeaving == b.IsLeaving && slices.EqualFunc(a.Secondaries, b.Secondaries, isEqual)
 }
 
 // observe returns the latest observation. isKnown is false while the process has
@@ -161,9 +170,9 @@ func (m *Manager) GetReplicaStatus(id base.UnitID, name string) *control.Status 
 }
 
 // listStatuses returns the statuses of the replicas of unit, by index, and whether they suffice for a decision.
-func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasPerUnit]*control.Status, areKnown bool) {
+func (l *link) listStatuses(unit metadata.Unit) (statuses []*control.Status, areKnown bool) {
 	var observations [metadata.MaxReplicasPerUnit]observation
-	areKnown = true
+	statuses, areKnown = make([]*control.Status, len(unit.Replicas)), true
 	for index, address := range unit.Replicas {
 		r, isKnown := l.replicas.find(address)
 		if isKnown {
@@ -172,6 +181,8 @@ func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasP
 		statuses[index], areKnown = observations[index].status, areKnown && isKnown
 	}
 	// A status from before the primary's restart can miss flushes that the primary's disk has lost.
-	primary, secondary := observations[unit.Mirror.PrimaryIndex], observations[unit.Mirror.GetSecondaryIndex()]
-	return statuses, areKnown && (secondary.status == nil || secondary.requestTime.After(primary.restartTime))
+	restartTime := observations[unit.Mirror.PrimaryIndex].restartTime
+	return statuses, areKnown && !slices.ContainsFunc(unit.Mirror.ListInSyncSecondaries(), func(index int) bool {
+		return statuses[index] != nil && !observations[index].requestTime.After(restartTime)
+	})
 }
