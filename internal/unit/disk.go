@@ -36,12 +36,12 @@ type delayedStore struct {
 	drainer    sync.WaitGroup
 }
 
-// Write blocks on a hung disk, as it does once a real store's cache is full.
-func (s *delayedStore) Write(data []byte, offset base.DeviceOffset) error {
-	if s.fault.GetLatency() == diskhealth.Forever {
+// Append blocks on a hung disk, as it does once a real store's cache is full.
+func (s *delayedStore) Append(record store.Record) error {
+	if len(record.Changes) > 0 && s.fault.GetLatency() == diskhealth.Forever {
 		s.fault.Delay()
 	}
-	return s.Store.Write(data, offset)
+	return s.Store.Append(record)
 }
 
 func (s *delayedStore) Flush(waiter store.FlushWaiter) (base.FlushCounter, bool) {
