@@ -28,8 +28,6 @@ const (
 	ZeroBeforeReuse Protection = "zero-before-reuse"
 	// ConfirmLocalReads proves the key live before a read is answered from memory.
 	ConfirmLocalReads Protection = "confirm-local-reads"
-	// CloseSessionsBeforeFallback ends a host's sessions at a unit before the server repeats their writes.
+	// CloseSessionsBeforeFallback ends a host's sessions at a unit before the server repeats their writes. Only the simulation can remove it.
 	CloseSessionsBeforeFallback Protection = "close-sessions-before-fallback"
-	// FlushReadsAfterPreempt makes reads flush until the writes of a preempted key are durable.
-	FlushReadsAfterPreempt Protection = "flush-reads-after-preempt"
 )

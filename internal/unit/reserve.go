@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/iscsi/target"
-	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/disk"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
@@ -95,7 +94,7 @@ func (u *unit) commitFence(needsFlush bool) error {
 
 // mustReadsFlush reports whether a read could return a preempted key's write that is not yet durable.
 func (u *unit) mustReadsFlush() bool {
-	return u.unflushedPreemptCount.Load() > 0 && !mutation.IsDisabled(mutation.FlushReadsAfterPreempt)
+	return u.unflushedPreemptCount.Load() > 0
 }
 
 func isPreempt(command reservation.Command) bool {

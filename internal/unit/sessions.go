@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/iscsi"
-	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
@@ -16,7 +15,7 @@ const sessionDrainTimeout = time.Second
 // closeSessions implements control.Client.CloseSessions.
 func (u *unit) closeSessions(request *control.CloseSessionsRequest) error {
 	err := u.checkServesLeader(request.Stamp)
-	if err != nil || mutation.IsDisabled(mutation.CloseSessionsBeforeFallback) {
+	if err != nil {
 		return err
 	}
 	for _, n := range u.listNexuses() {

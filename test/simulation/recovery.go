@@ -68,7 +68,7 @@ func (s *simulation) haveServersJoined() bool {
 
 // switchHistory ends every key and session, as the takeover of a restore with the given term does.
 func (r *replica) switchHistory(term base.Term, highestKey base.Key) {
-	r.disk.blocks = r.cache
+	r.disk.blocks, r.durableKeys = r.cache, nil
 	clear(r.sessions)
 	if r.unit.kind != thirdPartyUnit {
 		r.disk.keys = admission.State{Term: term, Watermark: highestKey}

@@ -31,6 +31,7 @@ var requiredSituations = []string{
 	"old or empty server disk", "partition", "pause",
 	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",
 	"restore followed a relocation", "interrupted reuse record counted", "unit replica wiped", "write resumed after a fence", "server reverted", "leader lacks a mark",
+	"sessions closed by the leader", "preempt lost in a crash",
 	"cluster restored", "foreign node emptied", "disk trusted", "replica removed", "replica removal refused",
 }
 
@@ -118,7 +119,7 @@ func TestReplay(t *testing.T) {
 }
 
 func TestCheckerDetectsMissingProtection(t *testing.T) {
-	for _, protection := range []mutation.Protection{mutation.AbortOnPreempt, mutation.RetirePreemptedKey, mutation.HoldMediatedRange, mutation.ConfirmLocalReads} {
+	for _, protection := range []mutation.Protection{mutation.AbortOnPreempt, mutation.RetirePreemptedKey, mutation.HoldMediatedRange, mutation.CloseSessionsBeforeFallback, mutation.ConfirmLocalReads} {
 		t.Run(string(protection), func(t *testing.T) {
 			t.Parallel()
 			const maxSeedCount = 2000
