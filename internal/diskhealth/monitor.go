@@ -95,6 +95,6 @@ func (m *Monitor) GetReport() Report {
 	}
 	report := m.window.summarize(pendingTime)
 	report.SizeBytes, report.AvailableBytes = m.space.Blocks*uint64(m.space.Bsize), m.space.Bavail*uint64(m.space.Bsize)
-	report.IsFull = report.SizeBytes > 0 && report.AvailableBytes < fullThresholdBytes
+	report.IsFull = report.AvailableBytes < min(reserveBytes, report.SizeBytes/reserveDivisor)
 	return report
 }

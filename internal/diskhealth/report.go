@@ -15,8 +15,9 @@ const (
 	SlowLatency = 100 * time.Millisecond
 	// HungLatency is the age of an unfinished probe from which a disk is hung.
 	HungLatency = 1500 * time.Millisecond
-	// fullThresholdBytes is the free space below which a file system is full.
-	fullThresholdBytes = 32 << 20
+	// A file system is full below reserveBytes of free space, or below one part in reserveDivisor
+	// if that is less. The reserve takes the first writes that arrive until the leader has acted.
+	reserveBytes, reserveDivisor = 512 << 20, 8
 )
 
 // Condition classifies a disk. The zero value is a healthy one.

@@ -13,6 +13,13 @@ import (
 // release 0.2.0: they close no session for the leader, and each preempt is durable.
 func (s *simulation) hasCurrentUnits() bool { return s.Seed%2 == 0 }
 
+// settleCommands reports whether a login or the leader has settled the client's commands at a unit.
+func (c *client) settleCommands(id base.UnitID) bool {
+	i := c.initiators[id]
+	isPortalCutOff := c.hasCurrentUnits() && i.session <= i.failedSession && c.drawChance(0.5)
+	return !isPortalCutOff && i.login(c.task) == nil || c.closeSessions(id) == nil
+}
+
 // closeSessions has the leader settle the client's commands at a unit that it cannot log in to (safety rule 6).
 func (c *client) closeSessions(id base.UnitID) error {
 	u, nexus := c.units[id-1], c.initiators[id].nexus

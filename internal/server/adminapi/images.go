@@ -108,7 +108,11 @@ func (l leader) createImage(_ context.Context, request admin.CreateImageRequest)
 }
 
 func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageRequest) error {
-	if _, err := l.lookupImage(request.Name); err != nil {
+	file, err := l.lookupImage(request.Name)
+	if err == nil && request.Force {
+		err = l.FenceStalledHolders(file.ID)
+	}
+	if err != nil {
 		return err
 	}
 	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error {

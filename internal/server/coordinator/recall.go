@@ -214,6 +214,20 @@ func (c *Coordinator) ListStalls(id base.FileID) (stalls []string) {
 	return stalls
 }
 
+// FenceStalledHolders fences the holders of a file on a stalled unit, whose recall timers would not run.
+func (c *Coordinator) FenceStalledHolders(id base.FileID) (err error) {
+	stalls := c.ListStalls(id)
+	if len(stalls) == 0 {
+		return nil
+	}
+	var layouts []metadata.Layout
+	c.View(func(state *metadata.State) { layouts = state.ListFileLayouts(id) })
+	for _, layout := range layouts {
+		err = errors.Join(err, c.FenceKey(layout.Key, "a forced deletion cannot wait for "+stalls[0]))
+	}
+	return err
+}
+
 // measureLogDelay waits until every earlier proposal has been applied, and returns how long that took.
 func (c *Coordinator) measureLogDelay() time.Duration {
 	startTime := time.Now()

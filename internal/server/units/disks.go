@@ -31,7 +31,7 @@ func (l *link) listParticipants(unit metadata.Unit) (participants []eviction.Rep
 		latest, _ := r.observe()
 		status := latest.status
 		if status == nil || time.Since(latest.requestTime) > failureTimeout/2 ||
-			status.Mirror.Epoch != unit.Mirror.Epoch || status.Mirror.State == control.MirrorUnassigned {
+			status.Mirror.Epoch != getAssignedSet(unit).Epoch || status.Mirror.State == control.MirrorUnassigned {
 			continue
 		}
 		role := eviction.Joining
