@@ -15,6 +15,8 @@ const (
 	DiskSlow
 	DiskHung
 	DiskFull
+	// DiskUsingReserve replaces DiskFull while no other unit accepts allocations.
+	DiskUsingReserve
 )
 
 // SetDiskState records a condition that no eviction could end, or its end.

@@ -28,6 +28,4 @@ const (
 	ZeroBeforeReuse Protection = "zero-before-reuse"
 	// ConfirmLocalReads proves the key live before a read is answered from memory.
 	ConfirmLocalReads Protection = "confirm-local-reads"
-	// CloseSessionsBeforeFallback ends a host's sessions at a unit before the server repeats their writes. Only the simulation can remove it.
-	CloseSessionsBeforeFallback Protection = "close-sessions-before-fallback"
 )

@@ -26,8 +26,8 @@ func TestPreemptPassesAHungDiskAndReadsDoNot(t *testing.T) {
 
 	read := successor.startCommand(newRead(0, 1))
 	select {
-	case <-read:
-		t.Fatal("a read returned the victim's write, which a power loss could still undo")
+	case err := <-read:
+		t.Fatalf("a read ended with error %v while a power loss could still undo the victim's write", err)
 	case <-time.After(300 * time.Millisecond):
 	}
 	setHung(false)

@@ -87,6 +87,7 @@ func (u *unit) collectStorageMetrics(sink metricSink) {
 	sink.emitCount("size_bytes", "Capacity of the logical unit.", u.store.Size())
 	sink.emitCount("used_bytes", "Space that the store occupies.", space.UsedBytes)
 	sink.emitCount("available_bytes", "Free space of the store's file system.", space.AvailableBytes)
+	sink.emit("disk_latency_seconds", "Longest of the latest probes of the disk, finished or not.", u.getDiskReport().MaxLatency.Seconds())
 	sink.emitCount("disk_syncs_total", "Group flushes that reached the disk.", space.SyncCount)
 	sink.emitCount("relocated_bytes_total", "Data copied from the store's log to its home.", space.RelocatedBytes)
 	sink.emitCount("disk_written_bytes_total", "Bytes that the store wrote to its file system.", space.WrittenBytes)

@@ -84,7 +84,7 @@ func (u *unit) commitFence(needsFlush bool) error {
 	if needsFlush {
 		u.unflushedPreemptCount.Add(1)
 		go func() {
-			_ = <-committed // After a failure, the replica flushes before it serves again.
+			<-committed //nolint:errcheck // After a failure, the replica flushes before it serves again.
 			u.unflushedPreemptCount.Add(-1)
 		}()
 	}

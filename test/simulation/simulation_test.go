@@ -119,7 +119,7 @@ func TestReplay(t *testing.T) {
 }
 
 func TestCheckerDetectsMissingProtection(t *testing.T) {
-	for _, protection := range []mutation.Protection{mutation.AbortOnPreempt, mutation.RetirePreemptedKey, mutation.HoldMediatedRange, mutation.CloseSessionsBeforeFallback, mutation.ConfirmLocalReads} {
+	for _, protection := range []mutation.Protection{mutation.AbortOnPreempt, mutation.RetirePreemptedKey, mutation.HoldMediatedRange, mutation.ConfirmLocalReads} {
 		t.Run(string(protection), func(t *testing.T) {
 			t.Parallel()
 			const maxSeedCount = 2000

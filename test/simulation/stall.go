@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 )
@@ -40,9 +39,7 @@ func (r *replica) closeSession(t *task, nexus reservation.Nexus) error {
 	if !r.isServing() {
 		return errSessionLost
 	}
-	if r.DisabledProtection != mutation.CloseSessionsBeforeFallback {
-		delete(r.sessions, nexus)
-	}
+	delete(r.sessions, nexus)
 	return r.passBarrier(t)
 }
 

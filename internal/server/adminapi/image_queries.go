@@ -100,7 +100,7 @@ func (l leader) listWaitReasons(file metadata.File) []string {
 	for _, id := range l.state.ListFileUnits(file) {
 		if unit, err := l.state.GetUnit(id); err == nil && l.getUnitState(unit) != admin.UnitInService {
 			reasons = append(reasons, fmt.Sprintf("unit %s is %s", unit.Name, l.getUnitState(unit)))
-		} else if unit.DiskState == metadata.DiskFull {
+		} else if unit.DiskState >= metadata.DiskFull {
 			reasons = append(reasons, fmt.Sprintf("space for first writes, because a disk of unit %s is full", unit.Name))
 		}
 	}

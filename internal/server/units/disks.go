@@ -117,7 +117,13 @@ func (l *link) recordDiskState(unit metadata.Unit) error {
 		}
 	}
 	var isEnabled bool
-	l.leader.View(func(state *metadata.State) { isEnabled = state.CheckEnabled(command) == nil })
+	l.leader.View(func(state *metadata.State) {
+		isEnabled = state.CheckEnabled(command) == nil
+		isOther := func(other metadata.Unit) bool { return other.ID != l.id }
+		if command.State == metadata.DiskFull && !slices.ContainsFunc(state.ListAllocatableUnits(), isOther) {
+			command.State = metadata.DiskUsingReserve
+		}
+	})
 	if command.State == unit.DiskState || !isEnabled {
 		return nil
 	}
