@@ -1,8 +1,10 @@
 package client
 
+import "github.com/fencefs/fencefs/internal/base"
+
 // startAllocation sends an allocation through the server, unless the range is known to have storage.
 func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted bool) {
-	if n.pipeline.Rejection() != nil {
+	if n.rejection != nil {
 		return n.planImmediateMutation(request), false
 	}
 	if !n.canModify(request.file) {
@@ -10,7 +12,12 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 	}
 	request.file.run.include(request) // It ends a run of discards, which would free this range again.
 	n.discards.recordUse(request.remaining)
-	if !n.cache.IsWritten(request.remaining) || n.pipeline.HasLayoutUpdate() { // An extent that is cached as written may be uncommitted.
+	_, needsStorage := n.extents.FindGap(request.remaining)
+	needsStorage = needsStorage || n.hasLayoutUpdate() // An extent that is cached as written may be uncommitted.
+	for extent := range n.extents.Clip(request.remaining) {
+		needsStorage = needsStorage || extent.State != base.ReadWriteData
+	}
+	if needsStorage {
 		return n.startRemapping(request)
 	}
 	n.complete(request, nil)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/layout"
 )
 
 // maxCallCount bounds the calls that the requests of one inode have in flight.
@@ -18,12 +17,15 @@ const maxCallCount = 64
 // while no step runs, or by a step's waitForCalls. A step that returns a layout, takes the
 // image or changes the epoch waits in that way; any other marks what it changes as stale.
 type call struct {
-	layout.Call
 	// run is called without the mutex, and apply with it if run has succeeded. apply may be nil.
 	run   func() error
 	apply func()
-	// expected lists the ranges that it fetches. Other requests there wait for it, and start no call.
-	expected []base.FileRange
+	// expected is the range that it fetches. Other requests there wait for it, and start no call.
+	expected base.FileRange
+	// mutated is the range whose extents it changes in the server.
+	mutated base.FileRange
+	// stale lists the ranges in which the extents of its reply may be out of date.
+	stale []base.FileRange
 
 	state    callState
 	err      error
@@ -49,7 +51,11 @@ func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isSta
 }
 
 func (n *inode) addCall(c *call) {
-	n.cache.BeginCall(&c.Call)
+	for _, other := range n.calls {
+		if !other.mutated.IsEmpty() {
+			c.stale = append(c.stale, other.mutated)
+		}
+	}
 	c.returned = make(chan struct{})
 	n.calls = append(n.calls, c)
 }
@@ -80,7 +86,6 @@ func (n *inode) applyReturnedCalls() {
 			continue
 		}
 		c.state = callApplied
-		n.cache.EndCall(&c.Call)
 		if c.err == nil && c.apply != nil {
 			c.apply()
 		}
@@ -99,13 +104,21 @@ func (n *inode) waitForCalls() {
 	n.applyReturnedCalls()
 }
 
+// invalidateExtents removes fileRange from the cache, and from the replies that are on their way.
+func (n *inode) invalidateExtents(fileRange base.FileRange) {
+	n.extents.Remove(fileRange)
+	for _, c := range n.calls {
+		c.stale = append(c.stale, fileRange)
+	}
+}
+
 // resumeRequest takes the result of the applied call of request. It returns the step that handles a failed fetch, or nil.
 func resumeRequest(request *Request) step {
 	c, ownsCall := request.call, request.ownsCall
 	request.call, request.ownsCall = nil, false
 	switch {
 	case !ownsCall || request.isFinished || mustRepeatCall(c.err):
-	case !c.Mutated.IsEmpty():
+	case !c.mutated.IsEmpty():
 		request.finish(c.err)
 	case c.err != nil:
 		return func(n *inode, request *Request) error { return n.resolveRefusal(request, c.err) }

@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/session"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
-	"github.com/fencefs/fencefs/internal/throttle/fairshare"
 )
 
 // Client is one host's membership in a cluster. A process needs only one.
@@ -30,10 +28,9 @@ type Client struct {
 	cancel           context.CancelCauseFunc
 	background       sync.WaitGroup
 
-	hasStarted atomic.Bool // Every File of an earlier process's retention logs exists.
-	counters   counters
-	traffic    session.Traffic
-	arbiter    fairshare.Arbiter
+	hasStarted     atomic.Bool // Every File of an earlier process's retention logs exists.
+	counters       counters
+	busyInodeCount atomic.Int32 // Inodes with commands in flight.
 
 	// mutex is never held together with an inode's.
 	mutex         sync.Mutex
@@ -59,7 +56,7 @@ type Statistics struct {
 }
 
 type counters struct {
-	directReadBytes                       atomic.Uint64
+	directReadBytes, directWriteBytes     atomic.Uint64
 	mediatedReadBytes, mediatedWriteBytes atomic.Uint64
 	recallCount, replayCount, rejoinCount atomic.Uint64
 }
@@ -94,16 +91,15 @@ func (c *Client) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
-		Servers:        c.config.Servers,
-		ObserveServers: c.config.ObserveServers,
-		TLS:            c.config.TLS,
-		Dial:           c.config.DialServer,
-		Owner:          c.config.Instance,
-		Handler:        serverEvents{c},
-		Attachments:    serverEvents{c},
-		History:        history,
-		StoreHistory:   c.storeHistory,
-		Logger:         c.config.Logger,
+		Servers:      c.config.Servers,
+		TLS:          c.config.TLS,
+		Dial:         c.config.DialServer,
+		Owner:        c.config.Instance,
+		Handler:      serverEvents{c},
+		Attachments:  serverEvents{c},
+		History:      history,
+		StoreHistory: c.storeHistory,
+		Logger:       c.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -170,7 +166,7 @@ func (c *Client) Err() error { return context.Cause(c.lifetime) }
 func (c *Client) Statistics() Statistics {
 	return Statistics{
 		DirectReadBytes:    c.counters.directReadBytes.Load(),
-		DirectWriteBytes:   c.traffic.WrittenBytes.Load(),
+		DirectWriteBytes:   c.counters.directWriteBytes.Load(),
 		MediatedReadBytes:  c.counters.mediatedReadBytes.Load(),
 		MediatedWriteBytes: c.counters.mediatedWriteBytes.Load(),
 		RecallCount:        c.counters.recallCount.Load(),

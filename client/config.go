@@ -11,7 +11,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -29,9 +28,6 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 type Config struct {
 	// Servers lists the NFS addresses (host:port) of the servers. The client learns of later membership changes.
 	Servers []string
-	// ObserveServers, if set, receives the servers' addresses whenever they change, so that
-	// a program can store them for its next start. Calls are serial, and must not block.
-	ObserveServers func(addresses []string)
 	// TLS holds the host's certificate and the cluster's CA. LoadTLSConfig returns it.
 	TLS *tls.Config
 	// Instance distinguishes the clients of one host. Dialing with the Instance
@@ -60,10 +56,7 @@ type Config struct {
 	//
 	// It may be called concurrently, before Dial returns, and during any request.
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
-	// OnImageChange is a hint that the size or the Limits of the open image with
-	// the given File.ID have changed. It must not block.
-	OnImageChange func(imageID uint64)
-	// DialServer and DialUnit open connections. The default avoids large packets on a path that drops them.
+	// DialServer and DialUnit open connections. The default is a net.Dialer.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.
 	Logger *slog.Logger
@@ -87,10 +80,10 @@ func (c *Config) applyDefaults() error {
 	c.HoldTimeout = cmp.Or(c.HoldTimeout, defaultHoldTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.DialServer == nil {
-		c.DialServer = pathmtu.Dial
+		c.DialServer = new(net.Dialer).DialContext
 	}
 	if c.DialUnit == nil {
-		c.DialUnit = pathmtu.Dial
+		c.DialUnit = new(net.Dialer).DialContext
 	}
 	return nil
 }

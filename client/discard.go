@@ -99,7 +99,9 @@ func (n *inode) hasBlockedUse(fileRange base.FileRange) bool {
 }
 
 func (n *inode) isWorthFreeing(discarded base.FileRange) bool {
-	return discarded.Length() >= minDeallocationSize && !n.cache.IsHole(discarded)
+	extent, isCached := n.extents.Find(discarded.Start)
+	isHole := isCached && extent.State == base.NoneData && extent.Range.Covers(discarded)
+	return discarded.Length() >= minDeallocationSize && !isHole
 }
 
 // deferDeallocation follows a discard that has been retained as a zeroing.
@@ -120,7 +122,11 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 	var group errgroup.Group
 	for _, deferred := range n.discards.deferred[:count] {
 		blocks, stateID := extentio.AlignInward(deferred.Range, base.BlockSize), n.writers[0].stateID
-		n.cache.MarkDeallocated(blocks)
+		cached := slices.Collect(n.extents.Clip(blocks))
+		n.invalidateExtents(blocks)
+		for _, extent := range cached {
+			n.extents.Insert(base.Extent{Range: extent.Range, Unit: extent.Unit, State: base.NoneData})
+		}
 		if !blocks.IsEmpty() {
 			group.Go(func() error { return e.session.Deallocate(n.client.lifetime, n.id, stateID, blocks) })
 		}

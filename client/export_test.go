@@ -32,6 +32,6 @@ func IsMapCached(file *File) bool {
 	n := file.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	_, hasGap := n.cache.Extents().FindGap(base.FileRange{End: n.pipeline.Size()})
+	_, hasGap := n.extents.FindGap(base.FileRange{End: n.size})
 	return !hasGap
 }

@@ -32,7 +32,7 @@ func TestOneFailedLoginAtAPartitionedPrimaryCausesTheFallback(t *testing.T) {
 		if !hasDialed.Swap(true) {
 			wait.Sleep(t.Context(), firstLoginDuration)
 		} else {
-			for host.Statistics().MediatedWriteBytes == 0 && wait.Sleep(t.Context(), time.Millisecond) {
+			for host.Statistics().RejoinCount == 0 && wait.Sleep(t.Context(), time.Millisecond) {
 			}
 		}
 		return nil, errors.New("the primary is partitioned")

@@ -126,8 +126,8 @@ func (f *File) checkAccess(request *Request) {
 	}
 }
 
-// detectRevocation translates the status with which NFS operations refuse a revoked attachment.
-func (f *File) detectRevocation(err error) error {
+// detectBarring translates the status with which NFS operations refuse a revoked attachment.
+func (f *File) detectBarring(err error) error {
 	if f.isImage() && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
 		return companion.ERR_BARRED
 	}

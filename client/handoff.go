@@ -162,10 +162,7 @@ func (s serverEvents) GetUsage(ctx context.Context, id base.FileID, owner string
 	return s.client.getUsage(ctx, id, owner)
 }
 
-func (s serverEvents) HandleChange(id base.FileID, owner string) {
-	if notify := s.client.config.OnImageChange; notify != nil {
-		notify(uint64(id))
-	}
+func (s serverEvents) HandleResize(id base.FileID, owner string) {
 	if observer := s.client.findOpenFile(id, owner).getObserver(); observer != nil {
 		observer.HandleResize()
 	}

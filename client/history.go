@@ -81,7 +81,7 @@ func (c *Client) invalidateInodes() {
 	c.mutex.Unlock()
 	for _, n := range inodes {
 		n.mutex.Lock()
-		n.pipeline.Fail()
+		n.isInvalidated = true
 		n.mutex.Unlock()
 	}
 	c.background.Go(func() { // It may run the callbacks of requests.
@@ -94,7 +94,7 @@ func (c *Client) invalidateInodes() {
 
 // failInvalidatedInode is advance for an inode from before a restore, once its step and its commands have ended.
 func (n *inode) failInvalidatedInode() {
-	if !n.pipeline.IsClean() {
+	if !n.log.IsEmpty() {
 		n.client.config.Logger.Warn("dropping unsynced writes", "file", n.writers[0].name, "cause", errRestored)
 	}
 	var err error
@@ -104,7 +104,7 @@ func (n *inode) failInvalidatedInode() {
 		}
 		file.lossError = errRestored
 	}
-	n.pipeline.FinishRecovery(errRestored)
+	n.releaseAllRecords(errRestored)
 	err = errors.Join(err, n.setWriters(nil))
 	if err != nil {
 		n.client.config.Logger.Error("cannot record the loss of a file's writes", "error", err)

@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/layout"
-	"github.com/fencefs/fencefs/internal/client/session"
-	"github.com/fencefs/fencefs/internal/client/writeback"
+	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
-	"github.com/fencefs/fencefs/internal/throttle/fairshare"
 )
 
 // inode is the I/O state of one file. Layouts are granted to a client and not
@@ -21,7 +18,7 @@ import (
 // a SCSI completion, a recall) takes the mutex, changes the state, and calls
 // advanceAndUnlock, which starts whatever can start without blocking. In the
 // common case that is everything: a write is copied into the log, a sync sends
-// the buffered writes and a flush in one socket write, and the flush's completion
+// the held writes and a flush in one socket write, and the flush's completion
 // releases them.
 //
 // A request that needs a layout, a login or a change of extents is blocked on a
@@ -43,38 +40,52 @@ type inode struct {
 	completed     requestQueue // OnComplete not called yet.
 	isDelivering  bool
 	isStepRunning bool
-	// readCommandCount counts the commands in flight that are not the pipeline's: reads and key checks.
-	readCommandCount int
-	reads            []*directRead
-	freeReads        base.FreeList[*directRead] // Those without a request.
-	recalls          []nfsclient.Recall
+	// isInvalidated is set permanently when the cluster is restored: see history.go.
+	isInvalidated bool
+	// mustRecover is set when a command fails. No request starts until recovery clears it.
+	mustRecover bool
+	// inFlightCount counts SCSI commands and layout commits.
+	inFlightCount int
+	isBusy        bool // Counted in Client.busyInodeCount.
+	recalls       []nfsclient.Recall
 
 	calls            []*call    // Not applied yet.
 	blocked          []*Request // In the order of submission, before those in waiting.
 	hasReturnedCall  bool
 	mustRetryBlocked bool // The next event may let a blocked request start.
 	prefetch         prefetch
-	openAllocation   *allocationBatch // It may be nil.
-	allocationSlots  chan struct{}    // Has an element for each batch in flight. Constant.
 
 	// Layouts and sessions, all of which belong to epoch.
 	epoch         *epoch
-	cache         layout.Cache
-	sessions      session.Set
+	extents       extentio.Map
+	links         []link
 	holder        *File // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
 	layoutStateID nfsclient.StateID
 	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
 
-	pipeline         writeback.Pipeline[*Request]
-	mediatedSaveTime time.Time // When the records of writeback.StateMediated are saved without a sync.
+	size          base.FileOffset // Includes unsynced writes.
+	committedSize base.FileOffset // Last known at the server.
+
+	// log.Start() <= flushedEnd <= sentEnd <= log.End(). A flush has been sent for the
+	// records before flushedEnd, and the records from sentEnd on are held.
+	log                     retention.Log
+	flushedEnd, sentEnd     retention.Sequence
+	acknowledgedEnd         retention.Sequence // No record before it has a command in flight.
+	unflushedSize, heldSize int
+	openBatch               *batch   // Gets the records from flushedEnd on.
+	flushingBatches         []*batch // Oldest first.
+	freeBatches             []*batch
+	reads, freeReads        []*directRead // All, and those without a request.
+	isLogMediated           bool          // The log has records, and they go through the server.
+	mediatedSaveTime        time.Time     // When they are saved without a sync.
+	rejection               error         // Why the mediated log cannot be saved: see rejection.go.
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
-	// regrantedEnd is the offset before which the ranges of writeback.StateRegranting are held again.
-	regrantedEnd base.FileOffset
+	// mustRegrant is set while the log has records from an earlier epoch.
+	mustRegrant  bool
+	regrantedEnd base.FileOffset // Their ranges before this offset are held again.
 
 	files             []*File
-	flow              fairshare.Flow
-	readingSize       int // Of the direct reads in flight.
 	mediatedReadCount int
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
@@ -92,28 +103,16 @@ type inode struct {
 type step func(n *inode, request *Request) error
 
 func newInode(e *epoch, id base.FileID, size base.FileOffset) *inode {
-	n := &inode{client: e.client, id: id, epoch: e, sessions: session.NewSet(&e.client.traffic), grant: grantPolicy{size: initialGrantSize}}
-	n.flow = e.client.arbiter.NewFlow()
-	n.allocationSlots = make(chan struct{}, maxConcurrentAllocations)
-	n.pipeline.Initialize(pipelineDriver{n}, &n.cache, size, e.client.config.MaxRetainedBytes)
+	n := &inode{client: e.client, id: id, epoch: e, size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
+	n.openBatch = n.newBatch()
 	return n
-}
-
-// yieldToOtherFiles reports whether a read or write has to wait, so that the sessions stay
-// free for other files. It then sends the flush whose completion ends the wait.
-func (n *inode) yieldToOtherFiles() (mustWait bool) {
-	mustWait = n.flow.MustDrain(n.pipeline.OutstandingSize() + n.readingSize)
-	if mustWait {
-		n.pipeline.Flush()
-	}
-	return mustWait
 }
 
 // advanceAndUnlock ends the handling of an event.
 func (n *inode) advanceAndUnlock() {
 	n.advance()
-	if n.client.config.HoldTimeout < 0 {
-		n.pipeline.SendBuffered()
+	if n.client.config.HoldTimeout < 0 && !n.mustRecover {
+		n.sendHeldRecords()
 	}
 	n.sendEnqueuedCommands()
 	if !n.isDelivering {
@@ -154,13 +153,13 @@ func (n *inode) advance() {
 		n.requeueBlockedRequests()
 	}
 	switch {
-	case n.pipeline.State() == writeback.StateFailed:
-		if n.isQuiescent() {
+	case n.isInvalidated:
+		if n.inFlightCount == 0 {
 			n.failInvalidatedInode()
 		}
 	case !n.isUsable():
-		if n.isQuiescent() && (!n.pipeline.IsClean() || !n.waiting.isEmpty() || len(n.recalls) > 0) {
-			n.pipeline.Interrupt()
+		if n.inFlightCount == 0 && (!n.log.IsEmpty() || !n.waiting.isEmpty() || len(n.recalls) > 0) {
+			n.mustRecover = true
 			n.startStep((*inode).recoverSessions, nil)
 		}
 	case len(n.recalls) > 0:
@@ -176,18 +175,13 @@ func (n *inode) advance() {
 }
 
 func (n *inode) isUsable() bool {
-	return n.pipeline.IsRunning() && !n.epoch.isRevoked.Load()
+	return !n.mustRecover && !n.isInvalidated && !n.epoch.isRevoked.Load()
 }
-
-// isQuiescent reports whether no command or layout commit is in flight.
-func (n *inode) isQuiescent() bool { return n.readCommandCount == 0 && n.pipeline.IsQuiescent() }
-
-func (n *inode) sendEnqueuedCommands() { n.sessions.Send(!n.isQuiescent()) }
 
 // startWaitingRequests returns the first request that cannot start, and its
 // step. The step is nil if the request waits for a completion instead.
 func (n *inode) startWaitingRequests() (step, *Request) {
-	defer n.pipeline.FlushForWaiters()
+	defer n.flushUnacknowledgedMutations()
 	if n.mustRetryBlocked {
 		n.requeueBlockedRequests()
 	}
@@ -231,7 +225,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		return n.afterDrain((*inode).truncate), false
 	case request.Operation == OperationSync:
 		return n.startSyncRequest(request)
-	case request.remaining.End > n.pipeline.Size() && (request.Operation != OperationWrite || file.isImage()):
+	case request.remaining.End > n.size && (request.Operation != OperationWrite || file.isImage()):
 		return n.startRequestPastEnd(request)
 	case request.remaining.IsEmpty() && request.isMutation():
 		n.acknowledgeMutation(request)
@@ -252,7 +246,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 func (n *inode) complete(request *Request, err error) {
 	if err != nil {
 		request.file.run = sequentialRun{} // A later discard must not be widened to a failed one.
-		err = newPathError(request.Operation.String(), request.file.name, request.file.detectRevocation(err))
+		err = newPathError(request.Operation.String(), request.file.name, request.file.detectBarring(err))
 	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {
 		err = io.EOF
 	}
@@ -263,7 +257,7 @@ func (n *inode) complete(request *Request, err error) {
 // afterDrain returns next if every record is durable and no command is in
 // flight. Otherwise it is startSaving.
 func (n *inode) afterDrain(next step) step {
-	if !n.pipeline.IsClean() || !n.isQuiescent() {
+	if !n.log.IsEmpty() || n.inFlightCount > 0 {
 		return n.startSaving()
 	}
 	return next
@@ -271,10 +265,10 @@ func (n *inode) afterDrain(next step) step {
 
 // startSaving returns the step that makes the records durable, or sends the commands that do and returns nil.
 func (n *inode) startSaving() step {
-	if n.isLogMediated() {
+	if n.isLogMediated {
 		return (*inode).saveMediatedLog
 	}
-	n.pipeline.Flush()
+	n.flush()
 	return nil
 }
 

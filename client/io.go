@@ -20,11 +20,11 @@ func (f *File) Name() string { return f.name }
 func (f *File) Size() int64 {
 	f.inode.mutex.Lock()
 	defer f.inode.mutex.Unlock()
-	return int64(f.inode.pipeline.Size())
+	return int64(f.inode.size)
 }
 
 // Submit starts requests, which take effect in order: one passes another that
-// waits for a server only if that changes neither result. It never blocks: when the dirty records
+// waits for a server only if that changes neither result. It never blocks: when the retained writes
 // reach Config.MaxRetainedBytes, or during an outage, completions are delayed
 // instead. The commands of one call share a socket write.
 func (f *File) Submit(requests ...*Request) {

@@ -8,10 +8,9 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/layout"
 	"github.com/fencefs/fencefs/internal/extentio"
-	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -50,40 +49,39 @@ func (n *inode) mustMediate(until time.Time) bool {
 func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted bool) {
 	plan, isMissing := n.findMissingBlocks(request)
 	if !isMissing {
-		return n.blockOnCall(request, n.newLoginCall(n.sessions.AppendMissingUnits(nil, n.cache.Extents(), getRequiredRange(request))[0]))
+		return n.blockOnCall(request, n.newLoginCall(n.appendUnlinkedUnits(nil, getRequiredRange(request))[0]))
 	}
 	if len(n.recalls) > 0 {
 		return nil, false
 	}
-	isFetching := func(c *call) bool {
-		return slices.ContainsFunc(c.expected, base.NewRange(plan.Range.Start, 1).Overlaps)
-	}
+	isFetching := func(c *call) bool { return c.expected.Overlaps(base.NewRange(plan.Range.Start, 1)) }
 	if index := slices.IndexFunc(n.calls, isFetching); index >= 0 {
 		request.call = n.calls[index]
 		return n.block(request)
 	}
 	plans := []nfsclient.LayoutRequest{plan}
 	if size := request.file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.isImageTaken() {
-		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: n.pipeline.Size()})
+		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: n.size})
 		plan.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
 		plan.Range.End += size
 		plans = slices.Insert(plans, 0, plan) // If the pool has no space for it, the second one is tried.
-	} else if n.canJoinAllocation(request) && n.cache.IsHole(base.NewRange(plan.Range.Start, 1)) {
-		return n.joinAllocation(request)
 	}
 	c := n.newFetchCall(request.file, plans...)
-	c.expected = append(c.expected, extentio.AlignOutward(base.NewRange(plan.Range.Start, max(plan.MinLength, 1)), preallocationStepSize))
+	c.expected = extentio.AlignOutward(base.NewRange(plan.Range.Start, max(plan.MinLength, 1)), preallocationStepSize)
 	return n.blockOnCall(request, c)
 }
 
 func (n *inode) newLoginCall(unit base.UnitID) *call {
-	e := n.epoch
-	var added *initiator.Session
+	e, added := n.epoch, link{unit: unit}
 	run := func() (err error) {
-		added, err = e.getUnitSession(unit)
+		added.session, err = e.getUnitSession(unit)
 		return err
 	}
-	return &call{run: run, apply: func() { n.sessions.Add(unit, added) }}
+	return &call{run: run, apply: func() {
+		if n.findLink(unit) == nil {
+			n.links = append(n.links, added)
+		}
+	}}
 }
 
 // resolveRefusal is the step that follows the failure of such a call. If the
@@ -102,29 +100,21 @@ func (n *inode) resolveRefusal(request *Request, err error) error {
 	case !request.isMutation() && (isRefused || nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS)):
 		n.mediateReadsUntil = retryTime
 	default:
-		return request.file.detectRevocation(err)
+		return request.file.detectBarring(err)
 	}
 	return nil
 }
 
-// getAccess returns what request needs of the cached extents.
-func (n *inode) getAccess(request *Request) layout.Access {
-	switch {
-	case request.isZeroing() && n.isImageTaken():
-		return layout.AccessZeroExclusive
-	case request.isZeroing():
-		return layout.AccessZero
-	case request.isMutation():
-		return layout.AccessWrite
-	default:
-		return layout.AccessRead
-	}
-}
-
 // findMissingBlocks plans the LAYOUTGET for the first part of request that the cached extents do not permit.
 func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutRequest, isMissing bool) {
-	blocks, isMissing := n.cache.FindMissing(extentio.AlignOutward(getRequiredRange(request), base.BlockSize), n.getAccess(request))
-	if !isMissing {
+	blocks := extentio.AlignOutward(getRequiredRange(request), base.BlockSize)
+	for extent := range n.extents.Clip(blocks) {
+		if extent.Range.Start != blocks.Start || request.isMutation() && !n.canMutate(request, extent) {
+			break
+		}
+		blocks.Start = extent.Range.End
+	}
+	if blocks.IsEmpty() {
 		return plan, false
 	}
 
@@ -137,7 +127,7 @@ func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutReques
 	} else if !n.isImageTaken() {
 		plan.Mode = base.IOModeRead
 	}
-	switch _, isCached := n.cache.Extents().Find(blocks.Start); {
+	switch _, isCached := n.extents.Find(blocks.Start); {
 	case n.isImageTaken() && isCached:
 		plan.Range.End += maxGrantSize // Enough for the new extent; the rest is known.
 	case n.isImageTaken() || plan.Mode == base.IOModeRead && (request.file.isImage() || n.grant.size >= initialGrantSize):
@@ -169,7 +159,7 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 	if n.isImageTaken() { // A read-write layout under another File's stateid would take the image for that File.
 		file = n.holder
 	}
-	e, stateID, minSize, deallocationDone := n.epoch, n.layoutStateID, n.pipeline.GetUncommittedSize(), n.deallocationDone
+	e, stateID, minSize, deallocationDone := n.epoch, n.layoutStateID, n.getUncommittedSize(), n.deallocationDone
 	if stateID.IsZero() {
 		stateID = file.stateID
 	}
@@ -186,12 +176,14 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 		return err
 	}
 	c.apply = func() {
-		n.pipeline.SendBufferedZeroings()
+		if !n.mustRecover { // A held zeroing must use the extents, and so the links, that it was accepted with.
+			n.sendHeldRecords()
+		}
 		n.layoutStateID.Update(granted.StateID)
 		n.unnamedGrant = nil
-		n.pipeline.UpdateSize(granted.FileSize, minSize)
-		n.cache.Merge(&c.Call, granted.Extents)
-		if file.isImage() && n.prefetch.nextOffset < n.pipeline.Size() {
+		n.updateSize(granted.FileSize, minSize)
+		layout.Merge(&n.extents, granted.Extents, c.stale)
+		if file.isImage() && n.prefetch.nextOffset < n.size {
 			n.prefetch.file = file
 		}
 	}

@@ -44,14 +44,14 @@ func (n *inode) mutateThroughServer(head *Request) error {
 		if len(requests) > 1 && !isTransient(err) {
 			head.isIsolated, err = true, errTransient
 		}
-		return head.file.detectRevocation(err)
+		return head.file.detectBarring(err)
 	}
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, request := range requests {
-		if request.finish(nil); request.remaining.End > n.pipeline.Size() {
-			n.pipeline.UpdateSize(request.remaining.End, 0)
+		if request.finish(nil); request.remaining.End > n.size {
+			n.updateSize(request.remaining.End, 0)
 		}
 	}
 	return nil
@@ -69,13 +69,13 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 			continue
 		}
 		canBatch = next.Operation == OperationWrite && next.file == head.file && !next.isFinished &&
-			!next.remaining.IsEmpty() && (next.remaining.End <= n.pipeline.Size() || !head.file.isImage())
+			!next.remaining.IsEmpty() && (next.remaining.End <= n.size || !head.file.isImage())
 		if canBatch {
 			requests = append(requests, next)
 		}
 	}
 	for _, request := range requests {
-		n.cache.Invalidate(extentio.AlignOutward(request.remaining, base.BlockSize))
+		n.invalidateExtents(extentio.AlignOutward(request.remaining, base.BlockSize))
 		if request.Operation == OperationWrite {
 			n.discards.recordUse(request.remaining)
 		}
@@ -91,10 +91,10 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
 }
 
 // startMediatedRead reads through the server, once the server can see the
-// dirty records that matter. Such reads run concurrently, and are not steps.
+// retained writes that matter. Such reads run concurrently, and are not steps.
 func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarted bool) {
-	if n.pipeline.IsDirty(request.remaining) || n.pipeline.GetUncommittedSize() > 0 {
-		if n.pipeline.Rejection() != nil {
+	if n.overlapsLog(request.remaining) || n.size > n.committedSize && !n.log.IsEmpty() {
+		if n.rejection != nil {
 			return (*inode).readOverRejectedRecords, false
 		}
 		return n.startSaving(), false

@@ -10,7 +10,6 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/writeback"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
@@ -22,40 +21,37 @@ import (
 // committed extents, so that they cannot fail for lack of space (safety rule 10).
 //
 // The records of a log take either all this path or all the direct one. They are
-// buffered until a step saves them, and belong to no batch.
+// held until a step saves them, and belong to no batch.
 
 // mediatedHoldFactor multiplies Config.HoldTimeout for these records. Sending them early
 // does not shorten their sync, and costs the leader a call. See journal/mediated-io.md.
 const mediatedHoldFactor = 5
 
-func (n *inode) isLogMediated() bool { return n.pipeline.State() == writeback.StateMediated }
-
 // startMediatedMutation retains a mutation for the server if it can, and otherwise sends it at once.
 func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isStarted bool) {
-	canBuffer := request.Operation == OperationWrite && n.isImageTaken() && n.client.config.HoldTimeout > 0 && !request.file.attachment.isWriteThrough &&
+	canHold := request.Operation == OperationWrite && n.isImageTaken() && n.client.config.HoldTimeout > 0 && !request.file.attachment.isWriteThrough &&
 		extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
-	_, hasGap := n.cache.Extents().FindGap(request.remaining)
-	if canBuffer && hasGap && !request.hasListedExtents {
+	_, hasGap := n.extents.FindGap(request.remaining)
+	if canHold && hasGap && !request.hasListedExtents {
 		return (*inode).listExtents, false
 	}
-	for extent := range n.cache.Extents().Clip(request.remaining) {
-		canBuffer = canBuffer && extent.State == base.ReadWriteData
+	for extent := range n.extents.Clip(request.remaining) {
+		canHold = canHold && extent.State == base.ReadWriteData
 	}
-	if !canBuffer || hasGap {
+	if !canHold || hasGap {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
-	if n.pipeline.IsClean() {
+	if n.log.IsEmpty() {
 		n.mediatedSaveTime = time.Now().Add(mediatedHoldFactor * n.client.config.HoldTimeout)
-	} else if !n.isLogMediated() {
+	} else if !n.isLogMediated {
 		return n.startSaving(), false
 	}
 	for !request.remaining.IsEmpty() {
 		sectors := request.remaining.Intersect(base.NewRange(request.remaining.Start, retention.MaxRecordSize))
-		err := n.pipeline.AppendMediated(sectors, request.getData(sectors))
-		if err != nil {
+		if err := n.log.Append(retention.Record{Range: sectors, Data: request.getData(sectors)}); err != nil {
 			return n.afterDrain((*inode).mutateThroughServer), false
 		}
-		request.remaining.Start = sectors.End
+		n.isLogMediated, request.remaining.Start = true, sectors.End
 	}
 	n.complete(request, nil)
 	return nil, true
@@ -77,19 +73,20 @@ func (n *inode) saveMediatedLog(request *Request) error {
 	n.mutex.Lock()
 	switch {
 	case err == nil:
-		if n.pipeline.Rejection() != nil {
+		n.log.Release(n.log.End())
+		n.flushedEnd, n.sentEnd, n.isLogMediated = n.log.End(), n.log.End(), false
+		if n.rejection != nil {
+			n.rejection = nil
 			n.invalidateAllExtents()
 		}
-		n.pipeline.ReleaseMediated()
 	case isRejected:
-		isFirstRejection := n.pipeline.Rejection() == nil
+		isFirstRejection := n.rejection == nil
 		n.recordRejection(err)
 		if isFirstRejection { // The request may no longer need an empty log.
 			isRejected, err = false, nil
 		}
 	case !isTransient(err):
-		n.pipeline.Interrupt()
-		err = nil
+		n.mustRecover, err = true, nil
 	}
 	n.mutex.Unlock()
 	if isRejected {
@@ -110,9 +107,9 @@ func (n *inode) writeLogThroughServer(file *File) error {
 		}
 	}
 	isRejection := func(err error) bool { return nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC, nfsv4.NFS4ERR_IO) }
-	err := n.writeRecordsThroughServer(file, n.pipeline.Records())
+	err := n.writeRecordsThroughServer(file, n.log.All())
 	if isRejection(err) { // A later record may replace the block that failed.
-		err = n.writeRecordsThroughServer(file, slices.Values(n.pipeline.ListLiveRecords(file.getSizeMode())))
+		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file)))
 	}
 	if isRejection(err) {
 		return fmt.Errorf("%w: %w", ErrWriteRejected, err)

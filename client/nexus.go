@@ -17,7 +17,6 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
-	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -44,16 +43,13 @@ const (
 // and that no command of the current epoch can be outstanding there.
 var errUnreachable = fmt.Errorf("%w: unit is unreachable from this host", errTransient)
 
-// errLoginTooSlow ends a login after urgentLoginTimeout.
-var errLoginTooSlow = errors.New("the login delays a recall")
-
 // errWrongUnit is the cause of a login that led to another logical unit.
 var errWrongUnit = errors.New("the login reached another logical unit")
 
 // unit is what the client remembers about a unit across epochs.
 type unit struct {
-	lastSession    atomic.Pointer[initiator.Session]
-	wasUnreachable atomic.Bool // The first value of nexus.isUnreachable in the next epoch.
+	lastSession   atomic.Pointer[initiator.Session]
+	isUnreachable atomic.Bool
 }
 
 // getFlushReceipt returns the latest flush receipt, which proves a later rollback (safety rule 13).
@@ -80,8 +76,6 @@ type nexus struct {
 	epoch *epoch
 	id    base.UnitID
 	unit  *unit
-	// isUnreachable is set only while no command of the epoch can be outstanding at the unit.
-	isUnreachable atomic.Bool
 
 	mutex   sync.Mutex
 	attempt *loginAttempt // The newest, running or not.
@@ -94,7 +88,6 @@ type nexus struct {
 
 type loginAttempt struct {
 	reachedByServer chan struct{} // Closed once the server has said that the unit answers.
-	abortLogin      context.CancelCauseFunc
 	done            chan struct{}
 	session         *initiator.Session
 	err             error
@@ -111,7 +104,6 @@ func (e *epoch) getNexus(id base.UnitID) *nexus {
 	defer e.mutex.Unlock()
 	if e.nexuses[id] == nil {
 		e.nexuses[id] = &nexus{epoch: e, id: id, unit: unit}
-		e.nexuses[id].isUnreachable.Store(unit.wasUnreachable.Load())
 	}
 	return e.nexuses[id]
 }
@@ -135,20 +127,17 @@ func (e *epoch) connectAllUnits() {
 func (e *epoch) getUnitSession(id base.UnitID) (*initiator.Session, error) {
 	x := e.getNexus(id)
 	attempt := x.startLogin(nil)
-	if x.isUnreachable.Load() {
+	if x.unit.isUnreachable.Load() {
 		return nil, errUnreachable // The attempt goes on as a probe.
 	}
 	<-attempt.done
 	return attempt.session, attempt.err
 }
 
-// waitForSettlement waits for one attempt to log in. While isUrgent holds, it shortens
-// a login at a unit that the server reaches, so that the server settles the old session.
+// waitForSettlement waits for one attempt to log in. If only this host fails to
+// reach the unit while isUrgent holds, it settles the old session by retiring the key.
 func (x *nexus) waitForSettlement(isUrgent func() bool) {
 	attempt := x.startLogin(nil)
-	if x.isUnreachable.Load() {
-		return
-	}
 	select {
 	case <-attempt.reachedByServer:
 	case <-attempt.done:
@@ -159,7 +148,7 @@ func (x *nexus) waitForSettlement(isUrgent func() bool) {
 			return
 		case <-time.After(urgentLoginTimeout):
 			if isUrgent() {
-				attempt.abortLogin(errLoginTooSlow)
+				x.epoch.revoke(errUnreachable)
 			}
 		}
 	}
@@ -171,21 +160,18 @@ func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.attempt == nil || x.attempt.hasFailed() {
-		ctx, abortLogin := context.WithCancelCause(x.epoch.lifetime)
-		attempt := &loginAttempt{reachedByServer: make(chan struct{}), abortLogin: abortLogin, done: make(chan struct{})}
+		attempt := &loginAttempt{reachedByServer: make(chan struct{}), done: make(chan struct{})}
 		x.attempt = attempt
 		go func() {
 			defer close(attempt.done)
-			defer abortLogin(nil)
-			attempt.session, attempt.err = x.connect(ctx, parameters, attempt.reachedByServer)
+			attempt.session, attempt.err = x.connect(parameters, attempt.reachedByServer)
 			x.epoch.checkRevocation(attempt.err)
 		}()
 	}
 	return x.attempt
 }
 
-// connect makes one attempt. loginContext bounds only its login.
-func (x *nexus) connect(loginContext context.Context, parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
+func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
 	var lookupError error
 	if parameters == nil {
 		parameters, lookupError = x.fetchParameters(x.epoch.lifetime)
@@ -197,9 +183,9 @@ func (x *nexus) connect(loginContext context.Context, parameters *companion.Unit
 		return nil, lookupError
 	}
 	startTime := time.Now()
-	session, err := x.logIn(loginContext)
+	session, err := x.logIn()
 	if err != nil {
-		x.recordLoginFailure(startTime, lookupError == nil, cmp.Or(context.Cause(loginContext), err))
+		x.recordLoginFailure(startTime, lookupError == nil, err)
 		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
 	}
 	err = x.establishKey(session)
@@ -212,8 +198,7 @@ func (x *nexus) connect(loginContext context.Context, parameters *companion.Unit
 		session.Close()
 		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
 	}
-	if x.isUnreachable.Load() {
-		x.setUnreachable(false)
+	if x.unit.isUnreachable.Swap(false) {
 		x.epoch.client.config.Logger.Info("returning to direct I/O", "unit", x.id)
 	}
 	return session, nil
@@ -234,14 +219,11 @@ func (x *nexus) fetchParameters(ctx context.Context) (*companion.UnitLogin, erro
 }
 
 // logIn opens a session that ends with the epoch.
-func (x *nexus) logIn(ctx context.Context) (*initiator.Session, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (x *nexus) logIn() (*initiator.Session, error) {
+	ctx, cancel := context.WithCancelCause(x.epoch.lifetime)
 	defer cancel(nil)
 	if len(x.parameters.Portals) > 1 {
 		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
-	}
-	if len(x.parameters.ChapSecret) == 0 { // Only the cluster's own units have a secret for each host.
-		ctx = pathmtu.WithoutProbe(ctx)
 	}
 	session, err := initiator.Login(ctx, initiator.Config{
 		InitiatorName:  x.parameters.InitiatorName,
@@ -344,7 +326,7 @@ func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, 
 		x.unreachableSince = startTime
 	}
 	failureDuration := time.Since(x.unreachableSince)
-	if x.isUnreachable.Load() || failureDuration < fallbackTimeout && !errors.Is(cause, errLoginTooSlow) {
+	if failureDuration < fallbackTimeout {
 		return
 	}
 	// The server may have lost the unit since the login began. A lookup then waits
@@ -354,31 +336,11 @@ func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, 
 	if current, err := x.fetchParameters(ctx); err != nil || !slices.Equal(current.Portals, x.parameters.Portals) {
 		return
 	}
-	err := x.settleWithoutLogin()
-	if err == nil {
-		x.setUnreachable(true)
+	if x.isKeyConfirmed {
+		// Without a new login, only a preempt settles the last session's commands.
+		x.epoch.revoke(errUnreachable)
+	}
+	if !x.unit.isUnreachable.Swap(true) {
 		x.epoch.client.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
 	}
-}
-
-// settleWithoutLogin has the leader close the sessions, all of which have ended here (safety rule 6).
-// At a unit that cannot do that, only a preempt settles their commands, so it ends the epoch.
-func (x *nexus) settleWithoutLogin() error {
-	if !x.isKeyConfirmed {
-		return nil // No command has been sent.
-	}
-	ctx, cancel := context.WithTimeout(x.epoch.lifetime, portalLookupTimeout)
-	defer cancel()
-	err := x.epoch.session.Companion.CloseSessions(ctx, x.epoch.session.ClientID, x.epoch.key, x.id)
-	x.epoch.checkRevocation(err)
-	if errors.Is(err, errors.ErrUnsupported) {
-		x.unit.wasUnreachable.Store(true)
-		x.epoch.revoke(fmt.Errorf("unit %d is unreachable from this host", x.id))
-	}
-	return err
-}
-
-func (x *nexus) setUnreachable(isUnreachable bool) {
-	x.isUnreachable.Store(isUnreachable)
-	x.unit.wasUnreachable.Store(isUnreachable)
 }

@@ -50,7 +50,7 @@ func (n *inode) addPrefetchCall(slots chan struct{}) *call {
 	if file == nil || n.isStepRunning || !n.isUsable() || len(n.recalls) > 0 {
 		return nil
 	}
-	gap, hasGap := n.cache.Extents().FindGap(base.FileRange{Start: min(n.prefetch.nextOffset, n.pipeline.Size()), End: n.pipeline.Size()})
+	gap, hasGap := n.extents.FindGap(base.FileRange{Start: min(n.prefetch.nextOffset, n.size), End: n.size})
 	if !hasGap || file.isClosed || file.session != n.epoch.session {
 		n.prefetch.file, n.prefetch.nextOffset = nil, gap.Start
 		return nil

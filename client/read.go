@@ -21,7 +21,7 @@ type Region struct {
 // directRead is a read whose commands are in flight.
 //
 // No read is answered from memory alone, because this host may have been paused
-// and fenced (safety rule 12). A read of dirty data goes to the unit, ordered
+// and fenced (safety rule 12). A read of retained data goes to the unit, ordered
 // behind those writes, and a read of a hole sends a command that checks the key.
 type directRead struct {
 	inode        *inode
@@ -34,11 +34,11 @@ type directRead struct {
 
 // startRead starts a read or a listing of regions.
 func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) {
-	if n.pipeline.Rejection() != nil && n.pipeline.IsDirty(request.remaining) {
+	if n.rejection != nil && n.overlapsLog(request.remaining) {
 		return (*inode).readOverRejectedRecords, false
 	}
 	required := getRequiredRange(request)
-	if _, hasGap := n.cache.Extents().FindGap(required); hasGap || len(n.sessions.AppendMissingUnits(nil, n.cache.Extents(), required)) > 0 {
+	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.appendUnlinkedUnits(nil, required)) > 0 {
 		if n.mustMediate(n.mediateReadsUntil) || request.file.hasRole(companion.ROLE_YIELDED) {
 			return n.startMediatedRead(request)
 		}
@@ -47,17 +47,11 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	if request.file.isImage() && !request.file.attachment.isCurrent {
 		return (*inode).checkRole, false
 	}
-	if n.isLogMediated() && n.pipeline.Rejection() == nil {
+	if n.isLogMediated && n.rejection == nil {
 		return n.startSaving(), false
 	}
-	mustWait := n.yieldToOtherFiles()
-	if mustWait {
-		return nil, false
-	}
-	n.flow.Add(len(request.Data))
-	n.readingSize += len(request.Data)
-	read, isReused := n.freeReads.Pop()
-	if !isReused {
+	read := popLast(&n.freeReads)
+	if read == nil {
 		read = &directRead{inode: n}
 		n.reads = append(n.reads, read)
 	}
@@ -67,17 +61,17 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	if request.Operation == OperationRead {
 		hasOverlap = read.addCommands()
 	} else {
-		request.regions = listRegions(n.cache.Extents(), request.remaining)
+		request.regions = listRegions(n.extents, request.remaining)
 	}
 	if len(read.commands.Commands()) == 0 {
 		if mutation.IsDisabled(mutation.ConfirmLocalReads) {
 			read.finish()
 			return nil, true
 		}
-		extent, _ := n.cache.Extents().Find(required.Start)
+		extent, _ := n.extents.Find(required.Start)
 		read.commands.AddKeyCheck(extent.Unit)
 	}
-	read.pendingCount = n.enqueueReadCommands(read.commands.Commands(), read, hasOverlap)
+	read.pendingCount = n.enqueueCommands(read.commands.Commands(), read, hasOverlap)
 	return nil, true
 }
 
@@ -89,7 +83,7 @@ func getRequiredRange(request *Request) base.FileRange {
 	return base.NewRange(request.remaining.Start, 1)
 }
 
-// addCommands builds the commands of the read, and reports whether they must be ordered behind dirty records.
+// addCommands builds the commands of the read, and reports whether they must be ordered behind retained writes.
 func (r *directRead) addCommands() (hasOverlap bool) {
 	n, request := r.inode, r.request
 	sectors, data := extentio.AlignOutward(request.remaining, base.SectorSize), request.getData(request.remaining)
@@ -97,17 +91,13 @@ func (r *directRead) addCommands() (hasOverlap bool) {
 		r.sectorBuffer = make([]byte, sectors.Length())
 		data = r.sectorBuffer
 	}
-	r.commands.AddRead(n.cache.Extents(), sectors.Start, data)
+	r.commands.AddRead(n.extents, sectors.Start, data)
 	n.client.counters.directReadBytes.Add(request.remaining.Length())
-	return n.pipeline.PrepareRead(sectors)
-}
-
-// enqueueReadCommands passes commands that change no data to their sessions, and returns their count.
-func (n *inode) enqueueReadCommands(commands []*extentio.Command, completer initiator.Completer, isOrdered bool) int {
-	extentio.PrepareCommands(commands, completer, isOrdered)
-	n.sessions.Enqueue(commands)
-	n.readCommandCount += len(commands)
-	return len(commands)
+	sequence, hasOverlap := n.findUnacknowledgedOverlap(sectors, n.log.End())
+	if hasOverlap && sequence >= n.sentEnd {
+		n.sendHeldRecords()
+	}
+	return hasOverlap
 }
 
 // listRegions describes the prefix of bounds that extents maps without a gap.
@@ -132,7 +122,7 @@ func listRegions(extents extentio.Map, bounds base.FileRange) (regions []Region)
 func (r *directRead) Complete(command *initiator.Command, err error) {
 	n := r.inode
 	n.mutex.Lock()
-	n.readCommandCount--
+	n.inFlightCount--
 	if r.err == nil {
 		r.err = extentio.CheckResult(command, err)
 	}
@@ -144,7 +134,6 @@ func (r *directRead) Complete(command *initiator.Command, err error) {
 
 func (r *directRead) finish() {
 	n, request := r.inode, r.request
-	n.readingSize -= len(request.Data)
 	if r.sectorBuffer != nil {
 		copy(request.getData(request.remaining), r.sectorBuffer[request.remaining.Start%base.SectorSize:])
 	}
@@ -155,7 +144,7 @@ func (r *directRead) finish() {
 	}
 	r.commands.Reset()
 	r.request, r.sectorBuffer, r.err = nil, nil, nil
-	n.freeReads.Push(r)
+	n.freeReads = append(n.freeReads, r)
 }
 
 // checkReadResult reports whether a read's result stands. If not, it is repeated after
@@ -163,7 +152,7 @@ func (r *directRead) finish() {
 func (n *inode) checkReadResult(err error) (isFinal bool) {
 	if err != nil && !scsi.IsRejection(err) {
 		n.epoch.checkRevocation(err)
-		n.pipeline.Interrupt()
+		n.mustRecover = true
 	}
-	return n.pipeline.IsRunning()
+	return !n.mustRecover
 }

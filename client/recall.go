@@ -11,7 +11,7 @@ import (
 func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.cache.Invalidate(fileRange)
+	n.invalidateExtents(fileRange)
 	n.prefetch.reset()
 	n.discards = discardPolicy{}
 	n.invalidateRoles()

@@ -9,8 +9,6 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/layout"
-	"github.com/fencefs/fencefs/internal/client/writeback"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -18,13 +16,11 @@ import (
 )
 
 // recoverSessions is the step that follows a failed command or a revoked key,
-// once nothing is in flight. It sends all dirty records again, in order,
+// once nothing is in flight. It sends all retained records again, in order,
 // after the old copies have been settled (safety rules 6 and 10):
 //
 //   - While the key is live, a new login settles them. The layouts still hold,
 //     so the records go straight to the units.
-//   - If no login succeeds, the leader settles them by closing the sessions.
-//     The records then go through the server, under the same key and layouts.
 //   - Once the key is revoked, its preempt settles them, and the layouts and
 //     uncommitted extents are gone. The server regrants the ranges only after
 //     that preempt, and only if no other writer has touched them (safety rule 9).
@@ -53,7 +49,7 @@ func (n *inode) recoverSessions(*Request) error {
 		n.recoveryDelay = 0 // The step's own delay applies.
 		return fmt.Errorf("%w: replay: %w", errTransient, err)
 	default:
-		return n.dropDirtyRecords(err)
+		return n.dropRetainedWrites(err)
 	}
 	return nil
 }
@@ -66,23 +62,18 @@ func mayReplaySucceedLater(err error) bool {
 }
 
 func (n *inode) replayLog() error {
-	n.mutex.Lock()
-	state := n.pipeline.State()
-	n.mutex.Unlock()
-	switch state {
-	case writeback.StateFailed:
-		return errTransient // advance fails it.
-	case writeback.StateReplaying:
+	if !n.mustRegrant && !n.isLogMediated {
 		err := n.replayDirectly()
-		if !isSettledWithoutSession(err) {
+		if !errors.Is(err, companion.ERR_QUARANTINED) {
 			return err
 		}
+		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
-		n.pipeline.Mediate()
+		n.isLogMediated = true
 		n.invalidateAllExtents()
 		n.mutex.Unlock()
 	}
-	return n.replayThroughServer(state)
+	return n.replayThroughServer()
 }
 
 func (n *inode) adoptCurrentEpoch() error {
@@ -95,14 +86,13 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.pipeline.State() == writeback.StateFailed {
+	if n.isInvalidated {
 		return errTransient // advance fails it.
 	}
-	n.sessions.Clear()
+	n.links = nil
 	if n.epoch != current {
-		n.epoch, n.regrantedEnd = current, 0
-		n.cache, n.layoutStateID, n.unnamedGrant = layout.Cache{}, nfsclient.StateID{}, nil
-		n.pipeline.ChangeKey()
+		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
+		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
 		n.invalidateRoles()
 		n.prefetch.reset()
 		n.discards = discardPolicy{}
@@ -110,50 +100,58 @@ func (n *inode) adoptCurrentEpoch() error {
 	return nil
 }
 
+// mergeBatches replaces all batches by an empty one, and returns their syncs and layout updates.
+func (n *inode) mergeBatches() (syncs requestQueue, update layoutUpdate) {
+	for _, b := range append(n.flushingBatches, n.openBatch) {
+		syncs.pushAll(&b.syncs)
+		update.absorb(&b.update)
+	}
+	n.flushingBatches, n.openBatch = nil, n.newBatch()
+	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
+	return syncs, update
+}
+
 func (n *inode) replayDirectly() error {
 	var units []base.UnitID
-	for record := range n.pipeline.Records() {
-		units = n.sessions.AppendMissingUnits(units, n.cache.Extents(), record.Range)
+	for record := range n.log.All() {
+		units = n.appendUnlinkedUnits(units, record.Range)
 	}
 	for _, unit := range units {
 		n.epoch.getNexus(unit).waitForSettlement(n.hasRecall)
 	}
-	err := n.logInForReplay(units)
+	err := n.linkUnitsForReplay(units)
 	if err != nil {
 		return err
 	}
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !n.pipeline.IsClean() {
-		n.client.counters.replayCount.Add(1)
+	n.mustRecover = false
+	if n.log.IsEmpty() {
+		return nil
 	}
-	n.pipeline.Replay()
+	n.client.counters.replayCount.Add(1)
+	sentEnd := n.sentEnd
+	syncs, update := n.mergeBatches()
+	n.openBatch.syncs, n.openBatch.update = syncs, update
+	if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
+		n.sentEnd, n.links[0].needsFlush = sentEnd, true
+	}
+	n.flush()
 	return nil
 }
 
-// isSettledWithoutSession reports whether err, in place of a session, proves that no earlier command
-// can reach the unit. A unit ends all its sessions before it is quarantined.
-func isSettledWithoutSession(err error) bool {
-	return errors.Is(err, errUnreachable) || errors.Is(err, companion.ERR_QUARANTINED)
-}
-
-// logInForReplay adds a session for each of units. Its error is isSettledWithoutSession only if the commands at all of them are settled.
-func (n *inode) logInForReplay(units []base.UnitID) (settledError error) {
+// linkUnitsForReplay is linkUnits that reports a quarantine only if logins have settled the commands at the other units.
+func (n *inode) linkUnitsForReplay(units []base.UnitID) (quarantineError error) {
 	for _, unit := range units {
-		added, err := n.epoch.getUnitSession(unit)
-		switch {
-		case isSettledWithoutSession(err):
-			settledError = err
-		case err != nil:
+		err := n.linkUnits([]base.UnitID{unit})
+		if errors.Is(err, companion.ERR_QUARANTINED) {
+			quarantineError = err
+		} else if err != nil {
 			return err
-		default:
-			n.mutex.Lock()
-			n.sessions.Add(unit, added)
-			n.mutex.Unlock()
 		}
 	}
-	return settledError
+	return quarantineError
 }
 
 func (n *inode) hasRecall() bool {
@@ -162,9 +160,9 @@ func (n *inode) hasRecall() bool {
 	return len(n.recalls) > 0
 }
 
-func (n *inode) replayThroughServer(state writeback.State) error {
+func (n *inode) replayThroughServer() error {
 	file := n.writers[0]
-	err := n.regrantDirtyRanges(file, state)
+	err := n.regrantRetainedRanges(file)
 	if errors.Is(err, companion.ERR_QUARANTINED) && file.isImage() { // Its records need no layout to be refused after a takeover.
 		return fmt.Errorf("%w: a unit of the image is quarantined", ErrWriteRejected)
 	} else if err != nil {
@@ -173,19 +171,19 @@ func (n *inode) replayThroughServer(state writeback.State) error {
 	n.client.counters.replayCount.Add(1)
 	if !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
 		if err := n.writeLogThroughServer(file); err != nil {
-			return file.detectRevocation(err)
+			return file.detectBarring(err)
 		}
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.pipeline.FinishRecovery(nil)
+	n.releaseAllRecords(nil)
 	return nil
 }
 
-// regrantDirtyRanges gets back, under the new key, the ranges of the records of an earlier epoch.
+// regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
 // It asks for each only once, because a recall that waits for the replay would block a repetition.
-func (n *inode) regrantDirtyRanges(file *File, state writeback.State) error {
-	if !file.isImage() && state != writeback.StateRegranting {
+func (n *inode) regrantRetainedRanges(file *File) error {
+	if !file.isImage() && !n.mustRegrant {
 		return nil
 	}
 	if !file.isImage() && n.client.mayShareInstance && file.session != n.epoch.session {
@@ -200,7 +198,7 @@ func (n *inode) regrantDirtyRanges(file *File, state writeback.State) error {
 		return n.retakeImage(file)
 	}
 	var ranges extentio.Map
-	for record := range n.pipeline.Records() {
+	for record := range n.log.All() {
 		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
 	}
 	session := n.epoch.session
@@ -213,14 +211,22 @@ func (n *inode) regrantDirtyRanges(file *File, state writeback.State) error {
 	return nil
 }
 
+// releaseAllRecords ends a recovery with an empty log, and completes the pending syncs with result.
+func (n *inode) releaseAllRecords(result error) {
+	n.log.Release(n.log.End())
+	syncs, _ := n.mergeBatches()
+	n.completeAll(&syncs, result)
+	n.mustRecover, n.mustRegrant, n.isLogMediated, n.rejection = false, false, false, nil
+}
+
 func (n *inode) completeAll(requests *requestQueue, result error) {
 	for request := requests.pop(); request != nil; request = requests.pop() {
 		n.complete(request, result)
 	}
 }
 
-// dropDirtyRecords permanently fails the Files whose completed writes can no longer be saved.
-func (n *inode) dropDirtyRecords(cause error) error {
+// dropRetainedWrites permanently fails the Files whose completed writes can no longer be saved.
+func (n *inode) dropRetainedWrites(cause error) error {
 	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
 		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)
 	}
@@ -239,7 +245,8 @@ func (n *inode) dropDirtyRecords(cause error) error {
 	for _, file := range n.writers {
 		file.lossError = cause
 	}
-	n.pipeline.FinishRecovery(cause)
+	n.size = n.committedSize
+	n.releaseAllRecords(cause)
 	return nil
 }
 
@@ -247,8 +254,9 @@ func (n *inode) dropDirtyRecords(cause error) error {
 func (n *inode) abandonRequests(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	cause = errors.Join(cause, n.pipeline.CloseLog())
-	n.pipeline.Abandon(cause)
+	cause = errors.Join(cause, n.log.Close())
+	syncs, _ := n.mergeBatches()
+	n.completeAll(&syncs, cause)
 	n.completeAll(&n.waiting, cause)
-	n.recalls = nil
+	n.recalls, n.isLogMediated, n.rejection = nil, false, nil
 }

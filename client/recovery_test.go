@@ -34,8 +34,8 @@ func testFallbackAndReturn(t *testing.T, cluster *testcluster.Cluster) {
 	file.save(0, secondData) // Its direct copy stays in the held connection.
 	file.save(0, thirdData)
 	file.requireData(0, thirdData)
-	if statistics := host.Statistics(); statistics.MediatedWriteBytes < 2*blockSize || statistics.RejoinCount != 0 {
-		t.Errorf("expected mediated writes under the same key: %+v", statistics)
+	if statistics := host.Statistics(); statistics.MediatedWriteBytes < 2*blockSize || statistics.RejoinCount == 0 {
+		t.Errorf("expected a key retirement and mediated writes: %+v", statistics)
 	}
 
 	host.unitGate.Release()

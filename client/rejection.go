@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/writeback"
 	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/retention"
 )
 
 // A unit can reject a write that has already completed: its disk is full, or the
 // write covers part of a corrupt block. Repeating it would hang the file. Dropping
 // it would let a repeated sync succeed without it. So the records stay in the log,
-// which becomes a mediated one, and the pipeline has a Rejection. Until the server has saved them:
+// which becomes a mediated one, and inode.rejection is set. Until the server has saved them:
 //
 //   - A sync tries them again, and fails with the rejection.
 //   - A mutation goes through the server at once, so it gets its own result and
@@ -36,15 +36,19 @@ const (
 func (n *inode) mediateRejectedLog() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.pipeline.IsRejected() {
-		n.pipeline.Mediate()
+	failure := n.openBatch.failure
+	for _, b := range n.flushingBatches {
+		failure = max(failure, b.failure)
+	}
+	if failure == failureRejected || n.rejection != nil {
+		n.isLogMediated = true
 		n.invalidateAllExtents()
 	}
 }
 
 // invalidateAllExtents precedes a replay through the server, which commits other extents than the batches would.
 func (n *inode) invalidateAllExtents() {
-	n.cache.Invalidate(base.WholeFile())
+	n.invalidateExtents(base.WholeFile())
 	n.prefetch.reset()
 	n.discards = discardPolicy{}
 }
@@ -53,23 +57,29 @@ func (n *inode) invalidateAllExtents() {
 func (n *inode) keepRejectedRecords(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	syncs, _ := n.mergeBatches()
+	n.completeAll(&syncs, cause)
+	n.mustRecover, n.mustRegrant = false, false
+	for record := range n.log.All() { // After a restart, nothing else knows how far they extend the file.
+		if record.Data != nil {
+			n.size = max(n.size, record.Range.End-base.FileOffset(record.PaddingSize))
+		}
+	}
 	n.recordRejection(cause)
-	n.pipeline.KeepRejected(cause)
 }
 
 func (n *inode) recordRejection(cause error) {
-	if n.pipeline.Rejection() == nil {
+	if n.rejection == nil {
 		n.client.config.Logger.Warn("keeping unsynced writes that a unit rejects", "file", n.writers[0].name, "cause", cause)
 	}
-	n.pipeline.SetRejection(cause)
-	n.mediatedSaveTime = time.Now().Add(rejectionRetryInterval)
+	n.rejection, n.isLogMediated, n.mediatedSaveTime = cause, true, time.Now().Add(rejectionRetryInterval)
 	n.invalidateAllExtents()
 }
 
 // resolveRejection ends the step that tried to save the log for request, or for a recall if that is nil.
 func (n *inode) resolveRejection(request *Request) error {
 	n.mutex.Lock()
-	cause, hasRecall, isReading := n.pipeline.Rejection(), len(n.recalls) > 0, !n.isQuiescent()
+	cause, hasRecall, isReading := n.rejection, len(n.recalls) > 0, n.inFlightCount > 0
 	n.mutex.Unlock()
 	switch {
 	case request == nil && !hasRecall:
@@ -86,7 +96,7 @@ func (n *inode) resolveRejection(request *Request) error {
 		n.abandonRequests(cause)
 		return nil
 	default:
-		return n.dropDirtyRecords(cause)
+		return n.dropRetainedWrites(cause)
 	}
 }
 
@@ -108,22 +118,24 @@ func (f *File) releaseAfterReplay() {
 	}})
 }
 
-func (f *File) getSizeMode() writeback.SizeMode {
-	if f.isImage() {
-		return writeback.SizeFixed
-	}
-	return writeback.SizeVariable
+func (n *inode) overlapsLog(fileRange base.FileRange) bool {
+	_, hasOverlap := n.log.FindOverlap(fileRange, n.log.Start(), n.log.End())
+	return hasOverlap
 }
+
+// canSupersede reports whether a mutation makes earlier records of its range unnecessary.
+// A zeroing does not in an ordinary file, whose size they may extend.
+func canSupersede(file *File, isZeroing bool) bool { return !isZeroing || file.isImage() }
 
 // planImmediateMutation returns the step for a mutation while the log has rejected records.
 func (n *inode) planImmediateMutation(request *Request) step {
 	isAligned := extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
-	isRemovable := isAligned && request.file.getSizeMode().CanSupersede(request.isZeroing())
-	conflictsWithLog := request.Operation != OperationAllocate && !isRemovable && n.pipeline.IsDirty(request.remaining)
+	isRemovable := isAligned && canSupersede(request.file, request.isZeroing())
+	conflictsWithLog := request.Operation != OperationAllocate && !isRemovable && n.overlapsLog(request.remaining)
 	switch {
 	case conflictsWithLog || !slices.Contains(n.writers, request.file):
 		return (*inode).saveMediatedLog
-	case !n.isQuiescent(): // A discard must not free the storage under a read.
+	case n.inFlightCount > 0: // A discard must not free the storage under a read.
 		return nil
 	default:
 		request.file.run, request.isIsolated = sequentialRun{}, true
@@ -136,15 +148,50 @@ func (n *inode) mutateImmediately(request *Request) error {
 	err := n.mutateThroughServer(request)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err != nil || request.Operation == OperationAllocate || !n.pipeline.IsDirty(request.remaining) {
+	if err != nil || request.Operation == OperationAllocate || !n.overlapsLog(request.remaining) {
 		return err
 	}
-	err = n.pipeline.RemoveSuperseded(request.remaining, request.file.getSizeMode())
+	var superseded extentio.Map
+	superseded.Insert(base.Extent{Range: request.remaining, State: base.NoneData})
+	var records []retention.Record
+	for _, record := range n.listLiveRecords(request.file) {
+		records = appendRemainder(records, record, superseded)
+	}
+	err = n.log.Rewrite(records)
 	if err != nil {
 		// The old records would replace the mutation, so it must not count as completed.
-		return errors.Join(n.pipeline.Rejection(), fmt.Errorf("rewrite the retention log: %w", err))
+		return errors.Join(n.rejection, fmt.Errorf("rewrite the retention log: %w", err))
+	}
+	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
+	if n.log.IsEmpty() {
+		n.rejection, n.isLogMediated = nil, false
 	}
 	return nil
+}
+
+// listLiveRecords returns the records in order, without the whole blocks that later ones replace.
+func (n *inode) listLiveRecords(file *File) (records []retention.Record) {
+	var superseded extentio.Map
+	for _, record := range slices.Backward(slices.Collect(n.log.All())) {
+		records = appendRemainder(records, record, superseded)
+		blocks := extentio.AlignInward(record.Range, base.BlockSize)
+		if !blocks.IsEmpty() && canSupersede(file, record.Data == nil) {
+			superseded.Insert(base.Extent{Range: blocks, State: base.NoneData})
+		}
+	}
+	slices.Reverse(records)
+	return records
+}
+
+// appendRemainder appends the parts of record that lie outside superseded.
+func appendRemainder(records []retention.Record, record retention.Record, superseded extentio.Map) []retention.Record {
+	for remaining := record.Range; ; {
+		gap, hasGap := superseded.FindGap(remaining)
+		if !hasGap {
+			return records
+		}
+		records, remaining.Start = append(records, record.Clip(gap)), gap.End
+	}
 }
 
 // readOverRejectedRecords is the step for a read or a listing that depends on the rejected records.
@@ -160,7 +207,7 @@ func (n *inode) readOverRejectedRecords(request *Request) error {
 		}
 		n.client.counters.mediatedReadBytes.Add(uint64(byteCount))
 		clear(data[byteCount:]) // The records may extend the file.
-		for record := range n.pipeline.Records() {
+		for record := range n.log.All() {
 			if record.Range.Overlaps(requested) {
 				part := record.Clip(requested)
 				target := request.getData(part.Range)

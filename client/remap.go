@@ -4,14 +4,13 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/layout"
 	"github.com/fencefs/fencefs/internal/extentio"
 )
 
 // startRemapping starts a discard or an allocation, which changes extents in the server.
 // In an image it is a call, for which only its own blocks are drained (safety rule 6).
 func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted bool) {
-	if !n.isImageTaken() || n.isLogMediated() {
+	if !n.isImageTaken() || n.isLogMediated {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
 	if len(n.recalls) > 0 {
@@ -23,12 +22,13 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 		n.mustRetryBlocked = true
 		return n.block(request)
 	}
+	n.invalidateExtents(blocks)
 	ctx, stateID, fileRange, deallocationDone := n.client.lifetime, request.file.stateID, request.remaining, n.deallocationDone
 	remap := n.epoch.session.Deallocate
 	if request.Operation == OperationAllocate {
 		remap = n.epoch.session.Allocate
 	}
-	return n.blockOnCall(request, &call{Call: layout.Call{Mutated: blocks}, run: func() error {
+	return n.blockOnCall(request, &call{mutated: blocks, run: func() error {
 		waitUntilClosed(deallocationDone)
 		return remap(ctx, n.id, stateID, fileRange)
 	}})
@@ -36,8 +36,16 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 
 // startDraining reports whether no record, layout commit or read uses blocks. Otherwise it sends the flush that they need.
 func (n *inode) startDraining(blocks base.FileRange) (isDrained bool) {
+	sequence, hasRecord := n.log.FindOverlap(blocks, n.log.Start(), n.log.End())
+	updatesBlocks := func(b *batch) bool {
+		return slices.ContainsFunc(b.update.extents, func(extent base.Extent) bool { return extent.Range.Overlaps(blocks) })
+	}
+	if hasRecord && sequence >= n.flushedEnd || updatesBlocks(n.openBatch) {
+		n.flush()
+		return false
+	}
 	readsBlocks := func(read *directRead) bool { return read.request != nil && read.request.remaining.Overlaps(blocks) }
-	return n.pipeline.StartDraining(blocks) && !slices.ContainsFunc(n.reads, readsBlocks)
+	return !hasRecord && !slices.ContainsFunc(n.flushingBatches, updatesBlocks) && !slices.ContainsFunc(n.reads, readsBlocks)
 }
 
 // waitUntilClosed returns at once if channel is nil.

@@ -75,15 +75,14 @@ type requestState struct {
 	file *File
 	// remaining is the part of a mutation that is not yet retained, or the
 	// part of a read that lies inside the file.
-	remaining           base.FileRange
-	isSizeCurrent       bool // The file size was fetched after Submit.
-	hasListedExtents    bool // A layout was requested for it, although it goes through the server.
-	hasJoinedAllocation bool // It has been in an allocationBatch.
-	isDeallocation      bool // It is a discard that goes to the server, and its range is final.
-	isIsolated          bool // It must not share a compound with other writes.
-	isConfirmed         bool // It is a sync that needs no further proof of its attachment.
-	isFinished          bool // Finished while waiting; err is its result.
-	err                 error
+	remaining        base.FileRange
+	isSizeCurrent    bool // The file size was fetched after Submit.
+	hasListedExtents bool // A layout was requested for it, although it goes through the server.
+	isDeallocation   bool // It is a discard that goes to the server, and its range is final.
+	isIsolated       bool // It must not share a compound with other writes.
+	isConfirmed      bool // It is a sync that needs no further proof of its attachment.
+	isFinished       bool // Finished while waiting; err is its result.
+	err              error
 
 	call       *call // The call that it is blocked on, or nil.
 	ownsCall   bool  // The call was started for it, so the call's error is its own.

@@ -49,9 +49,8 @@ func (n *inode) setWriters(writers []*File) error {
 	for _, file := range n.writers {
 		file.isWriter = false
 	}
-	n.writers = nil
-	err := n.pipeline.CloseLog()
-	if err != nil || len(writers) == 0 {
+	n.writers, n.flushedEnd, n.sentEnd, n.acknowledgedEnd = nil, 0, 0, 0
+	if err := n.log.Close(); err != nil || len(writers) == 0 {
 		return err
 	}
 	label := logLabel{File: n.id, Name: writers[0].name}
@@ -62,11 +61,10 @@ func (n *inode) setWriters(writers []*File) error {
 	if err != nil {
 		return err
 	}
-	log, err := retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel)
+	n.log, err = retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel)
 	if err != nil {
 		return err
 	}
-	n.pipeline.SetLog(log)
 	for _, file := range writers {
 		file.isWriter = true
 	}
@@ -105,8 +103,7 @@ func (c *Client) resumeRetainedWrites() error {
 		}
 		n := files[0].inode
 		n.mutex.Lock()
-		n.writers = files
-		n.pipeline.SetLog(log)
+		n.log, n.writers, n.mustRecover, n.mustRegrant = log, files, true, true
 		for _, file := range files {
 			file.isOnlyForReplay = true
 		}

@@ -13,9 +13,9 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 	case !request.isSizeCurrent:
 		return (*inode).fetchSize, false
 	case request.isMutation() && request.file.isImage():
-		request.finish(fmt.Errorf("range ends at %d, image size is %d: %w", request.remaining.End, n.pipeline.Size(), ErrOutOfRange))
+		request.finish(fmt.Errorf("range ends at %d, image size is %d: %w", request.remaining.End, n.size, ErrOutOfRange))
 	default:
-		request.remaining = base.FileRange{Start: min(request.remaining.Start, n.pipeline.Size()), End: n.pipeline.Size()}
+		request.remaining = base.FileRange{Start: min(request.remaining.Start, n.size), End: n.size}
 	}
 	return n.startRequest(request)
 }
@@ -23,7 +23,7 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 func (n *inode) fetchSize(request *Request) error {
 	n.waitForCalls() // Their replies may have an older size.
 	n.mutex.Lock()
-	minSize := n.pipeline.GetUncommittedSize()
+	minSize := n.getUncommittedSize()
 	n.mutex.Unlock()
 	attributes, err := n.epoch.session.GetAttributes(n.client.lifetime, n.id)
 	if err != nil {
@@ -31,9 +31,22 @@ func (n *inode) fetchSize(request *Request) error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.pipeline.UpdateSize(attributes.Size, minSize)
+	n.updateSize(attributes.Size, minSize)
 	request.isSizeCurrent = true
 	return nil
+}
+
+// getUncommittedSize returns the size to which unsynced writes extend the file,
+// or 0. It is read before the server is asked, since a commit may overtake the answer.
+func (n *inode) getUncommittedSize() base.FileOffset {
+	if n.size > n.committedSize && !n.log.IsEmpty() {
+		return n.size
+	}
+	return 0
+}
+
+func (n *inode) updateSize(committedSize, uncommittedSize base.FileOffset) {
+	n.committedSize, n.size = committedSize, max(committedSize, uncommittedSize)
 }
 
 // truncate is the step of Truncate, whose size is the request's offset.
@@ -47,7 +60,7 @@ func (n *inode) truncate(request *Request) error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.pipeline.UpdateSize(size, 0)
+	n.updateSize(size, 0)
 	request.finish(nil)
 	return nil
 }

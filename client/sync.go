@@ -15,14 +15,14 @@ import (
 // startSyncRequest starts an OperationSync.
 func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted bool) {
 	file := request.file
-	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.isLogMediated() || n.pipeline.HasUnflushedRecords()) {
+	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.isLogMediated || n.flushedEnd != n.log.End()) {
 		request.isConfirmed = true
 	}
 	switch {
-	case request.isConfirmed && n.isLogMediated():
+	case request.isConfirmed && n.isLogMediated:
 		return (*inode).saveMediatedLog, false
 	case request.isConfirmed:
-		n.pipeline.Sync(request)
+		n.startSync(request)
 	case !file.attachment.isCurrent || file.hasRole(companion.ROLE_YIELDED):
 		return (*inode).confirmSync, false
 	default:
@@ -34,11 +34,11 @@ func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted
 // startKeyCheck asks a unit that the layout names. A takeover does not wait
 // for the fence on a unit that the image has left, whose link may remain.
 func (n *inode) startKeyCheck(request *Request) (prerequisite step, isStarted bool) {
-	for _, extent := range n.cache.Extents() {
-		if n.sessions.Has(extent.Unit) {
-			check := &keyCheck{inode: n, request: request, logEnd: n.pipeline.End()}
+	for _, extent := range n.extents {
+		if n.findLink(extent.Unit) != nil {
+			check := &keyCheck{inode: n, request: request, logEnd: n.log.End()}
 			check.commands.AddKeyCheck(extent.Unit)
-			n.enqueueReadCommands(check.commands.Commands(), check, false)
+			n.enqueueCommands(check.commands.Commands(), check, false)
 			return nil, true
 		}
 	}
@@ -66,10 +66,10 @@ type keyCheck struct {
 func (c *keyCheck) Complete(command *initiator.Command, err error) {
 	n := c.inode
 	n.mutex.Lock()
-	n.readCommandCount--
+	n.inFlightCount--
 	err = extentio.CheckResult(command, err)
 	isFinal := n.checkReadResult(err)
-	if isFinal && (err != nil || n.pipeline.IsDurable(c.logEnd)) {
+	if isFinal && (err != nil || n.log.Start() >= c.logEnd) {
 		n.complete(c.request, err)
 	} else {
 		c.request.isConfirmed = isFinal

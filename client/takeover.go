@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/client/layout"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
@@ -58,7 +58,7 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 	n.prepareTake(file)
 	ctx, e := n.client.lifetime, n.epoch
 	reference, grant := file.newReference(e), &unnamedGrant{file: file}
-	if config := &n.client.config; config.DisableDirectIO && config.HoldTimeout < 0 && n.pipeline.IsClean() {
+	if config := &n.client.config; config.DisableDirectIO && config.HoldTimeout < 0 && n.log.IsEmpty() {
 		reference.Key, grant = 0, nil // It saves each write before that completes, so it needs no layout.
 	}
 	result, err := e.session.Companion.TakeAttachment(ctx, reference, purpose)
@@ -81,7 +81,7 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 	taker.isWriteThrough, taker.nextCheckTime = result.IsWriteThrough, time.Time{}
 	n.holder, n.unnamedGrant, n.mediateReadsUntil = file, grant, time.Time{}
 	if grant != nil {
-		n.cache.Upgrade()
+		layout.Upgrade(n.extents)
 	}
 	return nil
 }
@@ -93,9 +93,9 @@ func (n *inode) prepareTake(file *File) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if file.hasRole(companion.ROLE_CANDIDATE) || file.hasRole(companion.ROLE_DESTINATION) {
-		n.cache.KeepReadExtents()
+		layout.KeepReadExtents(&n.extents)
 	} else {
-		n.cache = layout.Cache{}
+		n.extents = nil
 	}
 	n.discards = discardPolicy{}
 	n.prefetch.reset()

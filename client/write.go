@@ -12,6 +12,13 @@ import (
 )
 
 const (
+	// maxHeldSize is the amount of data at which waiting for a sync no longer saves a socket write.
+	maxHeldSize = 256 << 10
+	// flushesPerLog is the number of flushes that are under way when a log fills without a sync.
+	flushesPerLog = 4
+	// maxZeroingRecordSize bounds the commands that one record turns into.
+	maxZeroingRecordSize = 64 << 20
+
 	minTickInterval = 10 * time.Millisecond
 	// logShrinkTimeout is how long a log stays unused before it releases its memory.
 	logShrinkTimeout = 10 * time.Second
@@ -19,7 +26,7 @@ const (
 
 // startMutation appends as much of a write, discard or zeroing to the log as it can.
 func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
-	if n.pipeline.Rejection() != nil {
+	if n.rejection != nil {
 		return n.planImmediateMutation(request), false
 	}
 	if !n.canModify(request.file) {
@@ -38,33 +45,26 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		n.discards.recordUse(request.remaining)
 	}
 	for !request.remaining.IsEmpty() {
-		plan, isPermitted := n.cache.PlanMutation(request.remaining, n.getAccess(request))
-		if !isPermitted || !n.sessions.Has(plan.Unit()) {
+		extent, isCached := n.extents.Find(request.remaining.Start)
+		if !isCached || !n.canMutate(request, extent) || n.findLink(extent.Unit) == nil {
 			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.isImageTaken() {
 				return n.startMediatedMutation(request)
 			}
 			return n.prepareDirectIO(request)
 		}
-		if n.isLogMediated() {
+		if n.isLogMediated {
 			return n.startSaving(), false
 		}
-		sectors := plan.Sectors()
-		if !request.remaining.Covers(sectors) {
+		sectors := getNextRecordRange(request, extent)
+		if sectors.IsEmpty() {
 			return (*inode).patchSector, false
 		}
-		mustWait := n.yieldToOtherFiles()
-		if mustWait {
-			return nil, false
-		}
-		data := request.getData(sectors)
-		err := n.pipeline.Append(plan, data, 0)
-		if errors.Is(err, retention.ErrFull) {
+		if err := n.retain(retention.Record{Range: sectors, Data: request.getData(sectors)}, extent); errors.Is(err, retention.ErrFull) {
 			return nil, false
 		} else if err != nil {
 			n.complete(request, err)
 			return nil, true
 		}
-		n.flow.Add(len(data))
 		request.remaining.Start = sectors.End
 	}
 	if request.Operation == OperationDiscard {
@@ -72,6 +72,57 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	}
 	n.acknowledgeMutation(request)
 	return nil, true
+}
+
+// canMutate reports whether the layout of extent permits request. A cached hole
+// is known to be under a read-write layout only in an image that has been taken.
+func (n *inode) canMutate(request *Request, extent base.Extent) bool {
+	return extentio.IsWritable(extent) || request.isZeroing() && n.isImageTaken()
+}
+
+// getNextRecordRange returns the whole sectors at the start of the request that
+// fit extent and one record. It is empty if the request starts with a partial sector.
+func getNextRecordRange(request *Request, extent base.Extent) base.FileRange {
+	sectors := request.remaining.Intersect(extent.Range)
+	length := sectors.Length() / base.SectorSize * base.SectorSize
+	switch {
+	case sectors.Start%base.SectorSize != 0:
+		length = 0
+	case request.Operation == OperationWrite:
+		length = min(length, retention.MaxRecordSize)
+	case extent.State != base.NoneData:
+		length = min(length, maxZeroingRecordSize)
+	}
+	return base.NewRange(sectors.Start, length)
+}
+
+// retain appends a record that lies inside extent, and holds it for the next sync.
+func (n *inode) retain(record retention.Record, extent base.Extent) error {
+	if err := n.log.Append(record); err != nil {
+		n.flush()
+		return err
+	}
+	if record.Data != nil {
+		if extent.State == base.InvalidData {
+			// The extent was zeroed before its grant, so all of it is valid from its first write.
+			extent.State = base.ReadWriteData
+			n.extents.Insert(extent)
+			n.openBatch.update.extents.Insert(extent)
+		}
+		if end := record.Range.End - base.FileOffset(record.PaddingSize); end > n.committedSize {
+			n.size = max(n.size, end)
+			n.openBatch.update.size = max(n.openBatch.update.size, end)
+		}
+	}
+	n.heldSize += len(record.Data)
+	n.unflushedSize += len(record.Data)
+	if n.unflushedSize >= n.client.config.MaxRetainedBytes/flushesPerLog ||
+		n.log.End()-n.flushedEnd >= retention.MaxRecordCount/flushesPerLog {
+		n.flush()
+	} else if n.heldSize >= maxHeldSize {
+		n.sendHeldRecords()
+	}
+	return nil
 }
 
 // patchSector retains the first sector of a request that covers it only in
@@ -91,13 +142,12 @@ func (n *inode) patchSector(request *Request) error {
 	patch := request.remaining.Intersect(sector)
 	target := data[patch.Start-sector.Start : patch.End-sector.Start]
 	clear(target[copy(target, request.getData(patch)):])
-	paddingSize := uint32(sector.End - patch.End)
-	plan, _ := n.cache.PlanMutation(sector, n.getAccess(request)) // The cache does not change during a step.
-	if !plan.IsWritable() {                                       // A zeroing inside a hole.
-		data, paddingSize = nil, 0
+	record := retention.Record{Range: sector, Data: data, PaddingSize: uint32(sector.End - patch.End)}
+	extent, _ := n.extents.Find(sector.Start)
+	if !extentio.IsWritable(extent) { // A zeroing inside a hole.
+		record = retention.Record{Range: sector}
 	}
-	err = n.pipeline.Append(plan, data, paddingSize)
-	if errors.Is(err, retention.ErrFull) {
+	if err := n.retain(record, extent); errors.Is(err, retention.ErrFull) {
 		return errTransient
 	} else if err != nil {
 		return err
@@ -106,41 +156,43 @@ func (n *inode) patchSector(request *Request) error {
 	return nil
 }
 
-// readSector reads, for a step, one sector as all dirty records leave it.
+// readSector reads, for a step, one sector as all retained writes leave it.
 func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 	n.mutex.Lock()
-	n.pipeline.SendBuffered()
-	n.sendEnqueuedCommands()
-	commands := new(extentio.CommandList).AddRead(n.cache.Extents(), offset, data)
+	if !n.mustRecover {
+		n.sendHeldRecords()
+		n.sendEnqueuedCommands()
+	}
+	commands := new(extentio.CommandList).AddRead(n.extents, offset, data)
 	n.mutex.Unlock()
 	for _, command := range commands {
 		command.Ordered = true
 	}
 	return extentio.Sessions(func(_ context.Context, unit base.UnitID) (*initiator.Session, error) {
-		return n.sessions.Get(unit), nil
+		return n.findLink(unit).session, nil
 	}).Execute(n.client.lifetime, commands)
 }
 
-// handleTick sends the records that were already buffered at the previous tick, shrinks an idle log, and frees deferred discards.
+// handleTick sends the records that were already held at the previous tick, shrinks an idle log, and frees deferred discards.
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
-	if n.isLogMediated() {
+	if n.isLogMediated {
 		if now.After(n.mediatedSaveTime) && !n.isStepRunning && n.isUsable() {
 			n.startStep((*inode).saveMediatedLog, nil)
 		}
-	} else if !n.pipeline.IsSent(n.logEndAtLastTick) {
-		n.pipeline.SendBuffered()
+	} else if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
+		n.sendHeldRecords()
 		n.sendEnqueuedCommands()
 	}
-	if n.logEndAtLastTick != n.pipeline.End() {
-		n.logEndAtLastTick, n.lastActiveTick = n.pipeline.End(), now
+	if n.logEndAtLastTick != n.log.End() {
+		n.logEndAtLastTick, n.lastActiveTick = n.log.End(), now
 	} else if now.Sub(n.lastActiveTick) > logShrinkTimeout {
-		if err := n.pipeline.ShrinkLog(); err != nil {
+		if err := n.log.Shrink(); err != nil {
 			n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
 		}
 	}
 	// A deallocation first drains the log, which must not make overwrites wait for a server.
-	if n.discards.checkTimeout(now, !n.isLogMediated() && !n.pipeline.HasLayoutUpdate() && !n.isDeallocating()) {
+	if n.discards.checkTimeout(now, !n.isLogMediated && !n.hasLayoutUpdate() && !n.isDeallocating()) {
 		n.advanceAndUnlock()
 	} else {
 		n.mutex.Unlock()

@@ -15,10 +15,20 @@ const destinationCheckInterval = time.Second
 
 // acknowledgeMutation completes a mutation that is wholly in the log, or makes it wait for the next flush.
 func (n *inode) acknowledgeMutation(request *Request) {
-	if request.file.attachment.isWriteThrough && !n.isLogMediated() {
-		n.pipeline.AddWaiter(request)
-	} else {
+	switch {
+	case !request.file.attachment.isWriteThrough || n.log.IsEmpty() || n.isLogMediated:
 		n.complete(request, nil)
+	case n.flushedEnd == n.log.End():
+		n.startSync(request)
+	default:
+		n.openBatch.syncs.push(request)
+	}
+}
+
+// flushUnacknowledgedMutations sends one flush for the mutations that acknowledgeMutation has made wait.
+func (n *inode) flushUnacknowledgedMutations() {
+	if !n.openBatch.syncs.isEmpty() {
+		n.flush()
 	}
 }
 

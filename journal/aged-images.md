@@ -64,13 +64,6 @@ Freeing only whole extents from the start is simpler, but a 1 MiB discard of a f
 the limit is address space: what a trim leaves of an extent stays allocated. The client keeps a run of small discards across its
 deallocations for that reason, and a client of 0.2.0 does not. A relocation ignores headroom, or it would move data back to its source for ever.
 
-## Set-up and restart
-
-`curlew-aged` allocated its 40 M extents with a request each, for about two hours. With 256 per log entry, cut from one run of storage, and never-used space
-zeroed in batches of 1/1024 of a unit, it took 155 s on 32 quiet cores. Neither change was measured by itself.
-
-Decoding a snapshot's rows on one core while another inserts them took `ReadSnapshot` of 20 M extents from 5.2 to 3.1 s, in one run each on a busy machine.
-
 ## Left
 
 - A handoff's recall and each batch of a relocation still drop the map, which is then fetched again.

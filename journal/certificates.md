@@ -16,20 +16,3 @@ rotation must need no restart. These choices were made by argument; there was no
 The server first refused a removed host by closing its connection after the handshake. A client cannot tell that
 from an outage, and outages block I/O, so `TestRemovedHostIsRefused` hung until its 90 s timeout. The server now
 completes the connection and answers EXCHANGE_ID with NFS4ERR_ACCESS, which the client treats as permanent.
-
-After an expiry, `certificate rotate` advised running itself, because every command first loaded the administrator's
-certificate. And an agent gave up on each server that had refused its certificate, but kept searching while any other was
-down or a follower, so it never tried the leader again. It now does so every 2 s.
-
-## Warning of an expiry
-
-The files in the deployment directory do not show what is installed, and a TLS connection keeps showing the certificate
-of its handshake. So each node reports its own, at `/warnings`. That port needs no certificate and no quorum, which
-also makes it the channel for a server's full disk and for a blocked log.
-
-## Rotating `cluster.secret`
-
-Two secrets valid at once would need a second set of CHAP secrets in each unit. But a new leader already replaces every
-secret in every unit, and agents fetch theirs before each login. So the leader's file decides, and a rotation is a rolling
-restart. The cluster id was derived from the secret, and both data directories and stock clients depend on it, so a
-rotated file carries it on a second line. The cost: hosts' flush receipts under the old key prove nothing, so rotate in a healthy cluster.

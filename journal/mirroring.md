@@ -1,7 +1,5 @@
 # Mirroring
 
-[resynchronization.md](resynchronization.md) has since replaced the comparison of digests and the record of changed regions.
-
 ## One stream per epoch
 
 The hard cases of a pair are the reconnections: either replica may have restarted, lost unflushed writes, or come back old. Instead of

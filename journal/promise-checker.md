@@ -196,9 +196,7 @@ Its false alarms were instructive:
 |---|---|---|
 | Reads before a takeover's first write | In every workload, or only in those with reads | The second, so that the takeover latency of the write-only presets keeps its meaning |
 | Readers and tools | Log every sync with its time, or copy the owner's table of saved writes before the reader starts | The copy: it costs the write path nothing, and needs no common clock |
-| Packet loss | nftables needs root and namespaces; `pidfd_getfd` from the runner is refused in containers | A socket filter that each node attaches to its own connections. It drops only incoming packets, and a new connection is spared for up to 10 ms. A closed socket first kept its filter, and never delivered its data or FIN, so the node holds a duplicate descriptor until it has detached that |
-| Removed replicas | Only from a pair that is in sync and free of faults, or at any time | At any time: the first skipped most events, and the command's own refusal is what needs the test |
-| Restores | As an event of a workload, or in a test with the same injector | A test, `TestRestoreAfterRandomOverlappingFaults`. A restore ends every attachment and drops later allocations, so the workload's checker would have to excuse errors and lost writes |
+| Packet loss | nftables needs root and namespaces; `pidfd_getfd` from the runner is refused in containers | A socket filter that each node attaches to its own connections. It drops only incoming packets, and a new connection is spared for up to 10 ms |
 | Full disks | A loop device needs root | The store's injected `ENOSPC`, which also refuses overwrites. The independent check fills a real ext4 |
 | Flipped bits | With a kill after 200 flips, both replicas tried had a corrupt record header, and refused to start | An orderly stop, after which the replica starts and is repaired |
 

@@ -37,8 +37,7 @@ var (
 	RenameImage = Endpoint[RenameImageRequest, Empty]{"/v1/image/rename", false}
 	MoveImage   = Endpoint[MoveImageRequest, Empty]{"/v1/image/move", true}
 	PinImage    = Endpoint[PinImageRequest, Empty]{"/v1/image/pin", true}
-	LimitImage  = Endpoint[LimitImageRequest, Empty]{"/v1/image/limit", true}
-	// RelocateImage moves up to 32 MiB of extents. Repeat it until no bytes remain.
+	// RelocateImage moves one batch of extents. Repeat it until no bytes remain.
 	RelocateImage = Endpoint[RelocateImageRequest, RelocationProgress]{"/v1/image/relocate", true}
 	// WatchImage makes the image's writers save their writes and return their layouts.
 	WatchImage = Endpoint[NameRequest, ImageVersion]{"/v1/image/watch", true}

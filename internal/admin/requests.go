@@ -94,13 +94,6 @@ type RelocateImageRequest struct {
 	Unit string `json:"unit"`
 }
 
-// LimitImageRequest changes the limits of an image. 0 removes a limit, and nil keeps it.
-type LimitImageRequest struct {
-	Name           string  `json:"name"`
-	IOPS           *uint64 `json:"iops,omitempty"`
-	BytesPerSecond *uint64 `json:"bytes_per_second,omitempty"`
-}
-
 // PinImageRequest pins or unpins an image.
 type PinImageRequest struct {
 	Name     string `json:"name"`

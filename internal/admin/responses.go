@@ -15,7 +15,7 @@ type Status struct {
 	ClusterVersion base.ClusterVersion `json:"cluster_version"`
 	// History is drawn at random at the founding and at each restore. It is 0 at cluster version 1.
 	History base.HistoryID `json:"history"`
-	// IsHealthy means that every server and unit replica is up and caught up, on a healthy disk, and that no fence is overdue.
+	// IsHealthy means that every server and unit replica is up and caught up.
 	IsHealthy bool `json:"healthy"`
 	// IsBootstrapped means that every unit of the initial configuration has joined.
 	IsBootstrapped bool `json:"bootstrapped"`
@@ -49,8 +49,6 @@ type Server struct {
 	Role       string `json:"role"`
 	IsCaughtUp bool   `json:"caught_up"`
 	MatchIndex uint64 `json:"match_index"`
-	// IsSlow means that the server stores log entries well after a majority has.
-	IsSlow bool `json:"slow"`
 }
 
 // UnitState says whether a unit serves I/O.
@@ -91,9 +89,6 @@ type UnitReplica struct {
 	HasOldDisk bool `json:"old_disk"`
 	// ResyncRemainingBytes is what a resynchronization has yet to compare or copy.
 	ResyncRemainingBytes uint64 `json:"resync_remaining_bytes"`
-	// EvictionSeconds is how long the disk of an evicted replica must yet be healthy before it is resynchronized.
-	EvictionSeconds float64 `json:"eviction_seconds,omitempty"`
-	Disk            Disk    `json:"disk,omitzero"`
 }
 
 // Image is a file in the root directory.
@@ -110,8 +105,7 @@ type Image struct {
 	// Host wrote the image last, or is the destination of its last move.
 	Host string `json:"host"`
 	// IsPinned means that only Host may write.
-	IsPinned bool        `json:"pinned"`
-	Limits   base.Limits `json:"limits"`
+	IsPinned bool `json:"pinned"`
 }
 
 // ImageDetails says who holds an image and what it is waiting for.

@@ -39,7 +39,6 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 		return err
 	}
 	clientConfig := newClientConfig(settings, node)
-	trackServers(ctx, &clientConfig, node.DataDirectory, node.Logger)
 	err = errors.Join(records.markLostWrites(clientConfig.RetentionDirectory), records.discardDamagedLogs(clientConfig.RetentionDirectory, node.Logger))
 	if err != nil {
 		return err
@@ -54,7 +53,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	isSocketShared := host.isSocketShared(settings.NBDSocketAccess)
 	sockets, err := server.listen(settings, node, isSocketShared)
 	if err == nil {
-		clientConfig.IsOwnerLive, clientConfig.OnImageChange = attachments.isOwnerLive, attachments.handleImageChange
+		clientConfig.IsOwnerLive = attachments.isOwnerLive
 		err = joinCluster(ctx, clientConfig, attachments)
 	}
 	if err == nil {

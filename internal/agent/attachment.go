@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/client"
-	"github.com/fencefs/fencefs/internal/throttle"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -35,12 +34,10 @@ const (
 
 // attachment is one process's use of one image.
 type attachment struct {
-	table    *attachmentTable
-	key      attachmentKey
-	imageID  uint64
-	disk     *vhostDisk // Nil for NBD.
-	throttle *throttle.Throttle
-	meter    throttle.Meter // Used only by followLimits.
+	table   *attachmentTable
+	key     attachmentKey
+	imageID uint64
+	disk    *vhostDisk // Nil for NBD.
 
 	file     atomic.Pointer[client.File] // Set once, under mutex.
 	isBarred atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
@@ -59,7 +56,6 @@ type attachment struct {
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, faultLog: rate.Sometimes{Interval: errorLogInterval}}
-	a.throttle = table.findThrottleLocked(imageID)
 	if record.IsEnding {
 		a.phase = phaseEnding
 	}
@@ -190,7 +186,6 @@ func (a *attachment) openFileLocked(options client.OpenOptions) error {
 		return err
 	}
 	a.file.Store(file)
-	a.logFailure("cannot fetch the limits of an image", ignoreIfDone(t.ctx, a.fetchLimits()))
 	t.logger.Info("attached", "image", a.key.Image, "pid", a.key.Peer.PID, "read_only", file.IsReadOnly())
 	return nil
 }

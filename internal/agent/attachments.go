@@ -33,8 +33,6 @@ type attachmentTable struct {
 	limits  limits
 	logger  *slog.Logger
 
-	limitUpdates limitUpdates
-
 	mutex sync.Mutex // Taken after attachment.mutex.
 	byKey map[attachmentKey]*attachment
 }
@@ -42,7 +40,6 @@ type attachmentTable struct {
 // loadAttachmentTable reads the records, so that isOwnerLive can answer before the client has joined.
 func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits limits, logger *slog.Logger) (*attachmentTable, error) {
 	t := &attachmentTable{ctx: ctx, records: records, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
-	t.limitUpdates.requests = make(chan struct{}, 1)
 	loaded, corruptions, err := records.list()
 	for _, corruption := range corruptions {
 		logger.Error("refusing the process of a corrupt attachment record; restart that guest, then delete the file", "error", corruption)
@@ -58,7 +55,6 @@ func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits 
 // resume reopens the loaded attachments in the background, and ends those that are over.
 func (t *attachmentTable) resume(cluster *client.Client) {
 	t.cluster = cluster
-	go t.followLimits()
 	for _, a := range t.listAttachments() {
 		a.mutex.Lock()
 		go a.resumeAndUnlock()

@@ -89,15 +89,6 @@ func (d *device) GetProperties() block.Properties { return describeFile(d.file) 
 func isModifying(request *block.Request) bool { return request.Operation.IsModifying() }
 
 func (d *device) Submit(requests []*block.Request) {
-	if throttle := d.attachment.throttle; throttle.IsActive() {
-		throttle.Submit(d, requests)
-	} else {
-		d.Start(requests)
-	}
-}
-
-// Start implements throttle.Sink.
-func (d *device) Start(requests []*block.Request) {
 	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
 		d.observeWrite()
 	}

@@ -19,7 +19,6 @@ func TestInSyncSetHasOnlyThePrimaryAndTheAddedReplica(t *testing.T) {
 func TestEpochLosesNoMemberAndOnlyAMemberIsPromoted(t *testing.T) {
 	alone := ReplicaSet{Epoch: 1}
 	pair := alone.AddInSync(1)
-	trio := pair.AddInSync(2)
 	for name, test := range map[string]struct {
 		current, next ReplicaSet
 		replicaCount  int
@@ -31,26 +30,10 @@ func TestEpochLosesNoMemberAndOnlyAMemberIsPromoted(t *testing.T) {
 		"Leave":            {pair, alone.AddInSync(2), 3, false},
 		"Promotion":        {pair, pair.BeginEpoch(1), 2, true},
 		"StalePromotion":   {alone, alone.BeginEpoch(1), 2, false},
-		"Survivor":         {trio, trio.BeginEpochKeeping(1, func(index int) bool { return index == 2 }), 3, true},
-		"JoinInNewEpoch":   {pair, trio.BeginEpochKeeping(0, trio.IsInSync), 3, false},
 		"EpochWithMembers": {pair, pair.BeginEpoch(0).AddInSync(1), 2, false},
 	} {
 		if actual := test.current.CanBecome(test.next, test.replicaCount); actual != test.expected {
 			t.Errorf("%s: CanBecome is %t, expected %t", name, actual, test.expected)
-		}
-	}
-}
-
-func TestDeleteIndexKeepsTheMembers(t *testing.T) {
-	for primaryIndex := range MaxReplicaCount {
-		alone := ReplicaSet{PrimaryIndex: primaryIndex}
-		secondaries := alone.ListSecondaries(MaxReplicaCount)
-		for ordinal, deletedIndex := range secondaries {
-			keptIndex := secondaries[1-ordinal]
-			actual := alone.AddInSync(keptIndex).DeleteIndex(deletedIndex)
-			if actual.InSyncSecondaries != 1 || (actual.PrimaryIndex == 0) != (primaryIndex < keptIndex) {
-				t.Errorf("primary %d and secondary %d without replica %d are %+v", primaryIndex, keptIndex, deletedIndex, actual)
-			}
 		}
 	}
 }

@@ -7,9 +7,6 @@ const (
 	// searchResolution is the ratio of a failed to a passed rate at which the bisection ends.
 	searchResolution = 1.05
 
-	// Above maxAllocatingSyncFraction, a p99 can be that of the layout commits and of the syncs queued behind them.
-	maxAllocatingSyncFraction = 0.005
-
 	maxShortStepCount    = 24
 	maxConfirmationCount = 5
 )
@@ -42,15 +39,12 @@ func (s *rateSearch) findHighestRate(firstRate float64) (StepResult, error) {
 // It returns the highest rate that passed, or 0.
 func (s *rateSearch) bisectRates(rate float64) (passedRate float64, err error) {
 	failedRate := math.Inf(1)
-	for isFirst := true; s.shortStepCount < maxShortStepCount; isFirst = false {
-		step, err := s.tryRate(rate)
-		if err == nil && isFirst {
-			rate, step, err = s.tryHigherRates(rate, step)
-		}
+	for s.shortStepCount < maxShortStepCount {
+		hasPassed, err := s.tryRate(rate)
 		if err != nil {
 			return 0, err
 		}
-		if step.Verdict == VerdictPassed {
+		if hasPassed {
 			passedRate = rate
 		} else {
 			failedRate = rate
@@ -69,33 +63,16 @@ func (s *rateSearch) bisectRates(rate float64) (passedRate float64, err error) {
 	return passedRate, nil
 }
 
-// tryHigherRates doubles a rate whose tail may consist of the syncs that commit an allocation. Their number per second
-// is fixed, so the p99 can fall as the rate rises. It returns the first higher rate that passes, or else its arguments.
-func (s *rateSearch) tryHigherRates(firstRate float64, firstStep StepResult) (rate float64, step StepResult, err error) {
-	rate, step = firstRate, firstStep
-	for s.isTailFailure(step) && float64(step.AllocationCount) > maxAllocatingSyncFraction*float64(step.SyncLatency.Count) && s.shortStepCount < maxShortStepCount/3 {
-		rate = roundRate(2 * rate)
-		step, err = s.tryRate(rate)
-		if err != nil || step.Verdict == VerdictPassed {
-			return rate, step, err
-		}
-	}
-	return firstRate, firstStep, nil
-}
-
 // tryRate repeats a step once if only its tail was too slow, because one stall would otherwise bound the rest of the search.
-func (s *rateSearch) tryRate(rate float64) (StepResult, error) {
+func (s *rateSearch) tryRate(rate float64) (hasPassed bool, err error) {
 	s.shortStepCount++
 	step, err := s.runStep(rate, false)
-	if err == nil && s.isTailFailure(step) && s.shortStepCount < maxShortStepCount {
+	isTailFailure := step.Verdict == VerdictTooSlow && step.SyncLatency.P50 <= s.limitMilliseconds
+	if err == nil && isTailFailure && s.shortStepCount < maxShortStepCount {
 		s.shortStepCount++
 		step, err = s.runStep(rate, false)
 	}
-	return step, err
-}
-
-func (s *rateSearch) isTailFailure(step StepResult) bool {
-	return step.Verdict == VerdictTooSlow && step.SyncLatency.P50 <= s.limitMilliseconds
+	return step.Verdict == VerdictPassed, err
 }
 
 // roundRate keeps three significant digits.

@@ -198,11 +198,9 @@ func (r *runner) compareReplicas(ctx context.Context) error {
 	if r.UnitReplicaCount < 2 {
 		return nil
 	}
-	return forEachConcurrently(slices.Collect(slices.Chunk(r.cluster.Units, r.UnitReplicaCount)), func(_ int, replicas []*localcluster.Node) error {
+	return forEachConcurrently(slices.Collect(slices.Chunk(r.cluster.Units, r.UnitReplicaCount)), func(_ int, pair []*localcluster.Node) error {
 		defer r.reportProgress()
-		return forEachConcurrently(replicas[1:], func(_ int, other *localcluster.Node) error {
-			return nodefault.WaitUntilEqual(ctx, replicas[0], other)
-		})
+		return nodefault.WaitUntilEqual(ctx, pair[0], pair[1])
 	})
 }
 

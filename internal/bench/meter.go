@@ -17,13 +17,11 @@ import (
 
 // The counters that a result is computed from.
 const (
-	cpuMetric              = "process_cpu_seconds_total"
-	writtenBytesMetric     = "fencefs_unit_bytes_total" // With operation="write".
-	abortedCommandsMetric  = "fencefs_unit_aborted_commands_total"
-	mediatedBytesMetric    = "fencefs_server_mediated_bytes_total"
-	diskWrittenBytesMetric = "fencefs_unit_disk_written_bytes_total"
-	usedBytesMetric        = "fencefs_unit_used_bytes" // A gauge.
-	fencesMetric           = "fencefs_server_fences_total"
+	cpuMetric             = "process_cpu_seconds_total"
+	writtenBytesMetric    = "fencefs_unit_bytes_total" // With operation="write".
+	abortedCommandsMetric = "fencefs_unit_aborted_commands_total"
+	mediatedBytesMetric   = "fencefs_server_mediated_bytes_total"
+	fencesMetric          = "fencefs_server_fences_total"
 
 	// roleGenerator stands for the host processes. Agents have pki.RoleHost.
 	roleGenerator pki.Role = "generator"
@@ -40,8 +38,6 @@ type meter struct {
 	samples map[string]map[counterID]float64
 	// atStart and atEnd are the sums at the edges of the measured period.
 	atStart, atEnd map[counterID]float64
-	// peakUsedBytes holds the highest sample of usedBytesMetric, by address.
-	peakUsedBytes map[string]float64
 }
 
 // sampleNode reads a node's counters. A node that is down keeps its previous sample.
@@ -68,18 +64,6 @@ func (m *meter) sampleNode(ctx context.Context, address string) {
 		}
 	}
 	m.setSample(process, sample)
-	for _, metric := range families[usedBytesMetric].GetMetric() {
-		m.recordUsedBytes(address, metric.GetGauge().GetValue())
-	}
-}
-
-func (m *meter) recordUsedBytes(address string, usedBytes float64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.peakUsedBytes == nil {
-		m.peakUsedBytes = map[string]float64{}
-	}
-	m.peakUsedBytes[address] = max(m.peakUsedBytes[address], usedBytes)
 }
 
 // sampleLocalNode scrapes no agent. Only its processor time is needed, and hundreds of scrapes at once delay the requests that are being measured.

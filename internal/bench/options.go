@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // Options describe a run. By default it starts a cluster of its own. With
@@ -35,8 +36,9 @@ type Options struct {
 	// Progress receives a line for each phase and event.
 	Progress io.Writer
 
-	// UnitReplicaCount, UseAgents, UseVhostUser and the hooks apply to a cluster that the run starts.
+	// UnitReplicaCount, UnitEngine, UseAgents, UseVhostUser and the hooks apply to a cluster that the run starts.
 	UnitReplicaCount int
+	UnitEngine       store.Engine
 	UseAgents        bool
 	UseVhostUser     bool // Instead of NBD. It needs UseAgents.
 	ConfigureServer  func(*config.Server)
@@ -71,6 +73,8 @@ func (o *Options) validate() error {
 		return errors.New("--machines needs --config and --listen")
 	case o.AdminConfigPath == "" && len(o.Machine.AgentSockets) > 0:
 		return errors.New("--agent-socket and --agent-config need --config")
+	case o.UnitEngine != store.EngineAutomatic && !o.startsCluster():
+		return errors.New("--unit-engine needs a cluster that the run starts itself")
 	case o.UseVhostUser && !o.startsCluster() && len(o.Machine.VhostUserAgents)+len(o.Machine.PeerURLs) == 0:
 		return errors.New("--interface vhost-user on a running cluster needs --agent-config")
 	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():

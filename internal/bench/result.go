@@ -17,8 +17,6 @@ type Result struct {
 	SavedWritesPerSecond      float64 `json:"saved_writes_per_s"`
 	OpsPerSecond              float64 `json:"ops_per_s"`
 	DeviceWriteBytesPerSecond float64 `json:"device_write_bytes_per_s"`
-	DiskSpaceRatio            float64 `json:"disk_space_ratio"`
-	WriteAmplification        float64 `json:"write_amplification"`
 	MediatedBytesFraction     float64 `json:"mediated_bytes_fraction"`
 	AllocationsPerMinute      float64 `json:"allocations_per_minute"`
 	FenceCount                uint64  `json:"fence_count"`
@@ -104,7 +102,6 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 		result.AddError(failure)
 	}
 	r.addRates(result, &all)
-	r.addDiskUsage(result)
 	result.RefusedMigrationCount = r.placement.refusedMigrationCount
 	all.Sync.Add(&all.InvolvedSync)
 	latency := &result.Latency
@@ -133,22 +130,6 @@ func (r *runner) checkNodeRecords(ctx context.Context, result *Result) error {
 	units, err := r.injector.CollectLandings(ctx)
 	result.CheckLandings(units, r.placement.forcedTakeovers, r.placement.relocations...)
 	return err
-}
-
-// addDiskUsage averages over the replicas, whose number is known only for a cluster that the run started.
-func (r *runner) addDiskUsage(result *Result) {
-	if r.cluster == nil {
-		return
-	}
-	replicaCount, liveBytes := float64(max(1, r.UnitReplicaCount)), float64(max(1, r.Workload.ComputeLiveBytes()))
-	r.meter.mutex.Lock()
-	defer r.meter.mutex.Unlock()
-	for _, usedBytes := range r.meter.peakUsedBytes {
-		result.DiskSpaceRatio += usedBytes / replicaCount / liveBytes
-	}
-	if writtenBytes := r.meter.getIncrease(pki.RoleUnit, writtenBytesMetric); writtenBytes > 0 {
-		result.WriteAmplification = r.meter.getIncrease(pki.RoleUnit, diskWrittenBytesMetric) / replicaCount / writtenBytes
-	}
 }
 
 func (r *runner) addRates(result *Result, statistics *load.Statistics) {

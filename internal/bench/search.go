@@ -64,7 +64,6 @@ type StepResult struct {
 	IsConfirmation       bool    `json:"is_confirmation"`
 	OpsPerSecond         float64 `json:"ops_per_s"`
 	SavedWritesPerSecond float64 `json:"saved_writes_per_s"`
-	AllocationCount      uint64  `json:"allocations"`
 	SyncLatency          Latency `json:"sync_latency_ms"`
 	Verdict              Verdict `json:"verdict"`
 }
@@ -153,7 +152,6 @@ func judgeStep(step load.Step, statistics *load.Statistics, limit time.Duration)
 	result := StepResult{
 		OfferedOpsPerSecond: step.OpsPerSecond, DurationSeconds: seconds, SyncLatency: summarizeLatency(&statistics.Sync),
 		OpsPerSecond: float64(statistics.OperationCount) / seconds, SavedWritesPerSecond: float64(statistics.SavedWriteCount) / seconds,
-		AllocationCount: statistics.AllocationCount,
 	}
 	// The number of Poisson arrivals may itself fall short by a few standard deviations.
 	expectedCount := step.OpsPerSecond * seconds

@@ -7,6 +7,7 @@ import (
 	"github.com/fencefs/fencefs/internal/bench/load"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 func TestSearchConfirmsTheHighestRate(t *testing.T) {
@@ -68,7 +69,7 @@ func TestStepPassesOnlyAtItsRateAndWithinTheLimit(t *testing.T) {
 func TestSearchRunsItsStepsOnOneCluster(t *testing.T) {
 	const maxRate = 12 * 200
 	options := newTestOptions(t, "max_image_ops_per_s=200", "sync_every_writes=1", "migrations_per_hour=3600", "duration_s=0.5")
-	options.Machine.Binary, options.UnitReplicaCount = testcluster.BuildBinary(t), 1
+	options.Machine.Binary, options.UnitEngine, options.UnitReplicaCount = testcluster.BuildBinary(t), store.EngineLog, 1
 	options.Search = &SearchOptions{SyncP99Limit: time.Minute, StepDuration: 500 * time.Millisecond}
 	result, err := Run(t.Context(), options)
 	require.NoError(t, err)

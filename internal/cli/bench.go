@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/bench"
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // A percentile is printed only if this many samples lie above it.
@@ -43,7 +44,7 @@ vhost-user-blk back end or iSCSI target.
 Presets: ` + strings.Join(workload.ListPresets(), ", "),
 		Example: `  fencefs bench --workload smoke
   fencefs bench --workload curlew-peak --unit-dir /dev/shm --set duration_s=10 --json result.json
-  fencefs bench --workload curlew-peak --find-rate --interface vhost-user --unit-replicas 2 --unit-dir /dev/shm
+  fencefs bench --workload curlew-peak --find-rate --interface vhost-user --unit-replicas 2 --unit-engine log --unit-dir /dev/shm
   fencefs bench --workload curlew-peak --config admin.toml --machines 4 --listen :7000
   fencefs bench --config admin.toml --join load1:7000`,
 		Args: checkArguments,
@@ -59,9 +60,8 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.Float64Var(&f.search.FirstRate, "first-rate", 0, "requests per second at which --find-rate starts (default: 250 per host)")
 	flags.StringVar(&f.Directory, "dir", "", "`DIR` for server state and logs (default: the temporary directory)")
 	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
-	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 or 3 for a mirrored unit")
-	flags.String("unit-engine", "", "no effect, because there is one store engine")
-	flags.Lookup("unit-engine").Hidden = true
+	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.StringVar((*string)(&f.UnitEngine), "unit-engine", "", "the units' store `ENGINE`: log, as on disks, or in-place (default: in-place on tmpfs, else log)")
 	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd or vhost-user for an agent per host")
 	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")
@@ -95,6 +95,8 @@ func (f *benchFlags) runBench(command *cobra.Command) (err error) {
 	switch {
 	case !slices.Contains([]string{"client", "nbd", "vhost-user"}, f.interfaceName):
 		return newUsageError(command, fmt.Errorf("--interface is %q, expected client, nbd or vhost-user", f.interfaceName))
+	case !slices.Contains([]store.Engine{store.EngineAutomatic, store.EngineLog, store.EngineInPlace}, f.UnitEngine):
+		return newUsageError(command, fmt.Errorf("--unit-engine is %q, expected %s or %s", f.UnitEngine, store.EngineLog, store.EngineInPlace))
 	case !f.findsRate && slices.ContainsFunc([]string{"sync-p99-limit", "step-duration", "first-rate"}, command.Flags().Changed):
 		return newUsageError(command, errors.New("--sync-p99-limit, --step-duration and --first-rate need --find-rate"))
 	case f.runnerAddress != "" && f.AdminConfigPath == "":

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 func newImageCommand() *cobra.Command {
@@ -19,7 +21,6 @@ func newImageCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
-		newImageLimitCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)
@@ -97,7 +98,6 @@ func printImageDetails(t *table, image admin.ImageDetails) {
 	t.addRow("Units:", strings.Join(image.Units, ", "))
 	t.addRow("Holder:", describeHolder(image.Image))
 	t.addRow("Pinned to:", describePin(image.Image))
-	t.addRow("Limits:", describeLimits(image.Limits))
 	for _, attachment := range image.Attachments {
 		t.addRow("Attachment:", fmt.Sprintf("%d on %s (%s)", attachment.ID, attachment.Host, attachment.State))
 	}
@@ -181,7 +181,7 @@ func newImageRelocateCommand() *cobra.Command {
 		Use:   "relocate NAME",
 		Short: "Move an image's data to another unit",
 		Long: `Use it to take a busy image off an overloaded unit; 'fencefs top' shows both. The
-guest keeps running, and pauses briefly for each few MiB. After an interrupt the
+guest keeps running, and pauses for the copy of each 32 MiB. After an interrupt the
 image is intact on both units, and the same command continues.`,
 		Example: "  fencefs image relocate vm1 --to unit3",
 	}
@@ -191,12 +191,14 @@ image is intact on both units, and the same command continues.`,
 		progress := newProgressBar(s.stderr, "relocating "+s.arguments[0])
 		defer progress.finish()
 		for initialBytes := uint64(0); ; {
+			startTime := time.Now()
 			batch, err := admin.RelocateImage.Call(ctx, s.client, admin.RelocateImageRequest{Name: s.arguments[0], Unit: *unit})
 			if err != nil || batch.RemainingBytes == 0 {
 				return err
 			}
 			initialBytes = max(initialBytes, batch.RemainingBytes)
 			progress.update(int64(initialBytes-batch.RemainingBytes), int64(initialBytes))
+			wait.Sleep(ctx, time.Since(startTime)) // The guest runs half of the time.
 		}
 	})
 }

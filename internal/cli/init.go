@@ -21,7 +21,7 @@ you added to a node's configuration, are kept.`,
 		Args:    checkArguments,
 	}
 	outputDirectory := command.Flags().String("dir", "deployment", "output `DIR`")
-	useJSON, policy := addJSONFlag(command), addDomainFlag(command)
+	useJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var description deployment.Description
 		if err := config.Load(arguments[0], &description); err != nil {
@@ -30,13 +30,6 @@ you added to a node's configuration, are kept.`,
 		directory := deployment.Directory(*outputDirectory)
 		var previous deployment.Description
 		hasPrevious := config.Load(directory.DescriptionPath(), &previous) == nil
-		err := policy.checkDomains(&description, func(shared deployment.SharedDomain) bool { return !previous.HasSharedDomain(shared) })
-		if err != nil {
-			return err
-		}
-		for _, warning := range listDomainWarnings(&description) {
-			command.PrintErrln("warning:", warning)
-		}
 		if err := directory.Generate(description, deployment.Hooks{}); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 	root.SetFlagErrorFunc(newUsageError)
 
 	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newBootstrapCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
-	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newSecretCommand(), newBackupCommand(), newRecoverCommand(), newAcknowledgeCommand())
+	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand(), newRecoverCommand(), newAcknowledgeCommand())
 	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
 	root.AddCommand(newBenchHostCommand())
 	return root

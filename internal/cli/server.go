@@ -50,7 +50,6 @@ func newServerAddCommand() *cobra.Command {
 		Long: `First add the server to the cluster description, run 'fencefs init' again and
 start the server. It joins as a learner and votes once it has caught up.`,
 	}
-	policy := addDomainFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		description, err := s.loadDescription()
 		if err != nil {
@@ -58,10 +57,7 @@ start the server. It joins as a learner and votes once it has caught up.`,
 		}
 		for _, peer := range description.ListPeers() {
 			if peer.Name == s.arguments[0] {
-				err := policy.checkNewNode(description, peer.Name)
-				if err == nil {
-					_, err = admin.AddServer.Call(ctx, s.client, peer)
-				}
+				_, err := admin.AddServer.Call(ctx, s.client, peer)
 				return err
 			}
 		}

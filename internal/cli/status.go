@@ -17,7 +17,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `The cluster is healthy when every server and unit replica is up and caught up.
 The command fails only if no leader answers.`,
 	}
-	return newQueryCommand(command, fetchFullStatus, printStatus)
+	return newQueryCommand(command, fetchStatus, printStatus)
 }
 
 func printStatus(t *table, status admin.Status) {

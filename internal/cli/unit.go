@@ -22,7 +22,7 @@ plain SPC-4 disk at LUN 0 with persistent reservations and no authentication.`,
   fencefs unit --standalone --dir disk0 --size 1GiB --listen 127.0.0.1:3260 --target-name iqn.2027-01.io.fencefs:disk0`,
 	}
 	command.AddCommand(newUnitListCommand(), newUnitAddCommand(), newUnitDrainCommand(), newUnitRemoveCommand(),
-		newUnitRebalanceCommand(), newUnitRecheckCommand(), newUnitAddReplicaCommand(), newUnitRemoveReplicaCommand())
+		newUnitRecheckCommand(), newUnitAddReplicaCommand(), newUnitRemoveReplicaCommand())
 
 	settings := config.NewUnit()
 	newDaemonCommand(command, &settings, func() error { return runUnit(command, settings) })

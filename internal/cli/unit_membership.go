@@ -25,28 +25,17 @@ func fetchUnits(ctx context.Context, s *session) ([]admin.Unit, error) {
 }
 
 func printUnits(t *table, units []admin.Unit) {
-	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS", "DISK")
+	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS")
 	for _, unit := range units {
 		if unit.IsDraining {
 			unit.State += ", draining"
 		}
 		cells := []any{unit.Name, unit.State, formatSpace(unit.Space)}
 		for _, replica := range unit.Replicas {
-			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress, describeDisk(replica.Disk))...)
+			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress)...)
 			cells = []any{blankCell{}, blankCell{}, blankCell{}}
 		}
 	}
-}
-
-func describeDisk(disk admin.Disk) string {
-	if disk.SizeBytes == 0 {
-		return ""
-	}
-	description := fmt.Sprintf("%s used, %s free", formatBytes(disk.StoreBytes), formatBytes(disk.AvailableBytes))
-	if disk.Problem != "" {
-		description += ", " + string(disk.Condition)
-	}
-	return description
 }
 
 func describeReplica(replica admin.UnitReplica) string {
@@ -59,8 +48,6 @@ func describeReplica(replica admin.UnitReplica) string {
 		return "primary"
 	case replica.IsInSync:
 		return "in sync"
-	case replica.EvictionSeconds > 0:
-		return "evicted"
 	default:
 		return "resynchronizing, " + formatBytes(replica.ResyncRemainingBytes) + " left"
 	}
@@ -81,7 +68,6 @@ Repeating the command with other CHAP credentials in the URL replaces them.`,
 	var external admin.AddExternalUnitRequest
 	command.Flags().StringVar(&external.URL, "url", "", "iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN of a third-party logical unit")
 	command.Flags().BoolVar(&external.Overwrite, "overwrite", false, "add a third-party logical unit that holds data, destroying the data")
-	policy := addDomainFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		switch {
 		case external.URL != "":
@@ -91,22 +77,19 @@ Repeating the command with other CHAP credentials in the URL replaces them.`,
 		case external.Overwrite:
 			return newUsageError(command, errors.New("--overwrite requires --url"))
 		default:
-			return addDescribedUnit(ctx, s, policy)
+			return addDescribedUnit(ctx, s)
 		}
 	})
 }
 
-func addDescribedUnit(ctx context.Context, s *session, policy domainPolicy) error {
+func addDescribedUnit(ctx context.Context, s *session) error {
 	description, err := s.loadDescription()
 	if err != nil {
 		return err
 	}
 	for _, unit := range description.ListLogicalUnits() {
 		if unit.Name == s.arguments[0] {
-			err := policy.checkNewNode(description, unit.Replicas[0].Name)
-			if err == nil {
-				_, err = admin.AddUnit.Call(ctx, s.client, unit)
-			}
+			_, err := admin.AddUnit.Call(ctx, s.client, unit)
 			return err
 		}
 	}
@@ -174,12 +157,8 @@ func newUnitAddReplicaCommand() *cobra.Command {
 		Long: `First add the replica to its unit in the cluster description, run 'fencefs init'
 again and start it. 'fencefs unit list' shows the progress of its synchronization.`,
 	}
-	policy := addDomainFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		description, err := s.loadDescription()
-		if err == nil {
-			err = policy.checkNewNode(description, s.arguments[0])
-		}
 		if err != nil {
 			return err
 		}
@@ -199,8 +178,7 @@ func newUnitRemoveReplicaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove-replica REPLICA",
 		Short: "Remove one replica of a mirrored unit",
-		Long: `The replica that remains or becomes the primary must be in sync,
-and must answer with a current disk. If nothing
+		Long: `The other replica must be in sync, and must answer with a current disk. If nothing
 shows that it is current, as after its reboot, the command names the images at risk
 and needs --force. The removed replica's disk is left unchanged.`,
 	}

@@ -56,7 +56,7 @@ Run again on the same directory, it brings the same cluster back with its data.`
 	flags.IntVar(&options.UnitCount, "units", 4, "number of storage units")
 	flags.IntVar(&options.AgentCount, "hosts", 2, "number of host agents")
 	flags.Var(&options.UnitSize, "unit-size", "capacity of each unit; its file is sparse")
-	flags.IntVar(&options.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 or 3 for a mirrored unit")
+	flags.IntVar(&options.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
 	flags.BoolVar(&options.FaultInjection, "fault-injection", false, "expose unauthenticated fault controls and profiles, for testing")
 	return command
 }

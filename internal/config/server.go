@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
 
@@ -121,7 +120,7 @@ func (p Peer) Validate(v *Validator) {
 func (u LogicalUnit) Validate(v *Validator) {
 	v.CheckName("unit.name", u.Name)
 	v.Require(u.TargetName != "", "unit %q has no target_name; copy it from the unit's configuration", u.Name)
-	v.Require(len(u.Replicas) >= 1 && len(u.Replicas) <= base.MaxReplicaCount, "unit %q has %d replicas; list 1, 2 or 3", u.Name, len(u.Replicas))
+	v.Require(len(u.Replicas) == 1 || len(u.Replicas) == 2, "unit %q has %d replicas; list 1 or 2", u.Name, len(u.Replicas))
 	for _, replica := range u.Replicas {
 		replica.Validate(v)
 	}

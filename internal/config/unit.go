@@ -16,7 +16,9 @@ type Unit struct {
 	ControlAddress string `toml:"control_address"`
 	MirrorAddress  string `toml:"mirror_address"`
 
-	// StoreSpareRatio is the size of the store's log per byte of stored data. 0 selects the default.
+	// StoreEngine is the engine of a new store. Empty selects "in-place" on tmpfs and "log" elsewhere.
+	StoreEngine string `toml:"store_engine,omitempty"`
+	// StoreSpareRatio is the obsolete data that the log engine keeps per byte of live data. 0 selects the default.
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
 	// MirrorCleartext, set on both replicas, uses TLS only to authenticate the mirror
 	// stream. That saves some of the units' CPU time.

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -60,10 +59,6 @@ func (n *Node) registerMetrics(role pki.Role) {
 		Help:        "Constant 1, labelled with the node's name, role and version.",
 		ConstLabels: prometheus.Labels{"node": n.Name, "role": string(role), "version": GetVersion()},
 	}).Set(1)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fencefs_node_warnings",
-		Help: "Warnings that the node contributes to 'fencefs status'.",
-	}, func() float64 { return float64(len(n.listWarnings(n.Name))) })
 	if n.Credentials != nil {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fencefs_certificate_expiry_timestamp_seconds",
@@ -83,10 +78,6 @@ func (n *Node) registerHandlers() {
 			return
 		}
 		fmt.Fprintln(response, "ok")
-	})
-	n.Mux.HandleFunc("GET "+warningsPath, func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(n.listWarnings(n.Name)) // It fails only if the client has gone.
 	})
 	if n.FaultInjection {
 		n.Logger.Warn("fault_injection is on: any peer of metrics_address can destroy this node's data")

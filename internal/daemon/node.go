@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fencefs/fencefs/internal/config"
-	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -31,7 +30,6 @@ type Node struct {
 	// Credentials is nil for a standalone unit.
 	Credentials *pki.Credentials
 
-	warningSources
 	checkReadiness atomic.Pointer[func(context.Context) error]
 	resources      []io.Closer
 }
@@ -39,17 +37,12 @@ type Node struct {
 // Open locks the directories of settings, loads its credentials, which must
 // have role, and starts serving Mux. It skips each setting that is empty.
 func Open(settings config.Node, role pki.Role, logOutput io.Writer) (*Node, error) {
-	log := &logQueue{output: logOutput}
 	node := &Node{
-		Node:      settings,
-		Logger:    newLogger(settings, log),
-		Registry:  prometheus.NewRegistry(),
-		Mux:       http.NewServeMux(),
-		resources: []io.Closer{log},
+		Node:     settings,
+		Logger:   newLogger(settings, logOutput),
+		Registry: prometheus.NewRegistry(),
+		Mux:      http.NewServeMux(),
 	}
-	log.reportDrops = func(recordCount int) { node.Logger.Warn("the log was blocked", "dropped_record_count", recordCount) }
-	node.AddWarningSource(log.listWarnings)
-	node.AddWarningSource(pathmtu.ListWarnings)
 	node.SetReadinessCheck(func(context.Context) error { return errors.New("starting") })
 	if err := node.acquireResources(role); err != nil {
 		return nil, errors.Join(err, node.Close())
@@ -93,7 +86,6 @@ func (n *Node) loadCredentials(role pki.Role) (err error) {
 	if actual, expected := n.Credentials.Identity(), (pki.Identity{Name: n.Name, Role: role}); actual != expected {
 		return fmt.Errorf("credentials_file %s belongs to %v; install the file issued for %v", n.CredentialsFile, actual, expected)
 	}
-	n.AddWarningSource(n.Credentials.ListWarnings)
 	return nil
 }
 

@@ -15,12 +15,10 @@ import (
 // Description is the input of 'fencefs init'.
 type Description struct {
 	// Name distinguishes the iSCSI targets of this cluster from those of others.
-	Name string `toml:"name"`
-	// IsSingleMachine marks a cluster for trials, whose failure domains are not checked.
-	IsSingleMachine bool   `toml:"single_machine,omitempty"`
-	Servers         []Node `toml:"server"`
-	Units           []Unit `toml:"unit,omitempty"`
-	Hosts           []Host `toml:"host,omitempty"`
+	Name    string `toml:"name"`
+	Servers []Node `toml:"server"`
+	Units   []Unit `toml:"unit,omitempty"`
+	Hosts   []Host `toml:"host,omitempty"`
 }
 
 // Node describes one process.
@@ -29,8 +27,6 @@ type Node struct {
 	// Address is the IP address or DNS name of the node's machine. A node
 	// listens on an IP address alone, and for a DNS name on every interface.
 	Address string `toml:"address"`
-	// FailureDomain names what fails together with the machine, such as its rack or site.
-	FailureDomain string `toml:"failure_domain,omitempty"`
 	// FirstPort replaces the role's default ports with consecutive ones, for
 	// nodes of one role that share a machine.
 	FirstPort int `toml:"first_port,omitempty"`

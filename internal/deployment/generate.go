@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 )
@@ -102,7 +103,7 @@ func (g *generator) writeServer(node Node) error {
 	if err := g.loadNode(node, pki.RoleServer, serverMetrics, &server, &server.Node); err != nil {
 		return err
 	}
-	if err := g.directory.copySecret(node.Name); err != nil {
+	if err := g.copySecret(node.Name); err != nil {
 		return err
 	}
 	server.SecretFile = secretFileName
@@ -111,6 +112,14 @@ func (g *generator) writeServer(node Node) error {
 	server.AdminAddress = node.getListenAddress(serverAdmin)
 	server.Peers, server.Units = g.ListPeers(), g.ListLogicalUnits()
 	return saveConfig(g.directory.ConfigPath(node.Name), &server, g.ConfigureServer)
+}
+
+func (g *generator) copySecret(serverName string) error {
+	secret, err := pki.LoadSecret(g.directory.joinPath(secretFileName))
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(g.directory.joinPath(serverName, secretFileName), secret, 0o600)
 }
 
 func (g *generator) writeUnitReplica(logicalUnit Unit, node Node) error {

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
 )
@@ -28,8 +27,8 @@ func (d *Description) Validate(v *config.Validator) {
 		v.Require(!isUnitName[unit.Name], "two units are named %q; rename one", unit.Name)
 		isUnitName[unit.Name] = true
 		v.CheckUnitSize("size of unit "+unit.Name, unit.Size)
-		v.Require(len(unit.Replicas) >= 2 && len(unit.Replicas) <= base.MaxReplicaCount || len(unit.Replicas) == 1 && unit.IsUnmirrored,
-			"unit %q has %d [[unit.replica]]; give it two or three, or one and unmirrored = true to accept losing its data with its disk",
+		v.Require(len(unit.Replicas) == 2 || len(unit.Replicas) == 1 && unit.IsUnmirrored,
+			"unit %q has %d [[unit.replica]]; give it two, or one and unmirrored = true to accept losing its data with its disk",
 			unit.Name, len(unit.Replicas))
 		for _, replica := range unit.Replicas {
 			nodes.checkNode("unit.replica", replica, unitServices)

@@ -24,14 +24,6 @@ type Command struct {
 	Unit base.UnitID
 }
 
-// PrepareCommands gives commands their completer, and makes them ORDERED if isOrdered is set.
-func PrepareCommands(commands []*Command, completer initiator.Completer, isOrdered bool) {
-	for _, command := range commands {
-		command.Completer = completer
-		command.Ordered = command.Ordered || isOrdered
-	}
-}
-
 // CommandList builds commands in storage that it reuses after Reset. Ranges
 // must be sector-aligned and mapped by extents without a gap. Each Add method
 // returns the commands that it added.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/deployment"
 )
@@ -32,7 +31,7 @@ type Options struct {
 
 	ServerCount int
 	UnitCount   int
-	// UnitReplicaCount is 2 or 3 for mirrored units. The default is 1.
+	// UnitReplicaCount is 2 for mirrored units. The default is 1.
 	UnitReplicaCount int
 	// AgentCount may be 0: a host without an agent needs only Cluster.IssueHostCredentials.
 	AgentCount int
@@ -61,8 +60,8 @@ func (o *Options) resolveDefaults() (err error) {
 	switch {
 	case o.ServerCount < 1 || o.ServerCount > maxServerCount:
 		return fmt.Errorf("server count %d is invalid; use 1 to %d", o.ServerCount, maxServerCount)
-	case o.UnitReplicaCount < 1 || o.UnitReplicaCount > base.MaxReplicaCount:
-		return fmt.Errorf("unit replica count %d is invalid; use 1, 2 or 3", o.UnitReplicaCount)
+	case o.UnitReplicaCount != 1 && o.UnitReplicaCount != 2:
+		return fmt.Errorf("unit replica count %d is invalid; use 1 or 2", o.UnitReplicaCount)
 	case o.UnitCount < 0 || o.UnitCount > maxUnitCount:
 		return fmt.Errorf("unit count %d is invalid; use at most %d", o.UnitCount, maxUnitCount)
 	case o.AgentCount < 0 || o.AgentCount > maxAgentCount:

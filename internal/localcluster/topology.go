@@ -42,9 +42,8 @@ func (c *Cluster) describeNewCluster() {
 		if name := fmt.Sprint("unit", index); c.options.UnitReplicaCount == 1 {
 			c.describeUnitReplica(name, name)
 		} else {
-			for _, suffix := range "abc"[:c.options.UnitReplicaCount] {
-				c.describeUnitReplica(name, name+string(suffix))
-			}
+			c.describeUnitReplica(name, name+"a")
+			c.describeUnitReplica(name, name+"b")
 		}
 	}
 	for index := range c.options.AgentCount {
@@ -105,7 +104,6 @@ func (c *Cluster) generateNodes() (err error) {
 	if c.countAssignedPorts() > c.reservation.PortCount {
 		return fmt.Errorf("the cluster in %s needs more than its %d reserved ports; create a larger one in a new directory", c.Directory, c.reservation.PortCount)
 	}
-	c.description.IsSingleMachine = true
 	if err := config.Validate(&c.description, c.options.Directory); err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (c *checker) checkPool(pool *spacePool, unit Unit) (runs []base.DeviceRange
 }
 
 func (c *checker) checkTiling(unit Unit, ranges []base.DeviceRange) {
-	slices.SortFunc(ranges, base.CompareStarts)
+	slices.SortFunc(ranges, compareStarts)
 	var end base.DeviceOffset
 	for _, r := range append(ranges, base.NewRange(base.DeviceOffset(unit.Size), 0)) {
 		if r.Start > end {

@@ -86,7 +86,7 @@ func (s *State) deleteClaim(id base.FileID, owner ownerID) {
 func (s *State) clipToClaims(a access, window base.FileRange) base.FileRange {
 	for _, owner := range s.findClaimOwners(a.file.ID, window, a.client.getOwnerID()) {
 		if other, _ := s.claims.Get(a.file.ID, owner); !other.Ranges.Overlaps(a.blocks) {
-			window = window.Intersect(other.Ranges.FindGap(a.blocks))
+			window = window.Intersect(other.Ranges.findGap(a.blocks))
 		}
 	}
 	return window

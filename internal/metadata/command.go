@@ -53,7 +53,6 @@ var commandTypes = [...]commandType{
 	44: describe[RecallLayout]().withoutReplay(),
 	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite](),
 	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
-	49: describe[AllocateExtents]().withoutReplay().since(base.ClusterVersion2),
 
 	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
 	53: describe[ForgetAttachment](), 54: describe[PinImage](), 55: describe[MoveImage](), 56: describe[WatchFile](),
@@ -84,12 +83,7 @@ var commandTypes = [...]commandType{
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 
-	185: describe[SetDiskState]().since(base.ClusterVersion2),
-
-	190: describe[SetUnitCredentials]().since(base.ClusterVersion2), 191: describe[SetReplicaAddresses]().since(base.ClusterVersion2),
-
-	150: describe[LimitImage]().since(base.ClusterVersion2), 151: describe[PlanRelocation]().since(base.ClusterVersion2),
-	152: describe[RecordUnitLoad]().since(base.ClusterVersion2), 153: describe[PreallocateExtents]().since(base.ClusterVersion2),
+	190: describe[SetUnitCredentials]().since(base.ClusterVersion2),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 }

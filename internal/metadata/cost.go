@@ -38,8 +38,6 @@ func (s *State) EstimateCost(command any) (Cost, error) {
 			return s.estimateStateScan(c.File), nil
 		}
 		return s.estimateAllocation(c.File, c.Required, c.Mode == base.IOModeReadWrite)
-	case AllocateExtents:
-		return s.estimateAllocations(c)
 	case PrepareWrite:
 		return s.estimateAllocation(c.File, c.Range, !c.SkipAllocation)
 	case CommitLayout:

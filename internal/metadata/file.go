@@ -54,9 +54,6 @@ type File struct {
 	Image     Image
 	// IsWatched makes the next write advance Change, even an overwrite; see WatchFile.
 	IsWatched bool
-	Limits    base.Limits `since:"2"`
-	// DestinationUnit, if not 0, is the unit to which the leader is relocating the file.
-	DestinationUnit base.UnitID `since:"2"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

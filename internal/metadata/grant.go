@@ -193,9 +193,9 @@ func (s *State) findGrantWindow(a access, desired base.FileRange) base.FileRange
 		if key == a.client.Key {
 			continue
 		}
-		window = window.Intersect(other.Write.FindGap(a.blocks))
+		window = window.Intersect(other.Write.findGap(a.blocks))
 		if isWrite {
-			window = window.Intersect(other.Read.FindGap(a.blocks))
+			window = window.Intersect(other.Read.findGap(a.blocks))
 		}
 	}
 	if !isWrite {

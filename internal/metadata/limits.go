@@ -1,7 +1,5 @@
 package metadata
 
-import "github.com/fencefs/fencefs/internal/base"
-
 // Limits on the state that clients can create. They are part of the state
 // machine: replicas with different values would diverge.
 const (
@@ -20,6 +18,6 @@ const (
 	MaxRangesPerStateID    = 16384
 	MaxAttachmentsPerImage = 1024
 	MaxExtentsPerGrant     = 16384
-	MaxReplicasPerUnit     = base.MaxReplicaCount
+	MaxReplicasPerUnit     = 2
 	MaxEvents              = 10000
 )

@@ -44,10 +44,10 @@ func (s *State) TestLock(file base.FileID, lock Lock) error {
 		if other.Client == lock.Client && other.Owner == lock.Owner {
 			continue
 		}
-		if first, end := other.Exclusive.FindOverlap(lock.Range); first < end {
+		if first, end := other.Exclusive.findOverlap(lock.Range); first < end {
 			return &LockDeniedError{Lock{other.Client, other.Owner, other.Exclusive[first], true}}
 		}
-		if first, end := other.Shared.FindOverlap(lock.Range); first < end && lock.Exclusive {
+		if first, end := other.Shared.findOverlap(lock.Range); first < end && lock.Exclusive {
 			return &LockDeniedError{Lock{other.Client, other.Owner, other.Shared[first], false}}
 		}
 	}

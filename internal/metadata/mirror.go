@@ -23,22 +23,13 @@ func (u Unit) IsInSync(replica Replica) bool {
 	return u.Mirror.IsInSync(slices.Index(u.Replicas, replica))
 }
 
-// ListInSyncSecondaries returns the members of the in-sync set other than the primary.
-func (u Unit) ListInSyncSecondaries() (replicas []Replica) {
-	for _, index := range u.Mirror.ListInSyncSecondaries() {
-		replicas = append(replicas, u.Replicas[index])
+// FindPeer returns the other replica of a pair.
+func (u Unit) FindPeer(replica Replica) (Replica, bool) {
+	index := slices.IndexFunc(u.Replicas, func(other Replica) bool { return other != replica })
+	if index < 0 {
+		return Replica{}, false
 	}
-	return replicas
-}
-
-// FindPrimaryWithout returns the primary that the unit would have after the removal of a replica.
-func (u Unit) FindPrimaryWithout(removed Replica) (Replica, bool) {
-	for _, member := range slices.Insert(u.ListInSyncSecondaries(), 0, u.GetPrimary()) {
-		if member != removed {
-			return member, true
-		}
-	}
-	return Replica{}, false
+	return u.Replicas[index], true
 }
 
 // ListPortals returns the portals of the replicas, the primary's first.
@@ -57,15 +48,12 @@ func (u *Unit) findReplica(name string) (int, error) {
 	return index, nil
 }
 
-func (u *Unit) addReplica(replica Replica, version base.ClusterVersion) error {
+func (u *Unit) addReplica(replica Replica) error {
 	if _, err := u.findReplica(replica.Name); err == nil {
 		return fmt.Errorf("replica %q of unit %q: %w", replica.Name, u.Name, ErrExists)
 	}
 	if len(u.Replicas) == MaxReplicasPerUnit || u.ThirdParty && len(u.Replicas) > 0 {
 		return fmt.Errorf("%w: unit %q cannot have more than %d replicas", ErrInvalid, u.Name, len(u.Replicas))
-	}
-	if len(u.Replicas) == 2 && version < base.ClusterVersion2 {
-		return fmt.Errorf("%w: unit %q cannot have a third replica until every server and unit is upgraded", ErrInvalid, u.Name)
 	}
 	u.Replicas = append(u.Replicas, replica)
 	return nil
@@ -81,9 +69,6 @@ func (s *State) reconfigureUnit(id base.UnitID, cause string, update func(*Unit)
 		return unit, err
 	}
 	detail := fmt.Sprintf("epoch %d, primary %s, secondary in sync: %t", unit.Mirror.Epoch, unit.GetPrimary().Name, unit.Mirror.IsRedundant())
-	if len(unit.Replicas) > 2 {
-		detail += fmt.Sprintf(" (%d of %d)", len(unit.ListInSyncSecondaries()), len(unit.Replicas)-1)
-	}
 	s.logEvent(Event{Kind: EventMirror, Subject: unit.Name, Cause: cause, Detail: detail})
 	return unit, nil
 }
@@ -96,13 +81,13 @@ type AddReplica struct {
 
 func (c AddReplica) apply(s *State) (Unit, error) {
 	return s.reconfigureUnit(c.Unit, "added replica "+c.Replica.Name, func(unit *Unit) error {
-		unit.Mirror = unit.Mirror.BeginEpochKeeping(unit.Mirror.PrimaryIndex, unit.Mirror.IsInSync)
-		return unit.addReplica(c.Replica, s.GetClusterVersion())
+		unit.Mirror = unit.Mirror.BeginEpoch(0)
+		return unit.addReplica(c.Replica)
 	})
 }
 
 // RemoveReplica removes a replica, in a new epoch. Removing the primary
-// promotes the first in-sync secondary. The other members stay in sync.
+// promotes the secondary, which must be in sync.
 type RemoveReplica struct {
 	Unit base.UnitID
 	Name string
@@ -114,12 +99,11 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 		if err != nil {
 			return err
 		}
-		primary, found := unit.FindPrimaryWithout(unit.Replicas[index])
-		if !found {
+		if index == unit.Mirror.PrimaryIndex && !unit.Mirror.IsRedundant() {
 			return fmt.Errorf("replica %q is %w: it is the only in-sync copy of unit %q", c.Name, ErrInUse, unit.Name)
 		}
-		next := unit.Mirror.BeginEpochKeeping(slices.Index(unit.Replicas, primary), func(other int) bool { return other != index })
-		unit.Replicas, unit.Mirror = slices.Delete(unit.Replicas, index, index+1), next.DeleteIndex(index)
+		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
+		unit.Mirror = unit.Mirror.BeginEpoch(0)
 		return nil
 	})
 }

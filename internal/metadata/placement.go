@@ -47,6 +47,26 @@ func (s *State) assignHomeUnit(file *File) error {
 	return s.checkUnitReady(unit)
 }
 
+// selectHomeUnit returns the unit with the most free space per file and per GiB of image size, preferring units in service.
+func (s *State) selectHomeUnit() (Unit, error) {
+	candidates := s.listAllocatableUnits()
+	if len(candidates) == 0 {
+		return Unit{}, fmt.Errorf("%w: no unit accepts allocations", ErrNoSpace)
+	}
+	getScore := func(unit Unit) uint64 {
+		weight := unit.HomeFileCount + 1
+		if s.GetClusterVersion() >= base.ClusterVersion2 {
+			weight += uint64(s.tallies.imageWeights.Get(unit.ID))
+		}
+		score := s.GetUnitSpace(unit.ID).Free() / weight
+		if unit.Status == UnitInService {
+			score += MaxUnitSize
+		}
+		return score
+	}
+	return slices.MaxFunc(candidates, func(a, b Unit) int { return cmp.Compare(getScore(a), getScore(b)) }), nil
+}
+
 // setHomeUnit changes file.HomeUnit, where 0 means none. The caller stores file.
 func (s *State) setHomeUnit(file *File, id base.UnitID) {
 	if previous, found := s.units.Get(file.HomeUnit); found {
@@ -60,8 +80,7 @@ func (s *State) setHomeUnit(file *File, id base.UnitID) {
 	file.HomeUnit = id
 }
 
-// ListAllocatableUnits returns the units that accept new files and extents.
-func (s *State) ListAllocatableUnits() []Unit {
+func (s *State) listAllocatableUnits() []Unit {
 	return slices.DeleteFunc(s.units.Values(), func(unit Unit) bool { return !unit.acceptsAllocations() })
 }
 

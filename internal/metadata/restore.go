@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"path"
 	"slices"
 
@@ -157,4 +158,8 @@ func (s *State) walkFiles(directory base.FileID, prefix string, visit func(fileP
 			visit(path.Join(prefix, entry.Name), file)
 		}
 	}
+}
+
+func compareStarts[Offset base.FileOffset | base.DeviceOffset](a, b base.Range[Offset]) int {
+	return cmp.Compare(a.Start, b.Start)
 }

@@ -107,7 +107,7 @@ func (c MarkZeroed) apply(s *State) (None, error) {
 
 // ListDirtyRangesWithin is ListDirtyRanges for the dirty blocks inside bounds, which may overlap each other.
 func (s *State) ListDirtyRangesWithin(unit base.UnitID, bounds []base.DeviceRange, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
-	for _, bound := range base.NewRangeSet(bounds) {
+	for _, bound := range mergeRanges(bounds) {
 		for run := range s.dirty.scan(unit, bound) {
 			if len(ranges) == maxRanges || maxBytes == 0 {
 				return ranges

@@ -73,7 +73,7 @@ func (s *State) findLockedBounds(client base.ClientID, file base.FileID, r base.
 		if state.Client != client || len(state.Exclusive) == 0 {
 			continue
 		}
-		if first, _ := state.Exclusive.FindOverlap(r); state.Exclusive.Covers(r) {
+		if first, _ := state.Exclusive.findOverlap(r); state.Exclusive.Covers(r) {
 			return state.Exclusive[first]
 		}
 		bounds = base.FileRange{}

@@ -15,13 +15,12 @@ type tallies struct {
 	fragments          table.Tally[base.FileID] // See maxFragmentSize.
 	unalignedExtents   table.Tally[base.FileID] // See MaxUnalignedExtentsPerImage.
 	provisionalExtents table.Tally[base.FileID]
-	plannedRelocations table.Tally[base.FileID] // 1 for a file with a DestinationUnit.
 	// imageWeights sums File.getPlacementWeight by home unit.
 	imageWeights table.Tally[base.UnitID]
 }
 
 func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
-	return []*table.Tally[base.FileID]{&t.stateRows, &t.fragments, &t.unalignedExtents, &t.provisionalExtents, &t.plannedRelocations}
+	return []*table.Tally[base.FileID]{&t.stateRows, &t.fragments, &t.unalignedExtents, &t.provisionalExtents}
 }
 
 func (t *tallies) copyFrom(source *tallies) {
@@ -87,8 +86,7 @@ func (s *State) observeTables() {
 	s.attachments.Observe(func(_ base.FileID, _ base.AttachmentID, attachment Attachment, sign int64) {
 		charge(attachment.Host, ResourceAttachments, sign)
 	})
-	s.files.Observe(func(id base.FileID, file File, sign int64) {
-		s.tallies.plannedRelocations.Add(id, sign*int64(min(file.DestinationUnit, 1)))
+	s.files.Observe(func(_ base.FileID, file File, sign int64) {
 		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
 	})
 	countExtent := func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {

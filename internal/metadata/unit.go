@@ -60,14 +60,9 @@ type Unit struct {
 	FreedEnd base.DeviceOffset `since:"2"`
 	// MarkWindow is zero until a leader has swapped the unit's mark.
 	MarkWindow base.MarkWindow `since:"2"`
-	// Load is that of the files whose home it is.
-	Load      base.Load `since:"2"`
-	DiskState DiskState `since:"2"`
 }
 
-func (u Unit) acceptsAllocations() bool {
-	return !u.Draining && u.Status != UnitQuarantined && u.DiskState != DiskFull
-}
+func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
 
 // GetUnit returns the unit with the given id.
 func (s *State) GetUnit(id base.UnitID) (Unit, error) {
@@ -164,7 +159,7 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 	s.last.Unit++
 	unit := Unit{UnitSpec: c.UnitSpec, ID: s.last.Unit, Reason: "newly added", Mirror: base.ReplicaSet{Epoch: 1}}
 	for _, replica := range c.Replicas {
-		if err := unit.addReplica(replica, s.GetClusterVersion()); err != nil {
+		if err := unit.addReplica(replica); err != nil {
 			return Unit{}, err
 		}
 	}

@@ -38,9 +38,7 @@ func TestOnlyInSyncReplicaIsPromoted(t *testing.T) {
 	promoted := base.ReplicaSet{Epoch: degraded.Epoch + 1, PrimaryIndex: 1}
 	requireError(f, SetMirrorState{Unit: 1, Expected: degraded, Next: promoted}, ErrInvalid)
 	requireError(f, RemoveReplica{1, "unit1"}, ErrInUse)
-	full := &fixture{f.Clone(), t}
-	mustApply(full, AddReplica{1, Replica{Name: "third"}})
-	requireError(full, AddReplica{1, Replica{Name: "fourth"}}, ErrInvalid)
+	requireError(f, AddReplica{1, Replica{Name: "third"}}, ErrInvalid)
 
 	inSync := base.ReplicaSet{Epoch: degraded.Epoch, InSyncSecondaries: 1}
 	mustApply(f, SetMirrorState{Unit: 1, Expected: degraded, Next: inSync})
@@ -100,9 +98,9 @@ func TestRelocationGathersAFileOnItsDestination(t *testing.T) {
 
 func TestReplicaSetOfAPairHasTheEncodingOfVersion1(t *testing.T) {
 	f := newFixture(t, 0)
-	for primaryIndex := range 2 {
+	for primaryIndex := range MaxReplicasPerUnit {
 		alone := base.ReplicaSet{Epoch: 300, PrimaryIndex: primaryIndex}
-		for isInSync, set := range map[bool]base.ReplicaSet{false: alone, true: alone.AddInSync(1 - primaryIndex)} {
+		for isInSync, set := range map[bool]base.ReplicaSet{false: alone, true: alone.AddInSync(alone.GetSecondaryIndex())} {
 			stored := struct {
 				Epoch             uint64
 				PrimaryIndex      int

@@ -1,15 +1,9 @@
 package rawsocket
 
-import "runtime"
+// maxInlineBatchCount bounds the work that one caller of Send does for others.
+const maxInlineBatchCount = 4
 
-const (
-	// maxInlineBatchCount bounds the work that one caller of Send does for others.
-	maxInlineBatchCount = 4
-	// Above maxInlineLength bytes, the kernel's copy takes longer than waking another processor for it.
-	maxInlineLength = 60_000
-)
-
-// Sender writes batches without blocking its caller and, while they are small and the socket has
+// Sender writes batches without blocking its caller and, while the socket has
 // space, without waking another goroutine.
 type Sender struct {
 	Conn *Conn
@@ -24,10 +18,6 @@ type Sender struct {
 // not call it again until BuildBatch has returned none.
 func (s *Sender) Send(buffers [][]byte) {
 	for batchCount := 1; len(buffers) > 0; batchCount++ {
-		if isWorthAnotherProcessor(buffers) {
-			go s.SendBlocking(buffers)
-			return
-		}
 		unsent, err := s.Conn.TryWriteBuffers(buffers)
 		if err != nil {
 			s.HandleError(err)
@@ -37,14 +27,6 @@ func (s *Sender) Send(buffers [][]byte) {
 		}
 		buffers = s.BuildBatch()
 	}
-}
-
-func isWorthAnotherProcessor(buffers [][]byte) bool {
-	length := 0
-	for _, buffer := range buffers {
-		length += len(buffer)
-	}
-	return length > maxInlineLength && runtime.GOMAXPROCS(0) > 1
 }
 
 // SendBlocking is Send for a caller that may block. buffers may be empty.

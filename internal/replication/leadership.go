@@ -38,7 +38,6 @@ type leadership struct {
 	// completeMembershipChange is set while a change is in progress.
 	completeMembershipChange func(error)
 	silentTicks              map[MemberID]int
-	appends                  appendTracker
 
 	hasQueuedOrigin bool
 	confirmations   map[MemberID]confirmation
@@ -156,7 +155,6 @@ func (c *Core) refreshLeadership() {
 	}
 	if c.leadership == nil && isLeader {
 		c.leadership = &leadership{term: status.GetTerm(), silentTicks: map[MemberID]int{}, confirmations: map[MemberID]confirmation{}}
-		c.leadership.appends.lateness = map[MemberID]int{}
 		c.config.Logger.Info("became the leader", "term", status.GetTerm())
 	}
 }
@@ -188,5 +186,4 @@ func (c *Core) tickLeadership() {
 	}
 	c.leadership.silentTicks[c.id] = 0
 	c.promoteLearner()
-	c.tickAppends()
 }

@@ -13,8 +13,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"github.com/fencefs/fencefs/internal/diskhealth"
 )
 
 const logFormatVersion = 1
@@ -35,7 +33,6 @@ func newEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]b
 type logStore struct {
 	database  *pebble.DB
 	proofs    *proofFile
-	fault     *diskhealth.Fault
 	lastIndex uint64 // No stored entry has a higher index.
 }
 
@@ -66,7 +63,7 @@ func openLogStore(config Config) (*logStore, error) {
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &logStore{database: database, proofs: proofs, fault: config.DiskFault}, nil
+	return &logStore{database: database, proofs: proofs}, nil
 }
 
 // loadValue leaves message unchanged if key is absent.
@@ -133,9 +130,6 @@ func (s *logStore) storeWrites(writes []*Write, mustSync bool) error {
 			batch.failure = errors.Join(batch.failure, s.proofs.store(*relaxed))
 		}
 		s.addWrite(&batch, write)
-	}
-	if mustSync {
-		s.fault.Delay()
 	}
 	if batch.failure == nil && !batch.Empty() {
 		batch.failure = batch.Commit(&pebble.WriteOptions{Sync: mustSync})

@@ -251,7 +251,6 @@ func (c *Core) describeMembers() []MemberStatus {
 				status.IsCaughtUp = progress.State == tracker.StateReplicate &&
 					progress.Match+maxCaughtUpLag >= c.applied.Index &&
 					c.leadership.silentTicks[status.id()] < quorumTimeoutTicks
-				status.IsSlow = status.IsCaughtUp && c.leadership.appends.isSlow(status.id())
 			}
 		}
 	})

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 )
 
 const (
@@ -66,8 +65,6 @@ type Config struct {
 	// DropUnsynced keeps unsynced log writes in the process, so that killing it
 	// loses them as a power loss would. It is for fault tests and gains nothing else.
 	DropUnsynced bool
-	// DiskFault delays each sync of the log. It may be nil.
-	DiskFault *diskhealth.Fault
 }
 
 // Node is one running server.

@@ -74,15 +74,13 @@ type Status struct {
 	Conflict *ConflictStatus `json:"conflict,omitempty"`
 }
 
-// MemberStatus describes one member. Only a leader fills the fields after IsVoter.
+// MemberStatus describes one member. Only a leader fills MatchIndex and IsCaughtUp.
 type MemberStatus struct {
 	Member
 	IsVoter    bool   `json:"is_voter"`
 	MatchIndex uint64 `json:"match_index"`
 	// IsCaughtUp reports that the member answers and follows the end of the log.
 	IsCaughtUp bool `json:"is_caught_up"`
-	// IsSlow reports that the member keeps storing entries well after a majority has.
-	IsSlow bool `json:"is_slow,omitempty"`
 }
 
 var (

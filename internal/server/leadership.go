@@ -48,7 +48,6 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	group.Go(func() { s.nfs.Lead(c) })
 	group.Go(func() { upgrade.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
 	group.Go(func() { identity.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
-	group.Go(func() { s.followAddresses(c) })
 	s.coordinator.Store(c)
 	defer s.coordinator.Store(nil)
 	if err := s.bootstrap(c); err != nil {

@@ -17,11 +17,9 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
-	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/replication"
@@ -40,14 +38,13 @@ import (
 const heapBallastSize = 64 << 20
 
 type server struct {
-	settings  config.Server
-	node      *daemon.Node
-	secret    pki.Secret
-	gate      *netfault.Gate // nil without fault injection.
-	diskFault diskhealth.Fault
-	store     *metastore.Store
-	raft      *replication.Node
-	nfs       *nfsd.Server
+	settings config.Server
+	node     *daemon.Node
+	secret   []byte
+	gate     *netfault.Gate // nil without fault injection.
+	store    *metastore.Store
+	raft     *replication.Node
+	nfs      *nfsd.Server
 	// restoredTerm is the term of the restore file, or 0 without one.
 	restoredTerm base.Term
 
@@ -73,7 +70,6 @@ func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
 	if settings.FaultInjection {
 		s.gate = &netfault.Gate{}
 		node.Mux.Handle("/faults/network", s.gate)
-		node.Mux.Handle(diskhealth.FaultPath, &s.diskFault)
 	}
 	raftListener, err := s.listen("raft_address", settings.RaftAddress)
 	if err != nil {
@@ -97,6 +93,10 @@ func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
 }
 
 func (s *server) openReplica(listener net.Listener) error {
+	var peers []replication.Member
+	for _, peer := range s.settings.Peers {
+		peers = append(peers, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
+	}
 	credentials := s.node.Credentials
 	state, err := s.loadInitialState()
 	if err != nil {
@@ -105,23 +105,20 @@ func (s *server) openReplica(listener net.Listener) error {
 	s.store, s.restoredTerm = metastore.NewStore(state), state.Term()
 	s.store.ObservePanic = s.newPanicObserver()
 	s.raft, err = replication.Open(replication.Config{
-		Name: s.settings.Name, Peers: s.listConfiguredMembers(), StateMachine: s.store, InitialTerm: s.restoredTerm,
+		Name: s.settings.Name, Peers: peers, StateMachine: s.store, InitialTerm: s.restoredTerm,
 		DataDirectory: s.node.DataDirectory, RuntimeDirectory: s.node.RuntimeDirectory,
 		Listener: listener, Dial: s.dialPeer,
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
 		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
-		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection, DiskFault: &s.diskFault,
+		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,
 	})
 	return err
 }
 
 func (s *server) serve(stop context.Context, nfsListener, adminListener net.Listener) error {
-	relay := &tunnel.Relay{DialDestination: s.dialForPeer}
-	s.node.AddWarningSource(relay.ListWarnings)
-	s.node.AddWarningSource(func() []string { return listDiskSpaceWarnings(s.node.DataDirectory, minAvailableBytes) })
 	s.nfs = nfsd.New(nfsd.Config{
-		ClusterID: s.secret.ClusterID, Credentials: s.node.Credentials, Store: s.store,
-		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.gate.DialContext, Relay: relay,
+		ClusterID: s.deriveClusterID(), Credentials: s.node.Credentials, Store: s.store,
+		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.gate.DialContext,
 		NewCompanion: func(peer nfsd.Peer) oncrpc.Program { return companiond.NewProgram(s, peer.Host) },
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
@@ -177,7 +174,7 @@ func (s *server) checkReadiness(context.Context) (err error) {
 
 func (s *server) newUnitsConfig() units.Config {
 	return units.Config{
-		Dial: s.newUnitDialer().DialContext, Secret: s.secret.Key, Logger: s.node.Logger,
+		Dial: s.gate.DialContext, Secret: s.secret, Logger: s.node.Logger,
 		NewTLSConfig:   func(name string) *tls.Config { return s.node.Credentials.NewClientConfig(pki.RoleUnit, name) },
 		SuspendTimeout: s.settings.LeaseTime.Duration,
 		WitnessTime:    companion.HeartbeatInterval + companion.FailoverTimeout,

@@ -22,8 +22,7 @@ import (
 // Then it makes the state durable on every in-sync replica. No nexus holds its
 // mutex across socket I/O or while its queue is held, so neither delays a fence.
 //
-// Nothing that depends on the state, not even READ KEYS, is answered before the drain.
-// Only the commands of a host's fence may be answered before the state is durable; see commitFence.
+// Nothing that depends on the state, not even READ KEYS, is answered between the steps.
 
 // uncommittedWork is what the next commit has to do besides storing the state.
 type uncommittedWork struct {
@@ -101,24 +100,7 @@ func (u *unit) commitVersion(minimumVersion uint64) error {
 		return nil
 	}
 	u.mutex.Lock()
-	version, state := u.version, encodeJSON(u.state.Shared)
-	u.mutex.Unlock()
-
-	u.drainNexuses()
-	u.volume.SendState(state)
-	if err := u.saveState(); err != nil {
-		return err
-	}
-	u.committedVersion = version
-	return nil
-}
-
-// drainNexuses returns once no command that a change published so far forbids can reach the medium.
-func (u *unit) drainNexuses() {
-	u.drainMutex.Lock()
-	defer u.drainMutex.Unlock()
-	u.mutex.Lock()
-	work := u.uncommitted
+	version, work, state := u.version, u.uncommitted, encodeJSON(u.state.Shared)
 	u.uncommitted = uncommittedWork{}
 	u.mutex.Unlock()
 
@@ -128,15 +110,20 @@ func (u *unit) drainNexuses() {
 	for _, registration := range work.preempted {
 		u.faults.landings.recordPreempt(registration)
 	}
+	u.volume.SendState(state)
+	if err := u.saveState(); err != nil {
+		return err
+	}
+	u.committedVersion = version
+	return nil
 }
 
 // ResendState implements mirror.Owner.
 func (u *unit) ResendState() error {
 	u.mutex.Lock()
 	u.version++
-	version := u.version
 	u.mutex.Unlock()
-	return u.commitVersion(version)
+	return u.commitState()
 }
 
 // AdoptState implements mirror.Owner.

@@ -14,7 +14,6 @@ import (
 func (u *unit) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+control.StatusPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.getStatus()) })
-	mux.HandleFunc("POST "+control.WatchPath, u.serveWatch)
 	mux.Handle("POST "+control.ReconcilePath, newChangeHandler(u, u.reconcile))
 	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
@@ -22,7 +21,6 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.HandleFunc("POST "+control.ReadPath, u.serveBlocks)
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
-	mux.Handle("POST "+control.CloseSessionsPath, newChangeHandler(u, u.closeSessions))
 	return mux
 }
 
@@ -53,7 +51,6 @@ func (u *unit) getStatus() control.Status {
 		SizeBytes:        u.store.Size(),
 		AllocatedBytes:   u.store.Statistics().UsedBytes,
 		Mirror:           u.volume.GetStatus(),
-		Disk:             u.getDiskReport(),
 		Counters:         u.statistics.getCounters(),
 	}
 	u.mutex.Lock()
@@ -65,7 +62,7 @@ func (u *unit) getStatus() control.Status {
 	if status.Mirror.State == control.MirrorUnassigned {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
-	status.Mirror.IsResynchronizing, status.Mirror.IsLeaving = u.state.IsResynchronizing, u.mirrorWatch.isLeaving.Load()
+	status.Mirror.IsResynchronizing = u.state.IsResynchronizing
 	status.Mirror.IsProvenCurrent = u.acknowledgedCounter.Load() != 0
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())
@@ -104,11 +101,8 @@ func (u *unit) reconcile(request *control.ReconcileRequest) error {
 	if err := u.applyConfiguration(request); err != nil {
 		return err
 	}
-	if !request.Mirror.IsSecondary {
-		err := u.commitState()
-		if err != nil {
-			return err
-		}
+	if err := u.commitState(); err != nil {
+		return err
 	}
 	return u.applyInOrder(request.Stamp, func() error {
 		if !u.isServing && !request.Mirror.IsSecondary {
@@ -163,14 +157,12 @@ func (u *unit) addAdmissionsLocked(admissions control.Admissions) {
 		u.initiators[initiator.Name] = initiator
 	}
 	u.state.Shared.Keys.Admit(admissions.Grants)
-	u.updateWritableRangesLocked(admissions.WritableRanges, rangeSet.Union)
+	u.updateWritableRangesLocked(admissions.WritableRanges, rangeSet.union)
 }
 
-type rangeSet = base.RangeSet[base.DeviceOffset]
-
-func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine func(rangeSet, rangeSet) rangeSet) {
+func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine func(rangeSet, []base.DeviceRange) rangeSet) {
 	for _, update := range updates {
-		u.writableRanges[update.Key] = combine(u.writableRanges[update.Key], base.NewRangeSet(update.Ranges))
+		u.writableRanges[update.Key] = combine(u.writableRanges[update.Key], update.Ranges)
 	}
 	u.refreshPermissionsLocked(func(n *nexus) bool {
 		return slices.ContainsFunc(updates, func(update control.KeyRanges) bool { return update.Key == n.permission.Load().key })
@@ -184,7 +176,7 @@ func (u *unit) admit(request *control.AdmitRequest) error {
 
 func (u *unit) withdraw(request *control.WithdrawRequest) error {
 	err := u.applyWhileServing(request.Stamp, func() {
-		u.updateWritableRangesLocked(request.Ranges, rangeSet.Difference)
+		u.updateWritableRangesLocked(request.Ranges, rangeSet.subtract)
 		u.version++
 	})
 	if err != nil {

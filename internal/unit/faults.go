@@ -9,7 +9,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -24,8 +23,6 @@ type faultState struct {
 	landings                         *landingRecord
 	hostGate, serverGate, mirrorGate *netfault.Gate
 
-	disk        diskhealth.Fault
-	isDiskFull  atomic.Bool
 	isQueueHeld atomic.Bool
 	isPowerCut  atomic.Bool
 	heldBytes   atomic.Int64
@@ -39,7 +36,7 @@ func (u *unit) enableFaults(isNew bool) error {
 		serverGate: new(netfault.Gate),
 		mirrorGate: new(netfault.Gate),
 	}
-	u.store, u.diskMonitor.Fault = &delayedStore{Store: u.faults.injector, fault: &u.faults.disk}, &u.faults.disk
+	u.store = u.faults.injector
 	if !isNew {
 		return nil
 	}
@@ -55,7 +52,6 @@ func (u *unit) enableFaults(isNew bool) error {
 
 func (u *unit) mountFaultControls() {
 	mux := u.node.Mux
-	mux.Handle(diskhealth.FaultPath, &u.faults.disk)
 	mux.Handle(control.HostGatePath, u.faults.hostGate)
 	mux.Handle(control.ServerGatePath, u.faults.serverGate)
 	mux.Handle(control.MirrorGatePath, u.faults.mirrorGate)
@@ -94,7 +90,6 @@ func (u *unit) setFaults(faults *control.Faults) error {
 		FailFlushes:    faults.HasFlushErrors,
 		NoSpace:        faults.IsDiskFull,
 	})
-	u.faults.isDiskFull.Store(faults.IsDiskFull)
 	if u.faults.isQueueHeld.Store(faults.IsQueueHeld); !faults.IsQueueHeld {
 		u.releaseQueues()
 	}

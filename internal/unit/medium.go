@@ -101,7 +101,7 @@ func (n *nexus) startRead(task *target.Task) {
 	n.statistics[readCount]++
 	n.statistics[readBytes] += extent.Length()
 	reply := n.newReply(task, int(extent.Length()))
-	reply.needsFlush = n.request.IsFUA || !extent.IsEmpty() && n.unit.mustReadsFlush()
+	reply.needsFlush = n.request.IsFUA
 	reply.buffer = readBuffers.Get().(*[]byte)
 	*reply.buffer = slices.Grow((*reply.buffer)[:0], int(extent.Length()))
 	reply.result.Data = (*reply.buffer)[:extent.Length()]
@@ -134,7 +134,6 @@ func (n *nexus) startGetLBAStatus(task *target.Task) error {
 		return n.unit.convertStoreError(err, scsi.SenseUnrecoveredReadError)
 	}
 	reply := n.newReply(task, 0)
-	reply.needsFlush = n.unit.mustReadsFlush()
 	reply.result.Data = disk.TruncateReply(&task.CDB, disk.EncodeLBAStatus(base.NewRange(extent.Start, run.Length), run.IsAllocated))
 	n.finishReply(reply)
 	return nil

@@ -59,7 +59,7 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	leader, stale := reserveUnit(t, u), registerKey(t, u, 1)
 	stale.saveBlocks(0, 2, 1)
-	u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, []*control.Status{nil, u.GetStatus(1)})
+	u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
 	require.NoError(t, u.Reconcile(1))
 	registerKey(t, u, 2).saveBlocks(0, 1, 2)
 
@@ -85,7 +85,7 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	setMirrorPartition(t, u.Processes[0], true)
-	u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, []*control.Status{nil, u.GetStatus(1)})
+	u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
 	require.NoError(t, u.Reconcile(1))
 
 	result := make(chan error, 1)
@@ -119,7 +119,7 @@ func TestPrimaryContinuesAloneOnlyInANewEpoch(t *testing.T) {
 
 	u.Processes[0].Stop()
 	u.Processes[1].Start()
-	if next := control.PlanReplicaSet(u.Record, u.Request.Identity, []*control.Status{nil, u.GetStatus(1)}); next != u.Record {
+	if next := control.PlanReplicaSet(u.Record, u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)}); next != u.Record {
 		t.Fatalf("record %+v followed %+v although only the stale replica is up", next, u.Record)
 	}
 	u.Processes[0].Start()

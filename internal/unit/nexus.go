@@ -29,7 +29,6 @@ type nexus struct {
 	attentions    []scsi.Sense // Guarded by unit.mutex.
 	reads         sync.WaitGroup
 	backlog       backlog
-	share         writeShare
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
 	mutex           sync.Mutex
@@ -50,7 +49,6 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 		disk:    disk.Disk{Designator: designator, Size: u.store.Size(), MaxTransferLength: target.MaxTransferLength},
 		closed:  make(chan struct{}),
 	}
-	n.share.flow = u.arbiter.NewFlow()
 	n.backlog.decreased.L = &n.backlog.mutex
 	return n
 }
@@ -63,7 +61,6 @@ func (n *nexus) Execute(tasks []target.Task) (hasPendingFlush bool) {
 			hasPendingFlush = hasPendingFlush || n.hasPendingFlush
 		})
 		n.backlog.waitUntilAtMost(maxBacklogSize)
-		n.yieldToOtherSessions()
 	}
 	return hasPendingFlush
 }
@@ -146,7 +143,7 @@ func (n *nexus) restrictStockRequest(permission *permission) error {
 	request.IsFUA = request.IsFUA || request.IsChange()
 	for _, extent := range request.Ranges {
 		isProbe := request.Operation == disk.OperationRead && !extent.IsEmpty() && !base.GetUnprobedRange(n.disk.Size).Covers(extent)
-		if isProbe || request.IsChange() && !permission.writableRanges.Covers(extent) {
+		if isProbe || request.IsChange() && !permission.writableRanges.covers(extent) {
 			return scsi.ErrReservationConflict
 		}
 	}

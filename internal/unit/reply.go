@@ -25,8 +25,6 @@ type reply struct {
 	buffer     *[]byte // From readBuffers.
 	dataLength int
 	startTime  time.Time
-	// writtenSize is the session's writeShare.writtenSize when the command started.
-	writtenSize int64
 }
 
 func (n *nexus) newReply(task *target.Task, dataLength int) *reply {
@@ -36,7 +34,7 @@ func (n *nexus) newReply(task *target.Task, dataLength int) *reply {
 		r.barrier.OnComplete = r.completeBarrier
 	}
 	r.task, r.result, r.needsFlush, r.dataLength, r.startTime = *task, target.Result{}, false, dataLength, time.Now()
-	r.task.Data, r.writtenSize = nil, n.share.writtenSize.Load()
+	r.task.Data = nil
 	n.replySize += r.getBacklogSize()
 	n.backlog.add(r.getBacklogSize())
 	return r
@@ -66,16 +64,11 @@ func (r *reply) startBarrier() bool {
 func (r *reply) completeBarrier(err error) {
 	if err != nil {
 		r.result.Err = err
+		if !errors.Is(err, mirror.ErrNotPrimary) {
+			r.nexus.unit.failStorage(err)
+		}
 	}
-	r.nexus.unit.checkBarrierResult(err)
 	r.sendLater()
-}
-
-// checkBarrierResult stops the unit if its disk has failed a barrier.
-func (u *unit) checkBarrierResult(err error) {
-	if err != nil && !errors.Is(err, mirror.ErrNotPrimary) {
-		u.failStorage(err)
-	}
 }
 
 // sendLater sends r from outside the batch of its command. It does not block.
@@ -90,9 +83,6 @@ func (r *reply) sendLater() {
 }
 
 func (r *reply) queueResponse() {
-	if r.needsFlush {
-		r.nexus.share.recordFlush(r.writtenSize)
-	}
 	r.nexus.session.AddBufferedLength(-r.dataLength)
 	r.nexus.session.Complete(&r.task, r.result)
 	if r.buffer != nil {

@@ -3,7 +3,6 @@ package unit
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -24,11 +23,10 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 		return fmt.Errorf("%w: mirror epoch %d is below epoch %d", control.ErrOutOfOrder, next.Epoch, epoch)
 	case !next.IsSecondary:
 		return u.becomePrimary(request)
-	case !current.IsSecondary || next.Epoch != current.Epoch || next.Peer != current.Peer:
+	case next != current:
 		u.resign()
 		u.setAssignment(next)
 		u.volume.BecomeSecondary(next)
-		u.mirrorWatch.advanceRevision()
 	}
 	return nil
 }
@@ -41,12 +39,11 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	u.mutex.Lock()
 	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
 	u.mutex.Unlock()
-	hasMembers := slices.ContainsFunc(next.Secondaries, func(secondary control.SecondaryAssignment) bool { return secondary.IsInSync })
 	switch {
 	case isServing && isSameEpoch:
 		return nil
-	case isSameEpoch && next.Peer != control.Replica{}, hasMembers && u.volume.GetStatus().State == control.MirrorUnassigned:
-		// An earlier process may have served in this epoch, and its secondaries may have writes that this disk has lost.
+	case isSameEpoch && next.Peer != control.Replica{}:
+		// An earlier process may have reported the secondary synchronized, so this one must not continue alone.
 		return fmt.Errorf("%w: the primary of epoch %d has restarted", control.ErrEpochEnded, next.Epoch)
 	case !isServing:
 		u.resign()
@@ -56,7 +53,8 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	}
 	u.setAssignment(next)
 	u.faults.landings.recordRole(control.LandingPromotion, next.Epoch)
-	return u.volume.BecomePrimary(next)
+	u.volume.BecomePrimary(next)
+	return nil
 }
 
 // resign closes all sessions and streams, and returns when none of them can change the medium.
@@ -73,7 +71,7 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.assignment, u.reconciledTerm = assignment, 0
-	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch && !assignment.IsInSync)
+	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch)
 	u.state.Epoch, u.state.IsSecondary = assignment.Epoch, assignment.IsSecondary
 	u.state.MissingCounter = 0 // A resynchronization raises the store's counter before it has copied the data.
 }

@@ -2,14 +2,13 @@
 // behind an iSCSI target, which enforces persistent reservations.
 //
 // In a cluster it also applies the leader's admissions (package admission) and
-// may be one of several replicas (package mirror). A standalone unit is plain SPC-4.
+// may be one replica of a pair (package mirror). A standalone unit is plain SPC-4.
 package unit
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,11 +16,12 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Run serves a unit until ctx ends or its disk fails.
 func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
-	runContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	runContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	u, err := openUnit(settings, node, stop)
 	if err != nil {
@@ -32,12 +32,7 @@ func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
 	if err := u.startServices(runContext, &group); err != nil {
 		stop(err)
 	}
-	select {
-	case <-runContext.Done():
-	case <-ctx.Done():
-		u.leaveInSyncSet()
-		stop(nil)
-	}
+	<-runContext.Done()
 	u.shutDown()
 	err = errors.Join(group.Wait(), u.closeStorage())
 	if ctx.Err() == nil {
@@ -53,7 +48,6 @@ func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
 	}
 	server := &target.Server{TargetName: u.settings.TargetName, Device: u, Logger: u.node.Logger, Gate: u.faults.hostGate}
 	group.Go(func() error { server.Serve(ctx, listener); return nil })
-	group.Go(func() error { u.diskMonitor.Run(ctx); return nil })
 	group.Go(func() error { u.scrubPeriodically(ctx); return nil })
 	if !u.settings.Standalone {
 		if err := u.startClusterServices(ctx, group); err != nil {
@@ -88,25 +82,11 @@ func (u *unit) startClusterServices(ctx context.Context, group *errgroup.Group) 
 func (u *unit) checkReadiness(context.Context) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return errors.Join(u.checkQuarantineLocked(), u.checkDisk())
-}
-
-// RequestScrub implements mirror.Owner.
-func (u *unit) RequestScrub() {
-	select {
-	case u.scrubRequests <- struct{}{}:
-	default:
-	}
+	return u.checkQuarantineLocked()
 }
 
 func (u *unit) scrubPeriodically(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(u.settings.ScrubInterval.Duration):
-		case <-u.scrubRequests:
-		case <-ctx.Done():
-			return
-		}
+	for wait.Sleep(ctx, u.settings.ScrubInterval.Duration) {
 		if err := u.volume.Scrub(ctx, uint64(u.settings.ScrubRate)); err != nil && ctx.Err() == nil {
 			u.node.Logger.Error("scrub failed", "error", err)
 		}

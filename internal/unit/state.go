@@ -21,7 +21,6 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/admission"
 	"github.com/fencefs/fencefs/internal/unit/control"
-	"github.com/fencefs/fencefs/internal/unit/mirror/lineage"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 	stateFileSize = 1 << 20
 )
 
-// sharedState is what all in-sync replicas hold besides the data.
+// sharedState is what both replicas of a pair hold besides the data.
 type sharedState struct {
 	Designator control.Designator `json:"designator"`
 	Keys       admission.State    `json:"keys"`
@@ -54,9 +53,7 @@ type durableState struct {
 	Shared      sharedState   `json:"shared"`
 	Epoch       control.Epoch `json:"epoch"`
 	IsSecondary bool          `json:"is_secondary,omitempty"` // In Epoch.
-	// Lineage says what the store's change numbers mean. It is absent from the files of release 0.2.0.
-	Lineage lineage.Lineage `json:"lineage,omitzero"`
-	// IsResynchronizing is set from the assignment of a secondary that is not in sync until its primary has synchronized it.
+	// IsResynchronizing is set from a secondary's assignment to Epoch until its primary has synchronized it.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
@@ -123,21 +120,6 @@ func newDesignator() (designator control.Designator) {
 	return designator
 }
 
-// GetLineage implements mirror.Owner.
-func (u *unit) GetLineage() lineage.Lineage {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.state.Lineage
-}
-
-// SaveLineage implements mirror.Owner.
-func (u *unit) SaveLineage(next lineage.Lineage) error {
-	u.mutex.Lock()
-	u.state.Lineage = next
-	u.mutex.Unlock()
-	return u.saveState()
-}
-
 // saveState makes the current state durable on this replica.
 func (u *unit) saveState() error {
 	u.fileMutex.Lock()
@@ -149,7 +131,6 @@ func (u *unit) saveState() error {
 	state := encodeJSON(u.state)
 	u.mutex.Unlock()
 	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
-	u.faults.disk.Delay()
 	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))
 	if err != nil {
 		u.failStorage(err)

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,18 +16,16 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
-	"github.com/fencefs/fencefs/internal/throttle/fairshare"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // unit is one process of a logical unit. Locks are taken in the order
-// roleMutex, commitMutex, drainMutex, nexus.mutex, fileMutex, mutex.
+// roleMutex, commitMutex, nexus.mutex, fileMutex, mutex.
 type unit struct {
 	// Constant.
 	processID uint64
@@ -39,15 +36,10 @@ type unit struct {
 	faults    *faultState
 	stop      context.CancelCauseFunc
 
-	diskMonitor diskhealth.Monitor
-
 	// acknowledgedCounter is the highest flush counter reported to anyone.
 	acknowledgedCounter *control.WitnessCounter
 	witness             *runtimeWitness // It contains acknowledgedCounter. mutex guards its other fields.
 	statistics          sharedStatistics
-	arbiter             fairshare.Arbiter
-	scrubRequests       chan struct{}
-	mirrorWatch         mirrorWatch
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
@@ -58,9 +50,6 @@ type unit struct {
 
 	commitMutex      sync.Mutex
 	committedVersion uint64
-	drainMutex       sync.Mutex
-	// unflushedPreemptCount preempts have been answered before their victims' writes were durable.
-	unflushedPreemptCount atomic.Int32
 
 	mutex sync.Mutex // Never held across I/O.
 	state durableState
@@ -93,13 +82,12 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		state:     state,
 		nexuses:   make(map[reservation.Nexus]*nexus),
 	}
-	u.diskMonitor.Directory = settings.DataDirectory
-	u.scrubRequests = make(chan struct{}, 1)
 	u.store, err = store.Open(store.Options{
-		Directory: filepath.Join(settings.DataDirectory, "store"),
-		Size:      uint64(settings.Size),
-		LogRatio:  settings.StoreSpareRatio,
-		Logger:    node.Logger,
+		Directory:  filepath.Join(settings.DataDirectory, "store"),
+		Size:       uint64(settings.Size),
+		Engine:     store.Engine(settings.StoreEngine),
+		SpareRatio: settings.StoreSpareRatio,
+		Logger:     node.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -122,7 +110,6 @@ func (u *unit) initialize(isNew bool) error {
 	}
 	u.volume = mirror.NewVolume(mirror.Options{
 		Store:                u.store,
-		ProcessID:            u.processID,
 		Owner:                u,
 		TargetName:           u.settings.TargetName,
 		Credentials:          u.node.Credentials,
@@ -133,14 +120,13 @@ func (u *unit) initialize(isNew bool) error {
 		AcknowledgedCounter:  u.acknowledgedCounter,
 	})
 	if u.isServing = u.settings.Standalone; u.isServing {
-		return u.volume.BecomePrimary(control.MirrorAssignment{}) // It saves the state.
+		u.volume.BecomePrimary(control.MirrorAssignment{})
 	}
 	return u.saveState()
 }
 
 // shutDown ends all service for good.
 func (u *unit) shutDown() {
-	u.faults.disk.SetLatency(0)
 	u.roleMutex.Lock()
 	defer u.roleMutex.Unlock()
 	u.isShutDown = true

@@ -42,30 +42,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.replica }} of unit {{ $labels.unit }} is down or resynchronizing."
-      - alert: FencefsSingleCopy
-        expr: sum by (unit) (fencefs_cluster_replica_in_sync) == 1 and count by (unit) (fencefs_cluster_replica_in_sync) > 1
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "Unit {{ $labels.unit }} has a single current copy. 'fencefs status' shows why."
-      - alert: FencefsDiskUnhealthy
-        expr: fencefs_cluster_replica_disk_condition == 1
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "The disk of replica {{ $labels.replica }} is {{ $labels.condition }}."
-      - alert: FencefsServerSlow
-        expr: fencefs_cluster_server_slow == 1
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "The disk or link of server {{ $labels.server }} is slow."
-      - alert: FencefsHostSilent
-        expr: fencefs_cluster_silent_hosts > 0
-        for: 30s
-        labels: {severity: warning}
-        annotations:
-          summary: "A host that holds files is silent. 'fencefs status' names it."
       - alert: FencefsFencePending
         expr: fencefs_cluster_pending_fences > 0
         for: 2m
@@ -107,11 +83,11 @@ groups:
         annotations:
           summary: "A {{ $labels.kind }} job keeps failing. 'fencefs status' shows its error."
       - alert: FencefsUnitFileSystemFilling
-        expr: fencefs_cluster_replica_file_system_used_ratio > 0.9
+        expr: fencefs_unit_available_bytes < 0.1 * fencefs_unit_used_bytes
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The file system of replica {{ $labels.replica }} is {{ $value | humanizePercentage }} full."
+          summary: "The file system under {{ $labels.instance }} is almost full."
       - alert: FencefsMediumErrors
         expr: increase(fencefs_unit_medium_errors_total[15m]) > 0 or increase(fencefs_unit_corrupt_blocks_total[15m]) > 0
         labels: {severity: critical}
@@ -139,12 +115,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} delays allocations and migrations."
-      - alert: FencefsNodeWarning
-        expr: fencefs_node_warnings > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has a warning; fencefs status names its cause and remedy."
       - alert: FencefsCertificateExpiring
         expr: fencefs_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

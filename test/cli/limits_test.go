@@ -10,7 +10,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -176,7 +175,6 @@ func TestServerRefusesConnectionsOverItsLimitsUnderAMemoryCap(t *testing.T) {
 			return startExchange(t, formatSource(index/connectionsPerHost), test.address, test.request)
 		}
 		var connection net.Conn
-		var closedCount atomic.Int64
 		for index := range test.limit {
 			// The readiness probe's own connection may not have been counted out yet.
 			testcluster.WaitUntil(t, fmt.Sprintf("%s connection %d is accepted", name, index), func() (isAccepted bool) {
@@ -184,19 +182,8 @@ func TestServerRefusesConnectionsOverItsLimitsUnderAMemoryCap(t *testing.T) {
 				connection, err = connect(index)
 				return err == nil
 			})
-			if name == "HTTP" {
-				require.NoError(t, connection.SetDeadline(time.Time{}))
-				go func(connection net.Conn) {
-					_, _ = io.Copy(io.Discard, connection)
-					closedCount.Add(1)
-				}(connection)
-			}
 		}
-		_, err := connect(test.limit)
-		if name == "HTTP" {
-			require.NoError(t, err)
-			testcluster.WaitUntil(t, "an older HTTP connection is closed for the new one", func() bool { return closedCount.Load() > 0 })
-		} else if err == nil {
+		if _, err := connect(test.limit); err == nil {
 			t.Fatalf("%s connection %d was accepted", name, test.limit)
 		}
 		require.NoError(t, connection.Close())

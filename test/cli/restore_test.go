@@ -87,10 +87,11 @@ func TestRestorePrefersTheNewerOfTwoReplicas(t *testing.T) {
 func TestRestoreNamesAnUnfinishedResynchronization(t *testing.T) {
 	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, ConfigureUnit: func(unit *config.Unit) { unit.ResyncRate = config.MiB }})
 	o.RequireHealthy()
-	primary, secondary := o.getReplicas()
-	primary.Kill()
-	o.importImage("vm1", "unit0", generateData(1, 96*mebibyte)) // Copying it takes longer than any timeout of the test.
+	o.importImage("vm1", "unit0", generateData(1, 96*mebibyte)) // Comparing it takes longer than any timeout of the test.
 	o.takeBackup()
+	primary, secondary := o.getReplicas()
+	primary.Kill() // After a promotion, all data is compared.
+	testcluster.WaitUntil(t, "the secondary is promoted", func() bool { return strings.Contains(o.RunCLI("unit", "list"), " primary ") })
 	o.startNodes(primary)
 	testcluster.WaitUntil(t, "the former primary has its new role", func() bool { return strings.Contains(string(primary.ReadLogTail(4096)), "is_secondary=true") })
 	o.overwriteImage("vm1", make([]byte, mebibyte), 2)

@@ -97,7 +97,7 @@ func TestUsageErrorsAreOneLine(t *testing.T) {
 		`unexpected argument "extra"`:             {"status", "extra"},
 		`"size" not set`:                          {"image", "create", "vm1"},
 		"such as 512MiB":                          {"image", "create", "vm1", "--size", "big"},
-		"use 1, 2 or 3":                           {"up", "--unit-replicas", "4"},
+		"use 1 or 2":                              {"up", "--unit-replicas", "3"},
 		"multiple of 4KiB":                        {"up", "--unit-size", "64"},
 		"--config FILE is required":               {"server"},
 		"--standalone requires --dir":             {"unit", "--standalone"},

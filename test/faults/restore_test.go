@@ -5,25 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/bench/nodefault"
-	"github.com/fencefs/fencefs/internal/bench/wait"
-	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/config"
-	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -37,14 +29,13 @@ type overwriter struct {
 	pendingOffset int
 }
 
-func (w *overwriter) run(ctx context.Context, file *client.File, source *rand.ChaCha8, hasFilledDisk *atomic.Bool) (err error) {
+func (w *overwriter) run(ctx context.Context, file *client.File, source *rand.ChaCha8) (err error) {
 	for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
 		w.pending, w.pendingOffset = make([]byte, base.BlockSize), rand.New(source).IntN(len(w.saved)/base.BlockSize)*base.BlockSize
 		_, _ = source.Read(w.pending)
-		err = w.savePending(ctx, file)
-		for errors.Is(err, client.ErrNoSpace) && hasFilledDisk.Load() && ctx.Err() == nil {
-			time.Sleep(50 * time.Millisecond)
-			err = w.savePending(ctx, file)
+		_, err = file.WriteAt(w.pending, int64(w.pendingOffset))
+		if err == nil {
+			err = file.Sync(ctx)
 		}
 		if err != nil {
 			return err
@@ -52,14 +43,6 @@ func (w *overwriter) run(ctx context.Context, file *client.File, source *rand.Ch
 		copy(w.saved[w.pendingOffset:], w.pending)
 	}
 	return nil
-}
-
-func (w *overwriter) savePending(ctx context.Context, file *client.File) error {
-	_, err := file.WriteAt(w.pending, int64(w.pendingOffset))
-	if err != nil {
-		return err
-	}
-	return file.Sync(ctx)
 }
 
 func (w *overwriter) verify(t *testing.T, cluster *testcluster.Cluster) {
@@ -83,8 +66,6 @@ type restoreRun struct {
 	random                 *rand.Rand
 	writers                []*overwriter
 	backupPath, importPath string
-	// hasFilledDisk makes the writers of this round repeat a write that fails with ErrNoSpace.
-	hasFilledDisk atomic.Bool
 }
 
 func (r *restoreRun) drawUnit() admin.Unit {
@@ -144,43 +125,8 @@ func (r *restoreRun) destroyServers() {
 	relocations.Wait()
 }
 
-func (r *restoreRun) runCommands() {
+func (r *restoreRun) runRound(round int) {
 	const commandCount = 6
-	for range commandCount {
-		r.runCommand()
-	}
-}
-
-// runOverlappingFaults injects the node faults and operators' commands of a random workload, and takes a backup among them.
-func (r *restoreRun) runOverlappingFaults() {
-	w := loadSmallWorkload(r.t, "random-faults", "duration_s=8", fmt.Sprint("seed=", r.random.Uint32()))
-	w.AddRandomFaults(1, true, false)
-	r.hasFilledDisk.Store(w.HasEvent(workload.FillUnitDisk))
-	injector := nodefault.NewInjector(r.Cluster.Cluster, w.NewRandom("victims"), log.New(r.t.Output(), "", log.Lmicroseconds), func(context.Context, *localcluster.Node) {})
-	startTime := time.Now()
-	endTime := startTime.Add(w.Duration.Duration())
-	ctx, cancel := context.WithDeadline(r.t.Context(), endTime.Add(2*testcluster.Timeout))
-	defer cancel()
-	var group errgroup.Group
-	for _, event := range w.Events {
-		if event.Action.IsNodeFault() {
-			group.Go(func() error {
-				time.Sleep(time.Until(startTime.Add(event.At.Duration())))
-				return injector.RunEvent(ctx, event, endTime)
-			})
-		}
-	}
-	time.Sleep(time.Duration(r.random.Int64N(int64(w.Duration.Duration()))))
-	var backup bytes.Buffer
-	err := wait.UntilSuccess(ctx, func() error {
-		backup.Reset()
-		return r.Admin.DownloadBackup(ctx, &backup)
-	})
-	require.NoError(r.t, errors.Join(err, group.Wait(), os.WriteFile(r.backupPath, backup.Bytes(), 0o600)))
-	r.RequireHealthy()
-}
-
-func (r *restoreRun) runRound(round int, injectFaults func(*restoreRun)) {
 	ctx, stop := context.WithCancel(r.t.Context())
 	var writers sync.WaitGroup
 	defer writers.Wait()
@@ -193,27 +139,21 @@ func (r *restoreRun) runRound(round int, injectFaults func(*restoreRun)) {
 		require.NoError(r.t, err)
 		source := rand.NewChaCha8([32]byte{byte(r.random.Uint32()), byte(round)})
 		writers.Go(func() {
-			err := writer.run(ctx, file, source, &r.hasFilledDisk)
+			err := writer.run(ctx, file, source)
 			if ctx.Err() == nil {
 				r.t.Errorf("image %s: %v", writer.name, err)
 			}
 		})
 	}
-	injectFaults(r)
+	for range commandCount {
+		r.runCommand()
+	}
 	r.destroyServers()
 	time.Sleep(200 * time.Millisecond) // A writer with a layout continues without servers.
 }
 
 // The second round may restore the backup of the first, across the history that lies between them.
-func TestRestoreAfterRandomCommands(t *testing.T) { runRestoreSeeds(t, (*restoreRun).runCommands) }
-
-// The faults of the second round hit a restored history.
-func TestRestoreAfterRandomOverlappingFaults(t *testing.T) {
-	t.Parallel()
-	runRestoreSeeds(t, (*restoreRun).runOverlappingFaults)
-}
-
-func runRestoreSeeds(t *testing.T, injectFaults func(*restoreRun)) {
+func TestRestoreAfterRandomCommands(t *testing.T) {
 	const imageSize, roundCount = 12 << 20, 2
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -231,7 +171,7 @@ func runRestoreSeeds(t *testing.T, injectFaults func(*restoreRun)) {
 			}
 			r.RunCLI("backup", r.backupPath)
 			for round := range roundCount {
-				r.runRound(round, injectFaults)
+				r.runRound(round)
 				t.Log(r.RunCLI("server", "restore", r.backupPath, "--config", r.Servers[0].ConfigPath))
 				r.StartAll()
 				for _, writer := range r.writers {

@@ -22,9 +22,9 @@ const (
 // layers assigns every directory tree to a layer, lowest first.
 // A package imports only from its own layer and lower ones.
 var layers = []struct{ name, trees string }{
-	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/diskhealth internal/eventloop internal/mutation internal/netfault internal/pathmtu internal/pki internal/rawsocket internal/throttle internal/wait"},
+	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/eventloop internal/mutation internal/netfault internal/pki internal/rawsocket internal/wait"},
 	{"wire", "internal/iscsi internal/nbd internal/nfs internal/oncrpc internal/scsi internal/vhostuser internal/virtio"},
-	{"library", "client internal/client internal/extentio internal/history internal/metadata internal/replication internal/retention"},
+	{"library", "client internal/extentio internal/history internal/metadata internal/replication internal/retention"},
 	{"node support", "internal/admin internal/config internal/daemon"},
 	{"daemon", "internal/agent internal/server internal/unit"},
 	{"command", "cmd internal/bench internal/cli internal/deployment internal/localcluster internal/top internal/transfer"},
@@ -35,9 +35,9 @@ var layers = []struct{ name, trees string }{
 var restrictions = []struct{ reason, importers, forbidden, allowed string }{
 	{"the state machine has no wire format and no I/O", "internal/metadata", "client internal", "internal/base internal/metadata internal/mutation"},
 	{"the checker is independent of what it checks", "internal/history", "client internal", "internal/base"},
-	{"a unit links no other node's code", "internal/unit", "client internal/agent internal/client internal/metadata internal/server", ""},
-	{"a host reaches other nodes only over the network", "client internal/agent internal/client", "internal/metadata internal/replication internal/server internal/unit", ""},
-	{"a server reaches other nodes only over the network", "internal/server", "client internal/agent internal/client internal/unit", "internal/unit/control"},
+	{"a unit links no other node's code", "internal/unit", "client internal/agent internal/metadata internal/server", ""},
+	{"a host reaches other nodes only over the network", "client internal/agent", "internal/metadata internal/replication internal/server internal/unit", ""},
+	{"a server reaches other nodes only over the network", "internal/server", "client internal/agent internal/unit", "internal/unit/control"},
 }
 
 func isInTrees(directory, trees string) bool {

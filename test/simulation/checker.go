@@ -33,7 +33,6 @@ type write struct {
 	startTime  time.Duration
 	saveTime   time.Duration // notSaved until its sync returns.
 	hasLanded  bool
-	successor  *write // The next write of the same burst to the block, or nil.
 }
 
 const notSaved time.Duration = math.MaxInt64
@@ -90,7 +89,7 @@ func (c *checker) checkConsistency() {
 }
 
 func (c *checker) beginWrite(host string, block target, isDiscard bool) *write {
-	w := &write{block.blockAddress, host, block.requester.Attachment, isDiscard, c.now, notSaved, false, nil}
+	w := &write{block.blockAddress, host, block.requester.Attachment, isDiscard, c.now, notSaved, false}
 	c.writes[w.blockAddress] = append(c.writes[w.blockAddress], w)
 	return w
 }
@@ -120,9 +119,6 @@ func (c *checker) checkRead(host string, address blockAddress, startTime time.Du
 		}
 	}
 	explainsData := func(w *write) bool {
-		if w.successor != nil && w.successor.saveTime < startTime {
-			return false
-		}
 		return (w == data || data == nil && w.isDiscard) && (newest == nil || w.saveTime >= newest.startTime)
 	}
 	if isUnwritten := newest == nil && data == nil; !isUnwritten && !slices.ContainsFunc(c.writes[address], explainsData) {

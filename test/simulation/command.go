@@ -90,7 +90,6 @@ func (c command) applyReserveOut(request reservation.Command) (err error) {
 	if keys := &c.replica.disk.keys; c.replica.unit.kind == thirdPartyUnit {
 		effects, err = keys.Reservations.Apply(request)
 	} else {
-		c.replica.prepareKeyChange(request)
 		effects, err = keys.Apply(request, c.nexus.InitiatorName == serverInitiatorName)
 	}
 	c.record("PERSISTENT RESERVE OUT", c.replica.name, request, err)

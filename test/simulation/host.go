@@ -150,7 +150,7 @@ func (c *client) useUnit(id base.UnitID, performIO func(*initiator) error) error
 		delete(c.initiators, id) // The next attempt registers the key again.
 		return err
 	}
-	if isRefused || !c.settleCommands(id) {
+	if isRefused || c.initiators[id].login(c.task) != nil {
 		return metadata.ErrFenced
 	}
 	return err

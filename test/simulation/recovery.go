@@ -68,7 +68,7 @@ func (s *simulation) haveServersJoined() bool {
 
 // switchHistory ends every key and session, as the takeover of a restore with the given term does.
 func (r *replica) switchHistory(term base.Term, highestKey base.Key) {
-	r.disk.blocks, r.durableKeys = r.cache, nil
+	r.disk.blocks = r.cache
 	clear(r.sessions)
 	if r.unit.kind != thirdPartyUnit {
 		r.disk.keys = admission.State{Term: term, Watermark: highestKey}
@@ -94,7 +94,7 @@ func (c *checker) beginHistory(state *metadata.State) {
 		for index := 0; index < blocksPerFile && err == nil; index++ {
 			address := blockAddress{file.ID, index}
 			if data := c.readBlocks(state, state.MapExtents(file, address.getRange(), 1)[0])[0]; data != nil {
-				data.saveTime, data.successor, c.writes[address] = c.now, nil, []*write{data}
+				data.saveTime, c.writes[address] = c.now, []*write{data}
 			}
 		}
 	}

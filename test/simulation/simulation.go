@@ -2,9 +2,8 @@
 // seed determines the cluster, the workload and every fault, so it replays its failure.
 //
 // The shipped code under test is the metadata state machine, the Raft core, the
-// fence driver, the reservation and admission state machines, the mirror planner,
-// and the client's layout cache and write-back pipeline. The rest of a
-// host, unit processes and the leader's request handling are models
+// fence driver, the reservation and admission state machines, and the mirror
+// planner. Hosts, unit processes and the leader's request handling are models
 // that follow the same protocol as the real ones.
 //
 // Messages are lost, delayed and reordered. After any step a node may pause, be
@@ -45,8 +44,6 @@ var firstHistory = base.History{ID: 1}
 type Options struct {
 	Seed  uint64
 	Trace io.Writer // Receives one line per notable step, if not nil.
-	// IsPipelined replaces most single writes by bursts.
-	IsPipelined bool
 	// DisabledProtection is removed from the models, to test the checker.
 	DisabledProtection mutation.Protection
 }

@@ -17,10 +17,9 @@ import (
 )
 
 var (
-	firstSeed         = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount         = flag.Uint64("seeds", 108, "number of seeds that TestSeeds runs")
-	replaySeed        = flag.Uint64("replay", 0, "seed whose trace TestReplay prints")
-	isReplayPipelined = flag.Bool("pipelined", false, "replay the seed of TestPipelinedSeeds")
+	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount  = flag.Uint64("seeds", 108, "number of seeds that TestSeeds runs")
+	replaySeed = flag.Uint64("replay", 0, "seed whose trace TestReplay prints")
 )
 
 // requiredSituations must each occur in TestSeeds, or it would prove little.
@@ -31,20 +30,10 @@ var requiredSituations = []string{
 	"old or empty server disk", "partition", "pause",
 	"queued command aborted", "secondary promoted", "server power loss", "snapshot restored",
 	"restore followed a relocation", "interrupted reuse record counted", "unit replica wiped", "write resumed after a fence", "server reverted", "leader lacks a mark",
-	"sessions closed by the leader", "preempt lost in a crash",
 	"cluster restored", "foreign node emptied", "disk trusted", "replica removed", "replica removal refused",
 }
 
-// requiredPipelinedSituations must each occur in TestPipelinedSeeds.
-var requiredPipelinedSituations = []string{
-	"batched allocation", "commit repeated", "log replayed directly", "log replayed through the server", "unsynced writes lost",
-}
-
-func TestSeeds(t *testing.T) { runSeeds(t, false, requiredSituations) }
-
-func TestPipelinedSeeds(t *testing.T) { runSeeds(t, true, requiredPipelinedSituations) }
-
-func runSeeds(t *testing.T, isPipelined bool, requiredSituations []string) {
+func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is so small that the default runs 6 times slower.
 	var mutex sync.Mutex
 	totals := make(map[string]int)
@@ -52,9 +41,9 @@ func runSeeds(t *testing.T, isPipelined bool, requiredSituations []string) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			report, err := Run(Options{Seed: seed, IsPipelined: isPipelined})
+			report, err := Run(Options{Seed: seed})
 			if err != nil {
-				t.Errorf("%v\nreplay: go test ./test/simulation -v -run TestReplay -replay %d -pipelined=%t", err, seed, isPipelined)
+				t.Errorf("%v\nreplay: go test ./test/simulation -v -run TestReplay -replay %d", err, seed)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -100,15 +89,15 @@ func TestRegressionSeeds(t *testing.T) {
 
 func TestReplay(t *testing.T) {
 	if *replaySeed != 0 {
-		if _, err := Run(Options{Seed: *replaySeed, IsPipelined: *isReplayPipelined, Trace: os.Stdout}); err != nil {
+		if _, err := Run(Options{Seed: *replaySeed, Trace: os.Stdout}); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		var traces [2]bytes.Buffer
 		for index := range traces {
-			if _, err := Run(Options{Seed: seed, IsPipelined: seed >= 8, Trace: &traces[index]}); err != nil {
+			if _, err := Run(Options{Seed: seed, Trace: &traces[index]}); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -70,7 +70,6 @@ type replica struct {
 
 	sessions       map[reservation.Nexus]sessionID
 	abortCounts    map[reservation.Nexus]int // Advancing one aborts the nexus's queued commands.
-	durableKeys    *admission.State          // What a crash leaves of disk.keys, if that is less.
 	reconciledTerm base.Term
 	mirror         *mirrorRole
 }
@@ -124,7 +123,6 @@ func (r *replica) startDaemon() {
 
 // crashDaemon keeps a random subset of the unflushed writes, or loses the whole disk if the mirror has it all.
 func (r *replica) crashDaemon() {
-	r.loseVolatilePreempts()
 	for index := range r.cache {
 		if r.drawChance(0.5) {
 			r.disk.blocks[index] = r.cache[index]
@@ -159,7 +157,6 @@ type configuration struct {
 }
 
 func (r *replica) configure(request configuration) error {
-	r.durableKeys = nil
 	if err := r.disk.keys.ObserveTerm(request.term); err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (m *unitManager) reconcile() error {
 			m.unit.suspectedEpoch = max(m.unit.suspectedEpoch, record.Epoch)
 		}
 	}
-	if next := control.PlanReplicaSet(record, control.Identity{}, statuses[:len(members)]); next != record {
+	if next := control.PlanReplicaSet(record, control.Identity{}, statuses); next != record {
 		command := metadata.SetMirrorState{Unit: m.unit.id, Expected: record, Next: next}
 		if err := submit(m.leader, m.task, command); err != nil {
 			return err

@@ -37,8 +37,6 @@ func (c *client) runWorkload(t *task) {
 			c.readCachedHoles()
 		case percentile < 60:
 			c.readBlock(name, index)
-		case percentile < 86 && c.IsPipelined:
-			c.runOperation(name, index, func(first target) error { return c.runBurst(name, first) })
 		case percentile < 92:
 			c.writeBlock(name, index, false)
 		default:

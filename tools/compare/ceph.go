@@ -13,7 +13,7 @@ const (
 	cephOSDMiB    = 2048
 )
 
-// cephConfig has two copies of the data, as mirrored units do. Without the RBD
+// cephConfig has one copy of the data, as unmirrored units do. Without the RBD
 // cache, Ceph commits every write before it replies.
 const cephConfig = `[osd]
 public_addr = 127.0.0.1
@@ -32,7 +32,7 @@ ms_bind_msgr1 = false
 auth_cluster_required = none
 auth_service_required = none
 auth_client_required = none
-osd_pool_default_size = 2
+osd_pool_default_size = 1
 osd_crush_chooseleaf_type = 0
 bluestore_block_size = %[3]d
 bluestore_debug_enforce_settings = ssd
@@ -65,13 +65,18 @@ func startCeph(t *trial) {
 	for index := range cephOSDCount {
 		id, uuid := strconv.Itoa(index), fmt.Sprintf("5f0e7c3a-0000-4000-8000-%012x", index)
 		t.recordError(os.Mkdir(t.getPath("osd"+id), 0o700))
-		t.createZeroedFile(t.getPath("osd"+id+"/block"), cephOSDMiB)
+		t.runCommand("dd", "if=/dev/zero", "of="+t.getPath("osd"+id+"/block"), "bs=1M", fmt.Sprint("count=", cephOSDMiB), "conv=fsync")
 		t.runCommand("ceph", "osd", "new", uuid)
 		t.runCommand("ceph-osd", "-i", id, "--mkfs", "--osd-uuid", uuid)
 		t.startServer("ceph-osd", "-f", "-i", id)
 	}
 	// A pool that is created before the last OSD is up can be left with inactive placement groups.
-	t.waitForOutput(fmt.Sprint(cephOSDCount, " up"), "ceph", "osd", "stat")
+	t.waitUntil(func() error {
+		if status := string(t.runCommand("ceph", "osd", "stat")); !strings.Contains(status, fmt.Sprint(cephOSDCount, " up")) {
+			return fmt.Errorf("expected %d OSDs up: %s", cephOSDCount, status)
+		}
+		return nil
+	})
 	t.runCommand("ceph", "osd", "pool", "create", "rbd", "256", "256")
 	t.runCommand("rbd", "pool", "init", "rbd")
 	for index := range t.imageCount {

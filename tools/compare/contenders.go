@@ -18,8 +18,7 @@ var contendersByName = map[string]func(*trial){
 	"fencefs-vhost-user":             newFencefsContender("--interface=vhost-user"),
 	"fencefs-mirrored-nbd":           newFencefsContender("--interface=nbd", "--unit-replicas=2", "--unit-engine=log"),
 	"fencefs-mirrored-vhost-user":    newFencefsContender("--interface=vhost-user", "--unit-replicas=2", "--unit-engine=log"),
-	"fencefs-agent":                  func(t *trial) { startFencefsAgents(t, 1) },
-	"fencefs-mirrored-agent":         func(t *trial) { startFencefsAgents(t, 2) },
+	"fencefs-agent":                  startFencefsAgents,
 	"nbdkit":                         startNbdkit,
 	"qemu-nbd":                       startQEMUNBD,
 	"qemu-storage-daemon":            func(t *trial) { startQEMUStorageDaemons(t, "nbd") },
@@ -27,8 +26,6 @@ var contendersByName = map[string]func(*trial){
 	"tgt":                            startBufferedTgt,
 	"tgt-direct":                     func(t *trial) { startTgt(t, "16", "--bstype", "rdwr", "--bsoflags", "direct") },
 	"ceph-rbd":                       startCeph,
-	"vitastor":                       func(t *trial) { startVitastor(t, commitAtSync) },
-	"vitastor-no-flush":              func(t *trial) { startVitastor(t, commitWithoutFlush) },
 }
 
 // newFencefsContender leaves the cluster to the generator.
@@ -36,10 +33,9 @@ func newFencefsContender(benchFlags ...string) func(*trial) {
 	return func(t *trial) { t.stopSignal, t.benchFlags = syscall.SIGTERM, benchFlags }
 }
 
-func startFencefsAgents(t *trial, replicaCount int) {
+func startFencefsAgents(t *trial) {
 	t.stopSignal = syscall.SIGTERM
-	t.startServer(*binaryPath, "up", "--dir", t.directory, "--units", strconv.Itoa(serverCount), "--hosts", strconv.Itoa(t.imageCount),
-		"--unit-replicas", strconv.Itoa(replicaCount))
+	t.startServer(*binaryPath, "up", "--dir", t.directory, "--units", strconv.Itoa(serverCount), "--hosts", strconv.Itoa(t.imageCount))
 	var manifest localcluster.Manifest
 	t.waitUntil(func() error {
 		data, err := os.ReadFile(t.getPath("cluster.json"))

@@ -73,13 +73,9 @@ func (t *trial) runFio(arguments ...string) (report fioReport) {
 	arguments = append(arguments, "--iodepth=16", "--group_reporting", "--verify_state_save=0", "--output-format=json", "--output="+reportPath)
 	for index := range t.imageCount {
 		url := strings.ReplaceAll(t.urls[index%len(t.urls)], "{image}", strconv.Itoa(index))
-		scheme, name, _ := strings.Cut(url, ":")
-		switch scheme + ":" {
-		case rbdScheme:
+		if name, isRBD := strings.CutPrefix(url, rbdScheme); isRBD {
 			arguments = append(arguments, "--name=job", "--ioengine=rbd", "--pool=rbd", "--rbdname="+name, "--thread", "--fsync=0", "--end_fsync=0")
-		case vitastorScheme:
-			arguments = append(arguments, "--name=job", "--ioengine=libfio_vitastor.so", "--conf="+t.getPath("vitastor.conf"), "--image="+name, "--thread")
-		default:
+		} else {
 			arguments = append(arguments, "--name=job", "--ioengine=nbd", "--uri="+url)
 		}
 	}

@@ -63,9 +63,7 @@ var suitesByName = map[string]suite{
 	// What QEMU can drive: one connection per image with 16 requests in flight.
 	"guest": {16, 256, []string{"fencefs-vhost-user", "fencefs-nbd", "qemu-nbd", "nbdkit", "qemu-storage-daemon-vhost-user"}, newWholeImageGenerator(
 		"--set=hosts=16", "--set=queue_depth_per_host=16", "--set=wait_for_sync=true")},
-	"fio": {16, 256, []string{"fencefs-agent", "qemu-nbd", "nbdkit"}, measureWithFio},
-	// The same with two copies. fio reaches the peers through their client libraries, and fencefs through NBD.
-	"replicated": {16, 256, []string{"fencefs-mirrored-agent", "ceph-rbd", "vitastor", "vitastor-no-flush"}, measureWithFio},
+	"fio": {16, 256, []string{"fencefs-agent", "qemu-nbd", "nbdkit", "ceph-rbd"}, measureWithFio},
 }
 
 func main() {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -136,21 +135,5 @@ func (t *trial) waitForPort(port string) {
 			conn.Close()
 		}
 		return err
-	})
-}
-
-// createZeroedFile allocates every block of a file that stands for a peer's disk.
-func (t *trial) createZeroedFile(path string, sizeMiB int) {
-	t.runCommand("dd", "if=/dev/zero", "of="+path, "bs=1M", fmt.Sprint("count=", sizeMiB), "conv=fsync")
-}
-
-// waitForOutput repeats a command until its output contains expected.
-func (t *trial) waitForOutput(expected, name string, arguments ...string) {
-	t.waitUntil(func() error {
-		output := t.runCommand(name, arguments...)
-		if !bytes.Contains(output, []byte(expected)) {
-			return fmt.Errorf("%s printed %q, expected %q", name, output, expected)
-		}
-		return nil
 	})
 }

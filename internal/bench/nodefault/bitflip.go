@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +18,7 @@ import (
 // flipsPerFile is high enough that the workload reads some of the corrupt blocks.
 const flipsPerFile = 200
 
-// flipStoredBits corrupts the data files of a running replica's store, and one random file of the store.
+// flipStoredBits corrupts the data file of a running replica's store, and one random file of the store.
 func (i *Injector) flipStoredBits(_ context.Context, victim *node) error {
 	random := rand.New(rand.NewPCG(i.drawSeed(), 0))
 	paths, err := filepath.Glob(filepath.Join(victim.DataDirectory, "store", "*"))
@@ -29,7 +28,7 @@ func (i *Injector) flipStoredBits(_ context.Context, victim *node) error {
 	otherPath := paths[random.IntN(len(paths))]
 	for _, path := range paths {
 		switch name := filepath.Base(path); {
-		case name == "ring" || strings.HasPrefix(name, "home-"):
+		case name == "log" || name == "data":
 			err = errors.Join(err, flipBits(path, flipsPerFile, random))
 		case path == otherPath:
 			err = errors.Join(err, flipBits(path, 1, random))

@@ -49,9 +49,6 @@ func NewInjector(cluster *localcluster.Cluster, random *rand.Rand, logger *log.L
 // RunEvent injects event and heals it, at endTime at the latest. It waits for
 // suitable victims, and skips the event if there are none before endTime.
 func (i *Injector) RunEvent(ctx context.Context, event workload.Event, endTime time.Time) error {
-	if event.Action == workload.FenceHost { // It claims no node, and the host heals it by renewing its key.
-		return i.fenceHosts(ctx, event.VictimCount)
-	}
 	var group errgroup.Group
 	selectors := i.listSelectors(event)
 	for _, selectVictim := range selectors {
@@ -63,7 +60,7 @@ func (i *Injector) RunEvent(ctx context.Context, event workload.Event, endTime t
 				i.logger.Printf("skipped %s: %v", event.Action, err)
 				return context.Cause(ctx)
 			}
-			heal, err := i.injectClaimed(ctx, event, claimed)
+			heal, err := i.injectClaimed(ctx, event.Action, claimed)
 			if err == nil {
 				err = wait.UntilTime(ctx, event.GetHealTime(endTime))
 			}
@@ -82,7 +79,7 @@ func (i *Injector) InjectFault(ctx context.Context, action workload.Action, vict
 	if err != nil {
 		return nil, err
 	}
-	return i.injectClaimed(ctx, workload.Event{Action: action}, claimed)
+	return i.injectClaimed(ctx, action, claimed)
 }
 
 // RunWithoutFault runs action while protected has no fault.
@@ -95,9 +92,9 @@ func (i *Injector) RunWithoutFault(ctx context.Context, protected *localcluster.
 	return action()
 }
 
-// injectClaimed applies event to the first of claimed. Healing releases them all.
-func (i *Injector) injectClaimed(ctx context.Context, event workload.Event, claimed []*node) (heal func() error, err error) {
-	action, victim, steps := event.Action, claimed[0], i.getFaultSteps(event)
+// injectClaimed applies action to the first of claimed. Healing releases them all.
+func (i *Injector) injectClaimed(ctx context.Context, action workload.Action, claimed []*node) (heal func() error, err error) {
+	victim, steps := claimed[0], i.getFaultSteps(action)
 	i.beforeFault(ctx, victim)
 	if record := i.landings[victim]; record != nil && action != workload.StallUnitQueue {
 		record.hadFault = true

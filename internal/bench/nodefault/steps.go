@@ -10,7 +10,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/bench/wait"
 	"github.com/fencefs/fencefs/internal/bench/workload"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -20,9 +19,8 @@ type step func(context.Context, *node) error
 
 type faultSteps struct{ inject, heal []step }
 
-// getFaultSteps returns what event does to a node. The node of a host fault is the host's agent.
-func (i *Injector) getFaultSteps(event workload.Event) faultSteps {
-	action := event.Action
+// getFaultSteps returns what action does to a node. The node of a host fault is the host's agent.
+func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 	start, reboot := newStep((*node).Start), newStep((*node).ClearRuntimeDirectory)
 	waitUntilReady := func(ctx context.Context, victim *node) error { return victim.WaitUntilReady(ctx) }
 	switch action {
@@ -44,14 +42,8 @@ func (i *Injector) getFaultSteps(event workload.Event) faultSteps {
 		return newPartition("mirror")
 	case workload.StallUnitQueue:
 		return faultSteps{[]step{setUnitFaults(control.Faults{IsQueueHeld: true})}, []step{setUnitFaults(control.Faults{})}}
-	case workload.SlowUnitDisk, workload.SlowLeaderDisk:
-		return newSwitchedFault(diskhealth.BuildFaultPath(time.Duration(event.LatencyMilliseconds) * time.Millisecond))
-	case workload.HangUnitDisk:
-		return newSwitchedFault(diskhealth.BuildFaultPath(diskhealth.Forever))
 	case workload.FillUnitDisk:
 		return faultSteps{[]step{setUnitFaults(control.Faults{IsDiskFull: true})}, []step{setUnitFaults(control.Faults{})}}
-	case workload.RemoveUnitReplica:
-		return i.newReplicaRemoval()
 	case workload.FlipUnitReplicaBits:
 		return faultSteps{[]step{i.flipStoredBits}, []step{i.stopNode, i.repairReplica}}
 	case workload.DropLeaderPackets, workload.DropUnitPackets, workload.DropAgentPackets:

@@ -40,7 +40,7 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 		selectVictim = func(context.Context) ([][]*node, error) { return [][]*node{i.cluster.Servers}, nil }
 	case workload.KillAgent, workload.DropAgentPackets:
 		selectVictim = selectAny(i.cluster.Agents)
-	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets, workload.SlowLeaderDisk:
+	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return [][]*node{{i.cluster.FindNode(status.Leader)}} })
 	case workload.WipeFollower:
 		selectVictim = i.selectByStatus(i.listRedundantFollowers)
@@ -110,16 +110,17 @@ func (i *Injector) listRedundantReplicas(status admin.Status, isPrimary bool) (c
 		return nil // A new leader may not yet have logged that a mirror stream has ended.
 	}
 	for _, unit := range status.Units {
-		var members []*node
+		var pair []*node
 		for _, replica := range unit.Replicas {
 			if candidate := i.cluster.FindNode(replica.Name); replica.IsUp && replica.IsInSync && i.isSettled(candidate) {
-				members = append(members, candidate)
+				pair = append(pair, candidate)
 			}
 		}
-		if len(members) > 1 && len(members) == len(unit.Replicas) {
-			victimIndex := slices.IndexFunc(unit.Replicas, func(replica admin.UnitReplica) bool { return replica.IsPrimary == isPrimary })
-			members[0], members[victimIndex] = members[victimIndex], members[0]
-			claims = append(claims, members)
+		if unit.Replicas[0].IsPrimary != isPrimary {
+			slices.Reverse(pair)
+		}
+		if len(pair) == 2 {
+			claims = append(claims, pair)
 		}
 	}
 	return claims

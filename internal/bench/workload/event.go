@@ -37,19 +37,10 @@ const (
 	RollBackUnitReplica      Action = "roll_back_unit_replica"
 	KillAgent                Action = "kill_agent"
 	FillUnitDisk             Action = "fill_unit_disk"
-	SlowUnitDisk             Action = "slow_unit_disk"
-	HangUnitDisk             Action = "hang_unit_disk"
-	SlowLeaderDisk           Action = "slow_leader_disk"
 	FlipUnitReplicaBits      Action = "flip_unit_replica_bits"
 	DropLeaderPackets        Action = "drop_leader_packets"
 	DropUnitPackets          Action = "drop_unit_packets"
 	DropAgentPackets         Action = "drop_agent_packets"
-)
-
-// Operators' commands.
-const (
-	FenceHost         Action = "fence_host"
-	RemoveUnitReplica Action = "remove_unit_replica"
 )
 
 // Actions on images.
@@ -68,9 +59,7 @@ var (
 	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages, InspectImages}
 	mediumActions = []Action{FillUnitDisk, FlipUnitReplicaBits, DropLeaderPackets, DropUnitPackets, DropAgentPackets} // Faults of disks and links.
 	commonActions = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
-	adminActions  = []Action{FenceHost, RemoveUnitReplica}
-	delayActions  = []Action{SlowUnitDisk, HangUnitDisk, SlowLeaderDisk}
-	allActions    = slices.Concat(commonActions, mediumActions, adminActions, delayActions)
+	allActions    = slices.Concat(commonActions, mediumActions)
 )
 
 // IsHostFault reports whether a disables hosts, whose images other hosts may then take.
@@ -81,7 +70,7 @@ func (a Action) IsNodeFault() bool { return !a.IsHostFault() && !slices.Contains
 
 // NeedsMirrors reports whether a applies only to units with two replicas.
 func (a Action) NeedsMirrors() bool {
-	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits || a == RemoveUnitReplica
+	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits
 }
 
 // NeedsAgents reports whether a applies to an agent.
@@ -111,11 +100,7 @@ type Event struct {
 	HostCount int `json:"hosts,omitempty"`
 	// IsOnSecondary applies a fault of a mirrored unit to its secondary instead of its primary.
 	IsOnSecondary bool `json:"secondary,omitempty"`
-	// LatencyMilliseconds is how long each flush of a slow disk takes.
-	LatencyMilliseconds int `json:"latency_ms,omitempty"`
 }
-
-func (a Action) hasLatency() bool { return a == SlowUnitDisk || a == SlowLeaderDisk }
 
 // UnmarshalJSON applies the defaults of omitted fields.
 func (e *Event) UnmarshalJSON(data []byte) error {
@@ -132,18 +117,13 @@ func (e Event) validate(v *validator, prefix string, w *Workload) {
 		checkRange(v, prefix+"images", *e.ImageCount, 0, int64(w.ImageCount))
 	}
 	v.require(e.Action != FlipUnitReplicaBits || !e.IsOnSecondary, "%ssecondary is true, but %s applies only to a primary", prefix, e.Action)
-	if e.Action.hasLatency() {
-		checkRange(v, prefix+"latency_ms", e.LatencyMilliseconds, 1, time.Hour.Milliseconds())
-	} else {
-		v.require(e.LatencyMilliseconds == 0, "%slatency_ms does not apply to %s", prefix, e.Action)
-	}
 	maxVictimCount, otherHostCount := w.UnitCount, w.HostCount
 	switch {
-	case e.Action.IsHostFault() || e.Action.NeedsAgents() || e.Action == FenceHost:
+	case e.Action.IsHostFault() || e.Action.NeedsAgents():
 		maxVictimCount, otherHostCount = w.HostCount, max(0, w.HostCount-e.VictimCount)
 	case e.Action == KillAllServers:
 		maxVictimCount = ServerCount
-	case slices.Contains(serverActions, e.Action) || e.Action == DropLeaderPackets || e.Action == SlowLeaderDisk:
+	case slices.Contains(serverActions, e.Action) || e.Action == DropLeaderPackets:
 		maxVictimCount = 1
 	}
 	checkRange(v, prefix+"count", e.VictimCount, 0, int64(maxVictimCount))
@@ -171,9 +151,6 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 		if !slices.Contains(imageActions, event.Action) {
 			event.Duration = new(maxDurations[random.IntN(len(maxDurations))] * Seconds(random.Float64()))
 		}
-		if action.hasLatency() {
-			event.LatencyMilliseconds = 50 << random.IntN(7)
-		}
 		if !event.Action.IsNodeFault() {
 			event.ImageCount = new(1 + random.IntN(max(1, w.ImageCount/w.HostCount)))
 			event.HostCount = random.IntN(min(w.HostCount, 4))
@@ -198,14 +175,6 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 	}
 	for at := drawInterval(); at < w.Duration; at += drawInterval() {
 		w.Events = append(w.Events, Event{At: at, Action: InspectImages, VictimCount: 1, ImageCount: new(min(2, w.ImageCount))})
-	}
-	const faultsPerCommand = 3
-	actions = slices.DeleteFunc(slices.Clone(adminActions), isUnsupported)
-	for at := drawInterval(); at < w.Duration; at += faultsPerCommand * drawInterval() {
-		addEvent(at, actions[random.IntN(len(actions))])
-	}
-	for at := drawInterval(); at < w.Duration; at += faultsPerMediumFault * drawInterval() {
-		addEvent(at, delayActions[random.IntN(len(delayActions))])
 	}
 }
 

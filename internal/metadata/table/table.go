@@ -78,36 +78,12 @@ func loadRows[Row any](reader *codec.Reader, insert func(Row)) error {
 	if err := reader.Read(&rowCount); err != nil {
 		return err
 	}
-	// Decoding and inserting take about as long, so a large table loads on two cores.
-	const batchSize, queuedBatchCount = 4096, 8
-	var err error
-	batches := make(chan []Row, queuedBatchCount)
-	go func() {
-		defer close(batches)
-		var buffers [queuedBatchCount + 2][]Row // One more is being filled, and one inserted.
-		for index := 0; rowCount > 0 && err == nil; index = (index + 1) % len(buffers) {
-			count := min(rowCount, batchSize)
-			buffers[index], rowCount = slices.Grow(buffers[index][:0], count)[:count], rowCount-count
-			err = readRows(reader, buffers[index])
-			if err == nil {
-				batches <- buffers[index]
-			}
-		}
-	}()
-	for batch := range batches {
-		for _, row := range batch {
-			insert(row)
-		}
-	}
-	return err
-}
-
-func readRows[Row any](reader *codec.Reader, rows []Row) error {
-	for index := range rows {
-		err := reader.Read(&rows[index])
-		if err != nil {
+	var row Row
+	for range rowCount {
+		if err := reader.Read(&row); err != nil {
 			return err
 		}
+		insert(row)
 	}
 	return nil
 }

@@ -269,7 +269,7 @@ struct handoff_result {
     handoff_answer answer;
 };
 
-/* REPORT_CHANGE, of a size or a limit, is procedure 3 of that program. It takes the usage_arguments of an open, and returns a status_result. */
+/* REPORT_RESIZE is procedure 3 of that program. It takes the usage_arguments of an open, and returns a status_result. */
 
 const MAX_CHALLENGE_LENGTH = 1024;
 
@@ -302,56 +302,6 @@ struct history_result {
     bool is_upgraded;
 };
 
-const MAX_LOAD_COUNT = 1024;
-
-struct file_load {
-    unsigned hyper file;
-    /* Requests per second, as a mean over hours. 0 reports nothing. */
-    unsigned hyper load;
-};
-
-struct load_arguments {
-    unsigned hyper client;
-    file_load loads<MAX_LOAD_COUNT>;
-};
-
-/* 0 is no limit. */
-struct file_limits {
-    unsigned hyper file;
-    unsigned hyper iops;
-    unsigned hyper bytes_per_second;
-};
-
-struct limits_result {
-    status status;
-    file_limits limits<MAX_LOAD_COUNT>;
-};
-
-const MAX_RANGE_COUNT = 64;
-
-struct byte_range {
-    unsigned hyper offset;
-    unsigned hyper length;
-};
-
-struct allocate_arguments {
-    attachment_reference reference;
-    byte_range ranges<MAX_RANGE_COUNT>;
-};
-
-struct writable_extent {
-    byte_range bytes;
-    unsigned int unit;
-    unsigned hyper storage;
-    /* READ_WRITE_DATA, and otherwise INVALID_DATA. */
-    bool is_committed;
-};
-
-struct allocate_result {
-    status status;
-    writable_extent extents<>;
-};
-
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -372,10 +322,7 @@ program COMPANION_PROGRAM {
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
         role_result CHECK_HANDOFF(handoff_arguments) = 24;
         role_result RECORD_HANDOFF(attachment_reference) = 25;
-        allocate_result ALLOCATE_EXTENTS(allocate_arguments) = 80;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
-        limits_result EXCHANGE_LOADS(load_arguments) = 60;
-        status_result CLOSE_SESSIONS(units_arguments) = 70;
     } = 1;
 } = 543581542;

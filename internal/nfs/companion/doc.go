@@ -68,11 +68,7 @@
 // On any file, LAYOUTGET(RW, offset, length, minlength) grants [offset,
 // offset+length) and allocates at least [offset, offset+minlength). New extents
 // are INVALID_DATA and zeroed on the unit. LAYOUTCOMMIT of any byte commits the
-// whole extent. Such a commit may be sent before the flush, since it exposes only zeros
-// or the file's own writes. One that changes the size follows the flush.
-//
-// The holder of an image's write layout can instead send ALLOCATE_EXTENTS, which allocates
-// many ranges in one log entry, all or none. It changes neither the layout nor its stateid.
+// whole extent.
 //
 // # Fetching extents without allocation
 //
@@ -104,8 +100,7 @@
 //  1. Stops using the key: closes its iSCSI sessions and forgets all layouts.
 //     Uncommitted extents keep only their space, so the writes in them count as unsent.
 //  2. RETIRE_KEY, which starts a fence if none has started. A client also uses it
-//     to settle I/O on a unit that it cannot reach (safety rule 6), if
-//     CLOSE_SESSIONS answers ERR_INVALID for that unit.
+//     to settle I/O on a unit that it cannot reach (safety rule 6).
 //  3. ISSUE_KEY, then step 5 of start-up.
 //  4. For each file with retained writes, a take (an image) or REGRANT of each
 //     revoked range that has such writes (an ordinary file). Both wait until the

@@ -16,8 +16,8 @@ const (
 var (
 	// QueryHandoffProcedure takes a HandoffQuery, and returns a HandoffResult.
 	QueryHandoffProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 2}
-	// ReportChangeProcedure takes the UsageArguments of an open, and returns a StatusResult.
-	ReportChangeProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 3}
+	// ReportResizeProcedure takes the UsageArguments of an open, and returns a StatusResult.
+	ReportResizeProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 3}
 )
 
 // CheckHandoff revokes a destination, with ERR_NO_HANDOFF, unless the older members are ready for stage.

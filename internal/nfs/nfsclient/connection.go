@@ -18,7 +18,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
-	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -48,9 +47,7 @@ type Config struct {
 	History *base.HistoryID
 	// StoreHistory, if not nil, runs before the first request to a leader of a new history.
 	StoreHistory func(HistoryChange) error
-	// ObserveServers, if not nil, receives each new list of the servers' addresses. It must not block.
-	ObserveServers func(addresses []string)
-	Logger         *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Connection carries calls to whichever server leads. A call that loses its
@@ -61,7 +58,6 @@ type Connection struct {
 	cancel      context.CancelCauseFunc
 	monitorDone chan struct{}
 	servers     serverList
-	dialer      tunnel.Dialer
 	history     *historyBinding
 	session     atomic.Pointer[Session] // The newest session, or nil.
 
@@ -73,8 +69,7 @@ type Connection struct {
 // Dial connects to the leader, and waits for one to be elected until ctx ends.
 func Dial(ctx context.Context, config Config) (*Connection, error) {
 	c := &Connection{config: config, history: newHistoryBinding(config.History), monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
-	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1), observe: config.ObserveServers, leadersByFollower: map[string]string{}}
-	c.dialer = tunnel.Dialer{DialDirect: config.Dial, TLS: config.TLS, ListRelays: c.servers.listFollowers}
+	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1)}
 	var err error
 	c.leader, err = c.joinLeader(ctx)
 	if err != nil {

@@ -5,12 +5,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
-	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -26,8 +22,6 @@ const (
 	// maxProbeInterval. Otherwise a thousand searching clients delay the election.
 	minProbeInterval = 100 * time.Millisecond
 	maxProbeInterval = companion.HeartbeatInterval
-	// certificateRetryInterval is the time between attempts on a server after a certificate error.
-	certificateRetryInterval = 2 * time.Second
 )
 
 // searchResult is how the polling of one server ended.
@@ -44,9 +38,6 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 	searching, stopSearching := context.WithCancel(ctx)
 	defer stopSearching()
 	results, isPolled := make(chan searchResult), map[string]bool{}
-	errorsByAddress := map[string]error{}
-	ticker, logLimiter := time.NewTicker(certificateRetryInterval), rate.Sometimes{Interval: time.Minute}
-	defer ticker.Stop()
 	for resultCount := 0; ; {
 		for _, address := range c.servers.list() {
 			if !isPolled[address] && leader == nil {
@@ -64,23 +55,12 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 		select {
 		case <-c.servers.changed:
 			continue
-		case <-ticker.C:
-			if searching.Err() == nil {
-				logLimiter.Do(func() {
-					c.config.Logger.Warn("waiting for a leader", "servers", slices.Sorted(maps.Keys(isPolled)), "errors", errorsByAddress)
-				})
-				// Either certificate may have been renewed, so those servers are polled again.
-				maps.DeleteFunc(isPolled, func(address string, _ bool) bool { return errorsByAddress[address] != nil })
-				resultCount -= len(errorsByAddress)
-				clear(errorsByAddress)
-			}
-			continue
 		case result = <-results:
 			resultCount++
 		}
 		switch {
 		case result.err != nil:
-			errorsByAddress[result.address] = fmt.Errorf("server %s: %w", result.address, result.err)
+			err = errors.Join(err, fmt.Errorf("server %s: %w", result.address, result.err))
 		case leader == nil:
 			c.config.Logger.Info("connected to the leader", "address", result.address)
 			leader = result.transport
@@ -90,7 +70,6 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 		}
 	}
 	if leader == nil {
-		err = errors.Join(slices.Collect(maps.Values(errorsByAddress))...)
 		return nil, fmt.Errorf("find the leader: %w", errors.Join(context.Cause(ctx), err))
 	}
 	return leader, nil
@@ -119,7 +98,7 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if transport == nil {
-		socket, err := c.dialer.DialContext(ctx, "tcp", address)
+		socket, err := c.config.Dial(ctx, "tcp", address)
 		if err == nil {
 			socket, err = oncrpc.StartTLS(ctx, rawsocket.New(socket), nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
 		}
@@ -130,18 +109,8 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
 		}, c.newUsageProgram())
 	}
-	err := c.checkLeadership(ctx, newCompanionClient(transport.Call))
-	if follower, isFollower := errors.AsType[notLeaderError](err); isFollower {
-		c.servers.recordFollower(address, follower.leaderAddress)
-	}
-	return transport, err
+	return transport, c.checkLeadership(ctx, newCompanionClient(transport.Call))
 }
-
-// notLeaderError is the answer of a follower.
-type notLeaderError struct{ leaderAddress string }
-
-func (e notLeaderError) Error() string { return e.Unwrap().Error() }
-func (notLeaderError) Unwrap() error   { return companion.ERR_NOT_LEADER }
 
 func (c *Connection) checkLeadership(ctx context.Context, server companion.Client) error {
 	result, err := server.GetLeader(ctx)
@@ -152,7 +121,7 @@ func (c *Connection) checkLeadership(ctx context.Context, server companion.Clien
 		return err
 	}
 	if c.servers.learn(result); !result.IsLeader {
-		return notLeaderError{result.LeaderAddress}
+		return companion.ERR_NOT_LEADER
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 type AttachmentHandler interface {
 	GetUsage(ctx context.Context, file base.FileID, owner string) (companion.Usage, error)
 	QueryHandoff(ctx context.Context, file base.FileID, owner string, stage companion.HandoffStage) companion.HandoffAnswer
-	HandleChange(file base.FileID, owner string)
+	HandleResize(file base.FileID, owner string)
 }
 
 // newUsageProgram serves the program of companion.GetUsageProcedure.
@@ -52,13 +52,13 @@ func dispatchAttachmentCall(ctx context.Context, handler AttachmentHandler, requ
 			return nil, err
 		}
 		return &companion.HandoffResult{Answer: handler.QueryHandoff(ctx, base.FileID(query.File), string(query.Owner), query.Stage)}, nil
-	case companion.ReportChangeProcedure.Number:
+	case companion.ReportResizeProcedure.Number:
 		var arguments companion.UsageArguments
 		err := nfs.Unmarshal(request.Arguments, &arguments)
 		if err != nil {
 			return nil, err
 		}
-		handler.HandleChange(base.FileID(arguments.File), string(arguments.Owner))
+		handler.HandleResize(base.FileID(arguments.File), string(arguments.Owner))
 		return new(companion.StatusResult), nil
 	default:
 		return nil, oncrpc.ErrProcedureUnavailable

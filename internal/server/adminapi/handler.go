@@ -75,8 +75,6 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.RenameImage, leader.renameImage)
 	addChange(r, admin.MoveImage, leader.moveImage)
 	addChange(r, admin.PinImage, leader.pinImage)
-	addChange(r, admin.LimitImage, leader.limitImage)
-	addChange(r, admin.PreallocateImage, leader.preallocateImage)
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
 	addQuery(r, admin.WatchImage, leader.watchImage)
 
@@ -89,9 +87,6 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.AddUnit, leader.addUnit)
 	addChange(r, admin.AddExternalUnit, leader.addExternalUnit)
 	addChange(r, admin.DrainUnit, leader.drainUnit)
-	addQuery(r, admin.RebalanceUnits, leader.rebalanceUnits)
-	addQuery(r, admin.ListRelocations, leader.listRelocations)
-	addChange(r, admin.CancelRelocations, leader.cancelRelocations)
 	addChange(r, admin.RemoveUnit, leader.removeUnit)
 	addChange(r, admin.RecheckUnit, leader.recheckUnit)
 	addChange(r, admin.AddUnitReplica, leader.addUnitReplica)

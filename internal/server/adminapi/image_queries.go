@@ -40,7 +40,6 @@ func (l leader) describeImage(name string, file metadata.File) admin.Image {
 		AttachedHosts:  listAttachedHosts(l.state, file),
 		Host:           file.Image.Host,
 		IsPinned:       file.Image.Pinned,
-		Limits:         file.Limits,
 	}
 }
 
@@ -100,11 +99,8 @@ func (l leader) listWaitReasons(file metadata.File) []string {
 	for _, id := range l.state.ListFileUnits(file) {
 		if unit, err := l.state.GetUnit(id); err == nil && l.getUnitState(unit) != admin.UnitInService {
 			reasons = append(reasons, fmt.Sprintf("unit %s is %s", unit.Name, l.getUnitState(unit)))
-		} else if unit.DiskState >= metadata.DiskFull {
-			reasons = append(reasons, fmt.Sprintf("space for first writes, because a disk of unit %s is full", unit.Name))
 		}
 	}
-	reasons = append(reasons, l.ListStalls(file.ID)...)
 	for _, layout := range l.state.ListFileLayouts(file.ID) {
 		if fence, found := l.state.FindFence(layout.Key); found {
 			reasons = append(reasons, l.describeFence(fence))

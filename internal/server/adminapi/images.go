@@ -108,11 +108,7 @@ func (l leader) createImage(_ context.Context, request admin.CreateImageRequest)
 }
 
 func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageRequest) error {
-	file, err := l.lookupImage(request.Name)
-	if err == nil && request.Force {
-		err = l.FenceStalledHolders(file.ID)
-	}
-	if err != nil {
+	if _, err := l.lookupImage(request.Name); err != nil {
 		return err
 	}
 	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error {
@@ -144,7 +140,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	command := metadata.ResizeImage{
 		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force && l.state.GetClusterVersion() >= base.ClusterVersion2,
 	}
-	defer l.ReportChange(file.ID)
+	defer l.ReportResize(file.ID)
 	resize := func() error {
 		for { // One command frees a bounded number of extents.
 			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)
@@ -223,21 +219,6 @@ func (l leader) pinImage(ctx context.Context, request admin.PinImageRequest) err
 	return err
 }
 
-// minBandwidthLimit catches a missing size suffix, with which each request would wait for minutes.
-const minBandwidthLimit = 64 << 10
-
-func (l leader) limitImage(_ context.Context, request admin.LimitImageRequest) error {
-	file, err := l.lookupImage(request.Name)
-	if err != nil {
-		return err
-	}
-	if bandwidth := request.BytesPerSecond; bandwidth != nil && *bandwidth > 0 && *bandwidth < minBandwidthLimit {
-		return fmt.Errorf("bandwidth is %d bytes per second, expected 0 or at least %v", *bandwidth, config.Size(minBandwidthLimit))
-	}
-	defer l.ReportChange(file.ID)
-	return propose(l, metadata.LimitImage{File: file.ID, IOPS: request.IOPS, BytesPerSecond: request.BytesPerSecond})
-}
-
 func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRequest) (progress admin.RelocationProgress, err error) {
 	file, err := l.lookupImage(request.Name)
 	if err != nil {
@@ -247,13 +228,7 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 	if err != nil {
 		return progress, admin.NewNotFoundError("unit", request.Unit)
 	}
-	if file.DestinationUnit != 0 { // A rebalance would move the data back.
-		err = l.planRelocation(file.ID, 0)
-		if err != nil {
-			return progress, err
-		}
-	}
-	_, err = l.RelocatePaced(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
+	_, err = l.RelocateBatch(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
 	l.View(func(state *metadata.State) { progress.RemainingBytes = state.GetBytesOutsideUnit(file.ID, unit.ID) })
 	return progress, err
 }

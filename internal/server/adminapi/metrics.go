@@ -4,7 +4,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fencefs/fencefs/internal/admin"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 )
 
 // NewStatusCollector exports what 'fencefs status' shows, as fencefs_cluster_*
@@ -35,12 +34,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("capacity_bytes", "Capacity of the pool.", float64(status.CapacityBytes))
 	emitGauge("allocated_bytes", "Space that files own.", float64(status.AllocatedBytes))
 	emitGauge("pending_fences", "Fences that some unit has not confirmed.", float64(status.PendingFenceCount))
-	emitGauge("silent_hosts", "Hosts that hold files and do not renew their leases.", float64(len(l.listSilentHosts())))
 	emitGauge("replaced_disks", "Nodes that joined with an empty or replaced disk, until that is acknowledged.", float64(len(l.listReplacedDisks())))
 	for _, server := range status.Servers {
 		labels = prometheus.Labels{"server": server.Name}
 		emitGauge("server_caught_up", "1 if the server votes and follows the end of the log.", convertBool(server.IsCaughtUp))
-		emitGauge("server_slow", "1 if the server stores log entries well after a majority.", convertBool(server.IsSlow))
 	}
 	for _, unit := range status.Units {
 		labels = prometheus.Labels{"unit": unit.Name}
@@ -50,12 +47,6 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		for _, replica := range unit.Replicas {
 			labels["replica"] = replica.Name
 			emitGauge("replica_in_sync", "1 if the replica is up and has every saved write.", convertBool(replica.IsUp && replica.IsInSync))
-			emitGauge("replica_file_system_used_ratio", "Used share of the replica's file system.", replica.Disk.UsedPercent()/100)
-			for _, condition := range []diskhealth.Condition{diskhealth.Slow, diskhealth.Full, diskhealth.Hung} {
-				labels["condition"] = string(condition)
-				emitGauge("replica_disk_condition", "1 if the replica's disk is in this condition.", convertBool(replica.Disk.Condition == condition))
-			}
-			delete(labels, "condition")
 		}
 	}
 }

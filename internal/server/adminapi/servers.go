@@ -22,7 +22,6 @@ func (l leader) describeServers() []admin.Server {
 			Peer:       config.Peer{Name: member.Name, NFSAddress: member.NFSAddress, RaftAddress: member.RaftAddress, AdminAddress: member.AdminAddress},
 			Role:       string(role),
 			IsCaughtUp: member.IsCaughtUp && member.IsVoter,
-			IsSlow:     member.IsSlow,
 			MatchIndex: member.MatchIndex,
 		}
 	})

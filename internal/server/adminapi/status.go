@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
@@ -19,7 +18,6 @@ const poolWarningPercent = 80
 
 func (l leader) getStatus(context.Context, admin.Empty) (admin.Status, error) {
 	status := l.summarizeCluster()
-	status.Warnings = append(status.Warnings, listRepeatedFences(l.state.ListEvents(0), time.Now())...)
 	for range l.scanImages {
 		status.ImageCount++
 	}
@@ -52,10 +50,7 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
 	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
-	status.Warnings = append(status.Warnings, l.listOverdueFences()...)
 	status.IsHealthy = len(status.Warnings) == 0
-	status.Warnings = append(status.Warnings, describeSilentHosts(l.listSilentHosts())...)
-	status.Warnings = append(status.Warnings, listFileSystemWarnings(status.Units)...)
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
 	if status.ClusterVersion < base.NewestClusterVersion {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
@@ -73,15 +68,19 @@ func listHealthProblems(status admin.Status) []string {
 	for _, server := range status.Servers {
 		if !server.IsCaughtUp {
 			problems = append(problems, fmt.Sprintf("server %s is down or behind", server.Name))
-		} else if server.IsSlow {
-			problems = append(problems, fmt.Sprintf("the disk or link of server %s is slow: it stores log entries over 100 ms after a majority", server.Name))
 		}
 	}
 	for _, unit := range status.Units {
 		if unit.State != admin.UnitInService {
 			problems = append(problems, joinDetail(fmt.Sprintf("unit %s is %s", unit.Name, unit.State), unit.Reason))
 		}
-		problems = append(problems, listReplicaProblems(unit)...)
+		for _, replica := range unit.Replicas {
+			if !replica.IsUp {
+				problems = append(problems, fmt.Sprintf("replica %s is down", replica.Name))
+			} else if !replica.IsInSync {
+				problems = append(problems, fmt.Sprintf("replica %s is resynchronizing", replica.Name))
+			}
+		}
 	}
 	return problems
 }

@@ -63,11 +63,9 @@ func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) ad
 		HasOldDisk: l.Units.HasOldDisk(unit, replica),
 		IsUp:       l.Units.GetReplicaStatus(unit.ID, replica.Name) != nil || unit.ThirdParty && l.Units.IsReachable(unit.ID),
 	}
-	l.describeDisk(unit, replica, &result)
 	result.IsInSync = unit.IsInSync(replica) && !result.HasOldDisk
 	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {
-		progress := primary.Mirror.GetSecondary(unit.Mirror, slices.Index(unit.Replicas, replica))
-		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(progress.ResyncOffset))
+		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(primary.Mirror.ResyncOffset))
 	}
 	return result
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
-	"github.com/fencefs/fencefs/internal/server/balance"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/rangelock"
 	"github.com/fencefs/fencefs/internal/server/units"
@@ -73,8 +72,6 @@ type Coordinator struct {
 	*metastore.Leader
 	// Units manages the storage units.
 	Units *units.Manager
-	// Loads has the hosts' reports.
-	Loads balance.Loads
 
 	config    Config
 	startTime time.Time
@@ -113,7 +110,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 // Run does the leader's background work until the term ends.
 func (c *Coordinator) Run() {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){c.Units.Run, c.expireClients, c.reclaimFiles, c.drainUnits, c.relocateFiles, c.recordUnitLoads, c.reportEvents} {
+	for _, run := range []func(context.Context){c.Units.Run, c.expireClients, c.reclaimFiles, c.drainUnits, c.reportEvents} {
 		group.Go(func() { run(c.Context()) })
 	}
 	group.Wait()

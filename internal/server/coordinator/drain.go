@@ -33,8 +33,10 @@ func (c *Coordinator) drainUnits(ctx context.Context) {
 		for _, unit := range units {
 			state := c.Clone()
 			for _, id := range state.ListUnitFiles(unit.ID) {
-				file, _ := state.GetFile(id)
-				subject := fmt.Sprintf("%s on unit %s", describeFile(file), unit.Name)
+				subject := fmt.Sprintf("file %d on unit %s", id, unit.Name)
+				if file, _ := state.GetFile(id); file.IsImage {
+					subject = fmt.Sprintf("image %q on unit %s", file.Image.Name, unit.Name)
+				}
 				drain := &fileDrain{coordinator: c, file: id, unit: unit.ID}
 				c.Units.Jobs.Add(drainJob, subject, drain.runStep)
 			}
@@ -53,7 +55,7 @@ type fileDrain struct {
 	unreadable *unreadableError
 }
 
-// runStep moves a part of the file.
+// runStep moves one batch.
 func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 	var hasWork bool
 	command := metadata.BeginRelocation{File: d.file, Unit: d.unit}
@@ -68,11 +70,13 @@ func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 	if !hasWork {
 		return jobs.Progress{IsDone: true}, nil
 	}
-	isDone, err := d.coordinator.RelocatePaced(ctx, command)
+	startTime := time.Now()
+	moveCount, err := d.coordinator.RelocateBatch(ctx, command)
 	if unreadable, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable && len(command.Excluded) < maxExcludedRanges {
 		d.unreadable = &unreadableError{command.Excluded.Union(unreadable.blocks), unreadable.cause}
-	} else if isDone && d.unreadable != nil {
+	} else if err == nil && moveCount == 0 && d.unreadable != nil {
 		err, d.unreadable = d.unreadable, nil // They may have been overwritten by the next attempt.
 	}
-	return jobs.Progress{IsDone: isDone}, err
+	// The pause lets even the writer of the only file run half of the time.
+	return jobs.Progress{IsDone: moveCount == 0, Pause: time.Since(startTime)}, err
 }

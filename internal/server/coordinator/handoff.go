@@ -109,8 +109,8 @@ func (c *Coordinator) queryHandoff(ctx context.Context, member metadata.Attachme
 	}
 }
 
-// ReportChange tells the clients that have file open to read its size and limits, in the background. They also poll, so a failure only delays that.
-func (c *Coordinator) ReportChange(file base.FileID) {
+// ReportResize tells the clients that have file open to read its size, in the background. They also poll, so a failure only delays that.
+func (c *Coordinator) ReportResize(file base.FileID) {
 	var opens []metadata.Open
 	c.View(func(state *metadata.State) {
 		opens = slices.DeleteFunc(state.ListOpens(file), func(open metadata.Open) bool {
@@ -122,7 +122,7 @@ func (c *Coordinator) ReportChange(file base.FileID) {
 		go func() {
 			ctx, cancel := context.WithTimeout(c.Context(), c.config.MaxWait)
 			defer cancel()
-			_ = c.config.Recaller.ReportChange(ctx, open.Client, file, open.Owner)
+			_ = c.config.Recaller.ReportResize(ctx, open.Client, file, open.Owner)
 		}()
 	}
 }

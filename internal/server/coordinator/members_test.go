@@ -104,6 +104,6 @@ func (f *fixture) QueryHandoff(context.Context, base.ClientID, base.FileID, stri
 	return 0, ErrCannotAnswer
 }
 
-func (f *fixture) ReportChange(context.Context, base.ClientID, base.FileID, string) error {
+func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
 	return ErrCannotAnswer
 }

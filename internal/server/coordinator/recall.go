@@ -35,8 +35,8 @@ type Recaller interface {
 	QueryUsage(ctx context.Context, client base.ClientID, file base.FileID, owner string) (Usage, error)
 	// QueryHandoff asks client, once, whether the attachment of owner to file is ready for a stage of a handoff.
 	QueryHandoff(ctx context.Context, client base.ClientID, file base.FileID, owner string, stage HandoffStage) (HandoffAnswer, error)
-	// ReportChange tells client, once, that the size or a limit of file, which owner has open, has changed.
-	ReportChange(ctx context.Context, client base.ClientID, file base.FileID, owner string) error
+	// ReportResize tells client, once, that the size of file, which owner has open, has changed.
+	ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error
 }
 
 const (
@@ -164,9 +164,6 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 	silenceTimeout, returnDeadline := c.getSilenceTimeout(r.isStock), r.startTime.Add(c.config.LeaseTime)
 	for ctx.Err() == nil {
 		changed := c.WatchChange()
-		if len(c.ListStalls(r.File)) > 0 { // The holder cannot save its writes, which is not its fault.
-			returnDeadline = time.Now().Add(c.config.LeaseTime)
-		}
 		if time.Now().After(returnDeadline) {
 			// A stall of the log delays the holder's commit and return, so it is not the holder's fault.
 			logDelay := c.measureLogDelay()
@@ -190,42 +187,10 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(min(timeout, c.config.LeaseTime/4)):
+		case <-time.After(timeout):
 		case <-ctx.Done():
 		}
 	}
-}
-
-// ListStalls describes each unit of a file that delays all I/O, with the cause.
-func (c *Coordinator) ListStalls(id base.FileID) (stalls []string) {
-	var fileUnits []metadata.Unit
-	c.View(func(state *metadata.State) {
-		file, _ := state.GetFile(id)
-		for _, unitID := range state.ListFileUnits(file) {
-			unit, _ := state.GetUnit(unitID)
-			fileUnits = append(fileUnits, unit)
-		}
-	})
-	for _, unit := range fileUnits {
-		if cause := c.Units.DescribeStall(unit.ID); cause != "" {
-			stalls = append(stalls, fmt.Sprintf("unit %s, because %s", unit.Name, cause))
-		}
-	}
-	return stalls
-}
-
-// FenceStalledHolders fences the holders of a file on a stalled unit, whose recall timers would not run.
-func (c *Coordinator) FenceStalledHolders(id base.FileID) (err error) {
-	stalls := c.ListStalls(id)
-	if len(stalls) == 0 {
-		return nil
-	}
-	var layouts []metadata.Layout
-	c.View(func(state *metadata.State) { layouts = state.ListFileLayouts(id) })
-	for _, layout := range layouts {
-		err = errors.Join(err, c.FenceKey(layout.Key, "a forced deletion cannot wait for "+stalls[0]))
-	}
-	return err
 }
 
 // measureLogDelay waits until every earlier proposal has been applied, and returns how long that took.

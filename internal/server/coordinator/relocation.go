@@ -11,12 +11,13 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
-	"github.com/fencefs/fencefs/internal/server/balance"
 	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
+	// relocationBatchSize bounds the copy during which a file has no layout, and so a guest's stall.
+	relocationBatchSize = 32 << 20
 	// maxRelocationCount bounds the batches that are in memory at a time.
 	maxRelocationCount = 4
 	// sparseCopySize is the granularity at which a copy skips zeros.
@@ -31,7 +32,7 @@ var errCopyTimeout = fmt.Errorf("the copy took longer than %v", copyTimeout)
 
 // RelocateBatch recalls the layouts of a file and moves one batch of the extents that command selects.
 func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginRelocation) (moveCount int, err error) {
-	command.MaxBytes = cmp.Or(command.MaxBytes, balance.MaxBatchSize)
+	command.MaxBytes = relocationBatchSize
 	deadline := time.Now().Add(c.config.MaxWait)
 	for delay := retryInterval / 8; ; delay = min(2*delay, maxAttemptDelay) {
 		moveCount, err = c.attemptRelocation(ctx, command)

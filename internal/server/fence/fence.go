@@ -42,7 +42,7 @@ type Log interface {
 	// ReadIndex succeeds only if the term was still current after the call began.
 	ReadIndex(ctx context.Context) error
 	// WaitForOtherUnits announces that this unit has preempted keys. It returns once
-	// every other unit that can answer has preempted those that had layouts, or after a lease.
+	// every other unit in service has preempted those that had layouts, or after a lease.
 	WaitForOtherUnits(ctx context.Context, keys []base.Key) error
 	// Propose returns once command has been applied.
 	Propose(ctx context.Context, command metadata.Command[metadata.None]) error

@@ -141,7 +141,7 @@ func convertLogError(err error) error {
 // or free space. The frequent commands concern one file and wake nobody.
 func isClusterChange(command any) bool {
 	switch command.(type) {
-	case metadata.GetLayout, metadata.AllocateExtents, metadata.CommitLayout, metadata.ReturnLayout, metadata.RecallLayout,
+	case metadata.GetLayout, metadata.CommitLayout, metadata.ReturnLayout, metadata.RecallLayout,
 		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
@@ -62,7 +61,7 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 	secured, isTLS := stream.(*tls.Conn)
 	if isTLS {
 		identity := pki.GetPeerIdentity(new(secured.ConnectionState()))
-		if identity.Role != pki.RoleServer || requestsTunnel(secured) {
+		if identity.Role != pki.RoleServer {
 			return stream, Peer{Host: identity.Name, Role: identity.Role}, nil
 		}
 		if source, err = readRelayHeader(stream); err != nil {
@@ -71,10 +70,6 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 	}
 	host, err := s.findStockHost(source)
 	return stream, Peer{Host: host, isRelayed: isTLS}, err
-}
-
-func requestsTunnel(stream *tls.Conn) bool {
-	return stream.ConnectionState().ServerName == tunnel.ServerName
 }
 
 func getSourceAddress(transport net.Conn) (netip.Addr, error) {

@@ -21,7 +21,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		// The history's id is part of the version, since a reconciliation stores the one that an upgrade assigns.
 		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID)
 		switch {
-		case status == nil || !slices.Contains(unit.Replicas, r.address) || r.getEvictionTime(unit) > 0:
+		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
 			if hasRestarted := status.ReconciledTerm == 0; !hasRestarted || r.mayResume(unit) {
 				err := r.reconcile(ctx, unit, status.ProcessID, hasRestarted)

@@ -12,12 +12,12 @@ import (
 // ErrUnprovenCopy refuses to make a replica the only copy while the other may be newer.
 var ErrUnprovenCopy = errors.New("nothing shows that the remaining copy is the newest")
 
-// CheckReplicaRemoval fails unless the replica that would be the primary has every saved write.
+// CheckReplicaRemoval fails unless the replica that would remain has every saved write.
 // The in-sync set is not enough: a member's disk can have come back old since it was recorded.
 func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, removed metadata.Replica) error {
-	remaining, found := unit.FindPrimaryWithout(removed)
+	remaining, hasPeer := unit.FindPeer(removed)
 	l, hasLink := m.links.find(unit.ID)
-	if !found {
+	if !hasPeer || !unit.IsInSync(remaining) {
 		return nil // The metadata refuses it.
 	}
 	if !hasLink {
@@ -107,7 +107,8 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 	primary := unit.GetPrimary()
 	status := m.GetReplicaStatus(unit.ID, primary.Name)
-	secondary, isSecondaryAwaited := m.findSilentSecondary(unit)
+	secondary, hasPeer := unit.FindPeer(primary)
+	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && m.GetReplicaStatus(unit.ID, secondary.Name) == nil
 	switch isOld := m.HasOldDisk(unit, primary) || unit.Status == metadata.UnitQuarantined; {
 	case unit.ThirdParty:
 		return Wait{WaitForPortal, primary}
@@ -122,14 +123,4 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 	default:
 		return Wait{WaitForPortal, primary}
 	}
-}
-
-// findSilentSecondary returns an in-sync secondary that does not answer.
-func (m *Manager) findSilentSecondary(unit metadata.Unit) (metadata.Replica, bool) {
-	for _, secondary := range unit.ListInSyncSecondaries() {
-		if m.GetReplicaStatus(unit.ID, secondary.Name) == nil {
-			return secondary, true
-		}
-	}
-	return metadata.Replica{}, false
 }

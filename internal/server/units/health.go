@@ -16,7 +16,7 @@ import (
 func (l *link) superviseUnit(ctx context.Context) {
 	reachableTime := time.Now()
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
-		// A session alone proves nothing: a unit may answer pings, but no preempt.
+		// A session alone proves nothing: a unit whose disk hangs answers pings, but no preempt.
 		if requestTime := l.fenceRequestTime.Load(); requestTime != nil {
 			reachableTime = *requestTime
 		} else if l.fenceSession.Load() != nil {
@@ -29,8 +29,6 @@ func (l *link) superviseUnit(ctx context.Context) {
 		if !unit.ThirdParty {
 			l.replicas.update(ctx, unit.Replicas, l.newReplica)
 			l.logFailure(ctx, "cannot record the unit's state", l.recordReplicaChanges(unit))
-			l.logFailure(ctx, "cannot evict a replica", l.evictReplica(ctx, unit))
-			l.logFailure(ctx, "cannot record the state of the unit's disks", l.recordDiskState(unit))
 		}
 	})
 }
@@ -45,10 +43,9 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 		return err
 	}
 	statuses, _ := l.listStatuses(unit)
-	primary := statuses[unit.Mirror.PrimaryIndex]
-	hasSilentMember := slices.ContainsFunc(unit.Mirror.ListInSyncSecondaries(), func(index int) bool { return statuses[index] == nil })
+	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
 	switch isQuarantined := unit.Status == metadata.UnitQuarantined; {
-	case primary == nil, hasSilentMember: // The silent replica may have the data.
+	case primary == nil, unit.Mirror.IsRedundant() && secondary == nil: // The silent replica may have the data.
 	case !isQuarantined && primary.QuarantineReason != "":
 		_, err = metastore.Propose(l.leader, metadata.QuarantineUnit{Unit: l.id, Reason: primary.QuarantineReason})
 	case isQuarantined && l.findServingPrimary(unit) != nil: // It is back on its current disk.
@@ -67,7 +64,7 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	if next.PrimaryIndex == unit.Mirror.PrimaryIndex {
 		return next, true
 	}
-	// A promotion can make the secondary the only copy, so it must have answered well after the primary last did.
+	// A promotion makes the secondary the only copy, so it must have answered well after the primary last did.
 	secondary, found := l.replicas.find(unit.Replicas[next.PrimaryIndex])
 	if !found {
 		return unit.Mirror, false
@@ -76,11 +73,10 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	return next, latest.status == statuses[next.PrimaryIndex] && time.Since(latest.requestTime) < failureTimeout/2
 }
 
-func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses []*control.Status, isPortalSilent bool) base.ReplicaSet {
+func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) base.ReplicaSet {
 	// A primary that has lost its secondary refuses logins too, but then it is the secondary that failed.
-	primary := statuses[unit.Mirror.PrimaryIndex]
-	if isPortalSilent && primary != nil && primary.Mirror.State == control.MirrorSynchronized && unit.Mirror.IsRedundant() {
-		statuses = slices.Clone(statuses)
+	primary, secondary := statuses[unit.Mirror.PrimaryIndex], statuses[unit.Mirror.GetSecondaryIndex()]
+	if isPortalSilent && unit.Mirror.IsRedundant() && primary != nil && secondary != nil && primary.Mirror.State == control.MirrorSynchronized {
 		statuses[unit.Mirror.PrimaryIndex] = nil
 	}
 	return control.PlanReplicaSet(getAssignedSet(unit), identity, statuses)
@@ -106,11 +102,9 @@ func getAssignment(unit metadata.Unit, replica metadata.Replica) control.MirrorA
 func describeMirrorChange(unit metadata.Unit, next base.ReplicaSet) string {
 	switch {
 	case next.PrimaryIndex != unit.Mirror.PrimaryIndex:
-		return fmt.Sprintf("primary %s failed, stopped or restarted", unit.GetPrimary().Name)
-	case next.Epoch == unit.Mirror.Epoch:
-		return "resynchronization finished"
+		return fmt.Sprintf("primary %s failed or restarted", unit.GetPrimary().Name)
 	case next.IsRedundant():
-		return "a secondary failed or stopped"
+		return "resynchronization finished"
 	default:
 		return "primary continues alone"
 	}

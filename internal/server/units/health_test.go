@@ -17,7 +17,7 @@ func TestSilentPortalDeposesOnlyASynchronizedPrimary(t *testing.T) {
 		control.MirrorBlocked:      {Epoch: 2, PrimaryIndex: 0},
 	} {
 		primary := &control.Status{IsServing: true, Mirror: control.MirrorStatus{State: state, Epoch: 1}}
-		if next := chooseMirrorState(unit, control.Identity{}, []*control.Status{primary, secondary}, true); next != expected {
+		if next := chooseMirrorState(unit, control.Identity{}, [2]*control.Status{primary, secondary}, true); next != expected {
 			t.Errorf("a %s primary with a silent portal gave %+v, expected %+v", state, next, expected)
 		}
 	}

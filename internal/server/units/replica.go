@@ -3,15 +3,11 @@ package units
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/eviction"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -24,7 +20,6 @@ type replica struct {
 	// requestMutex makes each request that changes the process atomic with the
 	// read of the state that it carries, so an older state never follows a newer one.
 	requestMutex sync.Mutex
-	closeSlots   *semaphore.Weighted // For calls of CloseSessions.
 
 	mutex sync.Mutex
 	observation
@@ -33,7 +28,6 @@ type replica struct {
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
 	refusal         string   // Why the latest answer was ignored, if it was.
-	backoff         eviction.Backoff
 }
 
 // observation is the latest status of a process.
@@ -44,7 +38,7 @@ type observation struct {
 }
 
 func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
-	transport := &http.Transport{DialContext: c.dialControlPort, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 5}
+	transport := &http.Transport{DialContext: c.dialControlPort, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
 	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term, GetHistory: c.GetHistory}
 }
 
@@ -52,22 +46,19 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 	now := time.Now()
 	return &replica{
 		link: l, address: address, client: l.config.newControlClient(l.leader.Term(), address),
-		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime), closeSlots: semaphore.NewWeighted(1),
+		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime),
 	}
 }
 
 func (r *replica) run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.keepConfigured(ctx) })
-	changes := make(chan struct{})
-	group.Go(func() { r.watchMirror(ctx, changes) })
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		r.pollStatus(ctx)
 		select {
 		case <-ticker.C:
-		case <-changes:
 		case <-ctx.Done():
 		}
 	}
@@ -77,11 +68,8 @@ func (r *replica) run(ctx context.Context) {
 
 func (r *replica) pollStatus(ctx context.Context) {
 	requestTime := time.Now()
-	pollContext, cancel := context.WithTimeout(ctx, failureTimeout)
-	defer cancel()
-	status, err := r.client.GetStatus(pollContext)
+	status, err := r.client.GetStatus(ctx)
 	if err != nil {
-		r.client.HTTP.CloseIdleConnections() // They share the path that failed, and a new dial can find another.
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
 		r.setRefusal("")
 		return
@@ -107,7 +95,7 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 		return
 	}
 	if previous := r.status; previous == nil || previous.ReconciledTerm != status.ReconciledTerm ||
-		previous.IsServing != status.IsServing || !hasSameMirrorState(&previous.Mirror, &status.Mirror) {
+		previous.IsServing != status.IsServing || previous.Mirror.State != status.Mirror.State {
 		defer r.link.leader.NotifyChange()
 	}
 	if r.answerTime = time.Now(); status.ReconciledTerm == 0 && (r.status == nil || r.status.ReconciledTerm != 0) {
@@ -117,11 +105,6 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 	if status.IsServing {
 		r.witnessDeadline = r.answerTime.Add(r.link.config.WitnessTime)
 	}
-}
-
-func hasSameMirrorState(a, b *control.MirrorStatus) bool {
-	isEqual := func(a, b control.SecondaryStatus) bool { return a.State == b.State }
-	return a.State == b.State && a.IsLeaving == b.IsLeaving && slices.EqualFunc(a.Secondaries, b.Secondaries, isEqual)
 }
 
 // observe returns the latest observation. isKnown is false while the process has
@@ -170,9 +153,9 @@ func (m *Manager) GetReplicaStatus(id base.UnitID, name string) *control.Status 
 }
 
 // listStatuses returns the statuses of the replicas of unit, by index, and whether they suffice for a decision.
-func (l *link) listStatuses(unit metadata.Unit) (statuses []*control.Status, areKnown bool) {
+func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasPerUnit]*control.Status, areKnown bool) {
 	var observations [metadata.MaxReplicasPerUnit]observation
-	statuses, areKnown = make([]*control.Status, len(unit.Replicas)), true
+	areKnown = true
 	for index, address := range unit.Replicas {
 		r, isKnown := l.replicas.find(address)
 		if isKnown {
@@ -181,8 +164,6 @@ func (l *link) listStatuses(unit metadata.Unit) (statuses []*control.Status, are
 		statuses[index], areKnown = observations[index].status, areKnown && isKnown
 	}
 	// A status from before the primary's restart can miss flushes that the primary's disk has lost.
-	restartTime := observations[unit.Mirror.PrimaryIndex].restartTime
-	return statuses, areKnown && !slices.ContainsFunc(unit.Mirror.ListInSyncSecondaries(), func(index int) bool {
-		return statuses[index] != nil && !observations[index].requestTime.After(restartTime)
-	})
+	primary, secondary := observations[unit.Mirror.PrimaryIndex], observations[unit.Mirror.GetSecondaryIndex()]
+	return statuses, areKnown && (secondary.status == nil || secondary.requestTime.After(primary.restartTime))
 }

@@ -186,7 +186,7 @@ func (p *planner) assessRisks() {
 			}
 		}
 		if len(unit.Replicas) > 1 {
-			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s uses replica %s, which will overwrite its mirrors.", unit.Name, unit.GetPrimary().Name))
+			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s uses replica %s, which will overwrite the other.", unit.Name, unit.GetPrimary().Name))
 		}
 	}
 	if paths := p.MissingPaths[0]; len(paths) > 0 {

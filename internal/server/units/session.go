@@ -11,7 +11,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/fence"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -25,9 +24,6 @@ func (c Config) logIn(ctx context.Context, term base.Term, unit metadata.Unit, i
 	if len(unit.Replicas) > 1 {
 		login.SilenceTimeout = failureTimeout
 	}
-	if unit.ThirdParty {
-		ctx = pathmtu.WithoutProbe(ctx)
-	}
 	return initiator.Login(ctx, login)
 }
 
@@ -38,9 +34,6 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 	})
 	defer cancel()
 	session, err := l.config.logIn(ctx, l.leader.Term(), unit, initiatorName)
-	if fenceSession := l.fenceSession.Load(); fenceSession != nil && errors.Is(err, pathmtu.ErrBlackHole) {
-		fenceSession.Close() // Its small commands still succeed, which would keep the mirror from taking over.
-	}
 	if err != nil {
 		l.logFailure(ctx, "cannot log in", err)
 		return
@@ -169,8 +162,7 @@ func (m *Manager) IsReachable(id base.UnitID) bool {
 }
 
 // awaitsPreempt reports whether key had layouts, and a unit in service has yet to preempt it.
-// With skipsFailedUnits, a unit that cannot answer does not count.
-func (m *Manager) awaitsPreempt(key base.Key, skipsFailedUnits bool) bool {
+func (m *Manager) awaitsPreempt(key base.Key) bool {
 	var pendingUnits []base.UnitID
 	m.leader.View(func(state *metadata.State) {
 		if pending, _ := state.FindFence(key); pending.LayoutCount > 0 {
@@ -184,9 +176,6 @@ func (m *Manager) awaitsPreempt(key base.Key, skipsFailedUnits bool) bool {
 		l, found := m.links.find(id)
 		if !found {
 			return true
-		}
-		if unit, _, _ := m.getUnit(id); skipsFailedUnits && l.describeReplicaFailure(unit) != "" {
-			return false
 		}
 		preemptedKeys := l.preemptedKeys.Load()
 		return preemptedKeys == nil || !slices.Contains(*preemptedKeys, key)
@@ -221,11 +210,9 @@ func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error 
 	l.link.fenceRequestTime.Store(nil)
 	l.link.preemptedKeys.Store(&keys)
 	l.NotifyChange()
-	startTime := time.Now()
+	deadline := time.Now().Add(l.link.config.SuspendTimeout)
 	return l.WaitUntil(ctx, pollInterval, func() bool {
-		waitTime := time.Since(startTime)
-		return waitTime > l.link.config.SuspendTimeout ||
-			!slices.ContainsFunc(keys, func(key base.Key) bool { return l.link.awaitsPreempt(key, waitTime > failureTimeout/2) })
+		return time.Now().After(deadline) || !slices.ContainsFunc(keys, l.link.awaitsPreempt)
 	})
 }
 

@@ -72,24 +72,13 @@ type zeroer struct {
 // listRangesToZero returns the next batch, which is empty if the reserve is full and no release is due.
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
 	z.leader.View(func(state *metadata.State) {
-		if size := getRefillSize(state, unit); state.GetUnitSpace(z.id).Zeroed < max(zeroedReserve, size) || !state.HasZeroedRun(z.id, contiguousReserve) {
-			ranges = state.ListDirtyRanges(z.id, maxRangesPerRecord, size)
+		if state.GetUnitSpace(z.id).Zeroed < zeroedReserve || !state.HasZeroedRun(z.id, contiguousReserve) {
+			ranges = state.ListDirtyRanges(z.id, maxRangesPerRecord, maxZeroingBytes)
 		} else if time.Since(z.batchTime) > releaseInterval {
 			ranges = listFreedRanges(state, unit)
 		}
 	})
 	return ranges
-}
-
-// getRefillSize returns the size of a batch that refills the reserve. Zeroing the never-used
-// end of one of the cluster's own units costs no I/O, so a large unit does that in large batches.
-func getRefillSize(state *metadata.State, unit metadata.Unit) uint64 {
-	const batchesPerUnit = 1024
-	lowest := state.ListDirtyRanges(unit.ID, 1, unit.Size)
-	if unit.ThirdParty || len(lowest) == 0 || uint64(lowest[0].End) != unit.Size || lowest[0].Start < unit.FreedEnd {
-		return maxZeroingBytes
-	}
-	return max(unit.Size/batchesPerUnit/maxZeroingBytes, 1) * maxZeroingBytes
 }
 
 // listFreedRanges returns a batch of dirty ranges, without the never-used end of unit.

@@ -12,7 +12,6 @@ import (
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/diskhealth"
 	"github.com/fencefs/fencefs/internal/unit/admission"
 )
 
@@ -74,10 +73,9 @@ type Status struct {
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
-	QuarantineReason string            `json:"quarantine_reason,omitempty"`
-	Mirror           MirrorStatus      `json:"mirror"`
-	Counters         Counters          `json:"counters"`
-	Disk             diskhealth.Report `json:"disk"`
+	QuarantineReason string       `json:"quarantine_reason,omitempty"`
+	Mirror           MirrorStatus `json:"mirror"`
+	Counters         Counters     `json:"counters"`
 }
 
 // NeedsReconcile reports whether the process has yet to be reconciled for term

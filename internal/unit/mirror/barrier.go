@@ -2,12 +2,9 @@ package mirror
 
 import (
 	"cmp"
-	"sync"
 	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/unit/control"
-	"github.com/fencefs/fencefs/internal/unit/mirror/quorum"
 )
 
 // Barrier is one asynchronous Flush or Confirm. It may be reused once it has passed.
@@ -25,19 +22,17 @@ type Barrier struct {
 // Flush makes every change that has returned durable on each in-sync replica.
 // If that needs no waiting, it returns true and does not call OnComplete.
 func (v *Volume) Flush(barrier *Barrier) bool {
-	// The counter is drawn before the members are read, so a flush that skips a
+	// The counter is drawn before requiredLink is read, so a flush that skips the
 	// secondary has a lower counter than the first one that waits for it.
-	p := v.primary.Load()
-	counter := p.issuedCounter.Add(1)
-	barrier.volume, barrier.counter, barrier.localErr, barrier.remoteErr = v, counter, nil, nil
-	barrier.pendingCount.Store(2)
-	isWaiting, err := p.enqueueBarrier(flushBarrier, barrier)
-	if !isWaiting {
-		barrier.completeRemotePart(err)
+	counter := v.issuedCounter.Add(1)
+	barrier.volume, barrier.counter = v, counter
+	barrier.pendingCount.Store(1)
+	if link := v.requiredLink.Load(); link != nil {
+		barrier.pendingCount.Store(2)
+		link.enqueueBarrier(barrier)
 	}
 	v.store.RaiseFlushCounter(base.FlushCounter(counter))
-	_, isComplete := v.store.Flush(barrier)
-	if !isComplete || barrier.pendingCount.Add(-1) > 0 {
+	if _, isComplete := v.store.Flush(barrier); !isComplete || barrier.pendingCount.Add(-1) > 0 {
 		return false
 	}
 	if barrier.remoteErr != nil {
@@ -51,13 +46,13 @@ func (v *Volume) Flush(barrier *Barrier) bool {
 // Confirm proves that this replica is still the primary. If that needs no
 // waiting, it returns true and does not call OnComplete.
 func (v *Volume) Confirm(barrier *Barrier) bool {
-	barrier.volume, barrier.counter, barrier.localErr = v, 0, nil
-	barrier.pendingCount.Store(1)
-	isWaiting, err := v.primary.Load().enqueueBarrier(confirmBarrier, barrier)
-	if err != nil {
-		barrier.completeRemotePart(err)
+	link := v.requiredLink.Load()
+	if link != nil {
+		barrier.volume, barrier.counter = v, 0
+		barrier.pendingCount.Store(1)
+		link.enqueueBarrier(barrier)
 	}
-	return !isWaiting && err == nil
+	return link == nil
 }
 
 // WaitFor runs Volume.Flush or Volume.Confirm to completion.
@@ -89,92 +84,4 @@ func (b *Barrier) completePart() {
 		b.volume.options.AcknowledgedCounter.Raise(b.counter)
 	}
 	b.OnComplete(err)
-}
-
-func completeBarriers(barriers []*Barrier, err error) {
-	for _, barrier := range barriers {
-		barrier.completeRemotePart(err)
-	}
-}
-
-func (p *primary) enqueueBarrier(kind barrierKind, barrier *Barrier) (isWaiting bool, err error) {
-	isWaiting, err = p.barriers.enqueue(kind, barrier)
-	if isWaiting {
-		for _, link := range p.sequencer.links.list() {
-			link.wakeSender()
-		}
-	}
-	return isWaiting, err
-}
-
-// barrierKind selects a queue. A confirmation must not wait behind a flush.
-type barrierKind int
-
-const (
-	confirmBarrier barrierKind = iota
-	flushBarrier
-	barrierKindCount
-)
-
-// barrierSet holds the barriers that wait for secondaries.
-type barrierSet struct {
-	// lastTickets lets a link cover all barriers so far with one record per kind.
-	lastTickets [barrierKindCount]atomic.Uint64
-
-	mutex    sync.Mutex
-	epoch    control.Epoch
-	isClosed bool
-	queues   [barrierKindCount]quorum.Queue[*replicator, *Barrier]
-}
-
-func (s *barrierSet) enqueue(kind barrierKind, barrier *Barrier) (isWaiting bool, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
-		return false, ErrNotPrimary
-	}
-	ticket, isWaiting := s.queues[kind].Enqueue(barrier)
-	if isWaiting {
-		s.lastTickets[kind].Store(uint64(ticket))
-	}
-	return isWaiting, nil
-}
-
-func (s *barrierSet) acknowledge(member *replicator, kind barrierKind, ticket quorum.Ticket, passed []*Barrier) []*Barrier {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.queues[kind].Acknowledge(member, ticket, passed)
-}
-
-// addMember makes barriers wait for member for the rest of its epoch.
-func (s *barrierSet) addMember(member *replicator) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if member.epoch == s.epoch {
-		for kind := range s.queues {
-			s.queues[kind].AddMember(member)
-		}
-	}
-}
-
-func (s *barrierSet) beginEpoch(epoch control.Epoch, members []*replicator) (passed []*Barrier) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.epoch = epoch
-	return s.replaceMembersLocked(members)
-}
-
-// close returns the waiting barriers, and makes later ones fail.
-func (s *barrierSet) close() []*Barrier {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isClosed = true
-	return s.replaceMembersLocked(nil)
-}
-
-func (s *barrierSet) replaceMembersLocked(members []*replicator) (released []*Barrier) {
-	for kind := range s.queues {
-		released = append(released, s.queues[kind].ReplaceMembers(members...)...)
-	}
-	return released
 }

@@ -1,71 +1,89 @@
 package mirror
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-const (
-	maxCopyBlockCount = 128
-	// concurrentReadCount hides the latency of the disks and the network.
-	concurrentReadCount = 32
-)
-
-type copyBuffer struct {
-	data     [maxCopyBlockCount * base.BlockSize]byte
-	versions [maxCopyBlockCount]store.Change
+// chunkContent is the result of a read that did not exclude changes.
+type chunkContent struct {
+	extent base.DeviceRange
+	data   []byte
+	// startCounter is the issued flush counter before the read.
+	startCounter uint64
 }
 
-var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
-
-// copyBlocks sends link the current versions of up to maxCopyBlockCount ascending blocks, with their change numbers.
-func (p *primary) copyBlocks(link *link, blocks []store.BlockNumber) (dataSize int, err error) {
-	if len(blocks) == 0 {
-		return 0, nil
-	}
-	buffer := copyBuffers.Get().(*copyBuffer)
-	defer copyBuffers.Put(buffer)
-	w := p.sequencer.startWatch(blocks...)
-	defer p.sequencer.stopWatch(w)
-	versions, err := buffer.readVersions(p.volume.store, blocks)
-	if err != nil {
-		return 0, err
-	}
-	for _, version := range versions {
-		if version.Kind != store.ChangeInvalidate {
-			continue
-		}
-		// A repair is a new record, so w then drops this version. Otherwise an older copy must give an error too.
-		err := p.repairBlock(version.Block)
-		if errors.Is(err, errNoIntactCopy) {
-			p.volume.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", version.Block.Offset(), "error", err)
-		} else if err != nil {
-			return 0, err
-		}
-	}
-	dataSize = p.sequencer.sendCopies(link, w, versions)
-	p.volume.copiedBytes.Add(uint64(dataSize))
-	return dataSize, nil
+func (v *Volume) readChunk(extent base.DeviceRange, buffer []byte) (chunkContent, error) {
+	content := chunkContent{extent, buffer, v.issuedCounter.Load()}
+	return content, v.Read(buffer, extent.Start)
 }
 
-// readVersions reads each run of consecutive blocks with one call.
-func (b *copyBuffer) readVersions(source store.Store, blocks []store.BlockNumber) ([]store.Change, error) {
-	var group errgroup.Group
-	group.SetLimit(concurrentReadCount)
-	for next := 0; next < len(blocks); {
-		first, end := next, next+1
-		for end < len(blocks) && blocks[end] == blocks[end-1]+1 {
-			end++
-		}
-		group.Go(func() error {
-			return source.ReadVersions(b.data[first*base.BlockSize:end*base.BlockSize], blocks[first], b.versions[first:end])
-		})
-		next = end
+// copyChunkIfDifferent makes the secondary's copy of a chunk equal to the primary's. It may overwrite content.data.
+func (v *Volume) copyChunkIfDifferent(link *link, content chunkContent) error {
+	digest := sha256.Sum256(content.data)
+	comparison := newRangeRecord(recordCompare, content.extent)
+	comparison.payload = digest[:]
+	if reply, err := link.call(comparison); err != nil || reply.value == 1 {
+		return err
 	}
-	return b.versions[:len(blocks)], group.Wait()
+	defer v.locks.excludeChanges(content.extent)()
+	if changes := v.changes.Load(); changes == nil || changes.hasChangedSince(content.extent, content.startCounter) {
+		return v.readAndSendRange(link, content.extent, content.data)
+	}
+	// Reading again would hold the lock, which hosts and neighboring chunks wait for, across disk reads.
+	return v.sendContent(link, content.extent, content.data)
+}
+
+// copyRange sends the content of extent to the secondary. buffer has the length of extent.
+func (v *Volume) copyRange(link *link, extent base.DeviceRange, buffer []byte) error {
+	defer v.locks.excludeChanges(extent)()
+	return v.readAndSendRange(link, extent, buffer)
+}
+
+// readAndSendRange is copyRange for a caller that excludes changes.
+func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []byte) error {
+	if extent.IsEmpty() {
+		return nil
+	}
+	err := v.store.Read(buffer[:extent.Length()], extent.Start)
+	if err == nil {
+		return v.sendContent(link, extent, buffer)
+	}
+	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
+	if !isCorrupt || v.requiredLink.Load() != nil {
+		return err
+	}
+	block := base.NewRange(corruption.Offset, base.BlockSize)
+	err = v.restoreBlock(link, block.Start)
+	if errors.Is(err, errNoIntactCopy) { // An older version must give an error too.
+		v.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", block.Start, "error", err)
+		link.enqueue(newRangeRecord(recordInvalidate, block))
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(
+		v.readAndSendRange(link, base.DeviceRange{Start: extent.Start, End: block.Start}, buffer),
+		v.readAndSendRange(link, base.DeviceRange{Start: block.End, End: extent.End}, buffer))
+}
+
+// sendContent sends data, the content of extent, with its holes as deallocations. The caller excludes changes.
+func (v *Volume) sendContent(link *link, extent base.DeviceRange, data []byte) error {
+	for !extent.IsEmpty() {
+		run, err := v.store.AllocationStatus(extent)
+		if err != nil {
+			return err
+		}
+		change := newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length))
+		if run.IsAllocated {
+			change = newWriteRecord(data[:run.Length], extent.Start)
+		}
+		link.enqueue(change)
+		v.copiedBytes.Add(uint64(len(change.payload)))
+		extent.Start, data = change.getRange().End, data[run.Length:]
+	}
+	return nil
 }

@@ -19,14 +19,11 @@ func (v *Volume) encodeIdentity() []byte {
 	return fmt.Appendf(nil, "%s\x00%s", v.options.TargetName, encoded)
 }
 
-// checkHello refuses the primary of another unit, of a larger size or of another history.
+// checkHello refuses the primary of another unit or another history.
 func (v *Volume) checkHello(hello record) error {
 	targetName, encoded, hasHistory := bytes.Cut(hello.payload, []byte{0})
 	if hello.recordType != recordHello || string(targetName) != v.options.TargetName {
 		return fmt.Errorf("this replica belongs to target_name %s", v.options.TargetName)
-	}
-	if uint64(hello.offset) > v.store.Size() {
-		return fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
 	}
 	var primaryHistory base.History
 	if hasHistory {

@@ -5,38 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/fencefs/fencefs/internal/unit/mirror/quorum"
-	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-const (
-	// replyTimeout ends a stream whose secondary sends heartbeats but does not answer, as with a hung disk.
-	replyTimeout = 15 * time.Second
-	// nonmemberStallTimeout is how long the full outbox of a secondary that is no member may stall the hosts' writes.
-	nonmemberStallTimeout = 250 * time.Millisecond
-)
+// replyTimeout ends a stream whose secondary sends heartbeats but does not answer, as with a hung disk.
+const replyTimeout = 15 * time.Second
 
 var errLinkLost = errors.New("mirror stream ended")
-
-// linkPhase says what a link carries. It only rises, and each phase includes the earlier ones.
-type linkPhase int32
-
-const (
-	phaseCopying      linkPhase = iota // Records and copies.
-	phaseCurrent                       // The secondary has the current version of every block.
-	phaseMember                        // Barriers wait for the secondary.
-	phaseSharingState                  // The unit's state.
-	phaseBarriers                      // The hosts' barriers.
-)
 
 // link is the primary's end of one stream.
 type link struct {
 	*outbox
-	replicator *replicator
-	phase      atomic.Int32
+	volume *Volume
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
 	ended chan struct{}
 	err   error
@@ -44,21 +24,26 @@ type link struct {
 	// Guarded by outbox.mutex.
 	lastID       uint64
 	requestsByID map[uint64]request
-	sentTickets  [barrierKindCount]quorum.Ticket
+	// The barriers that the next batch will carry, as one record per list.
+	flushBarriers   []*Barrier
+	confirmBarriers []*Barrier
+	// Once isResolved, barriers complete with resolution instead of waiting.
+	isResolved bool
+	resolution error
 }
 
-// request is a record that awaits its reply. It has a reply channel, or stands for barriers.
+// request is a record that awaits its reply.
 type request struct {
-	startTime time.Time
-	reply     chan record
-	kind      barrierKind
-	ticket    quorum.Ticket
+	startTime    time.Time
+	barriers     []*Barrier
+	flushCounter uint64
+	reply        chan record
 }
 
-func startLink(replicator *replicator, transport transport) *link {
+func startLink(volume *Volume, transport transport) *link {
 	l := &link{
 		outbox:       newOutbox(transport),
-		replicator:   replicator,
+		volume:       volume,
 		ended:        make(chan struct{}),
 		requestsByID: make(map[uint64]request),
 	}
@@ -67,60 +52,28 @@ func startLink(replicator *replicator, transport transport) *link {
 		group.Go(func() { l.runSender(l.sealBatchLocked) })
 		group.Go(func() { l.socket.repeatUntilClosed(l.closeIfUnanswered) })
 		l.err = fmt.Errorf("%w: %w", errLinkLost, l.receiveReplies())
-		l.closeSocket()
+		_ = l.socket.Close()
 		group.Wait()
 		close(l.ended)
 	}()
 	return l
 }
 
-func (l *link) getPhase() linkPhase { return linkPhase(l.phase.Load()) }
-
-func (l *link) enterPhase(next linkPhase) {
-	previous := linkPhase(l.phase.Swap(int32(next)))
-	if previous != next-1 {
-		panic(fmt.Sprintf("mirror link entered phase %d from phase %d", next, previous))
-	}
-}
-
-// enqueueRecord queues a record of the store.
-func (l *link) enqueueRecord(sealed store.Record) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isFullLocked() && l.getPhase() < phaseMember {
-		defer time.AfterFunc(nonmemberStallTimeout, l.dropSlowSecondary).Stop()
-	}
-	l.waitForSpaceLocked()
-	if l.isVersion1 {
-		l.setUnsentLocked(appendVersion1Changes(l.unsent, sealed.Changes))
-	} else {
-		l.setUnsentLocked(appendStoreRecord(l.unsent, sealed))
-	}
-}
-
-func (l *link) dropSlowSecondary() {
-	l.replicator.logger.Warn("interrupting the resynchronization: the secondary or its link is too slow for the hosts' writes")
-	l.closeSocket()
-}
-
 // call sends message after everything enqueued so far, and waits for its reply.
-func (l *link) call(message record) (record, error) { return l.waitForReply(l.startCall(message)) }
-
-func (l *link) startCall(message record) <-chan record {
+func (l *link) call(message record) (record, error) {
 	reply := make(chan record, 1)
 	l.mutex.Lock()
 	message.id = l.addRequestLocked(request{reply: reply})
 	l.mutex.Unlock()
 	l.enqueue(message)
 	l.wakeSender()
-	return reply
-}
-
-func (l *link) waitForReply(reply <-chan record) (record, error) {
 	select {
 	case answer := <-reply:
 		return answer, nil
 	case <-l.ended:
+		if len(reply) > 0 {
+			return <-reply, nil
+		}
 		return record{}, l.err
 	}
 }
@@ -132,35 +85,40 @@ func (l *link) addRequestLocked(request request) (id uint64) {
 	return l.lastID
 }
 
-// sealBatchLocked ends a batch with one record for each kind of barrier that has begun since the last batch.
+// enqueueBarrier keeps barrier until the secondary answers, or else until resolveBarriers.
+func (l *link) enqueueBarrier(barrier *Barrier) {
+	l.mutex.Lock()
+	isResolved := l.isResolved
+	switch {
+	case isResolved:
+	case barrier.counter != 0:
+		l.flushBarriers = append(l.flushBarriers, barrier)
+	default:
+		l.confirmBarriers = append(l.confirmBarriers, barrier)
+	}
+	if len(l.flushBarriers)+len(l.confirmBarriers) == 1 {
+		l.wakeSender()
+	}
+	l.mutex.Unlock()
+	if isResolved {
+		barrier.completeRemotePart(l.resolution)
+	}
+}
+
 func (l *link) sealBatchLocked() {
-	if l.getPhase() < phaseBarriers {
-		return
+	if len(l.confirmBarriers) > 0 {
+		message := record{recordType: recordConfirm, id: l.addRequestLocked(request{barriers: l.confirmBarriers})}
+		l.unsent, l.confirmBarriers = message.appendTo(l.unsent), nil
 	}
-	for kind := range barrierKindCount {
-		if ticket := quorum.Ticket(l.replicator.primary.barriers.lastTickets[kind].Load()); ticket > l.sentTickets[kind] {
-			message := l.newBarrierRecord(kind)
-			message.id = l.addRequestLocked(request{kind: kind, ticket: ticket})
-			l.unsent, l.sentTickets[kind] = message.appendTo(l.unsent), ticket
-		}
+	if len(l.flushBarriers) > 0 {
+		counter := l.volume.issuedCounter.Load()
+		message := record{recordType: recordFlush, value: counter}
+		message.id = l.addRequestLocked(request{barriers: l.flushBarriers, flushCounter: counter})
+		l.unsent, l.flushBarriers = message.appendTo(l.unsent), nil
 	}
-}
-
-func (l *link) newBarrierRecord(kind barrierKind) record {
-	if kind == flushBarrier {
-		return record{recordType: recordFlush, value: l.replicator.primary.issuedCounter.Load()}
-	}
-	return record{recordType: recordConfirm}
-}
-
-// passBarrier is a barrier for this secondary only.
-func (l *link) passBarrier(kind barrierKind) error {
-	_, err := l.call(l.newBarrierRecord(kind))
-	return err
 }
 
 func (l *link) receiveReplies() error {
-	var passed []*Barrier
 	for {
 		reply, err := l.reader.readRecord()
 		if err != nil {
@@ -171,11 +129,13 @@ func (l *link) receiveReplies() error {
 		delete(l.requestsByID, reply.id)
 		l.mutex.Unlock()
 
-		if request.ticket != 0 {
-			passed = l.replicator.primary.barriers.acknowledge(l.replicator, request.kind, request.ticket, passed[:0])
-			completeBarriers(passed, nil)
-			clear(passed)
-		} else if request.reply != nil {
+		if request.flushCounter != 0 {
+			l.volume.changes.Load().advanceCheckpoint(checkpoint{l.peerName, request.flushCounter})
+		}
+		for _, barrier := range request.barriers {
+			barrier.completeRemotePart(nil)
+		}
+		if request.reply != nil {
 			reply.payload = bytes.Clone(reply.payload)
 			request.reply <- reply
 		}
@@ -187,7 +147,21 @@ func (l *link) closeIfUnanswered() {
 	defer l.mutex.Unlock()
 	for _, request := range l.requestsByID {
 		if time.Since(request.startTime) > replyTimeout {
-			l.closeSocket()
+			_ = l.socket.Close()
 		}
+	}
+}
+
+// resolveBarriers completes the present and future barriers of an ended link with result.
+func (l *link) resolveBarriers(result error) {
+	l.mutex.Lock()
+	barriers := append(l.flushBarriers, l.confirmBarriers...)
+	for _, request := range l.requestsByID {
+		barriers = append(barriers, request.barriers...)
+	}
+	l.isResolved, l.resolution = true, result
+	l.mutex.Unlock()
+	for _, barrier := range barriers {
+		barrier.completeRemotePart(result)
 	}
 }

@@ -19,8 +19,8 @@ type outbox struct {
 	isClosed bool
 }
 
-// maxUnsentSize is the backlog, in bytes, above which changes wait.
-const maxUnsentSize = 2 << 20
+// maxUnsentSize is the backlog, in bytes, above which enqueue blocks.
+const maxUnsentSize = 8 << 20
 
 func newOutbox(transport transport) *outbox {
 	o := &outbox{transport: transport, wakeup: make(chan struct{}, 1)}
@@ -28,26 +28,16 @@ func newOutbox(transport transport) *outbox {
 	return o
 }
 
-// enqueue appends message, or drops it if the stream has ended.
+// enqueue appends message, or drops it if the stream has ended. A small backlog
+// waits for wakeSender or the next heartbeat, so that writes travel with their flush.
 func (o *outbox) enqueue(message record) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.waitForSpaceLocked()
-	o.setUnsentLocked(message.appendTo(o.unsent))
-}
-
-func (o *outbox) isFullLocked() bool { return len(o.unsent) >= maxUnsentSize }
-
-func (o *outbox) waitForSpaceLocked() {
-	for o.isFullLocked() {
+	for len(o.unsent) >= maxUnsentSize {
 		o.hasSpace.Wait()
 	}
-}
-
-// setUnsentLocked lets a small backlog wait for wakeSender or the next heartbeat, so that writes travel with their flush.
-func (o *outbox) setUnsentLocked(unsent []byte) {
 	if !o.isClosed {
-		o.unsent = unsent
+		o.unsent = message.appendTo(o.unsent)
 	}
 	if len(o.unsent) >= maxFramePlaintextSize {
 		o.wakeSender()
@@ -84,7 +74,7 @@ func (o *outbox) runSender(sealLocked func()) {
 			break
 		}
 	}
-	o.closeSocket()
+	_ = o.socket.Close()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.unsent, o.isClosed = nil, true

@@ -2,94 +2,183 @@ package mirror
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
-	"github.com/fencefs/fencefs/internal/unit/mirror/lineage"
-	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
-// primary is the role of the primary, from its promotion until it resigns, over any number of epochs.
+const (
+	dialTimeout       = time.Second
+	reconnectInterval = 100 * time.Millisecond
+	// blockedSessionTimeout is how long a blocked primary keeps its sessions. If the
+	// leader can reach it, the next epoch arrives sooner; if not, it is probably deposed.
+	blockedSessionTimeout = 600 * time.Millisecond
+)
+
+// errEpochSuperseded ends an epoch whose primary is also the primary of the next one.
+var errEpochSuperseded = errors.New("mirror epoch superseded")
+
+// primary is the role of the primary in one epoch. Its state goes from MirrorAlone to
+// MirrorSynchronized to MirrorBlocked. It may skip the second, and never goes back.
 type primary struct {
-	volume        *Volume
-	branches      []lineage.Branch
-	writer        *store.Writer
-	sequencer     sequencer
-	barriers      barrierSet
-	issuedCounter atomic.Uint64 // Of the latest flush started.
-	workers       sync.WaitGroup
-
-	// Of the current epoch. They change under Volume.mutex.
-	replicators []*replicator
-	cancelEpoch context.CancelFunc
+	volume     *Volume
+	assignment control.MirrorAssignment
+	state      atomic.Pointer[control.MirrorState]
+	cancel     context.CancelCauseFunc
+	workers    sync.WaitGroup
 }
 
-func newPrimary(v *Volume, branches []lineage.Branch) *primary {
-	p := &primary{volume: v, branches: branches, cancelEpoch: func() {}}
-	p.sequencer.store, p.sequencer.lastSequence = v.store, v.store.GetHead().Sequence
-	p.writer = store.NewWriter(v.store, p.sequencer.appendChanges)
-	p.issuedCounter.Store(uint64(v.store.FlushCounter()))
-	return p
-}
+func (p *primary) getState() control.MirrorState { return *p.state.Load() }
 
-// getHighestNumber bounds the change numbers in source. A crash can keep a part of the record after the head.
-func getHighestNumber(source store.Store) store.Sequence { return source.GetHead().Sequence + 1 }
+func (p *primary) setState(state control.MirrorState) { p.state.Store(&state) }
 
-// beginEpoch replaces the streams, and returns the barriers that no longer wait for anyone.
-func (p *primary) beginEpoch(assignment control.MirrorAssignment) (passed []*Barrier) {
-	p.cancelEpoch()
-	ctx, cancel := context.WithCancel(context.Background())
-	previous := p.replicators
-	p.replicators, p.cancelEpoch = nil, cancel
-	var members []*replicator
-	for _, peer := range assignment.ListSecondaries() {
-		r := newReplicator(p, assignment.Epoch, peer)
-		index := slices.IndexFunc(previous, func(other *replicator) bool { return other.peer.Name == peer.Name })
-		if index >= 0 {
-			r.probation = previous[index].getNextProbation(peer.IsInSync, time.Now())
-		}
-		if peer.IsInSync {
-			members = append(members, r)
-		}
-		p.replicators = append(p.replicators, r)
-	}
-	passed = p.barriers.beginEpoch(assignment.Epoch, members)
-	for _, r := range p.replicators {
-		p.workers.Go(func() { r.run(ctx) })
-	}
-	return passed
-}
-
-func (p *primary) getState() (state control.MirrorState, secondaries []control.SecondaryStatus) {
-	state = control.MirrorAlone
-	for _, r := range p.replicators {
-		status := r.getStatus()
-		secondaries = append(secondaries, status)
-		if status.State == control.SecondaryLost {
-			state = control.MirrorBlocked
-		} else if status.State == control.SecondarySynchronized && state == control.MirrorAlone {
-			state = control.MirrorSynchronized
-		}
-	}
-	return state, secondaries
-}
-
-func (p *primary) end() {
-	p.cancelEpoch()
-	completeBarriers(p.barriers.close(), ErrNotPrimary)
+func (p *primary) end(cause error) {
+	p.cancel(cause)
 	p.workers.Wait()
-	p.sequencer.endRepairs()
 }
 
-// SendState queues the unit's state for the secondaries that have all flushed data.
-func (v *Volume) SendState(state []byte) {
-	for _, link := range v.primary.Load().sequencer.links.list() {
-		if link.getPhase() >= phaseSharingState {
-			link.enqueue(record{recordType: recordState, payload: state})
-			link.wakeSender()
-		}
+// BecomePrimary starts an epoch in which this replica alone is in sync. Barriers
+// that wait for the previous epoch's secondary therefore pass.
+func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	p := &primary{volume: v, assignment: assignment, cancel: cancel}
+	p.setState(control.MirrorAlone)
+	v.replaceRole(p, errEpochSuperseded)
+	v.requiredLink.Store(nil)
+	v.resyncOffset.Store(0)
+	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
+
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.assignment = assignment
+	if assignment.Peer != (control.Replica{}) {
+		p.workers.Go(func() { p.runEpoch(ctx) })
 	}
+}
+
+// SendState queues the unit's state for a secondary that has caught up.
+func (v *Volume) SendState(state []byte) {
+	if link := v.requiredLink.Load(); link != nil {
+		link.enqueue(record{recordType: recordState, payload: state})
+		link.wakeSender()
+	}
+}
+
+// runEpoch opens streams until one brings the secondary up to date. There is none after that one.
+func (p *primary) runEpoch(ctx context.Context) {
+	v, assignment := p.volume, p.assignment
+	logger := v.options.Logger.With("epoch", assignment.Epoch, "peer", assignment.Peer.Name)
+	failureLog := rate.Sometimes{First: 2, Interval: time.Minute}
+	for {
+		err := p.runStream(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if v.requiredLink.Load() != nil {
+			logger.Warn("lost the secondary; flushes and reads wait for a new epoch", "error", err)
+			p.setState(control.MirrorBlocked)
+			if wait.Sleep(ctx, blockedSessionTimeout) {
+				v.options.Owner.DisconnectHosts()
+			}
+			return
+		}
+		failureLog.Do(func() { logger.Info("cannot resynchronize the secondary; retrying", "error", err) })
+		wait.Sleep(ctx, reconnectInterval)
+	}
+}
+
+func (p *primary) runStream(ctx context.Context) error {
+	v, assignment := p.volume, p.assignment
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", assignment.Peer.MirrorAddress)
+	if err != nil {
+		return err
+	}
+	socket := newMonitoredSocket(conn, v.options.Gate)
+	closeSocket := func() { _ = socket.Close() }
+	defer context.AfterFunc(ctx, closeSocket)()
+	transport, err := openTransport(socket, rolePrimary, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), v.listProtocols())
+	if err != nil {
+		closeSocket()
+		return err
+	}
+	link := startLink(v, transport)
+	defer func() {
+		closeSocket()
+		<-link.ended
+		v.link.Store(nil)
+	}()
+
+	startTime, copiedBytes := time.Now(), v.copiedBytes.Load()
+	peerCounter, err := p.exchangeHello(link)
+	if err != nil {
+		return err
+	}
+	if err := v.resynchronize(ctx, link, peerCounter); err != nil {
+		return err
+	}
+	if err := p.requireSecondary(ctx, link); err != nil {
+		return err
+	}
+	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.peerName,
+		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
+	p.setState(control.MirrorSynchronized)
+	<-link.ended
+	return link.err
+}
+
+func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
+	v := p.volume
+	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(p.assignment.Epoch), payload: v.encodeIdentity()}
+	reply, err := link.call(hello)
+	if len(reply.payload) > 0 {
+		return 0, fmt.Errorf("secondary refused the stream: %s", reply.payload)
+	}
+	base.RaiseCounter(&v.issuedCounter, reply.value) // A former primary may be ahead.
+	return reply.value, err
+}
+
+// requireSecondary makes barriers wait for link for the rest of the epoch. It
+// returns once the secondary durably has everything acknowledged without it.
+func (p *primary) requireSecondary(ctx context.Context, link *link) error {
+	v := p.volume
+	v.requiredLink.Store(link)
+	p.workers.Go(func() {
+		<-ctx.Done()
+		<-link.ended
+		if errors.Is(context.Cause(ctx), errEpochSuperseded) {
+			link.resolveBarriers(nil)
+		} else {
+			link.resolveBarriers(ErrNotPrimary)
+		}
+	})
+
+	// These barriers outlast a failure of the link, which must be reported meanwhile.
+	result := make(chan error, 1)
+	p.workers.Go(func() {
+		err := WaitFor(v.Flush)
+		if err == nil {
+			err = v.options.Owner.ResendState()
+		}
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-link.ended:
+		return link.err
+	}
+}
+
+func (v *Volume) getBounds() base.DeviceRange {
+	return base.DeviceRange{End: base.DeviceOffset(v.store.Size())}
 }

@@ -5,12 +5,12 @@ import (
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const (
-	recordHeaderSize  = 32
-	payloadSizeOffset = 4
-	maxPayloadSize    = 64 << 20
+	recordHeaderSize = 32
+	maxPayloadSize   = 64 << 20
 )
 
 type recordType uint32
@@ -23,9 +23,9 @@ const (
 	recordHello recordType = iota + 1
 	recordHeartbeat
 	recordReply
-	// recordWrite, recordDeallocate and recordInvalidate carry the changes of version 1.
 	recordWrite
 	recordDeallocate
+	// recordInvalidate marks a block as corrupt.
 	recordInvalidate
 	// recordState carries the unit's state as payload.
 	recordState
@@ -36,19 +36,6 @@ const (
 	recordCompare
 	// recordFetch asks for the data of a range. The reply is empty if that is unreadable.
 	recordFetch
-
-	// The other records need version 2.
-
-	// recordAttach adds connection number offset to the stream whose recordHello has the same id and value. It has no reply.
-	recordAttach
-	// recordChanges is a store.Record whose sequence is value. That is 0 for copies.
-	recordChanges
-	// recordFollow precedes all changes of a stream. Its payload is a primaryPosition, and its reply's a secondaryPosition.
-	recordFollow
-	// recordListChanges has a changeQuery as payload, and a changePage as reply.
-	recordListChanges
-	// recordProgress follows all copies below offset, or all copies of the stream if value is 1.
-	recordProgress
 )
 
 // record is one message. In those that name a range, value is its length.
@@ -64,7 +51,19 @@ func newRangeRecord(recordType recordType, extent base.DeviceRange) record {
 	return record{recordType: recordType, offset: extent.Start, value: extent.Length()}
 }
 
+func newWriteRecord(data []byte, offset base.DeviceOffset) record {
+	return record{recordType: recordWrite, offset: offset, value: uint64(len(data)), payload: data}
+}
+
 func (r *record) getRange() base.DeviceRange { return base.NewRange(r.offset, r.value) }
+
+// applyTo runs a recordWrite or a recordDeallocate.
+func (r *record) applyTo(destination store.Store) error {
+	if r.recordType == recordWrite {
+		return destination.Write(r.payload, r.offset)
+	}
+	return destination.Deallocate(r.getRange())
+}
 
 func (r *record) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.recordType))
@@ -82,7 +81,7 @@ func decodeHeader(encoded []byte) (header record, size int) {
 		id:         binary.BigEndian.Uint64(encoded[8:]),
 		offset:     base.DeviceOffset(binary.BigEndian.Uint64(encoded[16:])),
 		value:      binary.BigEndian.Uint64(encoded[24:]),
-	}, recordHeaderSize + int(binary.BigEndian.Uint32(encoded[payloadSizeOffset:]))
+	}, recordHeaderSize + int(binary.BigEndian.Uint32(encoded[4:]))
 }
 
 // recordReader splits a stream into records. It copies only those that span chunks.
@@ -122,4 +121,19 @@ func (r *recordReader) readBytes(count int) (data []byte, err error) {
 		return r.joined, nil
 	}
 	return data, nil
+}
+
+// peekWrites fills extents with the ranges of the next writes in the current chunk. It
+// returns those, and the number of records up to the last one that it has examined.
+func (r *recordReader) peekWrites(extents []base.DeviceRange) (_ []base.DeviceRange, recordCount int) {
+	writeCount := 0
+	for rest := r.unparsed; len(rest) >= recordHeaderSize && writeCount < len(extents); recordCount++ {
+		header, size := decodeHeader(rest)
+		if header.recordType == recordWrite {
+			extents[writeCount] = header.getRange()
+			writeCount++
+		}
+		rest = rest[min(size, len(rest)):]
+	}
+	return extents[:writeCount], recordCount
 }

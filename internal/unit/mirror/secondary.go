@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,6 @@ import (
 const (
 	maxConnectionCount = 16
 	helloTimeout       = 5 * time.Second
-	attachTimeout      = 2 * time.Second
 )
 
 type secondaryState int
@@ -36,50 +34,15 @@ type secondary struct {
 
 	mutex  sync.Mutex
 	state  secondaryState
-	stream *inboundStream // In state secondaryStreaming.
+	stream net.Conn // In state secondaryStreaming.
 }
 
-// inboundStream collects the connections of one stream.
-type inboundStream struct {
-	id    uint64
-	first transport
-	// attached has a channel for each connection after the first.
-	attached [connectionCount - 1]chan transport
-}
+func (*secondary) getState() control.MirrorState { return control.MirrorSecondary }
 
-func newInboundStream(id uint64, first transport) *inboundStream {
-	stream := &inboundStream{id: id, first: first}
-	for index := range stream.attached {
-		stream.attached[index] = make(chan transport)
-	}
-	return stream
-}
-
-// waitForConnections returns the secondary's end of the whole stream.
-func (s *inboundStream) waitForConnections() (transport, error) {
-	if s.first.isVersion1 {
-		return s.first, nil
-	}
-	defer time.AfterFunc(attachTimeout, s.first.closeSocket).Stop()
-	connections := [connectionCount]transport{s.first}
-	for index, attached := range s.attached {
-		select {
-		case connections[index+1] = <-attached:
-		case <-s.first.socket.closed:
-			return transport{}, fmt.Errorf("connection %d of the stream did not arrive", index+1)
-		}
-	}
-	return stripeReceiving(connections), nil
-}
-
-func (*secondary) getState() (control.MirrorState, []control.SecondaryStatus) {
-	return control.MirrorSecondary, nil
-}
-
-func (s *secondary) end() {
+func (s *secondary) end(error) {
 	s.mutex.Lock()
 	if s.state == secondaryStreaming {
-		s.stream.first.closeSocket()
+		s.stream.Close()
 	}
 	s.state = secondaryEnded
 	s.mutex.Unlock()
@@ -87,7 +50,7 @@ func (s *secondary) end() {
 }
 
 // claimStream makes stream the current one until releaseStream.
-func (s *secondary) claimStream(stream *inboundStream) error {
+func (s *secondary) claimStream(stream net.Conn) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch s.state {
@@ -111,20 +74,16 @@ func (s *secondary) releaseStream() {
 	s.streams.Done()
 }
 
-// attachConnection lends connection to the stream that attach names, until that ends.
-func (s *secondary) attachConnection(connection transport, attach record) error {
-	s.mutex.Lock()
-	stream := s.stream
-	s.mutex.Unlock()
-	if stream == nil || stream.id != attach.id || attach.offset == 0 || attach.offset >= connectionCount {
-		return fmt.Errorf("no stream %x awaits a connection %d", attach.id, attach.offset)
-	}
-	select {
-	case stream.attached[attach.offset-1] <- connection:
-	case <-stream.first.socket.closed:
-	}
-	<-stream.first.socket.closed
-	return nil
+// BecomeSecondary accepts a stream from the primary of assignment, and from no
+// other. The caller has drained all calls of Write and Deallocate.
+func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
+	v.Resign()
+	v.changes.Store(nil)
+	v.requiredLink.Store(nil)
+	v.locks.excludeChanges(v.getBounds())() // Waits for any repair in progress.
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.role, v.assignment = &secondary{assignment: assignment}, assignment
 }
 
 // Serve accepts streams until ctx ends. It returns once they have ended too, which Resign forces.
@@ -139,11 +98,11 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 			return group.Wait()
 		case err != nil:
 			v.options.Logger.Warn("cannot accept a mirror connection", "error", err)
-			time.Sleep(maxReconnectInterval)
+			time.Sleep(reconnectInterval)
 		default:
 			group.Go(func() error {
 				socket := newMonitoredSocket(conn, v.options.Gate)
-				if err := v.serveConnection(socket); err != nil {
+				if err := v.serveStream(socket); err != nil {
 					v.options.Logger.Debug("refused a mirror stream", "address", conn.RemoteAddr(), "error", err)
 				}
 				_ = socket.Close()
@@ -153,58 +112,49 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-// serveConnection returns an error if it did not accept the connection.
-func (v *Volume) serveConnection(socket *monitoredSocket) error {
+// serveStream returns an error if it did not accept the stream.
+func (v *Volume) serveStream(socket *monitoredSocket) error {
 	timer := time.AfterFunc(helloTimeout, func() { _ = socket.Close() })
-	connection, err := openTransport(socket, roleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), v.listProtocols())
-	var first record
+	transport, err := openTransport(socket, roleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), v.listProtocols())
+	var hello record
 	if err == nil {
-		first, err = connection.reader.readRecord()
+		hello, err = transport.reader.readRecord()
 	}
 	timer.Stop()
 	if err != nil {
 		return err
 	}
-	s, err := v.findSecondary(connection.peerName, control.Epoch(first.value))
-	if err == nil && first.recordType == recordAttach {
-		return s.attachConnection(connection, first)
-	}
-	stream := newInboundStream(first.id, connection)
-	err = cmp.Or(v.checkHello(first), err)
+	s, err := v.findSecondary(transport.peerName, hello)
 	if err == nil {
-		err = s.claimStream(stream)
+		err = s.claimStream(socket)
 	}
 	if err != nil {
-		refusal := record{recordType: recordReply, id: first.id, payload: []byte(err.Error())}
-		return errors.Join(err, connection.send(refusal.appendTo(nil)))
+		refusal := record{recordType: recordReply, id: hello.id, payload: []byte(err.Error())}
+		return errors.Join(err, transport.send(refusal.appendTo(nil)))
 	}
 	defer s.releaseStream()
-	v.options.Logger.Info("stream from the primary ended", "epoch", first.value, "error", v.serveStream(stream))
+
+	applier := applier{volume: v, outbox: newOutbox(transport)}
+	go applier.outbox.runSender(func() {})
+	applier.sendReply(record{id: hello.id, value: uint64(v.store.FlushCounter())})
+	v.options.Logger.Info("stream from the primary ended", "epoch", hello.value, "error", applier.run())
 	return nil
 }
 
-func (v *Volume) serveStream(stream *inboundStream) error {
-	acceptance := record{recordType: recordReply, id: stream.id, value: uint64(v.store.FlushCounter())}
-	err := stream.first.send(acceptance.appendTo(nil))
+// findSecondary returns the current role, if it is the one that hello addresses.
+func (v *Volume) findSecondary(peerName string, hello record) (*secondary, error) {
+	err := v.checkHello(hello)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	striped, err := stream.waitForConnections()
-	if err != nil {
-		return err
-	}
-	applier := applier{volume: v, outbox: newOutbox(striped)}
-	go applier.outbox.runSender(func() {})
-	return applier.run()
-}
-
-// findSecondary returns the current role, if it is the secondary of peerName in epoch.
-func (v *Volume) findSecondary(peerName string, epoch control.Epoch) (*secondary, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	s, isSecondary := v.role.(*secondary)
-	if !isSecondary || s.assignment.Epoch != epoch || s.assignment.Peer.Name != peerName {
-		return nil, fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, epoch)
+	switch s, isSecondary := v.role.(*secondary); {
+	case uint64(hello.offset) > v.store.Size():
+		return nil, fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
+	case !isSecondary || s.assignment.Epoch != control.Epoch(hello.value) || s.assignment.Peer.Name != peerName:
+		return nil, fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, hello.value)
+	default:
+		return s, nil
 	}
-	return s, nil
 }

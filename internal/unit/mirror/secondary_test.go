@@ -3,17 +3,19 @@ package mirror
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // A stream can be claimed after its role was found and has ended. It would write to a promoted replica.
 func TestSecondaryHasOneStreamAtATimeAndNoneAfterItsEnd(t *testing.T) {
 	t.Parallel()
 	s := new(secondary)
-	conn, peer := net.Pipe()
-	stream := newInboundStream(1, transport{socket: newMonitoredSocket(conn, nil)})
+	stream, peer := net.Pipe()
 	require.NoError(t, s.claimStream(stream))
 	if s.claimStream(stream) == nil {
 		t.Fatal("a second stream was accepted beside the first")
@@ -24,8 +26,43 @@ func TestSecondaryHasOneStreamAtATimeAndNoneAfterItsEnd(t *testing.T) {
 		_, _ = io.ReadAll(peer) // Until end closes the stream.
 		s.releaseStream()
 	}()
-	s.end()
+	s.end(ErrNotPrimary)
 	if s.claimStream(stream) == nil {
 		t.Error("a stream was accepted after the end of the epoch")
+	}
+}
+
+// prefetchRecorder counts the writes that no Prefetch has announced.
+type prefetchRecorder struct {
+	store.Store
+	announced        []base.DeviceRange
+	unannouncedCount int
+}
+
+func (r *prefetchRecorder) Prefetch(extents []base.DeviceRange) {
+	r.announced = append(r.announced, extents...)
+}
+
+func (r *prefetchRecorder) Write(data []byte, offset base.DeviceOffset) error {
+	if !slices.Contains(r.announced, base.NewRange(offset, uint64(len(data)))) {
+		r.unannouncedCount++
+	}
+	return nil
+}
+
+func TestSecondaryAnnouncesEachWriteAfterTheFirstOnce(t *testing.T) {
+	t.Parallel()
+	const writeCount = 100
+	var encoded []byte
+	for index := range base.DeviceOffset(writeCount) {
+		write := newWriteRecord(make([]byte, base.SectorSize), index*base.BlockSize)
+		encoded = (&record{recordType: recordHeartbeat}).appendTo(write.appendTo(encoded))
+	}
+	conn, _ := net.Pipe()
+	reader := &recordReader{unparsed: encoded, readChunk: func() ([]byte, error) { return nil, io.EOF }}
+	recorder := new(prefetchRecorder)
+	a := applier{volume: NewVolume(Options{Store: recorder}), outbox: newOutbox(transport{socket: newMonitoredSocket(conn, nil), reader: reader})}
+	if err := a.run(); len(recorder.announced) != writeCount-1 || recorder.unannouncedCount != 1 {
+		t.Errorf("%d writes were announced and %d were not, until %v; expected %d and 1", len(recorder.announced), recorder.unannouncedCount, err, writeCount-1)
 	}
 }

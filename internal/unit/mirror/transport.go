@@ -18,10 +18,8 @@ import (
 const (
 	// The ALPN names carry the version of the stream.
 	framedProtocol    = "fencefs-mirror/2"
-	cleartextProtocol = "fencefs-mirror-cleartext/2"
-	// Release 0.2.0 has only these.
-	version1TLSProtocol       = "fencefs-mirror/1"
-	version1CleartextProtocol = "fencefs-mirror-cleartext/1"
+	tlsProtocol       = "fencefs-mirror/1" // The only encrypted one of release 0.2.0.
+	cleartextProtocol = "fencefs-mirror-cleartext/1"
 
 	heartbeatInterval = 200 * time.Millisecond
 	// maxSilentIntervalCount closes a connection after about 1.2 s without a byte
@@ -107,22 +105,19 @@ const (
 
 // transport is one end of a stream, after the TLS handshake.
 type transport struct {
-	socket     *monitoredSocket
-	peerName   string
-	isVersion1 bool
-	reader     *recordReader
-	// send writes encoded records. It may overwrite them, and uses their spare capacity until it returns.
+	socket   *monitoredSocket
+	peerName string
+	reader   *recordReader
+	// send writes encoded records. It may overwrite them and their spare capacity.
 	send func(records []byte) error
 }
-
-func (t *transport) closeSocket() { _ = t.socket.Close() }
 
 // listProtocols returns the protocols that this replica accepts, in order of preference.
 func (v *Volume) listProtocols() []string {
 	if v.options.AllowsCleartext {
-		return []string{cleartextProtocol, framedProtocol, version1CleartextProtocol, version1TLSProtocol}
+		return []string{cleartextProtocol, framedProtocol, tlsProtocol}
 	}
-	return []string{framedProtocol, version1TLSProtocol}
+	return []string{framedProtocol, tlsProtocol}
 }
 
 // openTransport runs the handshake.
@@ -148,11 +143,7 @@ func openTransport(socket *monitoredSocket, role replicaRole, config *tls.Config
 		return opened, errors.Join(sendingErr, receivingErr)
 	case cleartextProtocol:
 		opened.useByteStream(socket)
-	case version1CleartextProtocol:
-		opened.isVersion1 = true
-		opened.useByteStream(socket)
 	default:
-		opened.isVersion1 = true
 		opened.useByteStream(conn)
 	}
 	return opened, nil

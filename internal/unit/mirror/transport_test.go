@@ -57,7 +57,7 @@ func drawWriteRecords(count int) (records []record, encoded []byte) {
 	for index := range count {
 		data := make([]byte, rand.New(source).IntN(2<<(index%20)))
 		_, _ = source.Read(data) // It never fails.
-		records = append(records, record{recordType: recordWrite, offset: base.DeviceOffset(index), payload: data})
+		records = append(records, newWriteRecord(data, base.DeviceOffset(index)))
 		encoded = records[index].appendTo(encoded)
 	}
 	return records, encoded

@@ -1,23 +1,21 @@
-// Package mirror keeps a unit's store identical on up to three processes.
+// Package mirror keeps a unit's store identical on two processes.
 //
-// The primary turns each batch of changes into a numbered record of whole blocks with
-// their checksums. It appends the record to its own store and to one ordered stream per
-// secondary. Writes do not wait for the secondaries; barriers do. A flush barrier passes
-// once every member's store is durable. A confirm barrier passes once every member has
-// applied the stream so far, which also proves that none had been promoted when the barrier
-// began. Reads and reservation commands wait for one, so a deposed primary answers neither,
-// whatever its clock says.
+// The primary applies each change to its own store and appends it to one
+// ordered stream. Writes do not wait for the secondary; barriers do. A flush
+// barrier passes once both stores are durable. A confirm barrier passes once the
+// secondary has applied the stream so far, which also proves that the secondary
+// had not been promoted when the barrier began. Reads and reservation commands
+// wait for one, so a deposed primary answers neither, whatever its clock says.
 //
-// The members are the in-sync set and the secondaries that are about to join it. The servers
-// may promote any of them, so if a member's stream breaks, barriers wait until the servers
-// assign a new epoch. Package quorum holds the barriers, and package lineage decides what a
-// new stream must copy first. docs/mirroring.md has the whole protocol.
+// In every epoch the primary starts alone, resynchronizes the secondary, starts
+// to wait for it, and only then reports the pair synchronized. From that moment
+// the servers may promote the secondary, so if the stream breaks, barriers wait
+// until the servers assign a new epoch. docs/mirroring.md has the whole protocol.
 package mirror
 
 import (
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -25,44 +23,35 @@ import (
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
-	"github.com/fencefs/fencefs/internal/unit/mirror/lineage"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// ErrNotPrimary fails the barriers of a replica that is not the primary.
+// ErrNotPrimary fails the barriers of a replica that has stopped being the primary.
 var ErrNotPrimary = errors.New("replica is no longer the primary")
 
 // Owner is the unit that a Volume belongs to. Its state travels in the stream with the data.
 type Owner interface {
-	// ResendState passes the current state to Volume.SendState.
+	// ResendState passes the current state to Volume.SendState and waits for a confirm barrier.
 	ResendState() error
 	// AdoptState durably stores a state from the primary. The secondary has all flushed data by then.
 	AdoptState(state []byte) error
-	// DisconnectHosts closes all sessions of a primary that stays blocked, so that hosts try another replica.
+	// DisconnectHosts closes all sessions of a primary that stays blocked, so that hosts try the other replica.
 	DisconnectHosts()
 	// GetHistory returns the history of the data. Replicas of different histories exchange nothing.
 	GetHistory() base.History
-	// GetLineage returns what SaveLineage last stored durably.
-	GetLineage() lineage.Lineage
-	SaveLineage(lineage.Lineage) error
-	// NotifyLeader says that GetStatus calls for another replica set. It must not block.
-	NotifyLeader()
-	// RequestScrub asks for a call of Volume.Scrub ahead of its schedule. It must not block.
-	RequestScrub()
 }
 
 // Options configure a Volume.
 type Options struct {
 	Store       store.Store
 	Owner       Owner
-	ProcessID   uint64 // That of control.Status.
-	TargetName  string // All replicas must have the same one.
+	TargetName  string // Both replicas must have the same one.
 	Credentials *pki.Credentials
 	Gate        *netfault.Gate // Optional.
 	Logger      *slog.Logger
 	// AllowsCleartext ends TLS after the handshake, if the peer allows that too.
 	AllowsCleartext bool
-	// ResyncBytesPerSecond limits the data that a resynchronization copies.
+	// ResyncBytesPerSecond limits the data that a resynchronization compares.
 	ResyncBytesPerSecond uint64
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
 	AcknowledgedCounter *control.WitnessCounter
@@ -75,127 +64,100 @@ type Statistics struct {
 	RepairedBlockCount atomic.Uint64
 }
 
-// Volume is a store with optional mirrors. Its methods are safe for concurrent
+// Volume is a store with an optional mirror. Its methods are safe for concurrent
 // use, except that the caller serializes BecomePrimary, BecomeSecondary and Resign.
 type Volume struct {
 	Statistics Statistics
 
-	options     Options
-	store       store.Store
-	copiedBytes atomic.Uint64
-	// primary is the latest primary role, and never nil. Once it has ended, its barriers fail.
-	primary atomic.Pointer[primary]
+	options Options
+	store   store.Store
+	locks   rangeLocks
+
+	issuedCounter atomic.Uint64 // Of the latest flush started.
+	// link carries changes to the secondary. It is set under all range locks.
+	link atomic.Pointer[link]
+	// requiredLink is the link that barriers wait for, once the secondary has caught up.
+	requiredLink atomic.Pointer[link]
+	// changes is nil until this primary has had a secondary. It is set under all range locks.
+	changes      atomic.Pointer[changeMap]
+	resyncOffset atomic.Uint64
+	copiedBytes  atomic.Uint64
 
 	mutex      sync.Mutex
 	role       role
 	assignment control.MirrorAssignment // The latest one. It outlasts its role.
 }
 
-// role is a *primary, a *secondary or unassigned.
+// role is what a replica does in one epoch: a *primary, a *secondary or unassigned.
 type role interface {
-	getState() (control.MirrorState, []control.SecondaryStatus)
+	getState() control.MirrorState
 	// end returns once the role's goroutines have stopped.
-	end()
+	end(cause error)
 }
 
 type unassigned struct{}
 
-func (unassigned) getState() (control.MirrorState, []control.SecondaryStatus) {
-	return control.MirrorUnassigned, nil
-}
-
-func (unassigned) end() {}
+func (unassigned) getState() control.MirrorState { return control.MirrorUnassigned }
+func (unassigned) end(error)                     {}
 
 // NewVolume returns a volume with no role.
 func NewVolume(options Options) *Volume {
-	v := &Volume{options: options, store: options.Store, role: unassigned{}}
-	ended := newPrimary(v, nil)
-	ended.end()
-	v.primary.Store(ended)
-	return v
+	return &Volume{options: options, store: options.Store, role: unassigned{}}
 }
 
-// GetStatus returns the replica's status. It waits for neither the disk nor a peer.
+// GetStatus returns the replica's status.
 func (v *Volume) GetStatus() control.MirrorStatus {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	status := control.MirrorStatus{
+	return control.MirrorStatus{
+		State:             v.role.getState(),
 		Epoch:             v.assignment.Epoch,
 		WasSecondary:      v.assignment.IsSecondary,
 		LocalFlushCounter: v.store.FlushCounter(),
+		ResyncOffset:      base.DeviceOffset(v.resyncOffset.Load()),
 		CopiedBytes:       v.copiedBytes.Load(),
 	}
-	status.State, status.Secondaries = v.role.getState()
-	for index, secondary := range status.Secondaries {
-		if index == 0 || secondary.ResyncOffset < status.ResyncOffset {
-			status.ResyncOffset = secondary.ResyncOffset
-		}
-	}
-	return status
 }
 
-// Resign ends the current role. Outstanding barriers that need a secondary
+// Resign ends the current role. Outstanding barriers that need the secondary
 // fail, and a secondary applies nothing more once it returns.
-func (v *Volume) Resign() {
+func (v *Volume) Resign() { v.replaceRole(unassigned{}, ErrNotPrimary) }
+
+func (v *Volume) replaceRole(next role, cause error) {
 	v.mutex.Lock()
 	previous := v.role
-	v.role = unassigned{}
+	v.role = next
 	v.mutex.Unlock()
-	previous.end()
+	previous.end(cause)
 }
 
-// Apply stores requests in order, and queues them for the secondaries. After an error,
-// each of their sectors is old or new, and the same on every replica.
-func (v *Volume) Apply(requests []store.Request) error {
-	writer := v.primary.Load().writer
-	err := writer.Apply(requests)
-	if err != nil { // Changing part of a block fails if that block is corrupt. A request has up to two such blocks.
-		err = v.repairAndRetry(err, 2*len(requests), func() error { return writer.Apply(requests) })
-	}
-	return err
-}
-
-// Write is Apply for one write.
+// Write stores data and queues it for the secondary.
 func (v *Volume) Write(data []byte, offset base.DeviceOffset) error {
-	return v.Apply([]store.Request{{Extent: base.NewRange(offset, uint64(len(data))), Data: data}})
+	return v.applyChange(newWriteRecord(data, offset))
 }
 
-// Deallocate is Apply for one deallocation.
+// Deallocate zeroes extent and queues that for the secondary.
 func (v *Volume) Deallocate(extent base.DeviceRange) error {
-	return v.Apply([]store.Request{{Extent: extent}})
+	return v.applyChange(newRangeRecord(recordDeallocate, extent))
 }
 
-func (v *Volume) getBounds() base.DeviceRange {
-	return base.DeviceRange{End: base.DeviceOffset(v.store.Size())}
-}
-
-// BecomePrimary starts an epoch as the primary. If this replica was the primary of the previous
-// one, its barriers carry over, and wait only for the members of the new one. Otherwise the
-// caller has ended the previous role, drained all calls of Apply, and flushed the store.
-func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) error {
-	p, isPrimary := v.role.(*primary)
-	if !isPrimary {
-		forked := v.options.Owner.GetLineage().Fork(rand.Uint64(), v.store.GetHead().Sequence)
-		err := v.options.Owner.SaveLineage(forked)
-		if err != nil {
-			return err
-		}
-		p = newPrimary(v, forked.Branches)
+func (v *Volume) applyChange(change record) error {
+	if err := v.attemptChange(change); err != nil {
+		return v.recoverChange(change, err)
 	}
-	v.mutex.Lock() // A status must not combine one epoch's number with another's secondaries.
-	v.role, v.assignment = p, assignment
-	passed := p.beginEpoch(assignment)
-	v.mutex.Unlock()
-	v.primary.Store(p)
-	completeBarriers(passed, nil)
 	return nil
 }
 
-// BecomeSecondary accepts a stream from the primary of assignment, and from no
-// other. The caller has drained all calls of Apply.
-func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
-	v.Resign()
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.role, v.assignment = &secondary{assignment: assignment}, assignment
+func (v *Volume) attemptChange(change record) error {
+	extent := change.getRange()
+	v.locks.forEach(extent, (*sync.RWMutex).RLock)
+	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
+	err := change.applyTo(v.store)
+	if link := v.link.Load(); link != nil && err == nil {
+		link.enqueue(change)
+	}
+	if changes := v.changes.Load(); changes != nil {
+		changes.markRange(extent, v.issuedCounter.Load())
+	}
+	return err
 }

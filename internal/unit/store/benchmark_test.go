@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,8 +27,7 @@ var (
 	flushDepth    = flag.Int("flush-depth", 64, "flushes in progress on each store, each after 8 writes")
 	passCount     = flag.Float64("passes", 3, "working sets to write before the measurement, and during it")
 	zipfExponent  = flag.Float64("zipf", 0.9, "skew across 4 MiB ranges, below 1; 0 is uniform")
-	logRatio      = flag.Float64("log-ratio", 0, "Options.LogRatio")
-	coldFraction  = flag.Float64("cold", 0, "share of the data that is written only once")
+	spareRatio    = flag.Float64("spare-ratio", 0, "Options.SpareRatio")
 )
 
 // drawOffset returns a block of a 4 MiB range whose rank has a continuous Zipf distribution.
@@ -49,7 +49,7 @@ func openFilledStore(b *testing.B, options Options) Store {
 	require.NoError(b, err)
 	data := newRandomData(1 << 20)
 	for offset := base.DeviceOffset(0); uint64(offset) < options.Size; offset += 1 << 20 {
-		require.NoError(b, NewLocalWriter(store).Write(data, offset))
+		require.NoError(b, store.Write(data, offset))
 	}
 	syncStore(b, store)
 	return store
@@ -58,15 +58,13 @@ func openFilledStore(b *testing.B, options Options) Store {
 // saveWrites writes and flushes until remainingCount is used up.
 func saveWrites(b *testing.B, store Store, remainingCount *atomic.Int64) {
 	data, flushes := newRandomData(1<<20), make(chan struct{}, *flushDepth)
-	writer, requests, warmSize := NewLocalWriter(store), make([]Request, 8), uint64(float64(store.Size())*(1-*coldFraction))
 	waiter := FlushWaiterFunc(func(base.FlushCounter, error) { <-flushes })
 	for remainingCount.Add(-8) >= 0 {
 		flushes <- struct{}{}
-		for index := range requests {
-			requests[index] = Request{base.NewRange(drawOffset(warmSize), blockSize), data[rand.IntN(len(data)-blockSize):][:blockSize]}
-		}
-		if err := writer.Apply(requests); err != nil {
-			b.Error(err)
+		for range 8 {
+			if err := store.Write(data[rand.IntN(len(data)-blockSize):][:blockSize], drawOffset(store.Size())); err != nil {
+				b.Error(err)
+			}
 		}
 		if _, isComplete := store.Flush(waiter); isComplete {
 			<-flushes
@@ -78,9 +76,10 @@ func saveWrites(b *testing.B, store Store, remainingCount *atomic.Int64) {
 func evictPages(b *testing.B, directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		cached, err := os.Open(filepath.Join(directory, entry.Name()))
+		cached, err := openFile(filepath.Join(directory, entry.Name()), 0)
 		require.NoError(b, err)
-		require.NoError(b, errors.Join(unix.Fadvise(int(cached.Fd()), 0, 0, unix.FADV_DONTNEED), cached.Close()))
+		require.NoError(b, unix.Fadvise(cached.descriptor, 0, 0, unix.FADV_DONTNEED))
+		require.NoError(b, cached.close())
 	}
 }
 
@@ -88,7 +87,7 @@ func evictPages(b *testing.B, directory string) {
 func BenchmarkSteadyState(b *testing.B) {
 	stores, size, directory := make([]Store, *unitCount), *workingSetMiB<<20, b.TempDir()
 	getOptions := func(index int) Options {
-		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, LogRatio: *logRatio}
+		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, SpareRatio: *spareRatio}
 	}
 	measureSeconds := func(action func(index int)) float64 {
 		var group sync.WaitGroup
@@ -99,12 +98,12 @@ func BenchmarkSteadyState(b *testing.B) {
 		group.Wait()
 		return time.Since(start).Seconds()
 	}
-	sumStatistics := func() (usedBytes, writtenBytes float64) {
+	sumStatistics := func() (usedBytes, relocatedBytes float64) {
 		for _, store := range stores {
 			usedBytes += float64(store.Statistics().UsedBytes)
-			writtenBytes += float64(store.Statistics().WrittenBytes)
+			relocatedBytes += float64(store.Statistics().RelocatedBytes)
 		}
-		return usedBytes, writtenBytes
+		return usedBytes, relocatedBytes
 	}
 	blockCount := float64(size/blockSize) * float64(len(stores))
 	measureWriteRate := func() float64 {
@@ -123,10 +122,10 @@ func BenchmarkSteadyState(b *testing.B) {
 
 	b.ReportMetric(blockCount/measureSeconds(func(index int) { stores[index] = openFilledStore(b, getOptions(index)) }), "fill-writes/s")
 	b.ReportMetric(measureWriteRate(), "early-writes/s")
-	_, earlyWrittenBytes := sumStatistics()
+	_, earlyRelocatedBytes := sumStatistics()
 	b.ReportMetric(measureWriteRate(), "steady-writes/s")
-	usedBytes, writtenBytes := sumStatistics()
-	b.ReportMetric((writtenBytes-earlyWrittenBytes)/blockSize/blockCount / *passCount, "amplification")
+	usedBytes, relocatedBytes := sumStatistics()
+	b.ReportMetric((relocatedBytes-earlyRelocatedBytes)/blockSize/blockCount / *passCount, "copies/write")
 	b.ReportMetric(usedBytes/blockSize/blockCount, "used/live")
 	measureSeconds(func(index int) {
 		require.NoError(b, stores[index].Close())
@@ -142,25 +141,65 @@ func BenchmarkSteadyState(b *testing.B) {
 	measureSeconds(func(index int) { require.NoError(b, stores[index].Close()) })
 }
 
-// BenchmarkOverwrite measures one saved write on tmpfs, with its destaging. Run it with -cpu=1.
-func BenchmarkOverwrite(b *testing.B) {
-	size, data := *workingSetMiB<<20, newRandomData(64*blockSize)
-	store := openFilledStore(b, Options{Directory: createMemoryDirectory(b), Size: size})
-	writer := NewLocalWriter(store)
-	for _, batchSize := range []int{1, 8, 64} {
-		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
-			var requests []Request
-			for b.Loop() {
-				requests = append(requests, Request{base.NewRange(drawOffset(size), blockSize), sliceBlock(data, len(requests))})
-				if len(requests) == batchSize {
-					if err := writer.Apply(requests); err != nil {
-						b.Fatal(err)
+// BenchmarkColdIndex measures the limit of a working set whose index does not fit in
+// memory: each request needs a page of it from the disk. Run it with -benchtime=1x.
+func BenchmarkColdIndex(b *testing.B) {
+	const regionCount, readerCount = 1 << 14, 16
+	options, block := Options{Directory: b.TempDir(), Size: regionCount * regionSize, Engine: EngineLog}, newRandomData(blockSize)
+	withStore(b, options, func(store Store) {
+		index := store.(*logStore).index
+		measureRate := func(workerCount int, access func(offset base.DeviceOffset)) float64 {
+			require.NoError(b, store.(*logStore).checkpointAll())
+			require.NoError(b, errors.Join(unix.Madvise(index.locations.mapping, unix.MADV_DONTNEED), unix.Madvise(index.tagTable.mapping, unix.MADV_DONTNEED)))
+			evictPages(b, options.Directory)
+			index.recent.reset()
+			var workers sync.WaitGroup
+			start := time.Now()
+			for regions := range slices.Chunk(rand.Perm(regionCount), regionCount/workerCount) {
+				workers.Go(func() {
+					for _, region := range regions {
+						access(base.DeviceOffset(region) * regionSize)
 					}
-					store.Flush(nil)
-					requests = requests[:0]
-				}
+				})
 			}
+			workers.Wait()
+			require.NoError(b, store.(*logStore).checkpointAll())
+			return regionCount / time.Since(start).Seconds()
+		}
+		writeBlock := func(offset base.DeviceOffset) { require.NoError(b, store.Write(block, offset)) }
+		b.ReportMetric(measureRate(1, writeBlock), "first-writes/s")
+		b.ReportMetric(measureRate(1, writeBlock), "overwrites/s")
+		b.ReportMetric(measureRate(readerCount, func(offset base.DeviceOffset) {
+			require.NoError(b, store.Read(make([]byte, blockSize), offset))
+		}), "reads/s")
+	})
+}
+
+// BenchmarkOverwrite compares Store.Write with its parts and their alternatives.
+func BenchmarkOverwrite(b *testing.B) {
+	size := *workingSetMiB << 20
+	store := openFilledStore(b, Options{Directory: createMemoryDirectory(b), Size: size, Engine: EngineInPlace}).(*inPlaceStore)
+	log := openFilledStore(b, Options{Directory: createMemoryDirectory(b), Size: size, Engine: EngineLog})
+	mapping, err := unix.Mmap(store.data.descriptor, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	require.NoError(b, err)
+	measure := func(name string, write func([]byte, base.DeviceOffset) error) {
+		b.Run(name, func(b *testing.B) {
+			b.RunParallel(func(iterations *testing.PB) {
+				for block := newRandomData(blockSize); iterations.Next(); {
+					if err := write(block, blockNumber(rand.Uint64N(size/blockSize)).offset()); err != nil {
+						b.Error(err)
+					}
+				}
+			})
 		})
 	}
-	require.NoError(b, store.Close())
+	measure("in-place", store.Write)
+	measure("in-place-sector", func(block []byte, offset base.DeviceOffset) error {
+		return store.Write(block[:base.SectorSize], offset)
+	})
+	measure("log", log.Write)
+	measure("checksum", func(block []byte, _ base.DeviceOffset) error { computeChecksum(block); return nil })
+	measure("pwrite", func(block []byte, offset base.DeviceOffset) error { return store.data.writeAt(block, int64(offset)) })
+	measure("mmap", func(block []byte, offset base.DeviceOffset) error { copy(mapping[offset:], block); return nil })
+	require.NoError(b, errors.Join(unix.Munmap(mapping), store.Close(), log.Close()))
 }

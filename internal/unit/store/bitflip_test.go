@@ -9,21 +9,21 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 const flipTestBlockCount = 8
 
-// writeVersions gives block 0 a hole, and each other block versions 1 and 2. Half of them stay in the log. It returns the final contents.
+// writeVersions gives block 0 a hole, and each other block versions 1 and 2. It returns the final contents.
 func writeVersions(t *testing.T, options Options) []byte {
 	contents := make([]byte, flipTestBlockCount*blockSize)
 	withStore(t, options, func(store Store) {
 		for version := range uint32(2) {
-			require.NoError(t, NewLocalWriter(store).Write(fillSectors(contents[blockSize:], blockSize, version+1), blockSize))
-			drainLog(t, store.(*engine))
+			require.NoError(t, store.Write(fillSectors(contents[blockSize:], blockSize, version+1), blockSize))
+			syncStore(t, store)
 		}
-		require.NoError(t, NewLocalWriter(store).Write(contents[4*blockSize:], 4*blockSize))
 	})
 	return contents
 }
@@ -31,7 +31,7 @@ func writeVersions(t *testing.T, options Options) []byte {
 // requireIntactOrRepairable reads each block. Of a corrupt one, the store must recognize the last version and no other.
 func requireIntactOrRepairable(t *testing.T, store Store, contents []byte, description string) (corruptCount int) {
 	for index := range flipTestBlockCount {
-		offset, expected, actual := BlockNumber(index).Offset(), sliceBlock(contents, index), make([]byte, blockSize)
+		offset, expected, actual := blockNumber(index).offset(), sliceBlock(contents, index), make([]byte, blockSize)
 		err := store.Read(actual, offset)
 		if _, isCorrupt := errors.AsType[*ChecksumError](err); !isCorrupt {
 			if err != nil || !bytes.Equal(actual, expected) {
@@ -40,46 +40,51 @@ func requireIntactOrRepairable(t *testing.T, store Store, contents []byte, descr
 			continue
 		}
 		corruptCount++
-		var versions [1]Change
-		require.NoError(t, store.ReadVersions(actual, BlockNumber(index), versions[:]))
-		if versions[0].Kind != ChangeInvalidate || versions[0].Checksum != ComputeChecksum(expected) {
-			t.Fatalf("%s: corrupt block %d has version %+v", description, index, versions[0])
+		for version := range uint32(3) {
+			isMatch, err := store.MatchesChecksum(fillSectors(actual, offset, version), offset)
+			if err != nil || isMatch != bytes.Equal(actual, expected) {
+				t.Fatalf("%s: version %d of block %d matches: %t, with error %v", description, version, index, isMatch, err)
+			}
 		}
-		require.NoError(t, NewLocalWriter(store).Write(expected, offset))
+		require.NoError(t, store.Write(expected, offset))
 	}
 	return corruptCount
 }
 
-func TestFlippedBitInATableEntryIsCorrected(t *testing.T) {
+func TestFlippedBitInATableLeavesItsBlockRepairable(t *testing.T) {
 	t.Parallel()
-	options := Options{Directory: createMemoryDirectory(t), Size: regionSize}
-	contents, path := writeVersions(t, options), filepath.Join(options.Directory, "table-00000")
+	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+	contents := writeVersions(t, options)
 	withStore(t, options, func(store Store) {
-		for bit := range int64(2 * 8 * tableEntrySize) { // Of the hole, and of block 1.
-			testcluster.FlipBit(t, path, bit)
-			if requireIntactOrRepairable(t, store, contents, fmt.Sprint("bit ", bit)) > 0 {
-				t.Errorf("bit %d was not corrected", bit)
+		for name, entryBitCount := range map[string]int64{indexFileName: 64, "tags": 16} {
+			for bit := range 2 * entryBitCount { // Of the hole, and of block 1.
+				require.NoError(t, store.Deallocate(base.NewRange[base.DeviceOffset](0, blockSize)))
+				syncStore(t, store)
+				testcluster.FlipBit(t, filepath.Join(options.Directory, name), 8*blockSize+bit)
+				if description := fmt.Sprint("bit ", bit, " of ", name); requireIntactOrRepairable(t, store, contents, description) != 1 {
+					t.Errorf("%s: the flip was not detected", description)
+				}
 			}
-			testcluster.FlipBit(t, path, bit)
 		}
 	})
 }
 
 func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
-	runOnEachDevice(t, regionSize, func(t *testing.T, options Options) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
 		random, root := rand.New(rand.NewPCG(1, 0)), options.Directory
 		writeVersions(t, options)
 		entries, err := os.ReadDir(root)
 		require.NoError(t, err)
 		for _, entry := range entries {
-			for range 8 {
+			for range 4 {
 				options.Directory = filepath.Join(root, "copy")
 				contents, path := writeVersions(t, options), filepath.Join(options.Directory, entry.Name())
 				bit := testcluster.FlipRandomBit(t, random, path)
 				store, err := Open(options)
-				require.NoError(t, err)
-				requireIntactOrRepairable(t, store, contents, fmt.Sprint("bit ", bit, " of ", entry.Name()))
-				require.NoError(t, store.Close())
+				if err == nil {
+					requireIntactOrRepairable(t, store, contents, fmt.Sprint("bit ", bit, " of ", entry.Name()))
+					require.NoError(t, store.Close())
+				}
 				require.NoError(t, os.RemoveAll(options.Directory))
 			}
 		}
@@ -87,14 +92,14 @@ func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
 }
 
 func TestCorruptManifestIsRebuilt(t *testing.T) {
-	runOnEachDevice(t, 3*regionSize+blockSize, func(t *testing.T, options Options) {
+	runOnEachEngine(t, 3*regionSize+blockSize, func(t *testing.T, options Options) {
 		contents, path := writeVersions(t, options), filepath.Join(options.Directory, manifestFileName)
 		intact, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, corrupt := range [][]byte{
 			nil, bytes.Replace(intact, []byte("size"), []byte("sizg"), 1),
-			fmt.Appendf(nil, `{"version":1,"engine":%q,"sizg":%d}`, engineName, options.Size),
-			fmt.Appendf(nil, `{"version":1,"engine":%q,"size":%d}`, engineName, options.Size^8),
+			fmt.Appendf(nil, `{"version":1,"engine":%q,"sizg":%d}`, options.Engine, options.Size),
+			fmt.Appendf(nil, `{"version":1,"engine":%q,"size":%d}`, options.Engine, options.Size^8),
 		} {
 			require.NoError(t, os.WriteFile(path, corrupt, 0o600))
 			_, err := Open(Options{Directory: options.Directory, Size: regionSize})
@@ -102,7 +107,7 @@ func TestCorruptManifestIsRebuilt(t *testing.T) {
 				t.Fatalf("manifest %q let the store shrink", corrupt)
 			}
 			withStore(t, options, func(store Store) {
-				require.NoError(t, NewLocalWriter(store).Write(make([]byte, regionSize), regionSize))
+				require.NoError(t, store.Write(make([]byte, regionSize), regionSize))
 				syncStore(t, store)
 				if requireIntactOrRepairable(t, store, contents, string(corrupt)) > 0 {
 					t.Errorf("manifest %q damaged a block", corrupt)

@@ -2,33 +2,46 @@ package store
 
 import (
 	"fmt"
-	"unsafe"
+	"hash/crc32"
+	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-const (
-	// blockSize is the unit of checksums and of changes, in bytes.
-	blockSize  = base.BlockSize
-	regionSize = BlocksPerRegion * blockSize
+// blockSize is the unit of checksums and of allocation, in bytes.
+const blockSize = base.BlockSize
+
+// goldenRatio is the multiplier of Fibonacci hashing, which spreads regular values over the high bits.
+const goldenRatio = 0x9e3779b97f4a7c15
+
+// blockNumber is the index of a block in the logical unit.
+type blockNumber uint64
+
+func blockAt(offset base.DeviceOffset) blockNumber { return blockNumber(offset / blockSize) }
+
+func (n blockNumber) offset() base.DeviceOffset { return base.DeviceOffset(n) * blockSize }
+
+func (n blockNumber) region() uint32 { return uint32(n / blocksPerRegion) }
+
+// checksum is the CRC-32C of a block, with 0 replaced by 1.
+type checksum uint32
+
+// holeChecksum marks a block that is not allocated.
+const holeChecksum checksum = 0
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	zeroBlock       [blockSize]byte
 )
 
-// regionNumber is the index of the blocks whose entries fill one page of the table.
-type regionNumber uint32
-
-func (n BlockNumber) region() regionNumber { return regionNumber(n / BlocksPerRegion) }
-
-func (n regionNumber) firstBlock() BlockNumber { return BlockNumber(n) * BlocksPerRegion }
-
-// countToRegionEnd returns the number of blocks from n to the end of its region.
-func (n BlockNumber) countToRegionEnd() int { return BlocksPerRegion - int(n%BlocksPerRegion) }
-
-var zeroBlock [blockSize]byte
+func computeChecksum(block []byte) checksum {
+	return checksum(max(1, crc32.Checksum(block, castagnoliTable)))
+}
 
 // sliceBlock returns the block at index of buffer.
 func sliceBlock(buffer []byte, index int) []byte { return buffer[index*blockSize:][:blockSize] }
 
-func getBufferRange(buffer []byte, offset base.DeviceOffset) base.DeviceRange {
+func bufferRange(buffer []byte, offset base.DeviceOffset) base.DeviceRange {
 	return base.NewRange(offset, uint64(len(buffer)))
 }
 
@@ -39,31 +52,114 @@ func validateRange(extent base.DeviceRange, size uint64) error {
 	return nil
 }
 
-func validateBlocks(first BlockNumber, count int, size uint64) error {
-	if blockCount := BlockNumber(size / blockSize); first > blockCount || BlockNumber(count) > blockCount-first {
-		return fmt.Errorf("%w: %d blocks from block %d of %d", ErrInvalidRange, count, first, blockCount)
+// firstPiece returns the longest prefix of extent that is either part of one
+// block, or whole blocks that cross no multiple of stride.
+func firstPiece(extent base.DeviceRange, stride base.DeviceOffset) base.DeviceRange {
+	start := extent.Start
+	if start%blockSize != 0 || extent.Length() < blockSize {
+		return base.DeviceRange{Start: start, End: min(extent.End, (blockAt(start) + 1).offset())}
+	}
+	return base.DeviceRange{Start: start, End: min(blockAt(extent.End).offset(), start-start%stride+stride)}
+}
+
+// transferPieces validates a read or write and calls transfer for each piece (see firstPiece).
+func transferPieces(buffer []byte, offset base.DeviceOffset, size uint64, stride base.DeviceOffset,
+	transfer func(piece []byte, offset base.DeviceOffset) error,
+) error {
+	extent := bufferRange(buffer, offset)
+	if err := validateRange(extent, size); err != nil {
+		return err
+	}
+	for !extent.IsEmpty() {
+		piece := firstPiece(extent, stride)
+		extent.Start = piece.End
+		if err := transfer(buffer[piece.Start-offset:piece.End-offset], piece.Start); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// getFirstPiece returns the longest prefix of extent that is either part of one block, or whole blocks of one region.
-func getFirstPiece(extent base.DeviceRange) base.DeviceRange {
-	start := extent.Start
-	if start%blockSize != 0 || extent.Length() < blockSize {
-		return base.DeviceRange{Start: start, End: min(extent.End, (BlockAt(start) + 1).Offset())}
+// blockTransfer reads or writes whole blocks.
+type blockTransfer func(blocks []byte, first blockNumber) error
+
+var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+
+// readPiece reads whole blocks or part of one.
+func readPiece(buffer []byte, offset base.DeviceOffset, read blockTransfer) error {
+	if len(buffer) >= blockSize {
+		return read(buffer, blockAt(offset))
 	}
-	return base.DeviceRange{Start: start, End: min(BlockAt(extent.End).Offset(), start-start%regionSize+regionSize)}
+	block := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(block)
+	err := read(block[:], blockAt(offset))
+	copy(buffer, block[offset%blockSize:])
+	return err
 }
 
-// newAlignedBuffer returns memory that O_DIRECT accepts.
-func newAlignedBuffer(size int) []byte {
-	buffer := make([]byte, size+blockSize)
-	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%blockSize:][:size]
+// regionLocks serializes changes to the regions that hash to the same lock.
+type regionLocks [256]struct {
+	sync.Mutex
+	_ [56]byte // Pads to a cache line.
 }
 
-// assert stops the process before a broken invariant reaches the disk.
-func assert(isTrue bool, invariant string) {
-	if !isTrue {
-		panic("store invariant violated: " + invariant)
+func computeLockIndex(offset base.DeviceOffset) uint8 {
+	return uint8(uint64(offset/regionSize) * goldenRatio >> 56)
+}
+
+func (l *regionLocks) lockRegion(offset base.DeviceOffset) *sync.Mutex {
+	lock := &l[computeLockIndex(offset)].Mutex
+	lock.Lock()
+	return lock
+}
+
+// deallocatePieces implements Store.Deallocate. It skips holes, writes zeros
+// to partial blocks, and calls deallocate for each other piece (see firstPiece).
+func deallocatePieces(store Store, extent base.DeviceRange, deallocate func(piece base.DeviceRange) error) error {
+	if err := validateRange(extent, store.Size()); err != nil {
+		return err
 	}
+	for !extent.IsEmpty() {
+		piece := firstPiece(extent, regionSize)
+		allocation, err := store.AllocationStatus(extent)
+		switch {
+		case err != nil:
+		case !allocation.IsAllocated && allocation.Length >= piece.Length():
+			holeEnd := extent.Start + base.DeviceOffset(allocation.Length)
+			piece.End = max(piece.End, holeEnd-holeEnd%regionSize)
+		case piece.Length() < blockSize:
+			err = store.Write(zeroBlock[:piece.Length()], piece.Start)
+		default:
+			err = deallocate(piece)
+		}
+		if err != nil {
+			return err
+		}
+		extent.Start = piece.End
+	}
+	return nil
+}
+
+// describeAllocation implements Store.AllocationStatus. findRunEnd returns the
+// state of block first, and a later block up to which all have that state.
+func describeAllocation(extent base.DeviceRange, size uint64,
+	findRunEnd func(first blockNumber) (end blockNumber, isAllocated bool, err error),
+) (Allocation, error) {
+	if err := validateRange(extent, size); err != nil || extent.IsEmpty() {
+		return Allocation{}, err
+	}
+	end, isAllocated, err := findRunEnd(blockAt(extent.Start))
+	if err != nil {
+		return Allocation{}, err
+	}
+	return Allocation{Length: uint64(min(end.offset(), extent.End) - extent.Start), IsAllocated: isAllocated}, nil
+}
+
+// findRunEndInRegion returns the state of block first, and where it changes or the region ends.
+func findRunEndInRegion(first blockNumber, isBlockAllocated func(blockNumber) bool) (end blockNumber, isAllocated bool) {
+	end, isAllocated = first+1, isBlockAllocated(first)
+	for end%blocksPerRegion != 0 && isBlockAllocated(end) == isAllocated {
+		end++
+	}
+	return end, isAllocated
 }

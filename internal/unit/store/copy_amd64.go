@@ -1,15 +1,18 @@
 package store
 
-// copyNonTemporal copies source, which is whole blocks, to an aligned destination with stores that
-// bypass the processor's cache. They do not read destination first, and evict nothing.
-//
-//go:noescape
-func copyNonTemporal(destination, source []byte)
+import "unsafe"
 
-// fenceNonTemporalStores orders earlier non-temporal stores before all later stores.
-func fenceNonTemporalStores()
-
-// prefetchMemory starts loading one cache line. It neither waits nor faults.
-//
 //go:noescape
-func prefetchMemory(address *byte)
+func copyLinesNonTemporal(destination, source *byte, length int)
+
+// copyNonTemporal is copy with stores that bypass the processor's cache. They
+// do not read destination first, and do not evict data that will be used again.
+func copyNonTemporal(destination, source []byte) int {
+	const cacheLineSize = 64
+	length := min(len(destination), len(source))
+	if length == 0 || (uintptr(unsafe.Pointer(&destination[0]))|uintptr(length))%cacheLineSize != 0 {
+		return copy(destination, source)
+	}
+	copyLinesNonTemporal(&destination[0], &source[0], length)
+	return length
+}

@@ -1,10 +1,10 @@
 #include "textflag.h"
 
-// func copyNonTemporal(destination, source []byte)
-TEXT ·copyNonTemporal(SB), NOSPLIT, $0-48
-	MOVQ destination_base+0(FP), DI
-	MOVQ source_base+24(FP), SI
-	MOVQ source_len+32(FP), CX
+// func copyLinesNonTemporal(destination, source *byte, length int)
+TEXT ·copyLinesNonTemporal(SB), NOSPLIT, $0-24
+	MOVQ destination+0(FP), DI
+	MOVQ source+8(FP), SI
+	MOVQ length+16(FP), CX
 
 loop:
 	MOVOU  0(SI), X0
@@ -19,15 +19,7 @@ loop:
 	ADDQ   $64, DI
 	SUBQ   $64, CX
 	JG     loop
-	RET
 
-// func fenceNonTemporalStores()
-TEXT ·fenceNonTemporalStores(SB), NOSPLIT, $0-0
+	// Non-temporal stores are weakly ordered, and the index must not point at a record before it is complete.
 	SFENCE
-	RET
-
-// func prefetchMemory(address *byte)
-TEXT ·prefetchMemory(SB), NOSPLIT, $0-8
-	MOVQ       address+0(FP), AX
-	PREFETCHT0 (AX)
 	RET

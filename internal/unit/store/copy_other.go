@@ -2,8 +2,4 @@
 
 package store
 
-func copyNonTemporal(destination, source []byte) { copy(destination, source) }
-
-func fenceNonTemporalStores() {}
-
-func prefetchMemory(*byte) {}
+func copyNonTemporal(destination, source []byte) int { return copy(destination, source) }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 // Faults selects the failures that a FaultInjector simulates.
 type Faults struct {
-	// TrackUnflushed lets CutPower drop the records that are not flushed.
+	// TrackUnflushed keeps what each change overwrites until it is flushed, so that CutPower can undo it.
 	TrackUnflushed bool `json:"track_unflushed,omitempty"`
 	// HoldFlushes delays new flushes until it is cleared.
 	HoldFlushes bool `json:"hold_flushes,omitempty"`
@@ -27,8 +28,8 @@ type Faults struct {
 	NoSpace bool `json:"no_space,omitempty"`
 }
 
-// maxUnflushedRecords bounds the simulated write cache. Older records count as written back.
-const maxUnflushedRecords = 1 << 16
+// maxUndoBytes bounds the simulated write cache. Older changes count as written back.
+const maxUndoBytes = 256 << 20
 
 var (
 	errInjectedIO      = fmt.Errorf("injected fault: %w", syscall.EIO)
@@ -39,7 +40,6 @@ var (
 // FaultInjector is a Store that simulates the failures of a disk under another Store.
 type FaultInjector struct {
 	Store
-	local localChanges
 
 	// stateMutex is held for reading during each operation, so a change of
 	// faults has taken effect when it returns.
@@ -49,19 +49,38 @@ type FaultInjector struct {
 	// faultsChanged waits on the read lock of stateMutex.
 	faultsChanged  sync.Cond
 	heldWriteCount atomic.Uint64
-	isFull         atomic.Bool
 
-	// cacheMutex serializes tracked changes, so unflushed has their true order.
-	cacheMutex sync.Mutex
-	// unflushed has the state before each unflushed record.
-	unflushed   []logPrefix
+	// cacheMutex serializes tracked changes, so undoRecords has their true order.
+	cacheMutex  sync.Mutex
+	undoRecords []undoRecord
+	undoBytes   int
 	heldWaiters []FlushWaiter
+}
+
+// undoRecord holds the bytes that an unflushed change replaced.
+type undoRecord struct {
+	offset base.DeviceOffset
+	data   []byte
+}
+
+// revertSectors writes back all, some or none of the sectors of r.
+func (r undoRecord) revertSectors(random *rand.Rand, write func(sector []byte, offset base.DeviceOffset) error) error {
+	lossProbability := [...]float64{1, 1, 0.5, 0.02, 0}[random.IntN(5)]
+	for start := 0; start < len(r.data); start += base.SectorSize {
+		if random.Float64() >= lossProbability {
+			continue
+		}
+		if err := write(r.data[start:][:base.SectorSize], r.offset+base.DeviceOffset(start)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // NewFaultInjector wraps a store that Open returned. It starts with no fault.
 func NewFaultInjector(store Store) *FaultInjector {
 	f := &FaultInjector{Store: store}
-	f.faultsChanged.L, f.local = f.stateMutex.RLocker(), newLocalChanges(f)
+	f.faultsChanged.L = f.stateMutex.RLocker()
 	return f
 }
 
@@ -72,10 +91,9 @@ func (f *FaultInjector) CountHeldWrites() uint64 { return f.heldWriteCount.Load(
 func (f *FaultInjector) SetFaults(faults Faults) {
 	f.stateMutex.Lock()
 	f.faults = faults
-	f.isFull.Store(faults.NoSpace)
 	f.faultsChanged.Broadcast()
 	if !faults.TrackUnflushed {
-		f.unflushed = nil
+		f.undoRecords, f.undoBytes = nil, 0
 	}
 	waiters := f.heldWaiters
 	f.heldWaiters = nil
@@ -87,28 +105,40 @@ func (f *FaultInjector) SetFaults(faults Faults) {
 	}
 }
 
-// CutPower simulates a power loss: seed selects a tracked unflushed record as the first torn one, so
-// that it and all later ones are lost. Every later operation fails with ErrFailed.
+// CutPower simulates a power loss: each tracked unflushed change is dropped,
+// torn at sector boundaries or kept, as seed decides. The result is made
+// durable, and every later operation fails with ErrFailed.
 func (f *FaultInjector) CutPower(seed uint64) error {
 	f.stateMutex.Lock()
 	f.isPowerCut = true
-	prefixes := f.unflushed
+	records := f.undoRecords
 	f.stateMutex.Unlock()
 	defer f.SetFaults(Faults{})
 
-	return f.Store.(damageable).loseSuffix(prefixes, rand.New(rand.NewPCG(seed, 0)))
+	random := rand.New(rand.NewPCG(seed, 0))
+	for _, record := range slices.Backward(records) {
+		if err := record.revertSectors(random, f.Store.Write); err != nil {
+			return err
+		}
+	}
+	_, err := Sync(f.Store)
+	return err
 }
 
 // CorruptBlock flips one stored bit of the allocated block that contains offset.
 func (f *FaultInjector) CorruptBlock(offset base.DeviceOffset) error {
-	allocation, err := f.AllocationStatus(base.NewRange(BlockAt(offset).Offset(), blockSize))
+	engine, isEngine := f.Store.(interface{ corruptBlock(blockNumber) error })
+	if !isEngine {
+		return fmt.Errorf("corrupt a block of %T: %w", f.Store, errors.ErrUnsupported)
+	}
+	allocation, err := f.AllocationStatus(base.NewRange(blockAt(offset).offset(), blockSize))
 	if err != nil {
 		return err
 	}
 	if !allocation.IsAllocated {
 		return fmt.Errorf("the block at offset %d is not allocated", offset)
 	}
-	return f.Store.(damageable).corruptBlock(BlockAt(offset))
+	return engine.corruptBlock(blockAt(offset))
 }
 
 // selectError returns the error of an operation whose fault flag is isFailing.
@@ -140,55 +170,52 @@ func (f *FaultInjector) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	return f.selectError(f.faults.FailReads) == nil && f.Store.TryRead(buffer, offset)
 }
 
-// ReadVersions implements Store.
-func (f *FaultInjector) ReadVersions(buffer []byte, first BlockNumber, versions []Change) error {
-	f.stateMutex.RLock()
-	defer f.stateMutex.RUnlock()
-	if err := f.selectError(f.faults.FailReads); err != nil {
-		return err
-	}
-	return f.Store.ReadVersions(buffer, first, versions)
-}
-
 // Write implements Store.
 func (f *FaultInjector) Write(data []byte, offset base.DeviceOffset) error {
-	return f.local.Write(data, offset)
+	return f.applyChange(bufferRange(data, offset), func() error {
+		if f.faults.NoSpace {
+			return errInjectedNoSpace
+		}
+		return f.Store.Write(data, offset)
+	})
 }
 
 // Deallocate implements Store.
-func (f *FaultInjector) Deallocate(extent base.DeviceRange) error { return f.local.Deallocate(extent) }
-
-// Append implements Store. The faults of writes do not apply to a record without changes.
-func (f *FaultInjector) Append(record Record) error {
-	f.stateMutex.RLock()
-	defer f.stateMutex.RUnlock()
-	hasChanges := len(record.Changes) > 0
-	if hasChanges && f.faults.HoldWrites {
-		f.heldWriteCount.Add(1)
-	}
-	for hasChanges && f.faults.HoldWrites {
-		f.faultsChanged.Wait()
-	}
-	if err := f.selectError(hasChanges && f.faults.FailWrites); err != nil {
-		return err
-	}
-	if f.faults.NoSpace && slices.ContainsFunc(record.Changes, func(change Change) bool { return change.Kind == ChangeWrite }) {
-		return errInjectedNoSpace
-	}
-	if !f.faults.TrackUnflushed {
-		return f.Store.Append(record)
-	}
-	f.cacheMutex.Lock()
-	defer f.cacheMutex.Unlock()
-	f.unflushed = append(f.unflushed[len(f.unflushed)/maxUnflushedRecords:], f.Store.(damageable).sealPrefix())
-	return f.Store.Append(record)
+func (f *FaultInjector) Deallocate(extent base.DeviceRange) error {
+	return f.applyChange(extent, func() error { return f.Store.Deallocate(extent) })
 }
 
-// Statistics implements Store.
-func (f *FaultInjector) Statistics() Statistics {
-	statistics := f.Store.Statistics()
-	statistics.IsFull = statistics.IsFull || f.isFull.Load()
-	return statistics
+func (f *FaultInjector) applyChange(extent base.DeviceRange, change func() error) error {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if f.faults.HoldWrites {
+		f.heldWriteCount.Add(1)
+	}
+	for f.faults.HoldWrites {
+		f.faultsChanged.Wait()
+	}
+	if err := f.selectError(f.faults.FailWrites); err != nil {
+		return err
+	}
+	if f.faults.TrackUnflushed {
+		f.cacheMutex.Lock()
+		defer f.cacheMutex.Unlock()
+		f.recordUndo(extent)
+	}
+	return change()
+}
+
+// recordUndo saves the start of extent. What it cannot read, it cannot undo.
+func (f *FaultInjector) recordUndo(extent base.DeviceRange) {
+	const maxRecordBytes = 4 << 20
+	data := make([]byte, min(extent.Length(), maxRecordBytes))
+	if f.Store.Read(data, extent.Start) != nil {
+		return
+	}
+	f.undoRecords = append(f.undoRecords, undoRecord{extent.Start, data})
+	for f.undoBytes += len(data); f.undoBytes > maxUndoBytes; f.undoRecords = f.undoRecords[1:] {
+		f.undoBytes -= len(f.undoRecords[0].data)
+	}
 }
 
 // Flush implements Store.
@@ -206,7 +233,7 @@ func (f *FaultInjector) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
 			f.heldWaiters = append(f.heldWaiters, waiter)
 			return 0, false
 		}
-		f.unflushed = nil
+		f.undoRecords, f.undoBytes = nil, 0
 	}
 	return f.Store.Flush(waiter)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
-	runOnEachDevice(t, 4<<20, func(t *testing.T, options Options) {
+	runOnEachEngine(t, 4<<20, func(t *testing.T, options Options) {
 		m, lostCount := newModel(t, 1, base.DeviceRange{End: 4 << 20}), 0
 		for seed := range uint64(4) {
 			withStore(t, options, func(store Store) {
@@ -24,7 +24,7 @@ func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
 				result := make(chan error, 1)
 				injector.Flush(FlushWaiterFunc(func(_ base.FlushCounter, err error) { result <- err }))
 				require.NoError(t, injector.CutPower(seed))
-				if err := <-result; !errors.Is(err, ErrFailed) || !errors.Is(NewLocalWriter(injector).Write(zeroBlock[:], 0), ErrFailed) {
+				if err := <-result; !errors.Is(err, ErrFailed) || !errors.Is(injector.Write(zeroBlock[:], 0), ErrFailed) {
 					t.Errorf("the held flush returned %v; expected it and a later Write to give ErrFailed", err)
 				}
 			})
@@ -47,7 +47,7 @@ func TestInjectedErrors(t *testing.T) {
 		} {
 			injector.SetFaults(faults)
 			_, flushError := Sync(injector)
-			for index, err := range []error{injector.Read(buffer, 0), NewLocalWriter(injector).Write(buffer, 0), flushError} {
+			for index, err := range []error{injector.Read(buffer, 0), injector.Write(buffer, 0), flushError} {
 				if !errors.Is(err, expected[index]) {
 					t.Errorf("with %+v, operation %d returned %v, expected %v", faults, index, err, expected[index])
 				}

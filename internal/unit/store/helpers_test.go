@@ -19,11 +19,13 @@ func createMemoryDirectory(t testing.TB) string {
 	return directory
 }
 
-// runOnEachDevice runs test on tmpfs, and in the temporary directory.
-func runOnEachDevice(t *testing.T, size uint64, test func(*testing.T, Options)) {
+// runOnEachEngine runs test for both engines on tmpfs, and for the log engine in the temporary directory.
+func runOnEachEngine(t *testing.T, size uint64, test func(*testing.T, Options)) {
 	t.Parallel()
-	t.Run("memory", func(t *testing.T) { test(t, Options{Directory: createMemoryDirectory(t), Size: size}) })
-	t.Run("disk", func(t *testing.T) { test(t, Options{Directory: t.TempDir(), Size: size}) })
+	for _, engine := range []Engine{EngineInPlace, EngineLog} {
+		t.Run(string(engine)+"/memory", func(t *testing.T) { test(t, Options{Directory: createMemoryDirectory(t), Size: size, Engine: engine}) })
+	}
+	t.Run("log/disk", func(t *testing.T) { test(t, Options{Directory: t.TempDir(), Size: size, Engine: EngineLog}) })
 }
 
 // withStore opens a store for the duration of use.
@@ -98,9 +100,9 @@ func (m *model) drawChange() (base.DeviceRange, uint32) {
 func (m *model) applyChange(store Store) error {
 	extent, version := m.drawChange()
 	if version == 0 {
-		return NewLocalWriter(store).Deallocate(extent)
+		return store.Deallocate(extent)
 	}
-	return NewLocalWriter(store).Write(fillSectors(m.buffer[:extent.Length()], extent.Start, version), extent.Start)
+	return store.Write(fillSectors(m.buffer[:extent.Length()], extent.Start, version), extent.Start)
 }
 
 func (m *model) applyChanges(store Store, count int) {
@@ -152,9 +154,10 @@ func (m *model) verifyLatest(store Store) {
 	}
 }
 
-// drainLog moves every change to its home.
-func drainLog(t testing.TB, e *engine) {
-	t.Helper()
-	syncStore(t, e)
-	require.NoError(t, e.reclaimWhile(func(cursors logCursors) bool { return cursors.tail < cursors.durable }))
+// runWithEachPolicy runs test with the cleaning and growth of a disk, and with those of tmpfs.
+// The test sets memory in its fileOperations, whose functions it still chooses.
+func runWithEachPolicy(t *testing.T, test func(t *testing.T, memory *memoryLog)) {
+	t.Parallel()
+	t.Run("disk", func(t *testing.T) { test(t, nil) })
+	t.Run("memory", func(t *testing.T) { test(t, new(memoryLog)) })
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -37,7 +39,7 @@ func TestKilledProcessLosesNoSavedWrite(t *testing.T) {
 		runWriterProcess(t, encodedOptions)
 	}
 	runFlag := "-test.run=^" + t.Name() + "$"
-	runOnEachDevice(t, killedRange.Length(), func(t *testing.T, options Options) {
+	runOnEachEngine(t, killedRange.Length(), func(t *testing.T, options Options) {
 		for _, minSyncCount := range []int64{1, 7, 20, 70} {
 			require.NoError(t, os.RemoveAll(options.Directory))
 			encodedOptions, _ := json.Marshal(options)
@@ -68,4 +70,14 @@ func TestKilledProcessLosesNoSavedWrite(t *testing.T) {
 			})
 		}
 	})
+}
+
+// After a power loss, it could not tell a torn write from corruption.
+func TestInPlaceEngineRefusesADisk(t *testing.T) {
+	if IsMemoryBacked(t.TempDir()) {
+		t.Skip("the temporary directory is on tmpfs")
+	}
+	if _, err := Open(Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineInPlace}); !strings.Contains(fmt.Sprint(err), "tmpfs") {
+		t.Errorf("Open returned %v, expected it to require tmpfs", err)
+	}
 }

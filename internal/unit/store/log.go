@@ -1,133 +1,170 @@
 package store
 
-import "iter"
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 
-// logCursors divide the log. None is after the next, in the order of the fields.
-type logCursors struct {
-	// tail is the start of the log: the home blocks of all earlier changes are durable.
-	tail position
-	// destaged is the start of the indexed changes: earlier ones are read from home.
-	destaged position
-	// swept is the end of the changes that the durable table reflects.
-	swept position
-	// durable is the end of the frames that survive a power loss.
-	durable position
-	// sealed is the end of the frames that have a header. The open frame, if any, starts there.
-	sealed position
-	// head is the next slot to use.
-	head position
-	// limit is the end of the segments that both checkpoints list.
-	limit position
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// logStore appends every change to a log, and finds blocks through an index.
+//
+// A Write is copied into the open record, in memory. The committer writes all
+// waiting records with O_DIRECT, syncs once, and only then applies their
+// changes to the index. The index is a mapped file that the kernel writes back
+// whenever it likes, so after a power loss each entry may be stale, but none
+// points at data that was not durable. A checkpoint syncs the index and
+// records a position in the log; replaying the records after it repairs every
+// stale entry.
+//
+// The log file is divided into segments. One is reused once the index no
+// longer points into it and nothing pins it: not a read, nor the cleaner, nor
+// a possible replay. Overwriting a used segment costs no file system metadata
+// and is twice as fast as writing a new one. The cleaner empties segments that
+// are mostly obsolete by copying their live blocks to segments of its own.
+// That and selectStream keep cold data apart from hot data.
+type logStore struct {
+	options Options
+	log     file
+	// cachedLog is the log without O_DIRECT, for small reads.
+	cachedLog      file
+	readbackCredit atomic.Int64 // In bytes.
+	index          *logIndex
+	disk           fileOperations
+	regionLocks
+	partialBlocks [len(regionLocks{})]partialBlock // Each is guarded by the lock with its index.
+	diskReads     chan struct{}                    // A semaphore.
+	cleaner       cleaner                          // Used only by runMaintenance.
+
+	// stopMaintenance returns once runMaintenance has.
+	stopMaintenance     func()
+	maintenanceRequests chan struct{}
+	indexPageRequests   chan indexPageRequest
+	committer           sync.WaitGroup
+
+	// mutex guards the entries of index, and everything below.
+	mutex sync.Mutex
+	// commitNeeded wakes the committer. spaceChanged wakes those who wait for a record or a segment.
+	commitNeeded, spaceChanged sync.Cond
+	writeCache
+	segments segmentTable
+	// indexedRegions have a page in the index file. All others are holes.
+	indexedRegions roaring.Bitmap
+	// durable describes the last record that the index reflects. It has no changes.
+	durable    recordHeader
+	statistics Statistics
+	failure    error
+	isClosing  bool
 }
 
-type segment struct {
-	number segmentNumber
-	// maxNumber is at least the number of each entry.
-	maxNumber Sequence
-	entries   [slotsPerSegment]entry
+// fileOperations are those whose order decides what survives a power loss, and
+// those that a failing disk refuses. Tests replace them.
+type fileOperations struct {
+	readAt   func(source file, buffer []byte, offset int64) error
+	writeAt  func(target file, data []byte, offset int64) error
+	allocate func(target file, mode uint32, offset, length int64) error
+	sync     func(target file) error
+	// memory is set on tmpfs, where a request costs nothing beyond its bytes, and never waits.
+	memory *memoryLog
 }
 
-// logState is the description of the log in memory. It does no I/O.
-type logState struct {
-	logCursors
-	// segments hold the positions from the start of the segment of tail.
-	segments segmentList
-	// blocks has the last change of each block, unless that is a deallocation.
-	blocks        blockIndex
-	deallocations deallocationIndex
-	// deallocatedBlockCount sums the indexed deallocations.
-	deallocatedBlockCount uint64
+var osFileOperations = fileOperations{readAt: file.readAt, writeAt: file.writeAt, allocate: file.allocate, sync: file.sync}
+
+func openLogStore(options Options, previousSize uint64, disk fileOperations) (Store, error) {
+	flags := creationFlags(previousSize)
+	if !IsMemoryBacked(options.Directory) {
+		flags |= unix.O_DIRECT
+	}
+	log, err := openFile(filepath.Join(options.Directory, logFileName), flags)
+	if err != nil {
+		return nil, err
+	}
+	cachedLog, err := openFile(log.path, 0)
+	if err != nil {
+		return nil, errors.Join(err, log.close())
+	}
+	index, err := openLogIndex(options, previousSize)
+	if err != nil {
+		return nil, errors.Join(err, log.close(), cachedLog.close())
+	}
+	s := &logStore{options: options, log: log, cachedLog: cachedLog, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
+	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
+	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
+	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
+	err = index.locations.file.accessMapping(func() error { return s.recoverState(previousSize) })
+	if err == nil {
+		err = errors.Join(cachedLog.disableReadahead(), s.allocateRecords())
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.closeFiles())
+	}
+	s.cleaner = cleaner{store: s, record: popLast(&s.spareRecords)}
+	s.committer.Go(s.runCommitter)
+	stop := make(chan struct{})
+	go s.runMaintenance(stop)
+	s.stopMaintenance = sync.OnceFunc(func() { stop <- struct{}{} })
+	return s, nil
 }
 
-// segmentList maps positions to segments. A copy stays valid for the positions that are not freed.
-type segmentList struct {
-	start position
-	list  []*segment
+func (s *logStore) Size() uint64 { return s.options.Size }
+
+func (s *logStore) FlushCounter() base.FlushCounter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.durable.flushCounter
 }
 
-func (l segmentList) end() position { return l.start + position(len(l.list))*slotsPerSegment }
-
-func (l segmentList) getSegment(p position) *segment { return l.list[(p-l.start)/slotsPerSegment] }
-
-func (l segmentList) getEntry(p position) *entry { return &l.getSegment(p).entries[p.slot()] }
-
-// getOffset returns the offset of a slot in the log file.
-func (l segmentList) getOffset(p position) int64 {
-	return l.getSegment(p).number.offset() + int64(p.slot())*blockSize
+func (s *logStore) Statistics() Statistics {
+	statistics := measureSpace(s.log, s.index.locations.file, s.index.tagTable.file)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	statistics.SyncCount, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.RelocatedBytes
+	return statistics
 }
 
-// listChanges yields the changes in [start, end).
-func (l segmentList) listChanges(start, end position) iter.Seq2[position, *entry] {
-	return func(yield func(position, *entry) bool) {
-		for p := start; p < end; p++ {
-			if next := l.getEntry(p); next.isChange() && !yield(p, next) {
-				return
-			}
-		}
+// accessIndex calls access with s.mutex held, unless the store has failed.
+func (s *logStore) accessIndex(access func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	return s.index.locations.file.accessMapping(access)
+}
+
+// runUnlocked releases mutex, which the caller holds, for the duration of action.
+func runUnlocked(mutex *sync.Mutex, action func()) {
+	mutex.Unlock()
+	defer mutex.Lock()
+	action()
+}
+
+// recordFailure fails the store if err is not nil. The caller holds s.mutex.
+func (s *logStore) recordFailure(err error) {
+	if err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("%w: %s", ErrFailed, err.Error()) // Even for ENOSPC, the store is not usable.
+		s.options.Logger.Error("the store has failed", "directory", s.options.Directory, "error", err)
+		s.spaceChanged.Broadcast()
 	}
 }
 
-func (l *logState) checkInvariants() {
-	assert(l.segments.start == l.tail.segmentStart() && l.tail <= l.destaged && l.destaged <= l.swept &&
-		l.durable <= l.sealed && l.sealed <= l.head && l.head <= l.limit && l.limit <= l.segments.end(),
-		"the cursors of the log are in order")
+func (s *logStore) Close() error {
+	s.stopMaintenance()
+	err := s.checkpointAll()
+	s.mutex.Lock()
+	s.isClosing = true
+	s.commitNeeded.Signal()
+	s.mutex.Unlock()
+	s.committer.Wait()
+	return errors.Join(err, s.closeFiles(), unix.Munmap(s.recordMemory))
 }
 
-// findChange returns the position of the last change of block, if that is in the log.
-func (l *logState) findChange(block BlockNumber) (position, bool) {
-	found, isFound := l.blocks.getPosition(block, l.head)
-	if isFound || len(l.deallocations) == 0 {
-		return found, isFound
-	}
-	return l.deallocations.getPosition(block)
-}
-
-// indexChange makes added, which is at p, the last change of its blocks.
-func (l *logState) indexChange(p position, added *entry) {
-	if added.kind() != ChangeDeallocate {
-		previous, isFound := l.blocks.swapPosition(added.block(), p)
-		if isFound {
-			l.segments.getEntry(previous).successorDistance = uint32(p - previous)
-		}
-		return
-	}
-	for block := added.block(); block < added.endBlock(); block++ {
-		previous, isFound := l.blocks.getPosition(block, p)
-		if isFound {
-			l.segments.getEntry(previous).successorDistance = uint32(p - previous)
-			l.blocks.removeBlock(block)
-		}
-	}
-	l.deallocations.addDeallocation(deallocation{added.block(), added.endBlock(), p})
-	l.deallocatedBlockCount += uint64(added.endBlock() - added.block())
-}
-
-// advanceDestaged removes the changes before end from the indexes.
-func (l *logState) advanceDestaged(end position) {
-	for _, removed := range l.segments.listChanges(l.destaged, end) {
-		l.blocks.prefetchWord(removed.block())
-	}
-	for p, removed := range l.segments.listChanges(l.destaged, end) {
-		if removed.kind() == ChangeDeallocate {
-			l.deallocations.removeOldest(removed.block().region(), p)
-			l.deallocatedBlockCount -= uint64(removed.endBlock() - removed.block())
-		} else if removed.successorDistance == 0 {
-			l.blocks.removeBlock(removed.block())
-		}
-	}
-	l.destaged = end
-}
-
-func (l *logState) buildIndexes() {
-	const prefetchDistance = 16
-	l.blocks, l.deallocations = newBlockIndex(int(l.head-l.destaged)), deallocationIndex{}
-	for p, added := range l.segments.listChanges(l.destaged, l.head) {
-		l.blocks.prefetchWord(l.segments.getEntry(min(p+prefetchDistance, l.head-1)).block())
-		l.indexChange(p, added)
-	}
-}
-
-// isSuperseded reports whether the change at p need not reach its home, because no crash can lose a later one (rule 5b).
-func (e *entry) isSuperseded(p, durable position) bool {
-	return e.successorDistance != 0 && (p+position(e.successorDistance) < durable || !hasRule(ruleSkipOnlyForDurable))
+func (s *logStore) closeFiles() error {
+	return errors.Join(s.log.close(), s.cachedLog.close(), s.index.close(), s.disk.memory.close(), s.cleaner.releaseBuffers())
 }

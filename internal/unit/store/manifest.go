@@ -8,85 +8,95 @@ import (
 	"path/filepath"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
-	"github.com/fencefs/fencefs/internal/unit/store/version1"
 )
 
 const (
 	manifestFileName = "store.json"
-	// manifestVersion 2 adds a checksum, and the engine engineName.
+	// manifestVersion 2 adds a checksum. The engines' files are those of version 1.
 	manifestVersion = 2
-	engineName      = "ring"
 )
 
 // manifest identifies the format of a directory. Its size is 0 until the engine's files are complete.
 type manifest struct {
-	Engine string `json:"engine"`
+	Engine Engine `json:"engine"`
 	Size   uint64 `json:"size"`
 }
-
-func newManifest(size uint64) manifest { return manifest{engineName, size} }
 
 // storedManifest is a manifest of any version. A flipped bit in a key of version 1 leaves that field absent.
 type storedManifest struct {
 	Version *int    `json:"version"` // Only in version 1.
-	Engine  string  `json:"engine"`
+	Engine  Engine  `json:"engine"`
 	Size    *uint64 `json:"size"`
 }
 
-func loadManifest(options Options) (existing manifest, isIntact bool, err error) {
-	existing, err = readManifest(options.Directory)
-	if !errors.Is(err, atomicfile.ErrCorrupt) {
-		return existing, err == nil, err
-	}
-	options.Logger.Error("rebuilding the store's manifest from its other files", "error", err)
-	existing, err = deriveManifest(options)
-	return existing, false, err
-}
+// tableFileNames has, for each engine, the file with an entry per block.
+var tableFileNames = map[Engine]string{EngineLog: indexFileName, EngineInPlace: checksumsFileName}
 
-func readManifest(directory string) (manifest, error) {
-	var stored storedManifest
-	path := filepath.Join(directory, manifestFileName)
-	_, err := atomicfile.ReadJSON(path, manifestVersion, &stored)
+// loadManifest returns the directory's manifest, if options are compatible with it,
+// and whether its file is intact and of the newest version.
+func loadManifest(options Options) (existing manifest, isCurrent bool, err error) {
+	existing, version, err := readManifest(options.Directory)
+	if errors.Is(err, atomicfile.ErrCorrupt) {
+		options.Logger.Error("rebuilding the store's manifest from its other files", "error", err)
+		existing, err = deriveManifest(options)
+	}
 	switch {
 	case err != nil:
-		return manifest{}, err
-	case stored.Version != nil && *stored.Version != 1:
-		return manifest{}, fmt.Errorf("format version is %d, but a manifest without a checksum has version 1", *stored.Version)
-	case stored.Size == nil || *stored.Size%blockSize != 0 || stored.Engine != engineName && version1.ParseEngine(stored.Engine) == version1.NoEngine:
-		return manifest{}, fmt.Errorf("%s: %w: it has no valid size and engine", path, atomicfile.ErrCorrupt)
+	case options.Engine != EngineAutomatic && options.Engine != existing.Engine:
+		err = fmt.Errorf("engine cannot change from %q to %q", existing.Engine, options.Engine)
+	case options.Size < existing.Size:
+		err = fmt.Errorf("size cannot shrink from %d to %d bytes", existing.Size, options.Size)
 	}
-	return manifest{stored.Engine, *stored.Size}, nil
+	return existing, version == manifestVersion, err
 }
 
-// deriveManifest never returns size 0, so the files are verified and none is created. The new log
-// takes precedence over version 1 files, of which a migration may have released parts.
+func readManifest(directory string) (manifest, int, error) {
+	var stored storedManifest
+	path := filepath.Join(directory, manifestFileName)
+	version, err := atomicfile.ReadJSON(path, manifestVersion, &stored)
+	switch {
+	case err != nil:
+		return manifest{}, 0, err
+	case stored.Version != nil && *stored.Version != 1:
+		return manifest{}, 0, fmt.Errorf("format version is %d, but a manifest without a checksum has version 1", *stored.Version)
+	case stored.Size == nil || *stored.Size%blockSize != 0 || tableFileNames[stored.Engine] == "":
+		return manifest{}, 0, fmt.Errorf("%s: %w: it has no valid size and engine", path, atomicfile.ErrCorrupt)
+	}
+	return manifest{stored.Engine, *stored.Size}, version, nil
+}
+
+// deriveManifest describes the table in the directory. Its size is never 0, so the engine verifies its files and creates none.
 func deriveManifest(options Options) (manifest, error) {
-	_, err := os.Stat(filepath.Join(options.Directory, logFileName))
-	if !errors.Is(err, fs.ErrNotExist) {
-		return newManifest(blockSize), err
+	for engine, name := range tableFileNames {
+		info, err := os.Stat(filepath.Join(options.Directory, name))
+		if err != nil || info.Size() <= blockSize {
+			continue
+		}
+		size := uint64(info.Size()-blockSize) / tableEntrySize * blockSize
+		if size-regionSize < options.Size { // The table covers whole regions.
+			size = min(size, options.Size)
+		}
+		return manifest{engine, size}, nil
 	}
-	source, size := version1.DetectEngine(options.Directory, options.Size)
-	if source == version1.NoEngine {
-		return manifest{}, fmt.Errorf("%s is corrupt, and no engine's files are beside it", manifestFileName)
-	}
-	return manifest{source.String(), size}, nil
+	return manifest{}, fmt.Errorf("%s is corrupt, and no engine's table is beside it", manifestFileName)
 }
 
 // createManifest refuses to make a new store of the files of one that has lost its manifest.
-func createManifest(directory string) error {
-	for _, name := range append(version1.ListFileNames(), logFileName) {
-		_, err := os.Stat(filepath.Join(directory, name))
+func createManifest(options Options) error {
+	for _, name := range []string{logFileName, dataFileName} {
+		_, err := os.Stat(filepath.Join(options.Directory, name))
 		if !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(fmt.Errorf("%s is missing, but file %s exists", manifestFileName, name), err)
 		}
 	}
-	err := atomicfile.SyncDirectory(filepath.Dir(directory))
+	options.Size = 0
+	return writeManifest(options)
+}
+
+func writeManifest(options Options) error {
+	err := errors.Join(atomicfile.SyncDirectory(options.Directory), atomicfile.SyncDirectory(filepath.Dir(options.Directory)))
 	if err != nil {
 		return err
 	}
-	return writeManifest(directory, newManifest(0))
-}
-
-func writeManifest(directory string, written manifest) error {
-	return atomicfile.WriteJSON(filepath.Join(directory, manifestFileName), manifestVersion, written, 0o600)
+	return atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, manifest{options.Engine, options.Size}, 0o600)
 }

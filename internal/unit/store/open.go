@@ -7,22 +7,28 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/fencefs/fencefs/internal/unit/store/version1"
+	"github.com/fencefs/fencefs/internal/base"
 )
+
+// Engine names an on-disk format.
+type Engine string
 
 const (
-	// DefaultLogRatio is the default of Options.LogRatio. With the table and partly used chunks, a store then takes under 1.25 times its data.
-	DefaultLogRatio = 0.19
-	// MaxSize is the largest capacity of a store, in bytes.
-	MaxSize = 1 << 50
+	// EngineAutomatic keeps the engine of an existing store. For a new one it
+	// selects EngineInPlace on tmpfs and EngineLog elsewhere.
+	EngineAutomatic Engine = ""
+	// EngineInPlace overwrites a sparse file. It works only on tmpfs.
+	EngineInPlace Engine = "in-place"
+	// EngineLog appends to a log and cleans it in the background.
+	EngineLog Engine = "log"
 )
 
-// directoryLockTimeout bounds the wait for the last writes of a killed process.
-const directoryLockTimeout = time.Minute
+// DefaultSpareRatio is the default of Options.SpareRatio.
+const DefaultSpareRatio = 2
+
+// MaxSize is the largest capacity of a store, in bytes.
+const MaxSize = 1 << 50
 
 // Options configure Open.
 type Options struct {
@@ -30,109 +36,92 @@ type Options struct {
 	Directory string
 	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
 	// from one Open to the next, but not shrink.
-	Size uint64
-	// LogRatio is the size of the log on a disk as a multiple of the stored data, while the file
-	// system has space. A shorter log means more random writes. 0 selects DefaultLogRatio.
-	LogRatio float64
+	Size   uint64
+	Engine Engine
+	// SpareRatio is the obsolete data that EngineLog may keep, as a multiple
+	// of the live data, while the file system has space. Less space means more
+	// cleaning. 0 selects DefaultSpareRatio.
+	SpareRatio float64
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }
 
+const (
+	logFileName       = "log"
+	indexFileName     = "index"
+	dataFileName      = "data"
+	checksumsFileName = "checksums"
+)
+
 // Open opens the store in options.Directory, or creates one that reads as zeros.
-// It serves a store of format version 1 at once, and migrates it in the background.
 func Open(options Options) (Store, error) {
-	store, err := openDirectory(options, selectDevice)
+	store, err := openDirectory(options)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 	}
 	return store, nil
 }
 
-func openDirectory(options Options, newDevice func(directory string) device) (Store, error) {
+func openDirectory(options Options) (Store, error) {
 	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
-		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, blockSize, MaxSize)
+		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, base.BlockSize, MaxSize)
 	}
-	options.LogRatio = cmp.Or(options.LogRatio, DefaultLogRatio)
+	options.SpareRatio = cmp.Or(options.SpareRatio, DefaultSpareRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	lock, err := lockDirectory(options.Directory, directoryLockTimeout)
-	if err != nil {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	target := newDevice(options.Directory)
-	existing, err := prepareDirectory(options, target)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	e, err := openEngine(options, target)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	e.directoryLock = lock
-	e.startGoroutines()
-	if existing != newManifest(options.Size) {
-		err = writeManifest(options.Directory, newManifest(options.Size))
-	}
-	if err != nil && !errors.Is(err, ErrNoSpace) { // A full unit must start, and the checkpoint has the size too.
-		return nil, errors.Join(err, e.Close())
-	}
-	return attachSource(e)
-}
-
-// lockDirectory waits until no other process has the store open. The kernel releases the
-// lock of a killed process only after its asynchronous writes have ended (rule 3a).
-func lockDirectory(path string, timeout time.Duration) (*os.File, error) {
-	err := os.MkdirAll(path, 0o700)
-	if err != nil {
-		return nil, err
-	}
-	directory, err := os.Open(path)
-	if err != nil || !hasRule(ruleWaitForOldWrites) {
-		return directory, err
-	}
-	for deadline := time.Now().Add(timeout); ; {
-		err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
-			break
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("lock the directory, which another process may have open: %w", err), directory.Close())
-	}
-	return directory, nil
-}
-
-// prepareDirectory creates the engine's files, unless the manifest says that they are complete.
-func prepareDirectory(options Options, target device) (manifest, error) {
-	existing, isIntact, err := loadManifest(options)
+	existing, isCurrent, err := loadManifest(options)
+	options.Engine = cmp.Or(existing.Engine, options.Engine, selectEngine(options.Directory))
 	if errors.Is(err, fs.ErrNotExist) {
-		existing, err = newManifest(0), createManifest(options.Directory)
+		err = checkEngine(options) // A manifest would keep the engine after its setting is corrected.
+		if err == nil {
+			err = createManifest(options)
+		}
 	}
+	if err != nil {
+		return nil, err
+	}
+	store, err := openEngine(options, existing.Size)
+	if err != nil || isCurrent && existing.Size == options.Size {
+		return store, err
+	}
+	err = writeManifest(options)
+	// A full unit must start, and a manifest with the right size can be rewritten by the next Open.
+	if err == nil || errors.Is(err, ErrNoSpace) && existing.Size == options.Size {
+		return store, nil
+	}
+	return nil, errors.Join(err, store.Close())
+}
+
+func selectEngine(directory string) Engine {
+	if IsMemoryBacked(directory) {
+		return EngineInPlace
+	}
+	return EngineLog
+}
+
+// checkEngine fails unless options.Engine can run in options.Directory.
+func checkEngine(options Options) error {
+	switch {
+	case options.Engine != EngineInPlace && options.Engine != EngineLog:
+		return fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
+	case options.Engine == EngineInPlace && !IsMemoryBacked(options.Directory):
+		return fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit. For a new store, set store_engine to %q", options.Engine, EngineLog)
+	default:
+		return nil
+	}
+}
+
+// openEngine opens a store whose capacity was previousSize, or creates one if that is 0.
+func openEngine(options Options, previousSize uint64) (Store, error) {
+	err := checkEngine(options)
 	switch {
 	case err != nil:
-		return manifest{}, err
-	case options.Size < existing.Size:
-		return manifest{}, newShrinkError(existing.Size, options.Size)
-	case existing.Size == 0:
-		err = createStore(options, target, checkpointHeader{})
-	case existing.Engine != engineName:
-		err = beginMigration(options, target, version1.ParseEngine(existing.Engine), existing.Size)
-	case isIntact:
-		return existing, nil
+		return nil, err
+	case options.Engine == EngineInPlace:
+		return openInPlaceStore(options, previousSize)
 	default:
-		return manifest{}, nil
+		return openLogStore(options, previousSize, selectFileOperations(options.Directory))
 	}
-	return newManifest(options.Size), err
-}
-
-func createStore(options Options, target device, initial checkpointHeader) error {
-	err := createEngineFiles(target, initial)
-	if err != nil {
-		return err
-	}
-	return writeManifest(options.Directory, newManifest(options.Size))
-}
-
-func newShrinkError(size, smallerSize uint64) error {
-	return fmt.Errorf("size cannot shrink from %d to %d bytes", size, smallerSize)
 }

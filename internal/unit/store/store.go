@@ -1,7 +1,9 @@
 // Package store keeps the sectors of one logical unit in a directory.
 //
-// Changes go to a circular log, and from there to home locations in address order.
-// Every 4 KiB block has a checksum and a change number. docs/storage.md describes the format.
+// There are two engines. On tmpfs, the in-place engine overwrites a sparse
+// file. On a disk, the log engine turns random writes into sequential
+// O_DIRECT appends. Both checksum every 4 KiB
+// block. docs/storage.md describes their formats.
 package store
 
 import (
@@ -15,10 +17,10 @@ import (
 // Store is a thin-provisioned array of sectors with a volatile write cache.
 //
 // All methods are safe for concurrent use. Offsets and lengths are multiples
-// of base.SectorSize. An Append is visible to every read that starts after it
-// returns, and durable once a Flush that started after it has completed. A crash
-// loses a suffix of the other records, and never part of one. No method
-// retains its arguments. A Writer makes records of guests' requests.
+// of base.SectorSize. A Write or Deallocate is visible to every Read that
+// starts after it returns, and durable once a Flush that started after it has
+// completed. After a crash each sector holds its last durable content, or the
+// content of one later Write or Deallocate. No method retains its buffer.
 type Store interface {
 	// Size returns the capacity in bytes.
 	Size() uint64
@@ -27,42 +29,34 @@ type Store interface {
 	Read(buffer []byte, offset base.DeviceOffset) error
 	// TryRead is Read without waiting for a disk. If it returns false, buffer is undefined and Read has to be used.
 	TryRead(buffer []byte, offset base.DeviceOffset) bool
-	// ReadVersions fills versions with the current version of each block from first. Their Data is
-	// in buffer. A corrupt block is a ChangeInvalidate with the Number and Checksum that it should
-	// have, or with MaxSequence if those are lost too. With a nil buffer, no data is read or verified.
-	ReadVersions(buffer []byte, first BlockNumber, versions []Change) error
-	// Prefetch announces partial writes to extents, which need not be valid. It has no other effect than on speed.
+	// Prefetch announces accesses to extents, which need not be valid. It has no other effect than on speed.
 	Prefetch(extents []base.DeviceRange)
+	// Write stores data at offset. It blocks only while the write cache is
+	// full, or to read the rest of a partly written block. Writing a whole
+	// block repairs a corrupt one. After an error each sector is old or new.
+	Write(data []byte, offset base.DeviceOffset) error
+	// Deallocate makes extent read as zeros and releases its space. Its cost
+	// is proportional to the allocated part of extent.
+	Deallocate(extent base.DeviceRange) error
+	// InvalidateBlock makes the block that contains offset give a
+	// *ChecksumError until it is overwritten or deallocated.
+	InvalidateBlock(offset base.DeviceOffset) error
+	// MatchesChecksum reports whether the stored checksum of the corrupt block at offset
+	// identifies content as that block's last version. The caller excludes changes to it.
+	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
 	AllocationStatus(extent base.DeviceRange) (Allocation, error)
-	// ListChanges visits in address order, without Data, each version in extent whose Number is above
-	// since. It may miss changes that are appended meanwhile. It reads the table only if the log
-	// does not reach back to since.
-	ListChanges(since Sequence, extent base.DeviceRange, visit func(Change) error) error
-
-	// Append applies record, or nothing if it fails. It blocks while the log is full.
-	// The last change of a block wins, whatever its Number.
-	Append(record Record) error
-	// Flush makes every Append that has returned durable, without blocking. If that
-	// needs no I/O, as on tmpfs, it returns the flush counter and true, and never calls
-	// waiter. Otherwise it returns false and calls waiter once from another goroutine,
-	// possibly before it returns. Concurrent flushes share one fdatasync; waiters are called in order.
+	// Flush makes every Write and Deallocate that has returned durable,
+	// without blocking. If that needs no I/O, as on tmpfs, it returns the flush
+	// counter and true, and never calls waiter. Otherwise it returns false and
+	// calls waiter once from another goroutine, possibly before it returns.
+	// Concurrent flushes share one fdatasync; waiters are called in order.
 	Flush(waiter FlushWaiter) (counter base.FlushCounter, isComplete bool)
-	// GetHead returns the Head after the last Append, and GetDurableHead one that survives a power loss.
-	GetHead() Head
-	GetDurableHead() Head
-
-	// Write, Deallocate and InvalidateBlock append a record with the next Sequence.
-	Write(data []byte, offset base.DeviceOffset) error
-	Deallocate(extent base.DeviceRange) error
-	InvalidateBlock(offset base.DeviceOffset) error
-	// MatchesChecksum reports whether content is the current version of the block at offset.
-	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
-	// FlushCounter returns that of GetDurableHead.
+	// FlushCounter returns the highest durable value of RaiseFlushCounter; every change before
+	// that call is durable too. It never rises by itself, so that replicas can be compared.
 	FlushCounter() base.FlushCounter
 	// RaiseFlushCounter makes every later Flush report at least minimum.
 	RaiseFlushCounter(minimum base.FlushCounter)
-
 	// Statistics returns the current space and I/O counters.
 	Statistics() Statistics
 	// Close flushes and releases the store. No other call may be in progress or follow.
@@ -109,20 +103,14 @@ type Statistics struct {
 	UsedBytes uint64 `json:"used_bytes"`
 	// AvailableBytes is the free space of that file system.
 	AvailableBytes uint64 `json:"available_bytes"`
-	// IsFull is set while a write to an unallocated block would give ErrNoSpace.
-	IsFull bool `json:"is_full"`
 	// SyncCount counts group flushes that reached the disk.
 	SyncCount uint64 `json:"sync_count"`
-	// WrittenBytes counts what the store wrote to its file system, with its own metadata.
-	WrittenBytes uint64 `json:"written_bytes"`
-	// UnmigratedBytes is the address range of a version 1 store that is not yet migrated.
-	UnmigratedBytes uint64 `json:"unmigrated_bytes"`
-	// RelocatedBytes counts the data that was copied from the log to its home.
+	// RelocatedBytes counts the live data that log cleaning has copied.
 	RelocatedBytes uint64 `json:"relocated_bytes"`
 }
 
 var (
-	// ErrNoSpace matches the error of an Append that found the file system full.
+	// ErrNoSpace matches the error of a Write that found the file system full.
 	// The store stays usable, and allocated blocks can still be overwritten.
 	ErrNoSpace error = syscall.ENOSPC
 	// ErrInvalidRange matches the error of a misaligned or out-of-bounds request.

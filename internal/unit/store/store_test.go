@@ -18,7 +18,7 @@ import (
 func TestConcurrentChangesSurviveReopening(t *testing.T) {
 	// The ranges share blocks, so partial writes of one block run concurrently.
 	const rangeSize, rangeCount = 3<<20 + 1024, 4
-	runOnEachDevice(t, rangeSize*rangeCount, func(t *testing.T, options Options) {
+	runOnEachEngine(t, rangeSize*rangeCount, func(t *testing.T, options Options) {
 		var models []*model
 		withStore(t, options, func(store Store) {
 			var group sync.WaitGroup
@@ -60,18 +60,18 @@ func listAllocatedRanges(t *testing.T, store Store) (allocated []base.DeviceRang
 
 func TestDeallocationReleasesSpace(t *testing.T) {
 	const size, dataSize = 8 << 40, 128 << 20
-	runOnEachDevice(t, size, func(t *testing.T, options Options) {
+	runOnEachEngine(t, size, func(t *testing.T, options Options) {
 		expected := []base.DeviceRange{{Start: blockSize, End: dataSize}, {Start: size - blockSize, End: size}}
 		withStore(t, options, func(store Store) {
 			for _, extent := range expected {
-				require.NoError(t, NewLocalWriter(store).Write(fillSectors(make([]byte, extent.Length()), extent.Start, 1), extent.Start))
+				require.NoError(t, store.Write(fillSectors(make([]byte, extent.Length()), extent.Start, 1), extent.Start))
 			}
 			if actual := listAllocatedRanges(t, store); !slices.Equal(actual, expected) {
 				t.Errorf("allocated ranges are %v, expected %v", actual, expected)
 			}
 		})
 		withStore(t, options, func(store Store) {
-			require.NoError(t, NewLocalWriter(store).Deallocate(base.DeviceRange{End: size}))
+			require.NoError(t, store.Deallocate(base.DeviceRange{End: size}))
 			if actual := listAllocatedRanges(t, store); len(actual) > 0 {
 				t.Errorf("ranges %v are still allocated", actual)
 			}
@@ -85,13 +85,13 @@ func TestDeallocationReleasesSpace(t *testing.T) {
 }
 
 func TestFlushCounter(t *testing.T) {
-	runOnEachDevice(t, regionSize, func(t *testing.T, options Options) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
 		const minimum = 1 << 40
 		var counter base.FlushCounter
 		withStore(t, options, func(store Store) {
 			store.RaiseFlushCounter(minimum)
 			raised := syncStore(t, store)
-			require.NoError(t, NewLocalWriter(store).Write(zeroBlock[:], 0))
+			require.NoError(t, store.Write(zeroBlock[:], 0))
 			store.RaiseFlushCounter(1)
 			if counter = syncStore(t, store); raised != minimum || counter != minimum {
 				t.Errorf("counters are %d and %d, expected both to be %d", raised, counter, minimum)
@@ -105,25 +105,21 @@ func TestFlushCounter(t *testing.T) {
 	})
 }
 
-func invalidateBlock(store *FaultInjector, offset base.DeviceOffset) error {
-	return store.Append(Record{Changes: []Change{{Kind: ChangeInvalidate, BlockCount: 1, Block: BlockAt(offset)}}})
-}
-
 func TestCorruptBlockIsAnErrorUntilOverwritten(t *testing.T) {
-	runOnEachDevice(t, regionSize, func(t *testing.T, options Options) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
 		buffer := make([]byte, 3*blockSize)
-		for _, damage := range []func(*FaultInjector, base.DeviceOffset) error{(*FaultInjector).CorruptBlock, invalidateBlock} {
+		for _, damage := range []func(*FaultInjector, base.DeviceOffset) error{(*FaultInjector).CorruptBlock, (*FaultInjector).InvalidateBlock} {
 			withStore(t, options, func(store Store) {
-				require.NoError(t, NewLocalWriter(store).Write(fillSectors(buffer, 0, 1), 0))
+				require.NoError(t, store.Write(fillSectors(buffer, 0, 1), 0))
 				require.NoError(t, damage(NewFaultInjector(store), blockSize))
 			})
 			withStore(t, options, func(store Store) {
-				for _, err := range []error{store.Read(buffer, 0), NewLocalWriter(store).Write(buffer[:base.SectorSize], blockSize)} {
+				for _, err := range []error{store.Read(buffer, 0), store.Write(buffer[:base.SectorSize], blockSize)} {
 					if mismatch, isMismatch := errors.AsType[*ChecksumError](err); !isMismatch || mismatch.Offset != blockSize {
 						t.Errorf("got %v, expected a ChecksumError at offset %d", err, blockSize)
 					}
 				}
-				require.NoError(t, NewLocalWriter(store).Write(zeroBlock[:], blockSize))
+				require.NoError(t, store.Write(zeroBlock[:], blockSize))
 				require.NoError(t, store.Read(buffer, 0))
 			})
 		}
@@ -131,16 +127,16 @@ func TestCorruptBlockIsAnErrorUntilOverwritten(t *testing.T) {
 }
 
 func TestInvalidRangesAreRefused(t *testing.T) {
-	runOnEachDevice(t, regionSize, func(t *testing.T, options Options) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
 		withStore(t, options, func(store Store) {
 			_, statusError := store.AllocationStatus(base.DeviceRange{End: 2 * regionSize})
 			for index, err := range []error{
 				store.Read(make([]byte, 100), 0),
-				NewLocalWriter(store).Write(zeroBlock[:], 1),
-				NewLocalWriter(store).Write(zeroBlock[:], regionSize-base.SectorSize),
-				NewLocalWriter(store).Write(zeroBlock[:], 1<<64-base.SectorSize),
-				NewLocalWriter(store).Deallocate(base.DeviceRange{Start: blockSize}),
-				invalidateBlock(NewFaultInjector(store), regionSize),
+				store.Write(zeroBlock[:], 1),
+				store.Write(zeroBlock[:], regionSize-base.SectorSize),
+				store.Write(zeroBlock[:], 1<<64-base.SectorSize),
+				store.Deallocate(base.DeviceRange{Start: blockSize}),
+				store.InvalidateBlock(regionSize),
 				statusError,
 			} {
 				if !errors.Is(err, ErrInvalidRange) {
@@ -152,8 +148,8 @@ func TestInvalidRangesAreRefused(t *testing.T) {
 }
 
 func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
-	runOnEachDevice(t, regionSize, func(t *testing.T, options Options) {
-		withStore(t, options, func(store Store) { require.NoError(t, NewLocalWriter(store).Write(zeroBlock[:], 0)) })
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		withStore(t, options, func(Store) {})
 		requireError := func(options Options, expected string) {
 			t.Helper()
 			if _, err := Open(options); !strings.Contains(fmt.Sprint(err), expected) {
@@ -162,29 +158,30 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 		}
 		requireError(Options{Directory: options.Directory, Size: blockSize}, "cannot shrink")
 		requireError(Options{Directory: options.Directory, Size: regionSize + 1}, "multiple of")
+		requireError(Options{Directory: options.Directory, Size: regionSize, Engine: "other"}, "cannot change")
 		manifestPath := filepath.Join(options.Directory, manifestFileName)
 		require.NoError(t, os.Rename(manifestPath, manifestPath+".saved"))
 		requireError(options, "is missing")
 		require.NoError(t, os.Rename(manifestPath+".saved", manifestPath))
-		for _, name := range []string{logFileName, "table-00000", "home-00000"} {
-			require.NoError(t, os.Truncate(filepath.Join(options.Directory, name), base.SectorSize))
-			requireError(options, name+" was truncated")
+		for _, name := range []string{"index", "checksums"} {
+			require.NoError(t, os.WriteFile(filepath.Join(options.Directory, name), nil, 0o600))
 		}
-		for _, name := range []string{"home-00000", logFileName, checkpointFileNames[0]} {
-			require.NoError(t, os.Remove(filepath.Join(options.Directory, name)))
-			requireError(options, name+": no such file")
+		requireError(options, "truncated")
+		for _, name := range []string{"log", "data"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
 		}
+		requireError(options, "no such file")
 		require.NoError(t, os.WriteFile(manifestPath, []byte(`{"version":2}`), 0o600))
 		requireError(options, "format version is 2")
 	})
 }
 
-// An empty file stands in for a full or failing file system: all raise SIGBUS.
+// Truncation stands in for a full or failing file system: all raise SIGBUS.
 func TestInaccessibleMappingIsAnError(t *testing.T) {
-	file, err := selectDevice(createMemoryDirectory(t)).openFile("empty", os.O_CREATE, blockSize)
-	require.NoError(t, err)
-	if err := file.writeAt(zeroBlock[:], 0); !strings.Contains(fmt.Sprint(err), "access mapping") {
-		t.Errorf("writeAt returned %v, expected a mapping error", err)
-	}
-	require.NoError(t, file.close())
+	withStore(t, Options{Directory: createMemoryDirectory(t), Size: regionSize}, func(store Store) {
+		require.NoError(t, store.(*inPlaceStore).checksums.file.truncate(blockSize))
+		if err := store.Write(zeroBlock[:], 0); !strings.Contains(fmt.Sprint(err), "access mapping") {
+			t.Errorf("Write returned %v, expected a mapping error", err)
+		}
+	})
 }

@@ -126,7 +126,7 @@ type Unit struct {
 	http *http.Client
 }
 
-// StartUnit starts a unit of one to three replicas, and waits until it serves with all of them in sync.
+// StartUnit starts a unit of one or two replicas, and waits until it serves with all of them in sync.
 func StartUnit(t testing.TB, replicaCount int) *Unit {
 	return StartUnitInHistory(t, replicaCount, base.History{})
 }
@@ -189,18 +189,15 @@ func (u *Unit) Reconcile(index int) error {
 func (u *Unit) Converge() {
 	u.t.Helper()
 	testcluster.WaitUntil(u.t, "the unit converges", func() bool {
-		var statuses []*control.Status
+		var statuses [2]*control.Status
 		for index := range u.Replicas {
-			statuses = append(statuses, u.GetStatus(index))
+			statuses[index] = u.GetStatus(index)
 		}
 		if u.Record.Epoch > 0 {
 			u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, statuses)
 		}
-		hasConverged := u.Record.UnconfirmedEpochCount == 0
-		// The primary is last, because its answer waits for the secondaries that stay in sync.
-		for _, index := range append(u.Record.ListSecondaries(len(statuses)), u.Record.PrimaryIndex) {
-			status := statuses[index]
-			hasConverged = hasConverged && u.Record.IsInSync(index) == (status != nil)
+		hasConverged := u.Record.IsRedundant() == (statuses[0] != nil && statuses[1] != nil)
+		for index, status := range statuses {
 			if status != nil && status.NeedsReconcile(u.Term, u.Record.Epoch) {
 				hasConverged = false
 				if err := u.Reconcile(index); err != nil {
@@ -208,6 +205,6 @@ func (u *Unit) Converge() {
 				}
 			}
 		}
-		return hasConverged
+		return hasConverged && statuses[u.Record.PrimaryIndex] != nil
 	})
 }
