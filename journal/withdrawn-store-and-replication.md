@@ -8,6 +8,7 @@ A store's migration cannot be undone, so we did not release it with these failur
 | Commit | Failure |
 |---|---|
 | 53ad22d, before its last rebase | With three replicas, killing two at once hangs I/O for over 75 s, also after they return |
+| 53ad22d | After an upgrade under load, a mirrored cluster was not in sync within 75 s. Around first writes and crashes, a guest on an unmirrored unit got `EIO` |
 | a169f81 | `TestBackupOfTheEarlierReleaseIsRestored` failed, and `TestProtections` missed a removed replay |
 | a169f81 | Black-box checks of a restart beside a corrupt copy, a partial write to a corrupt block and a mass deletion failed. The causes are unknown |
 | e5e5f41 | 4 of 22 random fault runs made no progress for 90 s, with no violation |
