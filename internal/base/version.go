@@ -9,8 +9,10 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 is that of release 0.3.0~pre1.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 is that of release 0.3.0~pre2.
+	ClusterVersion3 ClusterVersion = 3
 	// NewestClusterVersion is the highest version that this release supports.
-	NewestClusterVersion = ClusterVersion2
+	NewestClusterVersion = ClusterVersion3
 )
 
 // OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.

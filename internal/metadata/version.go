@@ -42,7 +42,9 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 		return None{}, nil
 	}
 	s.last.ClusterVersion = c.Version
-	s.migrateToVersion2()
+	if previous < base.ClusterVersion2 {
+		s.migrateToVersion2()
+	}
 	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
 	return None{}, nil
 }
