@@ -3,9 +3,11 @@ package netfault
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -16,7 +18,7 @@ import (
 // PacketLossPath is where a daemon with fault injection serves its PacketLoss.
 const PacketLossPath = "/faults/packet-loss"
 
-// scanInterval is how long a new connection may be free of loss.
+// scanInterval is how long a new connection may be free of loss, and how long a close may be delayed.
 const scanInterval = 10 * time.Millisecond
 
 // PacketLoss makes the kernel drop a random share of the packets that arrive for the
@@ -27,6 +29,9 @@ type PacketLoss struct {
 	percent    int
 	exemptPort int
 	scanTimer  *time.Timer
+	// duplicates has a descriptor for each filtered socket, by its SO_COOKIE. A closed socket keeps its
+	// filter while the kernel sends its remaining data, and only a descriptor can detach that.
+	duplicates map[uint64]int
 }
 
 // ServeHTTP starts to drop the query's percent of the packets on PUT, and stops on
@@ -61,14 +66,40 @@ func (l *PacketLoss) updateFilters() error {
 			_ = l.updateFilters() // ServeHTTP has reported a kernel that refuses filters.
 		})
 	}
+	previous := l.duplicates
+	previousDescriptors := slices.Collect(maps.Values(previous))
+	l.duplicates = map[uint64]int{}
 	entries, err := os.ReadDir("/proc/self/fd")
 	for _, entry := range entries {
 		descriptor, _ := strconv.Atoi(entry.Name())
-		if l.isAffected(descriptor) {
-			err = errors.Join(err, setLossFilter(descriptor, l.percent))
+		if l.percent > 0 && !slices.Contains(previousDescriptors, descriptor) && l.isAffected(descriptor) {
+			err = errors.Join(err, l.filterSocket(descriptor))
 		}
 	}
+	for cookie, duplicate := range previous {
+		if _, isFiltered := l.duplicates[cookie]; !isFiltered {
+			_ = unix.SetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) // It fails only if the attach did.
+		}
+		err = errors.Join(err, unix.Close(duplicate))
+	}
 	return err
+}
+
+// filterSocket adds the socket to l.duplicates and attaches the filter. Its owner may close or reuse descriptor at any time.
+func (l *PacketLoss) filterSocket(descriptor int) error {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err == unix.EBADF {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("duplicate descriptor %d: %w", descriptor, err)
+	}
+	cookie, _ := unix.GetsockoptUint64(duplicate, unix.SOL_SOCKET, unix.SO_COOKIE) // It fails only for a non-socket.
+	if _, isFiltered := l.duplicates[cookie]; isFiltered || !l.isAffected(duplicate) {
+		return unix.Close(duplicate)
+	}
+	l.duplicates[cookie] = duplicate
+	return attachLossFilter(duplicate, l.percent)
 }
 
 // isAffected excludes listeners, whose filter would outlast the loss in the connections that wait to be accepted.
@@ -89,7 +120,7 @@ func (l *PacketLoss) isAffected(descriptor int) bool {
 	}
 }
 
-func setLossFilter(descriptor, percent int) (err error) {
+func attachLossFilter(descriptor, percent int) error {
 	const loadRandomNumber = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM of linux/filter.h.
 	program := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: loadRandomNumber},
@@ -98,13 +129,6 @@ func setLossFilter(descriptor, percent int) (err error) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},          // Drops the packet.
 		{Code: unix.BPF_RET | unix.BPF_K, K: ^uint32(0)}, // Keeps all of it.
 	}
-	if percent == 0 {
-		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-	} else {
-		err = unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
-	}
-	if err == nil || err == unix.ENOENT || err == unix.EBADF || err == unix.ENOTSOCK { // It had no filter, or has been closed.
-		return nil
-	}
-	return fmt.Errorf("set the packet filter of descriptor %d: %w", descriptor, err)
+	err := unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	return os.NewSyscallError("setsockopt SO_ATTACH_FILTER", err)
 }
