@@ -85,7 +85,7 @@ func (s *State) allocateHoles(destination *extentMap, file File, required, bound
 		return limitError
 	}
 	if !s.hasFreeBytes(file, requiredBytes) {
-		return fmt.Errorf("%w: %d bytes requested", ErrNoSpace, requiredBytes)
+		return fmt.Errorf("%w: %d bytes requested", s.getShortageError(), requiredBytes)
 	}
 	if holeBytes > requiredBytes && s.hasFreeBytes(file, holeBytes) {
 		savepoint := s.undo.GetSavepoint()

@@ -53,6 +53,9 @@ func (c ReclaimFile) apply(s *State) (isDone bool, err error) {
 	if s.committed.rows.HasGroup(c.File) {
 		return false, nil
 	}
+	if s.GetClusterVersion() >= base.ClusterVersion3 {
+		s.freeExtents(c.File, allBlocks) // Orphans may precede the last step.
+	}
 	s.setHomeUnit(&file, 0)
 	s.deletedFiles.Delete(c.File)
 	return true, nil

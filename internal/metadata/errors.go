@@ -50,6 +50,7 @@ var (
 	// These are temporary (DELAY): the command can succeed after a later one has been applied.
 	ErrUnitUnavailable = errors.New("unit is not in service")
 	ErrZeroingPending  = errors.New("free space has not been zeroed yet")
+	ErrSpacePending    = errors.New("space has not returned to the pool yet")
 	ErrRelocating      = errors.New("file's extents are being relocated")
 
 	// ErrShrinkRefused rejects a ResizeImage that would discard data without AllowShrink.
@@ -69,5 +70,5 @@ var (
 // IsTemporary reports whether a command that failed with err only has to wait
 // for the server's background work. A *ConflictError needs a recall instead.
 func IsTemporary(err error) bool {
-	return errors.Is(err, ErrUnitUnavailable) || errors.Is(err, ErrZeroingPending) || errors.Is(err, ErrRelocating)
+	return errors.Is(err, ErrUnitUnavailable) || errors.Is(err, ErrZeroingPending) || errors.Is(err, ErrSpacePending) || errors.Is(err, ErrRelocating)
 }

@@ -127,7 +127,7 @@ func (s *State) selectUnit(id base.FileID, preferred base.UnitID, length uint64,
 		case s.getAllocatableBytes() > 0:
 			return 0, fmt.Errorf("%w: every unit in service is full", ErrUnitUnavailable)
 		default:
-			return 0, ErrNoSpace
+			return 0, s.getShortageError()
 		}
 	}
 	if s.zeroed.getTotal(selected) == 0 {

@@ -157,7 +157,7 @@ func (c BeginRelocation) checkUnits(s *State, file File) error {
 	case file.Placement.Striped:
 		return fmt.Errorf("%w: a striped image is spread over all units", ErrInvalid)
 	case required > free:
-		return fmt.Errorf("%w: unit %q has %d bytes free and needs %d", ErrNoSpace, unit.Name, free, required)
+		return fmt.Errorf("%w: unit %q has %d bytes free and needs %d", s.getShortageError(), unit.Name, free, required)
 	default:
 		return s.checkUnitReady(unit)
 	}

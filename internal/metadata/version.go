@@ -45,6 +45,9 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 	if previous < base.ClusterVersion2 {
 		s.migrateToVersion2()
 	}
+	if previous < base.ClusterVersion3 && c.Version >= base.ClusterVersion3 {
+		s.migrateToVersion3()
+	}
 	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
 	return None{}, nil
 }
@@ -54,6 +57,15 @@ func (s *State) migrateToVersion2() {
 	s.markThirdPartySpaceDirty()
 	for _, id := range s.listFilesWithProvisionalExtents() {
 		s.freeOrphans(id, allBlocks) // Version 1 keeps none for a replay, so a grant has leaked them.
+	}
+}
+
+// migrateToVersion3 converts the rows of version 2.
+func (s *State) migrateToVersion3() {
+	for _, id := range s.listFilesWithProvisionalExtents() {
+		if _, found := s.findFileOrDeleted(id); !found {
+			s.freeExtents(id, allBlocks) // ReclaimFile has leaked them.
+		}
 	}
 }
 

@@ -84,13 +84,13 @@ func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 
 // queueAccess attempts a until nothing blocks it, or until Config.MaxWait has passed.
 func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
 	if c.mayPassQueue(a) {
 		if err := c.attemptAccess(ctx, a); !c.isBlocked(err) {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
-	defer cancel()
 	ctx, w := c.addWaiter(ctx, a)
 	defer c.removeWaiter(w)
 	defer context.AfterFunc(c.Context(), func() { w.cancel(ErrTermEnded) })()
@@ -139,11 +139,7 @@ func (c *Coordinator) attemptAccess(ctx context.Context, a *access) error {
 }
 
 // isBlocked reports whether an attempt that returned err can succeed later.
-func (c *Coordinator) isBlocked(err error) (isBlocked bool) {
-	if errors.Is(err, metadata.ErrNoSpace) {
-		c.View(func(state *metadata.State) { isBlocked = state.GetStatistics().DeletedFileCount > 0 })
-		return isBlocked
-	}
+func (c *Coordinator) isBlocked(err error) bool {
 	_, isConflict := errors.AsType[*metadata.ConflictError](err)
 	return isConflict || metadata.IsTemporary(err)
 }

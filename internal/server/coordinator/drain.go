@@ -71,7 +71,10 @@ func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 		return jobs.Progress{IsDone: true}, nil
 	}
 	startTime := time.Now()
-	moveCount, err := d.coordinator.RelocateBatch(ctx, command)
+	moveCount, err := d.coordinator.attemptRelocation(ctx, command) // The job's back-off repeats it, and leaves the worker to others.
+	if errors.Is(err, metadata.ErrZeroingPending) { // The zeroing job reports its own failures.
+		return jobs.Progress{Pause: retryInterval}, nil
+	}
 	if unreadable, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable && len(command.Excluded) < maxExcludedRanges {
 		d.unreadable = &unreadableError{command.Excluded.Union(unreadable.blocks), unreadable.cause}
 	} else if err == nil && moveCount == 0 && d.unreadable != nil {

@@ -32,7 +32,6 @@ var errCopyTimeout = fmt.Errorf("the copy took longer than %v", copyTimeout)
 
 // RelocateBatch recalls the layouts of a file and moves one batch of the extents that command selects.
 func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginRelocation) (moveCount int, err error) {
-	command.MaxBytes = relocationBatchSize
 	deadline := time.Now().Add(c.config.MaxWait)
 	for delay := retryInterval / 8; ; delay = min(2*delay, maxAttemptDelay) {
 		moveCount, err = c.attemptRelocation(ctx, command)
@@ -46,6 +45,7 @@ func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginR
 // attemptRelocation waits only for the file's layouts. If it waited in the file's
 // queue for a destination, the file's writer would depend on that unit too.
 func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.BeginRelocation) (moveCount int, err error) {
+	command.MaxBytes = relocationBatchSize
 	// It waits before the recall, so that the file's writer does not.
 	err = c.relocationSlots.Acquire(ctx, 1)
 	if err != nil {

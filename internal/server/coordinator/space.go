@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -23,12 +22,9 @@ func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id
 	a := c.newAccess(requester, accessModify, "allocation", id, fileRange)
 	remaining, stepSize := fileRange, uint64(maxAllocationSize)
 	a.attempt = func() error {
-		var availableBytes uint64
-		c.View(func(state *metadata.State) {
-			availableBytes = state.GetPoolSpace().Free() + state.GetAllocatedBytes(id)
-		})
-		if fileRange.Length() > availableBytes { // Failing later would leave the pool full.
-			return fmt.Errorf("%w: %d bytes requested", metadata.ErrNoSpace, fileRange.Length())
+		var err error
+		if c.View(func(state *metadata.State) { err = state.CheckCapacity(id, fileRange.Length()) }); err != nil {
+			return err // Failing later would leave the pool full.
 		}
 		for !remaining.IsEmpty() {
 			part := remaining.Intersect(base.NewRange(remaining.Start, stepSize))

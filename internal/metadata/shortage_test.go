@@ -1,0 +1,63 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// fillPool gives all free space to a new file.
+func (f *fixture) fillPool(client Client, name string) base.FileID {
+	file := f.createSharedFile(name)
+	mustApply(f, newMediatedWrite(newRequester(client), file, 0, int(f.getAllocatableBytes()/base.BlockSize)))
+	return file
+}
+
+func TestShortageIsTemporaryWhileADeletedFileCanBeReclaimed(t *testing.T) {
+	f := newFixture(t, 2)
+	client, other := f.connectNative("host0"), f.createSharedFile("other")
+	deleted := f.fillPool(client, "deleted")
+	mustApply(f, newWriteLayout(newRequester(client), deleted, 0, 1))
+	write := newMediatedWrite(newRequester(client), other, 0, 1)
+	requireError(f, write, ErrNoSpace)
+
+	mustApply(f, Remove{Directory: RootID, Name: "deleted"})
+	requireError(f, write, ErrSpacePending)
+	requireEqual(f, "CheckCapacity is temporary", IsTemporary(f.CheckCapacity(other, 1)), true)
+
+	// The layout of the deleted file cannot be fenced without this unit.
+	mustApply(f, SuspendUnit{Unit: 3 - f.mustGetFile(other).HomeUnit})
+	requireError(f, write, ErrNoSpace)
+}
+
+func TestShortageIsTemporaryDuringARelocation(t *testing.T) {
+	f := newFixture(t, 2)
+	client, moved := f.connectNative("host0"), f.createSharedFile("moved")
+	mustApply(f, newMediatedWrite(newRequester(client), moved, 0, 1))
+	mustApply(f, BeginRelocation{File: moved, Destination: 3 - f.mustGetFile(moved).HomeUnit, MaxBytes: testUnitSize})
+	write := newMediatedWrite(newRequester(client), f.fillPool(client, "other"), 1<<20, 1<<20+1)
+	requireError(f, write, ErrSpacePending)
+
+	mustApply(f, EndRelocation{File: moved, Commit: true})
+	f.zeroDirtySpace()
+	mustApply(f, write)
+}
+
+func TestReclaimFreesAnOrphanBeforeTheLastStep(t *testing.T) {
+	for _, version := range []base.ClusterVersion{base.ClusterVersion2, base.ClusterVersion3} {
+		f := newFixture(t, 1)
+		f.last.ClusterVersion = version
+		client := f.connectNative("host0")
+		file := mustApply(f, CreateImage{Directory: RootID, Name: "file", Size: 1 << 40, Shared: true, Placement: Placement{ExtentSize: base.BlockSize}}).ID
+		for block := 2; block <= 2*maxExtentsPerStep; block += 2 {
+			mustApply(f, newMediatedWrite(newRequester(client), file, block, block+1))
+		}
+		mustApply(f, newWriteLayout(newRequester(client), file, 0, 1))
+		mustApply(f, RenewKey{client.ID, client.Key})
+		f.confirmFences()
+		mustApply(f, Remove{Directory: RootID, Name: "file"})
+		requireEqual(f, "is done", mustApply(f, ReclaimFile{File: file}), true)
+		mustApply(f, RaiseClusterVersion{base.ClusterVersion3})
+		requireEqual(f, "allocated bytes", f.GetAllocatedBytes(file), 0)
+	}
+}
