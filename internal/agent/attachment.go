@@ -43,6 +43,8 @@ type attachment struct {
 	isBarred atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
 	counters [len(operationLabels)]requestCounters
 	faultLog rate.Sometimes
+	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
+	submitMutex sync.Mutex
 
 	// Changed under both mutex and table.mutex.
 	phase       attachmentPhase
@@ -113,6 +115,7 @@ func (a *attachment) resumeAndUnlock() {
 // addConnectionLocked opens the file unless it is open.
 func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	a.updateState(func() { a.connections = append(a.connections, request.connection) })
+	a.updateSiblingsLocked()
 	switch socket := request.connection.socket; {
 	case socket != nil && socket.isDetached():
 		err = fmt.Errorf("socket %s is detached", socket.Path)
@@ -233,6 +236,7 @@ func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) 
 			a.phase = phaseEnding
 		}
 	})
+	a.updateSiblingsLocked()
 	if a.phase != phaseEnding {
 		return
 	}

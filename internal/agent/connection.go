@@ -29,6 +29,8 @@ type connection struct {
 	socket *imageSocket // Nil on the socket of all images.
 	peer   peer
 	opened *attachment
+	// hasSibling means that the attachment has another connection, or has had one since the client closed this one.
+	hasSibling atomic.Bool
 }
 
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.
@@ -112,7 +114,7 @@ func (c *connection) OpenDevice(_ context.Context, name string) (nbd.Device, err
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)
 	}
-	return newDevice(c.opened, guests.newWriteObserver(c.peer)), nil
+	return nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c}, nil
 }
 
 func (c *connection) parseName(name string) (attachmentKey, error) {

@@ -1,0 +1,39 @@
+package agent
+
+import (
+	"syscall"
+
+	"github.com/fencefs/fencefs/internal/block"
+)
+
+// nbdDevice is the device of one NBD connection.
+//
+// A client that closes a connection repeats its unanswered requests on the next one, while the agent may still
+// have the originals in a buffer. So a closed connection submits nothing beside another one of its attachment.
+// What it has submitted before takes effect first, because both use one client.File.
+type nbdDevice struct {
+	*device
+	connection *connection
+}
+
+func (d nbdDevice) Submit(requests []*block.Request) {
+	d.attachment.submitMutex.Lock()
+	defer d.attachment.submitMutex.Unlock()
+	if !d.connection.hasSibling.Load() || d.connection.isOpen() {
+		d.device.Submit(requests)
+		return
+	}
+	for _, request := range requests {
+		request.Completer.Complete(syscall.EIO)
+	}
+}
+
+// updateSiblingsLocked follows each change of a.connections.
+func (a *attachment) updateSiblingsLocked() {
+	hasSiblings := len(a.connections) > 1
+	for _, c := range a.connections {
+		if hasSiblings || c.isOpen() {
+			c.hasSibling.Store(hasSiblings)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package agent_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/nbd"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func encodeNBDRequest(command nbd.Command, offset uint64, length uint32, payload ...byte) []byte {
+	header := binary.BigEndian.AppendUint32([]byte("\x25\x60\x95\x13"), uint32(command))
+	header = binary.BigEndian.AppendUint64(append(header, make([]byte, 8)...), offset)
+	return append(binary.BigEndian.AppendUint32(header, length), payload...)
+}
+
+// exchangeRequest returns the dataLength bytes of a successful reply.
+func (e rawExport) exchangeRequest(t *testing.T, request []byte, dataLength int) []byte {
+	t.Helper()
+	const headerSize = 16
+	_, err := e.Write(request)
+	require.NoError(t, err)
+	reply := make([]byte, headerSize+dataLength)
+	_, err = io.ReadFull(e, reply)
+	require.NoError(t, err)
+	if errno := binary.BigEndian.Uint32(reply[4:]); errno != 0 {
+		t.Fatalf("the request has failed with errno %d", errno)
+	}
+	return reply[headerSize:]
+}
+
+func TestClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
+	const readCount, readSize, sectorSize = 64, 1 << 20, 512 // The reads reach the limit of a connection.
+	cluster, agent := startTenantCluster(t)
+	runTool(t, "qemu-io", "-f", "raw", "-c", "write -P 1 0 2M", formatURL(agent, imageName))
+	first, err := openExport(t, agent.NBDSocket, imageName+"//guest")
+	require.NoError(t, err)
+	require.NoError(t, cluster.Units[0].Pause())
+	reads := bytes.Repeat(encodeNBDRequest(nbd.CommandRead, readSize, readSize), readCount)
+	_, err = first.Write(slices.Concat(reads, encodeNBDRequest(nbd.CommandWrite, 0, sectorSize, bytes.Repeat([]byte{2}, sectorSize)...)))
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "the agent has taken the reads", func() bool {
+		return readMetric(t, agent, "fencefs_agent_request_memory_bytes") >= readCount*readSize
+	})
+	second, err := openExport(t, agent.NBDSocket, imageName+"//guest")
+	require.NoError(t, err)
+	require.NoError(t, first.Close())
+
+	require.NoError(t, cluster.Units[0].Resume())
+	testcluster.WaitUntil(t, "the first connection has ended", func() bool { return readMetric(t, agent, "fencefs_agent_connections") == 1 })
+	if data := second.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, sectorSize), sectorSize); data[0] != 1 {
+		t.Errorf("sector 0 has pattern %d, expected 1: the closed connection has written it", data[0])
+	}
+}
