@@ -138,10 +138,7 @@ func (t *task) acquireStaging() []byte {
 	t.device.stagedSize.Add(t.source.Length)
 	t.staging = block.AcquireBuffer(int(t.source.Length))
 	if t.source.Operation == block.Write {
-		remaining := *t.staging
-		for _, buffer := range t.source.Buffers {
-			remaining = remaining[copy(remaining, buffer):]
-		}
+		block.GatherBuffers(*t.staging, t.source.Buffers)
 	}
 	return *t.staging
 }
@@ -149,10 +146,7 @@ func (t *task) acquireStaging() []byte {
 // releaseStaging delivers only a successful read, because the buffer has held other images' data.
 func (t *task) releaseStaging() {
 	if t.source.Operation == block.Read && t.err == nil {
-		remaining := *t.staging
-		for _, buffer := range t.source.Buffers {
-			remaining = remaining[copy(buffer, remaining):]
-		}
+		block.ScatterBuffer(t.source.Buffers, *t.staging)
 	}
 	block.ReleaseBuffer(t.staging)
 	t.staging = nil

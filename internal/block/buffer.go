@@ -25,3 +25,17 @@ func AcquireBuffer(length int) *[]byte {
 
 // ReleaseBuffer returns a result of AcquireBuffer to the pool.
 func ReleaseBuffer(buffer *[]byte) { bufferPools[getSizeClass(cap(*buffer))].Put(buffer) }
+
+// GatherBuffers copies the concatenation of sources to target.
+func GatherBuffers(target []byte, sources [][]byte) {
+	for _, source := range sources {
+		target = target[copy(target, source):]
+	}
+}
+
+// ScatterBuffer copies source to the concatenation of targets.
+func ScatterBuffer(targets [][]byte, source []byte) {
+	for _, target := range targets {
+		source = source[copy(target, source):]
+	}
+}

@@ -79,11 +79,21 @@ func (c *chain) appendBuffer(buffer []byte, address virtio.GuestAddress, isWrita
 	c.endAddress = address + virtio.GuestAddress(len(buffer))
 	if isWritable {
 		c.writableBytes += int64(len(buffer))
-		c.writableRanges = append(c.writableRanges, guestRange{address, uint32(len(buffer))})
+		c.writableRanges = append(c.writableRanges, guestRange{address, uint64(len(buffer))})
 	} else {
 		c.readableBytes += int64(len(buffer))
 		c.readableCount = len(c.buffers)
 	}
+}
+
+// trimWritableRanges reduces writableRanges to their first prefixBytes and their last byte.
+func (c *chain) trimWritableRanges(prefixBytes uint64) {
+	last, count := c.writableRanges[len(c.writableRanges)-1], 0
+	for ; count < len(c.writableRanges) && prefixBytes > 0; count++ {
+		c.writableRanges[count].length = min(c.writableRanges[count].length, prefixBytes)
+		prefixBytes -= c.writableRanges[count].length
+	}
+	c.writableRanges = append(c.writableRanges[:count], guestRange{last.address + virtio.GuestAddress(last.length-1), 1})
 }
 
 // consumePrefix fills target from the start of buffers, which are long enough, and returns their remainder.

@@ -13,6 +13,16 @@ const noSpaceRetryInterval = 500 * time.Millisecond
 func (q *queue) completeRequest(r *request, errno syscall.Errno) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.budget.releaseBytes(r.getTransferBytes())
+	q.accessMemory(func() { q.deliverResult(r, errno) })
+	q.activeCount--
+	q.checkDrained()
+}
+
+func (q *queue) deliverResult(r *request, errno syscall.Errno) {
+	if r.bounce.storage != nil {
+		r.releaseBounceBuffer(errno == 0 && q.state != queueClosed)
+	}
 	switch {
 	case q.state == queueClosed:
 	case errno == syscall.ENOSPC:
@@ -24,8 +34,6 @@ func (q *queue) completeRequest(r *request, errno syscall.Errno) {
 	if !q.isCorked {
 		q.publish()
 	}
-	q.activeCount--
-	q.checkDrained()
 }
 
 func convertErrno(errno syscall.Errno) virtio.BlockStatus {
@@ -38,7 +46,7 @@ func convertErrno(errno syscall.Errno) virtio.BlockStatus {
 // delayRequest hides a lack of space from the guest. virtio-blk has no status for it, QEMU cannot
 // pause a vhost-user guest, and an I/O error makes a file system drop data that it has accepted.
 func (q *queue) delayRequest(r *request) {
-	q.delayed = append(q.delayed, &r.operation)
+	q.delayed = append(q.delayed, r)
 	if len(q.delayed) == 1 {
 		time.AfterFunc(noSpaceRetryInterval, q.retryDelayedRequests)
 	}
@@ -46,17 +54,16 @@ func (q *queue) delayRequest(r *request) {
 
 func (q *queue) retryDelayedRequests() {
 	q.mutex.Lock()
-	requests := q.delayed
+	defer q.mutex.Unlock()
 	if q.state >= queueStopping {
-		q.mutex.Unlock()
 		return
 	}
-	q.retireAllFinished()
-	q.publish()
-	q.delayed = nil
-	q.activeCount += len(requests)
-	q.mutex.Unlock()
-	q.backend.Submit(requests)
+	q.accessMemory(func() {
+		q.retireAllFinished()
+		q.publish()
+	})
+	q.retried, q.delayed = append(q.retried, q.delayed...), nil
+	q.watch.Trigger()
 }
 
 func (q *queue) mayReorder() bool { return !q.isUntracked && !q.backend.MustCompleteInOrder() }
@@ -96,7 +103,7 @@ func (q *queue) retireRequest(r *request) {
 }
 
 func (q *queue) markUsedRing(offset, length int) {
-	q.log.markRange(guestRange{q.usedAddress + virtio.GuestAddress(offset), uint32(length)})
+	q.log.markRange(guestRange{q.usedAddress + virtio.GuestAddress(offset), uint64(length)})
 }
 
 // publish makes the stored used elements visible, and interrupts the guest if it has asked for that.
@@ -125,6 +132,6 @@ func (q *queue) publish() {
 func (q *queue) isOrdered() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.publish()
+	q.accessMemory(q.publish)
 	return len(q.recovered) == 0 && (q.pending.newer == &q.pending || q.pending.newer.sequence > q.highestUsed)
 }

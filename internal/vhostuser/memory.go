@@ -1,6 +1,7 @@
 package vhostuser
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -18,8 +19,9 @@ const maxMappingSize = 8 << 40
 
 // mapping is a shared mapping of a part of a front end's file.
 type mapping struct {
-	bytes []byte
-	pages []byte // The whole pages that contain bytes.
+	bytes        []byte
+	pages        []byte // The whole pages that contain bytes.
+	hasHugePages bool
 }
 
 // mapFile refuses a file that could shrink, because an access beyond its end raises SIGBUS.
@@ -36,6 +38,11 @@ func mapFile(file int, offset, size uint64) (mapping, error) {
 	if size == 0 || size > maxMappingSize || offset > uint64(status.Size) || size > uint64(status.Size)-offset {
 		return mapping{}, fmt.Errorf("cannot map %d bytes at offset %d of a file of %d bytes", size, offset, status.Size)
 	}
+	var fileSystem unix.Statfs_t
+	err = unix.Fstatfs(file, &fileSystem)
+	if err != nil {
+		return mapping{}, os.NewSyscallError("fstatfs", err)
+	}
 	pageSize := uint64(max(int(status.Blksize), os.Getpagesize())) // That of huge pages, if the file has them.
 	padding := offset % pageSize
 	length := (padding + size + pageSize - 1) / pageSize * pageSize
@@ -44,7 +51,7 @@ func mapFile(file int, offset, size uint64) (mapping, error) {
 		return mapping{}, os.NewSyscallError("mmap", err)
 	}
 	_ = unix.Madvise(pages, unix.MADV_DONTDUMP) // It only keeps guests' memory out of a core file.
-	return mapping{pages[padding : padding+size : padding+size], pages}, nil
+	return mapping{pages[padding : padding+size : padding+size], pages, fileSystem.Type == unix.HUGETLBFS_MAGIC}, nil
 }
 
 // mapWords is mapFile for a file that is accessed in aligned 64-bit words.
@@ -52,7 +59,12 @@ func mapWords(file int, offset, size uint64) (mapping, error) {
 	if offset%8 != 0 || size%8 != 0 {
 		return mapping{}, fmt.Errorf("offset %d and size %d must be multiples of 8", offset, size)
 	}
-	return mapFile(file, offset, size)
+	mapped, err := mapFile(file, offset, size)
+	if mapped.hasHugePages {
+		mapped.unmap()
+		return mapping{}, errors.New("its file has huge pages, which only guest memory may have")
+	}
+	return mapped, err
 }
 
 // getWords returns the mapping as a slice of Word, whose size is 8 bytes.
@@ -123,7 +135,7 @@ func (memory guestMemory) translateFrontendAddress(address uint64) []byte {
 // guestRange is a non-empty range of guest memory.
 type guestRange struct {
 	address virtio.GuestAddress
-	length  uint32
+	length  uint64
 }
 
 // dirtyLog has a bit for each page of guest memory, which a migration clears before it
@@ -131,9 +143,11 @@ type guestRange struct {
 type dirtyLog []atomic.Uint64
 
 func (log dirtyLog) markRange(written guestRange) {
-	lastPage := (uint64(written.address) + uint64(written.length) - 1) / protocol.LogPageSize
-	for page := uint64(written.address) / protocol.LogPageSize; page <= lastPage && page/64 < uint64(len(log)); page++ {
-		log[page/64].Or(1 << (page % 64))
+	lastPage := (uint64(written.address) + written.length - 1) / protocol.LogPageSize
+	for page := uint64(written.address) / protocol.LogPageSize; page <= lastPage && page/64 < uint64(len(log)); {
+		pageCount := min(lastPage-page+1, 64-page%64)
+		log[page/64].Or((1<<pageCount - 1) << (page % 64))
+		page += pageCount
 	}
 }
 

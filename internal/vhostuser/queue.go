@@ -32,21 +32,24 @@ type queueSettings struct {
 // which the device completes a request also publishes it.
 type queue struct {
 	// Constant.
-	backend     Backend
-	memory      guestMemory
-	ring        virtio.Ring
-	inflight    inflightTable
-	watch       *eventloop.Watch
-	isUntracked bool // inflight is private, so only in-order completion survives a reconnection.
-	reportFault func(error)
+	backend      Backend
+	memory       guestMemory
+	ring         virtio.Ring
+	inflight     inflightTable
+	watch        *eventloop.Watch
+	budget       *transferBudget
+	hasHugePages bool
+	isUntracked  bool // inflight is private, so only in-order completion survives a reconnection.
+	reportFault  func(error)
 	// hasNewRequest is set once the available index differs from initialAvailableEnd, its value at the start.
 	hasNewRequest       *atomic.Bool
 	initialAvailableEnd uint16
 	drained             chan struct{} // Closed once the queue is stopping and activeCount is 0.
 
 	// Used only by handleKick.
-	batch      []*block.Request
-	batchBytes int64
+	batch []*block.Request
+	// batchBytes counts the readable buffers of batch, and batchTransferBytes its data in both directions.
+	batchBytes, batchTransferBytes int64
 
 	mutex sync.Mutex
 	queueSettings
@@ -64,7 +67,8 @@ type queue struct {
 	lastSequence sequence
 	// highestUsed is the newest request that has a used element, or may have one.
 	highestUsed sequence
-	delayed     []*block.Request // They failed with ENOSPC, and a timer submits them again.
+	// The delayed requests have failed with ENOSPC. A timer moves them to retried, which is served first.
+	delayed, retried []*request
 }
 
 type queueState uint8
@@ -109,22 +113,25 @@ func (q *queue) start(kick eventFile) error {
 func (q *queue) handleKick() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.state != queueRunning {
-		return
+	if q.state == queueRunning {
+		q.accessMemory(q.serveRing)
 	}
+}
+
+func (q *queue) serveRing() {
 	q.serveBatch()
 	if q.state != queueRunning {
 		return
 	}
 	isIdle := q.requestKick()
 	if !isIdle {
-		q.watch.Trigger()
+		q.budget.triggerWithCapacity(q.watch)
 	}
 }
 
 // requestKick asks the driver to report its next request, and returns false if there is one already.
 func (q *queue) requestKick() (isIdle bool) {
-	if len(q.recovered) > 0 || q.ring.AvailableIndex.Load() != q.availableIndex {
+	if len(q.retried) > 0 || len(q.recovered) > 0 || q.ring.AvailableIndex.Load() != q.availableIndex {
 		return false
 	}
 	if !q.hasEventIndex {
@@ -147,6 +154,7 @@ func (q *queue) serveBatch() {
 	}
 	if len(q.batch) > 0 {
 		q.activeCount += len(q.batch)
+		q.budget.activeBytes.Add(q.batchTransferBytes)
 		q.isCorked = true
 		q.mutex.Unlock()
 		q.backend.Submit(q.batch)
@@ -164,12 +172,16 @@ func (q *queue) takeRequests() error {
 	if availableEnd != q.initialAvailableEnd && !q.hasNewRequest.Load() {
 		q.hasNewRequest.Store(true)
 	}
-	q.batchBytes = 0
+	q.batchBytes, q.batchTransferBytes = 0, 0
 	for range maxBatchSize {
 		var next inflightRequest
 		switch {
-		case q.batchBytes >= maxBatchBytes:
+		case q.batchBytes >= maxBatchBytes, !q.budget.hasCapacity(q.batchTransferBytes):
 			return nil
+		case len(q.retried) > 0:
+			q.addToBatch(q.retried[0])
+			q.retried = q.retried[1:]
+			continue
 		case len(q.recovered) > 0:
 			next, q.recovered = q.recovered[0], q.recovered[1:]
 		case q.availableIndex != availableEnd:
@@ -211,9 +223,18 @@ func (q *queue) takeRequest(next inflightRequest) error {
 	if r.isFinished {
 		q.retireFinished(r)
 	} else {
-		q.batch, q.batchBytes = append(q.batch, &r.operation), q.batchBytes+r.chain.readableBytes
+		q.addToBatch(r)
 	}
 	return nil
+}
+
+func (q *queue) addToBatch(r *request) {
+	transferBytes := r.getTransferBytes()
+	if q.hasHugePages && transferBytes > 0 {
+		r.acquireBounceBuffer()
+	}
+	q.batch = append(q.batch, &r.operation)
+	q.batchBytes, q.batchTransferBytes = q.batchBytes+r.chain.readableBytes, q.batchTransferBytes+transferBytes
 }
 
 // updateSettings applies to every request that is published afterwards.

@@ -25,6 +25,7 @@ type request struct {
 	older, newer *request
 	inflightRequest
 	chain      chain
+	bounce     bounceBuffer
 	statusByte *byte
 	status     virtio.BlockStatus
 	// isFinished means that status is final.
@@ -57,9 +58,11 @@ func (r *request) decode(d *disk) error {
 	r.operation.Flags, r.operation.Offset, r.operation.Length, r.operation.Buffers = 0, 0, 0, nil
 	r.status, r.isFinished = virtio.BlockStatusOK, false
 
+	var writtenBytes uint64
 	switch header := virtio.DecodeBlockHeader(encoded[:]); header.Type {
 	case virtio.BlockRead:
 		r.decodeTransfer(d, block.Read, header.Sector, output, outputBytes, inputBytes)
+		writtenBytes = uint64(r.operation.Length)
 	case virtio.BlockWrite:
 		r.decodeTransfer(d, block.Write, header.Sector, input, inputBytes, outputBytes)
 	case virtio.BlockFlush:
@@ -71,15 +74,22 @@ func (r *request) decode(d *disk) error {
 	case virtio.BlockGetSerial:
 		var serial [virtio.BlockSerialSize]byte
 		copy(serial[:], d.serial)
-		remaining := serial[:]
-		for _, buffer := range output {
-			remaining = remaining[copy(buffer, remaining):]
-		}
+		block.ScatterBuffer(output, serial[:])
+		writtenBytes = virtio.BlockSerialSize
 		r.finish(virtio.BlockStatusOK)
 	default:
 		r.finish(virtio.BlockStatusUnsupported)
 	}
+	c.trimWritableRanges(writtenBytes) // The guest can list a terabyte, which would take seconds to mark.
 	return nil
+}
+
+// getTransferBytes returns the size of the data of a request that the device gets.
+func (r *request) getTransferBytes() int64 {
+	if len(r.operation.Buffers) == 0 {
+		return 0
+	}
+	return r.operation.Length
 }
 
 func (r *request) finish(status virtio.BlockStatus) { r.status, r.isFinished = status, true }

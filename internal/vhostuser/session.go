@@ -83,6 +83,7 @@ type Session struct {
 	options    Options
 
 	hasNewRequest atomic.Bool
+	budget        transferBudget
 
 	mutex      sync.Mutex // Held while a message is handled, which may wait for the device.
 	properties block.Properties
@@ -272,7 +273,10 @@ func (s *Session) runQueue(r *ring) error {
 		s.backend.ReportFault(fmt.Errorf("ring %d: %w", r.index, err))
 		failure.signal()
 	}
-	q := &queue{backend: s.backend, memory: s.memory, reportFault: reportFault, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r)}
+	q := &queue{
+		backend: s.backend, memory: s.memory, hasHugePages: s.memory.hasHugePages(), budget: &s.budget,
+		reportFault: reportFault, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r),
+	}
 	if r.index < s.inflight.queueCount {
 		q.inflight = s.inflight.getTable(r.index)
 	} else {
@@ -282,7 +286,8 @@ func (s *Session) runQueue(r *ring) error {
 	translate := s.memory.translateFrontendAddress
 	q.ring, err = virtio.NewRing(r.size, translate(r.addresses.Descriptors), translate(r.addresses.Available), translate(r.addresses.Used))
 	if err == nil {
-		err = q.start(r.kick)
+		faultError := s.memory.catchFault(func() { err = q.start(r.kick) })
+		err = errors.Join(err, faultError)
 	}
 	r.wasOrdered = false
 	if err == nil {

@@ -1,0 +1,112 @@
+package vhostuser
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
+	"github.com/fencefs/fencefs/internal/virtio"
+)
+
+// enableDirtyLog sends what QEMU does at the start of a migration, and returns the log.
+func (g *testGuest) enableDirtyLog() []byte {
+	logFile, log := createMemoryFile(g.t, 4096, true)
+	g.features |= protocol.FeatureLogAll
+	g.callBackend(protocol.SetLogBase, []int{logFile}, protocol.LogArea{Size: 8})
+	g.callBackend(protocol.SetFeatures, nil, g.features)
+	return log
+}
+
+// The marks of a chain of any size would occupy the event loop for seconds.
+func TestDirtyLogOmitsBuffersThatARequestCannotWrite(t *testing.T) {
+	g := startGuest(t)
+	log := g.enableDirtyLog()
+	g.storeRequest(0, virtio.BlockRead, 0, newWritable(regionSize, regionSize-1))
+	g.storeRequest(1, virtio.BlockGetSerial, 0, newWritable(dataAddress, regionSize))
+	g.storeRequest(2, virtio.BlockFlush, 0, newWritable(regionSize, regionSize))
+	g.publishHeads(0, 1, 2)
+	completeRequest(receive(t, g.backend.requests))
+	g.stopRing()
+	const expected = 1<<(usedAddress/protocol.LogPageSize) | 1<<(statusesAddress/protocol.LogPageSize) | 1<<(dataAddress/protocol.LogPageSize)
+	if actual := binary.LittleEndian.Uint64(log); actual != expected {
+		t.Errorf("the log is %#x, expected %#x", actual, expected)
+	}
+}
+
+func TestDeviceGetsABoundedNumberOfBytes(t *testing.T) {
+	const regionAddress = 1 << 30
+	g := startGuest(t)
+	file, _ := createMemoryFile(t, maxTransferBytes, true)
+	g.callBackend(protocol.SetMemoryTable, []int{g.memoryFile, file}, protocol.MemoryTableHeader{RegionCount: 2},
+		protocol.MemoryRegion{Size: memorySize, FrontendAddress: frontendAddress},
+		protocol.MemoryRegion{GuestAddress: regionAddress, Size: maxTransferBytes, FrontendAddress: 2 * frontendAddress})
+	for head := range uint16(4) {
+		g.storeRequest(head, virtio.BlockWrite, uint64(head), newReadable(regionAddress, maxTransferBytes))
+	}
+	g.backend.size.Store(2 * maxTransferBytes)
+	g.session.UpdateSize()
+	g.storeRequest(0, virtio.BlockRead, 0, newWritable(regionAddress, maxTransferBytes))
+	g.storeRequest(1, virtio.BlockRead, 1, newWritable(regionAddress, maxTransferBytes))
+	g.publishHeads(0, 1, 2, 3)
+	reads := g.receiveWrites(0, 1)
+	g.session.UpdateSize() // It waits for the queue's mutex.
+	if entry := g.session.inflight.getTable(0).entries[2]; entry != 0 {
+		t.Fatal("the queue has taken a third request of 32 MiB")
+	}
+	completeRequest(reads[0])
+	t.Log("a request that waits for space does not count")
+	g.receiveWrites(2)[0].Completer.Complete(syscall.ENOSPC)
+	for range 2 {
+		completeRequest(receive(t, g.backend.requests))
+	}
+	completeRequest(reads[1])
+	g.waitForUsedIndex(4)
+}
+
+// A page without access rights stands in for a huge page that the host cannot supply.
+func TestUnavailablePageStopsOnlyItsQueue(t *testing.T) {
+	for name, address := range map[string]int{"data": dataAddress, "status": statusesAddress, "used ring": usedAddress, "header": headersAddress} {
+		t.Run(name, func(t *testing.T) {
+			g := newGuest(t)
+			g.connect()
+			g.configureRing()
+			g.session.mutex.Lock()
+			g.session.memory[0].hasHugePages = true
+			page := g.session.memory[0].bytes[address:][:4096]
+			g.session.mutex.Unlock()
+			g.enableRing()
+
+			data := bytes.Repeat([]byte("data"), 256)
+			copy(g.memory[regionSize:], data)
+			g.storeRequest(0, virtio.BlockWrite, 0, newReadable(regionSize+512, 512), newReadable(regionSize, 512))
+			for head := uint16(1); head <= 3; head++ {
+				g.storeRequest(head, virtio.BlockRead, 0, newWritable(dataAddress+512, 512), newWritable(dataAddress, 512))
+			}
+			g.publishHeads(0, 1, 2)
+			write, firstRead, secondRead := receive(t, g.backend.requests), receive(t, g.backend.requests), receive(t, g.backend.requests)
+			copy(firstRead.Buffers[0], slices.Concat(write.Buffers...))
+			completeRequest(write)
+			completeRequest(firstRead)
+			g.requireUsedHeads(0, 1)
+			if !bytes.Equal(g.memory[dataAddress:][:len(data)], data) {
+				t.Error("the read has not returned the data of the write")
+			}
+
+			require.NoError(t, unix.Mprotect(page, unix.PROT_NONE))
+			copy(secondRead.Buffers[0], data)
+			completeRequest(secondRead)
+			g.publishHeads(3)
+			if err := receive(t, g.backend.faults); !strings.Contains(err.Error(), "cannot supply") {
+				t.Errorf("the fault is %q", err)
+			}
+			g.stopRing()
+		})
+	}
+}
