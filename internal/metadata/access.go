@@ -150,6 +150,9 @@ func (s *State) checkAvailable(file File) error {
 	if _, found := s.relocations.Get(file.ID); found {
 		return ErrRelocating
 	}
+	if file.IsTruncating {
+		return ErrTruncating
+	}
 	return s.checkUnitsReady(file)
 }
 

@@ -29,6 +29,8 @@ func (s *State) addClaim(client Client, layout Layout) {
 	updated.Ranges = updated.Ranges.Union(layout.Write)
 	if client.Stock {
 		updated = claim{Ranges: RangeSet{allBlocks}, Stock: true}
+	} else {
+		s.abandonTail(file, layout.Write)
 	}
 	s.claims.Set(file.ID, owner, updated)
 	s.claimsByOwner.Set(owner, file.ID, None{})
@@ -90,39 +92,4 @@ func (s *State) clipToClaims(a access, window base.FileRange) base.FileRange {
 		}
 	}
 	return window
-}
-
-// ListAbandonedExtents returns the committed extents between the size of a file
-// and the block boundary from end that a fenced writer may have appended to without
-// committing the new size. The bytes of an unconfirmed fence give a *ConflictError.
-func (s *State) ListAbandonedExtents(id base.FileID, end base.FileOffset) (extents []base.Extent, err error) {
-	file, _ := s.files.Get(id)
-	tail := base.FileRange{Start: base.FileOffset(file.Size), End: AlignToBlocks(base.FileRange{End: end}).End}
-	var abandoned RangeSet
-	for _, other := range s.claims.Scan(id) {
-		if other.Stock { // It writes only below the size.
-			continue
-		}
-		abandoned = abandoned.Union(other.Ranges.Intersect(tail))
-	}
-	if len(abandoned) == 0 {
-		return nil, nil
-	}
-	for _, layout := range s.layouts.Scan(id) {
-		if !layout.Revoked {
-			abandoned = abandoned.Difference(layout.Write)
-		}
-	}
-	for _, r := range abandoned {
-		for extent := range s.committed.scan(id, r) {
-			extents = append(extents, extent.Clip(r))
-			if err := s.checkSettled(id, extent.Range.Intersect(r)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if extents == nil {
-		return nil, nil
-	}
-	return extents, s.checkAvailable(file)
 }

@@ -86,6 +86,9 @@ var commandTypes = [...]commandType{
 	190: describe[SetUnitCredentials]().since(base.ClusterVersion2),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
+
+	226: describe[BeginAppend]().since(base.ClusterVersion3), 227: describe[AbandonAppend]().since(base.ClusterVersion3),
+	228: describe[CleanTail]().since(base.ClusterVersion3), 229: describe[FinishTruncation]().since(base.ClusterVersion3),
 }
 
 var opcodesByType = func() map[reflect.Type]opcode {
@@ -131,7 +134,7 @@ func (t commandType) withoutReplay() commandType {
 }
 
 // since marks a command that servers before version cannot decode.
-func (t commandType) since(version base.ClusterVersion) commandType { //nolint:unparam // Later releases add versions.
+func (t commandType) since(version base.ClusterVersion) commandType {
 	t.version = version
 	return t
 }

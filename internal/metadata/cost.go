@@ -48,6 +48,9 @@ func (s *State) EstimateCost(command any) (Cost, error) {
 		return s.estimateFree(c.File, c.Range), nil
 	case ReclaimFile:
 		return s.estimateFree(c.File, allBlocks), nil
+	case FinishTruncation:
+		file, _ := s.files.Get(c.File)
+		return s.estimateFree(c.File, rangeFrom(base.FileOffset(file.Size))), nil
 	case ResizeImage:
 		return s.estimateFree(c.File, rangeFrom(base.FileOffset(c.Size))), nil
 	case SetAttributes:

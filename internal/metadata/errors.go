@@ -52,6 +52,8 @@ var (
 	ErrZeroingPending  = errors.New("free space has not been zeroed yet")
 	ErrSpacePending    = errors.New("space has not returned to the pool yet")
 	ErrRelocating      = errors.New("file's extents are being relocated")
+	ErrTruncating      = errors.New("file's truncation has not finished")
+	ErrStaleTail       = errors.New("bytes beyond the file's size have not been zeroed yet")
 
 	// ErrShrinkRefused rejects a ResizeImage that would discard data without AllowShrink.
 	ErrShrinkRefused = errors.New("shrinking was not allowed")
@@ -70,5 +72,6 @@ var (
 // IsTemporary reports whether a command that failed with err only has to wait
 // for the server's background work. A *ConflictError needs a recall instead.
 func IsTemporary(err error) bool {
-	return errors.Is(err, ErrUnitUnavailable) || errors.Is(err, ErrZeroingPending) || errors.Is(err, ErrSpacePending) || errors.Is(err, ErrRelocating)
+	return errors.Is(err, ErrUnitUnavailable) || errors.Is(err, ErrZeroingPending) || errors.Is(err, ErrSpacePending) ||
+		errors.Is(err, ErrRelocating) || errors.Is(err, ErrTruncating) || errors.Is(err, ErrStaleTail)
 }

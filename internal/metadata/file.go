@@ -54,6 +54,9 @@ type File struct {
 	Image     Image
 	// IsWatched makes the next write advance Change, even an overwrite; see WatchFile.
 	IsWatched bool
+	Tail      Tail `since:"3"`
+	// IsTruncating means that the bytes beyond Size await FinishTruncation.
+	IsTruncating bool `since:"3"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.
@@ -138,8 +141,7 @@ func assignIfSet[T any](destination, source *T) {
 	}
 }
 
-// SetAttributes is SETATTR. Reducing the size deallocates everything beyond it
-// on behalf of Requester; the caller zeroes the rest of the new last block.
+// SetAttributes is SETATTR. Reducing the size truncates the file on behalf of Requester.
 type SetAttributes struct {
 	Requester
 	File       base.FileID
@@ -156,10 +158,12 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {
 		if *size < file.Size {
-			if _, err := (Deallocate{c.Requester, c.File, rangeFrom(base.FileOffset(*size))}).apply(s); err != nil {
+			if err := s.truncate(c.Requester, c.File, *size); err != nil {
 				return file, err
 			}
 			file, _ = s.files.Get(c.File)
+		} else if err := s.checkTail(file, base.FileOffset(*size)); err != nil {
+			return file, err
 		}
 		file.ModifyTime = s.now
 	}

@@ -67,6 +67,9 @@ func (c GetLayout) apply(s *State) (Grant, error) {
 		window = window.Intersect(s.getDirectBounds(c, a.file))
 	}
 	if isWrite {
+		if err := s.checkTail(a.file, window.End); err != nil {
+			return Grant{}, err
+		}
 		abandoned := s.resolveOrphans(a, window)
 		defer s.releaseStorage(c.File, abandoned)
 	}

@@ -103,6 +103,8 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		s.breakClaims(c.File, tail, "")
 		s.freeExtents(c.File, tail)
 		c.Size = min(file.Size, uint64(tail.Start))
+	} else if err := s.checkTail(file, base.FileOffset(c.Size)); err != nil {
+		return file, err
 	}
 	file.Size = c.Size
 	s.storeModified(&file)

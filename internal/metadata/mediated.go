@@ -95,6 +95,9 @@ func (c FinishWrite) apply(s *State) (WriteResult, error) {
 	if err != nil {
 		return WriteResult{}, err
 	}
+	if err := s.checkTail(file, base.FileOffset(c.MinSize)); err != nil {
+		return WriteResult{}, err
+	}
 	result := WriteResult{Size: max(file.Size, c.MinSize), SizeChanged: c.MinSize > file.Size}
 	file.Size = result.Size
 	s.storeModified(&file)

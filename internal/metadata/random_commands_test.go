@@ -159,6 +159,10 @@ func (g *commandGenerator) listFileCommands(client Client, file File) []weighted
 		weighCommand(g, 20, Deallocate{Requester: requester, File: file.ID, Range: g.drawRange()}),
 		weighCommand(g, 5, SetAttributes{Requester: requester, File: file.ID, Attributes: Attributes{Size: &size}}),
 		weighCommand(g, 5, SetAttributes{Requester: requester, File: file.ID, Attributes: Attributes{ModifyTime: new(Timestamp(1))}}),
+		weighCommand(g, 20, FinishTruncation{File: file.ID, IsZeroed: !g.isDrawn(4)}),
+		weighCommand(g, 2, BeginAppend{File: file.ID}),
+		weighCommand(g, 1, AbandonAppend{File: file.ID}),
+		weighCommand(g, 20, CleanTail{File: file.ID, Tail: file.Tail}),
 		weighCommand(g, 3, WatchFile{File: file.ID}),
 		weighCommand(g, 8, ResizeImage{File: file.ID, Size: size, AllowShrink: true, Force: g.hasRoles() && g.isDrawn(2)}),
 	}

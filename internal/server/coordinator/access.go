@@ -63,7 +63,7 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 		if file.IsImage && file.Image.Writer != requester.Attachment {
 			a.required = metadata.AlignToBlocks(base.WholeFile())
 		}
-		a.mayGrowFile = !file.IsImage && requester.Client != 0
+		a.mayGrowFile = requester.Client != 0
 	}
 	a.held = a.required
 	return a
@@ -156,6 +156,12 @@ func (c *Coordinator) isInsideOwnLayout(a *access) bool {
 func (c *Coordinator) findLayout(client base.ClientID, file base.FileID) (layout metadata.Layout, found bool) {
 	c.View(func(state *metadata.State) { layout, found = state.FindLayout(client, file) })
 	return layout, found
+}
+
+// isEnabled reports whether the cluster version has command.
+func (c *Coordinator) isEnabled(command any) (isEnabled bool) {
+	c.View(func(state *metadata.State) { isEnabled = state.CheckEnabled(command) == nil })
+	return isEnabled
 }
 
 // proposeFor replicates a command on behalf of a.

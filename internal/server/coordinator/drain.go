@@ -72,7 +72,7 @@ func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 	}
 	startTime := time.Now()
 	moveCount, err := d.coordinator.attemptRelocation(ctx, command) // The job's back-off repeats it, and leaves the worker to others.
-	if errors.Is(err, metadata.ErrZeroingPending) { // The zeroing job reports its own failures.
+	if errors.Is(err, metadata.ErrZeroingPending) {                 // The zeroing job reports its own failures.
 		return jobs.Progress{Pause: retryInterval}, nil
 	}
 	if unreadable, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable && len(command.Excluded) < maxExcludedRanges {

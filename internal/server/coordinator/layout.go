@@ -68,15 +68,18 @@ func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metad
 // CommitLayout commits extents and records a write. It flushes no unit: a native
 // client has done so, and the units treat every write of a stock client as FUA.
 func (c *Coordinator) CommitLayout(ctx context.Context, request metadata.RequestID, command metadata.CommitLayout) (metadata.WriteResult, error) {
-	if err := c.zeroAbandonedTail(ctx, command.File, base.FileOffset(command.MinSize)); c.isBlocked(err) {
-		return metadata.WriteResult{}, ErrDelay // A commit must not queue, because a recall may wait for it.
-	} else if err != nil {
-		return metadata.WriteResult{}, err
-	}
 	if client, _ := c.GetClient(command.Client); client.Stock {
 		command.Ranges = nil // Its extents are committed already (safety rule 14).
 	}
-	return Propose(c, request, command)
+	var result metadata.WriteResult
+	err := c.zeroAbandonedTail(ctx, command.File, base.FileOffset(command.MinSize))
+	if err == nil {
+		result, err = Propose(c, request, command)
+	}
+	if c.isBlocked(err) {
+		err = ErrDelay // A commit must not queue, because a recall may wait for it.
+	}
+	return result, err
 }
 
 // ReturnLayout releases a part of a layout and wakes the requests that wait for it.

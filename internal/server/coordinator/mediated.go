@@ -94,10 +94,12 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 			}
 			extents = append(extents, prepared)
 		}
-		if err := c.writeSegments(a, segments, extents); err != nil {
-			return err
-		}
-		return c.finishWrite(a, span.End)
+		return c.runAppend(id, span.End, func() error {
+			if err := c.writeSegments(a, segments, extents); err != nil {
+				return err
+			}
+			return c.finishWrite(a, span.End)
+		})
 	}
 	if err := c.runAccess(ctx, a); err != nil {
 		return err

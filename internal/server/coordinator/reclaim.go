@@ -19,8 +19,11 @@ const reclaimInterval = 100 * time.Millisecond
 // budget of package metastore decides how many of them free extents at a time.
 var reclaimJob = jobs.Kind{Name: "reclaim", WorkerCount: 256, MinBackoff: reclaimInterval, MaxBackoff: 10 * time.Second}
 
-// reclaimFiles frees the storage of deleted files, those of earlier terms included.
+// reclaimFiles frees the storage of deleted and truncated files, those of earlier terms included.
 func (c *Coordinator) reclaimFiles(ctx context.Context) {
+	for _, id := range c.Clone().ListTruncatingFiles() {
+		c.addTruncationJob(id)
+	}
 	for ctx.Err() == nil {
 		var files []base.FileID
 		c.View(func(state *metadata.State) { files = state.ListDeletedFiles() })

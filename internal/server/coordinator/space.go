@@ -64,12 +64,7 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 	tail := base.FileRange{Start: base.FileOffset(*attributes.Size), End: metadata.MaxFileSize}
 	a := c.newAccess(requester, accessModify, "truncation", id, tail)
 	a.attempt = func() (err error) {
-		file, _ = c.getFile(id)
-		if file.Type == metadata.TypeRegular && *attributes.Size < file.Size {
-			file, err = proposeFree(c, a, tail, tail, command)
-		} else {
-			file, err = proposeFor(c, a, command)
-		}
+		file, err = c.proposeSize(a, tail, command)
 		return err
 	}
 	err = c.runAccess(ctx, a)

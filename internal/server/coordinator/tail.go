@@ -8,27 +8,57 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
-// zeroAbandonedTail zeroes what a fenced host appended to a file, up to end,
-// without committing the size. Those bytes lie beyond the size in a committed
-// extent, so they would appear when the file grows. It precedes every request
-// that grows the file, and every one that ends the claim which records them.
+// zeroAbandonedTail zeroes what a fenced host or an interrupted mediated write
+// appended to a file, up to end, without committing the size. Those bytes lie beyond the
+// size in a committed extent, so they would appear when the file grows. It precedes
+// every request that grows the file, and every one that ends the claim which records them.
 func (c *Coordinator) zeroAbandonedTail(ctx context.Context, id base.FileID, end base.FileOffset) error {
-	listExtents := func(state *metadata.State) ([]base.Extent, error) { return state.ListAbandonedExtents(id, end) }
-	if extents, err := Query(c, listExtents); len(extents) == 0 || err != nil {
+	findTail := func(state *metadata.State) (metadata.AbandonedTail, error) { return state.FindAbandonedTail(id, end) }
+	if tail, err := Query(c, findTail); tail.Extents == nil && tail.Command == nil || err != nil {
 		return err
 	}
 	// A mediated append also lies beyond the size until it finishes, so the hold comes before the final list.
 	a := &access{kind: accessModify, operation: "zeroing beyond the size", file: id, held: base.WholeFile()}
 	a.attempt = func() error {
-		extents, err := Query(c, listExtents)
-		if len(extents) == 0 || err != nil {
-			return err
+		tail, err := Query(c, findTail)
+		if err == nil {
+			err = c.zeroBeyondSize(tail.Extents)
 		}
-		return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
-			return zeroExtents(ctx, sessions, extents)
-		})
+		if err == nil && tail.Command != nil {
+			_, err = Propose(c, metadata.RequestID{}, *tail.Command)
+		}
+		return err
 	}
 	return c.attemptAccess(ctx, a)
+}
+
+func (c *Coordinator) zeroBeyondSize(extents []base.Extent) error {
+	if len(extents) == 0 {
+		return nil
+	}
+	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+		return zeroExtents(ctx, sessions, extents)
+	})
+}
+
+// runAppend runs write, which writes a file up to end and then commits that size. If
+// the write may lie beyond the size, a failure or the end of the term leaves the tail stale.
+func (c *Coordinator) runAppend(id base.FileID, end base.FileOffset, write func() error) error {
+	file, _ := c.getFile(id)
+	if uint64(end) <= file.Size || !c.isEnabled(metadata.BeginAppend{}) {
+		return write()
+	}
+	if file.Tail != (metadata.Tail{AppendTerm: c.Term()}) {
+		if _, err := Propose(c, metadata.RequestID{}, metadata.BeginAppend{File: id}); err != nil {
+			return err
+		}
+	}
+	err := write()
+	if err != nil {
+		_, proposalError := Propose(c, metadata.RequestID{}, metadata.AbandonAppend{File: id})
+		c.logFailure("cannot record a failed append", proposalError, "file", id)
+	}
+	return err
 }
 
 // zeroExtents durably zeroes extents, which end on block boundaries. The first may start inside a block.

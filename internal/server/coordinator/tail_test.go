@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -38,7 +39,7 @@ func TestGrowthHidesUncommittedAppendOfFencedHost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newDefaultFixture(t)
-			file := apply(f, metadata.Create{Directory: metadata.RootID, Name: "file", Type: metadata.TypeRegular}).File.ID
+			file := f.createOrdinaryFile()
 			fenced, survivor := f.addHost("fenced"), f.addHost("survivor")
 			saved := newBlock(1)[:savedSize]
 			f.check(fenced.writeMediated(file, Segment{0, saved}))
@@ -61,7 +62,7 @@ func TestGrowthHidesUncommittedAppendOfFencedHost(t *testing.T) {
 
 func TestZeroingOfAbandonedTailKeepsLaterAppends(t *testing.T) {
 	f := newDefaultFixture(t)
-	file := apply(f, metadata.Create{Directory: metadata.RootID, Name: "file", Type: metadata.TypeRegular}).File.ID
+	file := f.createOrdinaryFile()
 	writer, other := f.addHost("writer"), f.addHost("other")
 	secondBlock := base.NewRange[base.FileOffset](base.BlockSize, base.BlockSize)
 	f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
@@ -73,4 +74,78 @@ func TestZeroingOfAbandonedTailKeepsLaterAppends(t *testing.T) {
 	f.check(writer.register(writer.getWriteLayout(file, secondBlock))(2))
 	f.check(other.writeMediated(file, Segment{2 * base.BlockSize, newBlock(3)}))
 	f.requireContents(file, 0, slices.Concat(newBlock(1), newBlock(2), newBlock(3)))
+}
+
+func (f *fixture) createOrdinaryFile() base.FileID {
+	return apply(f, metadata.Create{Directory: metadata.RootID, Name: "file", Type: metadata.TypeRegular}).File.ID
+}
+
+func (h *host) setSize(file base.FileID, size uint64) error {
+	_, err := h.SetAttributes(h.t.Context(), Requester{Requester: h.Requester}, file, metadata.Attributes{Size: &size})
+	return err
+}
+
+// interruptAtNextProposal runs request on a leader that can commit nothing, and fails over once it has proposed.
+func (f *fixture) interruptAtNextProposal(request func() error) {
+	f.waitForZeroing()
+	f.log.rounds.Lock()
+	result := startAsync(request)
+	time.Sleep(10 * shortTimeout) // The unit's loops propose too, so the queue does not identify the request.
+	f.log.isPartitioned.Store(true)
+	f.log.rounds.Unlock()
+	f.endTerm()
+	if <-result == nil {
+		f.t.Fatal("the request succeeded without a quorum")
+	}
+	f.failOver()
+}
+
+func TestGrowthHidesAnInterruptedMediatedAppend(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, writer := f.createOrdinaryFile(), f.addHost("writer")
+	f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
+	f.interruptAtNextProposal(func() error { return writer.writeMediated(file, Segment{base.BlockSize, newBlock(2)}) })
+	f.check(writer.setSize(file, 2*base.BlockSize))
+	f.requireContents(file, 0, slices.Concat(newBlock(1), newBlock(0)))
+}
+
+func TestGrowthAcrossAFenceHidesTheUncommittedAppend(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, fenced, survivor := f.createOrdinaryFile(), f.addHost("fenced"), f.addHost("survivor")
+	f.check(fenced.writeMediated(file, Segment{0, newBlock(1)}))
+	f.check(fenced.register(fenced.getWriteLayout(file, base.NewRange[base.FileOffset](base.BlockSize, base.BlockSize)))(2))
+	var write <-chan error
+	release := f.holdQueue(func() {
+		write = startAsync(func() error { return survivor.writeMediated(file, Segment{2 * base.BlockSize, newBlock(3)}) })
+	})
+	apply(f, metadata.BeginFence{Key: fenced.key})
+	release()
+	f.check(<-write)
+	f.requireContents(file, 0, slices.Concat(newBlock(1), newBlock(0), newBlock(3)))
+}
+
+func TestTruncationThatIsNotLoggedChangesNothing(t *testing.T) {
+	f := newDefaultFixture(t)
+	file, writer := f.createOrdinaryFile(), f.addHost("writer")
+	f.check(writer.writeMediated(file, Segment{0, newBlock(1)}))
+	f.interruptAtNextProposal(func() error { return writer.setSize(file, 700) })
+	f.requireContents(file, 0, newBlock(1))
+}
+
+func TestNextLeaderFinishesALoggedTruncation(t *testing.T) {
+	const size, extentCount = 700, 1100
+	f := newDefaultFixture(t)
+	writer, placement := f.addHost("writer"), metadata.Placement{ExtentSize: base.BlockSize}
+	file := apply(f, metadata.CreateImage{Directory: metadata.RootID, Name: "file", Size: fileSize, Shared: true, Placement: placement}).ID
+	segments := make([]Segment, extentCount)
+	for index := range segments {
+		segments[index] = Segment{base.FileOffset(2 * index * base.BlockSize), newBlock(1)}
+	}
+	f.check(writer.writeMediated(file, segments...))
+	writer.getWriteLayout(file, firstBlock)
+	apply(f, metadata.SetAttributes{Requester: writer.Requester, File: file, Attributes: metadata.Attributes{Size: new(uint64(size))}})
+	f.failOver()
+	f.waitUntil("one block remains", func(state *metadata.State) bool { return state.GetAllocatedBytes(file) == base.BlockSize })
+	f.check(writer.setSize(file, fileSize))
+	f.requireContents(file, 0, slices.Concat(newBlock(1)[:size], make([]byte, 4*base.BlockSize)))
 }

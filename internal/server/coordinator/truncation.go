@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/jobs"
+)
+
+// proposeSize replicates a command that sets a file's size. a holds tail, which starts at that size.
+func (c *Coordinator) proposeSize(a *access, tail base.FileRange, command metadata.SetAttributes) (metadata.File, error) {
+	file, _ := c.getFile(a.file)
+	if file.Type == metadata.TypeRegular && uint64(tail.Start) < file.Size && !c.isEnabled(metadata.FinishTruncation{}) {
+		return proposeFree(c, a, tail, tail, command)
+	}
+	file, err := proposeFor(c, a, command)
+	if err != nil {
+		return file, err
+	}
+	if err = c.finishTruncation(a.file); err != nil {
+		c.addTruncationJob(a.file)
+	}
+	return file, err
+}
+
+// finishTruncation completes the truncation of a file, if it has one. The caller holds the end of the file.
+func (c *Coordinator) finishTruncation(id base.FileID) error {
+	file, _ := c.getFile(id)
+	if !file.IsTruncating {
+		return nil
+	}
+	extents, err := Query(c, func(state *metadata.State) ([]base.Extent, error) { return state.ListTruncatedExtents(file) })
+	if err != nil {
+		return err
+	}
+	zeroingError := c.zeroBeyondSize(extents)
+	if zeroingError != nil && !scsi.IsRejection(zeroingError) {
+		return zeroingError
+	}
+	for isDone := false; !isDone; {
+		if isDone, err = Propose(c, metadata.RequestID{}, metadata.FinishTruncation{File: id, IsZeroed: zeroingError == nil}); err != nil {
+			return err
+		}
+	}
+	return zeroingError
+}
+
+func (c *Coordinator) addTruncationJob(id base.FileID) {
+	// It does not queue, because the requests in the queue wait for it.
+	a := &access{kind: accessModify, operation: "truncation", file: id, held: base.WholeFile()}
+	a.attempt = func() error { return c.finishTruncation(id) }
+	c.Units.Jobs.Add(reclaimJob, fmt.Sprint("the end of file ", id), func(ctx context.Context) (jobs.Progress, error) {
+		err := c.attemptAccess(ctx, a)
+		return jobs.Progress{IsDone: err == nil}, err
+	})
+}
