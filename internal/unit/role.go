@@ -26,9 +26,30 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 	case next != current:
 		u.resign()
 		u.setAssignment(next)
+		if err := u.discardCorruptLog(); err != nil {
+			u.failStorage(err)
+			return err
+		}
 		u.volume.BecomeSecondary(next)
 	}
 	return nil
+}
+
+// discardCorruptLog makes a store with a corrupt log usable, once the leader has left it out of the in-sync set.
+func (u *unit) discardCorruptLog() error {
+	u.mutex.Lock()
+	isDue := u.logCorruption != "" && u.state.IsResynchronizing
+	if isDue {
+		u.state.RollbackEvidence, u.logCorruption = u.logCorruption, ""
+	}
+	u.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	if err := u.saveState(); err != nil {
+		return err
+	}
+	return u.store.DiscardCorruptLog()
 }
 
 func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
@@ -73,5 +94,7 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	u.assignment, u.reconciledTerm = assignment, 0
 	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch)
 	u.state.Epoch, u.state.IsSecondary = assignment.Epoch, assignment.IsSecondary
-	u.state.MissingCounter = 0 // A resynchronization raises the store's counter before it has copied the data.
+	if u.state.IsResynchronizing || !assignment.IsSecondary {
+		u.state.MissingCounter = 0 // A resynchronization raises the store's counter before it has copied the data.
+	}
 }

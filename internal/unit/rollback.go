@@ -59,7 +59,7 @@ func (u *unit) reviewRollbackLocked() {
 }
 
 func (u *unit) getQuarantineReasonLocked() string {
-	return cmp.Or(u.identityError, u.state.RollbackEvidence)
+	return cmp.Or(u.identityError, u.logCorruption, u.state.RollbackEvidence)
 }
 
 func (u *unit) checkQuarantineLocked() error {

@@ -60,6 +60,7 @@ type unit struct {
 	isServing      bool
 	assignment     control.MirrorAssignment
 	identityError  string // Why the latest Reconcile found another unit's data.
+	logCorruption  string // The result of store.GetLogCorruption.
 	lastStamp      control.Stamp
 	reconciledTerm base.Term
 	receiptKey     control.ReceiptKey
@@ -88,6 +89,8 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		Engine:     store.Engine(settings.StoreEngine),
 		SpareRatio: settings.StoreSpareRatio,
 		Logger:     node.Logger,
+		// Only a mirror can replace the lost changes.
+		AllowsCorruptLog: state.Epoch > 0,
 	})
 	if err != nil {
 		return nil, err
@@ -99,6 +102,10 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 }
 
 func (u *unit) initialize(isNew bool) error {
+	if err := u.store.GetLogCorruption(); err != nil {
+		u.node.Logger.Error("unit is quarantined until its mirror resynchronizes it", "error", err)
+		u.logCorruption = err.Error()
+	}
 	if u.settings.FaultInjection {
 		if err := u.enableFaults(isNew); err != nil {
 			return err

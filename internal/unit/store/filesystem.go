@@ -76,10 +76,35 @@ func (f file) writeAt(data []byte, offset int64) error {
 func (f file) allocate(mode uint32, offset, length int64) error {
 	for {
 		// tmpfs abandons fallocate at any signal, and the Go runtime sends many.
-		if err := unix.Fallocate(f.descriptor, mode, offset, length); !errors.Is(err, unix.EINTR) {
+		switch err := unix.Fallocate(f.descriptor, mode, offset, length); {
+		case errors.Is(err, unix.EINTR):
+		case mode == 0 && errors.Is(err, ErrNoSpace) && f.isAllocated(offset, length):
+			return nil // XFS needs free space for the whole range, even where it is allocated.
+		default:
 			return f.wrapError("fallocate", err)
 		}
 	}
+}
+
+// isAllocated reports whether FS_IOC_FIEMAP shows unshared extents under the whole range.
+func (f file) isAllocated(offset, length int64) bool {
+	const fiemapRequest, sharedFlag = 0xc020660b, 0x2000
+	for start, end := uint64(offset), uint64(offset+length); start < end; {
+		query := struct { // struct fiemap with one struct fiemap_extent.
+			start, length                uint64
+			_, mappedCount, capacity, _  uint32
+			extentStart, _, extentLength uint64
+			_                            [2]uint64
+			extentFlags                  uint32
+			_                            [3]uint32
+		}{start: start, length: end - start, capacity: 1}
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.descriptor), fiemapRequest, uintptr(unsafe.Pointer(&query)))
+		if errno != 0 || query.mappedCount == 0 || query.extentStart > start || query.extentFlags&sharedFlag != 0 {
+			return false
+		}
+		start = query.extentStart + query.extentLength
+	}
+	return true
 }
 
 const punchHoleMode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
@@ -115,6 +140,14 @@ func (f file) mapShared(offset, length int64) ([]byte, error) {
 	return mapping, f.wrapError("mmap", err)
 }
 
+// mappingError is a failed access to a mapped file.
+type mappingError struct {
+	error
+	address uintptr
+}
+
+func (e mappingError) Unwrap() error { return e.error }
+
 // accessMapping calls access, and turns the SIGBUS of a page that the file
 // system cannot allocate or read into an error.
 func (f file) accessMapping(access func() error) (err error) {
@@ -127,7 +160,7 @@ func (f file) accessMapping(access func() error) (err error) {
 			if measureSpace(f).AvailableBytes < regionSize {
 				err = ErrNoSpace
 			}
-			err = f.wrapError("access mapping of", err)
+			err = mappingError{f.wrapError("access mapping of", err), recovered.Addr()}
 		default:
 			panic(recovered)
 		}

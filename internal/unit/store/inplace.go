@@ -87,6 +87,10 @@ func (s *inPlaceStore) RaiseFlushCounter(minimum base.FlushCounter) {
 	base.RaiseCounter(&s.checksums.header.counter, uint64(minimum))
 }
 
+func (s *inPlaceStore) GetLogCorruption() error { return nil }
+
+func (s *inPlaceStore) DiscardCorruptLog() error { return errors.ErrUnsupported }
+
 func (s *inPlaceStore) Size() uint64 { return s.size }
 
 func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {

@@ -97,7 +97,10 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
-	err = index.locations.file.accessMapping(func() error { return s.recoverState(previousSize) })
+	err = index.accessTables(func() error { return s.recoverState(previousSize) })
+	if errors.Is(err, errLogCorrupt) && options.AllowsCorruptLog {
+		s.failure, err = fmt.Errorf("%w: %w", ErrFailed, err), nil
+	}
 	if err == nil {
 		err = errors.Join(cachedLog.disableReadahead(), s.allocateRecords())
 	}
@@ -106,10 +109,17 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	}
 	s.cleaner = cleaner{store: s, record: popLast(&s.spareRecords)}
 	s.committer.Go(s.runCommitter)
+	s.stopMaintenance = func() {}
+	if s.GetLogCorruption() == nil {
+		s.startMaintenance()
+	}
+	return s, nil
+}
+
+func (s *logStore) startMaintenance() {
 	stop := make(chan struct{})
 	go s.runMaintenance(stop)
 	s.stopMaintenance = sync.OnceFunc(func() { stop <- struct{}{} })
-	return s, nil
 }
 
 func (s *logStore) Size() uint64 { return s.options.Size }
@@ -117,6 +127,9 @@ func (s *logStore) Size() uint64 { return s.options.Size }
 func (s *logStore) FlushCounter() base.FlushCounter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if errors.Is(s.failure, errLogCorrupt) {
+		return 0
+	}
 	return s.durable.flushCounter
 }
 
@@ -128,14 +141,14 @@ func (s *logStore) Statistics() Statistics {
 	return statistics
 }
 
-// accessIndex calls access with s.mutex held, unless the store has failed.
+// accessIndex runs logIndex.accessTables with s.mutex held, unless the store has failed.
 func (s *logStore) accessIndex(access func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure != nil {
 		return s.failure
 	}
-	return s.index.locations.file.accessMapping(access)
+	return s.index.accessTables(access)
 }
 
 // runUnlocked releases mutex, which the caller holds, for the duration of action.
@@ -156,7 +169,10 @@ func (s *logStore) recordFailure(err error) {
 
 func (s *logStore) Close() error {
 	s.stopMaintenance()
-	err := s.checkpointAll()
+	var err error
+	if s.GetLogCorruption() == nil {
+		err = s.checkpointAll()
+	}
 	s.mutex.Lock()
 	s.isClosing = true
 	s.commitNeeded.Signal()

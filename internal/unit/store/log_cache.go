@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -169,7 +168,7 @@ func (s *logStore) sealRecord(number streamNumber) {
 		head, selected.nextSegment = selected.nextSegment.firstSlot(), 0
 	}
 	sealed.id, sealed.sequence = s.next.id, s.nextSequence
-	s.next.heads[number], s.next.id = head, rand.Uint64()
+	s.next.heads[number], s.next.id = head, s.next.id+1
 	s.nextSequence++
 	sealed.next = s.next
 	selected.openRecord, s.sealedRecords = nil, append(s.sealedRecords, sealed)

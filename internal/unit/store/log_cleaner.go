@@ -172,14 +172,23 @@ func (s *logStore) loadVictim(v *victim) error {
 	return s.readStoredBlocks(s.log, unread)
 }
 
-// abandonVictim pins v until the next Open. Its blocks stay where they are, because the error may be transient.
+// abandonVictim pins v until releaseUnreadableSegments. Its blocks stay where they are, because the error may be transient.
 func (s *logStore) abandonVictim(v *victim, cause error) {
 	s.options.Logger.Error("cannot clean a segment", "segment", v.number, "error", cause)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	v.liveBlocks = nil
 	s.segments.addPins(v.number, 1)
-	s.segments.unreadableCount++
+	s.segments.unreadable = append(s.segments.unreadable, v.number)
+}
+
+// releaseUnreadableSegments lets abandoned victims be freed or cleaned again.
+func (s *logStore) releaseUnreadableSegments() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.segments.unreadable) > 0 {
+		s.segments.addPins(popLast(&s.segments.unreadable), -1)
+	}
 }
 
 // readWrittenBlocks returns the blocks that the records of v wrote, up to the first invalid header.

@@ -83,6 +83,9 @@ func (s *logStore) writeRecord(r *record) error {
 
 // retireRecord moves the changes of a durable record from the write cache to the index.
 func (s *logStore) retireRecord(r *record) error {
+	if err := s.applyRecord(r.recordHeader); err != nil {
+		return err
+	}
 	for _, c := range r.changes {
 		switch region := c.block.region(); {
 		case c.kind == changeWrite && s.cachedBlocks[c.block].record == r:
@@ -93,7 +96,7 @@ func (s *logStore) retireRecord(r *record) error {
 			s.cachedDeallocations[region] = s.cachedDeallocations[region][1:]
 		}
 	}
-	return s.applyRecord(r.recordHeader)
+	return nil
 }
 
 // applyRecord updates the index with a durable record.
@@ -116,7 +119,7 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		}
 	}
 	s.durable = recordHeader{next: header.next, sequence: header.sequence, flushCounter: header.flushCounter}
-	s.index.locations.header.counter.Store(uint64(header.sequence))
+	s.index.setDurableSequence(header.sequence)
 	s.segments.replayRecordCount++
 	return nil
 }

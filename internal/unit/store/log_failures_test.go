@@ -149,8 +149,8 @@ func TestUnreadableSectorFailsOnlyItsBlock(t *testing.T) {
 	require.NoError(t, store.checkpointAll())
 	badOffset.Store(store.index.getLocation(badBlock).slot().offset())
 
-	if _, err := store.cleaner.cleanSegments(); err != nil || store.segments.unreadableCount != 1 {
-		t.Errorf("cleaning returned %v with %d unreadable segments, expected it to skip one", err, store.segments.unreadableCount)
+	if _, err := store.cleaner.cleanSegments(); err != nil || len(store.segments.unreadable) != 1 {
+		t.Errorf("cleaning returned %v with %d unreadable segments, expected it to skip one", err, len(store.segments.unreadable))
 	}
 	err = store.Read(buffer, 0)
 	if corruption, isCorrupt := errors.AsType[*ChecksumError](err); !isCorrupt || corruption.Offset != badBlock.offset() {

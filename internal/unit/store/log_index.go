@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"path/filepath"
@@ -34,10 +35,12 @@ func (l location) computeTag() tag {
 type logIndex struct {
 	locations *blockTable[location]
 	// tagTable has the layout of a store that is tagsPerWord times smaller. tags aliases its entries.
-	tagTable       *blockTable[uint64]
-	tags           []tag
-	recent         recentRegions
-	isMemoryBacked bool
+	tagTable *blockTable[uint64]
+	tags     []tag
+	// durableSequences is the header of locations. Releases up to 0.3.0~pre1 left the second copy 0.
+	durableSequences *[2]sequenceNumber
+	recent           recentRegions
+	isMemoryBacked   bool
 }
 
 func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
@@ -50,7 +53,10 @@ func openLogIndex(options Options, previousSize uint64) (*logIndex, error) {
 		return nil, errors.Join(err, locations.close())
 	}
 	tags := unsafe.Slice((*tag)(unsafe.Pointer(&tagTable.entries[0])), len(locations.entries))
-	return &logIndex{locations: locations, tagTable: tagTable, tags: tags, isMemoryBacked: IsMemoryBacked(options.Directory)}, nil
+	return &logIndex{
+		locations: locations, tagTable: tagTable, tags: tags,
+		durableSequences: (*[2]sequenceNumber)(unsafe.Pointer(&locations.mapping[0])), isMemoryBacked: IsMemoryBacked(options.Directory),
+	}, nil
 }
 
 func (x *logIndex) getBlockCount() blockNumber { return blockNumber(len(x.tags)) }
@@ -89,7 +95,23 @@ func (x *logIndex) listPossibleLocations(number blockNumber) (candidates []locat
 
 // setLocation stores an equal entry too: after a failed sync its page is cached as clean, and replay must dirty it.
 func (x *logIndex) setLocation(number blockNumber, stored location) {
+	storeTag(&x.tags[number], x.tags[number]) // A page fault that fails must precede both stores.
 	x.locations.entries[number], x.tags[number] = stored, stored.computeTag()
+}
+
+// storeTag is not inlined, so that it also stores an unchanged value.
+//
+//go:noinline
+func storeTag(target *tag, value tag) { *target = value }
+
+// getDurableSequence returns that of a record that was durable. One corrupt copy cannot raise it.
+func (x *logIndex) getDurableSequence() sequenceNumber {
+	first, second := x.durableSequences[0], x.durableSequences[1]
+	return min(first, cmp.Or(second, first))
+}
+
+func (x *logIndex) setDurableSequence(sequence sequenceNumber) {
+	x.durableSequences[0], x.durableSequences[1] = sequence, sequence
 }
 
 // allocatePages reserves disk space for the entries of the region of number.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -12,6 +13,8 @@ const (
 	// A checkpoint is due after this many records, each of which costs one read at recovery.
 	maxReplayRecordCount = 8192
 	minSpareSegmentCount = 16
+	// unreadableRetryInterval is the time between attempts to clean a segment that gave a read error.
+	unreadableRetryInterval = time.Minute
 
 	// On tmpfs a new page costs several times as much as cleaning one. While there is a victim, the log therefore
 	// grows by one segment for this many that it takes. It reaches the same size, without a period of overload.
@@ -33,6 +36,7 @@ func (s *logStore) requestMaintenance() {
 func (s *logStore) runMaintenance(stop <-chan struct{}) {
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
+	retryTicks := time.Tick(unreadableRetryInterval)
 	for hasRequests := false; ; {
 		isIdle := false
 		select {
@@ -44,6 +48,8 @@ func (s *logStore) runMaintenance(stop <-chan struct{}) {
 			err := s.exchangeSegmentForIndexPages(request.number)
 			s.publishResults(err)
 			request.result <- err
+		case <-retryTicks:
+			s.releaseUnreadableSegments()
 		case <-ticker.C:
 			isIdle, hasRequests = !hasRequests, false
 			s.index.recent.reset()
@@ -200,12 +206,14 @@ func (s *logStore) allocateSegments(count int) (err error) {
 			}
 			t.unallocated, t.states = append(t.unallocated, segmentNumber(len(t.states))), append(t.states, segment{})
 		}
-		number := t.unallocated[len(t.unallocated)-1]
+		index := len(t.unallocated) - 1 // Others only append while the mutex is released.
+		number := t.unallocated[index]
 		runUnlocked(&s.mutex, func() { err = s.disk.allocate(s.log, 0, number.firstSlot().offset(), segmentSize) })
 		if err != nil {
 			return err
 		}
-		t.free, t.grownAt = append(t.free, popLast(&t.unallocated)), t.takenCount
+		t.unallocated = slices.Delete(t.unallocated, index, index+1)
+		t.free, t.grownAt = append(t.free, number), t.takenCount
 		s.spaceChanged.Broadcast()
 	}
 	return nil

@@ -47,6 +47,9 @@ const (
 	invalidLocation location = 1
 )
 
+// lostSlot is in the location of a block whose data is lost, but whose checksum is known. Segment 0 has no data.
+const lostSlot slot = 1
+
 func newLocation(position slot, sum checksum) location { return location(position)<<32 | location(sum) }
 
 func (l location) slot() slot         { return slot(l >> 32) }
@@ -82,7 +85,7 @@ type sequenceNumber uint64
 // recordLink says where to look for the next record, and how to recognize it.
 type recordLink struct {
 	heads [streamCount]slot
-	// id is random, so neither an earlier record nor stored data in a reused segment can have it.
+	// id counts up from a random value of each Open, so neither an earlier record nor stored data in a reused segment can have it.
 	id uint64
 }
 

@@ -12,6 +12,7 @@ import (
 
 // recoverState replays the log into the index, and rebuilds the state in memory.
 func (s *logStore) recoverState(previousSize uint64) (err error) {
+	s.segments = segmentTable{} // An earlier attempt may have filled it.
 	if previousSize == 0 {
 		for index := range s.durable.next.heads {
 			s.durable.next.heads[index] = segmentNumber(1 + index).firstSlot()
@@ -20,8 +21,26 @@ func (s *logStore) recoverState(previousSize uint64) (err error) {
 	} else {
 		err = s.replayLog()
 	}
+	if err == nil {
+		err = s.rebuildSegments()
+	}
+	if err == nil && previousSize > 0 {
+		err = s.checkEndOfLog()
+	}
 	if err != nil {
 		return err
+	}
+	return s.startLog()
+}
+
+// startLog makes s.durable the checkpoint, and prepares for the records after it.
+func (s *logStore) startLog() error {
+	t := &s.segments
+	for index, head := range s.durable.next.heads {
+		if t.states[head.segment()].hasHoles && len(t.free) > 0 {
+			s.durable.next.heads[index] = t.takeFree().firstSlot()
+			t.addPins(head.segment(), -1)
+		}
 	}
 	// A new record ID disowns whatever a torn commit left at the head.
 	s.durable.next.id = rand.Uint64()
@@ -30,7 +49,7 @@ func (s *logStore) recoverState(previousSize uint64) (err error) {
 	if err := s.writeCheckpoint(s.durable); err != nil {
 		return err
 	}
-	return s.rebuildSegments()
+	return s.restoreReserve() // The log may grow only now that no durable entry points beyond its end.
 }
 
 func (s *logStore) replayLog() error {
@@ -40,15 +59,15 @@ func (s *logStore) replayLog() error {
 	}
 	headers, err := s.readHeaderChain()
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: a record header may be unreadable: %w", errLogCorrupt, err)
 	}
 	if len(headers) == 0 {
-		return errors.New("the checkpoint of the log is corrupt")
+		return fmt.Errorf("%w: it has no valid checkpoint", errLogCorrupt)
 	}
 	last := headers[len(headers)-1]
-	durableSequence := max(last.durableSequence, sequenceNumber(s.index.locations.header.counter.Load()))
+	durableSequence := max(last.durableSequence, s.index.getDurableSequence())
 	if last.sequence < durableSequence {
-		return fmt.Errorf("the log is corrupt: it ends at record %d, but record %d was durable", last.sequence, durableSequence)
+		return newMissingRecordError(last.sequence, durableSequence)
 	}
 	for _, header := range headers {
 		for _, c := range header.changes {
@@ -81,14 +100,19 @@ func (s *logStore) readHeaderChain() (headers []recordHeader, err error) {
 
 func (s *logStore) followLink(link recordLink, block []byte) (header recordHeader, isFound bool, err error) {
 	for _, position := range link.heads {
-		if err := s.disk.readAt(s.log, block, position.offset()); err != nil {
-			return header, false, err
+		if readErr := s.disk.readAt(s.log, block, position.offset()); readErr != nil {
+			err = readErr // The record may be at another head.
+			continue
 		}
-		if header, isValid := decodeRecordHeader(block, position); isValid && header.id == link.id {
+		header, isValid := decodeRecordHeader(block, position)
+		if !isValid {
+			header, isValid = correctRecordHeader(block, position, link.id)
+		}
+		if isValid && header.id == link.id {
 			return header, true, nil
 		}
 	}
-	return header, false, nil
+	return header, false, err
 }
 
 func (s *logStore) isRecordTorn(header recordHeader) (bool, error) {
@@ -112,30 +136,44 @@ func (s *logStore) rebuildSegments() error {
 	}
 	t := &s.segments
 	*t = segmentTable{states: make([]segment, logSize/segmentSize), takenCount: uint64(logSize / segmentSize)}
-	for _, head := range s.next.heads {
+	for _, head := range s.durable.next.heads {
 		if int(head.segment()) >= len(t.states) {
-			return fmt.Errorf("the log was truncated to %d bytes", logSize)
+			return fmt.Errorf("%w: it was truncated to %d bytes", errLogCorrupt, logSize)
 		}
 		t.states[head.segment()].pinCount = 1
 	}
 	if err := s.scanIndex(); err != nil {
 		return err
 	}
-	for number := segmentNumber(len(t.states) - 1); number > 0; number-- {
-		if t.states[number].isUsed() {
-			continue
+	// A seek can cross many segments, so its result is kept until the loop has passed it.
+	var dataOffset, holeOffset int64
+	for number := segmentNumber(1); int(number) < len(t.states); number++ {
+		start, end := number.firstSlot().offset(), number.firstSlot().offset()+segmentSize
+		if dataOffset < start {
+			dataOffset, err = s.log.seek(start, unix.SEEK_DATA)
 		}
-		dataOffset, err := s.log.seek(number.firstSlot().offset(), unix.SEEK_DATA)
+		if holeOffset < start && err == nil {
+			holeOffset, err = s.log.seek(start, unix.SEEK_HOLE)
+		}
 		if err != nil {
 			return err
 		}
-		if dataOffset < (number + 1).firstSlot().offset() {
-			t.free = append(t.free, number)
-		} else {
+		if dataOffset >= end && !t.states[number].isUsed() {
 			t.unallocated = append(t.unallocated, number)
+			continue
 		}
+		if holeOffset < end { // A copy of the file has holes where the original was allocated but unwritten.
+			err := s.disk.allocate(s.log, 0, start, segmentSize)
+			if err != nil && !errors.Is(err, ErrNoSpace) {
+				return err
+			}
+			t.states[number].hasHoles = err != nil
+		}
+		t.freeIfUnused(number)
 	}
-	return s.restoreReserve()
+	slices.Reverse(t.free) // The lowest segments are taken first.
+	slices.Reverse(t.unallocated)
+	return nil
 }
 
 // restoreReserve allocates the segments that overwrites need. One that has space but was never
@@ -163,10 +201,15 @@ func (s *logStore) scanIndex() error {
 	t := &s.segments
 	for region := range s.index.locations.scanPages(s.indexedRegions.ToArray()) {
 		for index := range blockNumber(blocksPerRegion) {
-			stored := s.index.getLocation(blockNumber(region)*blocksPerRegion + index)
-			if number := stored.slot().segment(); number != 0 && int(number) < len(t.states) {
+			block := blockNumber(region)*blocksPerRegion + index
+			stored := s.index.getLocation(block)
+			switch number := stored.slot().segment(); {
+			case number == 0:
+			case int(number) < len(t.states):
 				t.states[number].liveCount++
 				t.liveBlockCount++
+			default: // The log was truncated. When it grows, the entry must not point into a new segment.
+				s.index.setLocation(block, newLocation(lostSlot, stored.checksum()))
 			}
 		}
 	}

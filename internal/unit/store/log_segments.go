@@ -30,6 +30,8 @@ type segment struct {
 	liveCount, pinCount int32
 	// takenAt is segmentTable.takenCount when the segment was last taken.
 	takenAt uint64
+	// hasHoles marks a segment that the file system refused to allocate in full at Open.
+	hasHoles bool
 }
 
 func (s *segment) isUsed() bool { return s.liveCount > 0 || s.pinCount > 0 }
@@ -53,8 +55,8 @@ type segmentTable struct {
 	grownAt        uint64 // takenCount when a segment was last allocated.
 	// promisedCount free segments are set aside for the round of cleaning in progress.
 	promisedCount int
-	// unreadableCount segments stay pinned because the cleaner could not read them.
-	unreadableCount int
+	// unreadable segments are pinned because the cleaner could not read them.
+	unreadable []segmentNumber
 	// shortageCount counts the rounds of maintenance that found the file system full.
 	shortageCount uint64
 }
@@ -84,7 +86,11 @@ func (t *segmentTable) addPins(number segmentNumber, count int32) {
 }
 
 func (t *segmentTable) freeIfUnused(number segmentNumber) {
-	if !t.states[number].isUsed() {
+	switch state := &t.states[number]; {
+	case state.isUsed():
+	case state.hasHoles:
+		t.unallocated = append(t.unallocated, number)
+	default:
 		t.free = append(t.free, number)
 	}
 }
@@ -105,7 +111,7 @@ func (t *segmentTable) countAllocated() int { return len(t.states) - 1 - len(t.u
 // segments that can be cleaned are at most 8/9 live, so one of them is a victim.
 func (t *segmentTable) countSurplus(extraBlockCount int) int {
 	requiredCount := int((t.liveBlockCount+int64(extraBlockCount))*9/8/slotsPerSegment) + 1
-	return t.countAllocated() - fixedSegmentCount - t.unreadableCount - requiredCount
+	return t.countAllocated() - fixedSegmentCount - len(t.unreadable) - requiredCount
 }
 
 // computeFreeTarget returns enough free segments to last writers through one round of cleaning.

@@ -144,6 +144,6 @@ func (s *logStore) RaiseFlushCounter(minimum base.FlushCounter) {
 	if minimum > s.raisedCounter {
 		_, err := s.acquireRecord(deallocationReserve, selectMainStream)
 		s.recordFailure(err)
-		s.raisedCounter = minimum
+		s.raisedCounter = max(s.raisedCounter, minimum) // acquireRecord may have released the mutex.
 	}
 }

@@ -42,6 +42,8 @@ type Options struct {
 	// of the live data, while the file system has space. Less space means more
 	// cleaning. 0 selects DefaultSpareRatio.
 	SpareRatio float64
+	// AllowsCorruptLog opens a store that lacks durable records; see Store.GetLogCorruption.
+	AllowsCorruptLog bool
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }

@@ -57,6 +57,11 @@ type Store interface {
 	FlushCounter() base.FlushCounter
 	// RaiseFlushCounter makes every later Flush report at least minimum.
 	RaiseFlushCounter(minimum base.FlushCounter)
+	// GetLogCorruption returns why Open could not recover every durable change, or nil.
+	// Such a store fails every access with ErrFailed, and a later Open tries again.
+	GetLogCorruption() error
+	// DiscardCorruptLog gives up those changes. Any block may then be old, so the flush counter becomes 0.
+	DiscardCorruptLog() error
 	// Statistics returns the current space and I/O counters.
 	Statistics() Statistics
 	// Close flushes and releases the store. No other call may be in progress or follow.

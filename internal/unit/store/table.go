@@ -21,7 +21,7 @@ const (
 
 // tableHeader is the start of a blockTable's first page.
 type tableHeader struct {
-	// counter is the in-place flush counter, or the sequence number of the last durable log record.
+	// counter is the in-place flush counter. For the log engine, see logIndex.durableSequences.
 	counter atomic.Uint64
 }
 
