@@ -16,7 +16,7 @@ const maxBlockedCount = 256
 
 // block moves a request that is in no queue behind the other blocked ones, if there is room.
 func (n *inode) block(request *Request) (prerequisite step, isStarted bool) {
-	if len(n.blocked) == maxBlockedCount {
+	if len(n.blocked) >= maxBlockedCount {
 		return nil, false
 	}
 	n.blocked, request.wasBlocked = append(n.blocked, request), true
@@ -30,6 +30,32 @@ func (n *inode) requeueBlockedRequests() {
 	}
 	clear(n.blocked)
 	n.blocked, n.mustRetryBlocked = n.blocked[:0], false
+}
+
+// mustFollowRead reports whether request would change the result of a read in flight.
+// A unit or the server may reorder the two, and the read may have to be repeated.
+func (n *inode) mustFollowRead(request *Request) bool {
+	if request.Operation == operationTruncate {
+		return n.isReading(base.WholeFile())
+	}
+	return request.isMutation() && n.isReading(extentio.AlignOutward(request.remaining, base.BlockSize))
+}
+
+// isReading reports whether a direct or mediated read of some of fileRange is in flight.
+func (n *inode) isReading(fileRange base.FileRange) bool {
+	for _, readRange := range n.mediatedReads {
+		if readRange.Overlaps(fileRange) {
+			return true
+		}
+	}
+	return len(n.reads) > len(n.freeReads) && slices.ContainsFunc(n.reads, func(read *directRead) bool {
+		return read.request != nil && read.request.remaining.Overlaps(fileRange)
+	})
+}
+
+// repeatRead puts a read that has failed ahead of all other requests. It has started, so no earlier one conflicts with it.
+func (n *inode) repeatRead(request *Request) {
+	n.blocked, n.mustRetryBlocked = slices.Insert(n.blocked, 0, request), true
 }
 
 // mustStayBlocked reports whether request waits for its call, or for a blocked request.

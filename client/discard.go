@@ -69,12 +69,12 @@ func (p *discardPolicy) checkTimeout(now time.Time, canFree bool) bool {
 }
 
 // planDeallocation reports whether a discard should free extents. On an image it
-// widens the request to its run, which no other writer can have touched since.
+// widens the request to its run, which the layout has kept other writers from touching.
 func (n *inode) planDeallocation(request *Request) bool {
 	discarded := request.remaining
 	if request.file.isImage() {
 		run := &request.file.run
-		if n.hasBlockedUse(run.getUnfreedRange()) {
+		if hasLayout := n.unnamedGrant != nil || !n.layoutStateID.IsZero(); !hasLayout || n.hasBlockedUse(run.getUnfreedRange()) {
 			*run = sequentialRun{operation: OperationDiscard, fileRange: request.remaining}
 		}
 		discarded = run.getUnfreedRange()
@@ -86,8 +86,17 @@ func (n *inode) planDeallocation(request *Request) bool {
 		n.discards.deferred.Remove(discarded)
 		n.discards.lastFreed = discarded
 	}
+	request.unwidenedStart, request.takeCount = request.remaining.Start, request.file.attachment.takeCount
 	request.remaining, request.isDeallocation, request.file.run.freedEnd = discarded, true, discarded.End
 	return true
+}
+
+// undoOutdatedWidening restores the range of a discard that was widened under a layout that has been lost since.
+func (n *inode) undoOutdatedWidening(request *Request) {
+	file := request.file
+	if request.isDeallocation && file.isImage() && (n.holder != file || request.takeCount != file.attachment.takeCount) {
+		request.remaining.Start, request.isDeallocation = request.unwidenedStart, false
+	}
 }
 
 // hasBlockedUse reports whether a blocked request other than a discard uses a block of fileRange.
@@ -122,12 +131,8 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 	var group errgroup.Group
 	for _, deferred := range n.discards.deferred[:count] {
 		blocks, stateID := extentio.AlignInward(deferred.Range, base.BlockSize), n.writers[0].stateID
-		cached := slices.Collect(n.extents.Clip(blocks))
-		n.invalidateExtents(blocks)
-		for _, extent := range cached {
-			n.extents.Insert(base.Extent{Range: extent.Range, Unit: extent.Unit, State: base.NoneData})
-		}
 		if !blocks.IsEmpty() {
+			n.cacheHole(blocks)
 			group.Go(func() error { return e.session.Deallocate(n.client.lifetime, n.id, stateID, blocks) })
 		}
 	}
@@ -137,6 +142,16 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 		e.checkRevocation(group.Wait())
 	}()
 	return nil
+}
+
+// cacheHole replaces the cached extents of blocks, which are being freed. A hole's unit is the one that proves the key
+// live, so it must be the home unit, under which the server lists holes: fences and drains omit a unit that the file has left.
+// If no cached hole names the home unit, the next request for blocks asks the server.
+func (n *inode) cacheHole(blocks base.FileRange) {
+	n.invalidateExtents(blocks)
+	if index := slices.IndexFunc(n.extents, func(extent base.Extent) bool { return extent.State == base.NoneData }); index >= 0 {
+		n.extents.Insert(base.Extent{Range: blocks, Unit: n.extents[index].Unit, State: base.NoneData})
+	}
 }
 
 // freeDeferredRanges is startFreeingDeferredRanges that waits for the server.

@@ -35,3 +35,18 @@ func IsMapCached(file *File) bool {
 	_, hasGap := n.extents.FindGap(base.FileRange{End: n.size})
 	return !hasGap
 }
+
+// ExpireDeferredDiscards makes the deferred discards of file due, and reports whether there are any.
+func ExpireDeferredDiscards(file *File) bool {
+	file.inode.mutex.Lock()
+	defer file.inode.mutex.Unlock()
+	file.inode.discards.reuseCount = 0
+	return len(file.inode.discards.deferred) > 0
+}
+
+// HasRejectedWrites reports whether a unit has rejected retained writes of file.
+func HasRejectedWrites(file *File) bool {
+	file.inode.mutex.Lock()
+	defer file.inode.mutex.Unlock()
+	return file.inode.rejection != nil || file.inode.isLogMediated
+}

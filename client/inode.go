@@ -85,8 +85,8 @@ type inode struct {
 	mustRegrant  bool
 	regrantedEnd base.FileOffset // Their ranges before this offset are held again.
 
-	files             []*File
-	mediatedReadCount int
+	files         []*File
+	mediatedReads map[*Request]base.FileRange // In flight.
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
 	grant                                 grantPolicy
@@ -104,7 +104,7 @@ type step func(n *inode, request *Request) error
 
 func newInode(e *epoch, id base.FileID, size base.FileOffset) *inode {
 	n := &inode{client: e.client, id: id, epoch: e, size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
-	n.openBatch = n.newBatch()
+	n.openBatch, n.mediatedReads = n.newBatch(), map[*Request]base.FileRange{}
 	return n
 }
 
@@ -213,18 +213,25 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		n.complete(request, request.err)
 		return nil, true
 	case request.Operation == operationClose:
-		if n.mediatedReadCount > 0 {
+		if len(n.mediatedReads) > 0 {
 			return nil, false
 		}
 		return n.afterDrain((*inode).closeFile), false
 	case file.session != n.epoch.session:
 		return (*inode).openFile, false
+	case n.mustFollowRead(request):
+		n.mustRetryBlocked = true
+		return n.block(request)
+	case n.mustSaveRetainedPart(request):
+		return (*inode).saveMediatedLog, false
 	case request.Operation == operationTruncate && file.isImage() && n.holder != file:
 		return n.afterDrain((*inode).addWriter), false
 	case request.Operation == operationTruncate:
 		return n.afterDrain((*inode).truncate), false
 	case request.Operation == OperationSync:
 		return n.startSyncRequest(request)
+	case request.Operation == operationOpen && request.remaining.End != n.size && !request.isSizeCurrent:
+		return (*inode).fetchSize, false // Its offset is the size that the lookup returned, which may be the older of the two.
 	case request.remaining.End > n.size && (request.Operation != OperationWrite || file.isImage()):
 		return n.startRequestPastEnd(request)
 	case request.remaining.IsEmpty() && request.isMutation():

@@ -69,7 +69,7 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 			continue
 		}
 		canBatch = next.Operation == OperationWrite && next.file == head.file && !next.isFinished &&
-			!next.remaining.IsEmpty() && (next.remaining.End <= n.size || !head.file.isImage())
+			!next.remaining.IsEmpty() && (next.remaining.End <= n.size || !head.file.isImage()) && !n.mustFollowRead(next)
 		if canBatch {
 			requests = append(requests, next)
 		}
@@ -99,7 +99,7 @@ func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarte
 		}
 		return n.startSaving(), false
 	}
-	n.mediatedReadCount++
+	n.mediatedReads[request] = request.remaining
 	go n.runMediatedRead(n.epoch.session, request.file.stateID, request)
 	return nil, true
 }
@@ -117,8 +117,9 @@ func (n *inode) runMediatedRead(session *nfsclient.Session, stateID nfsclient.St
 	}
 
 	n.mutex.Lock()
-	if n.mediatedReadCount--; mustRetry {
-		n.waiting.pushFront(request)
+	delete(n.mediatedReads, request)
+	if mustRetry {
+		n.repeatRead(request)
 	} else {
 		n.complete(request, err)
 	}

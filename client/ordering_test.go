@@ -17,6 +17,8 @@ func TestOrdering(t *testing.T) {
 	runOnCluster(t, preventFences, map[string]func(*testing.T, *testcluster.Cluster){
 		"OverlappingWritesAreOrdered":       testOverlappingWritesAreOrdered,
 		"ReadIsRepeatedAfterAFailedWrite":   testReadIsRepeatedAfterAFailedWrite,
+		"ReadPrecedesLaterMutations":        testReadPrecedesLaterMutations,
+		"DiscardRunEndsWithTheLayout":       testDiscardRunEndsWithTheLayout,
 		"BufferedZeroingKeepsItsOldExtents": testBufferedZeroingKeepsItsOldExtents,
 	})
 }
@@ -56,4 +58,47 @@ func testBufferedZeroingKeepsItsOldExtents(t *testing.T, cluster *testcluster.Cl
 		t.Errorf("the zeroing of a hole sent %d commands, expected 0", count)
 	}
 	file.requireData(0, slices.Concat(make([]byte, blockSize), firstData))
+}
+
+func testReadPrecedesLaterMutations(t *testing.T, cluster *testcluster.Cluster) {
+	for _, isMediated := range []bool{false, true} {
+		host := startHost(t, cluster, client.Config{DisableDirectIO: isMediated})
+		file := host.openFile(host.createFile(imageOptions))
+		for _, mutation := range []client.Request{newWrite(0, secondData), newDiscard(0, blockSize)} {
+			file.save(0, firstData)
+			file.save(0, firstData) // It caches the extent that a mediated first write has allocated.
+
+			host.isolate()
+			read := client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)}
+			waitForRead := file.start(read)
+			waitForMutation, isComplete := file.startTracked(mutation)
+			waitForSync := file.start(client.Request{Operation: client.OperationSync})
+			if isComplete.Load() {
+				t.Errorf("the %v passed a read of its block (mediated: %v)", mutation.Operation, isMediated)
+			}
+			host.dropConnections() // The read has to be repeated.
+			host.reconnect()
+			for _, wait := range []func() error{waitForRead, waitForMutation, waitForSync} {
+				require.NoError(t, wait())
+			}
+			requireEqualBytes(t, 0, read.Data, firstData)
+		}
+	}
+}
+
+func testDiscardRunEndsWithTheLayout(t *testing.T, cluster *testcluster.Cluster) {
+	const half = mebibyte / 2
+	for _, config := range []client.Config{{}, {DisableDirectIO: true, HoldTimeout: -1}} { // The second holds no layout.
+		host := startHost(t, cluster, config)
+		source := host.openFile(host.createFile(imageOptions))
+		source.save(0, firstData)
+		require.NoError(t, source.Discard(newContext(t), 0, half))
+		destination := startHost(t, cluster, client.Config{}).openDestination(source.Name())
+		destination.save(0, secondData)
+		require.NoError(t, destination.Close(newContext(t)))
+		cluster.RunCLI("image", "move", source.Name(), "--to", host.name)
+
+		require.NoError(t, source.Discard(newContext(t), half, 4*mebibyte))
+		source.requireData(0, secondData)
+	}
 }

@@ -140,7 +140,7 @@ func (r *directRead) finish() {
 	if n.checkReadResult(r.err) {
 		n.complete(request, r.err)
 	} else {
-		n.waiting.pushFront(request)
+		n.repeatRead(request)
 	}
 	r.commands.Reset()
 	r.request, r.sectorBuffer, r.err = nil, nil, nil

@@ -44,8 +44,7 @@ func (n *inode) startDraining(blocks base.FileRange) (isDrained bool) {
 		n.flush()
 		return false
 	}
-	readsBlocks := func(read *directRead) bool { return read.request != nil && read.request.remaining.Overlaps(blocks) }
-	return !hasRecord && !slices.ContainsFunc(n.flushingBatches, updatesBlocks) && !slices.ContainsFunc(n.reads, readsBlocks)
+	return !hasRecord && !slices.ContainsFunc(n.flushingBatches, updatesBlocks) && !n.isReading(blocks)
 }
 
 // waitUntilClosed returns at once if channel is nil.

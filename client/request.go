@@ -78,11 +78,16 @@ type requestState struct {
 	remaining        base.FileRange
 	isSizeCurrent    bool // The file size was fetched after Submit.
 	hasListedExtents bool // A layout was requested for it, although it goes through the server.
-	isDeallocation   bool // It is a discard that goes to the server, and its range is final.
+	hasRecords       bool // It is a mutation of which a part has been retained.
+	isDeallocation   bool // It is a discard that goes to the server, and its range may have been widened.
 	isIsolated       bool // It must not share a compound with other writes.
 	isConfirmed      bool // It is a sync that needs no further proof of its attachment.
 	isFinished       bool // Finished while waiting; err is its result.
 	err              error
+
+	// Valid with isDeallocation.
+	unwidenedStart base.FileOffset
+	takeCount      uint64 // Of the File's attachment when the range was widened.
 
 	call       *call // The call that it is blocked on, or nil.
 	ownsCall   bool  // The call was started for it, so the call's error is its own.

@@ -26,6 +26,7 @@ const (
 
 // startMutation appends as much of a write, discard or zeroing to the log as it can.
 func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
+	n.undoOutdatedWidening(request)
 	if n.rejection != nil {
 		return n.planImmediateMutation(request), false
 	}
@@ -65,7 +66,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 			n.complete(request, err)
 			return nil, true
 		}
-		request.remaining.Start = sectors.End
+		request.remaining.Start, request.hasRecords = sectors.End, true
 	}
 	if request.Operation == OperationDiscard {
 		n.deferDeallocation(request.file)
@@ -152,7 +153,7 @@ func (n *inode) patchSector(request *Request) error {
 	} else if err != nil {
 		return err
 	}
-	request.remaining.Start = patch.End
+	request.remaining.Start, request.hasRecords = patch.End, true
 	return nil
 }
 

@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+const stripeSize = 4 * mebibyte
+
+// openStripedImage returns an image on two units whose first stripe is saved on its home unit.
+func openStripedImage(t *testing.T) (*testHost, *commandTap, testFile) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, ConfigureServer: preventFences})
+	testcluster.CallAdmin(cluster, admin.CreateImage, admin.CreateImageRequest{Name: "striped", SizeBytes: 1 << 30, IsStriped: true})
+	host, tap := startTappedHost(t, cluster, client.Config{})
+	file := host.openFile("striped")
+	file.save(0, firstData)
+	return host, tap, file
+}
+
+func TestFreedRangeIsConfirmedByTheHomeUnit(t *testing.T) {
+	_, tap, file := openStripedImage(t)
+	file.save(stripeSize, firstData) // No login runs in the background after it.
+	file.save(0, firstData)
+	homePortal := tap.getLastPortal()
+	for range 3 { // The third discard is deferred.
+		file.save(stripeSize, firstData)
+		if tap.getLastPortal() == homePortal {
+			t.Fatal("the second stripe is on the home unit")
+		}
+		require.NoError(t, file.Discard(newContext(t), stripeSize, stripeSize))
+	}
+	testcluster.WaitUntil(t, "the deferred range is freed", func() bool { return !client.ExpireDeferredDiscards(file.File) })
+	file.requireData(stripeSize, make([]byte, blockSize))
+	if portal := tap.getLastPortal(); portal != homePortal {
+		t.Errorf("the read of the hole checked the key at %s, which the image has left; expected %s", portal, homePortal)
+	}
+}
+
+func TestWriteThroughFailsIfAPartIsRejected(t *testing.T) {
+	host, _, source := openStripedImage(t)
+	cluster := host.cluster
+	startHost(t, cluster, client.Config{}).openDestination(source.Name())
+	source.save(0, firstData)
+	for _, unit := range cluster.Units {
+		isHome := unit.Name == testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: source.Name()}).HomeUnit
+		require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), control.Faults{IsDiskFull: isHome}))
+	}
+
+	host.serverGate.Hold() // The second half waits for its extent, while the other write's flush sends the first.
+	waitForWrite := source.start(newWrite(stripeSize-blockSize, slices.Concat(secondData, thirdData)))
+	waitForOtherWrite := source.start(newWrite(0, secondData))
+	testcluster.WaitUntil(t, "the first half is rejected", func() bool { return client.HasRejectedWrites(source.File) })
+	host.serverGate.Release()
+	require.ErrorIs(t, waitForOtherWrite(), client.ErrWriteRejected)
+	require.ErrorIs(t, waitForWrite(), client.ErrWriteRejected)
+}
