@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +14,7 @@ import (
 
 const (
 	httpHeaderTimeout  = 10 * time.Second
+	httpRequestTimeout = 30 * time.Second
 	httpIdleTimeout    = 2 * time.Minute
 	maxHTTPHeaderBytes = 16 << 10
 	maxHTTPConnections = 1024
@@ -31,7 +31,7 @@ func Listen(key, address string) (net.Listener, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
-	return listener, nil
+	return newScreeningListener(listener), nil
 }
 
 // RunHTTPServer serves handler on listener until ctx ends, and then returns nil.
@@ -49,22 +49,10 @@ func (n *Node) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: httpHeaderTimeout,
+		ReadTimeout:       httpRequestTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ConnState:         newConnectionLimiter(maxHTTPConnections),
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
-	}
-}
-
-// newConnectionLimiter returns an http.Server.ConnState hook that closes each connection beyond limit.
-func newConnectionLimiter(limit int64) func(net.Conn, http.ConnState) {
-	var connectionCount atomic.Int64
-	return func(connection net.Conn, state http.ConnState) {
-		switch {
-		case state == http.StateClosed:
-			connectionCount.Add(-1)
-		case state == http.StateNew && connectionCount.Add(1) > limit:
-			connection.Close()
-		}
 	}
 }

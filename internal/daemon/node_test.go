@@ -3,13 +3,11 @@ package daemon
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/pki"
@@ -63,22 +61,5 @@ func TestOpenRefusesAnotherNodesResources(t *testing.T) {
 		if _, err := Open(settings, pki.RoleUnit, io.Discard); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Open returned %v, expected %q", err, expected)
 		}
-	}
-}
-
-func TestConnectionLimiterClosesOnlyTheExcess(t *testing.T) {
-	reportState := newConnectionLimiter(1)
-	isAccepted := func() bool {
-		connection, _ := net.Pipe()
-		reportState(connection, http.StateNew)
-		return connection.SetDeadline(time.Time{}) == nil // It fails on a closed pipe.
-	}
-	if first, second := isAccepted(), isAccepted(); !first || second {
-		t.Fatalf("accepted: first %v, second %v", first, second)
-	}
-	reportState(nil, http.StateClosed)
-	reportState(nil, http.StateClosed)
-	if !isAccepted() {
-		t.Error("a connection was refused after the others had closed")
 	}
 }

@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// evictionOrder starts with the state that a peer without credentials cannot leave.
+var evictionOrder = []http.ConnState{http.StateNew, http.StateIdle, http.StateActive}
+
+// connectionLimiter bounds the connections of an http.Server. At the limit it closes an old
+// connection instead of the new one, so unfinished handshakes and requests lock nobody out.
+type connectionLimiter struct {
+	limit int
+
+	mutex       sync.Mutex
+	connections map[net.Conn]trackedConnection
+}
+
+type trackedConnection struct {
+	conn         net.Conn
+	evictionRank int
+	changeTime   time.Time
+}
+
+// newConnectionLimiter returns an http.Server.ConnState hook.
+func newConnectionLimiter(limit int) func(net.Conn, http.ConnState) {
+	limiter := &connectionLimiter{limit: limit, connections: map[net.Conn]trackedConnection{}}
+	return limiter.recordState
+}
+
+func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if state == http.StateNew && len(l.connections) >= l.limit {
+		victim := slices.MinFunc(slices.Collect(maps.Values(l.connections)), func(a, b trackedConnection) int {
+			return cmp.Or(cmp.Compare(a.evictionRank, b.evictionRank), a.changeTime.Compare(b.changeTime))
+		})
+		delete(l.connections, victim.conn)
+		go victim.conn.Close() // Closing a TLS connection can block.
+	}
+	if rank := slices.Index(evictionOrder, state); rank >= 0 {
+		l.connections[conn] = trackedConnection{conn, rank, time.Now()}
+	} else {
+		delete(l.connections, conn)
+	}
+}

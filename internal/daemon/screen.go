@@ -1,0 +1,125 @@
+package daemon
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxSilentConnections = 2048
+	firstByteTimeout     = 10 * time.Second
+)
+
+// screeningListener yields a connection only once it has sent a byte, so silent ones use up no limit
+// of the protocol behind it. In all of those the client sends first.
+type screeningListener struct {
+	net.Listener
+	lifetime context.Context
+	cancel   context.CancelFunc
+	results  chan acceptResult
+
+	mutex  sync.Mutex
+	silent list.List // The context.CancelFunc of each connection being screened, oldest first.
+}
+
+type acceptResult struct {
+	conn net.Conn
+	err  error
+}
+
+func newScreeningListener(listener net.Listener) *screeningListener {
+	l := &screeningListener{Listener: listener, results: make(chan acceptResult)}
+	l.lifetime, l.cancel = context.WithCancel(context.Background())
+	go l.acceptConnections()
+	return l
+}
+
+func (l *screeningListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.results:
+		return result.conn, result.err
+	case <-l.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *screeningListener) Close() error {
+	defer l.cancel()
+	return l.Listener.Close()
+}
+
+func (l *screeningListener) acceptConnections() {
+	for l.lifetime.Err() == nil {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			l.deliverResult(l.lifetime, acceptResult{err: err}) // The caller paces the retries.
+			continue
+		}
+		ctx, release := l.reserveSlot()
+		go func() {
+			defer release()
+			l.screenConnection(ctx, conn.(*net.TCPConn))
+		}()
+	}
+}
+
+// reserveSlot returns a context that ends when maxSilentConnections newer connections are being screened.
+func (l *screeningListener) reserveSlot() (ctx context.Context, release func()) {
+	ctx, cancel := context.WithCancel(l.lifetime)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.silent.Len() == maxSilentConnections {
+		l.silent.Remove(l.silent.Front()).(context.CancelFunc)()
+	}
+	element := l.silent.PushBack(cancel)
+	return ctx, func() {
+		cancel()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.silent.Remove(element)
+	}
+}
+
+func (l *screeningListener) screenConnection(ctx context.Context, conn *net.TCPConn) {
+	keepOpen := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if waitForFirstByte(conn) == nil && keepOpen() {
+		l.deliverResult(ctx, acceptResult{conn: conn})
+	}
+}
+
+func (l *screeningListener) deliverResult(ctx context.Context, result acceptResult) {
+	select {
+	case l.results <- result:
+	case <-ctx.Done():
+		if result.conn != nil {
+			result.conn.Close()
+		}
+	}
+}
+
+func waitForFirstByte(conn *net.TCPConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	timer := time.AfterFunc(firstByteTimeout, func() { _ = conn.Close() })
+	defer timer.Stop()
+	var buffer [1]byte
+	var byteCount int
+	err = raw.Read(func(descriptor uintptr) bool {
+		var receiveError error
+		byteCount, _, receiveError = unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK)
+		return !errors.Is(receiveError, unix.EAGAIN)
+	})
+	if err == nil && byteCount != 1 {
+		err = io.EOF
+	}
+	return err
+}
