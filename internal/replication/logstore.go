@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
 )
 
 const logFormatVersion = 1
@@ -55,6 +59,10 @@ func openLogStore(config Config) (*logStore, error) {
 		options.FS = volatileFS{options.FS}
 	}
 	directory := filepath.Join(config.DataDirectory, "log")
+	// Entries hold CHAP secrets, and Pebble creates files that every user can read.
+	if err := cmp.Or(atomicfile.CreateDirectory(directory), os.Chmod(directory, 0o700)); err != nil {
+		return nil, err
+	}
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)

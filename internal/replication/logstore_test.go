@@ -2,6 +2,8 @@ package replication
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -52,5 +54,22 @@ func TestCrashAfterALowerVoteFloorLeavesTheDiskProven(t *testing.T) {
 	require.NoError(t, store.storeWrites([]*Write{lowering}, false)) // It ends where the crash does, before the new proof.
 	if proof := store.proofs.load(); !lowering.Proof.covers(*proof) {
 		t.Errorf("the proof is %+v, expected one that a disk with the floor %v covers", proof, lower)
+	}
+}
+
+func TestOnlyItsOwnerCanReadTheLog(t *testing.T) {
+	t.Parallel()
+	config := Config{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	directory := filepath.Join(config.DataDirectory, "log")
+	for _, origin := range []string{"new", "existing"} {
+		store, err := openLogStore(config)
+		require.NoError(t, err)
+		require.NoError(t, store.close())
+		info, err := os.Stat(directory)
+		require.NoError(t, err)
+		if mode := info.Mode().Perm(); mode != 0o700 {
+			t.Errorf("the %s directory has mode %v", origin, mode)
+		}
+		require.NoError(t, os.Chmod(directory, 0o755))
 	}
 }
