@@ -37,16 +37,19 @@ type connection struct {
 // After a success the caller must call releaseSlots.
 func (s *server) admitConnection(conn *net.UnixConn, socket *imageSocket) (c *connection, err error) {
 	c = &connection{server: s, conn: rawsocket.New(conn), socket: socket}
-	c.peer, err = identifyPeer(conn)
+	err = takeSlot(&s.connectionCount, s.limits.connectionCount, "the agent")
+	if err == nil {
+		c.peer, err = identifyPeer(conn)
+	}
 	if err == nil && socket != nil {
 		err = socket.authorize(c.peer)
 	}
 	if err != nil {
+		s.connectionCount.Add(-1)
 		return nil, err
 	}
-	err = takeSlot(&s.connectionCount, s.limits.connectionCount, "the agent")
-	if socket != nil {
-		err = errors.Join(err, takeSlot(&socket.connectionCount, maxSocketConnectionCount, socket.Path))
+	if socket != nil { // Only its own client may use up its slots.
+		err = takeSlot(&socket.connectionCount, maxSocketConnectionCount, socket.Path)
 	}
 	if err != nil {
 		c.releaseSlots()

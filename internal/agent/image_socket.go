@@ -72,6 +72,22 @@ type imageSocket struct {
 
 func (s *imageSocket) isDetached() bool { return s.table.findSocket(s.Path) != s }
 
+// checkUser is the part of authorize that needs nothing from the peer's process. The accepting
+// goroutine calls it, so that the connections of a refused user cannot accumulate.
+func (s *imageSocket) checkUser(conn *net.UnixConn) error {
+	credentials, err := getPeerCredentials(conn)
+	if err != nil {
+		return err
+	}
+	p := peer{process: process{PID: int(credentials.Pid)}, userID: credentials.Uid}
+	if p.isPrivileged() {
+		return nil
+	}
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	return s.record.checkUser(p)
+}
+
 // authorize admits root, the agent's user and the socket's own client. The first client that qualifies becomes that.
 func (s *imageSocket) authorize(p peer) error {
 	s.table.mutex.Lock()
@@ -109,12 +125,19 @@ func (s *imageSocket) saveLocked(record socketRecord) error {
 	return err
 }
 
+func (r socketRecord) checkUser(p peer) error {
+	if r.UserID != nil && *r.UserID != p.userID {
+		return fmt.Errorf("socket %s belongs to uid %d, but pid %d has uid %d", r.Path, *r.UserID, p.PID, p.userID)
+	}
+	return nil
+}
+
 // claim returns r with p as its client, or an error if it has another.
 func (r socketRecord) claim(p peer) (socketRecord, error) {
-	switch {
-	case r.UserID != nil && *r.UserID != p.userID:
-		return r, fmt.Errorf("socket %s belongs to uid %d, but pid %d has uid %d", r.Path, *r.UserID, p.PID, p.userID)
-	case r.Domain != "" && (p.uuid != r.Domain || r.DomainProcess != nil && *r.DomainProcess != p.process):
+	if err := r.checkUser(p); err != nil {
+		return r, err
+	}
+	if r.Domain != "" && (p.uuid != r.Domain || r.DomainProcess != nil && *r.DomainProcess != p.process) {
 		return r, fmt.Errorf("socket %s belongs to the QEMU of domain %s, which pid %d is not", r.Path, r.Domain, p.PID)
 	}
 	if r.UserID == nil && !p.isPrivileged() {

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// maxCommandLineSize bounds what the agent reads of a client that it has not admitted yet.
+const maxCommandLineSize = 256 << 10
 
 // systemQEMUPattern matches the names under which distributions install QEMU's system emulator.
 var systemQEMUPattern = regexp.MustCompile(`^(qemu-system-.+|qemu-kvm.*|qemu|kvm)$`)
@@ -30,17 +34,24 @@ type program struct {
 	uuid         string // The value of -uuid, in lower case.
 }
 
-func identifyPeer(conn *net.UnixConn) (peer, error) {
+func getPeerCredentials(conn *net.UnixConn) (credentials *unix.Ucred, err error) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
-		return peer{}, err
+		return nil, err
 	}
-	var credentials *unix.Ucred
 	controlErr := socket.Control(func(fd uintptr) {
 		credentials, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
 	})
 	if err := errors.Join(controlErr, err); err != nil {
-		return peer{}, fmt.Errorf("get SO_PEERCRED: %w", err)
+		return nil, fmt.Errorf("get SO_PEERCRED: %w", err)
+	}
+	return credentials, nil
+}
+
+func identifyPeer(conn *net.UnixConn) (peer, error) {
+	credentials, err := getPeerCredentials(conn)
+	if err != nil {
+		return peer{}, err
 	}
 	if credentials.Pid == 0 {
 		return peer{}, errors.New("client process is outside the agent's pid namespace; run the agent in the host's")
@@ -49,8 +60,22 @@ func identifyPeer(conn *net.UnixConn) (peer, error) {
 	if err != nil {
 		return peer{}, err
 	}
-	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", credentials.Pid))
-	return peer{identity, credentials.Uid, classifyProgram(strings.Split(string(commandLine), "\x00"))}, err
+	program, err := readProgram(identity.PID)
+	return peer{identity, credentials.Uid, program}, err
+}
+
+func readProgram(pid int) (program, error) {
+	file, err := os.Open(fmt.Sprintf("/proc/%d/cmdline", pid))
+	if err != nil {
+		return program{}, err
+	}
+	defer func() { _ = file.Close() }()
+	commandLine, err := io.ReadAll(io.LimitReader(file, maxCommandLineSize+1))
+	result := classifyProgram(strings.Split(string(commandLine), "\x00"))
+	if result.isSystemQEMU && len(commandLine) > maxCommandLineSize {
+		return result, fmt.Errorf("the command line of pid %d exceeds %d bytes", pid, maxCommandLineSize)
+	}
+	return result, err
 }
 
 // classifyProgram interprets an argument vector, which has at least one element.

@@ -55,7 +55,7 @@ func (s *server) listen(settings config.Agent, node *daemon.Node, isSocketShared
 	if err != nil {
 		return nil, err
 	}
-	s.goroutines.Go(func() { s.acceptConnections(control, newControlHandler(s, sockets)) })
+	s.goroutines.Go(func() { s.acceptConnections(control, nil, newControlHandler(s, sockets)) })
 
 	mode := socketModeUser
 	if isSocketShared {
@@ -79,11 +79,14 @@ func (s *server) wait() { s.goroutines.Wait() }
 
 // serveSocket serves NBD until listener is closed. socket is nil for the socket of all images.
 func (s *server) serveSocket(listener *net.UnixListener, socket *imageSocket) {
-	s.goroutines.Go(func() { s.acceptConnections(listener, func(conn *net.UnixConn) { s.serveConnection(conn, socket) }) })
+	s.goroutines.Go(func() {
+		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveConnection(conn, socket) })
+	})
 }
 
 // acceptConnections survives a lack of descriptors or memory, which passes when other connections end.
-func (s *server) acceptConnections(listener *net.UnixListener, serve func(*net.UnixConn)) {
+// socket is nil unless listener serves one image.
+func (s *server) acceptConnections(listener *net.UnixListener, socket *imageSocket, serve func(*net.UnixConn)) {
 	defer closeListener(listener)
 	defer context.AfterFunc(s.ctx, func() { closeListener(listener) })()
 	select {
@@ -99,10 +102,20 @@ func (s *server) acceptConnections(listener *net.UnixListener, serve func(*net.U
 		case err != nil:
 			s.reportRefusal(err)
 			wait.Sleep(s.ctx, acceptRetryInterval)
-		default:
+		case socket == nil || s.screenUser(conn, socket):
 			s.goroutines.Go(func() { serve(conn) })
 		}
 	}
+}
+
+// screenUser closes conn unless socket admits its user, and reports whether it does.
+func (s *server) screenUser(conn *net.UnixConn, socket *imageSocket) bool {
+	err := socket.checkUser(conn)
+	if err != nil {
+		_ = conn.Close()
+		s.reportRefusal(err)
+	}
+	return err == nil
 }
 
 func (s *server) reportRefusal(err error) {

@@ -123,7 +123,7 @@ func (b *vhostBackend) updateSize(ctx context.Context) {
 // serveVhostSocket serves vhost-user-blk until listener is closed.
 func (s *server) serveVhostSocket(listener *net.UnixListener, socket *imageSocket) {
 	s.goroutines.Go(func() {
-		s.acceptConnections(listener, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, socket) })
+		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, socket) })
 	})
 }
 
