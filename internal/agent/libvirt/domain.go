@@ -47,12 +47,8 @@ type export struct {
 	isReadOnly       bool
 }
 
-var (
-	// optionPattern matches one KEY=VALUE of a QEMU argument, in which a doubled comma is a literal one.
-	optionPattern = regexp.MustCompile(`([\w.-]+)=((?:[^,]|,,)*)`)
-	// numericUserPattern matches the user in a label of the DAC driver, such as +64055:+64055.
-	numericUserPattern = regexp.MustCompile(`^\+(\d+):`)
-)
+// numericUserPattern matches the user in a label of the DAC driver, such as +64055:+64055.
+var numericUserPattern = regexp.MustCompile(`^\+(\d+):`)
 
 func parseDomain(input io.Reader) (d domain, err error) {
 	err = xml.NewDecoder(input).Decode(&d)
@@ -72,10 +68,11 @@ func (d domain) listExports() (exports []export) {
 			}
 		}
 	}
-	for _, argument := range d.Arguments {
-		exports = append(exports, parseArgument(argument.Value)...)
+	nodes := make([]blockOptions, len(d.Arguments))
+	for index, argument := range d.Arguments {
+		nodes[index] = parseOptions(argument.Value)
 	}
-	return exports
+	return append(exports, listNodeExports(nodes)...)
 }
 
 // listVhostPaths returns the sockets of the vhost-user disks.
@@ -86,21 +83,6 @@ func (d domain) listVhostPaths() (paths []string) {
 		}
 	}
 	return paths
-}
-
-// parseArgument returns an export for each key PREFIXserver.path, with the name in PREFIXexport.
-func parseArgument(argument string) (exports []export) {
-	matches, options := optionPattern.FindAllStringSubmatch(argument, -1), map[string]string{}
-	for _, match := range matches {
-		options[match[1]] = strings.ReplaceAll(match[2], ",,", ",")
-	}
-	isReadOnly := options["read-only"] == "on" || options["readonly"] == "on"
-	for _, match := range matches {
-		if prefix, found := strings.CutSuffix(match[1], "server.path"); found {
-			exports = append(exports, export{options[prefix+"export"], options[match[1]], isReadOnly || strings.Contains(prefix, "backing.")})
-		}
-	}
-	return exports
 }
 
 // getUserID returns the user as which libvirt runs the domain's QEMU, or nil if the XML does not say.

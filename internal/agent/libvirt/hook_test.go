@@ -102,3 +102,28 @@ func TestHookStopsOnlyDomainsThatNeedTheAgent(t *testing.T) {
 	require.NoError(t, runStart(settings.NBDSocket))
 	require.ErrorIs(t, runStart(filepath.Join("nbd.d", "a.sock")), agent.ErrOutdatedAgent)
 }
+
+func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {
+	const node = "driver=nbd,node-name=n,export=a,server.path=/a.sock"
+	for arguments, expected := range map[string]bool{
+		node:                     false,
+		node + ",read-only=off":  false,
+		node + ",read-only=true": true,
+		node + ",read-only=yes":  true,
+		node + ",readonly=y":     true,
+		"file.read-only=on,file.export=a,file.server.path=/a.sock":     true,
+		"backing.read-only=on,file.export=a,file.server.path=/a.sock":  false,
+		node + " driver=raw,node-name=r,file=n":                        false,
+		node + " driver=raw,node-name=r,file=n,read-only=on":           true,
+		node + " driver=qcow2,file=overlay,backing=n":                  true,
+		node + " driver=raw,node-name=r,file=n driver=qcow2,backing=r": true,
+	} {
+		var nodes []blockOptions
+		for argument := range strings.FieldsSeq(arguments) {
+			nodes = append(nodes, parseOptions(argument))
+		}
+		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0].isReadOnly != expected {
+			t.Errorf("%s: the exports are %+v, expected one with isReadOnly %v", arguments, exports, expected)
+		}
+	}
+}
