@@ -45,12 +45,13 @@ type DetachRequest struct {
 
 // controlService has the methods that a Controller calls.
 type controlService struct {
+	ctx     context.Context // Ends with the Controller's connection.
 	guests  *guestTable
 	sockets *socketTable
 }
 
 func (s controlService) Attach(socket Socket, path *string) (err error) {
-	*path, err = s.sockets.attach(socket)
+	*path, err = s.sockets.attach(s.ctx, socket)
 	return err
 }
 
@@ -80,7 +81,7 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 	}
 	for _, socket := range report.Sockets {
 		socket.Domain = report.UUID
-		_, err = s.sockets.attach(socket)
+		_, err = s.sockets.attach(s.ctx, socket)
 		if err != nil {
 			return err
 		}
@@ -89,15 +90,31 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 }
 
 func newControlHandler(s *server, sockets *socketTable) func(*net.UnixConn) {
-	calls := rpc.NewServer()
-	err := calls.RegisterName(controlServiceName, controlService{s.guests, sockets})
-	if err != nil {
-		panic(err) // The methods of controlService have the wrong form.
-	}
 	return func(conn *net.UnixConn) {
-		defer context.AfterFunc(s.ctx, func() { _ = conn.Close() })()
-		calls.ServeCodec(jsonrpc.NewServerCodec(conn))
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		calls := rpc.NewServer()
+		err := calls.RegisterName(controlServiceName, controlService{ctx, s.guests, sockets})
+		if err != nil {
+			panic(err) // The methods of controlService have the wrong form.
+		}
+		calls.ServeCodec(cancellingCodec{jsonrpc.NewServerCodec(conn), cancel})
 	}
+}
+
+// cancellingCodec calls cancel when its client has gone. Package rpc only waits for the running calls then.
+type cancellingCodec struct {
+	rpc.ServerCodec
+	cancel context.CancelFunc
+}
+
+func (c cancellingCodec) ReadRequestHeader(request *rpc.Request) error {
+	err := c.ServerCodec.ReadRequestHeader(request)
+	if err != nil {
+		c.cancel()
+	}
+	return err
 }
 
 func listenInRuntimeDirectory(runtimeDirectory, name string) (*net.UnixListener, error) {

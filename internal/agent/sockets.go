@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,11 +20,13 @@ type socketTable struct {
 
 	mutex  sync.Mutex
 	byPath map[string]*imageSocket
+	// pending has the requests of the running attach calls, which a detach cancels.
+	pending map[*Socket]context.CancelCauseFunc
 }
 
 func newSocketTable(server *server, directory SocketDirectory, dataDirectory string) *socketTable {
 	return &socketTable{
-		server: server, directory: directory, byPath: map[string]*imageSocket{},
+		server: server, directory: directory, byPath: map[string]*imageSocket{}, pending: map[*Socket]context.CancelCauseFunc{},
 		records: store[socketRecord]{filepath.Join(dataDirectory, "sockets")},
 	}
 }
@@ -66,11 +70,14 @@ func (t *socketTable) listenLocked(record socketRecord) error {
 
 // attach creates socket, and returns its path. If a running process is refused at the
 // default path, it adds a second socket at which none is, and returns the path of that.
-func (t *socketTable) attach(socket Socket) (path string, err error) {
+// It creates nothing once ctx has ended, or a detach has selected socket.
+func (t *socketTable) attach(ctx context.Context, socket Socket) (path string, err error) {
+	ctx, removePending := t.addPending(ctx, socket)
+	defer removePending()
 	hasDefaultPath := socket.Path == ""
 	err = t.directory.resolvePath(&socket)
 	if err == nil {
-		err = t.createSocket(socket)
+		err = t.createSocket(ctx, socket)
 	}
 	if err != nil || !hasDefaultPath {
 		return socket.Path, err
@@ -90,18 +97,31 @@ func (t *socketTable) attach(socket Socket) (path string, err error) {
 		case generation == firstGeneration:
 			return socket.Path, nil
 		default:
-			return socket.Path, t.createSocket(socket)
+			return socket.Path, t.createSocket(ctx, socket)
 		}
 	}
 }
 
+func (t *socketTable) addPending(ctx context.Context, socket Socket) (_ context.Context, remove func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pending[&socket] = cancel
+	return ctx, func() {
+		cancel(nil)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.pending, &socket)
+	}
+}
+
 // createSocket creates socket, or replaces it if it differs.
-func (t *socketTable) createSocket(socket Socket) (err error) {
+func (t *socketTable) createSocket(ctx context.Context, socket Socket) (err error) {
 	record := socketRecord{Socket: socket}
 	record.BootID, _ = getBootID()
-	record.ImageID, err = t.server.attachments.cluster.LookUpID(t.server.ctx, socket.Image)
+	record.ImageID, err = t.server.attachments.cluster.LookUpID(ctx, socket.Image)
 	if err != nil {
-		return explainMissingImage(socket.Image, err)
+		return cmp.Or(context.Cause(ctx), explainMissingImage(socket.Image, err))
 	}
 
 	err = t.lockForAttach(socket.Path)
@@ -111,6 +131,8 @@ func (t *socketTable) createSocket(socket Socket) (err error) {
 	defer t.mutex.Unlock()
 	existing := t.byPath[socket.Path]
 	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
 	case existing == nil && len(t.byPath) >= t.server.limits.socketCount:
 		return fmt.Errorf("the agent has reached its limit of %d sockets; run 'fencefs agent detach' for unused ones", t.server.limits.socketCount)
 	case existing == nil:
@@ -152,6 +174,11 @@ type DetachResult struct {
 func (t *socketTable) detach(isSelected func(Socket) bool) (result DetachResult, err error) {
 	var removed []*imageSocket
 	t.mutex.Lock()
+	for socket, cancel := range t.pending {
+		if isSelected(*socket) {
+			cancel(fmt.Errorf("image %q was detached before its socket was created", socket.Image))
+		}
+	}
 	for _, socket := range t.byPath {
 		if isSelected(socket.Socket) {
 			removed, err = append(removed, socket), errors.Join(err, t.removeLocked(socket))

@@ -1,13 +1,16 @@
 package agent_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/fencefs/fencefs/internal/agent"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/nbd"
@@ -155,4 +158,28 @@ func TestOnlyAnUpgradedHostKeepsTheSocketForAllImagesOpen(t *testing.T) {
 		return config.Save(agent.ConfigPath, &settings)
 	})
 	requireToolFailure(t, newGuestCommand(), "Permission denied")
+}
+
+func TestAttachThatFailedOrWasDetachedCreatesNoSocketLater(t *testing.T) {
+	cluster, node := startTenantCluster(t)
+	controller := agent.Controller{Settings: config.Agent{Node: config.Node{RuntimeDirectory: node.RuntimeDirectory}}}
+	cluster.Servers[0].Kill()
+	detachedResult := make(chan error, 1)
+	go func() {
+		_, err := controller.Attach(t.Context(), agent.Socket{Image: "other"})
+		detachedResult <- err
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := controller.Attach(ctx, agent.Socket{Image: imageName})
+	requireErrorText(t, err, "does not answer")
+	_, err = controller.Detach(t.Context(), agent.DetachRequest{Image: "other"})
+	requireErrorText(t, err, "has no such socket")
+
+	cluster.StartNode(cluster.Servers[0])
+	requireErrorText(t, <-detachedResult, "was detached")
+	path := attachSocket(cluster, node, "other")
+	if count := countEntries(t, filepath.Dir(path)); count != 1 {
+		t.Errorf("the agent has %d sockets, expected 1", count)
+	}
 }
