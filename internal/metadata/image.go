@@ -123,6 +123,17 @@ func (s *State) CheckNotInUse(file File) error {
 	return nil
 }
 
+// CheckNoReaders fails with ErrInUse, naming the host, if a fencefs client has an image open only for
+// reading. Such a guest has no attachment, but depends on the image and on its name all the same.
+func (s *State) CheckNoReaders(file File) error {
+	for _, open := range s.opens.Scan(file.ID) {
+		if client, _ := s.clients.Get(open.Client); file.IsImage && !client.Stock && open.Access == ShareRead && open.Attachment == 0 {
+			return fmt.Errorf("image %q is %w: open for reading on host %q", file.Image.Name, ErrInUse, client.Host)
+		}
+	}
+	return nil
+}
+
 // PinImage pins an image to its current host, or unpins it. Pinning fails with ErrInUse while a member is elsewhere.
 type PinImage struct {
 	File   base.FileID

@@ -70,8 +70,8 @@ func TestAttachedImageIsNotShrunkDeletedRenamedOrReplaced(t *testing.T) {
 
 	requireError(f, ResizeImage{File: image, Size: mebibyte, AllowShrink: true}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
-	requireError(f, Rename{RootID, "other", RootID, "image", false}, ErrInUse)
-	requireError(f, Rename{RootID, "image", RootID, "renamed", false}, ErrInUse)
+	requireError(f, Rename{RootID, "other", RootID, "image", false, false}, ErrInUse)
+	requireError(f, Rename{RootID, "image", RootID, "renamed", false, false}, ErrInUse)
 	requireError(f, ForgetAttachment{client.ID, image, "vm"}, ErrInUse)
 	mustApply(f, ResizeImage{File: image, Size: 16 << 40})
 
@@ -122,4 +122,13 @@ func TestEveryWriteChangesAWatchedImage(t *testing.T) {
 		requireEqual(f, "has changed", f.mustGetFile(image).Change != change, true)
 	}
 	requireConflict(f, WatchFile{image}, client)
+}
+
+func TestImageWithAReaderKeepsItsName(t *testing.T) {
+	f := newFixture(t, 1)
+	f.createImage("other")
+	mustApply(f, OpenFile{Client: f.connectNative("host0").ID, File: f.createImage("base"), Owner: "guest", Access: ShareRead})
+	requireError(f, Remove{Directory: RootID, Name: "base"}, ErrInUse)
+	requireError(f, Rename{SourceDirectory: RootID, SourceName: "base", TargetDirectory: RootID, TargetName: "new"}, ErrInUse)
+	requireError(f, Rename{SourceDirectory: RootID, SourceName: "other", TargetDirectory: RootID, TargetName: "base"}, ErrInUse)
 }

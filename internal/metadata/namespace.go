@@ -100,7 +100,7 @@ func (c Remove) apply(s *State) (ChangeInfo, error) {
 		file.LinkCount = 0
 	}
 	if file.LinkCount == 0 && !c.Force {
-		if err := s.checkDetached(file); err != nil {
+		if err := s.checkNameUnused(file); err != nil {
 			return ChangeInfo{}, err
 		}
 	}
@@ -113,6 +113,14 @@ func (c Remove) apply(s *State) (ChangeInfo, error) {
 	return s.removeEntry(c.Directory, c.Name, file), nil
 }
 
+// checkNameUnused fails with ErrInUse if a guest depends on the name of file.
+func (s *State) checkNameUnused(file File) error {
+	if err := s.checkDetached(file); err != nil || s.GetClusterVersion() < base.ClusterVersion3 {
+		return err
+	}
+	return s.CheckNoReaders(file)
+}
+
 // Rename moves a name, replacing a compatible target (RFC 8881 §18.26).
 type Rename struct {
 	SourceDirectory base.FileID
@@ -121,6 +129,8 @@ type Rename struct {
 	TargetName      string
 	// NoReplace fails with ErrExists if the target exists.
 	NoReplace bool
+	// Force renames and replaces images that are in use.
+	Force bool `since:"3"`
 }
 
 // RenameResult is the change of both directories.
@@ -153,7 +163,7 @@ func (c Rename) moveEntry(s *State) error {
 		if c.NoReplace || (file.Type == TypeDirectory) != (target.Type == TypeDirectory) {
 			return fmt.Errorf("%q %w", c.TargetName, ErrExists)
 		}
-		if _, err := (Remove{Directory: c.TargetDirectory, Name: c.TargetName}).apply(s); err != nil {
+		if _, err := (Remove{Directory: c.TargetDirectory, Name: c.TargetName, Force: c.Force && target.IsImage}).apply(s); err != nil {
 			return err
 		}
 	}
@@ -162,7 +172,7 @@ func (c Rename) moveEntry(s *State) error {
 	}
 	if file.IsImage {
 		// A guest reconnects by name, and could otherwise reach another image.
-		if err := s.checkDetached(file); err != nil {
+		if err := s.checkNameUnused(file); err != nil && !c.Force {
 			return err
 		}
 		file.Image.Name = c.TargetName

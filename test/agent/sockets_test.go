@@ -183,3 +183,16 @@ func TestAttachThatFailedOrWasDetachedCreatesNoSocketLater(t *testing.T) {
 		t.Errorf("the agent has %d sockets, expected 1", count)
 	}
 }
+
+func TestImageWithAReaderIsChangedOnlyByForce(t *testing.T) {
+	cluster, node := startTenantCluster(t)
+	reader, err := dialSocket(t, attachSocket(cluster, node, imageName, "--read-only"), imageName)
+	require.NoError(t, err)
+	defer func() { _ = reader.Close(t.Context()) }()
+	for _, arguments := range []string{"delete disk", "rename disk new", "rename other disk --overwrite"} {
+		_, err := cluster.TryCLI(strings.Fields("image " + arguments)...)
+		requireErrorText(t, err, "open for reading on host")
+	}
+	cluster.RunCLI("image", "rename", imageName, "new", "--force")
+	cluster.RunCLI("image", "rename", "other", "new", "--overwrite", "--force")
+}

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -116,14 +117,14 @@ func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageReques
 	})
 }
 
-// checkNotInUse fails if name is an image with a member or a writable attachment, or a shared one that is open.
+// checkNotInUse fails if name is an image with a member, a writable attachment or a reader, or a shared one that is open.
 func (l leader) checkNotInUse(name string) (err error) {
 	l.View(func(state *metadata.State) {
 		switch file, lookupError := state.Lookup(metadata.RootID, name); {
 		case lookupError != nil:
 		case file.IsImage:
 			ownership := state.GetOwnership(file.ID)
-			err = ownership.CheckUnused()
+			err = cmp.Or(ownership.CheckUnused(), state.CheckNoReaders(file))
 		default:
 			err = state.CheckNotInUse(file)
 		}
@@ -181,7 +182,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 		return explainExistingImage(propose(l, metadata.Rename{
 			SourceDirectory: metadata.RootID, SourceName: request.Name,
 			TargetDirectory: metadata.RootID, TargetName: request.NewName,
-			NoReplace: !request.Overwrite,
+			NoReplace: !request.Overwrite, Force: request.Force && l.state.GetClusterVersion() >= base.ClusterVersion3,
 		}), request.NewName)
 	})
 }
