@@ -191,6 +191,7 @@ func (m *storageModel) fenceWriter(t *rapid.T) {
 	client := m.drawClient(t)
 	mustApply(m.fixture, RenewKey{client.ID, client.Key})
 	m.confirmFences()
+	mustApply(m.fixture, CleanTail{File: m.file, Tail: m.mustGetFile(m.file).Tail}) // As the leader does before the next grant.
 	for index := range m.blocks {
 		if block := &m.blocks[index]; block.writer == client.ID {
 			block.writer = 0
