@@ -13,7 +13,13 @@ import (
 
 func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 	t.Parallel()
-	binary := buildRelease(t, "0.2.0")
+	for release, version := range map[string]base.ClusterVersion{"0.2.0": base.ClusterVersion1, "0.3.0~pre1": base.ClusterVersion2} {
+		t.Run(release, func(t *testing.T) { runRollingUpgrades(t, buildRelease(t, release), version) })
+	}
+}
+
+// runRollingUpgrades upgrades clusters of binary, which has earlierVersion, in several orders.
+func runRollingUpgrades(t *testing.T, binary string, earlierVersion base.ClusterVersion) {
 	for name, order := range map[string]string{
 		"servers first": "server0 server1 server2 unit0a unit0b unit1a unit1b host0 host1",
 		"agents first":  "host0 host1 unit1b unit0a unit1a unit0b server2 server1 server0",
@@ -28,7 +34,7 @@ func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 				c.upgradeNode(node)
 				remaining = remaining[1:]
 				if pending := strings.Join(remaining, " "); strings.Contains(pending, "server") || strings.Contains(pending, "unit") {
-					c.waitForStatus("it stays at version 1", func(status admin.Status) bool { return status.ClusterVersion <= base.ClusterVersion1 })
+					c.waitForStatus("it stays at its version", func(status admin.Status) bool { return status.ClusterVersion <= earlierVersion })
 				} else {
 					c.waitForNewestVersion()
 				}
