@@ -189,10 +189,12 @@ func TestImageWithAReaderIsChangedOnlyByForce(t *testing.T) {
 	reader, err := dialSocket(t, attachSocket(cluster, node, imageName, "--read-only"), imageName)
 	require.NoError(t, err)
 	defer func() { _ = reader.Close(t.Context()) }()
-	for _, arguments := range []string{"delete disk", "rename disk new", "rename other disk --overwrite"} {
-		_, err := cluster.TryCLI(strings.Fields("image " + arguments)...)
+	sourcePath := filepath.Join(t.TempDir(), "source")
+	require.NoError(t, os.WriteFile(sourcePath, make([]byte, config.MiB), 0o600))
+	for _, arguments := range [][]string{{"image", "delete", imageName}, {"image", "rename", imageName, "new"}, {"image", "import", sourcePath, imageName, "--overwrite"}} {
+		_, err := cluster.TryCLI(arguments...)
 		requireErrorText(t, err, "open for reading on host")
 	}
 	cluster.RunCLI("image", "rename", imageName, "new", "--force")
-	cluster.RunCLI("image", "rename", "other", "new", "--overwrite", "--force")
+	cluster.RunCLI("image", "import", sourcePath, "new", "--overwrite", "--force")
 }
