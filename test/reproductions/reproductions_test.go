@@ -1,0 +1,115 @@
+//go:build reproductions
+
+// Package reproductions_test runs the scripts in testdata, each of which shows one bug on a
+// local cluster. A script exits with 1 if its bug reproduces, and with 0 if it does not. Any
+// other status, or a traceback, means that it could not run. The scripts need root, and they
+// load the machine, so a build tag keeps them apart from the other tests.
+package reproductions_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+const (
+	scriptTimeout = "800s"
+	// maxAttemptCount allows for an open bug whose trigger is a race.
+	maxAttemptCount = 3
+)
+
+type outcome string
+
+const (
+	outcomePassed     outcome = "passed"
+	outcomeReproduced outcome = "reproduced its bug"
+	outcomeBroken     outcome = "could not run"
+)
+
+func TestScripts(t *testing.T) {
+	testcluster.RunTool(t, exec.Command("testdata/kernel/setup.sh"))
+	for _, name := range readScriptNames(t, "open_bugs.txt") {
+		t.Run("open/"+name, func(t *testing.T) {
+			t.Parallel()
+			var outcomes []outcome
+			for range maxAttemptCount {
+				result := runScript(t, name)
+				if result == outcomeReproduced {
+					return
+				}
+				outcomes = append(outcomes, result)
+			}
+			t.Errorf("the attempts %q, expected a reproduction; if the bug is fixed, remove it from open_bugs.txt and from the README", outcomes)
+		})
+	}
+	for _, name := range readScriptNames(t, "fixed_bugs.txt") {
+		t.Run("fixed/"+name, func(t *testing.T) {
+			t.Parallel()
+			if result := runScript(t, name); result != outcomePassed {
+				t.Errorf("the script %s, expected it to pass", result)
+			}
+		})
+	}
+}
+
+func TestBrokenScriptIsNoReproduction(t *testing.T) {
+	for program, expected := range map[string]outcome{
+		"exit(0)": outcomePassed, "exit(1)": outcomeReproduced, "exit(2)": outcomeBroken, "import no_such_module": outcomeBroken,
+	} {
+		if result := runIsolated(t, "/usr/bin/python3", "-c", program); result != expected {
+			t.Errorf("%q %s, expected: %s", program, result, expected)
+		}
+	}
+}
+
+func readScriptNames(t *testing.T, listPath string) (names []string) {
+	text, err := os.ReadFile(listPath)
+	require.NoError(t, err)
+	for line := range strings.Lines(string(text)) {
+		if name := strings.TrimSpace(line); name != "" && !strings.HasPrefix(name, "#") {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// runScript runs testdata/NAME.py. name may end in flags.
+func runScript(t *testing.T, name string) outcome {
+	words := strings.Fields(name)
+	return runIsolated(t, append([]string{filepath.Join(getScriptDirectory(t), words[0]+".py"), testcluster.BuildBinary(t)}, words[1:]...)...)
+}
+
+func getScriptDirectory(t *testing.T) string {
+	directory, err := filepath.Abs("testdata")
+	require.NoError(t, err)
+	return directory
+}
+
+// runIsolated runs a program in its own network and mount namespaces.
+func runIsolated(t *testing.T, arguments ...string) outcome {
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log")) // A pipe would stay open in the script's daemons.
+	require.NoError(t, err)
+	wrapper := []string{"--net", "--mount", "sh", "-c", `ip link set lo up && echo started && exec "$@"`, "sh", "timeout", scriptTimeout}
+	command, directory := exec.Command("unshare", append(wrapper, arguments...)...), getScriptDirectory(t)
+	command.Dir, command.Stdout, command.Stderr = "../..", logFile, logFile
+	command.Env = append(command.Environ(), "PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+directory+":"+filepath.Join(directory, "kernel"))
+	runError := command.Run()
+	require.NoError(t, logFile.Close())
+	contents, err := os.ReadFile(logFile.Name())
+	require.NoError(t, err)
+	output := string(contents)
+	t.Logf("error %v, output:\n%s", runError, output)
+	switch {
+	case runError == nil:
+		return outcomePassed
+	case command.ProcessState.ExitCode() == 1 && strings.HasPrefix(output, "started\n") && !strings.Contains(output, "Traceback (most recent call last)"):
+		return outcomeReproduced
+	default:
+		return outcomeBroken
+	}
+}
