@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
@@ -31,6 +33,9 @@ func TestReplicaWithACorruptLogIsResynchronized(t *testing.T) {
 		damaged.Stop()
 		zeroSector(t, damaged, "log", 0)
 		damaged.Start()
+		if damagedIndex == 1 {
+			waitUntilBlocked(t, u)
+		}
 		u.Converge()
 		logIn(t, u, 1).saveBlocks(0, 1000, 2)
 		u.Processes[1-damagedIndex].Stop()
@@ -41,4 +46,38 @@ func TestReplicaWithACorruptLogIsResynchronized(t *testing.T) {
 		reader.requireBlocks(0, 1000, 2)
 		reader.requireBlocks(1000, 1000, 1)
 	}
+}
+
+func TestDamagedTableOfAPromotedReplicaIsRepaired(t *testing.T) {
+	for _, fileName := range []string{"index", "tags"} {
+		u := unittest.StartUnit(t, 2)
+		registerKey(t, u, 1).saveBlocks(0, 300, 1)
+		failOver(u)
+		logIn(t, u, 1).saveBlocks(299, 1, 2)
+		zeroSector(t, u.Processes[1], fileName, base.BlockSize)
+		u.Processes[0].Start()
+		failOver(u)
+		reader := logIn(t, u, 1)
+		reader.requireBlocks(0, 299, 1)
+		reader.requireBlocks(299, 1, 2)
+	}
+}
+
+func TestDamagedTableOfAReturningSecondaryIsRepaired(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	registerKey(t, u, 1).saveBlocks(0, 300, 1)
+	u.Processes[1].Stop()
+	u.Converge()
+	zeroSector(t, u.Processes[1], "index", base.BlockSize)
+	u.Processes[1].Start()
+	failOver(u)
+	logIn(t, u, 1).requireBlocks(0, 300, 1)
+}
+
+func TestSecondaryStopsAfterAFailedFlush(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	host, secondary := registerKey(t, u, 1), u.Processes[1]
+	require.NoError(t, secondary.Faults.SetFaults(t.Context(), control.Faults{HasFlushErrors: true}))
+	host.startCommand(newFlush())
+	require.ErrorIs(t, secondary.Wait(), syscall.EIO)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/pki"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Run serves a unit until ctx ends or its disk fails.
@@ -83,12 +82,4 @@ func (u *unit) checkReadiness(context.Context) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return u.checkQuarantineLocked()
-}
-
-func (u *unit) scrubPeriodically(ctx context.Context) {
-	for wait.Sleep(ctx, u.settings.ScrubInterval.Duration) {
-		if err := u.volume.Scrub(ctx, uint64(u.settings.ScrubRate)); err != nil && ctx.Err() == nil {
-			u.node.Logger.Error("scrub failed", "error", err)
-		}
-	}
 }

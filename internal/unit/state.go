@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,6 +61,9 @@ type durableState struct {
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while
 	// the store is unchanged since. A store that contains it lifts the verdict.
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
+	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
+	ScrubTime   time.Time         `json:"scrub_time,omitzero"`
+	ScrubOffset base.DeviceOffset `json:"scrub_offset,omitempty"`
 }
 
 // stateFile is JSON, followed by a NUL byte and unused space.

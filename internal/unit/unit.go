@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 	if err != nil {
 		return nil, err
 	}
+	state.ScrubTime = cmp.Or(state.ScrubTime, time.Now())
 	u := &unit{
 		processID: rand.Uint64(),
 		settings:  settings,
@@ -156,6 +158,9 @@ func (u *unit) failStorage(err error) {
 		u.stop(fmt.Errorf("data_directory %s has failed: %w", u.settings.DataDirectory, err))
 	}
 }
+
+// FailStorage implements mirror.Owner.
+func (u *unit) FailStorage(err error) { u.failStorage(err) }
 
 // stopServing refuses new logins and closes all sessions.
 func (u *unit) stopServing() {

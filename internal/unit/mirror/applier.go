@@ -3,7 +3,10 @@ package mirror
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,9 +16,14 @@ import (
 
 // applier is the secondary's end of one stream.
 type applier struct {
-	volume      *Volume
-	outbox      *outbox
-	comparisons errgroup.Group
+	volume        *Volume
+	outbox        *outbox
+	comparisons   errgroup.Group
+	formerChanges *changeMap // See secondary.
+	// damagedBlocks are reported in the reply to the next flush.
+	damagedBlocks blockSet
+	// hasCaughtUp is set at the last flush of a resynchronization, after which the primary may ignore those reports.
+	hasCaughtUp bool
 	// prefetchedCount records after the current one have been seen by prefetchWrites.
 	prefetchedCount int
 	prefetchExtents [32]base.DeviceRange
@@ -56,9 +64,9 @@ func (a *applier) applyRecord(message *record) error {
 	switch message.recordType {
 	case recordHeartbeat:
 	case recordWrite, recordDeallocate:
-		return message.applyTo(a.volume.store)
+		return a.applyChange(message)
 	case recordInvalidate:
-		return a.volume.store.InvalidateBlock(message.offset)
+		return a.invalidateBlock(message)
 	case recordState:
 		return a.volume.options.Owner.AdoptState(message.payload)
 	case recordFlush:
@@ -70,11 +78,51 @@ func (a *applier) applyRecord(message *record) error {
 	case recordFetch:
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		a.sendReply(record{id: message.id, payload: a.readRange(message.getRange(), buffer)})
+		reply := record{id: message.id, payload: a.readRange(message.getRange(), buffer)}
+		if a.formerChanges != nil && uint64(message.offset) < a.volume.store.Size() && !a.formerChanges.isBlockShared(message.offset) {
+			reply.value = unreplicatedCopy
+		}
+		a.sendReply(reply)
 	default:
 		return fmt.Errorf("unknown mirror record type %d", message.recordType)
 	}
 	return nil
+}
+
+// applyChange leaves a corrupt block, of which change covers only a part, to the resynchronization in progress.
+func (a *applier) applyChange(change *record) error {
+	err := change.applyTo(a.volume.store)
+	if err == nil || a.hasCaughtUp {
+		return err
+	}
+	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
+	if !isCorrupt {
+		return err
+	}
+	block := base.NewRange(corruption.Offset, base.BlockSize)
+	a.damagedBlocks.addRanges(block)
+	skippedLength := uint64(block.End - change.offset)
+	if err := a.volume.store.InvalidateBlock(block.Start, store.UnknownChecksum); err != nil || skippedLength >= change.value {
+		return err
+	}
+	change.offset, change.value = block.End, change.value-skippedLength
+	if change.recordType == recordWrite {
+		change.payload = change.payload[skippedLength:]
+	}
+	return a.applyChange(change)
+}
+
+func (a *applier) invalidateBlock(message *record) error {
+	var expected uint32 = store.UnknownChecksum
+	if len(message.payload) == crc32.Size {
+		expected = binary.BigEndian.Uint32(message.payload)
+	}
+	if uint64(message.offset) < a.volume.store.Size() && expected != store.UnknownChecksum {
+		if actual, err := a.volume.store.GetChecksum(message.offset); err != nil || actual == expected {
+			return err
+		}
+	}
+	return a.volume.store.InvalidateBlock(message.offset, expected)
 }
 
 // startComparison reads while later records are applied, which cannot hide a
@@ -93,14 +141,17 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 }
 
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
+	damaged := encodeRanges(a.damagedBlocks.takeRanges())
+	a.hasCaughtUp = a.hasCaughtUp || minimumCounter == 0
 	acknowledge := func(_ base.FlushCounter, err error) {
 		if err != nil {
 			a.volume.options.Logger.Error("cannot flush the primary's writes", "error", err)
 			_ = a.outbox.socket.Close()
+			a.volume.options.Owner.FailStorage(err)
 			return
 		}
 		a.volume.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
-		a.sendReply(record{id: id})
+		a.sendReply(record{id: id, payload: damaged})
 	}
 	a.volume.store.RaiseFlushCounter(minimumCounter)
 	if counter, isComplete := a.volume.store.Flush(store.FlushWaiterFunc(acknowledge)); isComplete {

@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -20,6 +22,15 @@ type chunkContent struct {
 func (v *Volume) readChunk(extent base.DeviceRange, buffer []byte) (chunkContent, error) {
 	content := chunkContent{extent, buffer, v.issuedCounter.Load()}
 	return content, v.Read(buffer, extent.Start)
+}
+
+// synchronizeChunk is copyChunkIfDifferent for a chunk that has yet to be read, and may have corrupt blocks.
+func (v *Volume) synchronizeChunk(link *link, chunk base.DeviceRange, buffer []byte) error {
+	read, err := v.readChunk(chunk, buffer)
+	if err != nil {
+		return v.copyRange(link, chunk, buffer)
+	}
+	return v.copyChunkIfDifferent(link, read)
 }
 
 // copyChunkIfDifferent makes the secondary's copy of a chunk equal to the primary's. It may overwrite content.data.
@@ -54,20 +65,63 @@ func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []
 		return v.sendContent(link, extent, buffer)
 	}
 	corruption, isCorrupt := errors.AsType[*store.ChecksumError](err)
-	if !isCorrupt || v.requiredLink.Load() != nil {
+	if !isCorrupt {
 		return err
 	}
 	block := base.NewRange(corruption.Offset, base.BlockSize)
 	err = v.restoreBlock(link, block.Start)
-	if errors.Is(err, errNoIntactCopy) { // An older version must give an error too.
-		v.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", block.Start, "error", err)
-		link.enqueue(newRangeRecord(recordInvalidate, block))
-	} else if err != nil {
+	if errors.Is(err, errNoIntactCopy) {
+		err = v.sendCorruption(link, corruption, errors.Is(err, errUnprovenCopy))
+	}
+	if err != nil {
 		return err
 	}
 	return cmp.Or(
 		v.readAndSendRange(link, base.DeviceRange{Start: extent.Start, End: block.Start}, buffer),
 		v.readAndSendRange(link, base.DeviceRange{Start: block.End, End: extent.End}, buffer))
+}
+
+// sendCorruption keeps the secondary from serving an older version of a block that the primary
+// cannot read. The secondary keeps the checksum, which identifies a copy that is readable later.
+func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, mayBeStale bool) error {
+	block := base.NewRange(corruption.Offset, base.BlockSize)
+	if corruption.ReadError != nil {
+		v.unreadableBlocks.addRanges(block)
+		v.readErrorLog.Do(func() {
+			v.options.Logger.Error("cannot read a block that the secondary lacks; retrying", "error", corruption)
+		})
+	} else {
+		v.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", block.Start, "error", errNoIntactCopy)
+	}
+	if !mayBeStale {
+		return nil // The secondary's own error may be transient.
+	}
+	sum, err := v.store.GetChecksum(block.Start)
+	if err == nil {
+		invalidation := newRangeRecord(recordInvalidate, block)
+		invalidation.payload = binary.BigEndian.AppendUint32(nil, sum)
+		link.enqueue(invalidation)
+	}
+	return err
+}
+
+// sendHoles deallocates on the secondary the parts of extent that are holes on the primary.
+func (v *Volume) sendHoles(ctx context.Context, link *link, extent base.DeviceRange) error {
+	for !extent.IsEmpty() && ctx.Err() == nil {
+		run, err := v.store.AllocationStatus(extent)
+		if candidate := base.NewRange(extent.Start, run.Length); err == nil && !run.IsAllocated {
+			unlock := v.locks.excludeChanges(candidate)
+			if run, err = v.store.AllocationStatus(candidate); err == nil && !run.IsAllocated {
+				link.enqueue(newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length)))
+			}
+			unlock()
+		}
+		if err != nil {
+			return err
+		}
+		extent.Start += base.DeviceOffset(run.Length)
+	}
+	return ctx.Err()
 }
 
 // sendContent sends data, the content of extent, with its holes as deallocations. The caller excludes changes.

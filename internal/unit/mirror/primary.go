@@ -47,6 +47,15 @@ func (p *primary) end(cause error) {
 	p.workers.Wait()
 }
 
+// RecordPromotion notes that this replica was in sync with peerName up to its present flush counter. It precedes BecomePrimary.
+func (v *Volume) RecordPromotion(peerName string) {
+	changes, counter := newChangeMap(v.store.Size()), uint64(v.store.FlushCounter())
+	changes.advanceCheckpoint(checkpoint{peerName, counter})
+	changes.trackChangedBlocks(v.getBounds())
+	changes.markRange(v.getBounds(), counter) // The replicas may differ in unflushed writes anywhere.
+	v.changes.Store(changes)
+}
+
 // BecomePrimary starts an epoch in which this replica alone is in sync. Barriers
 // that wait for the previous epoch's secondary therefore pass.
 func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
@@ -54,7 +63,9 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 	p := &primary{volume: v, assignment: assignment, cancel: cancel}
 	p.setState(control.MirrorAlone)
 	v.replaceRole(p, errEpochSuperseded)
-	v.requiredLink.Store(nil)
+	if v.requiredLink.Swap(nil) != nil {
+		v.changes.Load().trackChangedBlocks(v.getBounds())
+	}
 	v.resyncOffset.Store(0)
 	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
 
@@ -131,7 +142,9 @@ func (p *primary) runStream(ctx context.Context) error {
 	}
 	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.peerName,
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
+	v.changes.Load().changedBlocks.Store(nil)
 	p.setState(control.MirrorSynchronized)
+	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
 	<-link.ended
 	return link.err
 }

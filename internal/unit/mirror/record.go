@@ -25,11 +25,12 @@ const (
 	recordReply
 	recordWrite
 	recordDeallocate
-	// recordInvalidate marks a block as corrupt.
+	// recordInvalidate marks a block as corrupt, unless it has the checksum that is the optional payload.
 	recordInvalidate
 	// recordState carries the unit's state as payload.
 	recordState
-	// recordFlush has the primary's flush counter as value.
+	// recordFlush has the primary's flush counter as value, or 0 at the end of a resynchronization.
+	// The reply's payload has ranges, from encodeRanges, that the primary has to send again.
 	recordFlush
 	recordConfirm
 	// recordCompare has the SHA-256 digest of a range as payload. The reply's value is 1 if it matches.
@@ -37,6 +38,35 @@ const (
 	// recordFetch asks for the data of a range. The reply is empty if that is unreadable.
 	recordFetch
 )
+
+// unreplicatedCopy is the value of the reply to a recordFetch if the secondary, as the
+// primary of an earlier epoch, may have applied a write there that its peer never received.
+const unreplicatedCopy = 1
+
+const encodedRangeSize = 16
+
+// encodeRanges joins the last of ranges, which ascend, if there are too many for one record.
+func encodeRanges(ranges []base.DeviceRange) (encoded []byte) {
+	const maxCount = 1 << 16
+	for index, extent := range ranges[:min(len(ranges), maxCount)] {
+		if index == maxCount-1 {
+			extent.End = ranges[len(ranges)-1].End
+		}
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(extent.Start)), uint64(extent.End))
+	}
+	return encoded
+}
+
+// decodeRanges returns the parts of the encoded ranges that are within bounds.
+func decodeRanges(encoded []byte, bounds base.DeviceRange) (ranges []base.DeviceRange) {
+	for ; len(encoded) >= encodedRangeSize; encoded = encoded[encodedRangeSize:] {
+		extent := base.DeviceRange{Start: base.DeviceOffset(binary.BigEndian.Uint64(encoded)), End: base.DeviceOffset(binary.BigEndian.Uint64(encoded[8:]))}
+		if extent = extent.Intersect(bounds); !extent.IsEmpty() {
+			ranges = append(ranges, extent)
+		}
+	}
+	return ranges
+}
 
 // record is one message. In those that name a range, value is its length.
 type record struct {

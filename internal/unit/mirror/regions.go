@@ -46,14 +46,16 @@ func (l *rangeLocks) excludeChanges(extent base.DeviceRange) (unlock func()) {
 // It lives in memory, so after a promotion or a restart all data is compared.
 type changeMap struct {
 	regionSize base.DeviceOffset
-	// counters holds, per region, the issued flush counter just after its latest change.
+	// counters holds, per region, the issued flush counter just after its latest change, or when it was last known to be stale.
 	counters []atomic.Uint64
+	// changedBlocks covers every change since the secondary was last in sync. It is nil while that is, or if it never was.
+	changedBlocks atomic.Pointer[blockSet]
 
 	mutex      sync.Mutex
 	checkpoint checkpoint
 }
 
-// checkpoint is the latest flush that a caught-up secondary acknowledged. It
+// checkpoint is the latest flush that the secondary acknowledged. It
 // covers every region whose counter is below flushCounter.
 type checkpoint struct {
 	peerName     string
@@ -74,6 +76,36 @@ func (m *changeMap) markRange(extent base.DeviceRange, counter uint64) {
 	}
 }
 
+func (m *changeMap) markRanges(ranges []base.DeviceRange, counter uint64) {
+	for _, extent := range ranges {
+		m.markRange(extent, counter)
+	}
+}
+
+func (m *changeMap) recordChange(extent base.DeviceRange, counter uint64) {
+	m.markRange(extent, counter)
+	if changed := m.changedBlocks.Load(); changed != nil {
+		changed.addRanges(extent)
+	}
+}
+
+// trackChangedBlocks starts changedBlocks, with the regions that the checkpoint does not cover.
+func (m *changeMap) trackChangedBlocks(bounds base.DeviceRange) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if changed := new(blockSet); m.changedBlocks.CompareAndSwap(nil, changed) {
+		changed.addRanges(m.listUncoveredRangesLocked(bounds)...)
+	}
+}
+
+// isBlockShared reports whether the block at offset has not changed since the secondary was known to have it.
+func (m *changeMap) isBlockShared(offset base.DeviceOffset) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	changed := m.changedBlocks.Load()
+	return changed != nil && !changed.containsOffset(offset) || !m.hasChangedSince(base.NewRange(offset, base.BlockSize), m.checkpoint.flushCounter)
+}
+
 // hasChangedSince reports whether a change to extent may have returned since the issued flush counter was counter.
 func (m *changeMap) hasChangedSince(extent base.DeviceRange, counter uint64) bool {
 	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
@@ -90,22 +122,22 @@ func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 	m.checkpoint = latest
 }
 
-// listStaleRanges returns the parts of bounds in which a secondary may differ.
-func (m *changeMap) listStaleRanges(bounds base.DeviceRange, peerName string, peerCounter uint64) (ranges []base.DeviceRange) {
+// markStaleRanges returns the parts of bounds in which a secondary may differ. It marks them with
+// counter, because the secondary's flush counter will rise before it has received them.
+func (m *changeMap) markStaleRanges(bounds base.DeviceRange, peer checkpoint, counter uint64) []base.DeviceRange {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if peerName != m.checkpoint.peerName || peerCounter < m.checkpoint.flushCounter {
-		return []base.DeviceRange{bounds}
+	if peer.peerName != m.checkpoint.peerName || peer.flushCounter < m.checkpoint.flushCounter {
+		m.changedBlocks.Store(nil)
+		m.markRange(bounds, counter)
 	}
-	for index := range m.counters {
-		if m.counters[index].Load() < m.checkpoint.flushCounter {
-			continue
-		}
-		region := base.NewRange(base.DeviceOffset(index)*m.regionSize, uint64(m.regionSize)).Intersect(bounds)
-		if last := len(ranges) - 1; last >= 0 && ranges[last].End == region.Start {
-			ranges[last].End = region.End
-		} else {
-			ranges = append(ranges, region)
+	return m.listUncoveredRangesLocked(bounds)
+}
+
+func (m *changeMap) listUncoveredRangesLocked(bounds base.DeviceRange) (ranges []base.DeviceRange) {
+	for start := bounds.Start; start < bounds.End; start += m.regionSize {
+		if region := base.NewRange(start, uint64(m.regionSize)).Intersect(bounds); m.hasChangedSince(region, m.checkpoint.flushCounter) {
+			ranges = appendRange(ranges, region)
 		}
 	}
 	return ranges

@@ -1,14 +1,18 @@
 package mirror
 
 import (
-	"cmp"
+	"context"
 	"errors"
+	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-var errNoIntactCopy = errors.New("the mirror has no intact copy of its last version")
+var (
+	errNoIntactCopy = errors.New("the mirror has no intact copy of its last version")
+	errUnprovenCopy = fmt.Errorf("%w, and may have another version", errNoIntactCopy)
+)
 
 // Read fills buffer from the local store, and repairs corrupt blocks from the
 // secondary. The data may be used once a later Confirm has passed.
@@ -21,13 +25,20 @@ func (v *Volume) Read(buffer []byte, offset base.DeviceOffset) error {
 func (v *Volume) recoverChange(change record, err error) error {
 	const maxPartialBlockCount = 2
 	err = v.repairAndRetry(err, maxPartialBlockCount, func() error { return v.attemptChange(change) })
-	if link := v.link.Load(); err != nil && link != nil && change.recordType == recordWrite {
-		// The secondary gets the sectors that were written, or a promotion would revert data that
-		// a host has read. What cannot be read here has not been read by a host either.
-		extent, buffer := change.getRange(), make([]byte, base.BlockSize)
-		for offset := extent.Start - extent.Start%base.BlockSize; offset < extent.End; offset += base.BlockSize {
-			_ = v.copyRange(link, base.NewRange(offset, base.BlockSize), buffer)
-		}
+	link := v.link.Load()
+	if err == nil || link == nil {
+		return err
+	}
+	// The secondary gets the sectors that were changed, or a promotion would revert data that
+	// a host has read. What cannot be read here has not been read by a host either.
+	extent, buffer := change.getRange(), make([]byte, base.BlockSize)
+	first, last, stride := extent.Start/base.BlockSize, (extent.End-1)/base.BlockSize, base.DeviceOffset(1)
+	if change.recordType == recordDeallocate { // It writes only to its first and last block.
+		_ = v.sendHoles(context.Background(), link, extent)
+		stride = max(1, last-first)
+	}
+	for index := first; index <= last; index += stride {
+		_ = v.copyRange(link, base.NewRange(index*base.BlockSize, base.BlockSize), buffer)
 	}
 	return err
 }
@@ -57,25 +68,39 @@ func (v *Volume) repairBlock(offset base.DeviceOffset) error {
 	return v.restoreBlock(link, offset)
 }
 
-// restoreBlock overwrites a corrupt block with the secondary's copy. A secondary that is
-// not in sync may have an older version, which the checksum exposes. The caller excludes changes.
+// restoreBlock overwrites a corrupt block with the secondary's copy. The caller excludes changes.
 func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
 	isInSync := link == v.requiredLink.Load()
 	reply, err := link.call(newRangeRecord(recordFetch, base.NewRange(offset, base.BlockSize)))
+	if err == nil && !isInSync {
+		err = v.checkVersion(reply, offset)
+	}
 	if err != nil {
 		return err
 	}
-	isCurrent := len(reply.payload) == base.BlockSize
-	if isCurrent && !isInSync {
-		isCurrent, err = v.store.MatchesChecksum(reply.payload, offset)
-	}
-	if err != nil || !isCurrent {
-		return cmp.Or(err, errNoIntactCopy)
+	if len(reply.payload) != base.BlockSize {
+		return errNoIntactCopy
 	}
 	err = v.store.Write(reply.payload, offset)
 	if err == nil {
 		v.Statistics.RepairedBlockCount.Add(1)
 		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", offset)
+	}
+	return err
+}
+
+// checkVersion fails unless a secondary that is not in sync has the last version of the block at offset.
+// The stored checksum decides. Without one, neither replica may have changed the block since they were in sync.
+func (v *Volume) checkVersion(fetched record, offset base.DeviceOffset) error {
+	if len(fetched.payload) == base.BlockSize {
+		if isMatch, err := v.store.MatchesChecksum(fetched.payload, offset); isMatch || err != nil {
+			return err
+		}
+	}
+	sum, err := v.store.GetChecksum(offset)
+	changes := v.changes.Load() // nil if this replica has become the secondary meanwhile.
+	if err == nil && (sum != store.UnknownChecksum || fetched.value == unreplicatedCopy || changes == nil || !changes.isBlockShared(offset)) {
+		return errUnprovenCopy
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 type secondary struct {
 	assignment control.MirrorAssignment
 	streams    sync.WaitGroup
+	// formerChanges are those of this process as the primary of the previous epoch, or nil.
+	formerChanges *changeMap
 
 	mutex  sync.Mutex
 	state  secondaryState
@@ -78,12 +81,12 @@ func (s *secondary) releaseStream() {
 // other. The caller has drained all calls of Write and Deallocate.
 func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
 	v.Resign()
-	v.changes.Store(nil)
+	formerChanges := v.changes.Swap(nil)
 	v.requiredLink.Store(nil)
 	v.locks.excludeChanges(v.getBounds())() // Waits for any repair in progress.
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.role, v.assignment = &secondary{assignment: assignment}, assignment
+	v.role, v.assignment = &secondary{assignment: assignment, formerChanges: formerChanges}, assignment
 }
 
 // Serve accepts streams until ctx ends. It returns once they have ended too, which Resign forces.
@@ -134,10 +137,15 @@ func (v *Volume) serveStream(socket *monitoredSocket) error {
 	}
 	defer s.releaseStream()
 
-	applier := applier{volume: v, outbox: newOutbox(transport)}
+	applier := applier{volume: v, outbox: newOutbox(transport), formerChanges: s.formerChanges}
+	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
 	go applier.outbox.runSender(func() {})
 	applier.sendReply(record{id: hello.id, value: uint64(v.store.FlushCounter())})
-	v.options.Logger.Info("stream from the primary ended", "epoch", hello.value, "error", applier.run())
+	err = applier.run()
+	v.options.Logger.Info("stream from the primary ended", "epoch", hello.value, "error", err)
+	if errors.Is(err, store.ErrFailed) {
+		v.options.Owner.FailStorage(err)
+	}
 	return nil
 }
 

@@ -18,6 +18,9 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/netfault"
@@ -37,6 +40,8 @@ type Owner interface {
 	AdoptState(state []byte) error
 	// DisconnectHosts closes all sessions of a primary that stays blocked, so that hosts try the other replica.
 	DisconnectHosts()
+	// FailStorage stops a secondary whose store has failed.
+	FailStorage(err error)
 	// GetHistory returns the history of the data. Replicas of different histories exchange nothing.
 	GetHistory() base.History
 }
@@ -78,10 +83,13 @@ type Volume struct {
 	link atomic.Pointer[link]
 	// requiredLink is the link that barriers wait for, once the secondary has caught up.
 	requiredLink atomic.Pointer[link]
-	// changes is nil until this primary has had a secondary. It is set under all range locks.
+	// changes is nil until this primary has had a secondary or has replaced one. It is set under all range locks.
 	changes      atomic.Pointer[changeMap]
 	resyncOffset atomic.Uint64
 	copiedBytes  atomic.Uint64
+	// unreadableBlocks gave a read error, which may be transient, when the secondary needed them.
+	unreadableBlocks blockSet
+	readErrorLog     rate.Sometimes
 
 	mutex      sync.Mutex
 	role       role
@@ -102,7 +110,7 @@ func (unassigned) end(error)                     {}
 
 // NewVolume returns a volume with no role.
 func NewVolume(options Options) *Volume {
-	return &Volume{options: options, store: options.Store, role: unassigned{}}
+	return &Volume{options: options, store: options.Store, role: unassigned{}, readErrorLog: rate.Sometimes{Interval: time.Minute}}
 }
 
 // GetStatus returns the replica's status.
@@ -157,7 +165,7 @@ func (v *Volume) attemptChange(change record) error {
 		link.enqueue(change)
 	}
 	if changes := v.changes.Load(); changes != nil {
-		changes.markRange(extent, v.issuedCounter.Load())
+		changes.recordChange(extent, v.issuedCounter.Load())
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"path/filepath"
 
@@ -251,25 +252,39 @@ func (s *inPlaceStore) Deallocate(extent base.DeviceRange) error {
 	})
 }
 
-func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset) error {
+// invalidChecksum is stored for UnknownChecksum. The hole under it does not match it.
+var invalidChecksum = ^computeChecksum(zeroBlock[:])
+
+func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset, sum uint32) error {
 	if err := validateRange(base.NewRange(offset, base.SectorSize), s.size); err != nil {
 		return err
 	}
 	defer s.lockRegion(offset).Unlock()
-	wrongChecksum := ^computeChecksum(zeroBlock[:])
+	stored := cmp.Or(checksum(sum), invalidChecksum)
 	return s.checksums.file.accessMapping(func() error {
-		s.checksums.entries[blockAt(offset)] = newChecksumPair(wrongChecksum, wrongChecksum)
+		s.checksums.entries[blockAt(offset)] = newChecksumPair(stored, stored)
 		return s.data.punchHole(int64(blockAt(offset).offset()), blockSize)
 	})
 }
 
 func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
+	sum, err := s.GetChecksum(offset)
+	return checksum(sum) == computeChecksum(content), err
+}
+
+func (s *inPlaceStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {
 	defer s.lockRegion(offset).Unlock()
 	var pairs [1]checksumPair
 	err := s.checksums.readEntries(pairs[:], blockAt(offset))
 	// An interrupted change leaves two candidates, and a zeroed entry none.
-	return pairs[0].isSettled() && pairs[0].current() == computeChecksum(content), err
+	if !pairs[0].isSettled() || pairs[0].current() == invalidChecksum {
+		return UnknownChecksum, err
+	}
+	return uint32(pairs[0].current()), err
 }
+
+// ListDamagedRanges returns none, because Open does not read the table.
+func (s *inPlaceStore) ListDamagedRanges() []base.DeviceRange { return nil }
 
 func (s *inPlaceStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
 	return describeAllocation(extent, s.size, s.findRunEnd)

@@ -56,6 +56,8 @@ type logStore struct {
 	segments segmentTable
 	// indexedRegions have a page in the index file. All others are holes.
 	indexedRegions roaring.Bitmap
+	// damagedRegions had an entry at Open that is neither a hole nor points at data.
+	damagedRegions roaring.Bitmap
 	// durable describes the last record that the index reflects. It has no changes.
 	durable    recordHeader
 	statistics Statistics

@@ -116,6 +116,26 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (is
 	return isMatch, err
 }
 
+func (s *logStore) GetChecksum(offset base.DeviceOffset) (sum uint32, err error) {
+	number := blockAt(offset)
+	err = s.accessIndex(func() error {
+		if _, stored := s.findBlock(number); stored != holeLocation && stored != invalidLocation {
+			sum = uint32(stored.checksum() ^ checksum(number))
+		}
+		return nil
+	})
+	return sum, err
+}
+
+func (s *logStore) ListDamagedRanges() (ranges []base.DeviceRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, region := range s.damagedRegions.ToArray() {
+		ranges = append(ranges, base.NewRange(base.DeviceOffset(region)*regionSize, regionSize))
+	}
+	return ranges
+}
+
 func (s *logStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
 	return describeAllocation(extent, s.options.Size, func(first blockNumber) (end blockNumber, isAllocated bool, err error) {
 		s.index.loadEntries(first)

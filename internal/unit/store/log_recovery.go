@@ -204,12 +204,15 @@ func (s *logStore) scanIndex() error {
 			block := blockNumber(region)*blocksPerRegion + index
 			stored := s.index.getLocation(block)
 			switch number := stored.slot().segment(); {
+			case stored == holeLocation:
 			case number == 0:
+				s.damagedRegions.Add(region)
 			case int(number) < len(t.states):
 				t.states[number].liveCount++
 				t.liveBlockCount++
 			default: // The log was truncated. When it grows, the entry must not point into a new segment.
 				s.index.setLocation(block, newLocation(lostSlot, stored.checksum()))
+				s.damagedRegions.Add(region)
 			}
 		}
 	}

@@ -110,11 +110,15 @@ func (s *logStore) Deallocate(extent base.DeviceRange) error {
 	})
 }
 
-func (s *logStore) InvalidateBlock(offset base.DeviceOffset) error {
+func (s *logStore) InvalidateBlock(offset base.DeviceOffset, sum uint32) error {
 	if err := validateRange(base.NewRange(offset, base.SectorSize), s.options.Size); err != nil {
 		return err
 	}
-	return s.appendDeallocation(blockAt(offset), blockAt(offset)+1, invalidLocation)
+	number, replacement := blockAt(offset), invalidLocation
+	if sum != UnknownChecksum {
+		replacement = newLocation(lostSlot, checksum(sum)^checksum(number))
+	}
+	return s.appendDeallocation(number, number+1, replacement)
 }
 
 func (s *logStore) appendDeallocation(first, end blockNumber, replacement location) error {

@@ -39,11 +39,15 @@ type Store interface {
 	// is proportional to the allocated part of extent.
 	Deallocate(extent base.DeviceRange) error
 	// InvalidateBlock makes the block that contains offset give a
-	// *ChecksumError until it is overwritten or deallocated.
-	InvalidateBlock(offset base.DeviceOffset) error
+	// *ChecksumError until it is overwritten or deallocated. sum becomes the result of GetChecksum.
+	InvalidateBlock(offset base.DeviceOffset, sum uint32) error
+	// GetChecksum returns the checksum of the last version of the corrupt block at offset, or UnknownChecksum.
+	GetChecksum(offset base.DeviceOffset) (uint32, error)
 	// MatchesChecksum reports whether the stored checksum of the corrupt block at offset
 	// identifies content as that block's last version. The caller excludes changes to it.
 	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
+	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
+	ListDamagedRanges() []base.DeviceRange
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
 	AllocationStatus(extent base.DeviceRange) (Allocation, error)
 	// Flush makes every Write and Deallocate that has returned durable,
@@ -67,6 +71,9 @@ type Store interface {
 	// Close flushes and releases the store. No other call may be in progress or follow.
 	Close() error
 }
+
+// UnknownChecksum is that of a block whose table entry is damaged.
+const UnknownChecksum = 0
 
 // FlushWaiter receives the result of a Flush that needed I/O.
 type FlushWaiter interface {

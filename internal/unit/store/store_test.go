@@ -108,7 +108,10 @@ func TestFlushCounter(t *testing.T) {
 func TestCorruptBlockIsAnErrorUntilOverwritten(t *testing.T) {
 	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
 		buffer := make([]byte, 3*blockSize)
-		for _, damage := range []func(*FaultInjector, base.DeviceOffset) error{(*FaultInjector).CorruptBlock, (*FaultInjector).InvalidateBlock} {
+		invalidateBlock := func(f *FaultInjector, offset base.DeviceOffset) error {
+			return f.InvalidateBlock(offset, UnknownChecksum)
+		}
+		for _, damage := range []func(*FaultInjector, base.DeviceOffset) error{(*FaultInjector).CorruptBlock, invalidateBlock} {
 			withStore(t, options, func(store Store) {
 				require.NoError(t, store.Write(fillSectors(buffer, 0, 1), 0))
 				require.NoError(t, damage(NewFaultInjector(store), blockSize))
@@ -136,7 +139,7 @@ func TestInvalidRangesAreRefused(t *testing.T) {
 				store.Write(zeroBlock[:], regionSize-base.SectorSize),
 				store.Write(zeroBlock[:], 1<<64-base.SectorSize),
 				store.Deallocate(base.DeviceRange{Start: blockSize}),
-				store.InvalidateBlock(regionSize),
+				store.InvalidateBlock(regionSize, UnknownChecksum),
 				statusError,
 			} {
 				if !errors.Is(err, ErrInvalidRange) {

@@ -1,0 +1,281 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/pki/pkitest"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
+)
+
+const testStoreSize = 64 << 20
+
+// testReplica is the Owner of a Volume, and a Store that injects faults under it.
+type testReplica struct {
+	store.Store
+	t       *testing.T
+	volume  *Volume
+	address control.Replica
+	// startReplacement returns an empty replica with the same name.
+	startReplacement func() *testReplica
+	// beforeRead and beforeWrite fail an access by returning an error.
+	beforeRead, beforeWrite atomic.Pointer[func(base.DeviceRange) error]
+}
+
+func (r *testReplica) ResendState() error       { return WaitFor(r.volume.Confirm) }
+func (r *testReplica) AdoptState([]byte) error  { return nil }
+func (r *testReplica) DisconnectHosts()         {}
+func (r *testReplica) FailStorage(err error)    { r.t.Error(err) }
+func (r *testReplica) GetHistory() base.History { return base.History{} }
+
+func runHook(hook *func(base.DeviceRange) error, transfer func([]byte, base.DeviceOffset) error, data []byte, offset base.DeviceOffset) error {
+	if hook != nil {
+		if err := (*hook)(base.NewRange(offset, uint64(len(data)))); err != nil {
+			return err
+		}
+	}
+	return transfer(data, offset)
+}
+
+func (r *testReplica) Read(buffer []byte, offset base.DeviceOffset) error {
+	return runHook(r.beforeRead.Load(), r.Store.Read, buffer, offset)
+}
+
+func (r *testReplica) Write(data []byte, offset base.DeviceOffset) error {
+	return runHook(r.beforeWrite.Load(), r.Store.Write, data, offset)
+}
+
+func newBlockRange(index, count int) base.DeviceRange {
+	return base.NewRange(base.DeviceOffset(index*base.BlockSize), uint64(count*base.BlockSize))
+}
+
+func (r *testReplica) saveRange(extent base.DeviceRange, value byte) {
+	require.NoError(r.t, r.volume.Write(bytes.Repeat([]byte{value}, int(extent.Length())), extent.Start))
+	require.NoError(r.t, WaitFor(r.volume.Flush))
+}
+
+func (r *testReplica) hasValue(extent base.DeviceRange, expected byte) bool {
+	data := make([]byte, extent.Length())
+	return r.Store.Read(data, extent.Start) == nil && bytes.Count(data, []byte{expected}) == len(data)
+}
+
+func (r *testReplica) requireValue(extent base.DeviceRange, expected byte) {
+	r.t.Helper()
+	if !r.hasValue(extent, expected) {
+		r.t.Fatalf("range %v of replica %s is unreadable or lacks the expected value %d", extent, r.address.Name, expected)
+	}
+}
+
+func (r *testReplica) waitUntilSynchronized() {
+	r.t.Helper()
+	testcluster.WaitUntil(r.t, "the pair is synchronized", func() bool { return r.volume.GetStatus().State == control.MirrorSynchronized })
+}
+
+// startPair returns a primary without a peer, and an empty replica without a role.
+func startPair(t *testing.T) (first, second *testReplica) {
+	t.Parallel()
+	authority := pkitest.NewAuthority(t)
+	var startReplica func(name string) *testReplica
+	startReplica = func(name string) *testReplica {
+		opened, err := store.Open(store.Options{Directory: t.TempDir(), Size: testStoreSize})
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		r := &testReplica{Store: opened, t: t, address: control.Replica{Name: name, MirrorAddress: listener.Addr().String()}}
+		r.startReplacement = func() *testReplica { return startReplica(name) }
+		r.volume = NewVolume(Options{
+			Store: r, Owner: r, Credentials: authority.IssueCredentials(pki.RoleUnit, name), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter),
+		})
+		ctx, cancel := context.WithCancel(context.Background())
+		result := make(chan error)
+		go func() { result <- r.volume.Serve(ctx, listener) }()
+		t.Cleanup(func() {
+			cancel()
+			r.volume.Resign()
+			require.NoError(t, <-result)
+			require.NoError(t, opened.Close())
+		})
+		return r
+	}
+	first, second = startReplica("a"), startReplica("b")
+	first.volume.BecomePrimary(control.MirrorAssignment{})
+	return first, second
+}
+
+func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
+	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address})
+	if primary.volume.GetStatus().WasSecondary {
+		primary.volume.Resign()
+		primary.volume.RecordPromotion(secondary.address.Name)
+	}
+	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: epoch, Peer: secondary.address})
+}
+
+// startSynchronizedPair returns a pair that has value 1 in extent.
+func startSynchronizedPair(t *testing.T, extent base.DeviceRange) (primary, secondary *testReplica) {
+	primary, secondary = startPair(t)
+	startEpoch(1, primary, secondary)
+	primary.waitUntilSynchronized()
+	primary.saveRange(extent, 1)
+	return primary, secondary
+}
+
+func (r *testReplica) failReadsWhile(block base.DeviceRange, isFailing func() bool) {
+	r.beforeRead.Store(new(func(extent base.DeviceRange) error {
+		if extent.Covers(block) && isFailing() {
+			return &store.ChecksumError{Offset: block.Start, ReadError: syscall.EIO}
+		}
+		return nil
+	}))
+}
+
+func TestResynchronizationRetriesAnUnreadableBlock(t *testing.T) {
+	primary, secondary := startPair(t)
+	primary.saveRange(newBlockRange(0, 8), 1)
+	var readCount atomic.Int32
+	primary.failReadsWhile(newBlockRange(3, 1), func() bool { return readCount.Add(1) <= 2 })
+	startEpoch(1, primary, secondary)
+	primary.waitUntilSynchronized()
+	secondary.requireValue(newBlockRange(0, 8), 1)
+}
+
+func TestBlockThatStayedUnreadableSurvivesAPromotion(t *testing.T) {
+	first, second := startPair(t)
+	first.saveRange(newBlockRange(0, 8), 1)
+	first.failReadsWhile(newBlockRange(3, 1), func() bool { return first.volume.GetStatus().Epoch < 2 })
+	startEpoch(1, first, second)
+	first.waitUntilSynchronized()
+	startEpoch(2, second, first)
+	second.waitUntilSynchronized()
+	first.requireValue(newBlockRange(0, 8), 1)
+	second.requireValue(newBlockRange(0, 8), 1)
+}
+
+func TestBlockWithoutAChecksumIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing.T) {
+	unchanged, changedByNew, changedByDeposed := newBlockRange(0, 1), newBlockRange(1, 1), newBlockRange(300, 1)
+	first, second := startSynchronizedPair(t, newBlockRange(0, 301))
+	second.volume.Resign()
+	second.volume.RecordPromotion(first.address.Name)
+	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
+	second.saveRange(changedByNew, 2)
+	require.NoError(t, first.volume.Write(make([]byte, base.BlockSize), changedByDeposed.Start))
+	for _, block := range []base.DeviceRange{unchanged, changedByNew, changedByDeposed} {
+		require.NoError(t, second.InvalidateBlock(block.Start, store.UnknownChecksum))
+	}
+	startEpoch(3, second, first)
+	second.waitUntilSynchronized()
+	for _, r := range []*testReplica{first, second} {
+		r.requireValue(unchanged, 1)
+		if r.hasValue(changedByNew, 1) || r.hasValue(changedByDeposed, 0) {
+			t.Errorf("replica %s has a stale or an unreplicated version", r.address.Name)
+		}
+	}
+}
+
+func TestScrubRepairsAHoleOfTheSecondary(t *testing.T) {
+	primary, secondary := startSynchronizedPair(t, newBlockRange(0, 1))
+	hole := newBlockRange(20, 1)
+	require.NoError(t, secondary.InvalidateBlock(hole.Start, store.UnknownChecksum))
+	require.NoError(t, primary.volume.newScrubWalk(t.Context(), 1<<30).run(t.Context(), primary.volume.getBounds()))
+	require.NoError(t, WaitFor(primary.volume.Confirm))
+	secondary.requireValue(hole, 0)
+	secondary.requireValue(newBlockRange(0, 1), 1)
+}
+
+func TestReplicasAgreeAfterAPartlyFailedDeallocation(t *testing.T) {
+	primary, secondary := startSynchronizedPair(t, newBlockRange(0, 4))
+	lost := newBlockRange(3, 1)
+	for _, r := range []*testReplica{primary, secondary} {
+		require.NoError(t, r.InvalidateBlock(lost.Start, store.UnknownChecksum))
+	}
+	require.ErrorIs(t, primary.volume.Deallocate(base.DeviceRange{Start: base.SectorSize, End: lost.Start + base.SectorSize}), errNoIntactCopy)
+	require.NoError(t, WaitFor(primary.volume.Flush))
+	for _, r := range []*testReplica{primary, secondary} {
+		r.requireValue(base.DeviceRange{Start: base.SectorSize, End: lost.Start}, 0)
+	}
+}
+
+func TestPartialWriteToACorruptBlockDoesNotEndAResynchronization(t *testing.T) {
+	written := newBlockRange(1000, 3)
+	primary, secondary := startSynchronizedPair(t, written)
+	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
+	primary.saveRange(newBlockRange(0, 1), 2)
+	require.NoError(t, secondary.InvalidateBlock(written.Start, store.UnknownChecksum))
+	var firstLink atomic.Pointer[link]
+	primary.beforeRead.Store(new(func(base.DeviceRange) error {
+		if !firstLink.CompareAndSwap(nil, primary.volume.link.Load()) {
+			return nil
+		}
+		return primary.volume.Write(bytes.Repeat([]byte{2}, int(written.Length())-base.SectorSize), written.Start+base.SectorSize)
+	}))
+	startEpoch(3, primary, secondary)
+	primary.waitUntilSynchronized()
+	secondary.requireValue(base.NewRange(written.Start, base.SectorSize), 1)
+	secondary.requireValue(base.DeviceRange{Start: written.Start + base.SectorSize, End: written.End}, 2)
+	if primary.volume.link.Load() != firstLink.Load() {
+		t.Error("the write ended the stream")
+	}
+}
+
+func TestResynchronizationFreesStaleDataFirst(t *testing.T) {
+	stale, current := newBlockRange(8192, 1), newBlockRange(0, 1024)
+	primary, secondary := startSynchronizedPair(t, stale)
+	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
+	require.NoError(t, primary.volume.Deallocate(stale))
+	primary.saveRange(current, 2)
+	secondary.beforeWrite.Store(new(func(base.DeviceRange) error {
+		if secondary.hasValue(stale, 1) {
+			return store.ErrNoSpace
+		}
+		return nil
+	}))
+	startEpoch(3, primary, secondary)
+	primary.waitUntilSynchronized()
+	secondary.requireValue(current, 2)
+}
+
+func TestInterruptedResynchronizationContinuesOnlyOnTheSameDisk(t *testing.T) {
+	for name, keepsDisk := range map[string]bool{"SameDisk": true, "EmptyDisk": false} {
+		t.Run(name, func(t *testing.T) {
+			primary, secondary := startPair(t)
+			written := base.DeviceRange{End: 14 << 20}
+			primary.saveRange(written, 1)
+			primary.volume.options.ResyncBytesPerSecond = 4 << 20
+			var isInterrupted, hasRestarted atomic.Bool
+			primary.beforeRead.Store(new(func(extent base.DeviceRange) error {
+				if isInterrupted.Load() && extent.Start == 0 {
+					hasRestarted.Store(true)
+				}
+				if primary.volume.GetStatus().Epoch == 1 && primary.volume.changes.Load().isBlockShared(0) {
+					isInterrupted.Store(true)
+					return syscall.ECANCELED
+				}
+				return nil
+			}))
+			startEpoch(1, primary, secondary)
+			testcluster.WaitUntil(t, "the resynchronization is interrupted", isInterrupted.Load)
+			secondary.volume.Resign()
+			primary.volume.Resign()
+			if !keepsDisk {
+				secondary = secondary.startReplacement()
+			}
+			startEpoch(2, primary, secondary)
+			primary.waitUntilSynchronized()
+			secondary.requireValue(written, 1)
+			if hasRestarted.Load() == keepsDisk {
+				t.Errorf("offset 0 was compared again: %t, expected %t", keepsDisk, !keepsDisk)
+			}
+		})
+	}
+}
