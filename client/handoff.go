@@ -35,6 +35,23 @@ type Observer interface {
 	HandleResize()
 }
 
+// FingerprintObserver is an Observer that confirms the stop of its guest to File.FetchFingerprint.
+type FingerprintObserver interface {
+	Observer
+	// GetFingerprint identifies the state in which the guest has stopped. hasStopped is false
+	// if the guest runs, or if a copy of its memory may lack something that this user has stored there.
+	GetFingerprint() (fingerprint uint64, hasStopped bool)
+}
+
+// getFingerprint is FingerprintObserver.GetFingerprint for any Observer, or none.
+func (f *File) getFingerprint() (fingerprint uint64, hasStopped bool) {
+	observer := f.getObserver()
+	if extended, ok := observer.(FingerprintObserver); ok {
+		return extended.GetFingerprint()
+	}
+	return 0, observer == nil || !observer.IsRunning()
+}
+
 // getObserver returns nil for a nil File too.
 func (f *File) getObserver() Observer {
 	if f == nil {
@@ -74,16 +91,42 @@ func (f *File) checkHandoff(ctx context.Context, stage companion.HandoffStage) e
 		_, err := server.CheckHandoff(ctx, reference, stage)
 		return err
 	})
+	f.updateDestinationRole(err, stage == companion.HANDOFF_START)
+	return err
+}
+
+// updateDestinationRole follows a call that may have revoked a destination, or with isTake made it the holder.
+func (f *File) updateDestinationRole(err error, isTake bool) {
 	f.inode.mutex.Lock()
 	defer f.inode.mutex.Unlock()
 	switch {
 	case !f.hasRole(companion.ROLE_DESTINATION): // A step has learned a newer role.
 	case errors.Is(err, companion.ERR_NO_HANDOFF), errors.Is(err, companion.ERR_BARRED):
 		f.attachment.role = companion.ROLE_REVOKED
-	case err == nil && stage == companion.HANDOFF_START:
+	case err == nil && isTake:
 		f.attachment.role = companion.ROLE_HOLDER
 	}
-	return err
+}
+
+// IsDestination reports whether the File has joined the image's members, and is not known to have taken or lost it.
+func (f *File) IsDestination() bool { return f.isInRole(companion.ROLE_DESTINATION) }
+
+// FetchFingerprint returns what the FingerprintObserver of the previous attachment has reported, or 0, for a File with
+// RequireHandoff that has not run its guest. A destination is revoked, with ErrNoHandoff, unless that attachment confirms its stop.
+func (f *File) FetchFingerprint(ctx context.Context) (fingerprint uint64, err error) {
+	err = f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) (err error) {
+		fingerprint, err = server.GetFingerprint(ctx, reference)
+		return err
+	})
+	f.updateDestinationRole(err, false)
+	return fingerprint, newPathError("fetch fingerprint", f.name, err)
+}
+
+// HasAttachment is false for an ordinary file, and for a File with OpenOptions.ReadOnly. Neither takes part in a handoff.
+func (f *File) HasAttachment() bool {
+	f.inode.mutex.Lock()
+	defer f.inode.mutex.Unlock()
+	return f.isImage()
 }
 
 // awaitHandoff completes an Open with RequireHandoff.
@@ -114,8 +157,13 @@ func (f *File) HasDestination(ctx context.Context) (hasDestination bool, err err
 
 // RecordHandoff syncs a File whose guest has ended as Observer.PrepareHandoff requires. Until the image
 // is taken again, that guest can then open it with RequireHandoff. Only Close may follow.
+// It does nothing if a FingerprintObserver does not confirm the guest's stop.
 func (f *File) RecordHandoff(ctx context.Context) error {
-	if !f.isInRole(companion.ROLE_HOLDER) {
+	fingerprint, hasStopped := uint64(0), true
+	if observer, ok := f.getObserver().(FingerprintObserver); ok {
+		fingerprint, hasStopped = observer.GetFingerprint()
+	}
+	if !hasStopped || !f.isInRole(companion.ROLE_HOLDER) {
 		return nil
 	}
 	err := f.Sync(ctx)
@@ -126,7 +174,7 @@ func (f *File) RecordHandoff(ctx context.Context) error {
 		return err
 	}
 	return newPathError("record handoff", f.name, f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) error {
-		return server.RecordHandoff(ctx, reference)
+		return server.RecordHandoff(ctx, reference, fingerprint)
 	}))
 }
 
@@ -178,6 +226,23 @@ func (s serverEvents) QueryHandoff(ctx context.Context, id base.FileID, owner st
 	case file != nil:
 		return file.prepareHandoff(ctx)
 	}
+	return s.answerWithoutFile(ctx, id, owner)
+}
+
+func (s serverEvents) QueryFingerprint(ctx context.Context, id base.FileID, owner string) companion.FingerprintAnswer {
+	file := s.client.findOpenFile(id, owner)
+	if file == nil {
+		return companion.FingerprintAnswer{Answer: s.answerWithoutFile(ctx, id, owner)}
+	}
+	fingerprint, hasStopped := file.getFingerprint()
+	if !hasStopped {
+		return companion.FingerprintAnswer{Answer: companion.HANDOFF_REFUSED}
+	}
+	return companion.FingerprintAnswer{Answer: companion.HANDOFF_READY, Fingerprint: fingerprint}
+}
+
+// answerWithoutFile answers for an attachment that has no open File.
+func (s serverEvents) answerWithoutFile(ctx context.Context, id base.FileID, owner string) companion.HandoffAnswer {
 	usage, err := s.client.getUsage(ctx, id, owner)
 	if err == nil && usage == companion.USAGE_ENDED {
 		return companion.HANDOFF_REFUSED

@@ -69,7 +69,6 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	node.SetReadinessCheck(func(context.Context) error { return attachments.cluster.Err() })
 	node.Logger.Info("exporting images", "nbd_socket", settings.NBDSocket)
 	sockets.finishDetaches()
-	server.adoptConnections(sockets)
 	server.startAccepting()
 	<-ctx.Done()
 	server.wait()

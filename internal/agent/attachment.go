@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/client"
-	"github.com/fencefs/fencefs/internal/vhostuser"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -62,7 +61,7 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 		a.phase = phaseEnding
 	}
 	if a.key.Protocol == ProtocolVhostUser {
-		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key))
+		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
 	}
 	return a
 }
@@ -143,12 +142,11 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	if err == nil {
 		err = a.openFileLocked(request.options)
 	}
+	if err == nil && a.disk != nil {
+		err = a.initializeDiskLocked(request)
+	}
 	if err != nil {
 		return err
-	}
-	if a.disk != nil {
-		a.disk.isNew.Store(true)
-		a.disk.recordStop(vhostuser.StopOrdered) // No ring has run yet.
 	}
 	opened := a.record
 	opened.ImageID, opened.IsReadOnly = a.imageID, a.file.Load().IsReadOnly()
@@ -254,7 +252,7 @@ func (a *attachment) endLocked() {
 		a.stopWatching()
 	}
 	if file := a.file.Load(); file != nil {
-		if a.disk != nil && a.disk.isOrdered() && isCurrentBoot(a.key.Peer.BootID) {
+		if a.disk != nil && isCurrentBoot(a.key.Peer.BootID) {
 			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
 		}
 		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
@@ -265,7 +263,8 @@ func (a *attachment) endLocked() {
 	if t.ctx.Err() != nil {
 		return // The record stays, so the next agent finishes this.
 	}
-	a.logFailure("cannot remove an attachment record", errors.Join(t.records.remove(a.key.getStoreKey()), os.RemoveAll(t.records.getOrderMarkerPath(a.key))))
+	a.logFailure("cannot remove an attachment record", errors.Join(
+		t.records.remove(a.key.getStoreKey()), os.RemoveAll(t.records.getOrderMarkerPath(a.key)), os.RemoveAll(t.records.getStopPath(a.key))))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 

@@ -31,6 +31,8 @@ type connection struct {
 	opened *attachment
 	// hasSibling means that the attachment has another connection, or has had one since the client closed this one.
 	hasSibling atomic.Bool
+	// isAdopted means that the keeper has held this vhost-user connection since the previous agent.
+	isAdopted bool
 }
 
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.

@@ -76,6 +76,12 @@ func (g *guestTable) isStartedWithoutMigration(uuid string) bool {
 	return isCurrentBoot(domain.BootID) && !domain.IsMigration
 }
 
+// isStartedByMigration reports whether libvirt has started the domain as the destination of a migration.
+func (g *guestTable) isStartedByMigration(uuid string) bool {
+	domain, err := g.domains.load(uuid)
+	return err == nil && isCurrentBoot(domain.BootID) && domain.IsMigration
+}
+
 // newWriteObserver returns the function to call before the first write of a connection of p, or nil.
 func (g *guestTable) newWriteObserver(p peer) func() {
 	if !g.mayBeIncoming(p) {

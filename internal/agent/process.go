@@ -74,6 +74,16 @@ func (p process) hasExited() bool {
 	return hasPollEvent(pidfd.Fd(), unix.POLLIN)
 }
 
+// kill needs CAP_KILL for a process of another user.
+func (p process) kill() error {
+	pidfd, err := p.openPIDFD()
+	if pidfd == nil {
+		return err
+	}
+	defer func() { _ = pidfd.Close() }()
+	return os.NewSyscallError("pidfd_send_signal", unix.PidfdSendSignal(int(pidfd.Fd()), unix.SIGKILL, nil, 0))
+}
+
 // waitForExit returns nil once p has exited.
 func (p process) waitForExit(ctx context.Context) error {
 	pidfd, err := p.openPIDFD()

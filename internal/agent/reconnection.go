@@ -21,8 +21,12 @@ func (d nbdDevice) Submit(requests []*block.Request) {
 	defer d.attachment.submitMutex.Unlock()
 	if !d.connection.hasSibling.Load() || d.connection.isOpen() {
 		d.device.Submit(requests)
-		return
+	} else {
+		failRequests(requests)
 	}
+}
+
+func failRequests(requests []*block.Request) {
 	for _, request := range requests {
 		request.Completer.Complete(syscall.EIO)
 	}

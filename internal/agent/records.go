@@ -77,6 +77,11 @@ func (r attachmentRecords) getOrderMarkerPath(key attachmentKey) string {
 	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("ordered-%x", sha256.Sum256([]byte(key.getStoreKey()))))
 }
 
+// getStopPath returns the path of a stopFile, which is in memory too.
+func (r attachmentRecords) getStopPath(key attachmentKey) string {
+	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("stopped-%x", sha256.Sum256([]byte(key.getStoreKey()))))
+}
+
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.
 func (r attachmentRecords) getSyncMarkerPath() string { return filepath.Join(r.directory, "synced") }
 

@@ -21,6 +21,7 @@ const orderPollInterval = time.Millisecond
 // it also tells the next agent. Without it, no destination is admitted (safety rule 8).
 type ringOrder struct {
 	markerPath string
+	stop       *stopFile
 	// isRequired makes requests complete in order. It is true while hasMarker is, and changes under mutex.
 	isRequired atomic.Bool
 	// checkRequests asks the session's watcher to call relax.
@@ -31,13 +32,14 @@ type ringOrder struct {
 	running   *vhostuser.Session // Nil while the rings are stopped.
 	// mayBePaused means that the rings were started by a reconnection, which QEMU does for a paused guest too.
 	mayBePaused bool
+	isQEMU      bool // The front end of running.
 	// changeCount outdates an answer of the servers that no destination is attached.
 	changeCount uint64
 }
 
-func newRingOrder(markerPath string) *ringOrder {
+func newRingOrder(markerPath string, stop *stopFile) *ringOrder {
 	_, err := os.Stat(markerPath)
-	o := &ringOrder{markerPath: markerPath, hasMarker: err == nil, checkRequests: make(chan struct{}, 1)}
+	o := &ringOrder{markerPath: markerPath, stop: stop, hasMarker: err == nil, checkRequests: make(chan struct{}, 1)}
 	o.isRequired.Store(o.hasMarker)
 	return o
 }
@@ -50,10 +52,25 @@ func sendSignal(events chan<- struct{}) {
 	}
 }
 
-func (o *ringOrder) isOrdered() bool {
+func (o *ringOrder) getRunningSession() *vhostuser.Session {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.hasMarker
+	return o.running
+}
+
+// hasOutdatedBases reports whether QEMU may have a paused guest, with ring indices that no destination could load.
+func (o *ringOrder) hasOutdatedBases() (activity vhostuser.Activity, isOutdated bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.hasOutdatedBasesLocked()
+}
+
+func (o *ringOrder) hasOutdatedBasesLocked() (activity vhostuser.Activity, isOutdated bool) {
+	if o.running == nil || !o.mayBePaused || !o.isQEMU {
+		return activity, false
+	}
+	activity, isKnown := o.running.GetActivity()
+	return activity, !isKnown || !activity.HasRun && activity.HasInheritedRequests
 }
 
 // IsRunning implements client.Observer.
@@ -63,10 +80,10 @@ func (o *ringOrder) IsRunning() bool {
 	return o.running != nil && (!o.mayBePaused || o.running.HasNewRequest())
 }
 
-func (o *ringOrder) recordStart(session *vhostuser.Session, mayBePaused bool) {
+func (o *ringOrder) recordStart(session *vhostuser.Session, mayBePaused, isQEMU bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.running, o.mayBePaused = session, mayBePaused
+	o.running, o.mayBePaused, o.isQEMU = session, mayBePaused, isQEMU
 	sendSignal(o.checkRequests)
 }
 
@@ -110,7 +127,13 @@ func (o *ringOrder) requireOrder() (isOrdered bool) {
 	if !wasRequired {
 		sendSignal(o.checkRequests)
 	}
-	if !o.hasMarker && o.running != nil && o.running.IsOrdered() {
+	switch activity, isOutdated := o.hasOutdatedBasesLocked(); {
+	case o.running == nil:
+		return o.hasMarker && o.stop.getRecord().IsComplete
+	case isOutdated:
+		return false
+	case activity.HasLogGap && !activity.HasRun: // It may have been saved without an agent, with other rings than it has now.
+	case !o.hasMarker && o.running.IsOrdered():
 		o.createMarkerLocked()
 	}
 	return o.hasMarker

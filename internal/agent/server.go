@@ -68,11 +68,26 @@ func (s *server) listen(settings config.Agent, node *daemon.Node, isSocketShared
 		return nil, err
 	}
 	s.serveSocket(listener, nil)
-	return sockets, sockets.restore()
+	held := s.keeper.Adopt() // Before a new connection is passed to the keeper.
+	err = sockets.restore()
+	if err == nil {
+		s.adoptConnections(held, sockets)
+	}
+	return sockets, err
 }
 
 // startAccepting lets the sockets serve their clients.
 func (s *server) startAccepting() { close(s.ready) }
+
+// waitUntilReady returns false if the agent ends before startAccepting.
+func (s *server) waitUntilReady() bool {
+	select {
+	case <-s.ready:
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
+}
 
 // wait returns once every socket and connection is closed, which follows the end of s.ctx.
 func (s *server) wait() { s.goroutines.Wait() }
@@ -89,9 +104,8 @@ func (s *server) serveSocket(listener *net.UnixListener, socket *imageSocket) {
 func (s *server) acceptConnections(listener *net.UnixListener, socket *imageSocket, serve func(*net.UnixConn)) {
 	defer closeListener(listener)
 	defer context.AfterFunc(s.ctx, func() { closeListener(listener) })()
-	select {
-	case <-s.ready:
-	case <-s.ctx.Done():
+	isVhostUser := socket != nil && socket.Protocol == ProtocolVhostUser
+	if !isVhostUser && !s.waitUntilReady() {
 		return
 	}
 	for {

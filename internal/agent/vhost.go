@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 )
@@ -21,9 +20,11 @@ const (
 	destinationPollInterval = time.Second
 	// sizePollInterval makes up for a lost report of a resize.
 	sizePollInterval = time.Minute
+	// guestActivityTimeout is how long a guest may ignore completions before it is treated as paused.
+	guestActivityTimeout = 2 * time.Second
 )
 
-// vhostDisk is the part of a vhost-user attachment that outlasts its connections. It implements client.Observer.
+// vhostDisk is the part of a vhost-user attachment that outlasts its connections. It implements client.FingerprintObserver.
 type vhostDisk struct {
 	*ringOrder
 	// sessionMutex makes a connection wait for the requests of its predecessor, which it would repeat.
@@ -33,8 +34,8 @@ type vhostDisk struct {
 	sizeRequests chan struct{}
 }
 
-func newVhostDisk(markerPath string) *vhostDisk {
-	return &vhostDisk{ringOrder: newRingOrder(markerPath), sizeRequests: make(chan struct{}, 1)}
+func newVhostDisk(markerPath, stopPath string) *vhostDisk {
+	return &vhostDisk{ringOrder: newRingOrder(markerPath, loadStopFile(stopPath)), sizeRequests: make(chan struct{}, 1)}
 }
 
 func (d *vhostDisk) HandleResize() { sendSignal(d.sizeRequests) }
@@ -42,10 +43,16 @@ func (d *vhostDisk) HandleResize() { sendSignal(d.sizeRequests) }
 // vhostBackend implements vhostuser.Backend for one connection.
 type vhostBackend struct {
 	*device
-	ctx        context.Context
-	disk       *vhostDisk
-	session    *vhostuser.Session
-	isReadOnly bool
+	ctx           context.Context
+	disk          *vhostDisk
+	session       *vhostuser.Session
+	conn          *net.UnixConn
+	peer          peer
+	guests        *guestTable
+	isReadOnly    bool
+	hasAttachment bool
+	// isOutdated means that the running rings do not continue the image's last stop.
+	isOutdated bool
 	// observeStart, unless nil, is called when the rings start, which ends a migration.
 	observeStart func()
 	lastStop     vhostuser.StopKind
@@ -59,30 +66,25 @@ func (b *vhostBackend) GetProperties() block.Properties {
 	return properties
 }
 
-// MustCompleteInOrder is always true for a read-only disk, since it has no attachment that a destination could ask.
-func (b *vhostBackend) MustCompleteInOrder() bool { return b.isReadOnly || b.disk.isRequired.Load() }
-
-func (b *vhostBackend) HandleStart() error {
-	err := b.file.TakeOver(b.ctx)
-	if err != nil && !errors.Is(err, client.ErrNoHandoff) && !errors.Is(err, client.ErrOwnershipLost) {
-		return err
-	}
-	b.attachment.logFailure("a migration's destination is revoked; its requests fail", err)
-	if b.observeStart != nil {
-		b.observeStart()
-	}
-	b.disk.recordStart(b.session, b.mayBePaused)
-	b.mayBePaused = false
-	return nil
+// MustCompleteInOrder is always true for a disk without an attachment, about which no destination can ask.
+func (b *vhostBackend) MustCompleteInOrder() bool {
+	return !b.hasAttachment || b.disk.isRequired.Load()
 }
 
-// HandleStop syncs, because QEMU sends no flush when it stops a guest. After a failure the client still has the writes.
-func (b *vhostBackend) HandleStop(kind vhostuser.StopKind) {
-	if kind != vhostuser.StopDisconnected && !b.isReadOnly {
-		_ = b.convertError(ignoreIfDone(b.ctx, b.file.Sync(b.ctx))) // It logs the error.
+// Submit saves each write to such a disk before it completes, for the same reason.
+func (b *vhostBackend) Submit(requests []*block.Request) {
+	if b.isOutdated {
+		failRequests(requests)
+		return
 	}
-	b.lastStop = kind
-	b.disk.recordStop(kind)
+	if !b.hasAttachment {
+		for _, request := range requests {
+			if isModifying(request) {
+				request.Flags |= block.FUA
+			}
+		}
+	}
+	b.device.Submit(requests)
 }
 
 func (b *vhostBackend) ReportFault(err error) {
@@ -93,15 +95,22 @@ func (b *vhostBackend) ReportFault(err error) {
 func (b *vhostBackend) watchImage(ctx context.Context) {
 	sizeTicker := time.NewTicker(sizePollInterval)
 	defer sizeTicker.Stop()
+	var baseTimeout <-chan time.Time
 	for {
 		var destinationTimeout <-chan time.Time
 		mustRepeat := b.disk.relax(func() (bool, error) { return b.file.HasDestination(ctx) })
 		if mustRepeat {
 			destinationTimeout = time.After(destinationPollInterval)
 		}
+		if _, isOutdated := b.disk.hasOutdatedBases(); isOutdated && baseTimeout == nil {
+			baseTimeout = time.After(guestActivityTimeout)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-baseTimeout:
+			baseTimeout = nil
+			b.refreshBases()
 		case <-destinationTimeout:
 		case <-b.disk.checkRequests:
 		case <-b.disk.sizeRequests:
@@ -109,6 +118,13 @@ func (b *vhostBackend) watchImage(ctx context.Context) {
 		case <-sizeTicker.C:
 			b.updateSize(ctx)
 		}
+	}
+}
+
+// refreshBases makes the QEMU of a guest that seems paused reconnect, because only then does it read the used indices again.
+func (b *vhostBackend) refreshBases() {
+	if activity, isOutdated := b.disk.hasOutdatedBases(); isOutdated && activity.IsDrained && !activity.IsLogging {
+		_ = b.conn.CloseRead() // It fails only if the connection has ended.
 	}
 }
 
@@ -120,15 +136,15 @@ func (b *vhostBackend) updateSize(ctx context.Context) {
 	}
 }
 
-// serveVhostSocket serves vhost-user-blk until listener is closed.
+// serveVhostSocket serves vhost-user-blk until listener is closed. It accepts before the agent is ready, so that the keeper gets the connections.
 func (s *server) serveVhostSocket(listener *net.UnixListener, socket *imageSocket) {
 	s.goroutines.Go(func() {
-		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, socket) })
+		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, socket, false) })
 	})
 }
 
 // serveVhostConnection closes conn and channel. For an adopted connection, socket is nil if it has been detached.
-func (s *server) serveVhostConnection(conn, channel *net.UnixConn, socket *imageSocket) {
+func (s *server) serveVhostConnection(conn, channel *net.UnixConn, socket *imageSocket, isAdopted bool) {
 	kept := keptConnection{s, conn}
 	defer func() {
 		if s.ctx.Err() == nil {
@@ -147,7 +163,9 @@ func (s *server) serveVhostConnection(conn, channel *net.UnixConn, socket *image
 		options := vhostuser.Options{Serial: socket.Image, Channel: channel}
 		if c.peer.isSystemQEMU {
 			options.Keeper = kept
+			kept.Hold(channel)
 		}
+		c.isAdopted = isAdopted
 		err = c.serveVhostUser(conn, options)
 	}
 	if ignoreIfDone(s.ctx, err) != nil {
@@ -160,6 +178,9 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 	s, socket := c.server, c.socket
 	releaseSlots := sync.OnceFunc(c.releaseSlots)
 	defer releaseSlots()
+	if !s.waitUntilReady() {
+		return context.Cause(s.ctx)
+	}
 	key := attachmentKey{Image: socket.Image, Peer: c.peer.process, Tag: string(socket.Role), Protocol: ProtocolVhostUser, SocketPath: socket.Path}
 	options := s.guests.chooseOpenOptions(c.peer, key.Tag)
 	if !options.ReadOnly {
@@ -190,7 +211,12 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 	isReconnection := !a.disk.isNew.Swap(false)
 	b := &vhostBackend{
 		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
+		conn: conn, peer: c.peer, guests: c.server.guests, hasAttachment: a.file.Load().HasAttachment(),
 		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
+	}
+	if c.isAdopted {
+		a.disk.stop.markComplete()
+		options.Bases = a.disk.stop.getRecord().Bases
 	}
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)

@@ -52,8 +52,8 @@ func (k keptConnection) Hold(channel *net.UnixConn) {
 func (k keptConnection) Release() { k.server.keeper.Release(getDescriptor(k.conn)) }
 
 // adoptConnections serves the vhost-user connections that the keeper has held since the previous agent.
-func (s *server) adoptConnections(sockets *socketTable) {
-	for _, files := range s.keeper.Adopt() {
+func (s *server) adoptConnections(held [][]int, sockets *socketTable) {
+	for _, files := range held {
 		var connections [2]*net.UnixConn // The front end's, and its back-end channel if it has one.
 		var err error
 		for index, file := range files[:min(len(files), len(connections))] {
@@ -66,6 +66,6 @@ func (s *server) adoptConnections(sockets *socketTable) {
 			continue
 		}
 		socket := sockets.findSocket(connections[0].LocalAddr().String())
-		s.goroutines.Go(func() { s.serveVhostConnection(connections[0], connections[1], socket) })
+		s.goroutines.Go(func() { s.serveVhostConnection(connections[0], connections[1], socket, true) })
 	}
 }

@@ -25,12 +25,15 @@ func (o *Ownership) clearHandoff() { o.HasHandoff, o.HandoffGuestID = false, "" 
 type RecordHandoff struct {
 	File       base.FileID
 	Attachment base.AttachmentID
+	// Fingerprint identifies the state in which the guest has stopped, or is 0.
+	Fingerprint uint64 `since:"3"`
 }
 
 func (c RecordHandoff) apply(s *State) (None, error) {
 	ownership := s.GetOwnership(c.File)
 	if ownership.GetRole(c.Attachment) == RoleHolder {
 		ownership.HasHandoff, ownership.HandoffGuestID = true, ownership.findAttachment(c.Attachment).GuestID
+		ownership.HandoffFingerprint = c.Fingerprint
 		s.storeOwnership(c.File, ownership)
 	}
 	return None{}, nil

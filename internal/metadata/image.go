@@ -22,6 +22,8 @@ type Image struct {
 	// HasHandoff means that the last holder was the guest HandoffGuestID, and ended ready for a handoff.
 	HasHandoff     bool   `since:"2"`
 	HandoffGuestID string `since:"2"`
+	// HandoffFingerprint is that of the last RecordHandoff. It outlasts HasHandoff, for the guest that has taken the image.
+	HandoffFingerprint uint64 `since:"3"`
 }
 
 // CreateImage creates a thin image, or an ordinary sparse file if Shared.

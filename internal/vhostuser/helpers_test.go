@@ -57,10 +57,12 @@ func newTestBackend() *testBackend {
 func (b *testBackend) GetProperties() block.Properties {
 	return block.Properties{Size: b.size.Load(), IsReadOnly: b.isReadOnly}
 }
-func (b *testBackend) HandleStart() error        { return nil }
-func (b *testBackend) HandleStop(kind StopKind)  { b.stops <- kind }
-func (b *testBackend) MustCompleteInOrder() bool { return b.isInOrder.Load() }
-func (b *testBackend) ReportFault(err error)     { b.faults <- err }
+func (b *testBackend) PrepareStart() error                   { return nil }
+func (b *testBackend) HandleIdle()                           {}
+func (b *testBackend) HandleStart(Fingerprint) error         { return nil }
+func (b *testBackend) HandleStop(kind StopKind, _ RingState) { b.stops <- kind }
+func (b *testBackend) MustCompleteInOrder() bool             { return b.isInOrder.Load() }
+func (b *testBackend) ReportFault(err error)                 { b.faults <- err }
 
 func (b *testBackend) Submit(requests []*block.Request) {
 	for _, request := range requests {

@@ -10,13 +10,17 @@ import (
 )
 
 // serveMessage applies message, and replies once the queues are in the state that it asks for.
-func (s *Session) serveMessage(ctx context.Context, message *protocol.Message) error {
+func (s *Session) serveMessage(ctx context.Context, message *protocol.Message, isPeeked bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.setHeld(isPeeked)
 	reply, err := s.applyMessage(ctx, message)
 	defer reply.CloseFiles()
 	if err == nil {
 		err = s.synchronizeQueues(ctx)
+	}
+	if err == nil && isPeeked {
+		err = protocol.ConsumePeekedMessage(s.connection)
 	}
 	if err != nil {
 		return err
@@ -28,8 +32,11 @@ func (s *Session) serveMessage(ctx context.Context, message *protocol.Message) e
 		err = sendMessage(s.connection, reply)
 	}
 	s.announceSize()
-	if err == nil && s.isIdle && s.options.Keeper != nil {
-		s.options.Keeper.Hold(s.channel)
+	if err == nil && s.isIdle {
+		s.setHeld(true)
+		if message.Request == protocol.GetRingBase {
+			s.backend.HandleIdle()
+		}
 	}
 	return err
 }
@@ -58,6 +65,7 @@ func (s *Session) applyMessage(ctx context.Context, message *protocol.Message) (
 	case protocol.SetOwner, protocol.ResetOwner, protocol.SetProtocolFeatures, protocol.SetLogFile, protocol.SetConfig:
 	case protocol.SetFeatures:
 		s.isIdle, err = false, message.Decode(&s.features)
+		s.hasLogGap = s.hasLogGap && s.isLogging()
 	case protocol.SetMemoryTable:
 		err = s.setMemory(ctx, message)
 	case protocol.SetInflightFile:
@@ -234,7 +242,7 @@ func (s *Session) setRingNotifier(ctx context.Context, message *protocol.Message
 	}
 	switch message.Request {
 	case protocol.SetRingKick:
-		s.isIdle, r.kick, notifier = false, notifier, r.kick
+		s.isIdle, r.isInUse, r.kick, notifier = false, true, notifier, r.kick
 	case protocol.SetRingCall:
 		r.call, notifier = notifier, r.call
 		s.updateQueueSettings()

@@ -42,9 +42,11 @@ type queue struct {
 	isUntracked  bool // inflight is private, so only in-order completion survives a reconnection.
 	reportFault  func(error)
 	// hasNewRequest is set once the available index differs from initialAvailableEnd, its value at the start.
-	hasNewRequest       *atomic.Bool
-	initialAvailableEnd uint16
-	drained             chan struct{} // Closed once the queue is stopping and activeCount is 0.
+	hasNewRequest        *atomic.Bool
+	initialAvailableEnd  uint16
+	initialUsedEvent     uint16
+	hasInheritedRequests bool
+	drained              chan struct{} // Closed once the queue is stopping and activeCount is 0.
 
 	// Used only by handleKick.
 	batch []*block.Request
@@ -87,6 +89,7 @@ const (
 // the front end has set, which is that used index, and says nothing about out-of-order completions.
 func (q *queue) start(kick eventFile) error {
 	q.usedIndex, q.initialAvailableEnd = q.ring.UsedIndex.Load(), q.ring.AvailableIndex.Load()
+	q.initialUsedEvent, q.hasInheritedRequests = q.ring.UsedEvent.Load(), q.usedIndex != q.initialAvailableEnd
 	recovered, err := q.inflight.recoverRequests(&q.ring, q.usedIndex)
 	if err != nil {
 		return err

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 	"github.com/fencefs/fencefs/internal/virtio"
@@ -47,23 +45,19 @@ const (
 // Backend is the device of a Session, and the observer of its rings.
 type Backend interface {
 	block.Device
+	// PrepareStart precedes the settings of rings that are about to start. QEMU waits for it before it runs the guest.
+	PrepareStart() error
 	// HandleStart precedes the first request after all rings have been stopped. An error ends the connection.
-	HandleStart() error
+	HandleStart(fingerprint Fingerprint) error
 	// HandleStop follows the last request of the last running ring. The front end waits for it.
-	HandleStop(kind StopKind)
+	// With StopDisconnected, state has only the result of Session.GetUnchangedFingerprint.
+	HandleStop(kind StopKind, state RingState)
+	// HandleIdle follows the last reply of a stop. The front end then reads the whole dirty log, whatever happens to this process.
+	HandleIdle()
 	// MustCompleteInOrder is called on the data path. While it returns true, each ring completes its requests in order.
 	MustCompleteInOrder() bool
 	// ReportFault reports a ring that has stopped because it is malformed. It must not block.
 	ReportFault(err error)
-}
-
-// Keeper passes an idle connection to the next process if this one ends. The front end
-// repeats all its settings before it starts a ring, so a new Session can continue from there.
-type Keeper interface {
-	// Hold reports that the connection is idle. channel is its back-end channel, or nil.
-	Hold(channel *net.UnixConn)
-	// Release precedes the reading of a message, to which another process could not reply.
-	Release()
 }
 
 // Options modify a Session.
@@ -74,6 +68,8 @@ type Options struct {
 	Keeper Keeper
 	// Channel is the back-end channel of a connection that a Keeper has held, or nil.
 	Channel *net.UnixConn
+	// Bases are those of a stop that the previous process may not have finished reporting on that connection.
+	Bases []uint16
 }
 
 // Session is one connection of a front end.
@@ -95,7 +91,10 @@ type Session struct {
 	isStarted  bool // Between Backend.HandleStart and Backend.HandleStop.
 	channel    *net.UnixConn
 	// isIdle is false from the first message that prepares the start of the rings until all of them are stopped.
-	isIdle bool
+	isIdle     bool
+	isHeld     bool // By Options.Keeper.
+	wasStarted bool // isStarted has been true.
+	hasLogGap  bool // See Activity.
 	// reportedSize is the size that the front end has read, or has been told to read, on this connection.
 	reportedSize int64
 }
@@ -108,6 +107,7 @@ type ring struct {
 	kick          eventFile // noEventFile while the ring is stopped.
 	call, failure eventFile
 	isEnabled     bool
+	isInUse       bool // From its kick until all rings have stopped.
 
 	queue *queue // Nil unless the ring is being served.
 	// After a queue has stopped: its used index, and its isOrdered.
@@ -119,7 +119,7 @@ type ring struct {
 func NewSession(connection *net.UnixConn, backend Backend, options Options) *Session {
 	return &Session{
 		connection: connection, backend: backend, options: options,
-		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, reportedSize: -1,
+		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, isHeld: true, reportedSize: -1,
 	}
 }
 
@@ -129,35 +129,16 @@ func (s *Session) Serve(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { _ = s.connection.SetReadDeadline(time.Now()) })() // A shutdown would reach the Keeper too.
 	defer s.close(ctx)
 	for {
-		message, err := s.readMessage()
+		message, isPeeked, err := s.receiveMessage()
 		if err != nil {
 			return err
 		}
-		err = s.serveMessage(ctx, &message)
+		err = s.serveMessage(ctx, &message, isPeeked)
 		message.CloseFiles()
 		if err != nil {
 			return fmt.Errorf("vhost-user request %d: %w", message.Request, err)
 		}
 	}
-}
-
-func (s *Session) readMessage() (protocol.Message, error) {
-	if s.isIdle && s.options.Keeper != nil {
-		raw, err := s.connection.SyscallConn()
-		if err == nil {
-			err = raw.Read(isReadable)
-		}
-		if err != nil {
-			return protocol.Message{}, err
-		}
-		s.options.Keeper.Release()
-	}
-	return protocol.ReadMessage(s.connection)
-}
-
-func isReadable(socket uintptr) bool {
-	_, _, err := unix.Recvfrom(int(socket), make([]byte, 1), unix.MSG_PEEK)
-	return !errors.Is(err, unix.EAGAIN)
 }
 
 func (s *Session) close(ctx context.Context) {
@@ -168,10 +149,11 @@ func (s *Session) close(ctx context.Context) {
 			r.queue.beginStop(false) // The front end reads the used index as soon as it sees the connection end.
 		}
 	}
+	state := RingState{Fingerprint: s.getUnchangedFingerprintLocked()}
 	err := s.stopQueues(ctx)
 	if s.isStarted {
 		s.isStarted = false
-		s.backend.HandleStop(StopDisconnected)
+		s.backend.HandleStop(StopDisconnected, state)
 	}
 	if err != nil {
 		return // A read may still fill the guest's memory, so that stays mapped until the process exits.
@@ -194,7 +176,11 @@ func (s *Session) getRing(index uint32) (*ring, error) {
 		return nil, fmt.Errorf("ring %d exceeds the limit of %d queues", index, maxQueueCount)
 	}
 	for len(s.rings) <= int(index) {
-		s.rings = append(s.rings, &ring{index: len(s.rings), kick: noEventFile, call: noEventFile, failure: noEventFile})
+		r := &ring{index: len(s.rings), kick: noEventFile, call: noEventFile, failure: noEventFile}
+		if r.index < len(s.options.Bases) {
+			r.base = s.options.Bases[r.index]
+		}
+		s.rings = append(s.rings, r)
 	}
 	return s.rings[index], nil
 }
@@ -230,9 +216,13 @@ func (s *Session) synchronizeQueues(ctx context.Context) error {
 			kind = StopOrdered
 		}
 		s.isStarted = false
-		s.backend.HandleStop(kind)
+		s.backend.HandleStop(kind, s.getRingState())
+		for _, r := range s.rings {
+			r.isInUse = false
+		}
+		return ctx.Err() // HandleStop may have been interrupted.
 	}
-	return ctx.Err() // HandleStop may have been interrupted.
+	return nil
 }
 
 func (s *Session) newQueueSettings(r *ring) queueSettings {
@@ -245,7 +235,7 @@ func (s *Session) newQueueSettings(r *ring) queueSettings {
 	if s.features&virtio.BlockFeatureFlush == 0 {
 		settings.disk.modificationFlags = block.FUA
 	}
-	if s.features&protocol.FeatureLogAll != 0 {
+	if s.isLogging() {
 		settings.log = getDirtyLog(s.log)
 	}
 	return settings
@@ -259,14 +249,17 @@ func (s *Session) runQueue(r *ring) error {
 	case r.queue != nil:
 		r.queue.updateSettings(s.newQueueSettings(r))
 		return nil
-	case s.features&protocol.FeatureLogAll != 0 && s.log.bytes == nil:
+	case s.isLogging() && s.log.bytes == nil:
 		return nil // SetLogBase starts it.
 	case !s.isStarted:
-		err := s.backend.HandleStart()
+		err := s.backend.HandleStart(s.getRingState().Fingerprint)
 		if err != nil {
 			return err
 		}
-		s.isStarted = true
+		if s.isLogging() && !s.wasStarted {
+			s.markAllMemory()
+		}
+		s.isStarted, s.wasStarted = true, true
 	}
 	failure := r.failure
 	reportFault := func(err error) {
@@ -283,8 +276,7 @@ func (s *Session) runQueue(r *ring) error {
 		q.inflight, q.isUntracked = newPrivateInflightTable(r.size), true
 	}
 	var err error
-	translate := s.memory.translateFrontendAddress
-	q.ring, err = virtio.NewRing(r.size, translate(r.addresses.Descriptors), translate(r.addresses.Available), translate(r.addresses.Used))
+	q.ring, err = s.mapRing(r)
 	if err == nil {
 		faultError := s.memory.catchFault(func() { err = q.start(r.kick) })
 		err = errors.Join(err, faultError)

@@ -317,6 +317,9 @@ func TestDirtyLogHasEveryWrittenPage(t *testing.T) {
 		for _, address := range []int{usedAddress, statusesAddress, dataAddress, dataAddress + 4096, regionSize} {
 			expected |= 1 << (address / protocol.LogPageSize)
 		}
+		if isReconnection { // QEMU has discarded the marks of the previous connection.
+			expected = 1<<(memorySize/protocol.LogPageSize) - 1
+		}
 		if actual := binary.LittleEndian.Uint64(log); actual != expected {
 			t.Errorf("the log is %#x, expected %#x", actual, expected)
 		}
@@ -362,7 +365,8 @@ func TestConnectionIsKeptOnlyWhileAnotherSessionCouldContinueIt(t *testing.T) {
 		{func() { g.callBackend(protocol.GetFeatures, nil) }, true},
 		{func() { g.callBackend(protocol.SetFeatures, nil, g.features) }, false},
 		{g.startRing, false},
-		{func() { g.callBackend(protocol.SetRingEnable, nil, protocol.RingState{}) }, false},
+		{func() { g.callBackend(protocol.SetRingEnable, nil, protocol.RingState{}) }, true},
+		{g.enableRing, false},
 		{func() { g.stopRing() }, true},
 	} {
 		step.run()

@@ -72,6 +72,20 @@ func (l serialLog) requireProgress(t *testing.T) {
 	}
 }
 
+func (l serialLog) countWrites() int {
+	output, _ := os.ReadFile(string(l))
+	return bytes.Count(output, []byte("."))
+}
+
+// requireError waits until the guest has got an I/O error or wrong data.
+func (l serialLog) requireError(t *testing.T) {
+	t.Helper()
+	testcluster.WaitUntil(t, "the guest gets an I/O error", func() bool {
+		output, _ := os.ReadFile(string(l))
+		return bytes.Contains(output, []byte("E"))
+	})
+}
+
 // machine is a system QEMU that runs bootProgram.
 type machine struct {
 	t                       *testing.T

@@ -1,8 +1,11 @@
 package agent_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,8 +46,9 @@ unshare --net --mount sh -c 'mount -t sysfs sysfs /sys; exec libvirtd' &
 exec 3<&0
 while :; do
 	"$BINARY" agent --config "/etc/fencefs/$NAME/config.toml" &
-	read -r _ <&3 || exit
+	read -r request <&3 || exit
 	kill -KILL $!
+	[ "$request" != stop ] || read -r _ <&3 || exit
 done &
 wait $! # As process 1, it also reaps QEMU.`
 
@@ -83,7 +87,7 @@ const sharedMemoryXML = `<memoryBacking><source type='memfd'/><access mode='shar
 type hypervisor struct {
 	t         *testing.T
 	directory string
-	// restartRequests kills and restarts the agent for each line.
+	// restartRequests kills and restarts the agent for each line. After "stop", the restart waits for the next line.
 	restartRequests *os.File
 }
 
@@ -256,4 +260,49 @@ func TestLibvirtRunsAVhostUserDisk(t *testing.T) {
 	s.serial.requireProgress(t)
 	requireToolFailure(t, s.first.newVirshCommand("restore", savePath), "vhost")
 	s.serial.requireProgress(t)
+}
+
+func TestLibvirtResumesTheSourceOfARefusedDestination(t *testing.T) {
+	s := startLibvirtScenario(t)
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, vhostDiskTemplate, filepath.Dir(formatDomainSocketPath(guestUUID))+"/"+imageName+"@vhost.sock"))
+	s.serial.requireProgress(t)
+
+	// The source sends its memory through a proxy, which waits until the source's agent is dead.
+	listenPath := "/run/migration"
+	proxy, err := net.Listen("unix", s.first.getPath(listenPath))
+	require.NoError(t, err)
+	defer proxy.Close()
+	require.NoError(t, errors.Join(os.Chmod(s.first.getPath(listenPath), 0o666), os.Chmod(s.second.getPath("/run"), 0o777)))
+	migration, result := s.first.newVirshCommand("migrate", "--live", "vm", s.second.getURI(), "unix://"+listenPath), make(chan error, 1)
+	go func() {
+		result <- migration.Run()
+		proxy.Close()
+	}()
+	source, err := proxy.Accept()
+	require.NoError(t, err)
+	defer source.Close()
+	destination, err := net.Dial("unix", s.second.getPath(listenPath))
+	require.NoError(t, err)
+	defer destination.Close()
+	_, err = io.CopyN(destination, source, 16<<10) // The first pages follow the start of the dirty log.
+	require.NoError(t, err)
+	_, err = fmt.Fprintln(s.first.restartRequests, "stop")
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "the agent is dead", func() bool {
+		conn, err := net.Dial("unix", s.first.getPath("/run/fencefs/nbd.sock"))
+		return err != nil || conn.Close() != nil
+	})
+	go func() { _, _ = io.Copy(destination, source) }()
+	go func() { _, _ = io.Copy(source, destination) }()
+	if <-result == nil {
+		t.Fatal("the migration has succeeded without the source's agent")
+	}
+
+	_, err = fmt.Fprintln(s.first.restartRequests)
+	require.NoError(t, err)
+	s.serial.requireProgress(t)
+	if output, _ := os.ReadFile(s.second.getPath("output")); !strings.Contains(string(output), "destination is revoked") {
+		t.Error("the migration has failed before the switchover")
+	}
+	s.migrate(s.first, s.second)
 }

@@ -3,7 +3,6 @@ package agent_test
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -40,6 +39,14 @@ func (s *guestScenario) bootVhostGuest() *machine {
 func (s *guestScenario) waitForLog(hostIndex int, text string) {
 	s.t.Helper()
 	testcluster.WaitUntil(s.t, "the agent logs "+text, func() bool { return bytes.Contains(s.Agents[hostIndex].ReadLogTail(1<<16), []byte(text)) })
+}
+
+func (s *guestScenario) waitForReordering(hostIndex int) {
+	s.t.Helper()
+	testcluster.WaitUntil(s.t, "requests may complete out of order", func() bool {
+		markers, _ := filepath.Glob(filepath.Join(s.Agents[hostIndex].RuntimeDirectory, "ordered-*"))
+		return len(markers) == 0
+	})
 }
 
 // saveMemory pauses the guest, and returns the arguments that restore it.
@@ -80,19 +87,13 @@ func TestVhostUserRestoreNeedsAnOrderlyEnd(t *testing.T) {
 	stale := startMachine(t, s.describeVhostMachine(0, restoreArguments...))
 	stale.waitForStatus("query-status", "paused")
 	stale.execute("cont", nil)
-	testcluster.WaitUntil(t, "the copy gets an I/O error", func() bool {
-		output, _ := os.ReadFile(string(stale.serial))
-		return bytes.Contains(output, []byte("E"))
-	})
+	stale.serial.requireError(t)
 	s.waitForLog(0, "destination is revoked")
 	stale.kill()
 	guest.serial.requireProgress(t)
 
 	t.Log("memory that was saved while the agent was dead may lack requests")
-	testcluster.WaitUntil(t, "requests may complete out of order again", func() bool {
-		markers, _ := filepath.Glob(filepath.Join(s.Agents[1].RuntimeDirectory, "ordered-*"))
-		return len(markers) == 0
-	})
+	s.waitForReordering(1)
 	s.Agents[1].Kill()
 	restoreArguments = guest.saveMemory()
 	guest.kill()
@@ -114,17 +115,19 @@ func TestVhostUserDestinationNeedsTheSourcesAgent(t *testing.T) {
 	s.Agents[0].Kill()
 	source.migrateTo(destination)
 	s.resumeAgent(0, source)
-	destination.resume()
-	source.kill()
+	destination.execute("cont", nil)
+	destination.serial.requireError(t)
+	s.waitForLog(1, "destination is revoked")
+	destination.kill()
+	source.resume()
 
 	t.Log("a guest that was paused while its agent was dead migrates later")
-	source = destination
-	source.disableTimer() // QEMU cannot load a ring in which a request has completed since the pause.
-	s.Agents[1].Kill()
+	source.disableTimer()
+	s.Agents[0].Kill()
 	source.execute("stop", nil)
-	s.resumeAgent(1, source)
+	s.resumeAgent(0, source)
 	source.enableTimer()
-	destination = startMachine(t, s.describeVhostMachine(0, incomingArguments...))
+	destination = startMachine(t, s.describeVhostMachine(1, incomingArguments...))
 	source.migrateTo(destination)
 	destination.resume()
 }

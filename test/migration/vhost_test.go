@@ -64,9 +64,18 @@ func TestVhostUserMigrationSurvivesFaults(t *testing.T) {
 	s.cluster.StartAll()
 
 	for range *roundTripCount {
-		t.Log("complete the migration while the source's agent is dead")
-		s.migrate(s.cluster.Agents[s.agentIndex].Kill)
+		t.Log("complete the migration while the source's agent is dead: the destination is revoked, and the source resumes")
+		destination := s.startMigration()
+		s.cluster.Agents[s.agentIndex].Kill()
+		source := s.finishMigration(destination)
+		s.execute(destination, "cont", nil, nil)
+		if info := s.cluster.RunCLI("image", "info", "disk"); !strings.Contains(info, "barred") {
+			t.Fatalf("the destination is not revoked:\n%s", info)
+		}
+		destination.Kill()
 		s.cluster.StartAll()
+		s.machine, s.agentIndex = source, 1-s.agentIndex
+		s.resumeGuest()
 	}
 	s.checkVhostFileSystem()
 }

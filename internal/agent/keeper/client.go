@@ -20,10 +20,11 @@ const (
 	CommandName = "keep-connections"
 
 	// replyTimeout bounds every wait for the keeper.
-	replyTimeout = 10 * time.Second
+	replyTimeout    = 10 * time.Second
+	restartInterval = 200 * time.Millisecond
 )
 
-// Client is the agent's side. It starts a keeper when it first needs one.
+// Client is the agent's side. It starts a keeper when it first needs one, and replaces one that ends.
 type Client struct {
 	// Dial connects to the keeper's socket, and Listen replaces it.
 	Dial   func() (*net.UnixConn, error)
@@ -31,6 +32,7 @@ type Client struct {
 
 	mutex  sync.Mutex
 	keeper *net.UnixConn
+	held   heldConnections // What the keeper should have.
 }
 
 // Adopt returns the files of the connections that the previous agent has left. The keeper holds each until Release.
@@ -53,6 +55,7 @@ func (c *Client) connectLocked() (connections [][]int, err error) {
 		var message protocol.Message
 		message, err = protocol.ReadMessage(c.keeper)
 		if err == nil && message.Request != requestHold {
+			go c.watchKeeper(c.keeper)
 			return connections, nil
 		}
 		if len(message.Files) > 0 {
@@ -102,17 +105,15 @@ func (c *Client) startKeeperLocked() error {
 }
 
 // Hold makes the keeper hold files, of which the first is a connection, in place of those that it has for that connection.
-func (c *Client) Hold(files []int) (err error) {
+func (c *Client) Hold(files []int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.keeper != nil {
-		err = c.sendLocked(requestHold, files[0], files)
+	message, err := c.replaceHeldLocked(requestHold, files[0], files)
+	if err == nil && c.keeper != nil {
+		err = c.sendLocked(message)
 	}
 	if c.keeper == nil {
-		err = c.startKeeperLocked()
-		if err == nil {
-			err = c.sendLocked(requestHold, files[0], files)
-		}
+		err = c.replaceKeeperLocked()
 	}
 	if err != nil {
 		return fmt.Errorf("pass a connection to 'fencefs agent %s': %w", CommandName, err)
@@ -124,17 +125,70 @@ func (c *Client) Hold(files []int) (err error) {
 func (c *Client) Release(connection int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.keeper != nil {
-		_ = c.sendLocked(requestRelease, connection, nil) // A keeper that has failed holds nothing.
+	message, err := c.replaceHeldLocked(requestRelease, connection, nil)
+	if err == nil && c.keeper != nil {
+		_ = c.sendLocked(message) // A keeper that has failed holds nothing.
 	}
 }
 
-func (c *Client) sendLocked(request protocol.Request, connection int, files []int) error {
+// replaceHeldLocked applies request to c.held, with duplicates of files, and returns its message.
+func (c *Client) replaceHeldLocked(request protocol.Request, connection int, files []int) (message protocol.Message, err error) {
 	var status unix.Stat_t
-	err := errors.Join(unix.Fstat(connection, &status), c.keeper.SetWriteDeadline(time.Now().Add(replyTimeout)))
+	err = unix.Fstat(connection, &status)
+	if err != nil {
+		return message, os.NewSyscallError("fstat", err)
+	}
+	message = protocol.NewMessage(request, 0, connectionID(status.Ino))
+	for _, file := range files {
+		duplicate, err := unix.FcntlInt(uintptr(file), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			message.CloseFiles()
+			return message, os.NewSyscallError("fcntl", err)
+		}
+		message.Files = append(message.Files, duplicate)
+	}
+	if c.held == nil {
+		c.held = heldConnections{}
+	}
+	c.held.applyMessage(connectionID(status.Ino), message)
+	return message, nil
+}
+
+// replaceKeeperLocked passes every held connection to a new keeper.
+func (c *Client) replaceKeeperLocked() error {
+	err := c.startKeeperLocked()
+	for _, message := range c.held {
+		if err == nil {
+			err = c.sendLocked(message)
+		}
+	}
+	return err
+}
+
+// watchKeeper replaces keeper, which sends nothing after its list, once its connection has ended.
+func (c *Client) watchKeeper(keeper *net.UnixConn) {
+	_ = keeper.SetReadDeadline(time.Time{})
+	_, _ = keeper.Read(make([]byte, 1))
+	for c.recoverFromEnd(keeper) != nil {
+		time.Sleep(restartInterval)
+	}
+}
+
+func (c *Client) recoverFromEnd(ended *net.UnixConn) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.keeper == ended {
+		c.disconnectLocked()
+	}
+	if c.keeper != nil || len(c.held) == 0 {
+		return nil
+	}
+	return c.replaceKeeperLocked()
+}
+
+func (c *Client) sendLocked(message protocol.Message) error {
+	err := c.keeper.SetWriteDeadline(time.Now().Add(replyTimeout))
 	if err == nil {
-		message := protocol.NewMessage(request, 0, connectionID(status.Ino))
-		message.Files = files
 		err = protocol.WriteMessage(c.keeper, message)
 	}
 	if err != nil {

@@ -38,6 +38,18 @@ const (
 // connectionID is the inode number of a connection's socket.
 type connectionID uint64
 
+// heldConnections has the last requestHold of each connection, and owns its files.
+type heldConnections map[connectionID]protocol.Message
+
+func (held heldConnections) applyMessage(id connectionID, message protocol.Message) {
+	previous := held[id]
+	previous.CloseFiles()
+	delete(held, id)
+	if message.Request == requestHold && len(message.Files) > 0 {
+		held[id] = message
+	}
+}
+
 // Run is the keeper's process. It serves one agent at a time, and returns once it has neither an agent nor a connection.
 func Run() error {
 	generic, err := net.FileListener(os.NewFile(listenerDescriptor, "listener"))
@@ -45,7 +57,7 @@ func Run() error {
 	if !isUnix {
 		return errors.Join(errors.New("only the agent can start this command"), err)
 	}
-	held := map[connectionID]protocol.Message{}
+	held := heldConnections{}
 	for {
 		agent, err := acceptWithTimeout(listener)
 		removeClosedConnections(held)
@@ -68,7 +80,7 @@ func acceptWithTimeout(listener *net.UnixListener) (*net.UnixConn, error) {
 	return listener.AcceptUnix()
 }
 
-func removeClosedConnections(held map[connectionID]protocol.Message) {
+func removeClosedConnections(held heldConnections) {
 	maps.DeleteFunc(held, func(_ connectionID, message protocol.Message) bool {
 		eventCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(message.Files[0]), Events: unix.POLLRDHUP}}, 0)
 		if eventCount > 0 {
@@ -79,7 +91,7 @@ func removeClosedConnections(held map[connectionID]protocol.Message) {
 }
 
 // serveAgent continues to read after a failed write, because a dead agent may have left messages.
-func serveAgent(agent *net.UnixConn, held map[connectionID]protocol.Message) {
+func serveAgent(agent *net.UnixConn, held heldConnections) {
 	defer func() { _ = agent.Close() }()
 	for _, message := range held {
 		_ = protocol.WriteMessage(agent, message)
@@ -95,11 +107,6 @@ func serveAgent(agent *net.UnixConn, held map[connectionID]protocol.Message) {
 			message.CloseFiles()
 			return
 		}
-		previous := held[id]
-		previous.CloseFiles()
-		delete(held, id)
-		if message.Request == requestHold && len(message.Files) > 0 {
-			held[id] = message
-		}
+		held.applyMessage(id, message)
 	}
 }

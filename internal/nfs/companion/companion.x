@@ -271,6 +271,23 @@ struct handoff_result {
 
 /* REPORT_RESIZE is procedure 3 of that program. It takes the usage_arguments of an open, and returns a status_result. */
 
+/* QUERY_FINGERPRINT is procedure 4 of that program. It takes the usage_arguments of the holder. */
+struct fingerprint_answer {
+    handoff_answer answer;
+    unsigned hyper fingerprint;
+};
+
+struct fingerprint_arguments {
+    attachment_reference reference;
+    unsigned hyper fingerprint;
+};
+
+struct fingerprint_result {
+    status status;
+    /* 0 if the source has given none. */
+    unsigned hyper fingerprint;
+};
+
 const MAX_CHALLENGE_LENGTH = 1024;
 
 struct challenge_arguments {
@@ -322,6 +339,8 @@ program COMPANION_PROGRAM {
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
         role_result CHECK_HANDOFF(handoff_arguments) = 24;
         role_result RECORD_HANDOFF(attachment_reference) = 25;
+        fingerprint_result GET_FINGERPRINT(attachment_reference) = 26;
+        role_result RECORD_FINGERPRINT(fingerprint_arguments) = 27;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
     } = 1;

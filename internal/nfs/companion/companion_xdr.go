@@ -2671,6 +2671,175 @@ done:
 
 const HandoffResultEncodedSizeBytes = 4
 
+// Type definition "fingerprint_answer".
+
+type FingerprintAnswer struct {
+	Answer      HandoffAnswer
+	Fingerprint uint64
+}
+
+func (m *FingerprintAnswer) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Answer
+		var m HandoffAnswer
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Fingerprint
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *FingerprintAnswer) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Answer
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Fingerprint
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const FingerprintAnswerEncodedSizeBytes = 12
+
+// Type definition "fingerprint_arguments".
+
+type FingerprintArguments struct {
+	Reference   AttachmentReference
+	Fingerprint uint64
+}
+
+func (m *FingerprintArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.Fingerprint
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *FingerprintArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Reference
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Fingerprint
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const FingerprintArgumentsEncodedSizeBytes = 40
+
+// Type definition "fingerprint_result".
+
+type FingerprintResult struct {
+	Status      Status
+	Fingerprint uint64
+}
+
+func (m *FingerprintResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Fingerprint
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *FingerprintResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Fingerprint
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const FingerprintResultEncodedSizeBytes = 12
+
 const MAX_CHALLENGE_LENGTH = 1024
 
 // Type definition "challenge_arguments".
@@ -3050,6 +3219,8 @@ type CompanionProgram interface {
 	CompanionV1ReleaseAttachment(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1CheckHandoff(context.Context, *HandoffArguments) (*RoleResult, error)
 	CompanionV1RecordHandoff(context.Context, *AttachmentReference) (*RoleResult, error)
+	CompanionV1GetFingerprint(context.Context, *AttachmentReference) (*FingerprintResult, error)
+	CompanionV1RecordFingerprint(context.Context, *FingerprintArguments) (*RoleResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 }
@@ -3501,6 +3672,60 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1RecordHandoff(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 26:
+				var a0 AttachmentReference
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1GetFingerprint(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(12)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 27:
+				var a0 FingerprintArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1RecordFingerprint(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

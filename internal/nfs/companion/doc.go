@@ -49,6 +49,10 @@
 // a layout. A holder that ends ready for a handoff sends RECORD_HANDOFF before CLOSE, so that
 // a destination may open after it.
 //
+// From cluster version 3, a fingerprint identifies the state in which the guest has stopped. RECORD_FINGERPRINT is
+// RECORD_HANDOFF with one. GET_FINGERPRINT returns the recorded one, or else asks the holder with QUERY_FINGERPRINT.
+// It revokes a destination whose holder has not seen the guest stop, or is silent for a lease.
+//
 // # First write
 //
 // On an image, TAKE_ATTACHMENT recalls or fences every other client's layout, revokes

@@ -2,6 +2,7 @@ package companion
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fencefs/fencefs/internal/oncrpc"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	procedureCheckHandoff = iota + 24
 	procedureRecordHandoff
+	procedureGetFingerprint
+	procedureRecordFingerprint
 )
 
 // The calls that the leader sends on a client's back channel, besides GetUsageProcedure.
@@ -18,6 +21,8 @@ var (
 	QueryHandoffProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 2}
 	// ReportResizeProcedure takes the UsageArguments of an open, and returns a StatusResult.
 	ReportResizeProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 3}
+	// QueryFingerprintProcedure takes the UsageArguments of a holder, and returns a FingerprintAnswer.
+	QueryFingerprintProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 4}
 )
 
 // CheckHandoff revokes a destination, with ERR_NO_HANDOFF, unless the older members are ready for stage.
@@ -25,8 +30,21 @@ func (c Client) CheckHandoff(ctx context.Context, reference AttachmentReference,
 	return c.callForRole(ctx, procedureCheckHandoff, &HandoffArguments{reference, stage})
 }
 
-// RecordHandoff reports that a holder has ended ready for a handoff.
-func (c Client) RecordHandoff(ctx context.Context, reference AttachmentReference) error {
-	_, err := c.callForRole(ctx, procedureRecordHandoff, &reference)
+// RecordHandoff reports that a holder has ended ready for a handoff. Before cluster version 3 it omits fingerprint.
+func (c Client) RecordHandoff(ctx context.Context, reference AttachmentReference, fingerprint uint64) error {
+	_, err := c.callForRole(ctx, procedureRecordFingerprint, &FingerprintArguments{reference, fingerprint})
+	if errors.Is(err, ERR_UNSUPPORTED) {
+		_, err = c.callForRole(ctx, procedureRecordHandoff, &reference)
+	}
 	return err
+}
+
+// GetFingerprint returns the fingerprint of the source of an attachment, which is 0 before cluster version 3.
+func (c Client) GetFingerprint(ctx context.Context, reference AttachmentReference) (uint64, error) {
+	var result FingerprintResult
+	err := c.call(ctx, procedureGetFingerprint, &reference, &result, &result.Status)
+	if errors.Is(err, ERR_UNSUPPORTED) || errors.Is(err, oncrpc.ErrProcedureUnavailable) {
+		return 0, nil
+	}
+	return result.Fingerprint, err
 }

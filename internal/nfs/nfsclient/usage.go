@@ -15,6 +15,7 @@ import (
 type AttachmentHandler interface {
 	GetUsage(ctx context.Context, file base.FileID, owner string) (companion.Usage, error)
 	QueryHandoff(ctx context.Context, file base.FileID, owner string, stage companion.HandoffStage) companion.HandoffAnswer
+	QueryFingerprint(ctx context.Context, file base.FileID, owner string) companion.FingerprintAnswer
 	HandleResize(file base.FileID, owner string)
 }
 
@@ -52,6 +53,13 @@ func dispatchAttachmentCall(ctx context.Context, handler AttachmentHandler, requ
 			return nil, err
 		}
 		return &companion.HandoffResult{Answer: handler.QueryHandoff(ctx, base.FileID(query.File), string(query.Owner), query.Stage)}, nil
+	case companion.QueryFingerprintProcedure.Number:
+		var arguments companion.UsageArguments
+		err := nfs.Unmarshal(request.Arguments, &arguments)
+		if err != nil {
+			return nil, err
+		}
+		return new(handler.QueryFingerprint(ctx, base.FileID(arguments.File), string(arguments.Owner))), nil
 	case companion.ReportResizeProcedure.Number:
 		var arguments companion.UsageArguments
 		err := nfs.Unmarshal(request.Arguments, &arguments)

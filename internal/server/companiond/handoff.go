@@ -26,3 +26,25 @@ func (s *service) CompanionV1RecordHandoff(_ context.Context, reference *compani
 		return err
 	})
 }
+
+func (s *service) CompanionV1RecordFingerprint(_ context.Context, arguments *companion.FingerprintArguments) (*companion.RoleResult, error) {
+	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
+		if c.GetClusterVersion() < base.ClusterVersion3 {
+			return companion.ERR_UNSUPPORTED
+		}
+		_, err := metastore.Propose(c.Leader, metadata.RecordHandoff{File: file, Attachment: id, Fingerprint: arguments.Fingerprint})
+		return err
+	})
+}
+
+func (s *service) CompanionV1GetFingerprint(ctx context.Context, reference *companion.AttachmentReference) (*companion.FingerprintResult, error) {
+	var fingerprint uint64
+	result, err := s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) (err error) {
+		if c.GetClusterVersion() < base.ClusterVersion3 {
+			return companion.ERR_UNSUPPORTED
+		}
+		fingerprint, err = c.GetFingerprint(ctx, file, id)
+		return err
+	})
+	return &companion.FingerprintResult{Status: result.Status, Fingerprint: fingerprint}, err
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -58,7 +59,50 @@ func (c *Coordinator) CheckHandoff(ctx context.Context, file base.FileID, id bas
 	if err != nil || isReady {
 		return err
 	}
-	_, err = metastore.Propose(c.Leader, metadata.RefuseDestination{File: file, Attachment: id})
+	return c.refuseDestination(file, id)
+}
+
+// GetFingerprint returns the fingerprint of the state in which the source of an attachment has stopped the guest.
+// It revokes a destination, and fails with metadata.ErrNoHandoff, unless the holder or its RecordHandoff confirms that stop.
+func (c *Coordinator) GetFingerprint(ctx context.Context, file base.FileID, id base.AttachmentID) (fingerprint uint64, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	answer, err := repeatQuery(ctx, c, HandoffPending, func() (HandoffAnswer, error) {
+		ownership := c.GetOwnership(file)
+		holders := ownership.ListAttachments(func(role metadata.Role) bool { return role == metadata.RoleHolder })
+		switch role := ownership.GetRole(id); {
+		case !role.IsMember():
+			return HandoffRefused, fmt.Errorf("%w: attachment %d is %s", metadata.ErrOwnershipLost, id, role)
+		case role == metadata.RoleHolder, hasRecordedHandoff(ownership, id):
+			fingerprint = ownership.HandoffFingerprint
+			return HandoffReady, nil
+		case len(holders) == 0:
+			return HandoffRefused, nil
+		}
+		// The destination may be the guest's only copy, so an agent gets a lease to restart.
+		answer := c.queryMemberClient(ctx, holders[0], c.config.LeaseTime, func(ctx context.Context, client base.ClientID) (answer HandoffAnswer, err error) {
+			answer, fingerprint, err = c.config.Recaller.QueryFingerprint(ctx, client, file, holders[0].Owner)
+			return answer, err
+		})
+		if answer != HandoffReady && hasRecordedHandoff(c.GetOwnership(file), id) {
+			answer = HandoffPending // The holder has ended meanwhile.
+		}
+		return answer, nil
+	})
+	if err != nil || answer == HandoffReady {
+		return fingerprint, err
+	}
+	return 0, c.refuseDestination(file, id)
+}
+
+func hasRecordedHandoff(ownership *metadata.Ownership, id base.AttachmentID) bool {
+	return slices.ContainsFunc(ownership.Attachments, func(attachment metadata.Attachment) bool {
+		return attachment.ID == id && ownership.HasHandoffFor(attachment.GuestID)
+	})
+}
+
+func (c *Coordinator) refuseDestination(file base.FileID, id base.AttachmentID) error {
+	_, err := metastore.Propose(c.Leader, metadata.RefuseDestination{File: file, Attachment: id})
 	if err != nil {
 		return err
 	}
@@ -79,14 +123,21 @@ func (c *Coordinator) askOlderMembers(ctx context.Context, file base.FileID, id 
 		}
 		hasReadyMember = hasReadyMember || answer == HandoffReady
 	}
-	ownership := c.GetOwnership(file)
-	index := slices.IndexFunc(ownership.Attachments, func(attachment metadata.Attachment) bool { return attachment.ID == id })
-	return stage == HandoffStart || hasReadyMember || index >= 0 && ownership.HasHandoffFor(ownership.Attachments[index].GuestID), nil
+	return stage == HandoffStart || hasReadyMember || hasRecordedHandoff(c.GetOwnership(file), id), nil
 }
 
 func (c *Coordinator) queryHandoff(ctx context.Context, member metadata.Attachment, stage HandoffStage) HandoffAnswer {
+	return c.queryMemberClient(ctx, member, 0, func(ctx context.Context, client base.ClientID) (HandoffAnswer, error) {
+		return c.config.Recaller.QueryHandoff(ctx, client, member.File, member.Owner, stage)
+	})
+}
+
+// queryMemberClient calls query once, unless member is gone or its client has been silent for at least minSilenceTimeout.
+func (c *Coordinator) queryMemberClient(
+	ctx context.Context, member metadata.Attachment, minSilenceTimeout time.Duration, query func(context.Context, base.ClientID) (HandoffAnswer, error),
+) HandoffAnswer {
 	client, isMember := c.findMemberClient(member)
-	untilSilent := c.getSilenceTimeout(client.Stock) - c.GetSilenceTime(client.ID)
+	untilSilent := max(minSilenceTimeout, c.getSilenceTimeout(client.Stock)) - c.GetSilenceTime(client.ID)
 	switch {
 	case !isMember:
 		return handoffGone
@@ -97,7 +148,7 @@ func (c *Coordinator) queryHandoff(ctx context.Context, member metadata.Attachme
 	if !client.Stock {
 		queryContext, cancel := context.WithTimeout(ctx, untilSilent)
 		defer cancel()
-		answer, err = c.config.Recaller.QueryHandoff(queryContext, client.ID, member.File, member.Owner, stage)
+		answer, err = query(queryContext, client.ID)
 	}
 	switch {
 	case errors.Is(err, ErrCannotAnswer):

@@ -104,6 +104,10 @@ func (f *fixture) QueryHandoff(context.Context, base.ClientID, base.FileID, stri
 	return 0, ErrCannotAnswer
 }
 
+func (f *fixture) QueryFingerprint(context.Context, base.ClientID, base.FileID, string) (HandoffAnswer, uint64, error) {
+	return 0, 0, ErrCannotAnswer
+}
+
 func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
 	return ErrCannotAnswer
 }

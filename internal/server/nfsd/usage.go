@@ -43,6 +43,17 @@ func (s *Server) QueryHandoff(
 	return answersByWireValue[result.Answer], err
 }
 
+// QueryFingerprint implements coordinator.Recaller.
+func (s *Server) QueryFingerprint(ctx context.Context, client base.ClientID, file base.FileID, owner string) (coordinator.HandoffAnswer, uint64, error) {
+	var result companion.FingerprintAnswer
+	err := s.callClient(ctx, client, companion.QueryFingerprintProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &result)
+	if errors.Is(err, oncrpc.ErrProcedureUnavailable) { // An older client can only say that it does not run the guest.
+		answer, err := s.QueryHandoff(ctx, client, file, owner, coordinator.HandoffStart)
+		return answer, 0, err
+	}
+	return answersByWireValue[result.Answer], result.Fingerprint, err
+}
+
 // ReportResize implements coordinator.Recaller.
 func (s *Server) ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error {
 	arguments := companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}

@@ -108,15 +108,55 @@ func ReadMessage(connection *net.UnixConn) (message Message, err error) {
 	if err != nil {
 		return message, err
 	}
-	message.Request = Request(binary.LittleEndian.Uint32(header[:]))
-	message.Flags = binary.LittleEndian.Uint32(header[4:])
-	payloadSize := binary.LittleEndian.Uint32(header[8:])
-	if message.Flags&versionMask != FlagVersion1 || payloadSize > maxPayloadSize {
-		return message, fmt.Errorf("not a vhost-user message: request %#x has flags %#x and a payload of %d bytes", message.Request, message.Flags, payloadSize)
+	payloadSize, err := message.decodeHeader(header[:])
+	if err != nil {
+		return message, err
 	}
 	message.Payload = make([]byte, payloadSize)
 	_, err = io.ReadFull(connection, message.Payload)
 	return message, err
+}
+
+// ringStateMessageSize is the size of a message whose payload is a RingState.
+const ringStateMessageSize = headerSize + 8
+
+// PeekMessage waits for a message and leaves it unread. The result has no files, and has its payload only if that
+// has the size of a RingState. It is the zero Message if only ReadMessage can tell more.
+func PeekMessage(connection *net.UnixConn) (message Message, err error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return message, err
+	}
+	encoded, byteCount := make([]byte, ringStateMessageSize), 0
+	err = raw.Read(func(socket uintptr) bool {
+		var peekError error
+		byteCount, _, peekError = unix.Recvfrom(int(socket), encoded, unix.MSG_PEEK)
+		return !errors.Is(peekError, unix.EAGAIN)
+	})
+	if byteCount < headerSize {
+		return message, err
+	}
+	payloadSize, err := message.decodeHeader(encoded)
+	if byteCount == len(encoded) && headerSize+payloadSize == ringStateMessageSize {
+		message.Payload = encoded[headerSize:]
+	}
+	return message, err
+}
+
+// ConsumePeekedMessage reads a message whose payload PeekMessage has returned. After an error it is still unread.
+func ConsumePeekedMessage(connection *net.UnixConn) error {
+	_, err := connection.Read(make([]byte, ringStateMessageSize))
+	return err
+}
+
+func (message *Message) decodeHeader(header []byte) (payloadSize uint32, err error) {
+	message.Request = Request(binary.LittleEndian.Uint32(header))
+	message.Flags = binary.LittleEndian.Uint32(header[4:])
+	payloadSize = binary.LittleEndian.Uint32(header[8:])
+	if message.Flags&versionMask != FlagVersion1 || payloadSize > maxPayloadSize {
+		err = fmt.Errorf("not a vhost-user message: request %#x has flags %#x and a payload of %d bytes", message.Request, message.Flags, payloadSize)
+	}
+	return payloadSize, err
 }
 
 // NewConnection turns a received file descriptor into a connection. It closes the descriptor.

@@ -1,0 +1,162 @@
+package agent_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/virtio"
+)
+
+const outdatedGuestMessage = "has been used since this copy of the guest ran"
+
+func (s *guestScenario) restoreVhostGuest(hostIndex int, arguments []string) *machine {
+	s.t.Helper()
+	guest := startMachine(s.t, s.describeVhostMachine(hostIndex, arguments...))
+	guest.waitForStatus("query-status", "paused")
+	return guest
+}
+
+func TestVhostUserRestoreContinuesOnlyTheLastStop(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	olderArguments := guest.saveMemory()
+	guest.resume()
+	newerArguments := guest.saveMemory()
+
+	t.Log("the older save is refused beside the paused guest, and after its end")
+	for hostIndex := range s.Agents {
+		outdated := s.restoreVhostGuest(hostIndex, olderArguments)
+		outdated.execute("cont", nil)
+		outdated.serial.requireError(t)
+		s.waitForLog(hostIndex, outdatedGuestMessage)
+		outdated.kill()
+		guest.kill()
+	}
+	s.restoreVhostGuest(0, newerArguments).resume()
+}
+
+func TestRevokedVhostUserGuestCannotMigrate(t *testing.T) {
+	for name, hasSuccessorEnded := range map[string]bool{"idle successor": false, "ended successor": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startGuestScenario(t, "raw")
+			revoked := s.bootVhostGuest()
+			revoked.disableTimer()
+			require.NoError(t, s.Agents[0].Pause())
+			successor := startMachine(t, s.describeVhostMachine(1))
+			for successor.serial.countWrites() <= revoked.serial.countWrites() { // Equal requests would give equal rings.
+				successor.serial.requireProgress(t)
+			}
+			require.NoError(t, s.Agents[0].Resume())
+			expectedMessage := "destination is revoked"
+			if hasSuccessorEnded {
+				successor.execute("stop", nil)
+				successor.kill()
+				expectedMessage = outdatedGuestMessage
+			} else {
+				successor.disableTimer()
+				s.Agents[1].Stop()
+				s.resumeAgent(1, successor)
+			}
+
+			destination := startMachine(t, s.describeVhostMachine(1, incomingArguments...))
+			revoked.migrateTo(destination)
+			destination.enableTimer()
+			destination.execute("cont", nil)
+			destination.serial.requireError(t)
+			s.waitForLog(1, expectedMessage)
+			if !hasSuccessorEnded {
+				successor.enableTimer()
+				successor.serial.requireProgress(t)
+			}
+		})
+	}
+}
+
+func TestVhostUserSaveWithoutAnAgentIsRefusedBesideItsSource(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	source := s.bootVhostGuest()
+	s.waitForReordering(0)
+	s.Agents[0].Kill()
+	restoreArguments := source.saveMemory()
+	s.resumeAgent(0, source)
+	launchMachine(t, s.describeVhostMachine(1, restoreArguments...)).requireFailedStart(vhostRefusalMessage)
+	source.resume()
+}
+
+// waitForRequest returns once bootProgram, whose disk is stalled, polls for the completion of a request.
+func (m *machine) waitForRequest() {
+	m.t.Helper()
+	const sampleCount = 20
+	testcluster.WaitUntil(m.t, "the guest stays in the BIOS", func() bool {
+		for range sampleCount {
+			if strings.Contains(m.executeMonitorCommand("info registers"), "EIP=00007c") {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestVhostUserGuestPausedWithARequestMigratesAndIsRestored(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	for hostIndex := range s.Agents {
+		s.Agents[hostIndex].Kill()
+		guest.waitForRequest()
+		guest.execute("stop", nil)
+		s.resumeAgent(hostIndex, guest)
+		destination := startMachine(t, s.describeVhostMachine(1-hostIndex, incomingArguments...)) // It waits until the source is ready.
+		if hostIndex == 0 {
+			guest.migrateTo(destination)
+			guest.kill()
+		} else {
+			destination.kill()
+			restoreArguments := guest.saveMemory()
+			guest.kill()
+			destination = s.restoreVhostGuest(0, restoreArguments)
+		}
+		destination.resume()
+		guest = destination
+	}
+}
+
+func TestVhostUserWriteToASharedImageIsSavedOnCompletion(t *testing.T) {
+	cluster := startCluster(t, config.MiB)
+	cluster.RunCLI("image", "delete", imageName)
+	cluster.RunCLI("image", "create", imageName, "--size", "8MiB", "--shared")
+	device, data := dialVhostDevice(t, attachVhostSocket(cluster, cluster.Agents[0])), bytes.Repeat([]byte("data"), 1024)
+	require.NoError(t, <-submitVhostRequest(device, virtio.BlockWrite, 0, data))
+	for _, unit := range cluster.Units {
+		require.NoError(t, unit.Pause())
+	}
+	write := submitVhostRequest(device, virtio.BlockWrite, 0, data)
+	requireWaiting(t, write)
+	for _, unit := range cluster.Units {
+		require.NoError(t, unit.Resume())
+	}
+	require.NoError(t, <-write)
+	require.NoError(t, device.Close(t.Context()))
+}
+
+func TestSharedVhostUserDiskMigratesOnlyBesideAnImage(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	s.RunCLI("image", "create", "shared", "--size", "8MiB", "--shared")
+	var paths []string
+	var arguments [][]string
+	for _, agent := range s.Agents {
+		path := strings.TrimSpace(s.RunCLI("agent", "attach", "shared", "--config", agent.ConfigPath))
+		paths = append(paths, path)
+		arguments = append(arguments, []string{"-chardev", "socket,id=shared,reconnect=1,path=" + path, "-device", "vhost-user-blk-pci,chardev=shared"})
+	}
+	source := startMachine(t, s.describeVhostMachine(0, arguments[0]...))
+	source.serial.requireProgress(t)
+	launchMachine(t, machineOptions{socketPath: paths[1], isVhostUser: true, arguments: incomingArguments}).requireFailedStart(vhostRefusalMessage)
+	destination := startMachine(t, s.describeVhostMachine(1, slices.Concat(arguments[1], incomingArguments)...))
+	source.migrateTo(destination)
+	destination.resume()
+}

@@ -1,0 +1,102 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// requireReconnection fails if QEMU has lost the handlers of its connection.
+func (s *guestScenario) requireReconnection(guest *machine) {
+	s.t.Helper()
+	guest.serial.requireProgress(s.t)
+	s.restartAgent(0)
+	guest.serial.requireProgress(s.t)
+}
+
+// waitForKeeper returns the pid of a keeper that the first agent has started, once that holds a connection.
+func (s *guestScenario) waitForKeeper(excludedPID int) (pid int) {
+	s.t.Helper()
+	const minSocketCount = 4 // Its listener twice, the agent, and the connection.
+	testcluster.WaitUntil(s.t, "a keeper holds a connection", func() bool {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", s.Agents[0].PID()))
+		for _, list := range lists {
+			children, _ := os.ReadFile(list)
+			pid, _ = strconv.Atoi(strings.TrimSpace(string(children)))
+			if pid != excludedPID && countSockets(pid) >= minSocketCount {
+				return true
+			}
+		}
+		return false
+	})
+	return pid
+}
+
+func countSockets(pid int) (count int) {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); strings.HasPrefix(target, "socket:") {
+			count++
+		}
+	}
+	return count
+}
+
+func TestVhostUserGuestSurvivesTwoRestartsWithoutServers(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	for _, server := range s.Servers {
+		require.NoError(t, server.Pause())
+	}
+	s.Agents[0].Kill()
+	require.NoError(t, os.Remove(filepath.Join(s.Agents[0].RuntimeDirectory, "keeper.sock"))) // So the next keeper is the next agent's child.
+	require.NoError(t, s.Agents[0].Start())
+	s.waitForKeeper(0)
+	s.Agents[0].Kill()
+	for _, server := range s.Servers {
+		require.NoError(t, server.Resume())
+	}
+	s.StartNode(s.Agents[0])
+	s.requireReconnection(guest)
+}
+
+func TestVhostUserGuestSurvivesARestartWhileItsRingsStop(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	for _, stopAgent := range []func(){s.Agents[0].Kill, s.Agents[0].Stop} {
+		for _, unit := range s.Units {
+			require.NoError(t, unit.Pause())
+		}
+		guest.waitForRequest()
+		stopped := make(chan error, 1)
+		go func() { stopped <- guest.tryExecute("stop", nil, nil) }()
+		requireWaiting(t, stopped)
+		stopAgent()
+		for _, unit := range s.Units {
+			require.NoError(t, unit.Resume())
+		}
+		s.StartNode(s.Agents[0])
+		require.NoError(t, <-stopped)
+		guest.resume()
+		s.requireReconnection(guest)
+	}
+}
+
+func TestAgentReplacesADeadKeeper(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	guest.execute("stop", nil)
+	pid := s.waitForKeeper(0)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	s.waitForKeeper(pid)
+	s.restartAgent(0)
+	guest.resume()
+	s.requireReconnection(guest)
+}
