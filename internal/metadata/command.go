@@ -176,7 +176,7 @@ func (s *State) Apply(entry []byte) (any, error) {
 // it would otherwise stop every server, and again at each replay of the log.
 func (s *State) executeContained(request RequestID, code opcode, body []byte) (result any, err error) {
 	defer func() {
-		s.requestingHost = ""
+		s.requestingHost, s.requestingClient = "", 0
 		if cause := recover(); cause != nil {
 			result, err = nil, fmt.Errorf("%w %s: %v\n%s", ErrInternal, commandTypes[code].goType.Name(), cause, debug.Stack())
 		}

@@ -102,6 +102,7 @@ func (s *State) executeOnce(request RequestID, code opcode, body []byte) (any, e
 	if err != nil {
 		return nil, err
 	}
+	s.requestingClient = request.Session.Client()
 	if s.enforcesLimits() {
 		s.requestingHost = s.getClientHost(request.Session.Client())
 		current.Host = s.requestingHost

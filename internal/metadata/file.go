@@ -101,6 +101,7 @@ func (f File) CheckRegular() error {
 
 // storeChanged stores file after a change of its attributes.
 func (s *State) storeChanged(file *File) {
+	s.trackCachedSizes(*file)
 	file.Change++
 	file.ChangeTime = s.now
 	s.files.Set(file.ID, *file)
@@ -169,5 +170,8 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	}
 	err = c.Attributes.applyTo(&file)
 	s.storeChanged(&file)
+	if c.Attributes.Size != nil {
+		s.clearOutdatedSize(c.Client, c.File)
+	}
 	return file, err
 }

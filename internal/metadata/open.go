@@ -25,6 +25,8 @@ type Open struct {
 	Owner        string
 	Access, Deny ShareMode
 	Attachment   base.AttachmentID
+	// OutdatedSize is the lowest size that a stock client may have cached, if another has grown the file during this open.
+	OutdatedSize *uint64 `since:"3"`
 }
 
 // ListOpens returns the opens of a file, oldest first.

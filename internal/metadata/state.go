@@ -89,10 +89,11 @@ type State struct {
 	tallies tallies
 
 	// Valid during Apply only.
-	requestingHost string // Empty for the operator and the server, and at cluster version 1.
-	undo           table.UndoLog
-	now            Timestamp
-	waited         time.Duration
+	requestingHost   string        // Empty for the operator and the server, and at cluster version 1.
+	requestingClient base.ClientID // 0 outside an NFS session.
+	undo             table.UndoLog
+	now              Timestamp
+	waited           time.Duration
 }
 
 // listTables returns every table, in snapshot order. New tables are appended.

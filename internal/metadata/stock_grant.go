@@ -41,7 +41,7 @@ func (s *State) checkStockGrant(c GetLayout) error {
 // checkDirectPages refuses c, without a recall, if that is certain before it allocates.
 func (s *State) checkDirectPages(c GetLayout, file File) error {
 	if !s.getDirectBounds(c, file).Covers(c.Required) {
-		return fmt.Errorf("%w: the %d-byte page at offset %d is not wholly below the size, or not wholly locked", ErrBadLayout, c.PageSize, c.Required.Start)
+		return fmt.Errorf("%w: the %d-byte page at offset %d is not wholly below the client's cached size, or not wholly locked", ErrBadLayout, c.PageSize, c.Required.Start)
 	}
 	for extent := range s.committed.scan(c.File, c.Required) {
 		if required := extent.Clip(c.Required); !s.getUnprobedRange(extent.Unit).Covers(required.StorageRange()) {
@@ -58,7 +58,7 @@ func (s *State) checkDirectPages(c GetLayout, file File) error {
 // So a page can be stale only if the layout is granted after the lock, and then only in
 // bytes that the lock leaves to others.
 func (s *State) getDirectBounds(c GetLayout, file File) base.FileRange {
-	bounds := base.FileRange{End: base.FileOffset(file.Size)}
+	bounds := base.FileRange{End: base.FileOffset(s.getMinCachedSize(c.Client, file))}
 	if c.Mode == base.IOModeReadWrite {
 		bounds = bounds.Intersect(s.findLockedBounds(c.Client, c.File, c.Required))
 	}

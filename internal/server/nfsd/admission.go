@@ -29,6 +29,8 @@ type Peer struct {
 	Host string
 	// Role is empty on a cleartext connection.
 	Role pki.Role
+	// source is the address of a cleartext connection's client.
+	source netip.Addr
 	// isNative means that the connection has called the companion program. A
 	// certificate does not prove a native client: Linux 6.5 and later can use TLS.
 	isNative bool
@@ -69,7 +71,7 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 		}
 	}
 	host, err := s.findStockHost(source)
-	return stream, Peer{Host: host, isRelayed: isTLS}, err
+	return stream, Peer{Host: host, source: source, isRelayed: isTLS}, err
 }
 
 func getSourceAddress(transport net.Conn) (netip.Addr, error) {
@@ -83,15 +85,24 @@ func (s *Server) findStockHost(source netip.Addr) (string, error) {
 	s.config.Store.View(func(state *metadata.State) { hosts = state.ListHosts() })
 	name, longestMatch := "", -1
 	for _, host := range hosts {
-		for _, address := range host.Addresses {
-			network, _ := netip.ParsePrefix(address) // An invalid prefix contains nothing.
-			if !host.Removed && network.Contains(source) && network.Bits() > longestMatch {
-				name, longestMatch = host.Name, network.Bits()
-			}
+		if prefixLength := matchAddress(host, source); prefixLength > longestMatch {
+			name, longestMatch = host.Name, prefixLength
 		}
 	}
 	if name == "" {
 		return "", fmt.Errorf("%s uses no TLS and belongs to no stock host", source)
 	}
 	return name, nil
+}
+
+// matchAddress returns the length of the longest prefix by which host admits source, or -1.
+func matchAddress(host metadata.Host, source netip.Addr) int {
+	prefixLength := -1
+	for _, address := range host.Addresses {
+		network, _ := netip.ParsePrefix(address) // An invalid prefix contains nothing.
+		if !host.Removed && network.Contains(source) {
+			prefixLength = max(prefixLength, network.Bits())
+		}
+	}
+	return prefixLength
 }

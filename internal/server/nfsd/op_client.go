@@ -111,9 +111,12 @@ func (c *compound) getOwnClient(state *metadata.State, id base.ClientID) (metada
 	return client, nil
 }
 
-// isPeerRevoked reports whether the sender's host is removed, or the sender
-// has a certificate for a name that was removed and has been added again.
+// isPeerRevoked reports whether the sender's host is removed or no longer lists its source
+// address, or the sender has a certificate for a name that was removed and has been added again.
 func (c *compound) isPeerRevoked(state *metadata.State) bool {
 	host, _ := state.GetHost(c.peer.Host)
-	return host.Removed || c.peer.hasCertificate() && host.AreCertificatesRevoked()
+	if !c.peer.hasCertificate() {
+		return matchAddress(host, c.peer.source) < 0
+	}
+	return host.Removed || host.AreCertificatesRevoked()
 }

@@ -43,3 +43,13 @@ func TestAddingARemovedHostDoesNotReviveItsCertificate(t *testing.T) {
 	revoked.sequence = mount(t, server.address).sequence
 	revoked.expect(nfsv4.NFS4ERR_BADSESSION)
 }
+
+func TestConnectionLosesAccessWithItsAddress(t *testing.T) {
+	const name = "127.0.0.1"
+	server := startTestServer(t)
+	c := mount(t, server.address)
+	_, err := metastore.Propose(server.getTerm().coordinator.Leader, metadata.PutHost{Name: name, Stock: true, Addresses: []string{"192.0.2.7/32"}})
+	require.NoError(t, err)
+	c.expect(nfsv4.NFS4ERR_BADSESSION)
+	c.send(nfsv4.NFS4ERR_ACCESS, newExchangeID("owner", 0))
+}

@@ -55,3 +55,39 @@ func TestLayoutsAreAlignedToLargePages(t *testing.T) {
 		request.client.run(file, newLayoutReturn(grant.LogrStateid))
 	}
 }
+
+func TestLayoutsEndAtTheSizeThatTheClientMayHaveCached(t *testing.T) {
+	_, address := startCluster(t)
+	c, appender, file := mount(t, address), mount(t, address), newLookup("file")
+	open := c.openFile(0)
+	// expectLayoutEnd requires that layouts of both modes cover the block before end, and not the next.
+	expectLayoutEnd := func(end uint64) {
+		t.Helper()
+		for _, mode := range []nfsv4.Layoutiomode4{nfsv4.LAYOUTIOMODE4_READ, nfsv4.LAYOUTIOMODE4_RW} {
+			c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, func(a *nfsv4.Layoutget4args) { a.LogaIomode, a.LogaOffset = mode, end }))
+			reply := c.run(file, newLayoutGet(open, func(a *nfsv4.Layoutget4args) {
+				a.LogaIomode, a.LogaOffset, a.LogaLength = mode, end-base.BlockSize, 1<<20
+			}))
+			grant := getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
+			expectEqual(t, "end of the layout", grant.LogrLayout[0].LoOffset+grant.LogrLayout[0].LoLength, end)
+			c.run(file, newLayoutReturn(grant.LogrStateid))
+		}
+	}
+	c.run(file, newWrite(open, 0, strings.Repeat("a", base.BlockSize+100)))
+	expectLayoutEnd(base.BlockSize)
+
+	appender.run(file, newWrite(anonymousStateID, base.BlockSize+100, strings.Repeat("b", 2*base.BlockSize)))
+	expectLayoutEnd(base.BlockSize)
+	// The client may have padded a page before it learns the new size.
+	c.run(file, newGetAttributes(nfs.NewBitmap(nfsv4.FATTR4_SIZE)), newWrite(open, 3*base.BlockSize+100, "a"))
+	expectLayoutEnd(base.BlockSize)
+
+	c.run(file, newClose(open))
+	open = c.openFile(0)
+	expectLayoutEnd(3 * base.BlockSize)
+
+	appender.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 2*base.BlockSize), newWrite(anonymousStateID, 2*base.BlockSize, strings.Repeat("b", 3*base.BlockSize)))
+	expectLayoutEnd(2 * base.BlockSize)
+	c.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 4*base.BlockSize))
+	expectLayoutEnd(4 * base.BlockSize)
+}

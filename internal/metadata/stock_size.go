@@ -1,0 +1,50 @@
+package metadata
+
+import "github.com/fencefs/fencefs/internal/base"
+
+// Under a layout, Linux ends a read at the file size that it has cached, and pads a write
+// that reaches that size to a whole page. Neither a lock nor a layout refreshes the size.
+// GETATTR does, but a page that was padded before it can be written back after it. So once
+// another has grown a file, a stock client gets no layout from the previous size onward until
+// it closes or truncates the file. Linux writes back its pages before both (safety rule 14).
+
+// trackCachedSizes updates Open.OutdatedSize before next replaces the stored file.
+func (s *State) trackCachedSizes(next File) {
+	previous, _ := s.files.Get(next.ID)
+	if previous.Size == next.Size || s.GetClusterVersion() < base.ClusterVersion3 {
+		return
+	}
+	for _, open := range s.opens.Values(next.ID) {
+		client, _ := s.clients.Get(open.Client)
+		switch {
+		case open.OutdatedSize != nil && next.Size < *open.OutdatedSize:
+			open.OutdatedSize = new(next.Size)
+		case open.OutdatedSize == nil && next.Size > previous.Size && client.Stock && client.ID != s.requestingClient:
+			open.OutdatedSize = new(previous.Size)
+		default:
+			continue
+		}
+		s.opens.Set(next.ID, open.StateID.Number, open)
+	}
+}
+
+// clearOutdatedSize follows a SETATTR in which client has chosen the size of file.
+func (s *State) clearOutdatedSize(client base.ClientID, file base.FileID) {
+	for _, open := range s.opens.Values(file) {
+		if open.Client == client && open.OutdatedSize != nil {
+			open.OutdatedSize = nil
+			s.opens.Set(file, open.StateID.Number, open)
+		}
+	}
+}
+
+// getMinCachedSize returns the lowest size of file that a stock client may rely on.
+func (s *State) getMinCachedSize(client base.ClientID, file File) uint64 {
+	size := file.Size
+	for _, open := range s.opens.Scan(file.ID) {
+		if open.Client == client && open.OutdatedSize != nil {
+			size = min(size, *open.OutdatedSize)
+		}
+	}
+	return size
+}
