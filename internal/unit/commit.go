@@ -54,7 +54,7 @@ func (u *unit) refreshPermissionsLocked(isAffected func(*nexus) bool) {
 		if !isAffected(n) {
 			continue
 		}
-		n.permission.Store(u.computePermissionLocked(n.id))
+		n.storePermissionLocked(u.computePermissionLocked(n.id))
 		if !slices.Contains(u.uncommitted.nexusesToDrain, n) {
 			u.uncommitted.nexusesToDrain = append(u.uncommitted.nexusesToDrain, n)
 		}

@@ -171,6 +171,7 @@ func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine f
 
 // admit needs no commit: a unit that restarts or is promoted is reconciled before it serves.
 func (u *unit) admit(request *control.AdmitRequest) error {
+	u.settleSessions(request.Admissions.WritableRanges)
 	return u.applyWhileServing(request.Stamp, func() { u.addAdmissionsLocked(request.Admissions) })
 }
 

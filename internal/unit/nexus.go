@@ -29,6 +29,8 @@ type nexus struct {
 	attentions    []scsi.Sense // Guarded by unit.mutex.
 	reads         sync.WaitGroup
 	backlog       backlog
+	// withdrawalCount counts the losses of writable ranges. A ping has followed settledWithdrawalCount of them.
+	withdrawalCount, settledWithdrawalCount atomic.Uint64
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
 	mutex           sync.Mutex

@@ -16,6 +16,10 @@ func (s rangeSet) covers(extent base.DeviceRange) bool {
 	return extent.IsEmpty() || index < len(s) && s[index].Covers(extent)
 }
 
+func (s rangeSet) coversAll(other rangeSet) bool {
+	return !slices.ContainsFunc(other, func(extent base.DeviceRange) bool { return !s.covers(extent) })
+}
+
 func (s rangeSet) union(ranges []base.DeviceRange) (result rangeSet) {
 	all := slices.Concat(s, ranges)
 	slices.SortFunc(all, func(a, b base.DeviceRange) int { return cmp.Compare(a.Start, b.Start) })

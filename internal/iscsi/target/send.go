@@ -170,7 +170,9 @@ func (s *Session) appendPDULocked(header *iscsi.Header, data []byte) {
 	header.Set(iscsi.FieldStatSN, sender.statSN)
 	header.Set(iscsi.FieldExpCmdSN, sender.expCmdSN)
 	header.Set(iscsi.FieldMaxCmdSN, sender.maxCmdSN)
-	if opcode := header.Opcode(); opcode != iscsi.OpR2T && (opcode != iscsi.OpDataIn || header.Flags()&iscsi.FlagStatus != 0) {
+	opcode := header.Opcode()
+	isPing := opcode == iscsi.OpNOPIn && header.Get(iscsi.FieldTaskTag) == iscsi.ReservedTag // §11.19.2
+	if opcode != iscsi.OpR2T && !isPing && (opcode != iscsi.OpDataIn || header.Flags()&iscsi.FlagStatus != 0) {
 		sender.statSN++
 	}
 

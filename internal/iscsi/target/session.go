@@ -43,6 +43,7 @@ type Session struct {
 	continuedText []byte
 
 	sender         sender
+	pings          pings
 	bufferedLength atomic.Int64
 }
 
@@ -156,7 +157,9 @@ func (s *Session) answerWithData(request pdu, opcode iscsi.Opcode, flags byte, d
 func (s *Session) handleNOPOut(request pdu) {
 	if request.header.Get(iscsi.FieldTaskTag) != iscsi.ReservedTag {
 		s.answerWithData(request, iscsi.OpNOPIn, iscsi.FlagFinal, request.data[:min(len(request.data), s.parameters.maxSendLength)])
+		return
 	}
+	s.finishPing(request.header.Get(iscsi.FieldTransferTag))
 }
 
 func (s *Session) handleLogout(request pdu) error {
