@@ -232,6 +232,7 @@ func (s *State) detachFromLostClient(attachment Attachment, client Client) {
 	if s.hasRoles() {
 		attachment.Instance = client.getOwnerID()
 	}
+	s.claimLostAttachment(attachment, client)
 	s.detach(attachment)
 }
 

@@ -58,6 +58,11 @@ func (s *State) markIncarnationFenced(client Client) {
 	s.updateClientOwner(client.getOwnerID(), func(owner *clientOwner) { owner.FencedVerifier = new(client.Verifier) })
 }
 
+func (s *State) isIncarnationFenced(client Client) bool {
+	owner, _ := s.clientOwners.Get(client.getOwnerID())
+	return owner.FencedVerifier != nil && *owner.FencedVerifier == client.Verifier
+}
+
 // GetClient returns the client with the given id.
 func (s *State) GetClient(id base.ClientID) (Client, error) {
 	client, found := s.clients.Get(id)
@@ -138,16 +143,14 @@ func (s *State) confirmClient(client Client) {
 	id := client.getOwnerID()
 	owner, _ := s.clientOwners.Get(id)
 	s.deleteClient(owner.Confirmed, "client restarted")
-	if owner.FencedVerifier != nil && *owner.FencedVerifier == client.Verifier {
+	if s.isIncarnationFenced(client) {
 		s.clientOwners.Set(id, clientOwner{Confirmed: client.ID, FencedVerifier: owner.FencedVerifier})
 		return
 	}
 	s.clientOwners.Set(id, clientOwner{Confirmed: client.ID})
 	s.issueKey(client.ID)
-	if client.Stock { // It has rebooted, so it has nothing to resend.
-		for _, file := range s.claimsByOwner.Keys(id) {
-			s.deleteClaim(file, id)
-		}
+	if client.Stock {
+		s.forgetFencedIncarnation(id)
 	}
 }
 
@@ -189,6 +192,9 @@ func (c DestroyClient) apply(s *State) (None, error) {
 		return None{}, ErrClientBusy
 	}
 	s.deleteClient(c.Client, causeClientExit)
+	if client.Stock && client.Confirmed && s.hasStockRecovery() {
+		s.forgetFencedIncarnation(client.getOwnerID())
+	}
 	return None{}, nil
 }
 
@@ -215,6 +221,9 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 	}
 	for _, number := range s.stateIDs.Keys(id) {
 		reference, _ := s.stateIDs.Get(id, number)
+		if reference.Kind == KindLock {
+			s.markLockLost(client)
+		}
 		s.deleteOpenOrLock(id, reference.File, number)
 		s.deleteIfUnreferenced(reference.File)
 	}

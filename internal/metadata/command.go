@@ -87,6 +87,8 @@ var commandTypes = [...]commandType{
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 
+	210: describe[RevokeFileState]().since(base.ClusterVersion3),
+
 	226: describe[BeginAppend]().since(base.ClusterVersion3), 227: describe[AbandonAppend]().since(base.ClusterVersion3),
 	228: describe[CleanTail]().since(base.ClusterVersion3), 229: describe[FinishTruncation]().since(base.ClusterVersion3),
 }

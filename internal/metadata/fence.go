@@ -54,7 +54,7 @@ func (s *State) HighestKey() base.Key { return s.last.Key }
 
 // BeginFence kills Key, if it is live. The client keeps its sessions, opens and
 // attachments. A native client continues after RenewKey; a stock client
-// continues with mediated I/O only.
+// that had layouts continues with mediated I/O only.
 type BeginFence struct {
 	Key   base.Key
 	Cause string
@@ -85,6 +85,7 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 	}
 	for _, layout := range layouts {
 		s.addClaim(client, layout)
+		s.deleteClaimIfClosed(id, layout.File)
 		s.markAttachmentFenced(layout)
 		s.deleteStateID(id, layout.StateID)
 		layout.Revoked = true
@@ -133,7 +134,7 @@ func (s *State) advanceFence(fence Fence) {
 	}
 }
 
-// RenewKey returns a live key other than OldKey for a native client. It fences
+// RenewKey returns a live key other than OldKey, if MayRenewKey allows it. It fences
 // OldKey if that is still live, which settles all I/O sent under it (safety
 // rule 6). It is idempotent.
 type RenewKey struct {
@@ -146,7 +147,7 @@ func (c RenewKey) apply(s *State) (base.Key, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case client.Stock || !client.Confirmed:
+	case !s.MayRenewKey(client):
 		return 0, fmt.Errorf("%w: client %d cannot renew its key", ErrPermission, c.Client)
 	case client.Key != 0 && client.Key != c.OldKey:
 		return client.Key, nil

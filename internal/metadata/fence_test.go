@@ -85,6 +85,8 @@ func TestRenewKeyIsIdempotentAndNeverReusesKey(t *testing.T) {
 func TestFencedStockIncarnationCannotResendToMovedFile(t *testing.T) {
 	f := newFixture(t, 1)
 	fenced, moved, kept := f.connectStock(1), f.createSharedFile("moved"), f.createSharedFile("kept")
+	mustApply(f, newStockOpen(fenced, moved, false))
+	mustApply(f, newStockOpen(fenced, kept, false))
 	mustApply(f, newWriteLayout(newRequester(fenced), moved, 0, 1))
 	mustApply(f, newWriteLayout(newRequester(fenced), kept, 0, 1))
 	mustApply(f, ExpireClient{fenced.ID, "lease expired"})

@@ -16,7 +16,7 @@ func (s *State) GetHistory() base.History { return s.last.History }
 // SetHistory makes an unreplicated state of cluster version 2 the start of history.
 func (s *State) SetHistory(history base.History) {
 	defer s.undo.Commit()
-	s.last.History = history
+	s.last.History, s.last.LastUnboundFile = history, 0
 	s.clearMarkWindows()
 	for _, name := range s.disks.Keys() {
 		s.disks.Delete(name)
@@ -34,6 +34,7 @@ func (c AssignHistory) apply(s *State) (None, error) {
 	}
 	if s.last.History.ID == base.NoHistoryID {
 		s.last.History = base.History{ID: c.ID, IsUpgraded: true}
+		s.keepIssuedHandles()
 	}
 	return None{}, nil
 }

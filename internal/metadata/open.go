@@ -66,6 +66,8 @@ type OpenFile struct {
 
 	// Answers are needed if the command has failed with ErrMembersUnknown.
 	Answers Answers `since:"2"`
+	// IsByHandle means that a stock client sent CLAIM_FH, as it does to recover a lost open.
+	IsByHandle bool `since:"3"`
 }
 
 // OpenResult is the outcome of OpenFile.
@@ -91,8 +93,11 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 	if err != nil {
 		return result, err
 	}
-	if client, _ := s.clients.Get(c.Client); client.Stock && result.File.IsImage && c.Access&ShareWrite != 0 {
-		open.Attachment, err = s.attachStockClient(client, open.File, c.Answers)
+	if client, _ := s.clients.Get(c.Client); client.Stock && c.Access&ShareWrite != 0 {
+		err = s.checkStockReopen(client, open.File, c.IsByHandle)
+		if err == nil && result.File.IsImage {
+			open.Attachment, err = s.attachStockClient(client, open.File, c.Answers)
+		}
 		if err != nil {
 			return result, err
 		}
@@ -125,13 +130,18 @@ func (c OpenFile) findOrCreateFile(s *State) (result OpenResult, err error) {
 	return OpenResult{File: created.File, Created: true, Directory: created.Directory}, err
 }
 
+// ConflictsWith reports whether the open of another owner refuses c (RFC 8881 §9.7).
+func (c OpenFile) ConflictsWith(other Open) bool {
+	return c.Access&other.Deny != 0 || c.Deny&other.Access != 0
+}
+
 // reserveShare returns the owner's open with the requested modes added.
 func (c OpenFile) reserveShare(s *State, file base.FileID) (open Open, err error) {
 	open = Open{File: file, Client: c.Client, Owner: c.Owner}
 	for _, other := range s.opens.Scan(file) {
 		if other.Client == c.Client && other.Owner == c.Owner {
 			open = other
-		} else if c.Access&other.Deny != 0 || c.Deny&other.Access != 0 {
+		} else if c.ConflictsWith(other) {
 			return open, ErrShareDenied
 		}
 	}
@@ -271,8 +281,11 @@ func (s *State) deleteOpen(open Open) {
 	s.deleteIfUnreferenced(open.File)
 }
 
-// detachIfClosed detaches the attachment that open had, unless an open of the same client still has it.
+// detachIfClosed ends the attachment or stock claim that open had, unless an open of the same client still has it.
 func (s *State) detachIfClosed(open Open) {
+	if open.Access&ShareWrite != 0 {
+		s.deleteClaimIfClosed(open.Client, open.File)
+	}
 	attachment, isAttached := s.attachments.Get(open.File, open.Attachment)
 	sharesAttachment := func(other Open) bool { return other.Attachment == open.Attachment && other.Client == open.Client }
 	if isAttached && attachment.Client == open.Client && !slices.ContainsFunc(s.opens.Values(open.File), sharesAttachment) {

@@ -195,7 +195,7 @@ func (c RevokeAttachments) apply(s *State) (None, error) {
 }
 
 func (s *State) revokeAllAttachments(file base.FileID, cause RevocationCause) {
-	if ownership := s.GetOwnership(file); len(ownership.Attachments) > 0 || ownership.HasHandoff {
+	if ownership := s.GetOwnership(file); len(ownership.Attachments) > 0 || ownership.HasHandoff || s.hasStockRecovery() && s.claims.HasGroup(file) {
 		ownership.revokeAll(cause)
 		s.storeOwnership(file, ownership)
 	}
@@ -257,6 +257,7 @@ func (s *State) storeOwnership(id base.FileID, ownership Ownership) {
 	} else if ownership.GetRole(ownership.Writer) != RoleHolder {
 		ownership.Writer = 0
 	}
+	s.breakDisplacedClaims(id, ownership)
 	if ownership.Writer != file.Image.Writer || ownership.Host != file.Image.Host {
 		s.transferImage(&file, ownership.Writer, ownership.Host, string(ownership.cause))
 	}

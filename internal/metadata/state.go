@@ -46,6 +46,8 @@ type counters struct {
 	// HasSeenStockClient is never cleared: a backup that such a client made outlives it and its host.
 	HasSeenStockClient bool   `since:"2"`
 	Relocation         uint64 `since:"2"`
+	// LastUnboundFile is the newest file whose handle names no history, because a mount may have it from before an upgrade.
+	LastUnboundFile base.FileID `since:"3"`
 }
 
 // State is the whole metadata of a cluster.

@@ -49,7 +49,7 @@ func (l leader) retryWhileInUse(ctx context.Context, file base.FileID, change fu
 		l.ReleaseEndedMembers(ctx, file)
 		// A member outlives its client, so expiring that would only harm its host.
 		hasMember := len(l.GetOwnership(file).ListAttachments(metadata.Role.IsMember)) > 0
-		hasExpired := !hasMember && l.ExpireLapsedHolders(file)
+		hasExpired := !hasMember && l.ExpireLapsedHolders(file, func(metadata.Open) bool { return true })
 		if !hasExpired && time.Now().After(deadline) {
 			return err
 		}

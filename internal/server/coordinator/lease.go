@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -12,6 +13,9 @@ import (
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/wait"
 )
+
+// stockStateTimeout is how long a silent stock client keeps the opens and locks that refuse nobody.
+const stockStateTimeout = 24 * time.Hour
 
 // LeaseTime returns the lease_time attribute.
 func (c *Coordinator) LeaseTime() time.Duration { return c.config.LeaseTime }
@@ -44,11 +48,13 @@ func (c *Coordinator) expireClients(ctx context.Context) {
 			if _, found := c.leases.Load(client.ID); !found {
 				c.RenewLease(client.ID) // It is new.
 			}
-			timeout := c.config.IdleFenceTimeout
-			if !client.Confirmed {
-				timeout = c.config.LeaseTime
+			switch {
+			case !client.Confirmed:
+				c.ExpireLapsedClient(client.ID)
+			case c.GetSilenceTime(client.ID) < c.config.IdleFenceTimeout:
+			case !client.Stock || !c.suspendStockClient(client):
+				c.expireSilentClient(client.ID, c.config.IdleFenceTimeout)
 			}
-			c.expireSilentClient(client.ID, timeout)
 		}
 		c.leases.Range(func(client, _ any) bool {
 			if _, err := c.GetClient(client.(base.ClientID)); err != nil {
@@ -59,12 +65,40 @@ func (c *Coordinator) expireClients(ctx context.Context) {
 	}
 }
 
+// suspendStockClient fences an idle stock client, and reports whether it keeps its state (RFC 8881
+// §8.4.3). Linux does not regain a lost lock, and fails all I/O under it.
+func (c *Coordinator) suspendStockClient(client metadata.Client) (keepsState bool) {
+	var unlinkedFiles []base.FileID
+	c.View(func(state *metadata.State) {
+		opens := state.ListClientOpens(client.ID)
+		keepsState = len(opens) > 0 && state.GetClusterVersion() >= base.ClusterVersion3
+		for _, open := range opens {
+			keepsState = keepsState && open.Deny == 0 // A deny mode also refuses I/O, which revokes nothing.
+			if file, _ := state.GetFile(open.File); file.LinkCount == 0 {
+				unlinkedFiles = append(unlinkedFiles, open.File)
+			}
+		}
+	})
+	if !keepsState || c.GetSilenceTime(client.ID) >= stockStateTimeout {
+		return false
+	}
+	if client.Key != 0 {
+		c.logFailure("cannot begin a fence", c.FenceKey(client.Key, describeSilence(c.config.IdleFenceTimeout)), "host", client.Host)
+	}
+	for _, file := range unlinkedFiles {
+		c.revokeLapsedState(metadata.RevokeFileState{Client: client.ID, File: file, IncludesOpens: true})
+	}
+	return true
+}
+
+func describeSilence(timeout time.Duration) string { return fmt.Sprintf("silent for %v", timeout) }
+
 // expireSilentClient fences and removes client if it has been silent for timeout, and reports whether it did.
 func (c *Coordinator) expireSilentClient(client base.ClientID, timeout time.Duration) bool {
 	if c.GetSilenceTime(client) < timeout {
 		return false
 	}
-	_, err := metastore.Propose(c.Leader, metadata.ExpireClient{Client: client, Cause: fmt.Sprintf("silent for %v", timeout)})
+	_, err := metastore.Propose(c.Leader, metadata.ExpireClient{Client: client, Cause: describeSilence(timeout)})
 	c.logFailure("cannot expire a client", err, "client", client)
 	return err == nil
 }
@@ -74,16 +108,39 @@ func (c *Coordinator) ExpireLapsedClient(client base.ClientID) bool {
 	return c.expireSilentClient(client, c.config.LeaseTime)
 }
 
-// ExpireLapsedHolders removes the clients that have a file open although their
-// lease has ended, and reports whether there was one. A request that their opens,
-// locks or attachments refused is then worth repeating (RFC 8881 §8.4.3).
-func (c *Coordinator) ExpireLapsedHolders(file base.FileID) (hasExpired bool) {
+// ExpireLapsedLocks ends the locks that client has on file if its lease has ended, and reports
+// whether it did. A request that they refused is then worth repeating (RFC 8881 §8.4.3).
+func (c *Coordinator) ExpireLapsedLocks(client base.ClientID, file base.FileID) bool {
+	return c.revokeLapsedState(metadata.RevokeFileState{Client: client, File: file})
+}
+
+// ExpireLapsedHolders is ExpireLapsedLocks for the opens of file that isConflicting selects, with their attachments.
+func (c *Coordinator) ExpireLapsedHolders(file base.FileID, isConflicting func(metadata.Open) bool) (hasExpired bool) {
 	var opens []metadata.Open
 	c.View(func(state *metadata.State) { opens = state.ListOpens(file) })
 	for _, open := range opens {
-		hasExpired = c.ExpireLapsedClient(open.Client) || hasExpired
+		switch {
+		case !isConflicting(open):
+		case open.Access == metadata.ShareRead:
+			hasExpired = c.revokeLapsedState(metadata.RevokeFileState{Client: open.Client, File: file, IncludesOpens: true}) || hasExpired
+		default:
+			hasExpired = c.ExpireLapsedClient(open.Client) || hasExpired
+		}
 	}
 	return hasExpired
+}
+
+// revokeLapsedState applies command to a stock client whose lease has ended. A native one is removed instead.
+func (c *Coordinator) revokeLapsedState(command metadata.RevokeFileState) bool {
+	if client, _ := c.GetClient(command.Client); client.Stock && c.GetSilenceTime(client.ID) >= c.config.LeaseTime {
+		command.Cause = describeSilence(c.config.LeaseTime)
+		_, err := metastore.Propose(c.Leader, command)
+		if !errors.Is(err, metadata.ErrClusterVersion) {
+			c.logFailure("cannot revoke the state of a client", err, "client", client.ID, "file", command.File)
+			return err == nil
+		}
+	}
+	return c.ExpireLapsedClient(command.Client)
 }
 
 // FenceKey logs a fence of key, if it is live. The preempts follow in the

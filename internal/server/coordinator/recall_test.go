@@ -169,7 +169,7 @@ func TestSilenceWithoutWaiterFencesNobody(t *testing.T) {
 	testcluster.WaitUntil(t, "the lease has ended", func() bool { return f.GetSilenceTime(holder.Client) > 3*time.Second })
 	f.check(writeDirect(1))
 
-	if !f.ExpireLapsedHolders(file) {
+	if !f.ExpireLapsedHolders(file, metadata.OpenFile{Deny: metadata.ShareWrite}.ConflictsWith) {
 		t.Fatal("ExpireLapsedHolders spared a holder whose lease has ended")
 	}
 	f.waitUntil("the fence is confirmed", func(state *metadata.State) bool { return len(state.ListFences()) == 0 })
@@ -184,6 +184,25 @@ func TestIdleClientExpires(t *testing.T) {
 	config.LeaseTime, config.IdleFenceTimeout = shortTimeout, shortTimeout
 	f.beginTerm(config, f.Clone())
 	f.waitUntil("the client is fenced and removed", func(state *metadata.State) bool { return len(state.ListClients())+len(state.ListFences()) == 0 })
+}
+
+func TestIdleStockClientIsFencedButKeepsItsLocks(t *testing.T) {
+	f := newDefaultFixture(t)
+	stock, file, unlinked := f.addStockHost("stock"), f.createFile("file"), f.createFile("unlinked")
+	open := apply(f, metadata.OpenFile{Client: stock.Client, File: file, Access: metadata.ShareBoth})
+	lock := apply(f, metadata.LockRange{Client: stock.Client, File: file, StateID: open.StateID, Range: firstBlock})
+	apply(f, metadata.OpenFile{Client: stock.Client, File: unlinked, Access: metadata.ShareBoth})
+	apply(f, metadata.Remove{Directory: metadata.RootID, Name: "unlinked"})
+	writeDirect := stock.register(stock.getWriteLayout(file, firstBlock))
+	f.endTerm()
+	config := f.config
+	config.LeaseTime, config.IdleFenceTimeout = shortTimeout, shortTimeout
+	f.beginTerm(config, f.Clone())
+	f.waitUntil("the client is fenced and the unlinked file deleted", func(state *metadata.State) bool {
+		return len(state.ListKeyHolders())+len(state.ListFences())+len(state.ListOpens(unlinked)) == 0
+	})
+	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
+	apply(f, metadata.UnlockRange{Client: stock.Client, File: file, StateID: lock, Range: firstBlock})
 }
 
 func TestStockWriteCannotLandAfterReturn(t *testing.T) {

@@ -48,7 +48,7 @@ func TestCallbackLeavesASilentConnection(t *testing.T) {
 		channel.bind(oncrpc.NewConn(serverEnd))
 	}
 	testcluster.WaitUntil(t, "a recall is answered", func() bool {
-		return channel.call(t.Context(), nil, newLayoutRecall(coordinator.Recall{Mode: base.IOModeAny, Range: base.WholeFile()})) == nil
+		return channel.call(t.Context(), nil, newLayoutRecall(coordinator.Recall{Mode: base.IOModeAny, Range: base.WholeFile()}, nil)) == nil
 	})
 }
 

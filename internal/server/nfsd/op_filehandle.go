@@ -6,6 +6,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
@@ -19,12 +20,26 @@ func (c *compound) requireCurrentFile() error {
 }
 
 // putFilehandle is PUTFH (RFC 8881 §18.19). The operation that uses the
-// filehandle reports it stale, which lets a retransmitted CLOSE of an unlinked
+// filehandle of a deleted file reports it stale, which lets a retransmitted CLOSE of an unlinked
 // file reach its stored result.
 func (c *compound) putFilehandle(arguments *nfsv4.Putfh4args) error {
 	file, err := nfs.DecodeFilehandle(arguments.Object)
-	c.current = fileContext{file: file}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.view(func(state *metadata.State) error {
+		file, err = state.ResolveHandleID(file, c.client.Stock)
+		c.current = fileContext{file: file}
+		return err
+	})
+}
+
+// encodeFilehandle returns the filehandle by which a client knows file.
+func encodeFilehandle(state *metadata.State, file base.FileID, isStock bool) []byte {
+	if isStock {
+		file = state.GetStockHandleID(file)
+	}
+	return nfs.EncodeFilehandle(file)
 }
 
 // putRootFilehandle is PUTROOTFH and PUTPUBFH (RFC 8881 §18.21 and §18.20).
@@ -35,7 +50,9 @@ func (c *compound) putRootFilehandle() error {
 
 // getFilehandle is GETFH (RFC 8881 §18.8).
 func (c *compound) getFilehandle() error {
-	c.results.PutOpaque(nfs.EncodeFilehandle(c.current.file))
+	c.coordinator.View(func(state *metadata.State) {
+		c.results.PutOpaque(encodeFilehandle(state, c.current.file, c.client.Stock))
+	})
 	return nil
 }
 

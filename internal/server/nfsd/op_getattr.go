@@ -107,6 +107,7 @@ type attributeEncoder struct {
 	state     *metadata.State
 	file      *metadata.File
 	leaseTime time.Duration
+	isStock   bool
 }
 
 // newAttributeEncoder reports a file that a native client may write as modified
@@ -119,7 +120,7 @@ func (c *compound) newAttributeEncoder(encoder *xdr.Encoder, state *metadata.Sta
 		now := metadata.NewTimestamp(time.Now())
 		file.Change, file.ModifyTime, file.ChangeTime = rand.Uint64(), now, now
 	}
-	return attributeEncoder{encoder, state, &file, c.coordinator.LeaseTime()}
+	return attributeEncoder{encoder, state, &file, c.coordinator.LeaseTime(), c.client.Stock}
 }
 
 func (e attributeEncoder) encodeValues(selected nfs.Bitmap) {
@@ -140,7 +141,7 @@ func (e attributeEncoder) encodeFileValue(number int) {
 	case nfsv4.FATTR4_RDATTR_ERROR:
 		e.PutUint32(uint32(nfsv4.NFS4_OK))
 	case nfsv4.FATTR4_FILEHANDLE:
-		e.PutOpaque(nfs.EncodeFilehandle(file.ID))
+		e.PutOpaque(encodeFilehandle(e.state, file.ID, e.isStock))
 	case nfsv4.FATTR4_FILEID, nfsv4.FATTR4_MOUNTED_ON_FILEID:
 		e.PutUint64(uint64(file.ID))
 	case nfsv4.FATTR4_MODE:

@@ -84,6 +84,9 @@ func (c *compound) grantLayout(arguments *nfsv4.Layoutget4args) error {
 	if err != nil {
 		return wrongTypeStatuses.translate(err)
 	}
+	if err := c.renewStockKey(); err != nil {
+		return err
+	}
 	c.noteLayoutRequest()
 	grant, err := c.coordinator.GetLayout(c.session.lifetime, c.getRequestID(), command)
 	if err != nil {

@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -66,14 +67,16 @@ func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
 	return err
 }
 
-// overrideLapsedHolders repeats attempt if it was denied while a client with an
-// expired lease had the file open (RFC 8881 §8.4.3).
+// overrideLapsedHolders repeats attempt while the lock that denies it belongs to a
+// client whose lease has ended (RFC 8881 §8.4.3).
 func (c *compound) overrideLapsedHolders(attempt func() error) error {
-	err := attempt()
-	if getStatus(err) == nfsv4.NFS4ERR_DENIED && c.coordinator.ExpireLapsedHolders(c.current.file) {
-		return attempt()
+	for {
+		err := attempt()
+		denied, isDenied := errors.AsType[*metadata.LockDeniedError](err)
+		if !isDenied || !c.coordinator.ExpireLapsedLocks(denied.Lock.Client, c.current.file) {
+			return err
+		}
 	}
-	return err
 }
 
 // parseLock validates the arguments that the lock operations share.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
@@ -126,7 +127,7 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 				return err
 			})
 		}
-		if errors.Is(err, metadata.ErrShareDenied) && c.coordinator.ExpireLapsedHolders(command.File) {
+		if errors.Is(err, metadata.ErrShareDenied) && c.coordinator.ExpireLapsedHolders(command.File, command.ConflictsWith) {
 			continue
 		}
 		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict {
@@ -143,6 +144,7 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 // authorizeOpen checks permissions, and narrows command to the case that it
 // checked, so that a concurrent change of the directory cannot substitute another file.
 func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFile) error {
+	command.IsByHandle = command.File != 0 && c.client.Stock && state.GetClusterVersion() >= base.ClusterVersion3
 	if command.File == 0 {
 		if _, err := c.user.getDirectory(state, command.Directory, mayExecute); err != nil {
 			return err

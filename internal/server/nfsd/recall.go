@@ -61,7 +61,7 @@ func (t *term) sendRecall(ctx context.Context, recall coordinator.Recall) error 
 			referringCalls = append(referringCalls, list)
 		}
 	}
-	err := carrier.backChannel.call(ctx, referringCalls, newLayoutRecall(recall))
+	err := carrier.backChannel.call(ctx, referringCalls, newLayoutRecall(recall, t.getClientFilehandle(recall.Client, recall.File)))
 	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) {
 		return coordinator.ErrNoMatchingLayout
 	}
@@ -78,11 +78,20 @@ func findCallbackSession(sessions []*session) *session {
 	return nil
 }
 
-func newLayoutRecall(recall coordinator.Recall) nfsv4.NfsCbArgop4 {
+// getClientFilehandle returns the filehandle that names file in a callback.
+func (t *term) getClientFilehandle(id base.ClientID, file base.FileID) (handle []byte) {
+	t.coordinator.View(func(state *metadata.State) {
+		client, _ := state.GetClient(id)
+		handle = encodeFilehandle(state, file, client.Stock)
+	})
+	return handle
+}
+
+func newLayoutRecall(recall coordinator.Recall, handle []byte) nfsv4.NfsCbArgop4 {
 	return &nfsv4.NfsCbArgop4_OP_CB_LAYOUTRECALL{Opcblayoutrecall: nfsv4.CbLayoutrecall4args{
 		CloraType: nfs.LayoutTypeSCSI, CloraIomode: nfsv4.Layoutiomode4(recall.Mode),
 		CloraRecall: &nfsv4.Layoutrecall4_LAYOUTRECALL4_FILE{LorLayout: nfsv4.LayoutrecallFile4{
-			LorFh: nfs.EncodeFilehandle(recall.File), LorStateid: formatStateID(recall.StateID),
+			LorFh: handle, LorStateid: formatStateID(recall.StateID),
 			LorOffset: uint64(recall.Range.Start), LorLength: nfs.EncodeLength(recall.Range),
 		}},
 	}}

@@ -45,6 +45,18 @@ func (c *compound) adjustStockRequest(state *metadata.State, file metadata.File,
 	return nil
 }
 
+// renewStockKey gives a new key to a stock client that lost neither a layout nor a lock with its last one.
+func (c *compound) renewStockKey() (err error) {
+	var isRenewable bool
+	c.coordinator.View(func(state *metadata.State) {
+		isRenewable = c.client.Stock && c.client.Key == 0 && state.MayRenewKey(c.client)
+	})
+	if isRenewable {
+		_, err = coordinator.Propose(c.coordinator, metadata.RequestID{}, metadata.RenewKey{Client: c.client.ID})
+	}
+	return err
+}
+
 // getPageSize returns the client's page size, which Linux sends as loga_minlength. For a
 // read it cuts that value at the file size that it has cached, so the size of its
 // callback buffer, which is one page, counts too. An overestimate costs only direct I/O.

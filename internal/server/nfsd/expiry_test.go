@@ -1,0 +1,64 @@
+package nfsd
+
+import (
+	"testing"
+	"time"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+func applyCommand[R any](server *testServer, command metadata.Command[R]) R {
+	server.t.Helper()
+	result, err := metastore.Propose(server.getTerm().coordinator.Leader, command)
+	require.NoError(server.t, err)
+	return result
+}
+
+// lockFirstByte opens or creates name, and returns the stateid of a write lock on it.
+func (c *testClient) lockFirstByte(name string) nfsv4.Stateid4 {
+	c.t.Helper()
+	reply := c.run(newOpen(name, shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}), newWriteLock(currentStateID, 0, 1))
+	return getLastResult[*nfsv4.NfsResop4_OP_LOCK](reply).Oplock.(*nfsv4.Lock4res_NFS4_OK).Resok4.LockStateid
+}
+
+func TestLockConflictRevokesOnlyTheLapsedOwnersStateOfThatFile(t *testing.T) {
+	server := startTestServer(t)
+	server.leaseTime = time.Nanosecond
+	server.failOver()
+	holder, reader, contender := mount(t, server.address), mount(t, server.address), mount(t, server.address)
+	contested, unrelated, open := holder.lockFirstByte("file"), holder.lockFirstByte("other"), reader.openFile(0)
+	contender.lockFirstByte("file")
+	holder.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newWrite(contested, 0, ""))
+	holder.run(newLookup("other"), newWrite(unrelated, 0, ""))
+	reader.run(newLookup("file"), newWrite(open, 0, ""))
+}
+
+func TestExpiredClientCannotRecoverItsOpenOfARevokedImage(t *testing.T) {
+	server := startTestServer(t)
+	c, image := mount(t, server.address), applyCommand(server, metadata.CreateImage{Directory: metadata.RootID, Name: "file"})
+	c.openFile(0)
+	applyCommand(server, metadata.RevokeAttachments{File: image.ID})
+	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
+	c.startSession(nil)
+	c.expect(nfsv4.NFS4ERR_STALE, newLookup("file"), &nfsv4.NfsArgop4_OP_OPEN{Opopen: nfsv4.Open4args{
+		ShareAccess: shareBoth, Openhow: &nfsv4.Openflag4_default{}, Claim: &nfsv4.OpenClaim4_CLAIM_FH{},
+	}})
+	c.openFile(0)
+}
+
+func TestFilehandleOfAnotherHistoryIsStale(t *testing.T) {
+	server := startTestServer(t)
+	server.config.Store.BeginHistory(base.History{ID: 0x1234_5678_9abc})
+	c := mount(t, server.address)
+	c.openFile(0)
+	handle := getLastResult[*nfsv4.NfsResop4_OP_GETFH](c.run(newLookup("file"), &nfsv4.NfsArgop4_OP_GETFH{})).Opgetfh.(*nfsv4.Getfh4res_NFS4_OK).Resok4.Object
+	putFilehandle := &nfsv4.NfsArgop4_OP_PUTFH{Opputfh: nfsv4.Putfh4args{Object: handle}}
+	c.run(putFilehandle, newGetAttributes(nil))
+	server.config.Store.BeginHistory(base.History{ID: 0xfedc_ba98_7654})
+	c.expect(nfsv4.NFS4ERR_STALE, putFilehandle, newGetAttributes(nil))
+}
