@@ -75,6 +75,17 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	return storage.buildReport(), err
 }
 
+// AddLaterUnit adds a unit to the unreplicated state of a backup. A unit that has
+// its name gives that up, and the caller leaves it out of RestoreInput.Units.
+func (s *State) AddLaterUnit(command AddUnit) (Unit, error) {
+	defer s.undo.Commit()
+	if earlier, err := s.LookupUnit(command.Name); err == nil {
+		earlier.Name += " of the backup"
+		s.units.Set(earlier.ID, earlier)
+	}
+	return command.apply(s)
+}
+
 // restoreUnits updates the present units, removes the others, and gives each file that needs one a new home.
 func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles map[base.FileID]bool) error {
 	var absentIDs []base.UnitID

@@ -197,3 +197,75 @@ func TestRestoreFollowsARelocationToAThirdPartyUnit(t *testing.T) {
 	requireText(t, o.restoreBackup(), `"vm1" was relocated`)
 	requireImageContents(t, o.CLI, "vm1", data)
 }
+
+// rebootNodes restarts nodes without their runtime directories.
+func (o operator) rebootNodes(nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(o.t, errors.Join(node.ClearRuntimeDirectory(), node.Start()))
+		waitUntilListening(o.t, node)
+	}
+}
+
+func TestRestoreNamesAReplicaWithoutItsDisk(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	primary, secondary := o.getReplicas()
+	o.takeBackup()
+	secondary.Kill()
+	o.overwriteImage("vm1", data, 2)
+	mountDisk := o.copyDisk(primary)
+	o.eraseNodes(o.Servers[0], primary)
+	o.rebootNodes(primary, secondary)
+	requireFailure(t, o.CLI, "--lost-replica "+primary.Name+` to risk the data of images ["vm1"]`, o.newRestoreCommand()...)
+
+	mountDisk()
+	o.rebootNodes(primary)
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestSecondRestoreIgnoresTheReplicaThatTheFirstLeftOut(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	abandoned, survivor := o.getReplicas()
+	o.takeBackup()
+	survivor.Kill()
+	for index := range 3 { // Each start raises its flush counter.
+		o.importImage(fmt.Sprint("other", index), "unit0", generateData(2, mebibyte))
+		o.rebootNodes(abandoned)
+	}
+	o.importImage("other", "unit0", generateData(2, mebibyte))
+	abandoned.Kill()
+	o.eraseNodes(o.Servers[0])
+	o.rebootNodes(survivor)
+	o.RunCLI(o.newRestoreCommand("--lost-replica", abandoned.Name)...)
+	o.startNodes(o.Servers[0])
+	o.GetLeader()
+	o.importImage("vm2", "unit0", data)
+	secondBackupPath := filepath.Join(t.TempDir(), "backup")
+	o.RunCLI("backup", secondBackupPath)
+
+	o.eraseNodes(o.Servers[0])
+	o.rebootNodes(abandoned, survivor)
+	requireFailure(t, o.CLI, abandoned.Name+" was left out by an earlier restore", o.newRestoreCommand()...)
+	require.NoError(t, os.Rename(secondBackupPath, o.getBackupPath()))
+	requireText(t, o.restoreBackup(), "uses replica "+survivor.Name)
+	requireImageContents(t, o.CLI, "vm2", data)
+}
+
+func TestRestoreFollowsARelocationToAUnitThatWasAddedAgain(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.takeBackup()
+	o.RunCLI("unit", "drain", "unit0")
+	o.RunCLI("unit", "remove", "unit0")
+	o.eraseNodes(o.Units[0])
+	o.rebootNodes(o.Units[0])
+	o.RunCLI("unit", "add", "unit0")
+	o.RunCLI("image", "relocate", "vm1", "--to", "unit0")
+	o.overwriteImage("vm1", data, 2)
+
+	requireText(t, o.restoreBackup(), "Unit unit0 was added after the backup")
+	requireImageContents(t, o.CLI, "vm1", data)
+}

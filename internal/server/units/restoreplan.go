@@ -41,6 +41,8 @@ type RestorePlan struct {
 	Risks []Risk
 	// Notes say which copies are used, and which units are added or removed.
 	Notes []string
+	// laterUnits are the units that the plan adds to those of the backup.
+	laterUnits []*surveyedUnit
 }
 
 // planner makes one RestorePlan.
@@ -96,14 +98,25 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	case id != 0:
 		p.present[id], p.logs[id] = unit, records
 	case p.isLaterTarget(unit.Unit, records):
-		added, err := metadata.Execute(p.State, newHeader(), metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
-		p.present[added.ID], p.logs[added.ID] = unit, records
-		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was added after the backup, and is kept.", unit.Name))
-		return err
+		return p.addLaterUnit(unit, records)
 	default:
-		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errors.New("no image has moved to it"))))
+		if _, err := p.backup.LookupUnit(unit.Name); err != nil {
+			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errNotNeeded)))
+		}
 	}
 	return nil
+}
+
+// addLaterUnit adds a unit that the backup lacks. One of the backup that has its name was removed before.
+func (p *planner) addLaterUnit(unit *surveyedUnit, records []reuseRecord) error {
+	if earlier, err := p.backup.LookupUnit(unit.Name); err == nil {
+		delete(p.present, earlier.ID)
+		p.absent[earlier.ID] = errors.New("a later unit has replaced it")
+	}
+	added, err := p.State.AddLaterUnit(metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
+	p.present[added.ID], p.logs[added.ID], p.laterUnits = unit, records, append(p.laterUnits, unit)
+	p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was added after the backup, and is kept.", unit.Name))
+	return err
 }
 
 // isLaterTarget excludes a unit that was removed before the backup, whose records are older than that.

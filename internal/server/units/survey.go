@@ -1,6 +1,7 @@
 package units
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,8 @@ type inspection struct {
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.
 var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
 
+var errNotNeeded = errors.New("no image has moved to it")
+
 // BeginSurvey inspects the units of backup and those in configured. Unless it fails, the caller calls Close.
 func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configured []config.LogicalUnit) (*Survey, error) {
 	s := &Survey{backup: backup, term: backup.Term(), units: c.listCandidates(backup, configured)}
@@ -88,6 +91,11 @@ func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configu
 		}
 	}
 	s.history, s.term = base.NewSuccessorHistory(histories...), s.term+metadata.RestoreTermGap
+	for _, unit := range s.units {
+		if unit.Mirror.Epoch > 1 { // It must also exceed an epoch that an earlier restore gave to a replica that is now silent.
+			unit.Mirror.Epoch = max(unit.Mirror.Epoch, base.Epoch(s.term))
+		}
+	}
 	return s, nil
 }
 
@@ -98,12 +106,15 @@ func (c Config) listCandidates(backup *metadata.State, configured []config.Logic
 		for _, replica := range settings.Replicas {
 			configuredReplicas[settings.Name] = append(configuredReplicas[settings.Name], NewReplica(replica))
 		}
-		if _, err := backup.LookupUnit(settings.Name); err != nil {
-			units = append(units, metadata.Unit{UnitSpec: metadata.UnitSpec{Name: settings.Name, TargetName: settings.TargetName}})
-		}
+		// Only the designator identifies a unit: its name may have been removed and added again.
+		units = append(units, metadata.Unit{UnitSpec: metadata.UnitSpec{Name: settings.Name, TargetName: settings.TargetName}})
 	}
 	for _, unit := range units {
-		candidate := &surveyedUnit{Unit: unit, device: &replicatedDevice{Config: c, configured: configuredReplicas[unit.Name]}}
+		replicated := &replicatedDevice{Config: c, backupHistory: backup.GetHistory(), configured: configuredReplicas[unit.Name]}
+		if unit.ID == 0 {
+			replicated.excluded = backup.ListUnits()
+		}
+		candidate := &surveyedUnit{Unit: unit, device: replicated}
 		if unit.ThirdParty {
 			candidate.device = &thirdPartyDevice{Config: c, backupTerm: backup.Term()}
 		}
@@ -126,8 +137,8 @@ func isRelated(candidates, known []base.History) bool {
 func (s *Survey) TakeOver(ctx context.Context, plan RestorePlan) error {
 	var group errgroup.Group
 	for _, unit := range s.units {
-		if _, err := plan.State.LookupUnit(unit.Name); unit.ID == 0 && err != nil {
-			unit.failure = errors.New("it was not needed")
+		if unit.ID == 0 && !slices.Contains(plan.laterUnits, unit) {
+			unit.failure = cmp.Or(unit.failure, errNotNeeded)
 			continue
 		}
 		group.Go(func() error {

@@ -1,7 +1,6 @@
 package units
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,19 +16,30 @@ import (
 // restoreEpochGap exceeds the epochs that a silent replica has seen, so that it accepts its role if it returns.
 const restoreEpochGap = 1 << 20
 
+// precedesRestore reports whether a restore lies between the epochs earlier and later.
+func precedesRestore(earlier, later control.Epoch) bool { return earlier+restoreEpochGap/2 < later }
+
+// errSuperseded marks a replica that the backup shows to be outdated. Its disk has no write that the other lacks.
+var errSuperseded = errors.New("it was out of date at the backup")
+
 // replicatedDevice is one of the cluster's own units. Its control API reads a replica whatever its role, without a key.
 type replicatedDevice struct {
 	Config
+	backupHistory base.History
 	// configured are the replicas in the server's configuration, which may be newer or older than the backup.
 	configured []metadata.Replica
-	replicas   []*surveyedReplica
-	newest     *surveyedReplica // nil if no replica is usable.
+	// excluded are the units of the backup, if this is a later one. It can have the name and the addresses of one of them.
+	excluded []metadata.Unit
+	replicas []*surveyedReplica
+	newest   *surveyedReplica // nil if no replica is usable.
 }
 
 type surveyedReplica struct {
 	metadata.Replica
 	client control.Client
 	status *control.Status // nil if the replica is silent.
+	// hasUnitData reports that its disk is the unit's, of any age.
+	hasUnitData bool
 	// failure says why the replica cannot be the unit's copy.
 	failure error
 }
@@ -49,12 +59,12 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			continue
 		}
 		newestEpoch = max(newestEpoch, r.status.Mirror.Epoch)
-		if r.failure == nil || holdsDataOf(*r.status, *unit) {
+		if r.failure == nil || r.hasUnitData {
 			found.histories = append(found.histories, r.status.History)
 			found.term, found.highestKey = max(found.term, r.status.NewestTerm), max(found.highestKey, r.status.HighestKey)
 		}
 	}
-	d.newest = selectNewestReplica(d.replicas, newestEpoch)
+	d.newest = selectNewestReplica(d.replicas)
 	if d.newest == nil {
 		return found, errors.New(strings.Join(failures, ", "))
 	}
@@ -83,7 +93,7 @@ func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit)
 			status, err := r.client.GetStatus(ctx)
 			r.failure = err
 			if err == nil {
-				r.status, r.failure = &status, checkCopy(unit, status)
+				r.status, r.hasUnitData, r.failure = &status, holdsDataOf(status, unit), d.checkCopy(unit, r.Name, status)
 			}
 		})
 	}
@@ -91,7 +101,9 @@ func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit)
 }
 
 // checkCopy fails unless a process holds the data of unit, from no earlier than the backup.
-func checkCopy(unit metadata.Unit, status control.Status) error {
+// A restore forks the flush counters, so histories and epochs are compared first.
+func (d *replicatedDevice) checkCopy(unit metadata.Unit, replicaName string, status control.Status) error {
+	wasInSync := slices.ContainsFunc(unit.Replicas, func(r metadata.Replica) bool { return r.Name == replicaName && unit.IsInSync(r) })
 	switch {
 	case status.SupportedVersion < base.ClusterVersion2:
 		return errUpgradeRequired
@@ -99,6 +111,13 @@ func checkCopy(unit metadata.Unit, status control.Status) error {
 		return fmt.Errorf("it serves target %q, not %q", status.TargetName, unit.TargetName)
 	case status.NewestTerm == 0 || unit.ID != 0 && !holdsDataOf(status, unit):
 		return errors.New("its disk is empty or another unit's")
+	case slices.ContainsFunc(d.excluded, func(other metadata.Unit) bool { return holdsDataOf(status, other) }):
+		return errors.New("its disk is that of a unit in the backup")
+	case !status.History.IsSameAs(d.backupHistory) && d.backupHistory.Succeeds(status.History.ID),
+		!wasInSync && (precedesRestore(status.Mirror.Epoch, unit.Mirror.Epoch) || status.Mirror.LocalFlushCounter < unit.FlushCounter):
+		return errSuperseded
+	case !status.History.IsSameAs(d.backupHistory) && !status.History.Succeeds(d.backupHistory.ID):
+		return fmt.Errorf("its disk belongs to history %v, which does not follow the backup's history %v", status.History.ID, d.backupHistory.ID)
 	case status.QuarantineReason != "":
 		return errors.New(status.QuarantineReason)
 	case status.Mirror.LocalFlushCounter < unit.FlushCounter:
@@ -108,29 +127,28 @@ func checkCopy(unit metadata.Unit, status control.Status) error {
 	}
 }
 
-// selectNewestReplica returns the usable replica that has the newest data, or nil.
-func selectNewestReplica(replicas []*surveyedReplica, newestEpoch control.Epoch) *surveyedReplica {
+// selectNewestReplica returns the usable replica that has the newest data, or nil. Only
+// the counters of one epoch are comparable, since each primary skips a random range of them.
+func selectNewestReplica(replicas []*surveyedReplica) *surveyedReplica {
 	usable := slices.DeleteFunc(slices.Clone(replicas), func(r *surveyedReplica) bool { return r.failure != nil })
 	if len(usable) == 0 {
 		return nil
 	}
-	getRank := func(mirror control.MirrorStatus) int {
-		switch {
-		case mirror.IsResynchronizing: // Its flush counter can be ahead of its data.
-			return 0
-		case mirror.WasSecondary || mirror.Epoch < newestEpoch || !mirror.IsProvenCurrent:
-			return 1
-		default:
-			return 2
+	getRank := func(mirror control.MirrorStatus) []uint64 {
+		if mirror.IsResynchronizing { // Its flush counter can be ahead of its data.
+			return nil
 		}
+		var isPrimary, isProvenPrimary uint64
+		if !mirror.WasSecondary {
+			isPrimary = 1
+		}
+		if mirror.IsProvenCurrent {
+			isProvenPrimary = isPrimary
+		}
+		return []uint64{uint64(mirror.Epoch), isProvenPrimary, uint64(mirror.LocalFlushCounter), isPrimary}
 	}
 	return slices.MaxFunc(usable, func(a, b *surveyedReplica) int {
-		first, second := a.status.Mirror, b.status.Mirror
-		order := cmp.Or(cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.LocalFlushCounter, second.LocalFlushCounter))
-		if order == 0 && first.WasSecondary && !second.WasSecondary {
-			return -1
-		}
-		return order
+		return slices.Compare(getRank(a.status.Mirror), getRank(b.status.Mirror))
 	})
 }
 
@@ -151,28 +169,42 @@ func (d *replicatedDevice) selectMembers(recorded []metadata.Replica) []metadata
 }
 
 func (d *replicatedDevice) listRisks() (risks []Risk) {
-	newest := d.newest.status.Mirror
-	if newest.State == control.MirrorAlone || newest.State == control.MirrorSynchronized {
-		return nil // No other replica has replaced a primary in these states.
-	}
-	if newest.IsResynchronizing {
+	if d.newest.status.Mirror.IsResynchronizing {
 		cause := fmt.Sprintf("replica %s has not finished a resynchronization, so its blocks may be old or another image's", d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
 	for _, r := range d.replicas {
-		hasOtherAddress := slices.ContainsFunc(d.replicas, func(other *surveyedReplica) bool { return other.Name == r.Name && other.status != nil })
-		var cause string
-		switch {
-		case r.status == nil && !hasOtherAddress:
-			cause = "does not answer, and may have writes that"
-		case r.failure == nil && !newest.IsProvenCurrent && r.status.Mirror.LocalFlushCounter > newest.LocalFlushCounter:
-			cause = "has not finished a resynchronization, but may have writes that"
-		default:
-			continue
+		if cause := d.explainRisk(r); cause != "" {
+			cause = fmt.Sprintf("replica %s %s, and may have writes that %s lacks", r.Name, cause, d.newest.Name)
+			risks = append(risks, Risk{Kind: RiskLostReplica, Name: r.Name, Cause: cause})
 		}
-		risks = append(risks, Risk{Kind: RiskLostReplica, Name: r.Name, Cause: fmt.Sprintf("replica %s %s %s lacks", r.Name, cause, d.newest.Name)})
 	}
 	return risks
+}
+
+// explainRisk returns why a disk of r may have writes that the newest replica lacks, or "".
+func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
+	newest := d.newest.status
+	switch {
+	case r == d.newest, errors.Is(r.failure, errSuperseded):
+		return ""
+	case r.failure == nil && !r.status.Mirror.IsResynchronizing &&
+		(precedesRestore(r.status.Mirror.Epoch, newest.Mirror.Epoch) || !isRelated([]base.History{r.status.History}, []base.History{newest.History})):
+		return "was left out by an earlier restore"
+	case newest.Mirror.State == control.MirrorAlone || newest.Mirror.State == control.MirrorSynchronized:
+		return "" // No other replica has replaced a primary in these states.
+	case r.status == nil:
+		if slices.ContainsFunc(d.replicas, func(other *surveyedReplica) bool { return other.Name == r.Name && other.status != nil }) {
+			return "" // It answers at another address.
+		}
+		return "does not answer"
+	case r.failure != nil: // Its own disk may only be unmounted.
+		return fmt.Sprintf("does not run on its newest disk (%v)", r.failure)
+	case !newest.Mirror.IsProvenCurrent && r.status.Mirror.LocalFlushCounter > newest.Mirror.LocalFlushCounter:
+		return "has not finished a resynchronization"
+	default:
+		return ""
+	}
 }
 
 func (d *replicatedDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
@@ -182,7 +214,7 @@ func (d *replicatedDevice) readBlocks(ctx context.Context, blocks base.DeviceRan
 // takeOver leaves out the silent replicas, which the new leader switches when they return.
 func (d *replicatedDevice) takeOver(ctx context.Context, history base.History, term base.Term) error {
 	for _, r := range d.replicas {
-		if r.status == nil || r.status.NewestTerm == 0 || !history.Succeeds(r.status.History.ID) {
+		if r.status == nil || r.status.NewestTerm == 0 || !history.Succeeds(r.status.History.ID) || d.newest == nil && !r.hasUnitData {
 			continue
 		}
 		r.client.GetHistory, r.client.Term = func() base.History { return history }, term
