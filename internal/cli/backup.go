@@ -109,6 +109,9 @@ func printRestorePlan(output io.Writer, plan units.RestorePlan) {
 	for _, path := range plan.ClearedPaths {
 		fmt.Fprintf(output, "%q has blocks that now read as zeros.\n", path)
 	}
+	for _, name := range plan.RemovedHosts {
+		fmt.Fprintf(output, "Host %s was removed after the backup, and stays removed.\n", name)
+	}
 	for _, risk := range plan.Risks {
 		fmt.Fprintf(output, "Images %q may have lost data: %s.\n", risk.Paths, risk.Cause)
 	}

@@ -200,8 +200,15 @@ func (s *State) addDirtySpace(unit base.UnitID, r base.DeviceRange) {
 
 // ListDirtyRanges returns the lowest ranges of unit that await zeroing: at most
 // maxRanges of them, and at most maxBytes (a multiple of base.BlockSize) in total.
-func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64) []base.DeviceRange {
-	return s.ListDirtyRangesWithin(unit, []base.DeviceRange{{End: MaxUnitSize}}, maxRanges, maxBytes)
+func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
+	for run := range s.dirty.scan(unit, base.DeviceRange{End: MaxUnitSize}) {
+		if len(ranges) == maxRanges || maxBytes == 0 {
+			break
+		}
+		r := base.NewRange(run.Start, min(run.Length(), maxBytes))
+		ranges, maxBytes = append(ranges, r), maxBytes-r.Length()
+	}
+	return ranges
 }
 
 // HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.

@@ -206,6 +206,7 @@ func (s *State) endRelocation(relocation Relocation, commit bool) {
 		if commit {
 			s.freeExtents(relocation.File, move.Source.Range)
 			s.committed.insertMerged(relocation.File, move.Target)
+			s.addUnrecordedCommit(move.Target.Unit, RelocationID{s.last.Term, relocation.Number})
 		} else {
 			s.releaseStorage(relocation.File, []base.Extent{move.Target})
 		}

@@ -32,12 +32,16 @@ type RestoredUnit struct {
 	Records  []ReuseRecord
 	Replicas []Replica
 	Mirror   base.ReplicaSet
+	// IsRemoved reports that Records ends with the removal of the unit, which frees all its blocks.
+	IsRemoved bool
 }
 
 // RestoreReport lists the paths of the files that a restore affects.
 type RestoreReport struct {
 	// ClearedPaths have holes where their blocks were freed and zeroed after the backup.
 	ClearedPaths []string
+	// UndatedPaths are those of ClearedPaths whose blocks may be intact; see ReuseRecord.IsUndated.
+	UndatedPaths []string
 	// FollowedPaths were relocated after the backup, and now map their new blocks.
 	FollowedPaths []string
 	// UncertainPaths map one copy of a relocation whose outcome is unknown, although the other may be newer.
@@ -45,6 +49,8 @@ type RestoreReport struct {
 	// MissingPaths have, or may have, their newest data on a unit that is not in RestoreInput.Units.
 	// That is unit 0 if the state does not know it, and a present unit if that lacks the record of a move.
 	MissingPaths map[base.UnitID][]string
+	// RemovedHosts were removed after the backup, and stay so.
+	RemovedHosts []string
 }
 
 // PrepareRestore turns the unreplicated state of a backup into one that is safe
@@ -72,15 +78,33 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	}
 	err = s.restoreUnits(input.Units, storage.followedFiles)
 	s.advanceIdentifiers(input.HighestKey)
-	return storage.buildReport(), err
+	report := storage.buildReport()
+	report.RemovedHosts = s.repeatHostRemovals(input.Units)
+	return report, err
+}
+
+// repeatHostRemovals returns the names of the hosts that it has removed.
+func (s *State) repeatHostRemovals(units map[base.UnitID]RestoredUnit) (names []string) {
+	for _, unit := range units {
+		for _, record := range unit.Records {
+			removal := record.RemovedHost
+			if host, _ := s.hosts.Get(removal.Name); host.SecretGeneration < removal.SecretGeneration {
+				host.Name, host.Removed, host.SecretGeneration = removal.Name, true, removal.SecretGeneration
+				s.hosts.Set(host.Name, host)
+				names = append(names, host.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // AddLaterUnit adds a unit to the unreplicated state of a backup. A unit that has
-// its name gives that up, and the caller leaves it out of RestoreInput.Units.
+// its name gives up that and its designator, and the caller leaves it out of RestoreInput.Units.
 func (s *State) AddLaterUnit(command AddUnit) (Unit, error) {
 	defer s.undo.Commit()
 	if earlier, err := s.LookupUnit(command.Name); err == nil {
-		earlier.Name += " of the backup"
+		earlier.Name, earlier.Designator = earlier.Name+" of the backup", nil
 		s.units.Set(earlier.ID, earlier)
 	}
 	return command.apply(s)
@@ -90,9 +114,9 @@ func (s *State) AddLaterUnit(command AddUnit) (Unit, error) {
 func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles map[base.FileID]bool) error {
 	var absentIDs []base.UnitID
 	for _, unit := range s.units.Values() {
-		if restored, isPresent := present[unit.ID]; isPresent {
+		if restored, isPresent := present[unit.ID]; isPresent && !restored.IsRemoved {
 			unit.ZeroingCount, unit.OpenRecordCount = unit.GetReuseLogStart()+uint64(len(restored.Records)), 0
-			unit.Replicas, unit.Mirror = restored.Replicas, restored.Mirror
+			unit.Replicas, unit.Mirror, unit.InterruptedMoves = restored.Replicas, restored.Mirror, nil
 			s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
 		} else {
 			unit.Draining = true // It is no candidate for a home.
@@ -135,6 +159,9 @@ func (r *storageRestore) buildReport() RestoreReport {
 		if r.cleared.rows.HasGroup(file.ID) {
 			report.ClearedPaths = append(report.ClearedPaths, filePath)
 		}
+		if r.hasUndatedBlocks(file.ID) {
+			report.UndatedPaths = append(report.UndatedPaths, filePath)
+		}
 		if r.uncertain.rows.HasGroup(file.ID) {
 			report.UncertainPaths = append(report.UncertainPaths, filePath)
 		}
@@ -148,6 +175,20 @@ func (r *storageRestore) buildReport() RestoreReport {
 		}
 	})
 	return report
+}
+
+func (r *storageRestore) hasUndatedBlocks(id base.FileID) bool {
+	for extent := range r.cleared.scan(id, allBlocks) {
+		for range r.undated.scan(extent.Unit, extent.StorageRange()) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListZeroedRanges returns the allocatable space of unit.
+func (s *State) ListZeroedRanges(unit base.UnitID) []base.DeviceRange {
+	return slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
 }
 
 // ListUnitPaths returns the paths of the files that have storage on unit. It scans all files.

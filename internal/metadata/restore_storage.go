@@ -18,14 +18,17 @@ type storageRestore struct {
 	*State
 	input RestoreInput
 	// reused holds the blocks that the records read so far name as zeroed.
-	reused      spacePool
-	moves       map[moveID]*tracedMove
-	isCommitted map[RelocationID]bool
+	// undated holds those of them that only a record with IsUndated names.
+	reused, undated spacePool
+	moves           map[moveID]*tracedMove
+	isCommitted     map[RelocationID]bool
 	// cleared holds the file ranges that became holes because their blocks were reused.
 	// missing holds those whose newest data may be on a unit that is not in input.
 	// uncertain holds those of which two copies are left, and either may be the newer.
 	cleared, missing, uncertain extentMap
-	followedFiles               map[base.FileID]bool
+	// lastSources and lastTargets hold the extents at which each file range may have been after the moves so far, zeroed or not.
+	lastSources, lastTargets extentMap
+	followedFiles            map[base.FileID]bool
 }
 
 type moveID struct {
@@ -33,11 +36,16 @@ type moveID struct {
 	start      base.FileOffset
 }
 
+func (m RecordedMove) getID() moveID { return moveID{m.RelocationID, m.Source.Range.Start} }
+
 // tracedMove is a move, with what the reuse logs say about the time after it.
 type tracedMove struct {
 	RecordedMove
 	// isUnrecorded is set if only the backup has the move. It then has no checksum.
 	isUnrecorded bool
+	// isEnded is set if the state has ended the relocation, or has passed its number. That may have
+	// happened on a fork of the log, so the move counts, but only where the state still maps its source.
+	isEnded bool
 	// isTargetKnown is set if the reuse log of the target unit covers all the time since the move.
 	isTargetKnown bool
 	// isSourceKnown is set if the reuse log of the source unit has the move. A full disk or a failure can prevent that.
@@ -49,12 +57,15 @@ type tracedMove struct {
 func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
 	r := &storageRestore{State: s, input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
 	r.isCommitted = map[RelocationID]bool{}
-	table.OfGrouped(&r.reused.runs).Init(&s.undo)
-	table.OfGrouped(&r.reused.runsBySize).Init(&s.undo)
-	table.OfMap(&r.reused.totals).Init(&s.undo)
-	table.OfGrouped(&r.cleared.rows).Init(&s.undo)
-	table.OfGrouped(&r.missing.rows).Init(&s.undo)
-	table.OfGrouped(&r.uncertain.rows).Init(&s.undo)
+	for _, pool := range [...]*spacePool{&r.reused, &r.undated} {
+		table.OfGrouped(&pool.runs).Init(&s.undo)
+		table.OfGrouped(&pool.runsBySize).Init(&s.undo)
+		table.OfMap(&pool.totals).Init(&s.undo)
+	}
+	for _, ranges := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain, &r.lastSources, &r.lastTargets} {
+		table.OfGrouped(&ranges.rows).Init(&s.undo)
+	}
+	table.OfGrouped(&r.lastSources.rows).CopyFrom(table.OfGrouped(&s.committed.rows))
 	return r
 }
 
@@ -63,6 +74,7 @@ func (r *storageRestore) run() error {
 		r.traceRecords(id, restored.Records)
 	}
 	r.endRunningRelocations()
+	r.selectEndedMoves()
 	moves := slices.SortedFunc(maps.Values(r.moves), func(a, b *tracedMove) int {
 		return cmp.Or(a.compare(b.RelocationID), cmp.Compare(a.Source.Range.Start, b.Source.Range.Start))
 	})
@@ -85,11 +97,8 @@ func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 			r.isCommitted[id] = true
 		}
 		for _, recorded := range record.Moves {
-			if !r.PrecedesEndOf(recorded) {
-				continue
-			}
-			id := moveID{recorded.RelocationID, recorded.Source.Range.Start}
-			move := cmp.Or(r.moves[id], &tracedMove{RecordedMove: recorded})
+			id := recorded.getID()
+			move := cmp.Or(r.moves[id], &tracedMove{RecordedMove: recorded, isEnded: !r.PrecedesEndOf(recorded)})
 			r.moves[id] = move
 			if move.Target.Unit == unit {
 				r.traceTarget(move)
@@ -101,6 +110,9 @@ func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 		for _, zeroed := range record.Ranges {
 			for _, gap := range r.reused.listGaps(unit, zeroed) {
 				r.reused.add(unit, gap)
+				if record.IsUndated {
+					r.undated.add(unit, gap)
+				}
 			}
 		}
 		r.undo.Commit()
@@ -115,18 +127,39 @@ func (r *storageRestore) traceTarget(move *tracedMove) {
 // endRunningRelocations adds the moves that were running at the backup, whose records may precede its position.
 func (r *storageRestore) endRunningRelocations() {
 	for _, relocation := range r.relocations.Values() {
-		for _, move := range relocation.Moves {
-			id := moveID{RelocationID{r.last.Term, relocation.Number}, move.Source.Range.Start}
-			if r.moves[id] == nil {
-				r.moves[id] = &tracedMove{RecordedMove: RecordedMove{Move: move, RelocationID: id.relocation, File: relocation.File}, isUnrecorded: true}
-			}
-			if !r.moves[id].isTargetKnown {
-				r.traceTarget(r.moves[id])
-			}
+		for _, move := range r.listRecordedMoves(relocation) {
+			r.addStateMove(move)
 		}
 		r.endRelocation(relocation, false)
 	}
 }
+
+// addStateMove adds a move that the state has, whether or not a record has it too.
+func (r *storageRestore) addStateMove(recorded RecordedMove) *tracedMove {
+	move := cmp.Or(r.moves[recorded.getID()], &tracedMove{RecordedMove: recorded, isUnrecorded: true})
+	r.moves[recorded.getID()] = move
+	if !move.isTargetKnown {
+		r.traceTarget(move)
+	}
+	return move
+}
+
+// selectEndedMoves keeps the ended moves that another fork of the state's log may have committed.
+func (r *storageRestore) selectEndedMoves() {
+	isInterrupted := map[moveID]bool{}
+	for _, unit := range r.units.Values() {
+		for _, move := range unit.InterruptedMoves {
+			r.addStateMove(move).isEnded, isInterrupted[move.getID()] = true, true
+		}
+	}
+	maps.DeleteFunc(r.moves, func(id moveID, move *tracedMove) bool {
+		isCommitted := r.isCommitted[id.relocation] && move.Number >= firstRelocationNumber && !precedesRestore(move.Term, r.last.Term)
+		return move.isEnded && !isInterrupted[id] && !isCommitted
+	})
+}
+
+// precedesRestore reports whether a restore lies between the terms earlier and later.
+func precedesRestore(earlier, later base.Term) bool { return earlier+RestoreTermGap/2 < later }
 
 // unmapReusedStorage frees the provisional extents, the reused blocks, and all blocks on the units that are not in input.
 func (r *storageRestore) unmapReusedStorage() {
@@ -170,28 +203,67 @@ func (r *storageRestore) markFreeSpaceDirty() {
 	}
 }
 
-// followMove maps the file to the intact parts of the target, except where the source is still the newest copy.
-func (r *storageRestore) followMove(move *tracedMove) error {
-	file, found := r.files.Get(move.File)
-	if !found {
-		return nil
-	}
-	bounds := AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)})
-	for _, storage := range move.intactSource { // The file was there, whatever the outcome of its earlier moves.
-		if source := clipToStorage(move.Source, storage); source.Range.Overlaps(bounds) {
-			r.mapStorage(file.ID, source.Clip(bounds))
+// followMove applies move to the ranges of its file that it concerns.
+func (r *storageRestore) followMove(move *tracedMove) (err error) {
+	ranges, outcome := r.listMovedRanges(move), moveUndecided
+	if len(ranges) > 0 && move.isTargetKnown && len(move.intactTarget) > 0 {
+		outcome, err = r.inferOutcome(move)
+		if err != nil {
+			return err
 		}
 	}
+	for _, bounds := range ranges {
+		r.followRange(move, bounds, outcome)
+		r.lastTargets.replace(move.File, move.Target.Clip(bounds))
+		r.lastSources.remove(move.File, bounds)
+		if !r.isCommitted[move.RelocationID] {
+			r.lastSources.insert(move.File, move.Source.Clip(bounds))
+		}
+	}
+	return nil
+}
+
+// listMovedRanges returns the ranges in which move continues the data that the state knows.
+// A history that began with another restore can have lost that data, and allocated other blocks for the range.
+func (r *storageRestore) listMovedRanges(move *tracedMove) (ranges RangeSet) {
+	file, _ := r.files.Get(move.File)
+	bounds := AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)}).Intersect(move.Source.Range)
+	switch {
+	case bounds.IsEmpty():
+		return nil
+	case !move.isEnded && !precedesRestore(r.last.Term, move.Term):
+		return RangeSet{bounds}
+	}
+	for _, known := range [...]*extentMap{&r.lastSources, &r.lastTargets, &r.missing} {
+		for extent := range known.scan(move.File, bounds) {
+			// A unit that cannot be read may have the records that lead to the source.
+			if overlap := extent.Range.Intersect(bounds); extent.Clip(overlap) == move.Source.Clip(overlap) || known == &r.missing && !move.isEnded {
+				ranges = ranges.Union(RangeSet{overlap})
+			}
+		}
+	}
+	return ranges
+}
+
+// followRange maps bounds to the intact parts of the target, except where the source is still the newest copy.
+func (r *storageRestore) followRange(move *tracedMove, bounds base.FileRange, outcome moveOutcome) {
+	id := move.File
+	if move.isTargetKnown && r.isCommitted[move.RelocationID] { // The source is outdated, even where the target has been zeroed.
+		r.freeExtents(id, bounds)
+		r.forgetLosses(id, bounds)
+		r.cleared.insert(id, move.Target.Clip(bounds))
+		r.mapIntactParts(id, move.Target, move.intactTarget, bounds)
+		return
+	}
+	r.mapIntactParts(id, move.Source, move.intactSource, bounds) // The file was there, whatever the outcome of its earlier moves.
 	if !move.isTargetKnown {
-		if move.Target.Range.Overlaps(bounds) {
-			r.missing.replace(file.ID, move.Target.Clip(bounds))
-		}
-		return nil
+		r.missing.replace(id, move.Target.Clip(bounds))
+		return
 	}
 	var replaced, atSource []base.FileRange
 	for _, storage := range move.intactTarget {
 		blocks := clipToStorage(move.Target, storage).Range.Intersect(bounds)
-		for extent := range r.committed.tile(file.ID, blocks) {
+		for extent := range r.committed.tile(id, blocks) {
 			overlap := extent.Range.Intersect(blocks)
 			if extent.Clip(overlap) == move.Source.Clip(overlap) {
 				atSource = append(atSource, overlap)
@@ -201,29 +273,38 @@ func (r *storageRestore) followMove(move *tracedMove) error {
 		}
 	}
 	_, isSourcePresent := r.input.Units[move.Source.Unit]
-	outcome, err := moveCommitted, error(nil)
-	if len(atSource) > 0 || !move.isSourceKnown && len(replaced) > 0 {
-		outcome, err = r.inferOutcome(move)
-	}
 	for _, blocks := range atSource {
 		switch outcome {
 		case moveCommitted:
-			r.mapStorage(file.ID, move.Target.Clip(blocks))
+			r.mapStorage(id, move.Target.Clip(blocks))
 		case moveUndecided:
-			r.uncertain.replace(file.ID, move.Source.Clip(blocks))
+			r.uncertain.replace(id, move.Source.Clip(blocks))
 		}
 	}
 	for _, blocks := range replaced {
-		r.mapStorage(file.ID, move.Target.Clip(blocks))
+		r.mapStorage(id, move.Target.Clip(blocks))
 		switch { // Unless the move was committed, the file may have kept the source, and written to it.
 		case outcome == moveCommitted || move.isSourceKnown:
 		case isSourcePresent:
-			r.uncertain.replace(file.ID, move.Source.Clip(blocks))
+			r.uncertain.replace(id, move.Source.Clip(blocks))
 		default:
-			r.missing.replace(file.ID, move.Source.Clip(blocks))
+			r.missing.replace(id, move.Source.Clip(blocks))
 		}
 	}
-	return err
+}
+
+func (r *storageRestore) mapIntactParts(id base.FileID, extent base.Extent, intact []base.DeviceRange, bounds base.FileRange) {
+	for _, storage := range intact {
+		if part := clipToStorage(extent, storage); part.Range.Overlaps(bounds) {
+			r.mapStorage(id, part.Clip(bounds))
+		}
+	}
+}
+
+func (r *storageRestore) forgetLosses(id base.FileID, blocks base.FileRange) {
+	for _, ranges := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain} {
+		ranges.remove(id, blocks)
+	}
 }
 
 func (m *extentMap) replace(id base.FileID, extent base.Extent) {
@@ -242,27 +323,33 @@ const (
 	moveUndecided
 )
 
-// inferOutcome needs no record of the commit: only the copy that the file has kept can have changed.
+// inferOutcome needs no record of the commit: only a copy that the file has kept can have changed.
 func (r *storageRestore) inferOutcome(move *tracedMove) (moveOutcome, error) {
-	compareCopy := func(extent base.Extent, ifUnchanged, ifChanged moveOutcome) (moveOutcome, error) {
-		checksum, err := r.input.ComputeChecksum(extent)
-		if checksum == move.Checksum {
-			return ifUnchanged, err
-		}
-		return ifChanged, err
-	}
 	switch {
 	case r.isCommitted[move.RelocationID]:
 		return moveCommitted, nil
 	case move.isUnrecorded:
 		return r.compareUnrecordedCopies(move)
-	case slices.Contains(move.intactTarget, move.Target.StorageRange()):
-		return compareCopy(move.Target, moveAbandoned, moveCommitted)
-	case slices.Contains(move.intactSource, move.Source.StorageRange()):
-		return compareCopy(move.Source, moveCommitted, moveAbandoned)
-	default:
-		return moveUndecided, nil
 	}
+	// An earlier restore may have kept a part of each copy, so a changed one then says nothing about the other.
+	mayBeSplit := precedesRestore(move.Term, r.input.Term-RestoreTermGap)
+	for _, side := range [...]struct {
+		extent                 base.Extent
+		intact                 []base.DeviceRange
+		ifUnchanged, ifChanged moveOutcome
+	}{{move.Target, move.intactTarget, moveAbandoned, moveCommitted}, {move.Source, move.intactSource, moveCommitted, moveAbandoned}} {
+		if !slices.Contains(side.intact, side.extent.StorageRange()) {
+			continue
+		}
+		checksum, err := r.input.ComputeChecksum(side.extent)
+		if err != nil || checksum == move.Checksum {
+			return side.ifUnchanged, err
+		}
+		if !mayBeSplit {
+			return side.ifChanged, nil
+		}
+	}
+	return moveUndecided, nil
 }
 
 // compareUnrecordedCopies decides a move without a checksum. Copies that differ may be an incomplete one, or a changed one.
@@ -286,9 +373,7 @@ func (r *storageRestore) mapStorage(id base.FileID, extent base.Extent) {
 		r.freeExtents(id, part.Range)
 		r.chargeStorage(id, part.Unit, storage.Length())
 		r.committed.insertMerged(id, part)
-		for _, ranges := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain} {
-			ranges.remove(id, part.Range)
-		}
+		r.forgetLosses(id, part.Range)
 		r.followedFiles[id] = true
 	}
 }

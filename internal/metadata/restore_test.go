@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"maps"
 	"slices"
 	"testing"
 
@@ -98,7 +99,7 @@ func (m *restoreModel) computeChecksum(extent base.Extent) (uint32, error) {
 
 func (m *restoreModel) appendRecord(unit base.UnitID, record ReuseRecord) {
 	m.logs[unit] = append(m.logs[unit], record)
-	mustApply(m.fixture, MarkZeroed{Unit: unit, Ranges: record.Ranges})
+	mustApply(m.fixture, MarkZeroed{Unit: unit, Ranges: record.Ranges, Commits: record.Commits})
 }
 
 func (m *restoreModel) zeroUnit(unit base.UnitID, maxBytes uint64) {
@@ -136,12 +137,14 @@ type relocationCourse struct {
 	backupStage  int // 18 is before the copy, and 19 after it. Any other takes no backup.
 	isSourceFull bool
 	outcome      string
+	// isBehind makes the backup that of a server which missed the rest, and then began a term of its own.
+	isBehind bool
 }
 
 func drawCourse(t *rapid.T) relocationCourse {
 	return relocationCourse{
 		rapid.IntRange(0, 19).Draw(t, "backupStage"), rapid.IntRange(0, 3).Draw(t, "sourceSpace") == 3,
-		rapid.SampledFrom([]string{"recorded commit", "commit", "abandoned"}).Draw(t, "outcome"),
+		rapid.SampledFrom([]string{"recorded commit", "commit", "abandoned"}).Draw(t, "outcome"), rapid.Bool().Draw(t, "isBehind"),
 	}
 }
 
@@ -168,6 +171,9 @@ func (m *restoreModel) relocate(file base.FileID, destination base.UnitID, maxBy
 	if course.backupStage == 19 {
 		m.takeBackup()
 	}
+	if course.isBehind && course.backupStage >= 18 {
+		mustApply(&fixture{m.backup, m.t}, BeginTerm{Term: m.Term() + 1})
+	}
 	mustApply(m.fixture, EndRelocation{File: file, Commit: course.outcome != "abandoned"})
 	if course.outcome == "recorded commit" {
 		m.appendRecord(destination, ReuseRecord{Commits: []RelocationID{id}})
@@ -193,13 +199,43 @@ func (m *restoreModel) runStep(t *rapid.T) {
 
 // prepareInput returns the backup, and the input of its restore with every unit present.
 func (m *restoreModel) prepareInput() (*fixture, RestoreInput) {
-	restored, records := &fixture{m.backup, m.t}, map[base.UnitID][]ReuseRecord{}
+	restored, records := &fixture{m.backup.Clone(), m.t}, map[base.UnitID][]ReuseRecord{}
 	for _, unit := range restored.ListUnits() {
 		records[unit.ID] = m.logs[unit.ID][unit.GetReuseLogStart():]
 	}
 	input := restored.newRestoreInput(records)
-	input.ComputeChecksum = m.computeChecksum
+	input.Term, input.ComputeChecksum = max(input.Term, m.Term()+RestoreTermGap), m.computeChecksum
 	return restored, input
+}
+
+// continueFromBackup restores the backup without lostUnits, and continues in the new history.
+func (m *restoreModel) continueFromBackup(lostUnits ...base.UnitID) RestoreReport {
+	restored, input := m.prepareInput()
+	for _, unit := range lostUnits {
+		delete(input.Units, unit)
+	}
+	report, err := restored.PrepareRestore(input)
+	requireEqual(restored, "PrepareRestore error", err, nil)
+	restored.requireConsistent()
+	m.fixture = restored
+	for _, unit := range m.units.Keys() {
+		mustApply(m.fixture, ActivateUnit{Unit: unit, FencedKeys: m.fences.Keys()})
+	}
+	m.requester = newRequester(m.connectNative("host0"))
+	return report
+}
+
+func (m *restoreModel) readFile(id base.FileID) (versions [restoreModelBlockCount]uint32) {
+	for offset, block := range scanBlocks(m.MapExtents(m.mustGetFile(id), allBlocks, 0)...) {
+		versions[offset/base.BlockSize] = m.devices[block].version
+	}
+	return versions
+}
+
+// listUnits returns the home of the first file, and the two other units.
+func (m *restoreModel) listUnits() (home, second, third base.UnitID) {
+	home = m.mustGetFile(m.fileIDs[0]).HomeUnit
+	return home, home%3 + 1, (home+1)%3 + 1
 }
 
 // A restored file has the newest data of every block that it has held since the backup, or
@@ -210,6 +246,12 @@ func TestRestoreKeepsTheNewestCopyOfEveryBlock(t *testing.T) {
 		m.takeBackup()
 		for range rapid.IntRange(1, 40).Draw(t, "stepCount") {
 			m.runStep(t)
+			if rapid.IntRange(0, 19).Draw(t, "restoreStage") == 19 {
+				uncertainPaths := m.continueFromBackup().UncertainPaths
+				maps.DeleteFunc(m.expected, func(block fileBlock, _ blockContent) bool {
+					return slices.Contains(uncertainPaths, fmt.Sprint("file", slices.Index(m.fileIDs, block.file)))
+				})
+			}
 		}
 		restored, input := m.prepareInput()
 		lostUnit := base.UnitID(rapid.IntRange(1, 9).Draw(t, "lostUnit"))
@@ -244,8 +286,7 @@ func TestRestoreNamesAnAbandonedMoveThatItsSourceHasNotRecorded(t *testing.T) {
 	m := newRestoreModel(t)
 	m.takeBackup()
 	file := m.fileIDs[0]
-	home := m.mustGetFile(file).HomeUnit
-	second, third := home%3+1, (home+1)%3+1
+	home, second, third := m.listUnits()
 	m.relocate(file, second, restoreModelUnitSize, relocationCourse{outcome: "commit"})
 	m.writeBlocks(file, 0, 1)
 	// Both copies are then partly zeroed, so the outcome of the first move is unknown.
@@ -259,6 +300,63 @@ func TestRestoreNamesAnAbandonedMoveThatItsSourceHasNotRecorded(t *testing.T) {
 	report, err := restored.PrepareRestore(input)
 	requireEqual(restored, "PrepareRestore error", err, nil)
 	requireEqual(restored, "uncertain paths", report.UncertainPaths, []string{"file0"})
+}
+
+func TestSecondRestoreKeepsTheBlocksOfAReturnedUnit(t *testing.T) {
+	m := newRestoreModel(t)
+	m.takeBackup()
+	file := m.fileIDs[0]
+	expected := m.readFile(file)
+	home, second, third := m.listUnits()
+	m.continueFromBackup(home)
+	m.zeroUnit(second, restoreModelUnitSize)
+	m.zeroUnit(third, restoreModelUnitSize)
+	m.writeBlocks(file, 0, restoreModelBlockCount)
+	for _, destination := range []base.UnitID{second, third} {
+		m.relocate(file, destination, restoreModelUnitSize, relocationCourse{outcome: "recorded commit"})
+	}
+	report := m.continueFromBackup()
+	requireEqual(m.fixture, "versions of the blocks", m.readFile(file), expected)
+	requireEqual(m.fixture, "followed paths", report.FollowedPaths, nil)
+}
+
+func TestRestoreFollowsAMoveThatAServerBehindHasAbandoned(t *testing.T) {
+	for _, backupStage := range []int{18, 19} {
+		m := newRestoreModel(t)
+		file := m.fileIDs[0]
+		home, second, _ := m.listUnits()
+		m.relocate(file, second, restoreModelUnitSize, relocationCourse{backupStage: backupStage, isBehind: true, outcome: "recorded commit"})
+		m.writeBlocks(file, 0, 1)
+		m.zeroUnit(home, restoreModelUnitSize)
+		expected := m.readFile(file)
+		report := m.continueFromBackup()
+		requireEqual(m.fixture, "versions of the blocks", m.readFile(file), expected)
+		requireEqual(m.fixture, "uncertain paths", report.UncertainPaths, nil)
+	}
+}
+
+func TestRestoreDoesNotReturnToTheSourceOfDiscardedBlocks(t *testing.T) {
+	m := newRestoreModel(t)
+	m.takeBackup()
+	file := m.fileIDs[0]
+	_, second, _ := m.listUnits()
+	m.relocate(file, second, restoreModelUnitSize, relocationCourse{outcome: "recorded commit"})
+	mustApply(m.fixture, Deallocate{Requester: m.requester, File: file, Range: newBlockRange(1, 3)})
+	m.zeroUnit(second, restoreModelUnitSize)
+	expected := m.readFile(file)
+	report := m.continueFromBackup()
+	requireEqual(m.fixture, "versions of the blocks", m.readFile(file), expected)
+	requireEqual(m.fixture, "cleared paths", report.ClearedPaths, []string{"file0"})
+}
+
+func TestRestoreNamesBlocksThatOnlyAnUndatedRecordHas(t *testing.T) {
+	m := newRestoreModel(t)
+	m.takeBackup()
+	for index, id := range m.fileIDs[:2] {
+		extent := m.MapExtents(m.mustGetFile(id), allBlocks, 0)[0]
+		m.logs[extent.Unit] = append(m.logs[extent.Unit], ReuseRecord{Ranges: []base.DeviceRange{extent.StorageRange()}, IsUndated: index == 0})
+	}
+	requireEqual(m.fixture, "undated paths", m.continueFromBackup().UndatedPaths, []string{"file0"})
 }
 
 func TestRelocationLeavesAQuarantinedHomeWithoutData(t *testing.T) {
@@ -283,4 +381,15 @@ func TestAbandonedRelocationKeepsTheHomeUnit(t *testing.T) {
 		mustApply(f, ActivateUnit{Unit: 1})
 		mustApply(f, ActivateUnit{Unit: 2})
 	}
+}
+
+func TestCommitStaysListedUntilItsRecordIsCounted(t *testing.T) {
+	m := newRestoreModel(t)
+	_, second, _ := m.listUnits()
+	m.relocate(m.fileIDs[0], second, base.BlockSize, relocationCourse{outcome: "commit"})
+	commits := []RelocationID{{m.Term(), m.last.Relocation}}
+	m.relocate(m.fileIDs[0], second, base.BlockSize, relocationCourse{outcome: "recorded commit"})
+	mustApply(m.fixture, BeginTerm{Term: m.Term() + 1})
+	unit, _ := m.units.Get(second)
+	requireEqual(m.fixture, "unrecorded commits", unit.UnrecordedCommits, commits)
 }

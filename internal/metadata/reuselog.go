@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -18,8 +19,18 @@ type ReuseRecord struct {
 	Ranges []base.DeviceRange
 	// Moves are copies from or to the unit. They were durable, but not yet committed, when the record was written.
 	Moves []RecordedMove
-	// Commits are relocations to the unit that were committed. A leader that fails can omit one.
+	// Commits are relocations to the unit that were committed. After a failure, one can come late, or before cluster version 3 never.
 	Commits []RelocationID
+	// IsUndated marks an open record of cluster version 2, which does not say whether Ranges were zeroed before the state or after it.
+	IsUndated bool
+	// RemovedHost is zero unless the record is that of a RemoveHost.
+	RemovedHost HostRemoval
+}
+
+// HostRemoval is the name of a removed host, and its SecretGeneration after the removal.
+type HostRemoval struct {
+	Name             string
+	SecretGeneration uint64
 }
 
 // RelocationID identifies a Relocation in every history, and orders those of one file.
@@ -62,6 +73,30 @@ type RecordedMove struct {
 	Checksum uint32
 }
 
+// listRecordedMoves returns the moves of a relocation of the present term, without checksums.
+func (s *State) listRecordedMoves(relocation Relocation) (moves []RecordedMove) {
+	for _, move := range relocation.Moves {
+		moves = append(moves, RecordedMove{Move: move, RelocationID: RelocationID{s.last.Term, relocation.Number}, File: relocation.File})
+	}
+	return moves
+}
+
+func (s *State) recordInterruptedMoves(relocation Relocation) {
+	moves := s.listRecordedMoves(relocation)
+	for _, unit := range s.units.Values() {
+		incoming := slices.DeleteFunc(slices.Clone(moves), func(move RecordedMove) bool { return move.Target.Unit != unit.ID })
+		unit.InterruptedMoves = slices.Concat(unit.InterruptedMoves, incoming)
+		s.units.Set(unit.ID, unit)
+	}
+}
+
+func (s *State) addUnrecordedCommit(target base.UnitID, id RelocationID) {
+	if unit, _ := s.units.Get(target); s.GetClusterVersion() >= base.ClusterVersion3 && !slices.Contains(unit.UnrecordedCommits, id) {
+		unit.UnrecordedCommits = append(slices.Clip(unit.UnrecordedCommits), id)
+		s.units.Set(target, unit)
+	}
+}
+
 // GetReuseLogStart returns the sequence number of the first record that a restore of this state must read.
 func (u Unit) GetReuseLogStart() uint64 { return u.ZeroingCount - u.OpenRecordCount }
 
@@ -71,7 +106,7 @@ type RecordKind uint8
 const (
 	// RecordClosed is a new record that stands for one zeroing. It closes the open records.
 	RecordClosed RecordKind = iota
-	// RecordOpen is a new record that also stands for later zeroings of its ranges, until it is closed.
+	// RecordOpen is a new record that also takes later batches, until it is closed.
 	RecordOpen
 	// RecordExisting is one of the open records.
 	RecordExisting
@@ -84,6 +119,8 @@ type MarkZeroed struct {
 	Unit   base.UnitID
 	Ranges []base.DeviceRange
 	Record RecordKind `since:"2"`
+	// Commits are those of the record.
+	Commits []RelocationID `since:"3"`
 }
 
 func (c MarkZeroed) apply(s *State) (None, error) {
@@ -100,21 +137,23 @@ func (c MarkZeroed) apply(s *State) (None, error) {
 		case RecordOpen:
 			unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, unit.OpenRecordCount+1
 		}
+		if c.Record != RecordExisting {
+			unit.OpenBatchCount = 0
+		}
+		if c.Record != RecordClosed && s.GetClusterVersion() >= base.ClusterVersion3 {
+			unit.OpenBatchCount++
+		}
+		var unrecorded []RelocationID
+		for _, id := range unit.UnrecordedCommits {
+			if !slices.Contains(c.Commits, id) {
+				unrecorded = append(unrecorded, id)
+			}
+		}
+		unit.UnrecordedCommits = unrecorded
+		if len(c.Ranges) > 0 {
+			unit.InterruptedMoves = nil
+		}
 		return nil
 	})
 	return None{}, err
-}
-
-// ListDirtyRangesWithin is ListDirtyRanges for the dirty blocks inside bounds, which may overlap each other.
-func (s *State) ListDirtyRangesWithin(unit base.UnitID, bounds []base.DeviceRange, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
-	for _, bound := range mergeRanges(bounds) {
-		for run := range s.dirty.scan(unit, bound) {
-			if len(ranges) == maxRanges || maxBytes == 0 {
-				return ranges
-			}
-			r := base.NewRange(run.Start, min(run.Length(), maxBytes))
-			ranges, maxBytes = append(ranges, r), maxBytes-r.Length()
-		}
-	}
-	return ranges
 }

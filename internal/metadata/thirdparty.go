@@ -27,12 +27,8 @@ func (c SetUnitCredentials) apply(s *State) (Unit, error) {
 // Release 0.2.0 zeroed it with the UNMAP bit, which can leave another file's data.
 func (s *State) markThirdPartySpaceDirty() {
 	for _, unit := range s.units.Values() {
-		if !unit.ThirdParty {
-			continue
+		if unit.ThirdParty {
+			s.markZeroedSpaceDirty(unit.ID)
 		}
-		for start, end := range s.zeroed.runs.Scan(unit.ID) {
-			s.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
-		}
-		s.zeroed.removeUnit(unit.ID)
 	}
 }

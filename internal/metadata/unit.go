@@ -36,6 +36,9 @@ type UnitSpec struct {
 	CHAPUser, CHAPSecret string
 	// HasEUI64Designator means that Designator is an EUI-64 instead.
 	HasEUI64Designator bool
+	// Incarnation is drawn at random for each addition of a third-party unit, whose Designator
+	// outlasts its removal. It is 0 for other units, and for those added before cluster version 3.
+	Incarnation uint64 `since:"3"`
 }
 
 // Unit is a logical unit.
@@ -60,6 +63,13 @@ type Unit struct {
 	FreedEnd base.DeviceOffset `since:"2"`
 	// MarkWindow is zero until a leader has swapped the unit's mark.
 	MarkWindow base.MarkWindow `since:"2"`
+	// OpenBatchCount is the number of zeroing batches that the newest open record has had.
+	OpenBatchCount uint32 `since:"3"`
+	// InterruptedMoves are the moves to the unit that a BeginTerm has abandoned since the unit's last zeroing.
+	// A server that was behind abandons moves that the lost servers had committed, and a restore must still find those.
+	InterruptedMoves []RecordedMove `since:"3"`
+	// UnrecordedCommits are the committed relocations to the unit that its reuse log does not yet show as such, oldest first.
+	UnrecordedCommits []RelocationID `since:"3"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -129,10 +139,13 @@ func (c BeginTerm) apply(s *State) (None, error) {
 	if c.Term <= s.last.Term {
 		return None{}, nil
 	}
-	s.last.Term = c.Term
 	for _, relocation := range s.relocations.Values() {
+		if s.GetClusterVersion() >= base.ClusterVersion3 {
+			s.recordInterruptedMoves(relocation)
+		}
 		s.endRelocation(relocation, false)
 	}
+	s.last.Term = c.Term
 	s.logEvent(Event{Kind: EventFailover, Subject: c.Leader, Cause: fmt.Sprintf("elected in term %d", c.Term)})
 	return None{}, nil
 }
@@ -271,12 +284,9 @@ type RemoveUnit struct {
 }
 
 func (c RemoveUnit) apply(s *State) (None, error) {
-	unit, err := s.GetUnit(c.Unit)
+	unit, err := s.getUnusedUnit(c.Unit)
 	if err != nil {
 		return None{}, err
-	}
-	if files := s.ListUnitFiles(c.Unit); len(files) > 0 {
-		return None{}, fmt.Errorf("unit %q is %w by %d files: drain it first", unit.Name, ErrInUse, len(files))
 	}
 	for _, id := range s.deletedFiles.Keys() {
 		s.dropUnitExtents(id, c.Unit)
@@ -286,6 +296,35 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	s.units.Delete(c.Unit)
 	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "removed"})
 	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)
+}
+
+func (s *State) getUnusedUnit(id base.UnitID) (Unit, error) {
+	unit, err := s.GetUnit(id)
+	if files := s.ListUnitFiles(id); err == nil && len(files) > 0 {
+		err = fmt.Errorf("unit %q is %w by %d files: drain it first", unit.Name, ErrInUse, len(files))
+	}
+	return unit, err
+}
+
+// PrepareUnitRemoval makes all free space of a unit that no file uses dirty. If the removal then
+// fails, a zeroing record follows the record of the removal before any file has storage there again.
+type PrepareUnitRemoval struct {
+	Unit base.UnitID
+}
+
+var _ Command[None] = PrepareUnitRemoval{}
+
+func (c PrepareUnitRemoval) apply(s *State) (None, error) {
+	_, err := s.getUnusedUnit(c.Unit)
+	s.markZeroedSpaceDirty(c.Unit)
+	return None{}, err
+}
+
+func (s *State) markZeroedSpaceDirty(unit base.UnitID) {
+	for start, end := range s.zeroed.runs.Scan(unit) {
+		s.dirty.add(unit, base.DeviceRange{Start: start, End: end})
+	}
+	s.zeroed.removeUnit(unit)
 }
 
 // dropUnitExtents frees the extents that a deleted file has on a unit that is being removed.

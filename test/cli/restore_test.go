@@ -178,8 +178,7 @@ func TestRemoveReplicaKeepsTheOnlyCurrentCopy(t *testing.T) {
 
 func TestRestoreFollowsARelocationToAThirdPartyUnit(t *testing.T) {
 	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
-	target := unittest.StartStandalone(t)
-	o.RunCLI("unit", "add", "san0", "--url", "iscsi://"+target.Settings.ISCSIAddress+"/"+unittest.TargetName+"/0")
+	o.RunCLI("unit", "add", "san0", "--url", startThirdPartyUnit(t))
 	o.importImage("vm1", "unit0", data)
 	o.importImage("vm2", "unit1", data[:mebibyte])
 	o.takeBackup()
@@ -268,4 +267,98 @@ func TestRestoreFollowsARelocationToAUnitThatWasAddedAgain(t *testing.T) {
 
 	requireText(t, o.restoreBackup(), "Unit unit0 was added after the backup")
 	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreOfAServerKeepsBlocksThatAnOpenRecordNames(t *testing.T) {
+	t.Parallel()
+	const closedRecordCount = 130 // An eighth of the unit's reuse log.
+	o, data := operator{testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitSize: config.GiB}), t, t.TempDir()}, generateData(1, 64<<10)
+	o.takeBackup()
+	for index := range closedRecordCount { // This is the quickest command that takes a record.
+		testcluster.CallAdmin(o.Cluster, admin.RemoveHost, admin.RemoveHostRequest{Name: fmt.Sprint("former", index), AllowUnknown: true})
+	}
+	importImages := func(names ...string) {
+		for _, name := range names {
+			o.importImage(name, "unit0", data)
+		}
+	}
+	deleteImages := func(names ...string) {
+		for _, name := range names {
+			allocatedBytes := testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).AllocatedBytes
+			o.RunCLI("image", "delete", name)
+			testcluster.WaitUntil(t, "the image's blocks are zeroed", func() bool {
+				status := testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{})
+				return status.AllocatedBytes < allocatedBytes && status.UnzeroedBytes == 0
+			})
+		}
+	}
+	importImages("first", "second")
+	deleteImages("first", "second")
+	importImages("kept", "deleted")
+	o.runBlock("Restoring an old server disk", 0, o.Servers[0])
+	deleteImages("deleted")
+	importImages("later")
+
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "kept", data)
+	requireImageContents(t, o.CLI, "deleted", make([]byte, len(data)))
+}
+
+func startThirdPartyUnit(t *testing.T) (url string) {
+	return "iscsi://" + unittest.StartStandalone(t).Settings.ISCSIAddress + "/" + unittest.TargetName + "/0"
+}
+
+func TestRestoreTellsTwoAdditionsOfAThirdPartyUnitApart(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	url := startThirdPartyUnit(t)
+	o.RunCLI("unit", "add", "san0", "--url", url)
+	o.importImage("deleted", "san0", generateData(2, mebibyte))
+	o.importImage("moved", "san0", data)
+	o.takeBackup()
+	o.RunCLI("image", "delete", "deleted")
+	o.RunCLI("unit", "drain", "san0")
+	o.RunCLI("unit", "remove", "san0")
+	o.RunCLI("unit", "add", "san0", "--url", url, "--overwrite")
+	o.importImage("later", "san0", generateData(3, mebibyte))
+	o.RunCLI("image", "relocate", "moved", "--to", "san0")
+	o.overwriteImage("moved", data, 4)
+
+	o.eraseNodes(o.Servers[0])
+	requireFailure(t, o.CLI, `--lost-unit san0 to risk the data of images ["deleted"]`, o.newRestoreCommand()...)
+	o.RunCLI(o.newRestoreCommand("--lost-unit", "san0")...)
+	o.StartAll()
+	requireImageContents(t, o.CLI, "deleted", make([]byte, mebibyte))
+	requireImageContents(t, o.CLI, "moved", data)
+}
+
+func TestRestoreLeavesARemovedThirdPartyUnitToItsNextUser(t *testing.T) {
+	options := testcluster.Options{ServerCount: 1, UnitCount: 1}
+	first, data := newOperator(t, options), generateData(1, mebibyte)
+	second, url := operator{testcluster.Start(t, options), t, t.TempDir()}, startThirdPartyUnit(t)
+	first.RunCLI("unit", "add", "san0", "--url", url)
+	first.importImage("vm1", "san0", data)
+	first.takeBackup()
+	first.RunCLI("unit", "drain", "san0")
+	first.RunCLI("unit", "remove", "san0")
+	requireText(t, first.restoreBackup(), "Unit san0 was removed after the backup")
+
+	second.RunCLI("unit", "add", "san0", "--url", url, "--overwrite")
+	second.importImage("vm1", "san0", generateData(2, mebibyte))
+	first.eraseNodes(first.Servers[0])
+	requireText(t, first.RunCLI(first.newRestoreCommand()...), "erased by another 'unit add'")
+	first.StartAll()
+	requireImageContents(t, first.CLI, "vm1", data)
+	requireImageContents(t, second.CLI, "vm1", generateData(2, mebibyte))
+	second.RunCLI("check")
+}
+
+func TestRestoreKeepsAHostRemoved(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.overwriteImage("vm1", data, 2)
+	o.takeBackup()
+	testcluster.CallAdmin(o.Cluster, admin.RemoveHost, admin.RemoveHostRequest{Name: "host-vm1"})
+	requireText(t, o.restoreBackup(), "Host host-vm1 was removed after the backup")
+	_, err := client.Dial(newTimeoutContext(t), client.Config{Servers: o.AdminConfig.NFSAddresses, TLS: o.NewHostTLSConfig("host-vm1")})
+	requireText(t, fmt.Sprint(err), "removed")
 }

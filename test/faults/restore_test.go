@@ -66,6 +66,8 @@ type restoreRun struct {
 	random                 *rand.Rand
 	writers                []*overwriter
 	backupPath, importPath string
+	// replacesUnits adds 'backup --server', and the removal and second addition of a unit.
+	replacesUnits bool
 }
 
 func (r *restoreRun) drawUnit() admin.Unit {
@@ -87,6 +89,9 @@ func (r *restoreRun) runCommand() {
 		r.RunCLI("unit", "drain", unit.Name, "--cancel")
 	case 3:
 		r.RunCLI("image", "import", "--overwrite", r.importPath, "temporary") // It reuses freed blocks.
+		if r.replacesUnits {                                                  // Only the old disks would show that an image of the backup was deleted, so its restore needs --lost-unit.
+			r.RunCLI("image", "delete", "temporary")
+		}
 	case 4:
 		replica := unit.Replicas[r.random.IntN(len(unit.Replicas))].Name
 		r.RunCLI("unit", "remove-replica", replica)
@@ -95,6 +100,27 @@ func (r *restoreRun) runCommand() {
 		r.restartNode()
 	}
 	r.RequireHealthy()
+}
+
+// replaceUnit gives a unit new disks under its name. It may first save the leader's state as the backup.
+func (r *restoreRun) replaceUnit() {
+	if r.random.IntN(2) == 0 {
+		r.RunCLI("backup", "--overwrite", "--server", r.GetLeader().Name, r.backupPath)
+	}
+	unit := r.drawUnit()
+	r.RunCLI("unit", "drain", unit.Name)
+	r.RunCLI("unit", "remove", unit.Name)
+	for _, replica := range unit.Replicas {
+		node := r.FindNode(replica.Name)
+		node.Kill()
+		require.NoError(r.t, errors.Join(node.Wipe(), node.Start()))
+	}
+	testcluster.WaitUntil(r.t, "the empty replicas answer", func() bool {
+		_, err := r.TryCLI("unit", "add", unit.Name)
+		return err == nil
+	})
+	r.RequireHealthy()
+	r.RunCLI("image", "relocate", r.writers[r.random.IntN(len(r.writers))].name, "--to", unit.Name)
 }
 
 func (r *restoreRun) restartNode() {
@@ -147,6 +173,9 @@ func (r *restoreRun) runRound(round int) {
 	}
 	for range commandCount {
 		r.runCommand()
+		if r.replacesUnits && r.random.IntN(3) == 0 {
+			r.replaceUnit()
+		}
 	}
 	r.destroyServers()
 	time.Sleep(200 * time.Millisecond) // A writer with a layout continues without servers.
@@ -155,12 +184,12 @@ func (r *restoreRun) runRound(round int) {
 // The second round may restore the backup of the first, across the history that lies between them.
 func TestRestoreAfterRandomCommands(t *testing.T) {
 	const imageSize, roundCount = 12 << 20, 2
-	for seed := range uint64(3) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &restoreRun{
 				Cluster: testcluster.Start(t, testcluster.Options{UnitReplicaCount: 2, UnitSize: 256 * config.MiB}), t: t, random: rand.New(rand.NewPCG(seed, 0)),
-				backupPath: filepath.Join(t.TempDir(), "backup"), importPath: filepath.Join(t.TempDir(), "input"),
+				backupPath: filepath.Join(t.TempDir(), "backup"), importPath: filepath.Join(t.TempDir(), "input"), replacesUnits: seed >= 3,
 			}
 			for index := range 3 {
 				writer := &overwriter{name: fmt.Sprint("vm", index), saved: make([]byte, imageSize)}

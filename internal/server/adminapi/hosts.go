@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -125,5 +126,6 @@ func (l leader) removeHost(ctx context.Context, request admin.RemoveHostRequest)
 	if err := propose(l, metadata.RemoveHost{Name: request.Name}); err != nil {
 		return err
 	}
-	return l.FenceHost(ctx, request.Name, "host removed") // Waits for the fences that the removal began.
+	recordErr := l.Units.RecordHostRemoval(ctx, request.Name)
+	return cmp.Or(l.FenceHost(ctx, request.Name, "host removed"), recordErr) // Waits for the fences that the removal began.
 }

@@ -93,10 +93,12 @@ func (l leader) drainUnit(_ context.Context, request admin.DrainUnitRequest) err
 	})
 }
 
-func (l leader) removeUnit(_ context.Context, request admin.NameRequest) error {
-	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.None] {
-		return metadata.RemoveUnit{Unit: id}
-	})
+func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error {
+	unit, err := l.state.LookupUnit(request.Name)
+	if err != nil {
+		return admin.NewNotFoundError("unit", request.Name)
+	}
+	return l.Units.RemoveUnit(ctx, unit)
 }
 
 func (l leader) recheckUnit(_ context.Context, request admin.NameRequest) error {

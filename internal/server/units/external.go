@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"regexp"
 	"slices"
@@ -58,6 +59,9 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 	}
 	if err != nil {
 		return fmt.Errorf("%w: target %s: %w", metadata.ErrInvalid, unit.TargetName, err)
+	}
+	if m.leader.GetClusterVersion() >= base.ClusterVersion3 {
+		unit.Incarnation = rand.Uint64() | 1
 	}
 	_, err = metastore.Propose(m.leader, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
 	return err

@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // lastRelocationNumber numbers the relocations at cluster version 1. It is shared by all managers,
@@ -103,6 +104,24 @@ func (m *Manager) RecordCommit(ctx context.Context, id metadata.RelocationID, re
 	return m.appendToUnits(ctx, commits)
 }
 
+// recordLateCommits records the commits for which RecordCommit has failed, or an earlier leader has not called it.
+func (l *link) recordLateCommits(ctx context.Context) {
+	var previous []metadata.RelocationID
+	for wait.Sleep(ctx, pollInterval) {
+		unit, _, _ := l.getUnit(l.id)
+		var commits []storedMove
+		for _, id := range unit.UnrecordedCommits {
+			if slices.Contains(previous, id) { // A newer one is left to RecordCommit.
+				commits = append(commits, storedMove{Relocation: id})
+			}
+		}
+		previous = unit.UnrecordedCommits
+		if len(commits) > 0 && l.dataSession.Load() != nil {
+			l.logFailure(ctx, "cannot record the commit of a relocation", l.appendToUnits(ctx, map[base.UnitID][]storedMove{l.id: commits}))
+		}
+	}
+}
+
 func (m *Manager) appendToUnits(ctx context.Context, movesByUnit map[base.UnitID][]storedMove) error {
 	for _, id := range slices.Sorted(maps.Keys(movesByUnit)) {
 		l, found := m.links.find(id)
@@ -110,7 +129,7 @@ func (m *Manager) appendToUnits(ctx context.Context, movesByUnit map[base.UnitID
 			return fmt.Errorf("%w: unit %d", metadata.ErrUnitUnavailable, id)
 		}
 		for moves := range slices.Chunk(movesByUnit[id], maxMovesPerRecord) {
-			err := l.reuseLog.appendMoves(ctx, moves)
+			err := l.reuseLog.appendRecord(ctx, reuseRecord{Moves: moves})
 			if err != nil {
 				return err
 			}

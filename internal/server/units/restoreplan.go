@@ -41,8 +41,8 @@ type RestorePlan struct {
 	Risks []Risk
 	// Notes say which copies are used, and which units are added or removed.
 	Notes []string
-	// laterUnits are the units that the plan adds to those of the backup.
-	laterUnits []*surveyedUnit
+	// keptUnits are the units of State.
+	keptUnits []*surveyedUnit
 }
 
 // planner makes one RestorePlan.
@@ -50,7 +50,6 @@ type planner struct {
 	*Survey
 	RestorePlan
 	present map[base.UnitID]*surveyedUnit
-	logs    map[base.UnitID][]reuseRecord
 	absent  map[base.UnitID]error
 	// isRecorded has the number of each relocation that a readable reuse log names.
 	isRecorded map[uint64]bool
@@ -58,7 +57,7 @@ type planner struct {
 
 // Plan reads the reuse logs, and applies them to a copy of the backup.
 func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
-	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, logs: map[base.UnitID][]reuseRecord{}, absent: map[base.UnitID]error{}}
+	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, absent: map[base.UnitID]error{}}
 	p.State, p.isRecorded = s.backup.Clone(), map[uint64]bool{}
 	_, err := metadata.Execute(p.State, newHeader(), metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
 	for _, unit := range s.units {
@@ -75,18 +74,20 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	}
 	p.addOmittedMoves()
 	p.assessRisks()
-	return p.RestorePlan, nil
+	if p.backup.GetClusterVersion() == base.ClusterVersion1 {
+		err = p.assessUnrecordedMoves(ctx)
+	}
+	return p.RestorePlan, err
 }
 
 func newHeader() metadata.Header { return metadata.Header{Time: metadata.NewTimestamp(time.Now())} }
 
 // addUnit reads the reuse log of unit. One that the backup lacks is added if a file of the backup has moved to it.
 func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
-	id, failure := unit.ID, unit.failure
-	var records []reuseRecord
-	if failure == nil {
-		records, failure = readReuseLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
+	if unit.failure == nil && !unit.isLeftOut {
+		unit.records, unit.logFailure = readReuseLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
 	}
+	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
 	for _, record := range records {
 		for _, move := range record.Moves {
 			p.isRecorded[move.Relocation.Number] = true
@@ -96,25 +97,25 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	case id != 0 && failure != nil:
 		p.absent[id] = failure
 	case id != 0:
-		p.present[id], p.logs[id] = unit, records
+		p.present[id] = unit
 	case p.isLaterTarget(unit.Unit, records):
-		return p.addLaterUnit(unit, records)
+		return p.addLaterUnit(unit)
 	default:
 		if _, err := p.backup.LookupUnit(unit.Name); err != nil {
-			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errNotNeeded)))
+			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errors.New("no image has moved to it"))))
 		}
 	}
 	return nil
 }
 
 // addLaterUnit adds a unit that the backup lacks. One of the backup that has its name was removed before.
-func (p *planner) addLaterUnit(unit *surveyedUnit, records []reuseRecord) error {
+func (p *planner) addLaterUnit(unit *surveyedUnit) error {
 	if earlier, err := p.backup.LookupUnit(unit.Name); err == nil {
 		delete(p.present, earlier.ID)
 		p.absent[earlier.ID] = errors.New("a later unit has replaced it")
 	}
 	added, err := p.State.AddLaterUnit(metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
-	p.present[added.ID], p.logs[added.ID], p.laterUnits = unit, records, append(p.laterUnits, unit)
+	p.present[added.ID] = unit
 	p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was added after the backup, and is kept.", unit.Name))
 	return err
 }
@@ -131,16 +132,27 @@ func (p *planner) isLaterTarget(unit metadata.Unit, records []reuseRecord) bool 
 	})
 }
 
-func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
+func (p *planner) mapUnitTags() map[unitTag]base.UnitID {
 	ids := map[unitTag]base.UnitID{}
-	for _, unit := range p.State.ListUnits() {
+	for _, unit := range slices.Concat(p.backup.ListUnits(), p.State.ListUnits()) {
 		ids[getUnitTag(unit)] = unit.ID
 	}
+	return ids
+}
+
+func (u *surveyedUnit) isRemoved() bool {
+	return len(u.records) > 0 && u.records[len(u.records)-1].Extension.IsUnitRemoval
+}
+
+func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
+	ids := p.mapUnitTags()
 	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
-		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror}
-		for _, record := range p.logs[id] {
-			restored.Records = append(restored.Records, record.resolveUnits(ids))
+		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved()}
+		for _, record := range unit.records {
+			resolved := record.resolveUnits(ids)
+			resolved.IsUndated = record.Sequence < unit.ZeroingCount && !record.isOpen()
+			restored.Records = append(restored.Records, resolved)
 		}
 		input.Units[id] = restored
 	}
@@ -161,12 +173,9 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 // addOmittedMoves reports the files that may have left a full unit for one that cannot be read.
 // Only that target recorded which files they are, so these are all that may have been on the source.
 func (p *planner) addOmittedMoves() {
-	ids := map[unitTag]base.UnitID{}
-	for _, unit := range slices.Concat(p.backup.ListUnits(), p.State.ListUnits()) {
-		ids[getUnitTag(unit)] = unit.ID
-	}
+	ids := p.mapUnitTags()
 	for source, unit := range p.present {
-		for _, omission := range unit.omissions {
+		for _, omission := range unit.found.omissions {
 			move := metadata.RecordedMove{RelocationID: metadata.RelocationID{Number: omission.RelocationNumber}}
 			if p.isRecorded[move.Number] || !p.backup.PrecedesEndOf(move) {
 				continue
@@ -189,6 +198,11 @@ func (p *planner) assessRisks() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.present)) {
 		unit := p.present[id]
+		if unit.isRemoved() {
+			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was removed after the backup, and is left out unchanged.", unit.Name))
+		} else {
+			p.keptUnits = append(p.keptUnits, unit)
+		}
 		if paths := p.MissingPaths[id]; len(paths) > 0 {
 			p.Risks = append(p.Risks, Risk{RiskOther, "", fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), paths})
 		}
@@ -209,8 +223,8 @@ func (p *planner) assessRisks() {
 	if len(p.UncertainPaths) > 0 {
 		p.Risks = append(p.Risks, Risk{RiskOther, "", "no record says which of the two copies of an interrupted relocation is the newer", p.UncertainPaths})
 	}
-	if p.backup.GetClusterVersion() == base.ClusterVersion1 && len(p.ClearedPaths) > 0 {
-		const cause = "blocks were freed after the backup, and a cluster of version 1 did not record whether their data was relocated"
-		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.ClearedPaths})
+	if len(p.UndatedPaths) > 0 {
+		const cause = "a cluster of version 2 did not record whether blocks were freed before this state or after it, so they would read as zeros"
+		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.UndatedPaths})
 	}
 }

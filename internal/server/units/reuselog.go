@@ -25,18 +25,25 @@ import (
 // the moves, and in the last four bytes a CRC-32 of the rest. Numbers are big-endian,
 // and counts are 64 bits wide. Release 0.2.0 wrote zeros after the ranges and ignores
 // the moves. A zeroed block follows the newest record.
+//
+// From cluster version 3 on, a record that needs them starts with extendedRecordMagic, and
+// has three more fields after the moves: a recordExtension, the batch numbers and a host's name.
 
 const (
-	recordMagic        = "fencefs-reuse-1\n"
-	recordSize         = base.BlockSize
-	recordHeaderSize   = len(recordMagic) + 24
-	recordChecksumSize = 4
-	recordPayloadSize  = recordSize - recordHeaderSize - recordChecksumSize
-	storedRangeSize    = 16
-	storedMoveSize     = 76
+	recordMagic         = "fencefs-reuse-1\n"
+	extendedRecordMagic = "fencefs-reuse-2\n"
+	recordSize          = base.BlockSize
+	storedExtensionSize = 26
+	recordHeaderSize    = len(recordMagic) + 5*8 + storedExtensionSize
+	recordChecksumSize  = 4
+	recordPayloadSize   = recordSize - recordHeaderSize - recordChecksumSize
+	storedRangeSize     = 16
+	storedMoveSize      = 76
 	// A record has either ranges or moves.
 	maxRangesPerRecord = recordPayloadSize / storedRangeSize
 	maxMovesPerRecord  = recordPayloadSize / storedMoveSize
+	// maxRangesPerOpenRecord leaves space for the batch numbers.
+	maxRangesPerOpenRecord = recordPayloadSize / (storedRangeSize + 4)
 	// maxReadSize bounds one read of a restore.
 	maxReadSize = 256 << 10
 )
@@ -45,9 +52,26 @@ const (
 var errLogWrapped = errors.New("the backup is older than the reuse log")
 
 type reuseRecord struct {
-	Sequence uint64
-	Ranges   []base.DeviceRange
-	Moves    []storedMove
+	Sequence  uint64
+	Ranges    []base.DeviceRange
+	Moves     []storedMove
+	Extension recordExtension
+	// BatchNumbers, in an open record, has the latest batch that zeroed each of Ranges.
+	BatchNumbers    []uint32
+	RemovedHostName []byte
+}
+
+// recordExtension is the part of an extended record that has a fixed size.
+type recordExtension struct {
+	// Incarnation is that of the unit. History is the writer's, if Incarnation is not 0.
+	Incarnation uint64
+	History     base.HistoryID
+	// SecretGeneration is that of the removed host.
+	SecretGeneration uint64
+	// IsSpare marks a copy of the open record that follows it.
+	IsSpare bool
+	// IsUnitRemoval marks the record that precedes a RemoveUnit. Its range is the whole unit.
+	IsUnitRemoval bool
 }
 
 // storedMove is the stored form of a metadata.RecordedMove, or with Length 0 of the commit of its relocation.
@@ -71,12 +95,12 @@ type unitTag uint64
 func getUnitTag(unit metadata.Unit) unitTag {
 	hash := fnv.New64a()
 	hash.Write(unit.Designator)
-	return unitTag(hash.Sum64())
+	return unitTag(hash.Sum64() ^ unit.Incarnation)
 }
 
 // resolveUnits converts r. A unit that is missing from ids becomes unit 0.
 func (r reuseRecord) resolveUnits(ids map[unitTag]base.UnitID) metadata.ReuseRecord {
-	record := metadata.ReuseRecord{Ranges: r.Ranges}
+	record := metadata.ReuseRecord{Ranges: r.Ranges, RemovedHost: metadata.HostRemoval{Name: string(r.RemovedHostName), SecretGeneration: r.Extension.SecretGeneration}}
 	for _, stored := range r.Moves {
 		if stored.Length == 0 {
 			record.Commits = append(record.Commits, stored.Relocation)
@@ -107,8 +131,13 @@ func getRecordOffset(unit metadata.Unit, sequence uint64) base.FileOffset {
 }
 
 func (r reuseRecord) encode() []byte {
-	block := append(make([]byte, 0, recordSize), recordMagic...)
-	for _, field := range []any{r.Sequence, uint64(len(r.Ranges)), r.Ranges, uint64(len(r.Moves)), r.Moves} {
+	magic, fields := recordMagic, []any{r.Sequence, uint64(len(r.Ranges)), r.Ranges, uint64(len(r.Moves)), r.Moves}
+	if r.Extension != (recordExtension{}) || r.isOpen() {
+		magic = extendedRecordMagic
+		fields = append(fields, r.Extension, uint64(len(r.BatchNumbers)), r.BatchNumbers, uint64(len(r.RemovedHostName)), r.RemovedHostName)
+	}
+	block := append(make([]byte, 0, recordSize), magic...)
+	for _, field := range fields {
 		block, _ = binary.Append(block, binary.BigEndian, field) // Each has a fixed size.
 	}
 	block = block[:recordSize-recordChecksumSize]
@@ -117,24 +146,32 @@ func (r reuseRecord) encode() []byte {
 
 func decodeReuseRecord(block []byte) (record reuseRecord, isValid bool) {
 	body, checksum := block[:recordSize-recordChecksumSize], block[recordSize-recordChecksumSize:]
-	fields, hasMagic := bytes.CutPrefix(body, []byte(recordMagic))
-	if !hasMagic || binary.BigEndian.Uint32(checksum) != crc32.ChecksumIEEE(body) {
+	magic, fields := string(body[:len(recordMagic)]), body[len(recordMagic):]
+	if magic != recordMagic && magic != extendedRecordMagic || binary.BigEndian.Uint32(checksum) != crc32.ChecksumIEEE(body) {
 		return record, false
 	}
 	input := bytes.NewReader(fields)
-	err := errors.Join(binary.Read(input, binary.BigEndian, &record.Sequence),
-		decodeList(input, &record.Ranges, maxRangesPerRecord), decodeList(input, &record.Moves, maxMovesPerRecord))
-	return record, err == nil
+	err := errors.Join(binary.Read(input, binary.BigEndian, &record.Sequence), decodeList(input, &record.Ranges), decodeList(input, &record.Moves))
+	if magic == extendedRecordMagic {
+		err = errors.Join(err, binary.Read(input, binary.BigEndian, &record.Extension), decodeList(input, &record.BatchNumbers), decodeList(input, &record.RemovedHostName))
+	}
+	return record, err == nil && (!record.isOpen() || len(record.BatchNumbers) == len(record.Ranges))
 }
 
-func decodeList[Element any](input *bytes.Reader, list *[]Element, maxCount int) error {
+// decodeUnitRecord also rejects a record that another addition of the logical unit has left.
+func decodeUnitRecord(unit metadata.Unit, block []byte) (record reuseRecord, isValid bool) {
+	record, isValid = decodeReuseRecord(block)
+	return record, isValid && record.Extension.Incarnation == unit.Incarnation
+}
+
+func decodeList[Element any](input *bytes.Reader, list *[]Element) error {
 	var count uint64
 	err := binary.Read(input, binary.BigEndian, &count)
 	switch {
 	case err != nil || count == 0:
 		return err
-	case count > uint64(maxCount):
-		return fmt.Errorf("a record has %d elements, more than %d", count, maxCount)
+	case count > uint64(input.Len()):
+		return fmt.Errorf("a record has %d elements in %d bytes", count, input.Len())
 	}
 	*list = make([]Element, count)
 	return binary.Read(input, binary.BigEndian, *list)
@@ -156,11 +193,17 @@ func readReuseLog(unit metadata.Unit, readBlocks blockReader) (records []reuseRe
 				return nil, fmt.Errorf("read the reuse log: %w", err)
 			}
 		}
-		record, isValid := decodeReuseRecord(blocks[:recordSize])
+		record, isValid := decodeUnitRecord(unit, blocks[:recordSize])
+		if !isValid {
+			record, isValid, err = replaceTornRecord(unit, sequence, readBlocks)
+			if err != nil {
+				return nil, err
+			}
+		}
 		switch {
 		case isValid && record.Sequence == sequence:
 			if sequence >= start {
-				records = append(records, record)
+				records = append(records, record.selectUnknownBatches(unit))
 			}
 		case sequence >= unit.ZeroingCount && slices.Max(blocks[:recordSize]) == 0:
 			return records, nil
@@ -174,12 +217,19 @@ func readReuseLog(unit metadata.Unit, readBlocks blockReader) (records []reuseRe
 
 // checkLogEnd fails if a later record follows the one at sequence, which is then damaged or overwritten.
 func checkLogEnd(unit metadata.Unit, sequence uint64, readBlocks blockReader) error {
-	block, err := readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence+1)), recordSize))
-	if err != nil {
-		return fmt.Errorf("read the reuse log: %w", err)
-	}
-	if record, isValid := decodeReuseRecord(block); isValid && record.Sequence > sequence {
+	record, isValid, err := readRecord(unit, sequence+1, readBlocks)
+	if isValid && record.Sequence > sequence {
 		return fmt.Errorf("%w, whose record %d is damaged", errLogWrapped, sequence)
 	}
-	return nil
+	return err
+}
+
+// readRecord returns the record in the slot of sequence.
+func readRecord(unit metadata.Unit, sequence uint64, readBlocks blockReader) (record reuseRecord, isValid bool, err error) {
+	block, err := readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence)), recordSize))
+	if err != nil {
+		return record, false, fmt.Errorf("read the reuse log: %w", err)
+	}
+	record, isValid = decodeUnitRecord(unit, block)
+	return record, isValid, nil
 }

@@ -57,8 +57,8 @@ type reuseWriter struct {
 	lock *semaphore.Weighted
 	// isEndKnown is false while a record may exist that the metadata does not count.
 	isEndKnown bool
-	// openRecords were written as metadata.RecordOpen. Some may have been closed since.
-	openRecords []reuseRecord
+	// openRecord is the latest open record of this term. It may have been closed since.
+	openRecord reuseRecord
 }
 
 // runner is Manager.RunWrite, or a function like it.
@@ -94,7 +94,7 @@ func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, er
 		if err != nil && scsi.GetSense(err).Key != scsi.MediumError {
 			return unit, err
 		}
-		if record, isValid := decodeReuseRecord(block); !isValid || record.Sequence < sequence {
+		if record, isValid := decodeUnitRecord(unit, block); !isValid || record.Sequence < sequence {
 			break
 		}
 		uncountedCount++
@@ -117,7 +117,7 @@ func (w *reuseWriter) write(unit metadata.Unit, record reuseRecord, run runner) 
 	w.isEndKnown = false
 	return run(func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), record.encode())
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
 		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence+1), make([]byte, recordSize))
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
@@ -130,17 +130,41 @@ func (w *reuseWriter) commit(command metadata.MarkZeroed) error {
 	return err
 }
 
-// listOpenRanges returns the ranges that may be zeroed without a new record.
-func (w *reuseWriter) listOpenRanges(unit metadata.Unit) (ranges []base.DeviceRange) {
-	w.openRecords = slices.DeleteFunc(w.openRecords, func(record reuseRecord) bool { return record.Sequence < unit.GetReuseLogStart() })
-	for _, record := range w.openRecords {
-		ranges = append(ranges, record.Ranges...)
+func (w *reuseWriter) encodeRecord(unit metadata.Unit, record reuseRecord) []byte {
+	if unit.Incarnation != 0 {
+		record.Extension.Incarnation, record.Extension.History = unit.Incarnation, w.leader.GetHistory().ID
 	}
-	return ranges
+	return record.encode()
 }
 
-// appendMoves adds one record. It does not wait for a unit that is down.
-func (w *reuseWriter) appendMoves(ctx context.Context, moves []storedMove) error {
+// selectOpenRanges returns those of ranges that may be zeroed without a new record.
+func (w *reuseWriter) selectOpenRanges(unit metadata.Unit, ranges []base.DeviceRange) (selected []base.DeviceRange) {
+	if w.openRecord.isOpen() && unit.OpenRecordCount == 1 && w.openRecord.Sequence == unit.GetReuseLogStart() {
+		_, selected = w.openRecord.addBatch(ranges, unit.OpenBatchCount)
+	}
+	return selected
+}
+
+// rewriteOpenRecord durably stores openRecord in its spare, and then in its own slot.
+func (w *reuseWriter) rewriteOpenRecord(unit metadata.Unit) error {
+	spare := w.openRecord
+	spare.Sequence, spare.Extension.IsSpare = spare.Sequence-1, true
+	for _, record := range [...]reuseRecord{spare, w.openRecord} {
+		err := w.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+			var list extentio.CommandList
+			list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
+			list.AddFlush(unit.ID)
+			return sessions.Execute(ctx, list.Commands())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendRecord adds a record that zeroes nothing. It does not wait for a unit that is down.
+func (w *reuseWriter) appendRecord(ctx context.Context, record reuseRecord) error {
 	run := func(operation Operation) error { return w.RunUnsettled(ctx, operation) }
 	unit, err := w.begin(ctx, run)
 	if err != nil {
@@ -152,11 +176,21 @@ func (w *reuseWriter) appendMoves(ctx context.Context, moves []storedMove) error
 	if !hasBudget {
 		return fmt.Errorf("the reuse log of unit %q has no record to spare for a backup of the last day; try again later", unit.Name)
 	}
-	err = w.write(unit, reuseRecord{Sequence: unit.ZeroingCount, Moves: moves}, run)
+	return w.writeAndCount(unit, record, run)
+}
+
+// writeAndCount gives a record that zeroes nothing the next sequence number.
+func (w *reuseWriter) writeAndCount(unit metadata.Unit, record reuseRecord, run runner) error {
+	record.Sequence = unit.ZeroingCount
+	err := w.write(unit, record, run)
 	if err != nil {
 		return err
 	}
-	return w.commit(metadata.MarkZeroed{Unit: unit.ID})
+	command := metadata.MarkZeroed{Unit: unit.ID}
+	if len(unit.UnrecordedCommits) > 0 {
+		command.Commits = record.resolveUnits(nil).Commits
+	}
+	return w.commit(command)
 }
 
 // RunUnsettled runs an operation that reads, or that writes only blocks that no file

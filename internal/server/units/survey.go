@@ -1,7 +1,6 @@
 package units
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,9 +29,16 @@ type Survey struct {
 type surveyedUnit struct {
 	metadata.Unit // Its ID is 0 unless the backup has it.
 	device
-	omissions []control.Omission
 	// failure says why the unit cannot be read.
 	failure error
+	found   inspection
+	// records and logFailure are the outcome of the latest read of the reuse log.
+	records    []reuseRecord
+	logFailure error
+	// hasLaterData caches planner.mayHoldLaterData, which reads gigabytes.
+	hasLaterData *bool
+	// isLeftOut is set if TakeOver has not taken the unit. Later plans must not use it either, so they do not read it again.
+	isLeftOut bool
 }
 
 // device is the access of a restore to one unit.
@@ -58,36 +64,32 @@ type inspection struct {
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.
 var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
 
-var errNotNeeded = errors.New("no image has moved to it")
-
 // BeginSurvey inspects the units of backup and those in configured. Unless it fails, the caller calls Close.
 func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configured []config.LogicalUnit) (*Survey, error) {
 	s := &Survey{backup: backup, term: backup.Term(), units: c.listCandidates(backup, configured)}
-	inspections := make([]inspection, len(s.units))
-	var group errgroup.Group
-	for index, unit := range s.units {
-		group.Go(func() error {
-			inspections[index], unit.failure = unit.inspect(ctx, &unit.Unit)
-			unit.omissions = inspections[index].omissions
-			if errors.Is(unit.failure, errUpgradeRequired) {
-				return unit.failure
-			}
-			return ctx.Err()
-		})
+	err := inspectUnits(ctx, s.units)
+	var readded []*surveyedUnit
+	for _, unit := range s.units {
+		if errors.Is(unit.failure, errAddedAgain) {
+			later := metadata.Unit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas, Mirror: unit.Mirror}
+			readded = append(readded, &surveyedUnit{Unit: later, device: &thirdPartyDevice{Config: c, backupTerm: backup.Term()}})
+		}
 	}
-	err := group.Wait()
+	if s.units = append(s.units, readded...); err == nil {
+		err = inspectUnits(ctx, readded)
+	}
 	if err != nil {
 		s.Close(ctx)
 		return nil, err
 	}
 	histories := []base.History{backup.GetHistory()}
-	for index, unit := range s.units { // The units of the backup come first.
-		if unit.ID == 0 && unit.failure == nil && !isRelated(inspections[index].histories, histories) {
+	for _, unit := range s.units { // The units of the backup come first.
+		if unit.ID == 0 && unit.failure == nil && !isRelated(unit.found.histories, histories) {
 			unit.failure = errors.New("it belongs to another history")
 		}
 		if unit.ID != 0 || unit.failure == nil {
-			histories = append(histories, inspections[index].histories...)
-			s.term, s.highestKey = max(s.term, inspections[index].term), max(s.highestKey, inspections[index].highestKey)
+			histories = append(histories, unit.found.histories...)
+			s.term, s.highestKey = max(s.term, unit.found.term), max(s.highestKey, unit.found.highestKey)
 		}
 	}
 	s.history, s.term = base.NewSuccessorHistory(histories...), s.term+metadata.RestoreTermGap
@@ -97,6 +99,20 @@ func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configu
 		}
 	}
 	return s, nil
+}
+
+func inspectUnits(ctx context.Context, units []*surveyedUnit) error {
+	var group errgroup.Group
+	for _, unit := range units {
+		group.Go(func() error {
+			unit.found, unit.failure = unit.inspect(ctx, &unit.Unit)
+			if errors.Is(unit.failure, errUpgradeRequired) {
+				return unit.failure
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
 }
 
 func (c Config) listCandidates(backup *metadata.State, configured []config.LogicalUnit) (candidates []*surveyedUnit) {
@@ -132,13 +148,13 @@ func isRelated(candidates, known []base.History) bool {
 	})
 }
 
-// TakeOver gives the new history to the units of the backup that answer, and to
-// the later units that plan uses. No block is reused from then on, so the next plan stays true.
+// TakeOver gives the new history to the cluster's own units of the backup that answer, and to
+// the other units that plan keeps. No block is reused from then on, so the next plan stays true.
 func (s *Survey) TakeOver(ctx context.Context, plan RestorePlan) error {
 	var group errgroup.Group
 	for _, unit := range s.units {
-		if unit.ID == 0 && !slices.Contains(plan.laterUnits, unit) {
-			unit.failure = cmp.Or(unit.failure, errNotNeeded)
+		unit.isLeftOut = (unit.ID == 0 || unit.ThirdParty) && !slices.Contains(plan.keptUnits, unit)
+		if unit.isLeftOut {
 			continue
 		}
 		group.Go(func() error {

@@ -47,7 +47,48 @@ func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			found.highestKey = max(found.highestKey, key)
 		}
 	}
-	return found, session.Register(ctx, probeKey)
+	err = session.Register(ctx, probeKey)
+	if err == nil {
+		found.histories, err = d.checkIncarnation(ctx, unit)
+	}
+	if err != nil {
+		d.close(ctx)
+		return inspection{}, err // The keys may be those of another user.
+	}
+	return found, nil
+}
+
+// errAddedAgain means that a logical unit holds the data of a later 'unit add', of any cluster.
+var errAddedAgain = errors.New("its logical unit was erased by another 'unit add'")
+
+// checkIncarnation fails unless the reuse log of the logical unit is that of unit. A unit
+// that the backup lacks takes the identity that the log has, and its history is returned.
+func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.Unit) ([]base.History, error) {
+	deviceSize, err := d.session.ReadCapacity(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Each addition starts its log at the first slot, whose offset depends on the device's size at that time.
+	const slotCount = 3 // One can be torn, and one can follow the newest record.
+	for _, size := range []uint64{max(getAllocatableSize(deviceSize), unit.Size), unit.Size} {
+		blocks, err := d.readBlocks(ctx, base.NewRange(base.DeviceOffset(size), slotCount*recordSize))
+		if err != nil {
+			return nil, err
+		}
+		for block := range slices.Chunk(blocks, recordSize) {
+			switch record, isValid := decodeReuseRecord(block); {
+			case !isValid:
+			case unit.ID == 0 && record.Extension.Incarnation != 0:
+				unit.Size, unit.Incarnation = size, record.Extension.Incarnation
+				return []base.History{{ID: record.Extension.History}}, nil
+			case unit.ID == 0 || record.Extension.Incarnation != unit.Incarnation:
+				return nil, errAddedAgain
+			default:
+				return nil, nil
+			}
+		}
+	}
+	return nil, errors.New("it holds no reuse log, so it may have another user")
 }
 
 func (d *thirdPartyDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {

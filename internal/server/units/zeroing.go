@@ -24,8 +24,6 @@ const (
 	// busyPollInterval replaces pollInterval after a batch. An allocation is not a change
 	// that wakes the loop, so a unit could otherwise allocate one reserve per pollInterval.
 	busyPollInterval = 10 * time.Millisecond
-	// maxOpenRecordCount bounds the ranges that planBatch searches.
-	maxOpenRecordCount = 16
 )
 
 // zeroFreeSpace makes free space allocatable (safety rule 11). It zeroes all
@@ -99,17 +97,17 @@ func sumLengths(ranges []base.DeviceRange) (byteCount uint64) {
 
 // planBatch returns the batch that the reuse log permits in place of ranges. It may be empty.
 //
-// Once a guest has used many records since a backup, new ones stay open, so freeing
-// the same blocks again needs no more. Other blocks wait for the next record.
+// Once a guest has used many records since a backup, new ones stay open. Blocks that
+// no longer fit into the open record wait for the next.
 func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []base.DeviceRange) metadata.MarkZeroed {
 	batch, now := metadata.MarkZeroed{Unit: unit.ID, Ranges: ranges}, time.Now()
 	if hasRecordBudget(state, unit, closedRecordShare, now) {
 		return batch
 	}
-	covered := state.ListDirtyRangesWithin(unit.ID, z.reuseLog.listOpenRanges(unit), maxRangesPerRecord, maxZeroingBytes)
-	if sumLengths(covered) >= sumLengths(ranges) || now.Sub(z.recordTime) < releaseInterval || !hasRecordBudget(state, unit, openRecordShare, now) {
+	covered := z.reuseLog.selectOpenRanges(unit, ranges)
+	if len(covered) == len(ranges) || now.Sub(z.recordTime) < releaseInterval || !hasRecordBudget(state, unit, openRecordShare, now) {
 		batch.Ranges, batch.Record = covered, metadata.RecordExisting
-	} else if unit.OpenRecordCount < maxOpenRecordCount {
+	} else if len(ranges) <= maxRangesPerOpenRecord && state.GetClusterVersion() >= base.ClusterVersion3 {
 		batch.Record = metadata.RecordOpen
 	}
 	return batch
@@ -123,38 +121,53 @@ func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error
 	}
 	defer z.reuseLog.end()
 	z.hasCheckedLog = true
-	var batch metadata.MarkZeroed
-	z.leader.View(func(state *metadata.State) { batch = z.planBatch(state, unit, ranges) })
+	batch := z.planBatch(z.leader.Clone(), unit, ranges)
 	if len(batch.Ranges) == 0 {
 		return nil
 	}
 	z.batchTime = time.Now()
-	record := reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}
+	if batch.Record == metadata.RecordOpen {
+		switch err := z.reuseLog.writeAndCount(unit, reuseRecord{}, z.RunWrite); { // Its spare.
+		case err == nil:
+			unit.ZeroingCount++
+		case errors.Is(err, metadata.ErrNoSpace):
+			batch.Record = metadata.RecordClosed
+		default:
+			return err
+		}
+	}
+	err = z.recordAndZero(unit, batch)
+	if err != nil {
+		return err
+	}
+	return z.reuseLog.commit(batch)
+}
+
+// recordBatch makes the record of batch durable.
+func (z *zeroer) recordBatch(unit metadata.Unit, batch metadata.MarkZeroed) error {
+	log := &z.reuseLog
 	if batch.Record == metadata.RecordExisting {
-		err = z.zeroRanges(unit, batch.Ranges)
-	} else {
-		z.recordTime = z.batchTime
-		err = z.recordAndZero(unit, record)
+		log.openRecord, _ = log.openRecord.addBatch(batch.Ranges, unit.OpenBatchCount)
+		return log.rewriteOpenRecord(unit)
 	}
-	if err == nil {
-		err = z.reuseLog.commit(batch)
+	z.recordTime = z.batchTime
+	if batch.Record == metadata.RecordOpen {
+		log.openRecord, _ = reuseRecord{Sequence: unit.ZeroingCount}.addBatch(batch.Ranges, 0)
+		return log.write(unit, log.openRecord, z.RunWrite)
 	}
-	if err == nil && batch.Record == metadata.RecordOpen {
-		z.reuseLog.openRecords = append(z.reuseLog.openRecords, record)
-	}
-	return err
+	return log.write(unit, reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}, z.RunWrite)
 }
 
 // recordAndZero makes the record durable first, or a restore could take the zeroed
 // source of a move for the file's data. On a full disk, only the zeroing makes room for it.
-func (z *zeroer) recordAndZero(unit metadata.Unit, record reuseRecord) error {
-	recordErr := z.reuseLog.write(unit, record, z.RunWrite)
+func (z *zeroer) recordAndZero(unit metadata.Unit, batch metadata.MarkZeroed) error {
+	recordErr := z.recordBatch(unit, batch)
 	if recordErr != nil && !errors.Is(recordErr, metadata.ErrNoSpace) {
 		return recordErr
 	}
-	err := z.zeroRanges(unit, record.Ranges)
+	err := z.zeroRanges(unit, batch.Ranges)
 	if err == nil && recordErr != nil {
-		err = z.reuseLog.write(unit, record, z.RunWrite)
+		err = z.recordBatch(unit, batch)
 	}
 	return err
 }

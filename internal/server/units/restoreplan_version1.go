@@ -1,0 +1,62 @@
+package units
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// assessUnrecordedMoves names the files that a cluster of version 1, which recorded no relocation, may have moved.
+func (p *planner) assessUnrecordedMoves(ctx context.Context) error {
+	if len(p.ClearedPaths) > 0 {
+		const cause = "blocks were freed after the backup, and a cluster of version 1 did not record whether their data was relocated"
+		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.ClearedPaths})
+	}
+	// A source that was removed before its next zeroing shows nothing. Only data on another unit does.
+	for _, id := range slices.Sorted(maps.Keys(p.present)) {
+		source, paths := p.present[id], p.State.ListUnitPaths(id)
+		if len(paths) == 0 || slices.ContainsFunc(source.found.histories, func(history base.History) bool { return history.ID != base.NoHistoryID }) {
+			continue // A unit with a history id was still a member at version 2.
+		}
+		for _, target := range p.units {
+			if target == source {
+				continue
+			}
+			if target.hasLaterData == nil {
+				target.hasLaterData = new(p.mayHoldLaterData(ctx, target))
+			}
+			if *target.hasLaterData {
+				cause := fmt.Sprintf("unit %s may hold data from after the backup, and a cluster of version 1 did not record whether that was relocated from unit %s", target.Name, source.Name)
+				p.Risks = append(p.Risks, Risk{RiskOther, "", cause, paths})
+				break
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// mayHoldLaterData is false if all blocks of unit that were allocatable since the backup read as zeros.
+func (p *planner) mayHoldLaterData(ctx context.Context, unit *surveyedUnit) bool {
+	if unit.failure != nil || unit.logFailure != nil {
+		_, err := p.backup.LookupUnit(unit.Name)
+		return unit.ID != 0 || err != nil
+	}
+	ranges := p.backup.ListZeroedRanges(unit.ID)
+	for _, record := range unit.records {
+		ranges = append(ranges, record.Ranges...)
+	}
+	zeros := make([]byte, maxReadSize)
+	for _, remaining := range ranges {
+		for ; !remaining.IsEmpty(); remaining.Start += maxReadSize {
+			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, maxReadSize)))
+			if err != nil || !bytes.HasPrefix(zeros, data) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,61 @@
+package units
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+type memoryDevice struct {
+	device
+	data []byte
+}
+
+func (d memoryDevice) readBlocks(_ context.Context, blocks base.DeviceRange) ([]byte, error) {
+	return d.data[blocks.Start:blocks.End], nil
+}
+
+func (memoryDevice) listRisks() []Risk { return nil }
+
+func mustExecute[Result any](t *testing.T, state *metadata.State, command metadata.Command[Result]) Result {
+	t.Helper()
+	result, err := metadata.Execute(state, metadata.Header{}, command)
+	require.NoError(t, err)
+	return result
+}
+
+func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
+	const unitSize = 8 << 20
+	backup := metadata.NewVersion1State()
+	survey := &Survey{backup: backup, term: metadata.RestoreTermGap, history: base.NewSuccessorHistory()}
+	mustExecute(t, backup, metadata.BeginTerm{Term: 1})
+	addUnit := func(name string) (data []byte) {
+		id := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: name, Size: unitSize}, Replicas: []metadata.Replica{{}}}).ID
+		record := reuseRecord{Ranges: []base.DeviceRange{{End: unitSize}}}
+		mustExecute(t, backup, metadata.ActivateUnit{Unit: id})
+		mustExecute(t, backup, metadata.MarkZeroed{Unit: id, Ranges: record.Ranges})
+		unit, _ := backup.GetUnit(id)
+		data = slices.Concat(make([]byte, unitSize), record.encode(), make([]byte, maxReadSize))
+		survey.units = append(survey.units, &surveyedUnit{Unit: unit, device: memoryDevice{data: data}})
+		return data
+	}
+	addUnit("source")
+	file := mustExecute(t, backup, metadata.CreateImage{Directory: metadata.RootID, Name: "vm1", Size: base.BlockSize, Shared: true})
+	client := mustExecute(t, backup, metadata.ExchangeID{ClientIdentity: metadata.ClientIdentity{Host: "host0", Owner: "agent"}})
+	mustExecute(t, backup, metadata.CreateSession{Client: client.ID, Host: client.Host, Sequence: 1, SlotCount: 1})
+	mustExecute(t, backup, metadata.PrepareWrite{Requester: metadata.Requester{Client: client.ID}, File: file.ID, Range: base.FileRange{End: base.BlockSize}})
+	target := addUnit("target")
+
+	for _, firstByte := range []byte{0, 1} {
+		target[0], survey.units[1].hasLaterData = firstByte, nil
+		plan, err := survey.Plan(t.Context())
+		require.NoError(t, err)
+		if len(plan.Risks) != int(firstByte) || firstByte == 1 && !slices.Equal(plan.Risks[0].Paths, []string{"vm1"}) {
+			t.Errorf("with the byte %d on the other unit, the risks are %+v", firstByte, plan.Risks)
+		}
+	}
+}
