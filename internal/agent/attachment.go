@@ -134,8 +134,10 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 
 // openFirstLocked records the attachment both before the servers know it and before the client does.
 func (a *attachment) openFirstLocked(request openRequest) error {
-	if socket := request.connection.socket; socket != nil && socket.imageID != a.imageID {
-		return fmt.Errorf("image %q has been replaced since this socket was attached; run 'fencefs agent attach' again", a.key.Image)
+	if socket := request.connection.socket; socket != nil {
+		if err := socket.checkImage(a.imageID); err != nil {
+			return err
+		}
 	}
 	a.record.History = new(a.table.cluster.HistoryID())
 	err := a.table.records.save(a.record)

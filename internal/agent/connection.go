@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,11 @@ func (c *connection) ListNames(ctx context.Context) ([]string, error) {
 	if c.socket != nil {
 		return []string{c.socket.Image}, nil
 	}
-	entries, err := c.server.attachments.cluster.ReadDirectory(ctx, "")
+	return c.server.listImages(ctx)
+}
+
+func (s *server) listImages(ctx context.Context) ([]string, error) {
+	entries, err := s.attachments.cluster.ReadDirectory(ctx, "")
 	var names []string
 	for _, entry := range entries {
 		if !entry.IsDirectory {
@@ -106,6 +111,11 @@ func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Prope
 		return describeFile(file), nil
 	}
 	info, err := c.server.attachments.cluster.Stat(ctx, key.Image)
+	if err == nil && c.socket != nil {
+		var imageID uint64
+		imageID, err = c.server.attachments.cluster.LookUpID(ctx, key.Image)
+		err = cmp.Or(err, c.socket.checkImage(imageID))
+	}
 	return nbd.Properties{Size: info.Size, IsReadOnly: RoleReadOnly.isDeclaredBy(key.Tag)}, explainMissingImage(key.Image, err)
 }
 

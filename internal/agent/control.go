@@ -81,12 +81,26 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 	}
 	for _, socket := range report.Sockets {
 		socket.Domain = report.UUID
-		_, err = s.sockets.attach(s.ctx, socket)
+		err = s.attachForDomain(socket)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s controlService) attachForDomain(socket Socket) error {
+	if socket.Image == "" {
+		images, err := s.sockets.server.listImages(s.ctx)
+		if err == nil {
+			socket.Image, err = findHashedImage(socket.Path, images)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := s.sockets.attach(s.ctx, socket)
+	return err
 }
 
 func newControlHandler(s *server, sockets *socketTable) func(*net.UnixConn) {

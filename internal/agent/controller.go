@@ -9,6 +9,7 @@ import (
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
@@ -60,8 +61,31 @@ func (c Controller) call(ctx context.Context, method string, request, result any
 	}
 }
 
+func (c Controller) dialControlSocket() (net.Conn, error) {
+	return useSocketPath(c.Settings.RuntimeDirectory, controlSocketName, func(path string) (net.Conn, error) { return net.Dial("unix", path) })
+}
+
+// IsAgentRunning does not wait.
+func (c Controller) IsAgentRunning() bool {
+	conn, err := c.dialControlSocket()
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+// SelectRunningAgent waits until the agent of one of candidates runs. It returns the first if it is the only one, or once ctx ends.
+func SelectRunningAgent(ctx context.Context, candidates []Controller) Controller {
+	for {
+		index := slices.IndexFunc(candidates, Controller.IsAgentRunning)
+		if index >= 0 || len(candidates) == 1 || !wait.Sleep(ctx, controlRetryInterval) {
+			return candidates[max(index, 0)]
+		}
+	}
+}
+
 func (c Controller) callOnce(ctx context.Context, method string, request, result any) error {
-	conn, err := useSocketPath(c.Settings.RuntimeDirectory, controlSocketName, func(path string) (net.Conn, error) { return net.Dial("unix", path) })
+	conn, err := c.dialControlSocket()
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ type hostRecord struct {
 // updateHostRecord creates or refreshes the record. If the directory was last used
 // on other hardware, that machine's guests may still run, so their attachments are left to it.
 func updateHostRecord(dataDirectory string, attachments attachmentRecords, logger *slog.Logger) (host hostRecord, err error) {
-	path, addresses := filepath.Join(dataDirectory, "host.json"), listHardwareAddresses()
+	path, addresses := filepath.Join(dataDirectory, "host.json"), listHardwareAddresses("/sys/class/net")
 	_, err = atomicfile.ReadJSON(path, recordFormatVersion, &host)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -49,10 +49,14 @@ func updateHostRecord(dataDirectory string, attachments attachmentRecords, logge
 
 // listHardwareAddresses returns the addresses of the network devices. It omits
 // virtual interfaces such as bridges, whose addresses come from files on the disk.
-func listHardwareAddresses() (addresses []string) {
-	devices, _ := filepath.Glob("/sys/class/net/*/device") // The pattern is valid.
+func listHardwareAddresses(interfaceDirectory string) (addresses []string) {
+	devices, _ := filepath.Glob(interfaceDirectory + "/*/device") // The pattern is valid.
 	for _, device := range devices {
-		address, err := os.ReadFile(filepath.Join(filepath.Dir(device), "address"))
+		// A member of a bond has the bond's address, which comes from the disk too.
+		address, err := os.ReadFile(filepath.Join(filepath.Dir(device), "bonding_slave", "perm_hwaddr"))
+		if err != nil {
+			address, err = os.ReadFile(filepath.Join(filepath.Dir(device), "address"))
+		}
 		if err == nil {
 			addresses = append(addresses, strings.TrimSpace(string(address)))
 		}

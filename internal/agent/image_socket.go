@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os/user"
+	"strconv"
 	"strings"
 	"sync/atomic"
 )
@@ -40,6 +42,19 @@ func NewSocket(exportName string, isReadOnly bool) Socket {
 	return Socket{Image: image}
 }
 
+// LookUpUserID returns the value of Socket.UserID for the name or the number of a user.
+func LookUpUserID(nameOrNumber string) (*uint32, error) {
+	number := nameOrNumber
+	if account, err := user.Lookup(nameOrNumber); err == nil {
+		number = account.Uid
+	}
+	id, err := strconv.ParseUint(strings.TrimPrefix(number, "+"), 10, 32) // As for chown and libvirt, a plus sign marks a number.
+	if err != nil {
+		return nil, fmt.Errorf("%q is neither the name of a user nor a uid", nameOrNumber)
+	}
+	return new(uint32(id)), nil
+}
+
 func (s Socket) getMode() fs.FileMode {
 	if s.UserID != nil {
 		return socketModeAll
@@ -71,6 +86,14 @@ type imageSocket struct {
 }
 
 func (s *imageSocket) isDetached() bool { return s.table.findSocket(s.Path) != s }
+
+// checkImage fails unless imageID is that of the image for which s was created.
+func (s *imageSocket) checkImage(imageID uint64) error {
+	if imageID != s.imageID {
+		return fmt.Errorf("image %q has been replaced since this socket was attached; run 'fencefs agent attach' again", s.Image)
+	}
+	return nil
+}
 
 // checkUser is the part of authorize that needs nothing from the peer's process. The accepting
 // goroutine calls it, so that the connections of a refused user cannot accumulate.

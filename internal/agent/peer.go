@@ -31,6 +31,7 @@ type peer struct {
 type program struct {
 	isSystemQEMU bool
 	hasIncoming  bool   // The option -incoming.
+	hasVhostDisk bool   // A vhost-user-blk device.
 	uuid         string // The value of -uuid, in lower case.
 }
 
@@ -88,6 +89,8 @@ func classifyProgram(arguments []string) (p program) {
 		switch value := strings.ToLower(arguments[index+1]); argument { // QEMU accepts one or two hyphens.
 		case "-incoming", "--incoming":
 			p.hasIncoming = true
+		case "-device", "--device":
+			p.hasVhostDisk = p.hasVhostDisk || strings.Contains(value, "vhost-user-blk")
 		case "-uuid", "--uuid":
 			if uuidPattern.MatchString(value) {
 				p.uuid = value

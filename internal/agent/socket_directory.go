@@ -30,8 +30,18 @@ var (
 	uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	// plainNamePattern matches the names that need no quoting in a URL, a shell or QEMU's options.
 	plainNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
-	vhostNamePattern = regexp.MustCompile(`^([^@].*)` + vhostMarker + `(?:@(guest|incoming|readonly))?(?:@\d+)?\.sock$`)
+	// fileNamePatterns match the results of getPath. Their groups are the image, the hash of its name, and the role.
+	fileNamePatterns = map[Protocol]*regexp.Regexp{ProtocolNBD: compileFileNamePattern(""), ProtocolVhostUser: compileFileNamePattern(vhostMarker)}
 )
+
+func compileFileNamePattern(marker string) *regexp.Regexp {
+	return regexp.MustCompile(`^(?:([^@].*?)|(@[0-9a-f]{16}))` + marker + `(?:@(guest|incoming|readonly))?(?:@\d+)?\.sock$`)
+}
+
+func formatNameHash(image string) string {
+	hash := sha256.Sum256([]byte(image))
+	return fmt.Sprintf("@%x", hash[:nameHashSize])
+}
 
 // SocketDirectory holds the sockets that serve one image each. Their paths depend
 // only on nbd_socket, so a guest keeps its configuration when it migrates.
@@ -70,17 +80,27 @@ func (d SocketDirectory) getPath(socket *Socket, domain string, generation int) 
 	if plainNamePattern.MatchString(image) && len(path) <= config.MaxSocketPathBytes {
 		return path
 	}
-	hash := sha256.Sum256([]byte(image))
-	return filepath.Join(directory, fmt.Sprintf("@%x%s", hash[:nameHashSize], suffix))
+	return filepath.Join(directory, formatNameHash(image)+suffix)
 }
 
-// ParseVhostPath describes the vhost-user socket at path. That protocol has no export name, so the file's name gives the image.
-func ParseVhostPath(path string) (Socket, error) {
-	match := vhostNamePattern.FindStringSubmatch(filepath.Base(path))
+// ParseSocketPath describes the socket at path for a client without an export name, by the file's name.
+// If that has the hash of the image's name, Image is empty, and the agent looks it up.
+func ParseSocketPath(path string, protocol Protocol) (_ Socket, isValid bool) {
+	match := fileNamePatterns[protocol].FindStringSubmatch(filepath.Base(path))
 	if match == nil {
-		return Socket{}, fmt.Errorf("socket %q does not name an image; call it IMAGE%s%s", path, vhostMarker, socketSuffix)
+		return Socket{}, false
 	}
-	return Socket{Image: match[1], Protocol: ProtocolVhostUser, Role: Role(match[2]), Path: path}, nil
+	return Socket{Image: match[1], Protocol: protocol, Role: Role(match[3]), Path: path}, true
+}
+
+// findHashedImage returns the one of images whose hash is in the name of the socket at path.
+func findHashedImage(path string, images []string) (string, error) {
+	for _, image := range images {
+		if strings.HasPrefix(filepath.Base(path), formatNameHash(image)) {
+			return image, nil
+		}
+	}
+	return "", fmt.Errorf("the image of socket %q does not exist; see 'fencefs image list'", path)
 }
 
 // resolvePath checks the path of socket, or gives it the default one. A domain may use
@@ -95,6 +115,8 @@ func (d SocketDirectory) resolvePath(socket *Socket) error {
 	switch {
 	case socket.Protocol != ProtocolNBD && socket.Protocol != ProtocolVhostUser:
 		return fmt.Errorf("this agent does not know the protocol %q", socket.Protocol)
+	case socket.Image == "" || strings.HasSuffix(socket.Image, "/"):
+		return fmt.Errorf("%q is not the name of an image; see 'fencefs image list'", socket.Image)
 	case socket.Domain != "" && !uuidPattern.MatchString(socket.Domain):
 		return fmt.Errorf("domain %q is not a UUID in lower case; see 'virsh domuuid'", socket.Domain)
 	case !isInDomainDirectory && socket.Path != d.getPath(socket, "", firstGeneration):

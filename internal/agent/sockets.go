@@ -129,15 +129,17 @@ func (t *socketTable) createSocket(ctx context.Context, socket Socket) (err erro
 		return err
 	}
 	defer t.mutex.Unlock()
-	existing := t.byPath[socket.Path]
+	existing, runningUser := t.byPath[socket.Path], t.server.attachments.findRunningAttachment(socket.Path)
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case existing == nil && len(t.byPath) >= t.server.limits.socketCount:
 		return fmt.Errorf("the agent has reached its limit of %d sockets; run 'fencefs agent detach' for unused ones", t.server.limits.socketCount)
 	case existing == nil:
-	case existing.record.satisfies(record):
+	case existing.record.satisfies(record) && !existing.record.hasDomainExited():
 		return nil
+	case existing.Domain == "" && socket.Domain != "" && runningUser != nil: // The domain's release would remove the socket.
+		return fmt.Errorf("socket %s is in use by pid %d", socket.Path, runningUser.key.Peer.PID)
 	case existing.record.isUsedByOtherDomain(socket.Domain):
 		return fmt.Errorf("socket %s is in use by domain %s", socket.Path, existing.Domain)
 	default:
@@ -154,6 +156,20 @@ func (t *socketTable) createSocket(ctx context.Context, socket Socket) (err erro
 	}
 	t.server.logger.Info("created a socket", "image", socket.Image, "path", socket.Path)
 	return nil
+}
+
+// findRunningAttachment returns an attachment at socketPath whose process runs, or nil.
+func (t *attachmentTable) findRunningAttachment(socketPath string) *attachment {
+	for _, a := range t.listAttachments() {
+		if a.key.SocketPath == socketPath && !a.key.Peer.hasExited() {
+			return a
+		}
+	}
+	return nil
+}
+
+func (r socketRecord) hasDomainExited() bool {
+	return r.DomainProcess != nil && r.DomainProcess.hasExited()
 }
 
 // satisfies reports whether requested repeats the request that created r.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 )
@@ -188,6 +189,15 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 		options.RequireHandoff = options.Incoming || options.MayBeIncoming || options.Exclusive
 	}
 	a, err := s.attachments.addConnection(openRequest{key, c, options})
+	if errors.Is(err, client.ErrNoHandoff) && c.peer.isSystemQEMU && !c.peer.hasVhostDisk && !options.Incoming {
+		// The disk is probably plugged in after a migration. Without a handoff, HandleStart accepts only new rings.
+		options.RequireHandoff, options.MayBeIncoming, options.Exclusive = false, false, true
+		a, err = s.attachments.addConnection(openRequest{key, c, options})
+	}
+	if lost := s.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
+		lost.logFailure("cannot resume a vhost-user disk; its requests fail", err)
+		return serveFailedDisk(s.ctx, conn, sessionOptions)
+	}
 	if err != nil {
 		return explainMissingImage(key.Image, err)
 	}

@@ -30,6 +30,11 @@ func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
 	switch {
 	case !file.HasAttachment():
 		err = a.checkUnattachedDisk(request.connection)
+		if err == nil {
+			fingerprint = vhostuser.UnknownFingerprint
+		} else if !request.connection.peer.hasVhostDisk { // It is probably plugged in after a migration, and then has new rings.
+			err = nil
+		}
 	case request.options.RequireHandoff && !file.IsDestination():
 		fingerprint, err = file.FetchFingerprint(a.table.ctx)
 	}
@@ -86,8 +91,7 @@ func (b *vhostBackend) PrepareStart() error {
 
 func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
 	expected := b.disk.stop.getRecord().Fingerprint
-	b.isOutdated = b.peer.isSystemQEMU && b.hasAttachment &&
-		expected != vhostuser.UnknownFingerprint && fingerprint != expected && fingerprint != vhostuser.InitialFingerprint
+	b.isOutdated = b.peer.isSystemQEMU && expected != vhostuser.UnknownFingerprint && fingerprint != expected && fingerprint != vhostuser.InitialFingerprint
 	if b.isOutdated {
 		b.attachment.logFailure("the image has been used since this copy of the guest ran; its requests fail until it is booted afresh",
 			fmt.Errorf("its rings have fingerprint %#x, expected %#x", fingerprint, expected))

@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os/user"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,9 +100,9 @@ Under libvirt, the package's hook does this when a domain starts.`,
 	userName := command.Flags().String("user", "", "the name or number of the `USER` that runs the guest")
 	return newSocketCommand(command, &flags, func(ctx context.Context, controller agent.Controller, socket agent.Socket) (err error) {
 		if *userName != "" {
-			socket.UserID, err = lookUpUserID(*userName)
+			socket.UserID, err = agent.LookUpUserID(*userName)
 			if err != nil {
-				return err
+				return fmt.Errorf("--user %w", err)
 			}
 		}
 		path, err := controller.Attach(ctx, socket)
@@ -113,18 +111,6 @@ Under libvirt, the package's hook does this when a domain starts.`,
 		}
 		return err
 	})
-}
-
-func lookUpUserID(nameOrNumber string) (*uint32, error) {
-	number := nameOrNumber
-	if account, err := user.Lookup(nameOrNumber); err == nil {
-		number = account.Uid
-	}
-	id, err := strconv.ParseUint(number, 10, 32)
-	if err != nil {
-		return nil, fmt.Errorf("--user %q is neither the name of a user nor a uid", nameOrNumber)
-	}
-	return new(uint32(id)), nil
 }
 
 func newAgentDetachCommand() *cobra.Command {

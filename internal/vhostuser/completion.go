@@ -27,6 +27,10 @@ func (q *queue) deliverResult(r *request, errno syscall.Errno) {
 	case q.state == queueClosed:
 	case errno == syscall.ENOSPC:
 		q.delayRequest(r)
+	case errno == 0 && len(r.remainingBuffers) > 0:
+		r.selectNextPart()
+		q.retried = append(q.retried, r)
+		q.watch.Trigger()
 	default:
 		r.finish(convertErrno(errno))
 		q.retireFinished(r)

@@ -60,7 +60,7 @@ func (s *Session) replaceChannel(channel *net.UnixConn) {
 
 // announceSize makes the front end read the size, if it may have an old one. QEMU does not read it when it reconnects.
 func (s *Session) announceSize() {
-	if s.channel == nil || !s.isStarted || s.reportedSize == s.properties.Size {
+	if s.channel == nil || !s.isStarted || s.options.IsSizeUnknown || s.reportedSize == s.properties.Size {
 		return
 	}
 	err := sendMessage(s.channel, protocol.NewMessage(protocol.BackendConfigChange, 0))

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 	"github.com/fencefs/fencefs/internal/virtio"
@@ -108,5 +109,32 @@ func TestUnavailablePageStopsOnlyItsQueue(t *testing.T) {
 			}
 			g.stopRing()
 		})
+	}
+}
+
+// OVMF negotiates no limits, and reads a whole file with one request.
+func TestLargeTransferIsSplit(t *testing.T) {
+	const regionAddress, length, sector = 1 << 30, 2*maxTransferBytes + 1024, 3
+	g := startGuest(t)
+	file, contents := createMemoryFile(t, length, true)
+	g.callBackend(protocol.SetMemoryTable, []int{g.memoryFile, file}, protocol.MemoryTableHeader{RegionCount: 2},
+		protocol.MemoryRegion{Size: memorySize, FrontendAddress: frontendAddress},
+		protocol.MemoryRegion{GuestAddress: regionAddress, Size: length, FrontendAddress: 2 * frontendAddress})
+	g.backend.size.Store(3 * maxTransferBytes)
+	g.session.UpdateSize()
+	g.storeRequest(0, virtio.BlockRead, sector, newWritable(regionAddress+100, length-100), newWritable(regionAddress, 100))
+	g.publishHeads(0)
+	for index, expectedLength := range []int64{maxTransferBytes, maxTransferBytes, 1024} {
+		part := receive(t, g.backend.requests)
+		if part.Offset != int64(sector*virtio.SectorSize+index*maxTransferBytes) || part.Length != expectedLength || g.ring.UsedIndex.Load() != 0 {
+			t.Fatalf("part %d has %d bytes at offset %d, and the used index is %d", index, part.Length, part.Offset, g.ring.UsedIndex.Load())
+		}
+		block.ScatterBuffer(part.Buffers, bytes.Repeat([]byte{byte(index + 1)}, length))
+		completeRequest(part)
+	}
+	g.requireUsedHeads(0)
+	expected := slices.Concat(bytes.Repeat([]byte{3}, 100), bytes.Repeat([]byte{1}, maxTransferBytes), bytes.Repeat([]byte{2}, maxTransferBytes), bytes.Repeat([]byte{3}, 924))
+	if g.getStatus(0) != virtio.BlockStatusOK || !bytes.Equal(contents, expected) {
+		t.Errorf("the read has status %d, or wrong data", g.getStatus(0))
 	}
 }

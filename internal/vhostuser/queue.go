@@ -69,7 +69,8 @@ type queue struct {
 	lastSequence sequence
 	// highestUsed is the newest request that has a used element, or may have one.
 	highestUsed sequence
-	// The delayed requests have failed with ENOSPC. A timer moves them to retried, which is served first.
+	// The delayed requests have failed with ENOSPC. A timer moves them to retried, which is served first,
+	// and also has the transfers that wait for the submission of their next part.
 	delayed, retried []*request
 }
 

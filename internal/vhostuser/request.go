@@ -11,10 +11,16 @@ import (
 // The limits that the configuration space reports.
 const (
 	// maxSegmentCount lets a request fit QEMU's default queue of 128 entries without indirect descriptors.
-	maxSegmentCount  = 126
-	maxSegmentBytes  = 256 << 10
+	maxSegmentCount = 126
+	maxSegmentBytes = 256 << 10
+	maxRangeSectors = 1 << 22
+)
+
+const (
+	// maxTransferBytes is the most that the device gets at once. A driver that negotiates no limits, such as OVMF's, may ask for more.
 	maxTransferBytes = 32 << 20
-	maxRangeSectors  = 1 << 22
+	// maxChainBytes is the limit of virtio 1.2, section 2.7.5.2.
+	maxChainBytes = 1 << 32
 )
 
 // request is one virtio-blk request, from the available ring until the used ring.
@@ -24,10 +30,12 @@ type request struct {
 	// older and newer link the queue's pending requests.
 	older, newer *request
 	inflightRequest
-	chain      chain
-	bounce     bounceBuffer
-	statusByte *byte
-	status     virtio.BlockStatus
+	chain  chain
+	bounce bounceBuffer
+	// remainingBuffers follow the part of a transfer that operation describes.
+	remainingBuffers [][]byte
+	statusByte       *byte
+	status           virtio.BlockStatus
 	// isFinished means that status is final.
 	isFinished bool
 }
@@ -56,7 +64,7 @@ func (r *request) decode(d *disk) error {
 	output, r.statusByte = cutLastByte(c.buffers[c.readableCount:])
 	inputBytes, outputBytes := c.readableBytes-virtio.BlockHeaderSize, c.writableBytes-1
 	r.operation.Flags, r.operation.Offset, r.operation.Length, r.operation.Buffers = 0, 0, 0, nil
-	r.status, r.isFinished = virtio.BlockStatusOK, false
+	r.status, r.isFinished, r.remainingBuffers = virtio.BlockStatusOK, false, nil
 
 	var writtenBytes uint64
 	switch header := virtio.DecodeBlockHeader(encoded[:]); header.Type {
@@ -81,7 +89,25 @@ func (r *request) decode(d *disk) error {
 		r.finish(virtio.BlockStatusUnsupported)
 	}
 	c.trimWritableRanges(writtenBytes) // The guest can list a terabyte, which would take seconds to mark.
+	if r.getTransferBytes() > maxTransferBytes {
+		r.remainingBuffers, r.operation.Length = r.operation.Buffers, 0
+		r.selectNextPart()
+	}
 	return nil
+}
+
+// selectNextPart advances r.operation to the next maxTransferBytes of r.remainingBuffers.
+func (r *request) selectNextPart() {
+	part := &r.operation
+	part.Offset, part.Length, part.Buffers = part.Offset+part.Length, 0, nil
+	for len(r.remainingBuffers) > 0 && part.Length < maxTransferBytes {
+		buffer := r.remainingBuffers[0]
+		length := min(int64(len(buffer)), maxTransferBytes-part.Length)
+		part.Buffers, part.Length, r.remainingBuffers[0] = append(part.Buffers, buffer[:length]), part.Length+length, buffer[length:]
+		if length == int64(len(buffer)) {
+			r.remainingBuffers = r.remainingBuffers[1:]
+		}
+	}
 }
 
 // getTransferBytes returns the size of the data of a request that the device gets.
@@ -96,7 +122,7 @@ func (r *request) finish(status virtio.BlockStatus) { r.status, r.isFinished = s
 
 // decodeTransfer handles a read or a write. oppositeBytes is the size of its buffers in the other direction.
 func (r *request) decodeTransfer(d *disk, operation block.Operation, sector uint64, buffers [][]byte, length, oppositeBytes int64) {
-	if length%virtio.SectorSize != 0 || length > maxTransferBytes || oppositeBytes != 0 {
+	if length%virtio.SectorSize != 0 || length > maxChainBytes || oppositeBytes != 0 {
 		r.finish(virtio.BlockStatusIOError)
 		return
 	}

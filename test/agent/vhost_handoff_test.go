@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -159,4 +160,17 @@ func TestSharedVhostUserDiskMigratesOnlyBesideAnImage(t *testing.T) {
 	destination := startMachine(t, s.describeVhostMachine(1, slices.Concat(arguments[1], incomingArguments)...))
 	source.migrateTo(destination)
 	destination.resume()
+}
+
+func TestMigratedGuestGetsItsFirstVhostUserDisk(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := startMachine(t, machineOptions{
+		socketPath: s.Agents[0].NBDSocket, format: "raw,read-only=on", exportName: imageName + "//readonly",
+		arguments: append([]string{"-object", "memory-backend-memfd,id=memory,share=on,size=16M", "-machine", "memory-backend=memory"}, incomingArguments...),
+	})
+	for index, flags := range [][]string{{"--read-only"}, nil} {
+		id := fmt.Sprint("plugged", index)
+		guest.executeMonitorCommand(fmt.Sprintf("chardev-add socket,id=%s,path=%s", id, attachVhostSocket(s.Cluster, s.Agents[0], flags...)))
+		guest.execute("device_add", map[string]any{"driver": "vhost-user-blk-pci", "chardev": id})
+	}
 }

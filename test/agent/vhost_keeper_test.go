@@ -100,3 +100,16 @@ func TestAgentReplacesADeadKeeper(t *testing.T) {
 	guest.resume()
 	s.requireReconnection(guest)
 }
+
+func TestRevokedVhostUserGuestGetsErrorsAfterARestart(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	revoked := s.bootVhostGuest()
+	s.Agents[0].Kill()
+	successor := startMachine(t, s.describeVhostMachine(1))
+	successor.serial.requireProgress(t)
+	s.StartNode(s.Agents[0])
+	revoked.serial.requireError(t)
+	revoked.execute("stop", nil)
+	revoked.execute("cont", nil)
+	successor.serial.requireProgress(t)
+}

@@ -6,9 +6,9 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
-	"regexp"
-	"strconv"
 	"strings"
+
+	"github.com/fencefs/fencefs/internal/agent"
 )
 
 // domain is the part of a domain's XML that concerns the agent.
@@ -46,9 +46,6 @@ type export struct {
 	name, socketPath string
 	isReadOnly       bool
 }
-
-// numericUserPattern matches the user in a label of the DAC driver, such as +64055:+64055.
-var numericUserPattern = regexp.MustCompile(`^\+(\d+):`)
 
 func parseDomain(input io.Reader) (d domain, err error) {
 	err = xml.NewDecoder(input).Decode(&d)
@@ -88,10 +85,10 @@ func (d domain) listVhostPaths() (paths []string) {
 // getUserID returns the user as which libvirt runs the domain's QEMU, or nil if the XML does not say.
 func (d domain) getUserID() *uint32 {
 	for _, label := range d.Labels {
-		if match := numericUserPattern.FindStringSubmatch(label.Label); label.Model == "dac" && match != nil {
-			if id, err := strconv.ParseUint(match[1], 10, 32); err == nil {
-				return new(uint32(id))
-			}
+		if label.Model == "dac" {
+			name, _, _ := strings.Cut(label.Label, ":")
+			id, _ := agent.LookUpUserID(name) // libvirt refuses an unknown user.
+			return id
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package libvirt
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,29 +32,39 @@ func RunHook(ctx context.Context, agents []config.Agent, operation string, input
 		ctx, cancel = context.WithTimeout(ctx, releaseTimeout)
 		defer cancel()
 	}
+	// A machine may keep the configuration of a former agent. Only one agent can listen on a socket.
+	bySocket := map[string][]agent.Controller{}
 	for _, settings := range agents {
-		err = errors.Join(err, reportToAgent(ctx, settings, event, text))
+		bySocket[settings.NBDSocket] = append(bySocket[settings.NBDSocket], agent.Controller{Settings: settings})
+	}
+	for _, candidates := range bySocket {
+		err = errors.Join(err, reportToAgent(ctx, candidates, event, text))
 	}
 	return err
 }
 
-func reportToAgent(ctx context.Context, settings config.Agent, event agent.DomainEvent, text []byte) error {
+func reportToAgent(ctx context.Context, candidates []agent.Controller, event agent.DomainEvent, text []byte) error {
+	settings := candidates[0].Settings
 	directory := agent.NewSocketDirectory(settings)
-	if !bytes.Contains(text, []byte(settings.NBDSocket)) && !bytes.Contains(text, []byte(directory+"/")) {
-		return nil // Other domains do not depend on the agent.
-	}
 	d, err := parseDomain(bytes.NewReader(text))
+	report := agent.DomainReport{UUID: d.UUID, Event: event}
+	if !bytes.Contains(text, []byte(settings.NBDSocket)) && !bytes.Contains(text, []byte(directory+"/")) {
+		// Other domains do not depend on the agent, but may have the socket of an unplugged disk.
+		if event == agent.DomainReleased && slices.ContainsFunc(candidates, agent.Controller.IsAgentRunning) {
+			_ = agent.SelectRunningAgent(ctx, candidates).ReportDomain(ctx, report)
+		}
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	report := agent.DomainReport{UUID: d.UUID, Event: event}
 	if event == agent.DomainStarting {
 		report.Sockets, err = listSockets(d, directory)
 		if err != nil {
 			return err
 		}
 	}
-	err = agent.Controller{Settings: settings}.ReportDomain(ctx, report)
+	err = agent.SelectRunningAgent(ctx, candidates).ReportDomain(ctx, report)
 	if errors.Is(err, agent.ErrOutdatedAgent) && len(report.Sockets) == 0 {
 		return nil // The package has been upgraded, and the agent not yet restarted.
 	}
@@ -66,9 +77,9 @@ func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Soc
 		if !directory.Contains(path) {
 			continue
 		}
-		socket, err := agent.ParseVhostPath(path)
-		if err != nil {
-			return nil, err
+		socket, isValid := agent.ParseSocketPath(path, agent.ProtocolVhostUser)
+		if !isValid {
+			return nil, fmt.Errorf("socket %q does not name an image; call it IMAGE@vhost.sock", path)
 		}
 		socket.UserID = d.getUserID()
 		sockets = append(sockets, socket)
@@ -78,14 +89,18 @@ func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Soc
 			continue
 		}
 		socket := agent.NewSocket(e.name, e.isReadOnly)
+		if socket.Image == "" {
+			named, isValid := agent.ParseSocketPath(e.socketPath, agent.ProtocolNBD)
+			if !isValid {
+				return nil, fmt.Errorf("the disk on socket %s has no export name; set it to the name of the image", e.socketPath)
+			}
+			socket.Image, socket.Role = named.Image, cmp.Or(socket.Role, named.Role)
+		}
 		socket.Path, socket.UserID = e.socketPath, d.getUserID()
 		isConflicting := func(other agent.Socket) bool {
 			return other.Path == socket.Path && (other.Image != socket.Image || other.Role != socket.Role || other.Protocol != socket.Protocol)
 		}
-		switch {
-		case socket.Image == "":
-			return nil, fmt.Errorf("the disk on socket %s has no export name; set it to the name of the image", socket.Path)
-		case slices.ContainsFunc(sockets, isConflicting):
+		if slices.ContainsFunc(sockets, isConflicting) {
 			return nil, fmt.Errorf("socket %s is used by two different disks; give each its own", socket.Path)
 		}
 		sockets = append(sockets, socket)

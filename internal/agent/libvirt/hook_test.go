@@ -72,7 +72,7 @@ func TestVhostUserSocketNamesItsImage(t *testing.T) {
 
 func TestAmbiguousDisksAreRefused(t *testing.T) {
 	for expected, text := range map[string]string{
-		"no export name":      formatDomain(formatSource("", "/run/nbd.d/a.sock")),
+		"no export name":      formatDomain(formatSource("", "/run/nbd.d/@a.sock")),
 		"two different disks": formatDomain(formatSource("a", "/run/nbd.d/a.sock"), formatSource("b", "/run/nbd.d/a.sock")),
 	} {
 		if _, err := listDomainSockets(t, text); err == nil || !strings.Contains(err.Error(), expected) {
@@ -124,6 +124,15 @@ func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {
 		}
 		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0].isReadOnly != expected {
 			t.Errorf("%s: the exports are %+v, expected one with isReadOnly %v", arguments, exports, expected)
+		}
+	}
+}
+
+func TestDomainUserMayBeANameOrANumber(t *testing.T) {
+	for label, expected := range map[string]uint32{"root:root": 0, "61001:61002": 61001, "+61001:+61002": 61001} {
+		actual := domain{Labels: []securityLabel{{"dac", label}}}.getUserID()
+		if actual == nil || *actual != expected {
+			t.Errorf("label %q does not give uid %d", label, expected)
 		}
 	}
 }

@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/vhostuser"
+)
+
+// isLostBy reports whether the process still has the device of a, and err is a permanent failure to resume it.
+func (a *attachment) isLostBy(err error) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, isClientError := errors.AsType[*fs.PathError](err)
+	isPermanent := !isClientError || errors.Is(err, client.ErrOwnershipLost) || errors.Is(err, fs.ErrNotExist)
+	return isPermanent && a.table.ctx.Err() == nil && a.record.ImageID != 0 && !a.record.IsUnplugged && a.file.Load() == nil
+}
+
+// failedDisk is a vhostuser.Backend that fails every request.
+type failedDisk struct{}
+
+func (failedDisk) GetProperties() block.Properties                    { return block.Properties{} }
+func (failedDisk) Submit(requests []*block.Request)                   { failRequests(requests) }
+func (failedDisk) PrepareStart() error                                { return nil }
+func (failedDisk) HandleStart(vhostuser.Fingerprint) error            { return nil }
+func (failedDisk) HandleStop(vhostuser.StopKind, vhostuser.RingState) {}
+func (failedDisk) HandleIdle()                                        {}
+func (failedDisk) MustCompleteInOrder() bool                          { return true }
+func (failedDisk) ReportFault(error)                                  {}
+
+// serveFailedDisk replaces the refusal of a reconnection, after which the guest would wait forever and QEMU 7.2 would crash at its next resume.
+func serveFailedDisk(ctx context.Context, conn *net.UnixConn, options vhostuser.Options) error {
+	options.IsSizeUnknown = true
+	err := vhostuser.NewSession(conn, failedDisk{}, options).Serve(ctx)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
