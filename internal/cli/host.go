@@ -159,8 +159,11 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 		if image.Holder == source || image.IsPinned && image.Host == source {
 			move := admin.MoveImageRequest{Name: image.Name, Host: destinations[len(moves)%len(destinations)]}
 			// A guest that has migrated away has not taken its image before its first write.
-			if index := slices.IndexFunc(image.AttachedHosts, func(host string) bool { return host != source }); index >= 0 && !image.IsPinned {
-				move.Host = image.AttachedHosts[index]
+			// It runs on the newest destination: the others are those of failed migrations.
+			for _, host := range image.AttachedHosts {
+				if host != source && !image.IsPinned {
+					move.Host = host
+				}
 			}
 			moves = append(moves, move)
 			group.Go(func() error {

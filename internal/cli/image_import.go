@@ -64,11 +64,11 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 		}
 	}()
 	err = s.runWithClient(ctx, instance, func(connection *client.Client) error {
-		err := s.prepareImport(ctx, rename, instance)
+		isShared, err := s.prepareImport(ctx, rename, instance)
 		if err != nil {
 			return err
 		}
-		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size})
+		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size, Shared: isShared})
 		if err != nil {
 			return err
 		}
@@ -117,21 +117,23 @@ func quoteQEMUPath(path string) string {
 }
 
 // prepareImport deletes what killed imports left, and fails before any data is
-// copied if the final rename would be refused.
-func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageRequest, temporaryPrefix string) error {
+// copied if the final rename would be refused. It reports whether the replaced image is shared.
+func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageRequest, temporaryPrefix string) (isShared bool, err error) {
 	name := rename.NewName
 	images, err := admin.ListImages.Call(ctx, s.client, admin.Empty{})
 	for _, image := range images {
 		switch {
 		case image.Name == name && len(image.AttachedHosts) > 0 && !rename.Force:
-			return fmt.Errorf("image %q is attached on host %q; stop its guest and pass --overwrite, or also --force, or choose another name", name, image.AttachedHosts[0])
+			return false, fmt.Errorf("image %q is attached on host %q; stop its guest and pass --overwrite, or also --force, or choose another name", name, image.AttachedHosts[0])
 		case image.Name == name && !rename.Overwrite:
-			return fmt.Errorf("image %q already exists; pass --overwrite to replace it", name)
+			return false, fmt.Errorf("image %q already exists; pass --overwrite to replace it", name)
+		case image.Name == name:
+			isShared = image.IsShared
 		case strings.HasPrefix(image.Name, temporaryPrefix):
 			s.discardImage(ctx, image.Name)
 		}
 	}
-	return err
+	return isShared, err
 }
 
 // discardImage deletes a temporary image if it can. Otherwise the next import to the same name does.

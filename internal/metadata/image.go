@@ -26,6 +26,28 @@ type Image struct {
 	HandoffFingerprint uint64 `since:"3"`
 }
 
+// inheritSettings gives f what the operator has chosen for replaced.
+func (f *File) inheritSettings(replaced File) {
+	f.Placement = replaced.Placement
+	if f.IsImage && replaced.Image.Pinned {
+		f.Image.Pinned, f.Image.Host = true, replaced.Image.Host
+	}
+}
+
+// checkImagePath fails unless the operator's commands can address an image by name in directory.
+func (s *State) checkImagePath(directory base.FileID, name string) error {
+	switch err := base.CheckImageName(name); {
+	case s.GetClusterVersion() < base.ClusterVersion3:
+		return nil
+	case directory != RootID:
+		return fmt.Errorf("%w: image %q must stay in the root directory", ErrInvalid, name)
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	default:
+		return nil
+	}
+}
+
 // CreateImage creates a thin image, or an ordinary sparse file if Shared.
 type CreateImage struct {
 	Directory base.FileID

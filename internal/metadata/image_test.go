@@ -132,3 +132,11 @@ func TestImageWithAReaderKeepsItsName(t *testing.T) {
 	requireError(f, Rename{SourceDirectory: RootID, SourceName: "base", TargetDirectory: RootID, TargetName: "new"}, ErrInUse)
 	requireError(f, Rename{SourceDirectory: RootID, SourceName: "other", TargetDirectory: RootID, TargetName: "base"}, ErrInUse)
 }
+
+func TestImageKeepsANameThatCommandsCanAddress(t *testing.T) {
+	f := newFixture(t, 1)
+	image, directory := f.createImage("vm"), mustApply(f, Create{Directory: RootID, Name: "archive", Type: TypeDirectory}).File.ID
+	requireError(f, Rename{SourceDirectory: RootID, SourceName: "vm", TargetDirectory: directory, TargetName: "vm"}, ErrInvalid)
+	requireError(f, Rename{SourceDirectory: RootID, SourceName: "vm", TargetDirectory: RootID, TargetName: "v\nm"}, ErrInvalid)
+	requireError(f, Link{File: image, Directory: directory, Name: "vm"}, ErrInvalid)
+}

@@ -73,6 +73,10 @@ func (c Link) apply(s *State) (ChangeInfo, error) {
 		return ChangeInfo{}, fmt.Errorf("%w: file %d has been unlinked", ErrNotFound, c.File)
 	case file.LinkCount >= MaxLinkCount:
 		return ChangeInfo{}, ErrTooManyLinks
+	case file.IsImage:
+		if err := s.checkImagePath(c.Directory, c.Name); err != nil {
+			return ChangeInfo{}, err
+		}
 	}
 	file.LinkCount++
 	s.storeChanged(&file)
@@ -131,6 +135,8 @@ type Rename struct {
 	NoReplace bool
 	// Force renames and replaces images that are in use.
 	Force bool `since:"3"`
+	// InheritsSettings gives the file the placement and the pin of the one that it replaces.
+	InheritsSettings bool `since:"3"`
 }
 
 // RenameResult is the change of both directories.
@@ -163,8 +169,11 @@ func (c Rename) moveEntry(s *State) error {
 		if c.NoReplace || (file.Type == TypeDirectory) != (target.Type == TypeDirectory) {
 			return fmt.Errorf("%q %w", c.TargetName, ErrExists)
 		}
-		if _, err := (Remove{Directory: c.TargetDirectory, Name: c.TargetName, Force: c.Force && target.IsImage}).apply(s); err != nil {
+		if _, err := (Remove{Directory: c.TargetDirectory, Name: c.TargetName, Force: c.Force}).apply(s); err != nil {
 			return err
+		}
+		if c.InheritsSettings {
+			file.inheritSettings(target)
 		}
 	}
 	if file.Type == TypeDirectory {
@@ -173,6 +182,9 @@ func (c Rename) moveEntry(s *State) error {
 	if file.IsImage {
 		// A guest reconnects by name, and could otherwise reach another image.
 		if err := s.checkNameUnused(file); err != nil && !c.Force {
+			return err
+		}
+		if err := s.checkImagePath(c.TargetDirectory, c.TargetName); err != nil {
 			return err
 		}
 		file.Image.Name = c.TargetName

@@ -175,14 +175,17 @@ func (s *State) IsExpiredDestination(attachment Attachment) bool {
 	return attachment.Role == RoleDestination && !hasClient
 }
 
-// RevokeAttachments revokes every attachment of an image for the operator. Every layout conflicts until its
-// fence has begun. That fence still blocks the storage, but a lost unit confirms it only once its images are deleted.
+// RevokeAttachments revokes every attachment of an image, or every open of a shared one, for the operator.
+// Every layout conflicts until its fence has begun. That fence still blocks the storage,
+// but a lost unit confirms it only once its images are deleted.
 type RevokeAttachments struct {
 	File base.FileID
 }
 
 func (c RevokeAttachments) apply(s *State) (None, error) {
-	if _, err := s.getImage(c.File); err != nil {
+	if file, _ := s.files.Get(c.File); file.Type == TypeRegular && !file.IsImage && s.GetClusterVersion() >= base.ClusterVersion3 {
+		s.deleteOpensAndLocks(c.File)
+	} else if _, err := s.getImage(c.File); err != nil {
 		return None{}, err
 	}
 	s.revokeAllAttachments(c.File, CauseForce)

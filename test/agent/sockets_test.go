@@ -189,8 +189,7 @@ func TestImageWithAReaderIsChangedOnlyByForce(t *testing.T) {
 	reader, err := dialSocket(t, attachSocket(cluster, node, imageName, "--read-only"), imageName)
 	require.NoError(t, err)
 	defer func() { _ = reader.Close(t.Context()) }()
-	sourcePath := filepath.Join(t.TempDir(), "source")
-	require.NoError(t, os.WriteFile(sourcePath, make([]byte, config.MiB), 0o600))
+	sourcePath := createImportSource(t)
 	for _, arguments := range [][]string{{"image", "delete", imageName}, {"image", "rename", imageName, "new"}, {"image", "import", sourcePath, imageName, "--overwrite"}} {
 		_, err := cluster.TryCLI(arguments...)
 		requireErrorText(t, err, "open for reading on host")

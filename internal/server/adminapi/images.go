@@ -77,7 +77,7 @@ func (l leader) changeUnusedImage(ctx context.Context, name string, force bool, 
 
 func (l leader) revokeAttachments(ctx context.Context, file metadata.File) (err error) {
 	switch {
-	case !file.IsImage:
+	case !file.IsImage && l.state.GetClusterVersion() < base.ClusterVersion3:
 	case l.state.GetClusterVersion() < base.ClusterVersion2:
 		_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "revocation", file.ID, metadata.MoveImage{File: file.ID})
 	default:
@@ -172,6 +172,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	if err != nil {
 		return err
 	}
+	hasVersion3 := l.state.GetClusterVersion() >= base.ClusterVersion3
 	// An import ends with a rename. The image must not be pinned to, or taken over from, the administrator.
 	if source.Image.Host == pki.AdminIdentity.Name {
 		if _, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "import", source.ID, metadata.MoveImage{File: source.ID}); err != nil {
@@ -182,7 +183,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 		return explainExistingImage(propose(l, metadata.Rename{
 			SourceDirectory: metadata.RootID, SourceName: request.Name,
 			TargetDirectory: metadata.RootID, TargetName: request.NewName,
-			NoReplace: !request.Overwrite, Force: request.Force && l.state.GetClusterVersion() >= base.ClusterVersion3,
+			NoReplace: !request.Overwrite, Force: request.Force && hasVersion3, InheritsSettings: hasVersion3,
 		}), request.NewName)
 	})
 }

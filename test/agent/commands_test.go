@@ -1,0 +1,71 @@
+package agent_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func createImportSource(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "source")
+	require.NoError(t, os.WriteFile(path, make([]byte, config.MiB), 0o600))
+	return path
+}
+
+func fetchImage(t *testing.T, cluster *testcluster.Cluster, name string) (image admin.Image) {
+	require.NoError(t, json.Unmarshal([]byte(cluster.RunCLI("image", "info", name, "--json")), &image))
+	return image
+}
+
+func TestImportKeepsThePinAndTheSharing(t *testing.T) {
+	cluster, node := startTenantCluster(t)
+	cluster.RunCLI("image", "move", imageName, "--to", node.Name)
+	cluster.RunCLI("image", "pin", imageName)
+	cluster.RunCLI("image", "create", "shared", "--size=1MiB", "--shared")
+	for _, name := range []string{imageName, "shared"} {
+		before := fetchImage(t, cluster, name)
+		cluster.RunCLI("image", "import", createImportSource(t), name, "--overwrite")
+		if after := fetchImage(t, cluster, name); after.IsPinned != before.IsPinned || after.Host != before.Host || after.IsShared != before.IsShared {
+			t.Errorf("the import has changed %+v to %+v", before, after)
+		}
+	}
+}
+
+func TestForceEndsTheWritersOfASharedImage(t *testing.T) {
+	cluster, node := startTenantCluster(t)
+	for name, arguments := range map[string][]string{
+		"replaced": {"image", "import", createImportSource(t), "replaced", "--overwrite", "--force"},
+		"shrunk":   {"image", "resize", "shrunk", "--size=1MiB", "--force"},
+	} {
+		cluster.RunCLI("image", "create", name, "--size=8MiB", "--shared")
+		guest, err := dialSocket(t, node.NBDSocket, name)
+		require.NoError(t, err)
+		require.NoError(t, saveBlock(t, guest))
+		cluster.RunCLI(arguments...)
+		if saveBlock(t, guest) == nil {
+			t.Errorf("the guest of the %s image has saved a write", name)
+		}
+	}
+}
+
+func TestEvacuationFollowsTheNewestDestination(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 3})
+	cluster.CreateImage(imageName, 8*config.MiB)
+	for index, tag := range []string{"//guest", "//incoming", "//incoming"} {
+		guest, err := dialSocket(t, cluster.Agents[index].NBDSocket, imageName+tag)
+		require.NoError(t, err)
+		defer func() { _ = guest.Close(t.Context()) }()
+	}
+	cluster.Agents[1].Kill()
+	cluster.RunCLI("host", "evacuate", "host0", "--to", "host2")
+	if host := fetchImage(t, cluster, imageName).Host; host != "host2" {
+		t.Errorf("the image has moved to %q, expected host2", host)
+	}
+}
