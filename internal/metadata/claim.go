@@ -89,6 +89,8 @@ func (s *State) clipToClaims(a access, window base.FileRange) base.FileRange {
 	for _, owner := range s.findClaimOwners(a.file.ID, window, a.client.getOwnerID()) {
 		if other, _ := s.claims.Get(a.file.ID, owner); !other.Ranges.Overlaps(a.blocks) {
 			window = window.Intersect(other.Ranges.findGap(a.blocks))
+		} else if !other.Stock && s.GetClusterVersion() >= base.ClusterVersion3 {
+			return a.blocks
 		}
 	}
 	return window

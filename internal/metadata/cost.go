@@ -24,6 +24,8 @@ const (
 	maxRenameDepth = 4096
 	// maxProvisionalExtentsPerHost bounds what the fence of a host releases.
 	maxProvisionalExtentsPerHost = 16384
+	// maxCountedLayouts bounds the clients and layouts that an allocation scans for that limit.
+	maxCountedLayouts = 512
 
 	// rowsPerCost rows are scanned in the time of one Cost.
 	rowsPerCost = 128
@@ -172,19 +174,29 @@ func (s *State) estimateUnitRemoval() (Cost, error) {
 }
 
 // mayAddProvisionalExtents reports whether host is below maxProvisionalExtentsPerHost.
-// Beyond it, its new extents are committed at once, which exposes only zeros (safety rule 11).
+// Beyond it, or beyond maxCountedLayouts, its new extents are committed at once, which exposes only zeros (safety rule 11).
 func (s *State) mayAddProvisionalExtents(host string) bool {
 	if s.provisional.rows.Len() < maxProvisionalExtentsPerHost || !s.enforcesLimits() {
 		return true
 	}
-	var count int64
+	var count, scannedCount int64
+	isScanTooLong := func() bool {
+		scannedCount++
+		return scannedCount > maxCountedLayouts && s.GetClusterVersion() >= base.ClusterVersion3
+	}
 	prefix := ClientIdentity{Host: host}.getOwnerID()
 	for id, owner := range s.clientOwners.ScanFrom(prefix) {
 		if !strings.HasPrefix(string(id), string(prefix)) {
 			break
 		}
+		if isScanTooLong() {
+			return false
+		}
 		client, _ := s.clients.Get(owner.Confirmed)
 		for file := range s.layoutsByKey.Scan(client.Key) {
+			if isScanTooLong() {
+				return false
+			}
 			count += s.tallies.provisionalExtents.Get(file)
 		}
 	}

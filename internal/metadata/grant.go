@@ -233,6 +233,9 @@ func (s *State) extendLayout(a access, grant Grant) (_ StateID, err error) {
 	layout, found := s.layouts.Get(a.file.ID, a.client.Key)
 	if !found {
 		layout = Layout{File: a.file.ID, Key: a.client.Key, Client: a.Client, Host: a.client.Host, Stock: a.client.Stock}
+		if err := s.checkLayoutLimit(a); err != nil {
+			return StateID{}, err
+		}
 		if layout.StateID, err = s.issueStateID(a.Client, a.file.ID, KindLayout); err != nil {
 			return StateID{}, err
 		}
@@ -256,6 +259,16 @@ func (s *State) extendLayout(a access, grant Grant) (_ StateID, err error) {
 		}
 	}
 	return stateID, err
+}
+
+// checkLayoutLimit fails if the host of a may have no further layout. A take or a
+// replay cannot be mediated, so it is exempt. The host's attachments and claims bound those.
+func (s *State) checkLayoutLimit(a access) error {
+	isRequired := a.kind == accessWriteLayout && !a.client.Stock && (a.file.IsImage || a.Resume)
+	if isRequired && s.GetClusterVersion() >= base.ClusterVersion3 {
+		return nil
+	}
+	return s.checkHostLimit(a.client.Host, ResourceLayouts, 1)
 }
 
 // checkLayoutGrowth fails if replacing the stored previous with next exceeds a limit.

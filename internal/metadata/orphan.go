@@ -67,6 +67,8 @@ func (s *State) resolveOrphans(a access, window base.FileRange) (abandoned []bas
 	resumed, isResuming := a.blocks, a.Resume
 	if a.file.IsImage {
 		window, resumed, isResuming = allBlocks, allBlocks, a.Attachment == a.file.Image.Writer
+		// A holder that replays nothing may have read the orphans as holes.
+		isResuming = isResuming && (a.Resume || s.GetClusterVersion() < base.ClusterVersion3)
 	}
 	if isResuming {
 		for _, orphan := range s.removeOrphans(a.file.ID, resumed) {
@@ -74,4 +76,24 @@ func (s *State) resolveOrphans(a access, window base.FileRange) (abandoned []bas
 		}
 	}
 	return s.removeOrphans(a.file.ID, window)
+}
+
+// moveOrphans gives the selected orphans of file new storage. They need no copy, since their replay writes them again.
+func (s *State) moveOrphans(file File, isSelected func(base.Extent) bool) error {
+	var sources []base.Extent
+	for _, orphan := range s.removeOrphans(file.ID, allBlocks) {
+		targets := []base.Extent{orphan}
+		if isSelected(orphan) {
+			var err error
+			if targets, err = s.allocateStorage(file, orphan.Range); err != nil {
+				return err
+			}
+			sources = append(sources, orphan)
+		}
+		for _, target := range targets {
+			s.provisional.insert(file.ID, target)
+		}
+	}
+	s.releaseStorage(file.ID, sources)
+	return nil
 }

@@ -76,3 +76,34 @@ func TestVersion1FenceFreesUncommittedExtents(t *testing.T) {
 	f.confirmFences()
 	requireEqual(f, "allocated bytes", f.GetAllocatedBytes(file), 0)
 }
+
+func TestHolderThatReplaysNothingNeverSeesItsOrphans(t *testing.T) {
+	f := newFixture(t, 1)
+	image, writer, _ := f.fenceWriter(true)
+	mustApply(f, newWriteLayout(writer, image, 8192, 8193))
+	requireEqual(f, "state of the orphan", f.getReadState(image, 5), base.NoneData)
+}
+
+func TestRelocationKeepsTheSpaceOfAnOrphan(t *testing.T) {
+	for _, isImage := range []bool{false, true} {
+		f := newFixture(t, 2)
+		file, _, _ := f.fenceWriter(isImage)
+		allocatedBytes, destination := f.GetAllocatedBytes(file), 3-f.mustGetFile(file).HomeUnit
+		mustApply(f, BeginRelocation{File: file, Destination: destination})
+		requireEqual(f, "allocated bytes", f.GetAllocatedBytes(file), allocatedBytes)
+		requireEqual(f, "bytes on the source", f.GetBytesOutsideUnit(file, destination), 0)
+	}
+}
+
+func TestGrantBreaksAClaimOnlyInItsRequiredBlocks(t *testing.T) {
+	f := newFixture(t, 1)
+	file, fenced := f.createSharedFile("file"), f.connectNative("host0")
+	mustApply(f, newWriteLayout(newRequester(fenced), file, 0, 256))
+	mustApply(f, RenewKey{fenced.ID, fenced.Key})
+	f.confirmFences()
+	grant := newWriteLayout(newRequester(f.connectNative("host1")), file, 5, 6)
+	grant.Range = base.WholeFile()
+	mustApply(f, grant)
+	mustApply(f, newWriteLayout(Requester{Client: fenced.ID, Resume: true}, file, 100, 101))
+	requireError(f, newWriteLayout(Requester{Client: fenced.ID, Resume: true}, file, 5, 6), ErrOwnershipLost)
+}

@@ -20,8 +20,14 @@ func (c DrainUnit) apply(s *State) (Unit, error) {
 		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: fmt.Sprintf("draining set to %t", c.Draining)})
 		return nil
 	})
-	if allocated, free := s.GetUnitSpace(c.Unit).Allocated, s.getAllocatableBytes(); c.Draining && allocated > free {
-		return unit, fmt.Errorf("%w: unit %q holds %d bytes and the other units have %d free", ErrNoSpace, unit.Name, allocated, free)
+	free := s.getAllocatableBytes()
+	for _, other := range s.units.All() {
+		if other.Draining && other.ID != c.Unit && s.GetClusterVersion() >= base.ClusterVersion3 {
+			free -= min(free, s.GetUnitSpace(other.ID).Allocated)
+		}
+	}
+	if allocated := s.GetUnitSpace(c.Unit).Allocated; c.Draining && allocated > free {
+		return unit, fmt.Errorf("%w: unit %q holds %d bytes and the other units have %d free after their running drains", ErrNoSpace, unit.Name, allocated, free)
 	}
 	return unit, err
 }
@@ -85,7 +91,9 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	if err := cmp.Or(c.checkUnits(s, file), s.checkAvailable(file), s.checkNoLayouts(c.File, base.WholeFile())); err != nil {
 		return Relocation{}, err
 	}
-	s.freeOrphans(c.File, allBlocks) // They would keep the file on its old unit.
+	if s.GetClusterVersion() < base.ClusterVersion3 {
+		s.freeOrphans(c.File, allBlocks)
+	}
 	nextHome, err := c.selectHome(s, file)
 	if err != nil {
 		return Relocation{}, err
@@ -95,6 +103,9 @@ func (c BeginRelocation) apply(s *State) (Relocation, error) {
 		s.moveHome(&file, nextHome)
 	} else if nextHome != file.HomeUnit {
 		relocation.NextHome, file.HomeUnit = nextHome, nextHome // This copy of file only directs the allocation.
+	}
+	if len(sources) == 0 { // The orphans move last, so that an abandoned relocation leaves none on its destination.
+		return relocation, s.moveOrphans(file, c.isSource)
 	}
 	for _, source := range sources {
 		targets, err := s.allocateStorage(file, source.Range)
@@ -169,10 +180,14 @@ func (s *State) GetBytesOutsideUnit(id base.FileID, unit base.UnitID) uint64 {
 	return s.GetAllocatedBytes(id) - inside
 }
 
+func (c BeginRelocation) isSource(extent base.Extent) bool {
+	return extent.Unit != c.Destination && (c.Destination != 0 || extent.Unit == c.Unit)
+}
+
 func (c BeginRelocation) selectSources(s *State) (sources []base.Extent) {
 	remainingBytes := max(c.MaxBytes-c.MaxBytes%base.BlockSize, base.BlockSize)
 	for extent := range s.committed.scan(c.File, allBlocks) {
-		if extent.Unit == c.Destination || c.Destination == 0 && extent.Unit != c.Unit {
+		if !c.isSource(extent) {
 			continue
 		}
 		for _, r := range (RangeSet{extent.Range}).Difference(c.Excluded) {

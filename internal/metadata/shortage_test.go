@@ -61,3 +61,15 @@ func TestReclaimFreesAnOrphanBeforeTheLastStep(t *testing.T) {
 		requireEqual(f, "allocated bytes", f.GetAllocatedBytes(file), 0)
 	}
 }
+
+func TestDrainsMustFitTogether(t *testing.T) {
+	const blockCount = testUnitSize * 3 / 5 / base.BlockSize
+	f := newFixture(t, 2)
+	writer := newRequester(f.connectNative("host0"))
+	for _, name := range []string{"first", "second"} {
+		mustApply(f, newMediatedWrite(writer, f.createSharedFile(name), 0, blockCount))
+	}
+	f.addUnit(testUnitSize)
+	mustApply(f, DrainUnit{Unit: 1, Draining: true})
+	requireError(f, DrainUnit{Unit: 2, Draining: true}, ErrNoSpace)
+}

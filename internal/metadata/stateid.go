@@ -95,11 +95,7 @@ func (s *State) issueStateID(id base.ClientID, file base.FileID, kind StateKind)
 	if client.StateIDCount++; client.StateIDCount > MaxStateIDsPerClient {
 		return StateID{}, fmt.Errorf("%w: %d stateids per client", ErrLimit, MaxStateIDsPerClient)
 	}
-	resource := ResourceOpens
-	if kind == KindLayout {
-		resource = ResourceLayouts
-	}
-	if err := s.checkHostLimit(client.Host, resource, 1); err != nil {
+	if err := s.checkHostLimit(client.Host, ResourceOpens, 1); err != nil && kind != KindLayout {
 		return StateID{}, err
 	}
 	s.clients.Set(id, client)

@@ -168,3 +168,29 @@ func TestPanicInACommandChangesNothing(t *testing.T) {
 	commandTypes[code] = original
 	mustApply(f, command)
 }
+
+func TestImageCanBeTakenAtTheLimitOfLayouts(t *testing.T) {
+	f := newFixture(t, 1)
+	client, image := f.connectNative("host0"), f.createImage("image")
+	f.tallies.hostUsage[ResourceLayouts].Add(client.Host, ResourceLayouts.Limit())
+	defer f.tallies.hostUsage[ResourceLayouts].Add(client.Host, -ResourceLayouts.Limit())
+	requireError(f, newWriteLayout(newRequester(client), f.createSharedFile("file"), 0, 1), ErrLimit)
+	mustApply(f, newWriteLayout(f.attachImage(client, image, "vm"), image, 0, 1))
+}
+
+func TestAllocationScansABoundedNumberOfLayouts(t *testing.T) {
+	f := newFixture(t, 2)
+	client, other := f.connectNative("host0"), f.connectNative("host1")
+	file := mustApply(f, CreateImage{Directory: RootID, Name: "file", Size: 1 << 40, Shared: true, Placement: Placement{ExtentSize: base.BlockSize}}).ID
+	grant := newWriteLayout(newRequester(other), file, 0, 2*maxProvisionalExtentsPerHost)
+	grant.SkipAllocation = true
+	mustApply(f, grant)
+	for index := range maxProvisionalExtentsPerHost {
+		mustApply(f, newWriteLayout(newRequester(other), file, 2*index, 2*index+1))
+	}
+	requireEqual(f, "a host with few layouts gets provisional extents", f.mayAddProvisionalExtents(client.Host), true)
+	for index := range maxCountedLayouts {
+		mustApply(f, newReadLayout(client, f.createSharedFile(fmt.Sprint(index)), 0, 1))
+	}
+	requireEqual(f, "a host with many layouts gets provisional extents", f.mayAddProvisionalExtents(client.Host), false)
+}
