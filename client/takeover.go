@@ -109,8 +109,6 @@ func (n *inode) retakeImage(file *File) error {
 		return ErrOwnershipLost
 	case n.holder == file:
 		return nil
-	case file.hasUserEnded():
-		return n.takeImage(file, companion.TAKE_FOR_ENDED_REPLAY)
 	default:
 		return n.takeImage(file, companion.TAKE_FOR_REPLAY)
 	}

@@ -50,9 +50,3 @@ func (c *Client) getFileUsage(id base.FileID, owner string) (usage companion.Usa
 	}
 	return usage, isAnonymous
 }
-
-// hasUserEnded reports whether Config.IsOwnerLive says that nobody waits for the writes of f.
-func (f *File) hasUserEnded() bool {
-	c := f.inode.client
-	return !f.isAnonymous && c.config.IsOwnerLive != nil && !c.config.IsOwnerLive(c.lifetime, f.ID(), f.owner)
-}

@@ -70,8 +70,8 @@ func TestAttachedImageIsNotShrunkDeletedRenamedOrReplaced(t *testing.T) {
 
 	requireError(f, ResizeImage{File: image, Size: mebibyte, AllowShrink: true}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
-	requireError(f, Rename{RootID, "other", RootID, "image", false, false}, ErrInUse)
-	requireError(f, Rename{RootID, "image", RootID, "renamed", false, false}, ErrInUse)
+	requireError(f, Rename{RootID, "other", RootID, "image", false, false, false}, ErrInUse)
+	requireError(f, Rename{RootID, "image", RootID, "renamed", false, false, false}, ErrInUse)
 	requireError(f, ForgetAttachment{client.ID, image, "vm"}, ErrInUse)
 	mustApply(f, ResizeImage{File: image, Size: 16 << 40})
 

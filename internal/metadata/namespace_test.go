@@ -49,9 +49,9 @@ func TestInvalidNamespaceChanges(t *testing.T) {
 	requireError(f, Create{Directory: RootID, Name: "a", Type: TypeSymlink}, ErrInvalid)
 	requireError(f, Link{parent, RootID, "a"}, ErrIsDirectory)
 	requireError(f, Remove{Directory: RootID, Name: "parent"}, ErrNotEmpty)
-	requireError(f, Rename{RootID, "parent", child, "a", false, false}, ErrInvalid)
-	requireError(f, Rename{RootID, "file", RootID, "empty", false, false}, ErrExists)
-	requireError(f, Rename{RootID, "empty", RootID, "parent", false, false}, ErrNotEmpty)
+	requireError(f, Rename{RootID, "parent", child, "a", false, false, false}, ErrInvalid)
+	requireError(f, Rename{RootID, "file", RootID, "empty", false, false, false}, ErrExists)
+	requireError(f, Rename{RootID, "empty", RootID, "parent", false, false, false}, ErrNotEmpty)
 	requireError(f, SetAttributes{File: parent, Attributes: Attributes{Size: new(uint64(1))}}, ErrIsDirectory)
 	requireError(f, SetAttributes{File: file, Attributes: Attributes{Size: new(uint64(MaxFileSize + 1))}}, ErrFileTooLarge)
 }
@@ -60,7 +60,7 @@ func TestRenameMovesDirectoryOverEmptyOne(t *testing.T) {
 	f := newFixture(t, 0)
 	parent, moved := f.createFile(RootID, "parent", TypeDirectory), f.createFile(RootID, "moved", TypeDirectory)
 	replaced := f.createFile(parent, "child", TypeDirectory)
-	mustApply(f, Rename{RootID, "moved", parent, "child", false, false})
+	mustApply(f, Rename{RootID, "moved", parent, "child", false, false, false})
 	requireEqual(f, "parent", f.mustGetFile(moved).Parent, parent)
 	requireError(f, Create{Directory: replaced, Name: "a", Type: TypeRegular}, ErrStaleFile)
 }
@@ -70,7 +70,7 @@ func TestFileLivesUntilLastLinkAndOpenAreGone(t *testing.T) {
 	client, file := f.connectNative("host0"), f.createSharedFile("first")
 	open := mustApply(f, OpenFile{Client: client.ID, File: file, Access: ShareBoth}).StateID
 	mustApply(f, Link{file, RootID, "second"})
-	mustApply(f, Rename{RootID, "first", RootID, "second", false, false}) // Two links of one file: no effect.
+	mustApply(f, Rename{RootID, "first", RootID, "second", false, false, false}) // Two links of one file: no effect.
 	mustApply(f, Remove{Directory: RootID, Name: "first"})
 	mustApply(f, Remove{Directory: RootID, Name: "second"})
 	mustApply(f, newMediatedWrite(newRequester(client), file, 0, 1))

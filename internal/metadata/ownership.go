@@ -143,13 +143,6 @@ func (o *Ownership) IsWriteThrough() bool {
 	return slices.ContainsFunc(o.Attachments, func(attachment Attachment) bool { return attachment.Role == RoleDestination })
 }
 
-// HasOpenCandidate reports whether a candidate may have read the image since the holder last took it.
-func (o *Ownership) HasOpenCandidate() bool {
-	return slices.ContainsFunc(o.Attachments, func(attachment Attachment) bool {
-		return attachment.Role == RoleCandidate && attachment.Client != 0
-	})
-}
-
 // CheckUnused fails with ErrInUse if the image has a member, silent or not, or is open for writing.
 func (o *Ownership) CheckUnused() error {
 	for _, attachment := range o.Attachments {

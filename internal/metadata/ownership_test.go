@@ -251,8 +251,8 @@ func TestImageWithASilentHolderNeedsForce(t *testing.T) {
 	f.confirmFences()
 	requireError(f.fixture, ResizeImage{File: f.image, Size: mebibyte, AllowShrink: true}, ErrInUse)
 	requireError(f.fixture, Remove{Directory: RootID, Name: "image"}, ErrInUse)
-	requireError(f.fixture, Rename{RootID, "other", RootID, "image", false, false}, ErrInUse)
-	requireError(f.fixture, Rename{RootID, "image", RootID, "renamed", false, false}, ErrInUse)
+	requireError(f.fixture, Rename{RootID, "other", RootID, "image", false, false, false}, ErrInUse)
+	requireError(f.fixture, Rename{RootID, "image", RootID, "renamed", false, false, false}, ErrInUse)
 
 	mustApply(f.fixture, newReadLayout(f.hosts[1], f.image, 0, 1))
 	requireConflict(f.fixture, RevokeAttachments{f.image}, f.hosts[1])

@@ -61,7 +61,7 @@ func TestFilesPerHostAreLimitedAcrossSnapshots(t *testing.T) {
 	requireError(f, CreateImageForHost{"host0", image}, ErrLimit)
 	mustApply(f, image)
 	requireEqual(f, "another host's error", sendRequest(f.newSender("host1"), newLongSymlink(-1)), nil)
-	requireEqual(f, "rename error", sendRequest(sender, Rename{RootID, "link0", RootID, "renamed", false, false}), nil)
+	requireEqual(f, "rename error", sendRequest(sender, Rename{RootID, "link0", RootID, "renamed", false, false, false}), nil)
 	mustApply(f, Remove{Directory: RootID, Name: "renamed"})
 	requireEqual(f, "error after a removal", sendRequest(sender, newLongSymlink(0)), nil)
 }

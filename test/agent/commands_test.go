@@ -44,13 +44,10 @@ func TestForceEndsTheWritersOfASharedImage(t *testing.T) {
 		"shrunk":   {"image", "resize", "shrunk", "--size=1MiB", "--force"},
 	} {
 		cluster.RunCLI("image", "create", name, "--size=8MiB", "--shared")
-		guest, err := dialSocket(t, node.NBDSocket, name)
-		require.NoError(t, err)
-		require.NoError(t, saveBlock(t, guest))
+		guest := startQEMUIOOnSocket(t, node.NBDSocket, name)
+		guest.runCommands("write -f -P 1 0 4k")
 		cluster.RunCLI(arguments...)
-		if saveBlock(t, guest) == nil {
-			t.Errorf("the guest of the %s image has saved a write", name)
-		}
+		guest.expectFailure("write -f -P 2 0 4k")
 	}
 }
 

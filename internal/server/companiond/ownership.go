@@ -102,12 +102,6 @@ func (s *service) CompanionV1TakeAttachment(ctx context.Context, arguments *comp
 		if arguments.Reference.Key == 0 { // As in TAKE_IMAGE.
 			return c.TakeImage(ctx, metadata.Requester{Client: c.client.ID, Attachment: id}, file)
 		}
-		if arguments.Purpose == companion.TAKE_FOR_ENDED_REPLAY && c.checkKey(arguments.Reference.Key) == nil {
-			err := c.ReleaseEndedHolder(ctx, file, id)
-			if err != nil {
-				return err
-			}
-		}
 		requester := metadata.Requester{Client: c.client.ID, Attachment: id, Resume: arguments.Purpose != companion.TAKE_FOR_WRITE}
 		return c.grantRange(ctx, requester, arguments.Reference.Key, file, base.FileRange{End: 1})
 	})

@@ -73,12 +73,12 @@ type Coordinator struct {
 	// Units manages the storage units.
 	Units *units.Manager
 
-	config    Config
-	startTime time.Time
+	config Config
+	clock  runningClock
 	// lastInheritedEvent is the sequence number of the last event of earlier terms.
 	lastInheritedEvent uint64
 
-	leases     sync.Map // From base.ClientID to *atomic.Int64: the last renewal, as a duration since startTime.
+	leases     sync.Map // From base.ClientID to *atomic.Int64: the last renewal, on clock.
 	queue      rangelock.Table[string]
 	holds      rangelock.Table[string]
 	fenceCalls singleflight.Group
@@ -94,7 +94,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 	config.Units.SwapSeconds = config.Metrics.swapSeconds
 	c := &Coordinator{
 		Leader: leader, Units: units.NewManager(config.Units, leader),
-		config: config, startTime: time.Now(), relocationSlots: semaphore.NewWeighted(maxRelocationCount),
+		config: config, clock: runningClock{tickTime: time.Now()}, relocationSlots: semaphore.NewWeighted(maxRelocationCount),
 	}
 	if events := c.Clone().ListEvents(0); len(events) > 0 {
 		c.lastInheritedEvent = events[len(events)-1].Sequence
@@ -110,7 +110,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 // Run does the leader's background work until the term ends.
 func (c *Coordinator) Run() {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){c.Units.Run, c.expireClients, c.reclaimFiles, c.drainUnits, c.reportEvents} {
+	for _, run := range []func(context.Context){c.Units.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.drainUnits, c.reportEvents} {
 		group.Go(func() { run(c.Context()) })
 	}
 	group.Wait()

@@ -26,13 +26,13 @@ func (c *Coordinator) RenewLease(client base.ClientID) {
 	if !found {
 		renewal, _ = c.leases.LoadOrStore(client, new(atomic.Int64))
 	}
-	renewal.(*atomic.Int64).Store(int64(time.Since(c.startTime)))
+	renewal.(*atomic.Int64).Store(int64(c.clock.getElapsed()))
 }
 
 // GetSilenceTime returns the time since the last renewal by client. Every lease
 // starts anew with the term (safety rule 9).
 func (c *Coordinator) GetSilenceTime(client base.ClientID) time.Duration {
-	silenceTime := time.Since(c.startTime)
+	silenceTime := c.clock.getElapsed()
 	if renewal, found := c.leases.Load(client); found {
 		silenceTime -= time.Duration(renewal.(*atomic.Int64).Load())
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -36,6 +37,10 @@ const (
 	maxQueryInterval = 50 * time.Millisecond
 	// maxConcurrentQueries bounds the members of one image that are asked at once.
 	maxConcurrentQueries = 16
+	// While a member saves its writes, its units are flushed probesPerTimeout times per timeout.
+	probesPerTimeout = 16
+	// maxFlushTime is the time beyond which such a flush counts as an outage.
+	maxFlushTime = time.Second
 )
 
 type memberState uint8
@@ -76,8 +81,49 @@ func (c *Coordinator) AskMembers(ctx context.Context, file base.FileID) (answers
 }
 
 func (c *Coordinator) askMember(ctx context.Context, member metadata.Attachment) (memberState, error) {
-	startTime := time.Now()
-	return repeatQuery(ctx, c, memberUndecided, func() (memberState, error) { return c.queryMember(ctx, member, startTime) })
+	timer := &memberTimer{startTime: c.clock.getElapsed(), probeTime: time.Now()}
+	return repeatQuery(ctx, c, memberUndecided, func() (memberState, error) { return c.queryMember(ctx, member, timer) })
+}
+
+// memberTimer measures how long a member has had to answer, or to save its writes.
+type memberTimer struct {
+	startTime time.Duration // On the coordinator's clock.
+	probeTime time.Time     // Of the last probe of the file's units.
+}
+
+// excuseUnitOutage restarts timer if a unit of file cannot save writes, since that delay is not the member's.
+func (c *Coordinator) excuseUnitOutage(ctx context.Context, file base.FileID, timer *memberTimer) {
+	if time.Since(timer.probeTime) < c.getAnswerTimeout()/probesPerTimeout {
+		return
+	}
+	if !c.canFlushUnits(ctx, c.listUnitsOfFiles(file)) {
+		timer.startTime = c.clock.getElapsed()
+	}
+	timer.probeTime = time.Now()
+}
+
+// canFlushUnits waits for a flush of units, and reports whether it has succeeded within maxFlushTime.
+func (c *Coordinator) canFlushUnits(ctx context.Context, units []base.UnitID) bool {
+	startTime, result := time.Now(), make(chan error, 1)
+	go func() { // Cancelling a command would end the session.
+		result <- c.Units.RunRead(func(ctx context.Context, sessions extentio.Sessions) error {
+			var list extentio.CommandList
+			for _, unit := range units {
+				list.AddFlush(unit)
+			}
+			return sessions.Execute(ctx, list.Commands())
+		})
+	}()
+	select {
+	case err := <-result:
+		return err == nil && time.Since(startTime) < maxFlushTime
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Coordinator) getAnswerTimeout() time.Duration {
+	return min(c.config.LeaseTime, c.config.MaxWait/2)
 }
 
 // repeatQuery calls query until it fails or returns another answer than pending.
@@ -106,8 +152,8 @@ func (c *Coordinator) findMemberClient(member metadata.Attachment) (client metad
 	return client, isMember
 }
 
-// queryMember makes one attempt to decide the state of a member that has been asked about since startTime.
-func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachment, startTime time.Time) (memberState, error) {
+// queryMember makes one attempt to decide the state of a member.
+func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachment, timer *memberTimer) (memberState, error) {
 	client, isMember := c.findMemberClient(member)
 	untilSilent := c.getSilenceTimeout(client.Stock) - c.GetSilenceTime(client.ID)
 	switch {
@@ -125,12 +171,15 @@ func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachmen
 		defer cancel()
 		usage, err = c.config.Recaller.QueryUsage(queryContext, client.ID, member.File, member.Owner)
 	}
-	answerTimeout := min(c.config.LeaseTime, c.config.MaxWait/2)
+	if usage == UsageEnding {
+		c.excuseUnitOutage(ctx, member.File, timer)
+	}
+	answerTimeout := c.getAnswerTimeout()
 	if errors.Is(err, ErrCannotAnswer) {
 		answerTimeout = min(answerTimeout, closeTimeout)
 	}
 	// A host that renews its lease after the timeout is not silent, whatever keeps it from finishing.
-	isOverdue := time.Since(startTime)-c.GetSilenceTime(client.ID) > answerTimeout
+	isOverdue := c.clock.getElapsed()-timer.startTime-c.GetSilenceTime(client.ID) > answerTimeout
 	switch {
 	case usage == UsageLive, err != nil && isOverdue:
 		return memberLive, nil

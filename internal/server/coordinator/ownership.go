@@ -76,17 +76,6 @@ func (c *Coordinator) runAccessWithAnswers(ctx context.Context, a *access, answe
 	})
 }
 
-// ReleaseEndedHolder precedes the replay of a holder whose user has ended. If a
-// candidate was admitted while that holder was silent, it may have read what the
-// replay would overwrite. The holder is then released, and its unsynced writes are lost.
-func (c *Coordinator) ReleaseEndedHolder(ctx context.Context, file base.FileID, holder base.AttachmentID) error {
-	if !c.GetOwnership(file).HasOpenCandidate() {
-		return nil
-	}
-	_, err := ProposeExclusive(ctx, c, "release", file, metadata.ReleaseAttachment{File: file, Attachment: holder, Force: true})
-	return err
-}
-
 // RevokeExpiredDestinations follows a write of a write-through holder.
 func (c *Coordinator) RevokeExpiredDestinations(file base.FileID, holder base.AttachmentID) error {
 	var hasExpired bool

@@ -24,6 +24,9 @@ const (
 // if it answers, and otherwise ErrDelay.
 func (c *Coordinator) WaitForSilentPredecessor(predecessor metadata.Client, silenceTimeout time.Duration) error {
 	deadline, renewalCount := time.Now().Add(probeTimeout), 0
+	if _, found := c.leases.Load(predecessor.ID); !found {
+		c.RenewLease(predecessor.ID) // It is new or gone, so the age of the term is not its silence.
+	}
 	silenceTime := c.GetSilenceTime(predecessor.ID)
 	for silenceTime < silenceTimeout {
 		switch {
@@ -39,6 +42,9 @@ func (c *Coordinator) WaitForSilentPredecessor(predecessor metadata.Client, sile
 		}
 		previousSilenceTime := silenceTime
 		silenceTime = c.GetSilenceTime(predecessor.ID)
+		if _, err := c.GetClient(predecessor.ID); err != nil {
+			return ErrDelay // It may have restarted, and the next request then waits for its successor.
+		}
 		if silenceTime < previousSilenceTime+probePollInterval/2 {
 			renewalCount++
 		}

@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+const (
+	clockTickInterval = 50 * time.Millisecond
+	// maxClockStep is the most that the time between two ticks counts as.
+	maxClockStep = 250 * time.Millisecond
+)
+
+// runningClock measures the time for which this process has run. While it is paused
+// it reads no lease renewal, so that time says nothing about a client (safety rule 9).
+type runningClock struct {
+	mutex    sync.RWMutex
+	tickTime time.Time
+	elapsed  time.Duration // At tickTime.
+}
+
+func (c *runningClock) getElapsed() time.Duration {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.getElapsedLocked(time.Now())
+}
+
+func (c *runningClock) getElapsedLocked(now time.Time) time.Duration {
+	return c.elapsed + min(now.Sub(c.tickTime), maxClockStep)
+}
+
+func (c *runningClock) runTicks(ctx context.Context) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, clockTickInterval) {
+		c.mutex.Lock()
+		now := time.Now()
+		c.tickTime, c.elapsed = now, c.getElapsedLocked(now)
+		c.mutex.Unlock()
+	}
+}
