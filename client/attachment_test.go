@@ -43,7 +43,7 @@ func TestSilentMembers(t *testing.T) {
 		"GuestOpenFencesOldGuest":       testGuestOpenFencesOldGuest,
 		"EmptySyncNeedsALiveKey":        testEmptySyncNeedsALiveKey,
 		"ReturningGuestRevokesTool":     testReturningGuestRevokesTool,
-		"EndedGuestDoesNotReplayLate":   testEndedGuestDoesNotReplayLate,
+		"EndedGuestReplaysBesideTool":   testEndedGuestReplaysBesideTool,
 		"DestinationBesideSilentSource": testDestinationBesideSilentSource,
 	})
 }
@@ -297,7 +297,7 @@ func testReturningGuestRevokesTool(t *testing.T, cluster *testcluster.Cluster) {
 	guest.requireData(0, secondData)
 }
 
-func testEndedGuestDoesNotReplayLate(t *testing.T, cluster *testcluster.Cluster) {
+func testEndedGuestReplaysBesideTool(t *testing.T, cluster *testcluster.Cluster) {
 	var hasEnded atomic.Bool
 	host, guest := startGuest(t, cluster, newAgentConfig(t, &hasEnded))
 	unobserved := host.openWithOptions(host.createFile(imageOptions), guestOptions)
@@ -312,11 +312,10 @@ func testEndedGuestDoesNotReplayLate(t *testing.T, cluster *testcluster.Cluster)
 
 	host.connect()
 	_, err := host.Open(newContext(t), guest.Name(), client.OpenOptions{Owner: "vm", Resume: true}) // It waits for the replay.
-	if err == nil {
-		t.Error("the Owner resumed without its completed write")
-	}
-	tool.save(blockSize, thirdData)
-	tool.requireData(0, firstData)
+	require.NoError(t, err)
+	require.ErrorIs(t, tool.tryRead(), client.ErrOwnershipLost)
+	require.ErrorIs(t, tool.tryWrite(blockSize, thirdData), client.ErrOwnershipLost)
+	other.openFile(guest.Name()).requireData(0, secondData)
 	other.openFile(unobserved.Name()).requireData(0, secondData)
 }
 

@@ -7,6 +7,6 @@ data.
 
 **Fix.** That special case is removed. The replay revokes the candidate, as it does for a live holder, so nobody continues from an outdated view.
 
-**Test.** The script `ended_guests_writes_dropped_beside_idle_tool` in `test/reproductions`.
+**Test.** `TestSilentMembers/EndedGuestReplaysBesideTool`. It replaces a case that expected the loss.
 
 **Cost.** The tool gets errors, and has to open the image again. Nothing else was tried.

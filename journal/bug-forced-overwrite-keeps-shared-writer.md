@@ -5,9 +5,11 @@ After a forced shrink it grew the image again.
 
 **Cause.** `--force` revoked attachments, which a shared image does not have, and the rename left the replaced file alive for its opens.
 
-**Fix.** From cluster version 3, `--force` recalls every layout of a shared image and deletes its opens and locks, and a forced rename deletes its
+**Fix.** From cluster version 3, `--force` recalls every layout of a shared image and makes its opens read-only, and a forced rename deletes its
 target at once.
 
 **Test.** `TestForceEndsTheWritersOfASharedImage`.
 
-**Cost.** A forced command waits for the recall, or for the fence of a silent host. Nothing else was tried.
+**Cost.** A forced command waits for the recall, or for the fence of a silent host.
+
+**What failed.** Deleting the opens passed the script, but not the test: a client takes a bad stateid for a fence, and renewed its key for ever.

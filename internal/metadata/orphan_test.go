@@ -59,8 +59,9 @@ func TestOrphanIsNeverGivenToAnotherWriter(t *testing.T) {
 	}
 }
 
-func TestRelocationFreesOrphans(t *testing.T) {
+func TestVersion2RelocationFreesOrphans(t *testing.T) {
 	f := newFixture(t, 1)
+	f.last.ClusterVersion = base.ClusterVersion2
 	file, _, _ := f.fenceWriter(true)
 	mustApply(f, BeginRelocation{File: file, Destination: f.addUnit(testUnitSize), MaxBytes: mebibyte})
 	requireEqual(f, "files on the old unit", len(f.ListUnitFiles(1)), 0)

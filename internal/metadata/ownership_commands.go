@@ -175,7 +175,7 @@ func (s *State) IsExpiredDestination(attachment Attachment) bool {
 	return attachment.Role == RoleDestination && !hasClient
 }
 
-// RevokeAttachments revokes every attachment of an image, or every open of a shared one, for the operator.
+// RevokeAttachments revokes every attachment of an image, or the write access to a shared one, for the operator.
 // Every layout conflicts until its fence has begun. That fence still blocks the storage,
 // but a lost unit confirms it only once its images are deleted.
 type RevokeAttachments struct {
@@ -184,7 +184,10 @@ type RevokeAttachments struct {
 
 func (c RevokeAttachments) apply(s *State) (None, error) {
 	if file, _ := s.files.Get(c.File); file.Type == TypeRegular && !file.IsImage && s.GetClusterVersion() >= base.ClusterVersion3 {
-		s.deleteOpensAndLocks(c.File)
+		for _, open := range s.opens.Values(c.File) { // A client would take the deletion of its open for a fence.
+			open.Access = ShareRead
+			s.opens.Set(c.File, open.StateID.Number, open)
+		}
 	} else if _, err := s.getImage(c.File); err != nil {
 		return None{}, err
 	}
