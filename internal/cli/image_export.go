@@ -35,7 +35,7 @@ fails: stop or freeze the guest first.`,
 			return err
 		}
 		defer output.Discard()
-		export := func(ctx context.Context) error { return s.exportImage(ctx, s.arguments[0], output.File) }
+		export := func(ctx context.Context) error { return s.exportImage(ctx, s.arguments[0], output.File.File) }
 		if *allowWrites {
 			err = export(ctx)
 		} else {

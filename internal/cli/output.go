@@ -91,19 +91,42 @@ func formatSeconds(seconds float64) string {
 	}
 }
 
-// createOutputFile starts a file that appears at path only when it is complete.
-func createOutputFile(path string, overwrite bool) (*atomicfile.File, error) {
+// outputFile is a file that appears at its path only when it is complete.
+type outputFile struct {
+	*atomicfile.File
+	path      string
+	overwrite bool
+}
+
+func createOutputFile(path string, overwrite bool) (output outputFile, err error) {
 	if path == "-" {
-		return nil, errors.New("standard output is not supported; give the path of a file")
+		return output, errors.New("standard output is not supported; give the path of a file")
 	}
-	if info, err := os.Lstat(path); err == nil {
-		switch {
-		case !info.Mode().IsRegular():
-			return nil, fmt.Errorf("%s is not a regular file; choose another path", path)
-		case info.Size() > 0 && !overwrite:
-			return nil, fmt.Errorf("%s exists; pass --overwrite to replace it", path)
-		}
+	output = outputFile{path: path, overwrite: overwrite}
+	if err := output.checkPath(); err != nil {
+		return output, err
 	}
 	atomicfile.RemoveAbandoned(path)
-	return atomicfile.Create(path, 0o600)
+	output.File, err = atomicfile.Create(path, 0o600)
+	return output, err
+}
+
+func (f outputFile) checkPath() error {
+	if info, err := os.Lstat(f.path); err == nil {
+		switch {
+		case !info.Mode().IsRegular():
+			return fmt.Errorf("%s is not a regular file; choose another path", f.path)
+		case info.Size() > 0 && !f.overwrite:
+			return fmt.Errorf("%s exists; pass --overwrite to replace it", f.path)
+		}
+	}
+	return nil
+}
+
+// Commit checks the path again, since another program may have created it during a long export.
+func (f outputFile) Commit() error {
+	if err := errors.Join(f.Sync(), f.checkPath()); err != nil {
+		return err
+	}
+	return f.File.Commit()
 }
