@@ -225,6 +225,7 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 	if len(x.parameters.Portals) > 1 {
 		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
 	}
+	leaderReceipt := base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}
 	session, err := initiator.Login(ctx, initiator.Config{
 		InitiatorName:  x.parameters.InitiatorName,
 		TargetName:     x.parameters.TargetName,
@@ -233,7 +234,8 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		ISID:           iscsi.NewISID(x.epoch.key),
 		CHAP:           initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
 		Responder:      x.getResponder(),
-		FlushReceipt:   x.unit.getFlushReceipt().Latest(base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}),
+		FlushReceipt:   cmp.Or(x.unit.getFlushReceipt(), leaderReceipt),
+		LeaderReceipt:  leaderReceipt,
 		SilenceTimeout: unitSilenceTimeout,
 		Dial:           x.epoch.client.config.DialUnit,
 	})

@@ -87,6 +87,8 @@ type UnitReplica struct {
 	IsInSync  bool `json:"in_sync"`
 	// HasOldDisk means that the replica has shown an old or empty disk since it was last in sync.
 	HasOldDisk bool `json:"old_disk"`
+	// IsDiskHung means that an access to its disk is overdue by several seconds.
+	IsDiskHung bool `json:"disk_hung,omitempty"`
 	// ResyncRemainingBytes is what a resynchronization has yet to compare or copy.
 	ResyncRemainingBytes uint64 `json:"resync_remaining_bytes"`
 }

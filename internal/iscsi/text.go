@@ -16,6 +16,10 @@ import (
 // one in the SCSI Responses of the session.
 const KeyFlushReceipt = "X-io.fencefs.FlushReceipt"
 
+// KeyLeaderReceipt carries the receipt that the initiator has from the leader. It cannot
+// replace the initiator's own, although it may be higher: an old disk can have issued it.
+const KeyLeaderReceipt = "X-io.fencefs.LeaderReceipt"
+
 const flushReceiptFormat = "%d.%x"
 
 // FormatFlushReceipt encodes the value of KeyFlushReceipt.

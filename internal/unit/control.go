@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 func (u *unit) newControlHandler() http.Handler {
@@ -21,6 +23,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.HandleFunc("POST "+control.ReadPath, u.serveBlocks)
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
+	mux.Handle("POST "+control.SyncPath, newChangeHandler(u, u.syncDisk))
 	return mux
 }
 
@@ -51,6 +54,7 @@ func (u *unit) getStatus() control.Status {
 		SizeBytes:        u.store.Size(),
 		AllocatedBytes:   u.store.Statistics().UsedBytes,
 		Mirror:           u.volume.GetStatus(),
+		IsDiskHung:       u.watchdog.IsHung(),
 		Counters:         u.statistics.getCounters(),
 	}
 	u.mutex.Lock()
@@ -58,7 +62,7 @@ func (u *unit) getStatus() control.Status {
 	status.Designator, status.History, status.DiskID = u.state.Shared.Designator, u.state.History, u.state.DiskID
 	status.ReconciledTerm, status.Mark, status.Omissions = u.reconciledTerm, u.state.Shared.Mark, u.state.Shared.Omissions
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
-	status.QuarantineReason = u.getQuarantineReasonLocked()
+	status.QuarantineReason, status.SkippedCounters = u.getQuarantineReasonLocked(), u.state.Shared.SkippedCounters
 	if status.Mirror.State == control.MirrorUnassigned {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
@@ -68,6 +72,20 @@ func (u *unit) getStatus() control.Status {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())
 	}
 	return status
+}
+
+// syncDisk implements control.Client.SyncDisk.
+func (u *unit) syncDisk(*struct{}) error {
+	if err := u.saveState(); err != nil {
+		return err
+	}
+	u.fileMutex.Lock()
+	defer u.fileMutex.Unlock()
+	if u.isFileClosed {
+		return os.ErrClosed
+	}
+	_, err := store.Sync(u.store)
+	return err
 }
 
 // applyInOrder runs change under the mutex, unless stamp is a foreign leader's, or a request with a later one has arrived.

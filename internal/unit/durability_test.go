@@ -207,3 +207,40 @@ func TestRuntimeDirectoryOfAnEarlierBootProvesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestLoginPresentsBothReceipts(t *testing.T) {
+	for _, isLeadersLost := range []bool{false, true} {
+		u := unittest.StartUnit(t, 1)
+		restore := backUpDisk(t, getPrimary(u))
+		u.Converge()
+		host := registerKey(t, u, 1)
+		host.saveBlocks(0, 1, 1)
+		restore(true)
+		u.Converge()
+		neighbor := registerKey(t, u, 2)
+		neighbor.saveBlocks(1, 1, 1)
+
+		config := newLoginConfig(getPrimary(u), 1)
+		config.FlushReceipt, config.LeaderReceipt = host.FlushReceipt(), neighbor.FlushReceipt()
+		if isLeadersLost {
+			config.FlushReceipt, config.LeaderReceipt = config.LeaderReceipt, config.FlushReceipt
+		}
+		requireLoginError(t, config, iscsi.LoginServiceUnavailable)
+	}
+}
+
+func TestFlushCounterDoesNotCrossAGapThatIsNotSaved(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	counter, secondary := u.GetStatus(1).Mirror.LocalFlushCounter, u.Processes[1]
+	sparePath := filepath.Join(secondary.Settings.DataDirectory, "state.spare")
+	require.NoError(t, errors.Join(os.Remove(sparePath), os.Mkdir(sparePath, 0o700)))
+	u.Record = u.Record.BeginEpoch(1)
+	if u.Reconcile(1) == nil || secondary.Wait() == nil {
+		t.Fatal("the replica was promoted although it cannot save its state")
+	}
+	require.NoError(t, os.Remove(sparePath))
+	secondary.Start()
+	if actual := u.GetStatus(1).Mirror.LocalFlushCounter; actual != counter {
+		t.Errorf("flush counter = %d, expected %d", actual, counter)
+	}
+}

@@ -59,7 +59,8 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	next := request.Mirror
 	u.mutex.Lock()
 	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
-	isPromotion := u.state.IsSecondary && !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
+	wasSecondary := u.state.IsSecondary
+	wasInSync := wasSecondary && !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
 	u.mutex.Unlock()
 	switch {
 	case isServing && isSameEpoch:
@@ -69,10 +70,11 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 		return fmt.Errorf("%w: the primary of epoch %d has restarted", control.ErrEpochEnded, next.Epoch)
 	case !isServing:
 		u.resign()
-		if isPromotion && next.Peer.Name != "" {
+		if wasInSync && next.Peer.Name != "" {
 			u.volume.RecordPromotion(next.Peer.Name)
 		}
-		if err := u.skipCounters(); err != nil {
+		if err := u.skipCounters(wasSecondary); err != nil {
+			u.failStorage(err)
 			return err
 		}
 	}

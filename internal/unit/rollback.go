@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -19,23 +20,17 @@ import (
 //
 // A rolled-back unit would soon count past such a value, before a slow host logs
 // in. So each time a unit starts to serve it skips a large, random range of
-// counters, and records the gap.
+// counters, and records the gap. Until its data changes, it reports the counter before
+// the gap: an old disk that was only read must not become evidence against the right one.
 
 const (
 	minGapLength = 1 << 40
 	maxGapCount  = 64
 )
 
-// counterGap is the flush counters above After, up to and including Last.
-type counterGap struct {
-	After base.FlushCounter `json:"after"`
-	Last  base.FlushCounter `json:"last"`
-}
-
 // findRollbackLocked returns the evidence of a rollback that counter gives, or "".
 func (u *unit) findRollbackLocked(witness string, counter base.FlushCounter) string {
-	isSkipped := func(gap counterGap) bool { return gap.After < counter && counter <= gap.Last }
-	if counter <= u.store.FlushCounter() && !slices.ContainsFunc(u.state.Shared.SkippedCounters, isSkipped) {
+	if counter <= u.store.FlushCounter() && !u.state.Shared.SkippedCounters.Contains(counter) {
 		return ""
 	}
 	return fmt.Sprintf("the data is old: %s saw flush counter %d, which it does not contain", witness, counter)
@@ -73,10 +68,16 @@ func (u *unit) checkQuarantineLocked() error {
 func (u *unit) checkInitiatorWitness(session *target.Session) error {
 	u.mutex.Lock()
 	var evidence string
-	if receipt := session.WitnessedReceipt; u.isServing && !u.settings.Standalone && u.receiptKey.NewSigner().IsAuthentic(receipt) {
-		evidence = u.recordRollbackLocked(session.InitiatorName, receipt.Counter)
+	isServing := u.isServing
+	for _, receipt := range []base.FlushReceipt{session.WitnessedReceipt, session.LeaderReceipt} {
+		if isServing && !u.settings.Standalone && u.receiptKey.NewSigner().IsAuthentic(receipt) {
+			evidence += u.recordRollbackLocked(session.InitiatorName, receipt.Counter)
+		}
 	}
 	u.mutex.Unlock()
+	if !isServing {
+		return iscsi.LoginServiceUnavailable
+	}
 	if evidence == "" {
 		return nil
 	}
@@ -97,6 +98,7 @@ func (u *unit) checkIdentity(request *control.ReconcileRequest) error {
 		u.state.MissingCounter = 0
 	} else {
 		u.recordRollbackLocked("the leader", expected.MinimumFlushCounter)
+		u.recordRollbackLocked("a host", expected.SuspectFlushCounter)
 	}
 	u.mutex.Unlock()
 	return u.enforceQuarantine()
@@ -116,18 +118,28 @@ func (u *unit) enforceQuarantine() error {
 }
 
 // skipCounters opens a gap in the flush counters before the unit starts to serve.
-func (u *unit) skipCounters() error {
-	gap := counterGap{After: u.store.FlushCounter()}
-	gap.Last = gap.After + minGapLength + rand.N[base.FlushCounter](minGapLength)
-	u.store.RaiseFlushCounter(gap.Last + 1)
-	if _, err := store.Sync(u.store); err != nil {
-		u.failStorage(err)
+func (u *unit) skipCounters(isPromotion bool) error {
+	counter, err := store.Sync(u.store)
+	if err != nil {
 		return err
 	}
+	gap := control.CounterGap{After: counter, Last: counter + minGapLength + rand.N[base.FlushCounter](minGapLength)}
 	u.mutex.Lock()
-	gaps := append(u.state.Shared.SkippedCounters, gap)
+	// An earlier gap that the store never crossed may cover the counters after this one. Statuses share the old slice.
+	gaps := slices.DeleteFunc(slices.Clone(u.state.Shared.SkippedCounters), func(earlier control.CounterGap) bool { return earlier.After >= counter })
+	gaps = append(gaps, gap)
 	u.state.Shared.SkippedCounters = gaps[max(0, len(gaps)-maxGapCount):]
 	u.mutex.Unlock()
-	u.acknowledgedCounter.Store(uint64(gap.Last + 1))
+	if err := u.saveState(); err != nil { // A store beyond an unrecorded gap would seem to contain its counters.
+		return err
+	}
+	u.volume.SkipCounters(gap.Last)
+	if isPromotion || counter == 0 {
+		u.store.RaiseFlushCounter(gap.Last + 1)
+		if counter, err = store.Sync(u.store); err != nil {
+			return err
+		}
+	}
+	u.acknowledgedCounter.Store(uint64(counter))
 	return nil
 }

@@ -40,7 +40,7 @@ type sharedState struct {
 	// Omissions tell a restore that the reuse log lacks moves off the unit. They outlast a history, as that log does.
 	Omissions []control.Omission `json:"omissions,omitempty"`
 	// SkippedCounters lists flush counters that this copy of the data never issued.
-	SkippedCounters []counterGap `json:"skipped_counters"`
+	SkippedCounters control.CounterGaps `json:"skipped_counters"`
 }
 
 // durableState is the content of the state file.
@@ -134,6 +134,7 @@ func (u *unit) saveState() error {
 	u.mutex.Lock()
 	state := encodeJSON(u.state)
 	u.mutex.Unlock()
+	defer u.watchdog.BeginAccess().End()
 	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
 	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))
 	if err != nil {

@@ -41,6 +41,7 @@ type unit struct {
 	acknowledgedCounter *control.WitnessCounter
 	witness             *runtimeWitness // It contains acknowledgedCounter. mutex guards its other fields.
 	statistics          sharedStatistics
+	watchdog            store.Watchdog
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
@@ -91,6 +92,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		Engine:     store.Engine(settings.StoreEngine),
 		SpareRatio: settings.StoreSpareRatio,
 		Logger:     node.Logger,
+		Watchdog:   &u.watchdog,
 		// Only a mirror can replace the lost changes.
 		AllowsCorruptLog: state.Epoch > 0,
 	})
@@ -124,6 +126,7 @@ func (u *unit) initialize(isNew bool) error {
 		Credentials:          u.node.Credentials,
 		Gate:                 u.faults.mirrorGate,
 		Logger:               u.node.Logger,
+		Watchdog:             &u.watchdog,
 		AllowsCleartext:      u.settings.MirrorCleartext,
 		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
 		AcknowledgedCounter:  u.acknowledgedCounter,

@@ -143,7 +143,10 @@ func (r *replica) isServing() bool {
 func (r *replica) getStatus() *control.Status {
 	return &control.Status{
 		Designator: r.disk.designator, ReconciledTerm: r.reconciledTerm, IsServing: r.isServing(),
-		Mirror: control.MirrorStatus{State: r.mirror.state, Epoch: r.disk.epoch, LocalFlushCounter: r.disk.flushCounter},
+		Mirror: control.MirrorStatus{
+			State: r.mirror.state, Epoch: r.disk.epoch, LocalFlushCounter: r.disk.flushCounter,
+			IsProvenCurrent: r.mirror.sequence > 0, // Every crash is a reboot.
+		},
 	}
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	Responder Responder
 	// FlushReceipt is the latest one received from this unit on earlier sessions.
 	FlushReceipt base.FlushReceipt
+	// LeaderReceipt is the optional value of iscsi.KeyLeaderReceipt.
+	LeaderReceipt base.FlushReceipt
 	// SilenceTimeout ends a session whose target answers neither commands nor
 	// pings, and bounds the login at each portal. With 0, a session waits
 	// indefinitely and a login for 10 s.

@@ -72,6 +72,9 @@ func (n *negotiator) negotiate(ctx context.Context) error {
 	offer.Add("MaxBurstLength", strconv.Itoa(maxBurstLength))
 	offer.Add("FirstBurstLength", strconv.Itoa(maxSegmentLength))
 	offer.Add(iscsi.KeyFlushReceipt, iscsi.FormatFlushReceipt(n.config.FlushReceipt))
+	if n.config.LeaderReceipt.Counter != 0 {
+		offer.Add(iscsi.KeyLeaderReceipt, iscsi.FormatFlushReceipt(n.config.LeaderReceipt))
+	}
 	answer, err := n.advanceStage(iscsi.StageFullFeature, offer)
 	if err != nil {
 		return err

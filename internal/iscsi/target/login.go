@@ -140,12 +140,16 @@ func (l *login) negotiateKeys(text iscsi.Text, answer *iscsi.Text) error {
 	for _, pair := range text {
 		switch {
 		case pair.Key == "AuthMethod" || strings.HasPrefix(pair.Key, "CHAP_"):
-		case pair.Key == iscsi.KeyFlushReceipt:
+		case pair.Key == iscsi.KeyFlushReceipt || pair.Key == iscsi.KeyLeaderReceipt:
 			receipt, err := iscsi.ParseFlushReceipt(pair.Value)
 			if err != nil {
 				return fmt.Errorf("%w: %s is malformed", errInvalidLogin, pair.Key)
 			}
-			l.WitnessedReceipt, l.negotiated.hasFlushReceipt = receipt, true
+			if pair.Key == iscsi.KeyLeaderReceipt {
+				l.LeaderReceipt = receipt
+			} else {
+				l.WitnessedReceipt, l.negotiated.hasFlushReceipt = receipt, true
+			}
 		default:
 			if value := l.negotiated.negotiate(pair.Key, pair.Value); value != "" {
 				answer.Add(pair.Key, value)

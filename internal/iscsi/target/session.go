@@ -29,13 +29,15 @@ type Session struct {
 	InitiatorPort
 	// WitnessedReceipt is the initiator's value of iscsi.KeyFlushReceipt, if any.
 	WitnessedReceipt base.FlushReceipt
-	server           *Server
-	conn             *rawsocket.Conn
-	parameters       parameters
-	nexus            Nexus // Nil in a discovery session.
-	cancel           context.CancelFunc
-	closed           <-chan struct{}
-	ended            chan struct{} // Closed after the Nexus.
+	// LeaderReceipt is its value of iscsi.KeyLeaderReceipt, if any.
+	LeaderReceipt base.FlushReceipt
+	server        *Server
+	conn          *rawsocket.Conn
+	parameters    parameters
+	nexus         Nexus // Nil in a discovery session.
+	cancel        context.CancelFunc
+	closed        <-chan struct{}
+	ended         chan struct{} // Closed after the Nexus.
 
 	// Owned by the session's goroutine.
 	receiver      receiver

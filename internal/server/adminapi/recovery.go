@@ -82,7 +82,7 @@ func (l leader) listRecoveryWarnings() (warnings []string) {
 // diagnoseUnit leaves out the images, which take a scan.
 func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiting bool) {
 	wait := l.Units.DiagnoseUnit(l.state, unit)
-	name, primary := wait.Replica.Name, unit.GetPrimary().Name
+	name := wait.Replica.Name
 	finding.Subject = "unit " + unit.Name
 	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, with --force if they are attached, relocate those without data on it, and run 'fencefs unit remove %s'", unit.Name)
 	switch wait.Kind {
@@ -93,9 +93,10 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 	case units.WaitForDisk:
 		finding.Cause, finding.Remedy = joinDetail(fmt.Sprintf("replica %s has an old or empty disk", name), unit.Reason), fmt.Sprintf("restart %s on its newest disk", name)
 	case units.WaitForProof:
-		finding.Cause = fmt.Sprintf("replica %s has rebooted, and only %s, which does not answer, can show that its disk is current", primary, name)
+		rebooted, _ := unit.FindPeer(wait.Replica)
+		finding.Cause = fmt.Sprintf("replica %s has rebooted, and only %s, which does not answer, can show that its disk is current", rebooted.Name, name)
 		finding.Remedy = fmt.Sprintf("if %[1]s can return, start it, which loses nothing. Otherwise remove %[1]s", name)
-		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", primary)
+		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", rebooted.Name)
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
 	case units.WaitForPortal:
 		finding.Cause = fmt.Sprintf("the leader has not taken it over at %s", wait.Replica.Portal)

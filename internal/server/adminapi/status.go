@@ -75,9 +75,12 @@ func listHealthProblems(status admin.Status) []string {
 			problems = append(problems, joinDetail(fmt.Sprintf("unit %s is %s", unit.Name, unit.State), unit.Reason))
 		}
 		for _, replica := range unit.Replicas {
-			if !replica.IsUp {
+			switch {
+			case !replica.IsUp:
 				problems = append(problems, fmt.Sprintf("replica %s is down", replica.Name))
-			} else if !replica.IsInSync {
+			case replica.IsDiskHung:
+				problems = append(problems, fmt.Sprintf("the disk of replica %s hangs", replica.Name))
+			case !replica.IsInSync:
 				problems = append(problems, fmt.Sprintf("replica %s is resynchronizing", replica.Name))
 			}
 		}

@@ -63,6 +63,9 @@ func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) ad
 		HasOldDisk: l.Units.HasOldDisk(unit, replica),
 		IsUp:       l.Units.GetReplicaStatus(unit.ID, replica.Name) != nil || unit.ThirdParty && l.Units.IsReachable(unit.ID),
 	}
+	if status := l.Units.GetReplicaStatus(unit.ID, replica.Name); status != nil {
+		result.IsDiskHung = status.IsDiskHung
+	}
 	result.IsInSync = unit.IsInSync(replica) && !result.HasOldDisk
 	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {
 		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(primary.Mirror.ResyncOffset))

@@ -15,16 +15,18 @@ import (
 func (r *replica) keepConfigured(ctx context.Context) {
 	l := r.link
 	var reconciledVersion uint64
-	hasReconciled := false
+	hasReconciled, timeout := false, requestTimeout
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
 		status := r.getStatus()
 		// The history's id is part of the version, since a reconciliation stores the one that an upgrade assigns.
-		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID)
+		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID) + uint64(l.getIdentity(unit, true).SuspectFlushCounter)
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
 			if hasRestarted := status.ReconciledTerm == 0; !hasRestarted || r.mayResume(unit) {
-				err := r.reconcile(ctx, unit, status.ProcessID, hasRestarted)
+				err := r.callWithRisingTimeout(ctx, &timeout, func(client control.Client, ctx context.Context) error {
+					return r.reconcile(ctx, client, unit, status.ProcessID)
+				})
 				hasReconciled, reconciledVersion = err == nil, version
 				l.logFailure(ctx, "cannot reconcile replica "+r.address.Name, err)
 			}
@@ -40,12 +42,16 @@ func (r *replica) mayResume(unit metadata.Unit) bool {
 	if next, isKnown := r.link.planMirror(unit); !isKnown || next != unit.Mirror {
 		return false
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return unit.Term == 0 || time.Now().After(r.witnessDeadline)
+	return unit.Term == 0 || r.haveHostsReported()
 }
 
-func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, processID uint64, hasRestarted bool) error {
+func (r *replica) haveHostsReported() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Now().After(r.witnessDeadline)
+}
+
+func (r *replica) reconcile(ctx context.Context, client control.Client, unit metadata.Unit, processID uint64) error {
 	l := r.link
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.Mirror.Epoch == unit.Mirror.Epoch })
 	defer cancel()
@@ -54,13 +60,13 @@ func (r *replica) reconcile(ctx context.Context, unit metadata.Unit, processID u
 	state := l.leader.Clone()
 	request := control.ReconcileRequest{
 		ProcessID:  processID,
-		Identity:   l.getIdentity(unit, hasRestarted),
+		Identity:   l.getIdentity(unit, true),
 		ReceiptKey: l.config.deriveReceiptKey(unit),
 		Admissions: l.listAdmissions(state),
 		HighestKey: state.HighestKey(),
 		Mirror:     getAssignment(unit, r.address),
 	}
-	status, err := sendReconciliation(ctx, r.client, request, maxRangesPerRequest)
+	status, err := sendReconciliation(ctx, client, request, maxRangesPerRequest)
 	if err != nil {
 		return err
 	}

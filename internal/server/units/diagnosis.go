@@ -59,7 +59,7 @@ func (m *Manager) HasOldDisk(unit metadata.Unit, member metadata.Replica) bool {
 	status := m.GetReplicaStatus(unit.ID, member.Name)
 	// While the primary serves, its counter runs ahead of the secondary's latest status.
 	return found && status != nil && unit.IsInSync(member) && l.findServingPrimary(unit) == nil &&
-		!control.HasCurrentData(getAssignedSet(unit), l.getIdentity(unit, false), status)
+		!control.HasCurrentData(getAssignedSet(unit), l.getIdentity(unit, !status.Mirror.IsProvenCurrent), status)
 }
 
 // WaitKind says what a unit waits for.
@@ -70,7 +70,7 @@ const (
 	WaitNone WaitKind = iota
 	// WaitForReplica is a silent replica that has the only current copy.
 	WaitForReplica
-	// WaitForProof is a silent secondary, without which a rebooted primary cannot be shown to be current.
+	// WaitForProof is a silent replica, without which its rebooted peer cannot be shown to be current.
 	WaitForProof
 	// WaitForDisk is a replica that runs on an old or empty disk, and has no current mirror.
 	WaitForDisk
@@ -108,10 +108,13 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 	primary := unit.GetPrimary()
 	status := m.GetReplicaStatus(unit.ID, primary.Name)
 	secondary, hasPeer := unit.FindPeer(primary)
-	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && m.GetReplicaStatus(unit.ID, secondary.Name) == nil
+	secondaryStatus := m.GetReplicaStatus(unit.ID, secondary.Name)
+	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && secondaryStatus == nil
 	switch isOld := m.HasOldDisk(unit, primary) || unit.Status == metadata.UnitQuarantined; {
 	case unit.ThirdParty:
 		return Wait{WaitForPortal, primary}
+	case status == nil && secondaryStatus != nil && unit.IsInSync(secondary) && !secondaryStatus.Mirror.IsProvenCurrent && !m.HasOldDisk(unit, secondary):
+		return Wait{WaitForProof, primary}
 	case status == nil:
 		return Wait{WaitForReplica, primary}
 	case isOld && isSecondaryAwaited:

@@ -60,17 +60,34 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	if getAssignedSet(unit).Epoch == 0 || !isKnown {
 		return unit.Mirror, isKnown
 	}
+	// A receipt can be newer than the status of a secondary that receives flushes, but not than that of one that has rebooted.
+	if secondary := &statuses[unit.Mirror.GetSecondaryIndex()]; *secondary != nil && !(*secondary).Mirror.IsProvenCurrent &&
+		!control.HasCurrentData(unit.Mirror, l.getIdentity(unit, true), *secondary) {
+		*secondary = &control.Status{QuarantineReason: "a witness saw a later flush"}
+	}
+	if primary := statuses[unit.Mirror.PrimaryIndex]; primary != nil && primary.Mirror.IsPeerLagging {
+		l.setPortalPending(false) // A login waits for the secondary.
+	}
 	next = chooseMirrorState(unit, l.getIdentity(unit, false), statuses, l.isPortalSilent())
-	if next.PrimaryIndex == unit.Mirror.PrimaryIndex {
+	if next.IsRedundant() || !unit.Mirror.IsRedundant() {
 		return next, true
 	}
-	// A promotion makes the secondary the only copy, so it must have answered well after the primary last did.
-	secondary, found := l.replicas.find(unit.Replicas[next.PrimaryIndex])
-	if !found {
-		return unit.Mirror, false
+	return next, l.mayBeOnlyCopy(unit, next.PrimaryIndex, statuses[next.PrimaryIndex])
+}
+
+// mayBeOnlyCopy reports whether the in-sync set may shrink now to the replica at index, which was chosen by its status.
+func (l *link) mayBeOnlyCopy(unit metadata.Unit, index int, status *control.Status) bool {
+	remaining, hasRemaining := l.replicas.find(unit.Replicas[index])
+	primary, hasPrimary := l.replicas.find(unit.GetPrimary())
+	switch {
+	case !hasRemaining || !hasPrimary:
+		return false
+	case !status.Mirror.IsProvenCurrent && !primary.haveHostsReported(), !remaining.requestDiskCheck():
+		return false
 	}
-	latest, _ := secondary.observe()
-	return next, latest.status == statuses[next.PrimaryIndex] && time.Since(latest.requestTime) < failureTimeout/2
+	// A secondary must have answered well after the primary last did.
+	latest, _ := remaining.observe()
+	return remaining == primary || latest.status == status && time.Since(latest.requestTime) < failureTimeout/2
 }
 
 func chooseMirrorState(unit metadata.Unit, identity control.Identity, statuses [metadata.MaxReplicasPerUnit]*control.Status, isPortalSilent bool) base.ReplicaSet {

@@ -11,7 +11,7 @@ import (
 func TestSilentPortalDeposesOnlyASynchronizedPrimary(t *testing.T) {
 	unit := metadata.Unit{Replicas: make([]metadata.Replica, 2), Mirror: base.ReplicaSet{Epoch: 1, InSyncSecondaries: 1}}
 	// The secondary's last status looks healthy in both cases, as it does just after its process is killed.
-	secondary := &control.Status{Mirror: control.MirrorStatus{State: control.MirrorSecondary, Epoch: 1}}
+	secondary := &control.Status{Mirror: control.MirrorStatus{State: control.MirrorSecondary, Epoch: 1, IsProvenCurrent: true}}
 	for state, expected := range map[control.MirrorState]base.ReplicaSet{
 		control.MirrorSynchronized: {Epoch: 2, PrimaryIndex: 1},
 		control.MirrorBlocked:      {Epoch: 2, PrimaryIndex: 0},

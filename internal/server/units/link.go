@@ -40,7 +40,10 @@ type link struct {
 	flushCounter base.FlushCounter
 	// witnessedCounter is the highest that a host has presented a receipt of.
 	witnessedCounter base.FlushCounter
-	receiptSigner    *control.ReceiptSigner
+	// suspectCounter is that of a receipt which the primary, with its skippedCounters, seems not to contain.
+	suspectCounter  base.FlushCounter
+	skippedCounters control.CounterGaps
+	receiptSigner   *control.ReceiptSigner
 	// portalRequestTime is since when the portal of a serving primary has left a login or a probe unanswered, or zero.
 	portalRequestTime time.Time
 }

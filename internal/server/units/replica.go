@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ type replica struct {
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
 	refusal         string   // Why the latest answer was ignored, if it was.
+	// syncRequestTime is when the pending disk check was requested, or zero. syncTime is when the last one passed.
+	syncRequestTime, syncTime time.Time
 }
 
 // observation is the latest status of a process.
@@ -53,6 +56,7 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 func (r *replica) run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.keepConfigured(ctx) })
+	group.Go(func() { r.runDiskChecks(ctx) })
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -67,7 +71,7 @@ func (r *replica) run(ctx context.Context) {
 }
 
 func (r *replica) pollStatus(ctx context.Context) {
-	requestTime := time.Now()
+	requestTime, identity := time.Now(), r.link.getIdentity(metadata.Unit{}, true)
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
@@ -79,9 +83,13 @@ func (r *replica) pollStatus(ctx context.Context) {
 		return
 	}
 	err = r.link.checkMark(ctx, unit, status) // A leader that lacks the mark must not reconcile the replica.
-	if err == nil {
-		r.recordStatus(status, requestTime)
+	if err != nil {
+		return
 	}
+	if slices.Index(unit.Replicas, r.address) == unit.Mirror.PrimaryIndex {
+		r.link.compareWitnesses(status, identity)
+	}
+	r.recordStatus(status, requestTime)
 }
 
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.
@@ -101,6 +109,7 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 	if r.answerTime = time.Now(); status.ReconciledTerm == 0 && (r.status == nil || r.status.ReconciledTerm != 0) {
 		r.restartTime = r.answerTime
 	}
+	status.IsDiskHung = status.IsDiskHung || !r.syncRequestTime.IsZero() && time.Since(r.syncRequestTime) > requestTimeout
 	r.status, r.requestTime = &status, requestTime
 	if status.IsServing {
 		r.witnessDeadline = r.answerTime.Add(r.link.config.WitnessTime)

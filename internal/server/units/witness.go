@@ -20,6 +20,7 @@ func (l *link) getIdentity(unit metadata.Unit, includeWitnesses bool) (identity 
 	identity.MinimumFlushCounter = max(unit.FlushCounter, l.flushCounter)
 	if includeWitnesses {
 		identity.MinimumFlushCounter = max(identity.MinimumFlushCounter, l.witnessedCounter)
+		identity.SuspectFlushCounter = l.suspectCounter
 	}
 	return identity
 }
@@ -30,15 +31,32 @@ func (l *link) raiseFlushCounter(counter base.FlushCounter) {
 	l.flushCounter = max(l.flushCounter, counter)
 }
 
-// RecordWitness notes a host's flush receipt, if it is authentic. It counts only against a
-// restarted process: it can be newer than the latest status of one that is running.
+// RecordWitness notes a host's flush receipt, if it is authentic. A low one
+// counts too, because an old disk that has served has skipped past it.
 func (m *Manager) RecordWitness(id base.UnitID, receipt base.FlushReceipt) {
-	if l, found := m.links.find(id); found {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if receipt.Counter > l.witnessedCounter && l.receiptSigner.IsAuthentic(receipt) {
-			l.witnessedCounter = receipt.Counter
+	l, found := m.links.find(id)
+	if !found {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isSkipped := l.skippedCounters.Contains(receipt.Counter)
+	if (isSkipped || receipt.Counter > l.witnessedCounter) && l.receiptSigner.IsAuthentic(receipt) {
+		l.witnessedCounter = max(l.witnessedCounter, receipt.Counter)
+		if isSkipped {
+			l.suspectCounter = receipt.Counter
 		}
+	}
+}
+
+// compareWitnesses checks the primary's status against the identity from before its
+// request. A new suspectCounter causes a reconciliation, in which the primary decides.
+func (l *link) compareWitnesses(status control.Status, identity control.Identity) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.skippedCounters = status.SkippedCounters
+	if status.IsServing && status.FlushCounter < identity.MinimumFlushCounter {
+		l.suspectCounter = identity.MinimumFlushCounter
 	}
 }
 

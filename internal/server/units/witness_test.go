@@ -5,6 +5,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 func TestOnlyAuthenticReceiptsRaiseTheExpectedCounter(t *testing.T) {
@@ -19,5 +20,18 @@ func TestOnlyAuthenticReceiptsRaiseTheExpectedCounter(t *testing.T) {
 	m.RecordWitness(1, authentic)
 	if counter := l.getIdentity(unit, true).MinimumFlushCounter; counter != authentic.Counter {
 		t.Errorf("minimum flush counter = %d, expected %d", counter, authentic.Counter)
+	}
+}
+
+func TestReceiptInAGapCountsBesideAHigherOne(t *testing.T) {
+	m, signer := new(Manager), control.ReceiptKey{1}.NewSigner()
+	l := &link{Manager: m, receiptSigner: signer}
+	m.links.workers = map[base.UnitID]runningWorker[*link]{1: {worker: l}}
+	l.compareWitnesses(control.Status{IsServing: true, FlushCounter: 101, SkippedCounters: control.CounterGaps{{After: 5, Last: 100}}}, control.Identity{})
+	for _, counter := range []base.FlushCounter{101, 6, 5} {
+		m.RecordWitness(1, signer.SignCounter(counter))
+	}
+	if counter := l.getIdentity(metadata.Unit{}, true).SuspectFlushCounter; counter != 6 {
+		t.Errorf("suspect flush counter = %d, expected 6", counter)
 	}
 }

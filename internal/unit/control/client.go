@@ -79,6 +79,11 @@ func (c Client) Reconcile(ctx context.Context, request ReconcileRequest) (status
 	return status, err
 }
 
+// SyncDisk returns once the process has written to its disk and flushed it. It needs a SupportedVersion of 3.
+func (c Client) SyncDisk(ctx context.Context) error {
+	return callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(SyncPath), struct{}{}, nil)
+}
+
 // Admit adds initiators, keys and writable ranges on the primary. It does not wait for the disk.
 func (c Client) Admit(ctx context.Context, admissions Admissions) error {
 	return callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(AdmitPath), AdmitRequest{c.newStamp(), admissions}, nil)

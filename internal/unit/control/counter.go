@@ -1,10 +1,25 @@
 package control
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
+
+// CounterGap is the flush counters above After, up to and including Last.
+type CounterGap struct {
+	After base.FlushCounter `json:"after"`
+	Last  base.FlushCounter `json:"last"`
+}
+
+// CounterGaps lists flush counters that a copy of the data never issued.
+type CounterGaps []CounterGap
+
+// Contains reports whether counter is in one of the gaps.
+func (g CounterGaps) Contains(counter base.FlushCounter) bool {
+	return slices.ContainsFunc(g, func(gap CounterGap) bool { return gap.After < counter && counter <= gap.Last })
+}
 
 // WitnessCounter is a rising counter that can live in a mapped file. It is
 // stored twice, so that one flipped bit cannot pass for a value that it had.

@@ -22,6 +22,7 @@ const (
 	AdmitPath     = "/v1/admit"
 	WithdrawPath  = "/v1/withdraw"
 	SwitchPath    = "/v1/switch-history"
+	SyncPath      = "/v1/sync"
 )
 
 // MaxMessageSize bounds the body of a request or a response, in bytes.
@@ -61,6 +62,8 @@ type Status struct {
 	// FlushCounter is durable on every in-sync replica, so the leader may
 	// remember it as a minimum. It is 0 unless IsServing.
 	FlushCounter base.FlushCounter `json:"flush_counter"`
+	// SkippedCounters are those that this copy of the data never issued.
+	SkippedCounters CounterGaps `json:"skipped_counters,omitempty"`
 	// ReconciledTerm is the term of the latest Reconcile of this process; 0 after a restart.
 	ReconciledTerm base.Term `json:"reconciled_term"`
 	// NewestTerm and HighestKey are the highest values that any leader has sent. They survive a restart.
@@ -72,6 +75,8 @@ type Status struct {
 	Omissions []Omission `json:"omissions,omitempty"`
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
+	// IsDiskHung reports that an access to the disk is overdue.
+	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
 	QuarantineReason string       `json:"quarantine_reason,omitempty"`
 	Mirror           MirrorStatus `json:"mirror"`
@@ -135,6 +140,8 @@ type Identity struct {
 	Designator Designator `json:"designator"`
 	// MinimumFlushCounter is the highest counter that the leader has seen.
 	MinimumFlushCounter base.FlushCounter `json:"minimum_flush_counter"`
+	// SuspectFlushCounter is that of a host's receipt which a status seemed not to contain, or 0.
+	SuspectFlushCounter base.FlushCounter `json:"suspect_flush_counter,omitempty"`
 }
 
 // ReconcileRequest gives a unit process its complete configuration.

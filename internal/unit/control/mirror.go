@@ -52,6 +52,8 @@ type MirrorStatus struct {
 	// IsResynchronizing says that a secondary has not been synchronized in Epoch, so
 	// its blocks may be a mixture of old and new ones. It survives a restart.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
+	// IsPeerLagging says that a primary has been waiting for its peer for over half a second.
+	IsPeerLagging bool `json:"is_peer_lagging,omitempty"`
 	// ResyncOffset is how far a primary in MirrorAlone has resynchronized its peer.
 	ResyncOffset base.DeviceOffset `json:"resync_offset"`
 	// CopiedBytes counts the data that resynchronizations by this process have sent.
@@ -75,11 +77,13 @@ func GetAssignment(set base.ReplicaSet, replicas []Replica, index int) MirrorAss
 func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status) base.ReplicaSet {
 	secondaryIndex := set.GetSecondaryIndex()
 	primary, secondary := statuses[set.PrimaryIndex], statuses[secondaryIndex]
-	canPromote := set.IsInSync(secondaryIndex) && HasCurrentData(set, identity, secondary)
+	isCandidate := set.IsInSync(secondaryIndex) && HasCurrentData(set, identity, secondary) && !secondary.Mirror.IsResynchronizing
+	canPromote := isCandidate && !secondary.IsDiskHung
 	promoted, degraded := set.BeginEpoch(secondaryIndex), set.BeginEpoch(set.PrimaryIndex)
 
 	if !HasCurrentData(set, identity, primary) {
-		if canPromote {
+		// If the secondary has rebooted, its disk may be old, and a silent primary may have the only current copy.
+		if canPromote && (primary != nil || secondary.Mirror.IsProvenCurrent) {
 			return promoted
 		}
 		return set
@@ -87,13 +91,18 @@ func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status)
 	if primary.Mirror.Epoch != set.Epoch {
 		return set
 	}
+	if canPromote && (primary.Mirror.State == MirrorUnassigned || primary.IsDiskHung) &&
+		(secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
+		return promoted
+	}
+	if primary.IsDiskHung && set.IsRedundant() {
+		return set
+	}
 	switch primary.Mirror.State {
 	case MirrorUnassigned:
 		// The primary restarted. If its disk may be old, the secondary may have the only current copy.
-		if canPromote && (secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
-			return promoted
-		}
-		if set.IsInSync(secondaryIndex) && secondary == nil && !primary.Mirror.IsProvenCurrent {
+		mayBeAhead := set.IsInSync(secondaryIndex) && secondary == nil || isCandidate && secondary.Mirror.LocalFlushCounter > primary.Mirror.LocalFlushCounter
+		if mayBeAhead && !primary.Mirror.IsProvenCurrent {
 			return set
 		}
 		return degraded

@@ -15,7 +15,8 @@ func TestPlanReplicaSet(t *testing.T) {
 		}
 		return status
 	}
-	secondary := newStatus(MirrorSecondary, nil)
+	secondary := newStatus(MirrorSecondary, func(s *Status) { s.Mirror.IsProvenCurrent = true })
+	hangDisk := func(s *Status) { s.IsDiskHung, s.Mirror.IsProvenCurrent = true, true }
 	alone, inSync := base.ReplicaSet{Epoch: 5}, base.ReplicaSet{Epoch: 5, InSyncSecondaries: 1}
 	degraded, promoted := base.ReplicaSet{Epoch: 6}, base.ReplicaSet{Epoch: 6, PrimaryIndex: 1}
 
@@ -29,14 +30,20 @@ func TestPlanReplicaSet(t *testing.T) {
 		"SilentPrimary":          {inSync, nil, secondary, promoted},
 		"BothSilent":             {inSync, nil, nil, inSync},
 		"StaleSecondary":         {alone, nil, secondary, alone},
-		"EmptySecondary":         {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Designator[0]++ }), inSync},
-		"RolledBackSecondary":    {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Mirror.LocalFlushCounter = 9 }), inSync},
+		"EmptySecondary":         {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Designator[0], s.Mirror.IsProvenCurrent = 2, true }), inSync},
+		"RolledBackSecondary":    {inSync, nil, newStatus(MirrorSecondary, func(s *Status) { s.Mirror.LocalFlushCounter, s.Mirror.IsProvenCurrent = 9, true }), inSync},
 		"QuarantinedPrimary":     {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.QuarantineReason = "old" }), secondary, promoted},
 		"BlockedPrimary":         {inSync, newStatus(MirrorBlocked, nil), nil, degraded},
 		"RebootedPrimaryWaits":   {inSync, newStatus(MirrorUnassigned, nil), nil, inSync},
 		"ProvenPrimaryContinues": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.IsProvenCurrent = true }), nil, degraded},
 		"RestartedPrimaryBehind": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter-- }), secondary, promoted},
-		"RestartedPrimaryAhead":  {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter++ }), secondary, degraded},
+		"RestartedPrimaryAhead":  {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter++ }), newStatus(MirrorSecondary, nil), degraded},
+		"RebootedSecondaryWaits": {inSync, nil, newStatus(MirrorSecondary, nil), inSync},
+		"HungPrimary":            {inSync, newStatus(MirrorSynchronized, hangDisk), secondary, promoted},
+		"HungBlockedPrimary":     {inSync, newStatus(MirrorBlocked, hangDisk), nil, inSync},
+		"HungSecondary":          {inSync, nil, newStatus(MirrorSecondary, hangDisk), inSync},
+		"BesideHungSecondary":    {inSync, newStatus(MirrorUnassigned, nil), newStatus(MirrorSecondary, hangDisk), degraded},
+		"BehindHungSecondary":    {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter-- }), newStatus(MirrorSecondary, hangDisk), inSync},
 	} {
 		if next := PlanReplicaSet(test.record, identity, [2]*Status{test.primary, test.secondary}); next != test.expected {
 			t.Errorf("%s: next record = %+v, expected %+v", name, next, test.expected)

@@ -24,7 +24,7 @@ type Barrier struct {
 func (v *Volume) Flush(barrier *Barrier) bool {
 	// The counter is drawn before requiredLink is read, so a flush that skips the
 	// secondary has a lower counter than the first one that waits for it.
-	counter := v.issuedCounter.Add(1)
+	counter := v.drawFlushCounter()
 	barrier.volume, barrier.counter = v, counter
 	barrier.pendingCount.Store(1)
 	if link := v.requiredLink.Load(); link != nil {
@@ -41,6 +41,13 @@ func (v *Volume) Flush(barrier *Barrier) bool {
 	}
 	v.options.AcknowledgedCounter.Raise(counter)
 	return true
+}
+
+func (v *Volume) drawFlushCounter() uint64 {
+	if v.issuedCounter.Load() < v.skippedCounter.Load() {
+		return uint64(v.store.FlushCounter())
+	}
+	return v.issuedCounter.Add(1)
 }
 
 // Confirm proves that this replica is still the primary. If that needs no

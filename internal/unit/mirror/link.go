@@ -11,6 +11,9 @@ import (
 // replyTimeout ends a stream whose secondary sends heartbeats but does not answer, as with a hung disk.
 const replyTimeout = 15 * time.Second
 
+// maxPromptReplyDelay is below the time after which the leader blames the primary for a login that waits.
+const maxPromptReplyDelay = 600 * time.Millisecond
+
 var errLinkLost = errors.New("mirror stream ended")
 
 // link is the primary's end of one stream.
@@ -142,13 +145,20 @@ func (l *link) receiveReplies() error {
 	}
 }
 
-func (l *link) closeIfUnanswered() {
+// measureDelay returns how long the secondary has left a request unanswered, or a batch unread.
+func (l *link) measureDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delay := time.Since(l.batchTime)
 	for _, request := range l.requestsByID {
-		if time.Since(request.startTime) > replyTimeout {
-			_ = l.socket.Close()
-		}
+		delay = max(delay, time.Since(request.startTime))
+	}
+	return delay
+}
+
+func (l *link) closeIfUnanswered() {
+	if l.measureDelay() > replyTimeout {
+		_ = l.socket.Close()
 	}
 }
 

@@ -17,13 +17,15 @@ type outbox struct {
 	hasSpace sync.Cond
 	unsent   []byte
 	isClosed bool
+	// batchTime is when the latest batch was taken. Unless its send blocks, the next follows within heartbeatInterval.
+	batchTime time.Time
 }
 
 // maxUnsentSize is the backlog, in bytes, above which enqueue blocks.
 const maxUnsentSize = 8 << 20
 
 func newOutbox(transport transport) *outbox {
-	o := &outbox{transport: transport, wakeup: make(chan struct{}, 1)}
+	o := &outbox{transport: transport, wakeup: make(chan struct{}, 1), batchTime: time.Now()}
 	o.hasSpace.L = &o.mutex
 	return o
 }
@@ -63,7 +65,7 @@ func (o *outbox) runSender(sealLocked func()) {
 		}
 		o.mutex.Lock()
 		sealLocked()
-		batch, o.unsent = o.unsent, batch[:0]
+		batch, o.unsent, o.batchTime = o.unsent, batch[:0], time.Now()
 		o.hasSpace.Broadcast()
 		o.mutex.Unlock()
 		if len(batch) == 0 {

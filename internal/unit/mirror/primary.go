@@ -156,8 +156,12 @@ func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
 	if len(reply.payload) > 0 {
 		return 0, fmt.Errorf("secondary refused the stream: %s", reply.payload)
 	}
+	if err != nil {
+		return 0, err
+	}
+	v.crossCounterGap()
 	base.RaiseCounter(&v.issuedCounter, reply.value) // A former primary may be ahead.
-	return reply.value, err
+	return reply.value, nil
 }
 
 // requireSecondary makes barriers wait for link for the rest of the epoch. It

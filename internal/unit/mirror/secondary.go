@@ -158,6 +158,8 @@ func (v *Volume) findSecondary(peerName string, hello record) (*secondary, error
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	switch s, isSecondary := v.role.(*secondary); {
+	case v.options.Watchdog.IsHung(): // The stream would fill up, and stall the primary's writes.
+		return nil, errors.New("the disk of this replica hangs")
 	case uint64(hello.offset) > v.store.Size():
 		return nil, fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
 	case !isSecondary || s.assignment.Epoch != control.Epoch(hello.value) || s.assignment.Peer.Name != peerName:

@@ -52,7 +52,8 @@ type Options struct {
 	Owner       Owner
 	TargetName  string // Both replicas must have the same one.
 	Credentials *pki.Credentials
-	Gate        *netfault.Gate // Optional.
+	Gate        *netfault.Gate  // Optional.
+	Watchdog    *store.Watchdog // Optional.
 	Logger      *slog.Logger
 	// AllowsCleartext ends TLS after the handshake, if the peer allows that too.
 	AllowsCleartext bool
@@ -79,6 +80,8 @@ type Volume struct {
 	locks   rangeLocks
 
 	issuedCounter atomic.Uint64 // Of the latest flush started.
+	// skippedCounter is the end of a gap, which issuedCounter crosses at the first change or stream.
+	skippedCounter atomic.Uint64
 	// link carries changes to the secondary. It is set under all range locks.
 	link atomic.Pointer[link]
 	// requiredLink is the link that barriers wait for, once the secondary has caught up.
@@ -115,6 +118,7 @@ func NewVolume(options Options) *Volume {
 
 // GetStatus returns the replica's status.
 func (v *Volume) GetStatus() control.MirrorStatus {
+	link := v.link.Load()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return control.MirrorStatus{
@@ -123,9 +127,15 @@ func (v *Volume) GetStatus() control.MirrorStatus {
 		WasSecondary:      v.assignment.IsSecondary,
 		LocalFlushCounter: v.store.FlushCounter(),
 		ResyncOffset:      base.DeviceOffset(v.resyncOffset.Load()),
+		IsPeerLagging:     link != nil && link.measureDelay() > maxPromptReplyDelay,
 		CopiedBytes:       v.copiedBytes.Load(),
 	}
 }
+
+// SkipCounters keeps the flush counter at its present value until the data may have changed, and above last from then on.
+func (v *Volume) SkipCounters(last base.FlushCounter) { v.skippedCounter.Store(uint64(last)) }
+
+func (v *Volume) crossCounterGap() { base.RaiseCounter(&v.issuedCounter, v.skippedCounter.Load()) }
 
 // Resign ends the current role. Outstanding barriers that need the secondary
 // fail, and a secondary applies nothing more once it returns.
@@ -150,6 +160,7 @@ func (v *Volume) Deallocate(extent base.DeviceRange) error {
 }
 
 func (v *Volume) applyChange(change record) error {
+	v.crossCounterGap()
 	if err := v.attemptChange(change); err != nil {
 		return v.recoverChange(change, err)
 	}

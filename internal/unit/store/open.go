@@ -44,6 +44,8 @@ type Options struct {
 	SpareRatio float64
 	// AllowsCorruptLog opens a store that lacks durable records; see Store.GetLogCorruption.
 	AllowsCorruptLog bool
+	// Watchdog, which is optional, times the accesses to a disk.
+	Watchdog *Watchdog
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }
@@ -124,6 +126,6 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 	case options.Engine == EngineInPlace:
 		return openInPlaceStore(options, previousSize)
 	default:
-		return openLogStore(options, previousSize, selectFileOperations(options.Directory))
+		return openLogStore(options, previousSize, options.Watchdog.wrapOperations(selectFileOperations(options.Directory)))
 	}
 }
