@@ -96,7 +96,7 @@ func TestUnavailablePageStopsOnlyItsQueue(t *testing.T) {
 			completeRequest(write)
 			completeRequest(firstRead)
 			g.requireUsedHeads(0, 1)
-			if !bytes.Equal(g.memory[dataAddress:][:len(data)], data) {
+			if g.getStatus(1) != virtio.BlockStatusOK || !bytes.Equal(g.memory[dataAddress:][:len(data)], data) {
 				t.Error("the read has not returned the data of the write")
 			}
 
