@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,12 +13,16 @@ const (
 	backupSpacing = time.Hour
 	// BackupProtectionTime is how long the reuse logs keep the records of a Backup. It gives every backup a day.
 	BackupProtectionTime = 24*time.Hour + backupSpacing
+	// BackupAgingInterval is the time between two AgeBackups, by the leader's monotonic clock.
+	BackupAgingInterval = 10 * time.Second
 )
 
 // Backup is the position of a recent backup in the reuse logs.
 type Backup struct {
 	Time      Timestamp
 	Positions []LogPosition
+	// AgeLimit bounds the age by the time that leaders have counted, so that a jump of the clock ends no protection. It is 0 before cluster version 3.
+	AgeLimit time.Duration `since:"3"`
 }
 
 // LogPosition is a sequence number in the reuse log of a unit.
@@ -37,7 +42,27 @@ func (b Backup) GetSequence(unit base.UnitID) uint64 {
 }
 
 // GetAge returns the time between the backup and now. A clock that was set back does not make it negative.
-func (b Backup) GetAge(now time.Time) time.Duration { return now.Sub(b.Time.Time()).Abs() }
+func (b Backup) GetAge(now time.Time) time.Duration {
+	age := now.Sub(b.Time.Time()).Abs()
+	return min(age, cmp.Or(b.AgeLimit, age))
+}
+
+// AgeBackups records that Elapsed has passed.
+type AgeBackups struct {
+	Elapsed time.Duration
+}
+
+var _ Command[None] = AgeBackups{}
+
+func (c AgeBackups) apply(s *State) (None, error) {
+	for _, backup := range s.backups.Values() {
+		if backup.AgeLimit != 0 {
+			backup.AgeLimit += c.Elapsed
+			s.backups.Set(backup.Time, backup)
+		}
+	}
+	return None{}, nil
+}
 
 // ListProtectedBackups returns the backups that must still be restorable at now.
 func (s *State) ListProtectedBackups(now time.Time) []Backup {
@@ -50,6 +75,9 @@ type RecordBackup struct{}
 
 func (RecordBackup) apply(s *State) (None, error) {
 	backup := Backup{Time: s.now}
+	if s.GetClusterVersion() >= base.ClusterVersion3 {
+		backup.AgeLimit = BackupAgingInterval
+	}
 	for _, unit := range s.units.Values() {
 		unit.OpenRecordCount = 0
 		s.units.Set(unit.ID, unit)
@@ -58,7 +86,7 @@ func (RecordBackup) apply(s *State) (None, error) {
 	isRepresented := false
 	for _, earlier := range s.backups.Values() {
 		age := earlier.GetAge(s.now.Time())
-		isRepresented = isRepresented || age < backupSpacing
+		isRepresented = isRepresented || max(age, earlier.AgeLimit) < backupSpacing
 		if age >= BackupProtectionTime {
 			s.backups.Delete(earlier.Time)
 		}

@@ -79,7 +79,10 @@ var commandTypes = [...]commandType{
 	120: describe[AssignHistory]().since(base.ClusterVersion2), 121: describe[RecordDisks]().since(base.ClusterVersion2),
 	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
 
-	140: describe[RecordBackup]().since(base.ClusterVersion2), 230: describe[PrepareUnitRemoval]().since(base.ClusterVersion3),
+	140: describe[RecordBackup]().since(base.ClusterVersion2),
+
+	230: describe[PrepareUnitRemoval]().since(base.ClusterVersion3), 231: describe[LeaveLostHome]().since(base.ClusterVersion3),
+	232: describe[AgeBackups]().since(base.ClusterVersion3),
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 

@@ -192,7 +192,11 @@ func (c RevokeAttachments) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	s.revokeAllAttachments(c.File, CauseForce)
-	return None{}, s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {
+	return None{}, s.checkNoLiveLayouts(c.File)
+}
+
+func (s *State) checkNoLiveLayouts(id base.FileID) error {
+	return s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
 		if layout.Revoked {
 			return base.FileRange{}, base.IOModeAny
 		}

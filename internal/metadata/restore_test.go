@@ -393,3 +393,18 @@ func TestCommitStaysListedUntilItsRecordIsCounted(t *testing.T) {
 	unit, _ := m.units.Get(second)
 	requireEqual(m.fixture, "unrecorded commits", unit.UnrecordedCommits, commits)
 }
+
+func TestRevokedLayoutDoesNotWaitForTheHomeThatItsFileHasLeft(t *testing.T) {
+	f := newFixture(t, 2)
+	file, client := f.createSharedFile("file"), f.connectNative("host0")
+	home := f.mustGetFile(file).HomeUnit
+	mustApply(f, GetLayout{Requester: newRequester(client), File: file, Mode: base.IOModeRead, Required: newBlockRange(0, 1)})
+	mustApply(f, SuspendUnit{Unit: home})
+	_, err := tryApply(f, LeaveLostHome{File: file})
+	requireEqual(f, "whether a live layout conflicts", err != nil, true)
+	mustApply(f, BeginFence{Key: client.Key})
+	mustApply(f, ConfirmFence{Unit: 3 - home, Keys: []base.Key{client.Key}})
+	mustApply(f, LeaveLostHome{File: file})
+	requireEqual(f, "layout count", f.layouts.Len(), 0)
+	mustApply(f, RemoveUnit{Unit: home})
+}

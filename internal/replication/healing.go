@@ -27,6 +27,19 @@ const conflictTicks = 2 * leaderTimeoutTicks
 // UnitMarks holds the marks of some units.
 type UnitMarks map[base.UnitID]base.Mark
 
+// AddReplicas adds the marks of the one or two replicas of unit. A leader with an old log can have promoted a stale
+// replica, so a log may have the later mark and lack the earlier. That one is listed under the complement of the unit's id.
+func (m UnitMarks) AddReplicas(unit base.UnitID, marks []base.Mark) {
+	for _, mark := range marks {
+		if mark.Index > m[unit].Index {
+			m[unit], mark = mark, m[unit]
+		}
+		if mark.Index != 0 && mark != m[unit] {
+			m[^unit] = mark
+		}
+	}
+}
+
 // MarkSurvey is the result of asking the units for their marks.
 type MarkSurvey struct {
 	Marks UnitMarks
@@ -131,7 +144,7 @@ func (c *Core) HasUnitMark(unit base.UnitID, mark base.Mark) bool {
 	}
 	// A mark below the window is that of a stale replica: a leader of this log has replaced it on the unit.
 	// A unit without a window was removed and added again. No leader of this log wrote any other compacted mark.
-	window, hasWindow := c.config.StateMachine.ListMarkWindows()[unit]
+	window, hasWindow := c.config.StateMachine.ListMarkWindows()[min(unit, ^unit)]
 	return !hasWindow || mark.Index < window.First
 }
 

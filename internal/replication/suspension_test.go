@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -71,5 +72,15 @@ func TestElectionResumesOnceTheMarksDecide(t *testing.T) {
 			s.first.Core().ReportMarks(newSurvey(s.first.Core().GetAppliedMark()))
 			s.requireLeaderCount(5*time.Second, 1)
 		})
+	}
+}
+
+func TestUnitMarksKeepTheMarkOfEachReplica(t *testing.T) {
+	earlier, later, marks := base.Mark{Index: 5, Hash: 1}, base.Mark{Index: 9, Hash: 2}, replication.UnitMarks{}
+	marks.AddReplicas(1, []base.Mark{earlier, later})
+	marks.AddReplicas(2, []base.Mark{later, later})
+	marks.AddReplicas(3, []base.Mark{{}})
+	if expected := (replication.UnitMarks{1: later, ^base.UnitID(1): earlier, 2: later}); !maps.Equal(marks, expected) {
+		t.Fatalf("the marks are %v, expected %v", marks, expected)
 	}
 }

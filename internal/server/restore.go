@@ -34,6 +34,8 @@ const (
 type RestoreOptions struct {
 	LostUnits, LostReplicas []string
 	AcceptsDataLoss         bool
+	// UnitURLs has the URL of each third-party unit that was added or changed after the backup, by name.
+	UnitURLs map[string]string
 }
 
 // Restore prepares a backup for the units as they are now, and writes the result to
@@ -58,7 +60,7 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, inp
 	if err != nil {
 		return plan, err
 	}
-	survey, err := s.newUnitsConfig().BeginSurvey(ctx, backup, settings.Units)
+	survey, err := s.newUnitsConfig().BeginSurvey(ctx, backup, settings.Units, options.UnitURLs)
 	if err == nil {
 		defer survey.Close(ctx)
 		plan, err = options.makePlan(ctx, survey)
@@ -71,7 +73,7 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, inp
 		plan, err = options.makePlan(ctx, survey)
 	}
 	if err == nil {
-		err = s.writeRestoreFile(plan.State)
+		err = writeStateFile(s.getRestorePath(), restoreMagic, plan.State)
 	}
 	if err != nil {
 		return plan, fmt.Errorf("the old cluster may have lost its units, so repeat the restore: %w", err)
@@ -150,13 +152,13 @@ func (o RestoreOptions) makePlan(ctx context.Context, survey *units.Survey) (uni
 
 func (s *server) getRestorePath() string { return filepath.Join(s.node.DataDirectory, RestoreFileName) }
 
-func (s *server) writeRestoreFile(state *metadata.State) error {
-	file, err := atomicfile.Create(s.getRestorePath(), 0o600)
+func writeStateFile(path, prefix string, state *metadata.State) error {
+	file, err := atomicfile.Create(path, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Discard()
-	if _, err := io.WriteString(file, restoreMagic); err != nil {
+	if _, err := io.WriteString(file, prefix); err != nil {
 		return err
 	}
 	if err := state.WriteSnapshot(file); err != nil {

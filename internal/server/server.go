@@ -126,6 +126,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, ForeignHosts: &s.foreignHosts, Logger: s.node.Logger,
 		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
 		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
+		CaptureOwnState:  s.captureOwnState,
 	}
 	for _, peer := range s.settings.Peers {
 		adminConfig.PeerNames = append(adminConfig.PeerNames, peer.Name)

@@ -11,10 +11,12 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
@@ -361,4 +363,48 @@ func TestRestoreKeepsAHostRemoved(t *testing.T) {
 	requireText(t, o.restoreBackup(), "Host host-vm1 was removed after the backup")
 	_, err := client.Dial(newTimeoutContext(t), client.Config{Servers: o.AdminConfig.NFSAddresses, TLS: o.NewHostTLSConfig("host-vm1")})
 	requireText(t, fmt.Sprint(err), "removed")
+}
+
+func TestBackupOfAServerHasTheEndOfItsLog(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{UnitCount: 1}), generateData(1, mebibyte)
+	o.RunCLI("image", "create", "vm1", "--size", "1MiB")
+	leader, first, second := o.listServers()
+	first.Kill() // Every commit then needs the disks of both others.
+	require.NoError(t, saveData(newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1"), data, 0))
+	leader.Kill()
+	o.eraseNodes(first, second)
+	o.startNodes(leader)
+	testcluster.WaitUntil(t, "the server answers", func() bool { return len(o.Admin.ListServerReports(t.Context())) == 1 })
+
+	o.runBlock("Restoring an old server disk", 0, leader)
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreReadsACorruptRecordFromTheMirror(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	primary, _ := o.getReplicas()
+	logStart := base.DeviceOffset(testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).CapacityBytes)
+	o.takeBackup()
+	o.eraseNodes(o.Servers[0])
+	require.NoError(t, control.FaultClient{MetricsURL: primary.MetricsURL}.Corrupt(t.Context(), base.NewRange(logStart, 2*base.BlockSize)))
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestRestoreFindsAThirdPartyUnitByItsURL(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.takeBackup()
+	url := startThirdPartyUnit(t)
+	o.RunCLI("unit", "add", "san0", "--url", url)
+	o.RunCLI("image", "relocate", "vm1", "--to", "san0")
+	o.overwriteImage("vm1", data, 2)
+
+	o.eraseNodes(o.Servers[0])
+	requireFailure(t, o.CLI, "--unit-url", o.newRestoreCommand()...)
+	o.RunCLI(o.newRestoreCommand("--unit-url", "san0="+url)...)
+	o.StartAll()
+	requireImageContents(t, o.CLI, "vm1", data)
 }

@@ -36,7 +36,9 @@ type Config struct {
 	// FounderName is the server that founds the cluster, after CheckUnitsUnused has succeeded.
 	FounderName      string
 	CheckUnitsUnused func(context.Context) error
-	Logger           *slog.Logger
+	// CaptureOwnState returns the newest state that this server's disk has.
+	CaptureOwnState func(context.Context) (*metadata.State, error)
+	Logger          *slog.Logger
 }
 
 // leader is the context of one operation.

@@ -230,6 +230,10 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 	if err != nil {
 		return progress, admin.NewNotFoundError("unit", request.Unit)
 	}
+	err = l.leaveLostHomes(ctx, file.ID)
+	if err != nil {
+		return progress, err
+	}
 	_, err = l.RelocateBatch(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
 	l.View(func(state *metadata.State) { progress.RemainingBytes = state.GetBytesOutsideUnit(file.ID, unit.ID) })
 	return progress, err

@@ -49,7 +49,12 @@ func (c Config) serveServerBackup(writer http.ResponseWriter, request *http.Requ
 		writeError(writer, request, fmt.Errorf("%s has an empty disk", c.Name))
 		return
 	}
-	c.writeBackup(writer, c.Store.Clone())
+	state, err := c.CaptureOwnState(request.Context())
+	if err != nil {
+		writeError(writer, request, err)
+		return
+	}
+	c.writeBackup(writer, state)
 }
 
 func (l leader) listFindings(context.Context, admin.Empty) ([]admin.Finding, error) {
@@ -84,7 +89,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 	wait := l.Units.DiagnoseUnit(l.state, unit)
 	name := wait.Replica.Name
 	finding.Subject = "unit " + unit.Name
-	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, with --force if they are attached, relocate those without data on it, and run 'fencefs unit remove %s'", unit.Name)
+	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, with --force if they are attached, and run 'fencefs unit remove %s'", unit.Name)
 	switch wait.Kind {
 	case units.WaitNone:
 		return finding, false

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/units"
 )
 
@@ -101,7 +102,27 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 	if err != nil {
 		return admin.NewNotFoundError("unit", request.Name)
 	}
+	if len(l.state.ListUnitPaths(unit.ID)) == 0 {
+		err = l.leaveLostHomes(ctx, l.state.ListUnitFiles(unit.ID)...)
+	}
+	if err != nil {
+		return err
+	}
 	return l.Units.RemoveUnit(ctx, unit)
+}
+
+// leaveLostHomes gives another home to each of the files that waits for a unit without any of its data.
+func (l leader) leaveLostHomes(ctx context.Context, ids ...base.FileID) error {
+	for _, id := range ids {
+		command := metadata.LeaveLostHome{File: id}
+		if file, _ := l.state.GetFile(id); l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
+			_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "change of the home unit", id, command)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (l leader) recheckUnit(_ context.Context, request admin.NameRequest) error {

@@ -169,12 +169,29 @@ func proposeFor[R any](c *Coordinator, a *access, command metadata.Command[R]) (
 	return metastore.ProposeWithHeader(c.Leader, metadata.Header{Request: a.Request, Waited: a.waitTime}, command)
 }
 
+// awaitsUnit reports whether a unit of the file is not ready.
+func (c *Coordinator) awaitsUnit(id base.FileID) (isWaiting bool) {
+	c.View(func(state *metadata.State) {
+		file, _ := state.GetFile(id)
+		for _, unitID := range state.ListFileUnits(file) {
+			unit, _ := state.GetUnit(unitID)
+			isWaiting = isWaiting || !state.IsUnitReady(unit)
+		}
+	})
+	return isWaiting
+}
+
 // ProposeExclusive replicates an operator's command that changes the ownership or
 // the extents of a file, such as metadata.MoveImage or metadata.ResizeImage. It
 // waits for mediated I/O, and recalls the layouts that conflict.
 func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation string, file base.FileID, command metadata.Command[R]) (result R, err error) {
 	a := c.newAccess(Requester{}, accessModify, operation, file, base.WholeFile())
 	_, a.mayGrowFile = any(command).(metadata.ResizeImage)
+	if _, isRevocation := any(command).(metadata.RevokeAttachments); isRevocation && c.awaitsUnit(file) {
+		// A write to a lost unit keeps its locks until that is removed, which needs the revocation first.
+		// That frees nothing, and nothing is granted meanwhile, so it needs no lock.
+		a.required, a.held = base.FileRange{}, base.FileRange{}
+	}
 	a.attempt = func() (err error) {
 		result, err = proposeFor(c, a, command)
 		return err

@@ -182,7 +182,7 @@ func TestRelocationRelievesAFullDisk(t *testing.T) {
 }
 
 func (f *fixture) planRestore(backup *metadata.State) units.RestorePlan {
-	survey, err := f.config.Units.BeginSurvey(f.t.Context(), backup, nil)
+	survey, err := f.config.Units.BeginSurvey(f.t.Context(), backup, nil, nil)
 	f.check(err)
 	defer survey.Close(f.t.Context())
 	plan, err := survey.Plan(f.t.Context())

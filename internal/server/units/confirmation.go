@@ -18,7 +18,7 @@ const unanimityTimeout = 5 * time.Millisecond
 
 // ConfirmUnits returns once no single reverted server can undo what View has shown since start about
 // the storage of units (safety rule 15): every server has confirmed the log, or a majority has and each
-// unit has its mark. While all servers keep up, the Raft round of the request is enough.
+// unit has its mark, and a witness too. While all servers keep up, the Raft round of the request is enough.
 func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, ids []base.UnitID) error {
 	err := m.leader.ConfirmRead(start)
 	committed := m.leader.GetCommittedMark()
@@ -29,17 +29,19 @@ func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, id
 	for _, id := range ids {
 		pending = append(pending, pendingSwap{id: id})
 	}
+	witnesses := witnessSwaps{Manager: m, confirmedIDs: ids}
 	var timeout <-chan time.Time
 	isOverdue := false
 	for {
 		pending = slices.DeleteFunc(pending, m.isSettled)
 		agreement, changed := m.leader.WatchAgreement(start.Round, committed.Index)
 		switch {
-		case len(pending) == 0 && agreement != replication.AgreementNone,
-			agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap):
+		case agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap),
+			len(pending) == 0 && agreement != replication.AgreementNone && witnesses.isSettled():
 			return nil
 		case isOverdue || agreement >= replication.AgreementDegraded:
 			m.requestSwaps(pending)
+			witnesses.request()
 		}
 		if timeout == nil {
 			timeout = time.After(unanimityTimeout)
@@ -51,6 +53,8 @@ func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, id
 		select {
 		case <-changed:
 		case <-completion:
+		case <-witnesses.getCompletion(0):
+		case <-witnesses.getCompletion(1):
 		case <-timeout:
 			isOverdue, timeout = true, time.After(pollInterval)
 		case <-m.leader.Context().Done():

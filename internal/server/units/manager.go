@@ -75,6 +75,7 @@ func NewManager(config Config, leader *metastore.Leader) *Manager {
 func (m *Manager) Run(ctx context.Context) {
 	defer m.links.wait()
 	defer m.Jobs.Close()
+	go m.ageBackups(ctx)
 	var hosts []metadata.Host
 	flushRecorder := rate.Sometimes{Interval: flushRecordInterval}
 	m.leader.RunOnChange(ctx, pollInterval, func() {

@@ -35,7 +35,7 @@ const (
 func (m *Manager) CheckMarks() error {
 	ctx, cancel := context.WithTimeout(m.leader.Context(), initialSurveyTimeout)
 	defer cancel()
-	marks := m.config.ReadMarks(ctx, m.leader.Clone()).Marks
+	marks := m.config.readMarks(ctx, m.leader.Clone(), 0).Marks
 	for _, unit := range slices.Sorted(maps.Keys(marks)) {
 		err := m.leader.CheckMark(m.leader.Context(), unit, marks[unit])
 		if err != nil {
@@ -53,6 +53,8 @@ type swapQueue struct {
 	wake     chan struct{}
 
 	hasSwapped atomic.Bool // In this term.
+	// startTime is that of the swap in progress, or nil.
+	startTime atomic.Pointer[time.Time]
 	// verifiedMark is the latest mark of the unit that is known to be in the log.
 	verifiedMark atomic.Pointer[base.Mark]
 }
@@ -95,7 +97,9 @@ func (l *link) keepMark(ctx context.Context) {
 			}
 		case <-l.swaps.wake:
 			completion, timer := l.swaps.takeRequests(), prometheus.NewTimer(l.config.SwapSeconds)
+			l.swaps.startTime.Store(new(time.Now()))
 			err := l.leader.WaitUntil(ctx, pollInterval, func() bool { return l.attemptSwap(ctx) })
+			l.swaps.startTime.Store(nil)
 			if err == nil {
 				timer.ObserveDuration()
 				l.swaps.hasSwapped.Store(true)

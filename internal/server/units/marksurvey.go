@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -21,20 +22,23 @@ const (
 
 // ReadMarks asks the units of state for their marks, until ctx ends. It changes nothing, and needs no leader.
 func (c Config) ReadMarks(ctx context.Context, state *metadata.State) replication.MarkSurvey {
+	return c.readMarks(ctx, state, initialSurveyTimeout)
+}
+
+// readMarks waits peerTimeout for the other replica of a primary that serves.
+func (c Config) readMarks(ctx context.Context, state *metadata.State, peerTimeout time.Duration) replication.MarkSurvey {
 	units := state.ListUnits()
-	marks, outcomes := make([]base.Mark, len(units)), make([]markOutcome, len(units))
+	marks, outcomes := make([][]base.Mark, len(units)), make([]markOutcome, len(units))
 	var group sync.WaitGroup
 	for index, unit := range units {
 		if !unit.ThirdParty {
-			group.Go(func() { marks[index], outcomes[index] = c.readMark(ctx, unit, state.GetHistory()) })
+			group.Go(func() { marks[index], outcomes[index] = c.readMark(ctx, unit, state.GetHistory(), peerTimeout) })
 		}
 	}
 	group.Wait()
 	survey := replication.MarkSurvey{Marks: replication.UnitMarks{}}
 	for index, unit := range units {
-		if marks[index].Index != 0 {
-			survey.Marks[unit.ID] = marks[index]
-		}
+		survey.Marks.AddReplicas(unit.ID, marks[index])
 		switch {
 		case unit.Status == metadata.UnitQuarantined: // It has lost its mark with its data.
 		case outcomes[index] == markOnSilentReplica:
@@ -47,9 +51,9 @@ func (c Config) ReadMarks(ctx context.Context, state *metadata.State) replicatio
 	return survey
 }
 
-// readMark returns the latest mark of the replicas that answer, and whether it is the unit's
+// readMark returns the marks of the replicas that answer, and whether one is the unit's
 // latest. The record of unit cannot tell which replica is the primary, since it may be old.
-func (c Config) readMark(ctx context.Context, unit metadata.Unit, history base.History) (latest base.Mark, outcome markOutcome) {
+func (c Config) readMark(ctx context.Context, unit metadata.Unit, history base.History, peerTimeout time.Duration) (marks []base.Mark, outcome markOutcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	statuses := make(chan *control.Status, len(unit.Replicas)) // Nil for a replica that does not answer.
@@ -65,6 +69,7 @@ func (c Config) readMark(ctx context.Context, unit metadata.Unit, history base.H
 			statuses <- &status
 		}()
 	}
+	isServed := false
 	for range unit.Replicas {
 		status := <-statuses
 		switch {
@@ -75,12 +80,14 @@ func (c Config) readMark(ctx context.Context, unit metadata.Unit, history base.H
 			outcome = max(outcome, markOnMissingDisk)
 			continue
 		}
-		if status.Mark.Index > latest.Index {
-			latest = status.Mark
-		}
+		marks = append(marks, status.Mark)
 		if status.IsServing {
-			return latest, markCurrent
+			isServed = true
+			time.AfterFunc(peerTimeout, cancel)
 		}
 	}
-	return latest, outcome
+	if isServed {
+		outcome = markCurrent
+	}
+	return marks, outcome
 }

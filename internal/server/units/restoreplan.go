@@ -98,6 +98,10 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 		p.absent[id] = failure
 	case id != 0:
 		p.present[id] = unit
+		if recorded, _ := p.backup.GetUnit(id); recorded.CHAPUser != unit.CHAPUser || recorded.CHAPSecret != unit.CHAPSecret {
+			_, err := metadata.Execute(p.State, newHeader(), metadata.SetUnitCredentials{Unit: id, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})
+			return err
+		}
 	case p.isLaterTarget(unit.Unit, records):
 		return p.addLaterUnit(unit)
 	default:
@@ -217,7 +221,7 @@ func (p *planner) assessRisks() {
 		}
 	}
 	if paths := p.MissingPaths[0]; len(paths) > 0 {
-		const cause = "data was moved to a unit that is not in the backup; start that unit, and restore with a server configuration that lists it"
+		const cause = "data was moved to a unit that is not in the backup; start that unit, and restore with a server configuration that lists it, or with its --unit-url"
 		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, paths})
 	}
 	if len(p.UncertainPaths) > 0 {

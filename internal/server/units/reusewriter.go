@@ -16,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // A backup is usable until a reuse log has wrapped past it. To give each backup a
@@ -40,6 +41,15 @@ func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare
 		releasedShare := float64(backup.GetAge(now)) / float64(metadata.BackupProtectionTime) / 2
 		return float64(unit.ZeroingCount-backup.GetSequence(unit.ID)) >= float64(capacity)*(float64(share)+releasedShare)
 	})
+}
+
+// ageBackups counts the time for which the backups have been protected, until ctx ends.
+func (m *Manager) ageBackups(ctx context.Context) {
+	for wait.Sleep(ctx, metadata.BackupAgingInterval) {
+		if slices.ContainsFunc(m.leader.Clone().ListProtectedBackups(time.Now()), func(backup metadata.Backup) bool { return backup.AgeLimit != 0 }) {
+			_, _ = metastore.Propose(m.leader, metadata.AgeBackups{Elapsed: metadata.BackupAgingInterval}) // A failure only extends the protection.
+		}
+	}
 }
 
 // isZeroingPaced reports whether freed space of unit waits in order to keep a backup restorable.

@@ -18,6 +18,7 @@ func TestBudgetKeepsEveryBackupForADay(t *testing.T) {
 	var backupStarts []uint64
 	for range 4 * stepsPerDay {
 		now = now.Add(step)
+		mustExecute(t, state, metadata.AgeBackups{Elapsed: step})
 		_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now)}, metadata.RecordBackup{})
 		require.NoError(t, err)
 		backupStarts = append(backupStarts, unit.ZeroingCount)
@@ -32,5 +33,18 @@ func TestBudgetKeepsEveryBackupForADay(t *testing.T) {
 	}
 	if backupCount := len(state.ListProtectedBackups(now)); unit.ZeroingCount < 2*capacity || backupCount > 25 {
 		t.Fatalf("four days permitted %d records and left %d backups, expected at least %d and at most 25", unit.ZeroingCount, backupCount, 2*capacity)
+	}
+}
+
+func TestClockJumpEndsNoBackupProtection(t *testing.T) {
+	state := metadata.NewState()
+	mustExecute(t, state, metadata.RecordBackup{})
+	later := time.Unix(0, 0).Add(2 * metadata.BackupProtectionTime)
+	if backups := state.ListProtectedBackups(later); len(backups) != 1 || backups[0].GetAge(later) > metadata.BackupAgingInterval {
+		t.Fatalf("after a jump of the clock the protected backups are %+v, expected one that is new", backups)
+	}
+	mustExecute(t, state, metadata.AgeBackups{Elapsed: metadata.BackupProtectionTime})
+	if backups := state.ListProtectedBackups(later); len(backups) != 0 {
+		t.Fatalf("after %v the protected backups are %+v, expected none", metadata.BackupProtectionTime, backups)
 	}
 }

@@ -64,10 +64,15 @@ type inspection struct {
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.
 var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
 
-// BeginSurvey inspects the units of backup and those in configured. Unless it fails, the caller calls Close.
-func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configured []config.LogicalUnit) (*Survey, error) {
-	s := &Survey{backup: backup, term: backup.Term(), units: c.listCandidates(backup, configured)}
-	err := inspectUnits(ctx, s.units)
+// BeginSurvey inspects the units of backup, those in configured, and the third-party units in
+// urlsByName, which also overrides the backup's addresses and credentials. Unless it fails, the caller calls Close.
+func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configured []config.LogicalUnit, urlsByName map[string]string) (*Survey, error) {
+	units, err := applyUnitURLs(backup.ListUnits(), urlsByName)
+	if err != nil {
+		return nil, err
+	}
+	s := &Survey{backup: backup, term: backup.Term(), units: c.listCandidates(backup, units, configured)}
+	err = inspectUnits(ctx, s.units)
 	var readded []*surveyedUnit
 	for _, unit := range s.units {
 		if errors.Is(unit.failure, errAddedAgain) {
@@ -115,8 +120,7 @@ func inspectUnits(ctx context.Context, units []*surveyedUnit) error {
 	return group.Wait()
 }
 
-func (c Config) listCandidates(backup *metadata.State, configured []config.LogicalUnit) (candidates []*surveyedUnit) {
-	units := backup.ListUnits()
+func (c Config) listCandidates(backup *metadata.State, units []metadata.Unit, configured []config.LogicalUnit) (candidates []*surveyedUnit) {
 	configuredReplicas := map[string][]metadata.Replica{}
 	for _, settings := range configured {
 		for _, replica := range settings.Replicas {

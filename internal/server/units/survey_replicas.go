@@ -207,8 +207,23 @@ func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 	}
 }
 
+// readBlocks takes blocks that the newest replica cannot read from one that has had the same flushes.
 func (d *replicatedDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
-	return d.newest.client.ReadBlocks(ctx, control.ReadRequest{ProcessID: d.newest.status.ProcessID, Range: blocks})
+	data, err := d.newest.readBlocks(ctx, blocks)
+	for _, r := range d.replicas {
+		if err == nil || r == d.newest || r.failure != nil {
+			continue
+		}
+		own, newest := r.status.Mirror, d.newest.status.Mirror
+		if own.Epoch == newest.Epoch && !own.IsResynchronizing && (own.IsProvenCurrent || own.LocalFlushCounter >= newest.LocalFlushCounter) {
+			data, err = r.readBlocks(ctx, blocks)
+		}
+	}
+	return data, err
+}
+
+func (r *surveyedReplica) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
+	return r.client.ReadBlocks(ctx, control.ReadRequest{ProcessID: r.status.ProcessID, Range: blocks})
 }
 
 // takeOver leaves out the silent replicas, which the new leader switches when they return.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -22,12 +24,35 @@ type thirdPartyDevice struct {
 	isProbing  bool
 }
 
+// applyUnitURLs gives third-party units the portal and the credentials of their URL, and appends a later unit for every other URL.
+func applyUnitURLs(units []metadata.Unit, urlsByName map[string]string) ([]metadata.Unit, error) {
+	for _, name := range slices.Sorted(maps.Keys(urlsByName)) {
+		given, err := parseUnitURL(urlsByName[name])
+		if err != nil {
+			return nil, fmt.Errorf("unit %q: %w", name, err)
+		}
+		index := slices.IndexFunc(units, func(unit metadata.Unit) bool {
+			return unit.ThirdParty && unit.Name == name && unit.TargetName == given.TargetName && unit.LUN == given.LUN
+		})
+		if index >= 0 {
+			units[index].Replicas, units[index].CHAPUser, units[index].CHAPSecret = given.Replicas, given.CHAPUser, given.CHAPSecret
+		} else {
+			given.Name, given.Mirror = name, base.ReplicaSet{Epoch: 1}
+			units = append(units, given)
+		}
+	}
+	return units, nil
+}
+
 func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (found inspection, err error) {
 	session, err := d.logIn(ctx, d.backupTerm+metadata.RestoreTermGap/2, *unit, fenceInitiatorName) // No leader has this term.
 	if err != nil {
-		return found, err
+		return found, fmt.Errorf("%w (--unit-url gives it another address or secret)", err)
 	}
-	designator, _, err := readDesignator(ctx, session)
+	designator, isEUI64, err := readDesignator(ctx, session)
+	if unit.ID == 0 {
+		unit.Designator, unit.HasEUI64Designator = designator, isEUI64
+	}
 	if err == nil && !bytes.Equal(designator, unit.Designator) {
 		err = errors.New("its address leads to another logical unit")
 	}

@@ -1,0 +1,28 @@
+# A revert and one paused unit left the servers without a leader
+
+Found by a model tester of the open leads.
+
+## Symptom
+
+A reverted follower was elected while the leader was down and one unit paused for a second. Afterwards no server could lead, until a restore.
+
+## Cause
+
+Only the paused unit had the mark of the lost entries. The new leader does not wait for a silent unit, so it gave its own marks to the others, and no log had every mark.
+
+## Fix
+
+A reply that rests on the mark of one unit also waits for the mark of a second. The leader asks two others, and takes the first answer. A reverted leader then finds a mark that it lacks although one unit is silent.
+
+## Test
+
+`TestRevertedServerHealsBesideASilentUnit`.
+
+## Cost
+
+While a server is down or slow, a reply takes up to three swaps in parallel instead of one. If every other unit hangs or is slow, it waits up to 1.4 s for them.
+
+## Rejected, and remaining
+
+Swapping no unit while a server and a unit are both unheard would be complete, but one failed machine with a server and an unmirrored unit would then stop every image.
+The servers still stop if the unit and its witnesses are all silent at the election, or no witness answered the old leader.

@@ -1,0 +1,71 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// listServers returns the leader, and the two followers once they have its log.
+func (o operator) listServers() (leader, first, second *localcluster.Node) {
+	o.waitForFollowers()
+	index := slices.Index(o.Servers, o.GetLeader())
+	return o.Servers[index], o.Servers[(index+1)%3], o.Servers[(index+2)%3]
+}
+
+// The lost entries concern only the silent unit, so only its witness can show them to the reverted servers.
+func TestRevertedServerHealsBesideASilentUnit(t *testing.T) {
+	revertServerBesideUnit(t, "its log may be from before a revert", func(o operator) (endFault func()) {
+		require.NoError(t, o.Units[0].Pause())
+		return func() { require.NoError(t, o.Units[0].Resume()) }
+	})
+}
+
+func TestServerSavesItsStateBeforeItIsReplacedBesideAnEmptyUnit(t *testing.T) {
+	revertServerBesideUnit(t, "its log lacks committed entries", func(o operator) (endFault func()) {
+		mountDisk := o.copyDisk(o.Units[0])
+		o.eraseNodes(o.Units[0])
+		o.rebootNodes(o.Units[0])
+		return func() {
+			if !slices.ContainsFunc(o.Servers, func(server *localcluster.Node) bool {
+				paths, _ := filepath.Glob(filepath.Join(server.DataDirectory, "conflict-*.backup"))
+				return len(paths) > 0
+			}) {
+				t.Error("no server has saved its state")
+			}
+			mountDisk()
+			o.rebootNodes(o.Units[0])
+		}
+	})
+}
+
+// revertServerBesideUnit elects a reverted server during a fault of unit0, until the status has expectedReason.
+func revertServerBesideUnit(t *testing.T, expectedReason string, beginFault func(operator) (endFault func())) {
+	o, data := newOperator(t, testcluster.Options{UnitCount: 2}), generateData(1, mebibyte)
+	o.RunCLI("image", "create", "vm1", "--size", "1MiB")
+	o.RunCLI("image", "relocate", "vm1", "--to", "unit0")
+	leader, reverted, lagging := o.listServers()
+	lagging.Kill()
+	require.NoError(t, reverted.TakeSnapshot(t.Context()))
+	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1")
+	require.NoError(t, errors.Join(saveData(ctx, file, data, 0), file.Close(ctx)))
+
+	leader.Kill()
+	endFault := beginFault(o)
+	require.NoError(t, errors.Join(reverted.RevertToSnapshot(), reverted.Start(), lagging.Start()))
+	testcluster.WaitUntil(t, "the reverted servers know that they lack entries", func() bool {
+		_, err := o.TryCLI("status")
+		return strings.Contains(fmt.Sprint(err), expectedReason)
+	})
+	endFault()
+	o.startNodes(leader)
+	o.RequireHealthy()
+	requireImageContents(t, o.CLI, "vm1", data)
+}
