@@ -85,6 +85,8 @@ type Core struct {
 	// leadership is set while this server leads and has applied an entry of its term.
 	leadership *leadership
 	election   electionTimer
+	// storageLags is set while raft leads, which a hung disk may keep from becoming a leadership.
+	storageLags map[MemberID]storageLag
 	// round stamps a leader's messages. answeredRound is that of the last message from a leader.
 	round, answeredRound Round
 	conflict             conflict
@@ -187,8 +189,10 @@ func (c *Core) Tick() {
 	case c.raft == nil:
 	case c.raft.BasicStatus().RaftState == raft.StateLeader:
 		c.raft.Tick()
+		c.tickStorageLags()
 		c.tickLeadership()
 	default:
+		c.storageLags = nil
 		c.tickElection()
 	}
 }

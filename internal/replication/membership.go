@@ -249,7 +249,7 @@ func (c *Core) describeMembers() []MemberStatus {
 			if status := &statuses[index]; status.id() == MemberID(id) {
 				status.MatchIndex = progress.Match
 				status.IsCaughtUp = progress.State == tracker.StateReplicate &&
-					progress.Match+maxCaughtUpLag >= c.applied.Index &&
+					progress.Match+maxCaughtUpLag >= c.applied.Index && c.storageLags[status.id()].tickCount < maxFollowerLagTicks &&
 					c.leadership.silentTicks[status.id()] < quorumTimeoutTicks
 			}
 		}

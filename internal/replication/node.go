@@ -277,8 +277,14 @@ func (n *Node) saveSnapshot(task *SnapshotTask) error {
 
 func (n *Node) startSnapshotTransfer(ctx context.Context, message Message) {
 	n.tasks.Go(func() error {
-		isDelivered := n.transport.sendSnapshot(ctx, message)
-		n.postAction(func() { n.core.ReportSnapshotSent(message.To, isDelivered) })
+		mark, _ := IdentifySnapshot(message.Raft.GetSnapshot()) // The Core has encoded or decoded it.
+		err := n.transport.sendSnapshot(ctx, message, mark)
+		n.postAction(func() {
+			if errors.Is(err, errSnapshotDamaged) {
+				n.core.ReportSnapshotDamaged(mark)
+			}
+			n.core.ReportSnapshotSent(message.To, err == nil)
+		})
 		return nil
 	})
 }

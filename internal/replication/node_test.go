@@ -230,3 +230,34 @@ func TestInvalidConnectionIsClosed(t *testing.T) {
 	}
 	c.commitCommands(1)
 }
+
+func TestLeaderReplacesADamagedSnapshot(t *testing.T) {
+	t.Parallel()
+	for name, damageFile := range map[string]func(path string) error{
+		"Missing": os.Remove,
+		"Corrupt": func(path string) error {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			content[len(content)-1] ^= 1
+			return os.WriteFile(path, content, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			commands := c.commitCommands(3)
+			c.waitForConvergence(commands)
+			for _, s := range c.servers {
+				paths, err := filepath.Glob(s.config.DataDirectory + "/snapshots/*.snapshot")
+				c.checkError(err)
+				c.checkError(damageFile(slices.Max(paths)))
+			}
+			follower := c.selectFollower()
+			follower.stop()
+			c.removeDirectories(follower.config.DataDirectory)
+			c.startServers(follower)
+			c.waitForConvergence(commands)
+		})
+	}
+}

@@ -125,14 +125,20 @@ func (c *Core) tickRecovery() {
 
 // ListPeers returns every other server that a Message may be addressed to,
 // unless it answers one. Configured addresses override replicated ones.
-func (c *Core) ListPeers() (peers []Member) {
-	for _, record := range c.members {
-		peers = append(peers, record.Member)
-	}
+func (c *Core) ListPeers() []Member {
 	if c.isPollingPeers() {
-		peers = append(peers, c.surveyReplies().latest.Voters...)
+		return c.listKnownPeers(c.surveyReplies().latest.Voters)
 	}
-	return newInitialMembership(append(peers, c.config.Peers...)).withoutMember(c.id).listVoters()
+	return c.listKnownPeers(nil)
+}
+
+// listKnownPeers returns the other servers among the members, reportedVoters and the configured peers.
+func (c *Core) listKnownPeers(reportedVoters []Member) []Member {
+	var members []Member
+	for _, record := range slices.Concat(c.submitted.members, c.members) {
+		members = append(members, record.Member)
+	}
+	return newInitialMembership(slices.Concat(members, reportedVoters, c.config.Peers)).withoutMember(c.id).listVoters()
 }
 
 func (m membership) listVoters() (voters []Member) {
@@ -246,6 +252,14 @@ func (c *Core) surveyReplies() recoverySurvey {
 			survey.lostDataNames = append(survey.lostDataNames, voter.Name)
 		default:
 			survey.addVoter(voter.Name, reply)
+		}
+	}
+	if survey.intactCount == 0 && len(survey.silentNames) == 0 {
+		// No other voter can report a later membership, so any known server may have become a voter.
+		for _, peer := range c.listKnownPeers(nil) {
+			if _, hasReplied := replies[peer.id()]; !hasReplied {
+				survey.silentNames = append(survey.silentNames, peer.Name)
+			}
 		}
 	}
 	return survey

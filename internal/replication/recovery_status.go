@@ -11,7 +11,7 @@ type RecoveryStatus struct {
 	LastEntry EntryID `json:"last_entry"`
 	// HasLostData reports that this server's disk is empty, or known to be old.
 	HasLostData bool `json:"has_lost_data"`
-	// SilentNames are the other voters that have not answered, and EmptyNames
+	// SilentNames are the other possible voters that have not answered, and EmptyNames
 	// those whose disks are empty, known to be old, or of another history.
 	SilentNames []string `json:"silent_names,omitempty"`
 	EmptyNames  []string `json:"empty_names,omitempty"`

@@ -79,7 +79,7 @@ type MemberStatus struct {
 	Member
 	IsVoter    bool   `json:"is_voter"`
 	MatchIndex uint64 `json:"match_index"`
-	// IsCaughtUp reports that the member answers and follows the end of the log.
+	// IsCaughtUp reports that the member answers, and that its disk follows the end of the log.
 	IsCaughtUp bool `json:"is_caught_up"`
 }
 

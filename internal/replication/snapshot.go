@@ -35,6 +35,7 @@ type snapshotSchedule struct {
 	workTime           time.Duration // Spent since the last snapshot.
 	snapshotBytes      uint64
 	isSnapshotRequired bool // The last snapshot predates a member that needs it.
+	isSnapshotDamaged  bool // The last snapshot's state is unreadable. One at the same index replaces it.
 	isSnapshotRunning  bool
 }
 
@@ -43,7 +44,8 @@ func (c *Core) AddWorkTime(duration time.Duration) { c.workTime += duration }
 
 func (c *Core) startSnapshotIfDue() {
 	isDue := c.isSnapshotRequired || c.workTime >= maxReplayTime || c.logBytes >= max(c.config.SnapshotLogBytes, c.snapshotBytes/4)
-	if isDue && c.raft != nil && !c.isSnapshotRunning && c.applied.Index > c.submitted.snapshotIndex {
+	isDue = isDue && c.applied.Index > c.submitted.snapshotIndex || c.isSnapshotDamaged && c.applied.Index >= c.submitted.snapshotIndex
+	if isDue && c.raft != nil && !c.isSnapshotRunning {
 		snapshot, chain := newSnapshot(c.applied, c.members), c.selectRetainedLinks(c.applied.Index, c.applied.Index)
 		snapshot.Data = chain.appendTo(snapshot.Data)
 		c.startSnapshot(&Write{Snapshot: snapshot, MustSync: true})
@@ -51,7 +53,7 @@ func (c *Core) startSnapshotIfDue() {
 }
 
 func (c *Core) startSnapshot(write *Write) {
-	c.logBytes, c.workTime, c.isSnapshotRunning = 0, 0, true
+	c.logBytes, c.workTime, c.isSnapshotDamaged, c.isSnapshotRunning = 0, 0, false, true
 	mark := c.submitted.chain.getMark(write.Snapshot.GetMetadata().GetIndex())
 	c.output.Snapshot = &SnapshotTask{Mark: mark, State: c.config.StateMachine.Snapshot(), write: write}
 }
@@ -78,6 +80,13 @@ func (c *Core) ReportSnapshotSent(recipient MemberID, isDelivered bool) {
 	}
 	if c.raft != nil {
 		c.raft.ReportSnapshot(uint64(recipient), status)
+	}
+}
+
+// ReportSnapshotDamaged reports that the state saved under mark is missing or corrupt.
+func (c *Core) ReportSnapshotDamaged(mark base.Mark) {
+	if mark.Index == c.submitted.snapshotIndex && !c.isSnapshotRunning {
+		c.isSnapshotDamaged = true
 	}
 }
 

@@ -89,14 +89,17 @@ func (s snapshotStore) createFile(mark base.Mark, write func(io.Writer) error) e
 	return file.Commit()
 }
 
-func (s snapshotStore) openFile(mark base.Mark) (file *os.File, size int64, err error) {
+func (s snapshotStore) openVerifiedFile(mark base.Mark) (file *os.File, size int64, err error) {
 	file, err = os.Open(filepath.Join(s.directory, formatSnapshotName(mark)))
 	if err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
+	if err == nil {
+		err = verifySnapshot(file, info.Size())
+	}
 	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+		return nil, 0, errors.Join(fmt.Errorf("verify %s: %w", file.Name(), err), file.Close())
 	}
 	return file, info.Size(), nil
 }
@@ -126,12 +129,9 @@ func (s snapshotStore) receiveFile(mark base.Mark, source io.Reader, size int64)
 
 // openState verifies the whole file first, so that a state machine never decodes corrupt input.
 func (s snapshotStore) openState(mark base.Mark) (io.ReadCloser, error) {
-	file, size, err := s.openFile(mark)
+	file, size, err := s.openVerifiedFile(mark)
 	if err != nil {
 		return nil, err
-	}
-	if err := verifySnapshot(file, size); err != nil {
-		return nil, errors.Join(fmt.Errorf("verify %s: %w", file.Name(), err), file.Close())
 	}
 	state := io.NewSectionReader(file, int64(len(snapshotMagic)), computeStateSize(size))
 	return struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -156,19 +157,23 @@ func (t *transport) streamMessages(ctx context.Context, message Message, queue c
 	})
 }
 
-var errSnapshotStored = errors.New("the recipient has stored the snapshot")
+var (
+	errSnapshotStored  = errors.New("the recipient has stored the snapshot")
+	errSnapshotDamaged = errors.New("the snapshot file is unreadable")
+)
 
-// sendSnapshot sends a raft snapshot message with its file, and reports whether the recipient stored it.
-func (t *transport) sendSnapshot(ctx context.Context, message Message) bool {
-	mark, _ := IdentifySnapshot(message.Raft.GetSnapshot()) // The Core has encoded or decoded it.
-	file, size, err := t.snapshots.openFile(mark)
-	if err == nil {
+// sendSnapshot sends a raft snapshot message with the file of mark, and returns nil once the recipient has stored it.
+func (t *transport) sendSnapshot(ctx context.Context, message Message, mark base.Mark) error {
+	file, size, err := t.snapshots.openVerifiedFile(mark)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errSnapshotDamaged, err)
+	} else {
 		defer func() { _ = file.Close() }()
 		err = t.withConnection(ctx, message.To, t.newGreeting(message, size), func(ctx context.Context, writer *bufio.Writer) error {
 			if err := writeMessage(writer, message); err != nil {
 				return err
 			}
-			_, err := io.Copy(writer, file)
+			_, err := io.Copy(writer, io.NewSectionReader(file, 0, size))
 			if err := errors.Join(err, writer.Flush()); err != nil {
 				return err
 			}
@@ -179,10 +184,10 @@ func (t *transport) sendSnapshot(ctx context.Context, message Message) bool {
 	logger := t.config.Logger.With("server", t.findMember(message.To).Name, "index", mark.Index, "bytes", size)
 	if !errors.Is(err, errSnapshotStored) {
 		logger.Warn("cannot send a snapshot", "error", err)
-		return false
+		return err
 	}
 	logger.Info("sent a snapshot")
-	return true
+	return nil
 }
 
 func (t *transport) findMember(id MemberID) Member {

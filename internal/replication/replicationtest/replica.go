@@ -72,11 +72,17 @@ func NewReplica(name string, peerNames []string, seed uint64, newStateMachine fu
 		SnapshotLogBytes: defaultSnapshotLogBytes, name: name, newStateMachine: newStateMachine,
 		random: rand.New(rand.NewPCG(seed, uint64(replication.NewMemberID(name)))),
 	}
+	r.SetPeers(peerNames...)
+	r.ReplaceDisk(Disk{})
+	return r
+}
+
+// SetPeers replaces the configured peers at the next Start.
+func (r *Replica) SetPeers(peerNames ...string) {
+	r.peers = nil
 	for _, peerName := range peerNames {
 		r.peers = append(r.peers, replication.Member{Name: peerName, RaftAddress: peerName})
 	}
-	r.ReplaceDisk(Disk{})
-	return r
 }
 
 // Name returns the name of the server.
