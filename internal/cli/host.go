@@ -45,7 +45,7 @@ func newHostAddCommand() *cobra.Command {
 		Short: "Allow a stock NFS client to mount",
 		Long: `Admits cleartext NFS from the given addresses, as the host NAME. With
 --initiator-name the host also gets layouts, and the command prints its CHAP
-credentials as lines for /etc/iscsi/iscsid.conf.
+credentials and timeouts as lines for /etc/iscsi/iscsid.conf.
 
 A host that runs the agent is not added this way: its certificate admits it.`,
 		Example: "  fencefs host add backup0 --address 192.0.2.7 --initiator-name iqn.1993-08.org.debian:01:backup0",
@@ -88,6 +88,10 @@ func printCHAPCredentials(t *table, credentials admin.CHAPCredentials) {
 		t.addRow("node.session.auth.authmethod = CHAP")
 		t.addRow("node.session.auth.username = " + credentials.Name)
 		t.addRow("node.session.auth.password = " + credentials.Secret)
+		// Linux sends I/O through the server only once the session has failed, by default after 120 s.
+		t.addRow("node.session.timeo.replacement_timeout = 5")
+		t.addRow("node.conn[0].timeo.noop_out_interval = 5")
+		t.addRow("node.conn[0].timeo.noop_out_timeout = 5")
 	}
 }
 

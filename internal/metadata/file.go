@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -154,7 +155,7 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	if err := s.checkAttributeChange(file, c.Attributes); err != nil {
+	if err := cmp.Or(s.checkImageGrowth(file, c), s.checkAttributeChange(file, c.Attributes)); err != nil {
 		return file, err
 	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {

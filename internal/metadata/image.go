@@ -135,6 +135,24 @@ func (c ResizeImage) apply(s *State) (File, error) {
 	return file, checkFileSize(c.Size)
 }
 
+// checkImageGrowth refuses a SETATTR that grows an image for a client that may not write it.
+func (s *State) checkImageGrowth(file File, c SetAttributes) error {
+	isGrowth := c.Attributes.Size != nil && *c.Attributes.Size > file.Size
+	if !isGrowth || !file.IsImage || c.Client == 0 || s.GetClusterVersion() < base.ClusterVersion3 {
+		return nil
+	}
+	ownership := s.GetOwnership(file.ID)
+	if c.Attachment != 0 {
+		return ownership.checkWrite(c.Requester, Answers{})
+	}
+	for _, member := range ownership.ListAttachments(Role.MayRunGuest) { // truncate(2) has no open.
+		if member.Client != c.Client {
+			return ownership.newLiveMemberError(member)
+		}
+	}
+	return ownership.CheckPin(s.getClientHost(c.Client))
+}
+
 // CheckNotInUse fails with ErrInUse, naming the host, if file is attached or open.
 func (s *State) CheckNotInUse(file File) error {
 	if err := s.checkDetached(file); err != nil {

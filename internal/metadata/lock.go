@@ -105,6 +105,14 @@ func (c LockRange) findOrCreateState(s *State) (lockState, error) {
 	return lockState{StateID: id, File: c.File, Client: c.Client, Owner: c.Owner, Open: c.StateID.Number}, err
 }
 
+// GetLockOwner returns the lock-owner that command names, directly or by its stateid.
+func (s *State) GetLockOwner(command LockRange) string {
+	if state, found := s.locks.Get(command.File, command.StateID.Number); found {
+		return state.Owner
+	}
+	return command.Owner
+}
+
 // UnlockRange is LOCKU (RFC 8881 §18.12). It returns the lock stateid.
 type UnlockRange struct {
 	Client  base.ClientID

@@ -147,7 +147,7 @@ func (s *State) advanceIdentifiers(highestKey base.Key) {
 	firstOfTerm := uint64(s.last.Term) * (restoreIdentifierGap / RestoreTermGap)
 	s.last.File = max(s.last.File+restoreIdentifierGap, base.FileID(firstOfTerm))
 	s.last.Relocation = firstRelocationNumber + firstOfTerm
-	s.last.Client += restoreIdentifierGap
+	s.last.Client = max(s.last.Client+restoreIdentifierGap, base.ClientID(firstOfTerm))
 	s.last.Session += restoreIdentifierGap
 	s.last.State += restoreIdentifierGap
 	s.last.Attachment += restoreIdentifierGap

@@ -118,3 +118,18 @@ func TestStockHandlesSurviveAnUpgradeButNoNewHistory(t *testing.T) {
 	}
 	requireEqual(f, "root", f.GetStockHandleID(RootID), RootID)
 }
+
+func TestStockClientCannotGrowAnImageThatAnotherHolds(t *testing.T) {
+	f := newFixture(t, 1)
+	client, image := f.connectStock(1), f.createImage("image")
+	newGrowth := func(attachment base.AttachmentID) SetAttributes {
+		return SetAttributes{Requester: Requester{Client: client.ID, Attachment: attachment}, File: image, Attributes: Attributes{Size: new(f.mustGetFile(image).Size + 1)}}
+	}
+	mustApply(f, newGrowth(0))
+	mustApply(f, newStockOpen(client, image, false))
+	attachment := f.findClientAttachment(client.ID, image)
+	mustApply(f, newGrowth(attachment))
+	mustApply(f, OpenAttachment{Client: f.connectNative("host0").ID, File: image, Intent: Intent{IsGuest: true}})
+	requireError(f, newGrowth(0), ErrLiveMember)
+	requireError(f, newGrowth(attachment), ErrOwnershipLost)
+}

@@ -91,6 +91,8 @@ func TestStockHostIsAdmittedByAddress(t *testing.T) {
 	if len(login.Secret) < 12 {
 		t.Fatalf("the CHAP secret has %d bytes", len(login.Secret))
 	}
+	settings := cluster.RunCLI("host", "add", "kernel0", "--address", "127.0.0.1", "--initiator-name", "iqn.2027-01.test:kernel0")
+	requireText(t, settings, "node.session.timeo.replacement_timeout = 5")
 	requireText(t, cluster.RunCLI("host", "list"), "kernel0 stock 127.0.0.1/32 offline")
 	requireFailure(t, cluster.CLI, `overlap 127.0.0.1/32 of host "kernel0"`, "host", "add", "kernel1", "--address", "127.0.0.0/8")
 	requireFailure(t, cluster.CLI, "is invalid", "host", "add", "kernel1", "--address", "kernel1.example")

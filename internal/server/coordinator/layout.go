@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // GetLayout grants a layout. A write layout waits, in order, until the
@@ -32,6 +33,9 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 		grant, err = c.attemptGrant(a, command)
 		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict && kind == accessReadLayout {
 			return fmt.Errorf("%w: file %d, offset %d", ErrHasWriter, command.File, command.Required.Start)
+		}
+		if length := command.Required.Length(); length > units.ZeroedReserve && errors.Is(err, metadata.ErrZeroingPending) {
+			return fmt.Errorf("%w: minimum length %d exceeds the %d bytes that a unit zeroes ahead", metadata.ErrTooManyExtents, length, uint64(units.ZeroedReserve))
 		}
 		return err
 	}

@@ -34,6 +34,8 @@ type backChannel struct {
 	// conns is in ascending order of preference. The one bound last need not be
 	// live, because a request from a connection that the client has abandoned can run late.
 	conns []*oncrpc.Conn
+	// foreConns are the connections that the client has bound to the fore channel only.
+	foreConns []*oncrpc.Conn
 }
 
 // callbackSlot belongs to the callback that took it from freeSlots.
@@ -60,7 +62,25 @@ func newBackChannel(id metadata.SessionID, parameters sessionParameters) *backCh
 func (b *backChannel) bind(conn *oncrpc.Conn) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.conns = append(slices.DeleteFunc(b.conns, func(bound *oncrpc.Conn) bool { return bound == conn || bound.Err() != nil }), conn)
+	b.conns = appendConnection(b.conns, conn)
+}
+
+func (b *backChannel) excludeConnection(conn *oncrpc.Conn) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.foreConns = appendConnection(b.foreConns, conn)
+}
+
+// appendConnection moves conn to the end of conns, and removes the closed ones.
+func appendConnection(conns []*oncrpc.Conn, conn *oncrpc.Conn) []*oncrpc.Conn {
+	return append(slices.DeleteFunc(conns, func(bound *oncrpc.Conn) bool { return bound == conn || bound.Err() != nil }), conn)
+}
+
+// isUnassigned reports whether the client has bound conn to neither channel.
+func (b *backChannel) isUnassigned(conn *oncrpc.Conn) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !slices.Contains(b.conns, conn) && !slices.Contains(b.foreConns, conn)
 }
 
 func (b *backChannel) isBound(conn *oncrpc.Conn) bool {

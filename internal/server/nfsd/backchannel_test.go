@@ -77,3 +77,14 @@ func TestSequenceReportsALostBackChannel(t *testing.T) {
 	c.send(nfsv4.NFS4_OK, newBindConnection(c, nfsv4.CDFC4_FORE_OR_BOTH))
 	expectEqual(t, "flags with its own", getStatusFlags(c.run()), 0)
 }
+
+func TestSequenceOnANewConnectionAsksForABinding(t *testing.T) {
+	server := startTestServer(t)
+	c := mount(t, server.address)
+	for _, direction := range []nfsv4.ChannelDirFromClient4{nfsv4.CDFC4_FORE_OR_BOTH, nfsv4.CDFC4_FORE} {
+		c.attach(dialFrom(t, "127.0.0.1", server.address)) // The previous connection stays open.
+		expectEqual(t, "flags before the binding", getStatusFlags(c.run()), nfsv4.SEQ4_STATUS_CB_PATH_DOWN|nfsv4.SEQ4_STATUS_CB_PATH_DOWN_SESSION)
+		c.send(nfsv4.NFS4_OK, newBindConnection(c, direction))
+		expectEqual(t, "flags after it", getStatusFlags(c.run()), 0)
+	}
+}

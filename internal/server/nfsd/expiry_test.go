@@ -1,6 +1,7 @@
 package nfsd
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,8 +9,10 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func applyCommand[R any](server *testServer, command metadata.Command[R]) R {
@@ -61,4 +64,44 @@ func TestFilehandleOfAnotherHistoryIsStale(t *testing.T) {
 	c.run(putFilehandle, newGetAttributes(nil))
 	server.config.Store.BeginHistory(base.History{ID: 0xfedc_ba98_7654})
 	c.expect(nfsv4.NFS4ERR_STALE, putFilehandle, newGetAttributes(nil))
+}
+
+func TestBlockedDrainDelaysNoLeaseRenewal(t *testing.T) {
+	server := startTestServer(t)
+	c, current := mount(t, server.address), server.getTerm()
+	deleted := current.findLoadedSession(c.sequence.SaSessionid)
+	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
+	require.NoError(t, deleted.runOperation(func() error {
+		var hasReturned atomic.Bool
+		go func() {
+			current.maintainSessions()
+			hasReturned.Store(true)
+		}()
+		testcluster.WaitUntil(t, "maintainSessions returns while an operation of a deleted session runs", hasReturned.Load)
+		return nil
+	}))
+	testcluster.WaitUntil(t, "the session is unloaded", func() bool { return current.findLoadedSession(deleted.id) == nil })
+}
+
+func TestClientWithoutHistoryCannotRejoinAfterARestore(t *testing.T) {
+	server := startTestServer(t)
+	dialNatively := func() *testClient {
+		c := dialWithCertificate(t, server, "host0")
+		_, err := c.conn.Call(t.Context(), oncrpc.Procedure{Program: 1, Version: 1, Number: 1}, nil)
+		require.NoError(t, err)
+		c.startSession(nil)
+		return c
+	}
+	c := dialNatively()
+	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
+	c.expect(nfsv4.NFS4ERR_BADSESSION)
+	c.startSession(nil)
+
+	server.config.Store.View(func(state *metadata.State) { // No request is running.
+		_, err := state.PrepareRestore(metadata.RestoreInput{Term: metadata.RestoreTermGap})
+		require.NoError(t, err)
+	})
+	c.expect(nfsv4.NFS4ERR_BADSESSION)
+	c.send(nfsv4.NFS4ERR_ACCESS, newExchangeID(c.getOwner(), 0))
+	dialNatively()
 }

@@ -67,9 +67,12 @@ func (c *compound) getDeviceInfo(arguments *nfsv4.Getdeviceinfo4args) error {
 
 // getLayout is LAYOUTGET (RFC 8881 §18.43). In place of a fatal status, a stock
 // client is sent to READ or WRITE, whose status does reach the application.
+//
+// So is one with a recall outstanding. Linux would repeat the request while it holds the lock
+// of a folio, which I/O under the recalled layout may need in order to complete.
 func (c *compound) getLayout(arguments *nfsv4.Layoutget4args) error {
 	err := c.grantLayout(arguments)
-	if c.client.Stock && isFatalToLinux(err) {
+	if c.client.Stock && (isFatalToLinux(err) || getStatus(err) == nfsv4.NFS4ERR_RECALLCONFLICT) {
 		return nfs.Error(nfsv4.NFS4ERR_BADLAYOUT)
 	}
 	return err

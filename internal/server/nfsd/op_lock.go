@@ -13,7 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 )
 
-// lockRange is LOCK (RFC 8881 §18.10). A blocking lock is denied like any other, and the client polls.
+// lockRange is LOCK (RFC 8881 §18.10). A blocking lock is denied like any other, and its client is told when to repeat it.
 func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 	lock, err := c.parseLock(arguments.Locktype, arguments.Offset, arguments.Length)
 	if err := cmp.Or(err, c.checkReclaim(arguments.Reclaim)); err != nil {
@@ -28,7 +28,7 @@ func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 	case *nfsv4.Locker4_FALSE:
 		command.StateID = c.getStateID(locker.LockOwner.LockStateid)
 	}
-	return c.overrideLapsedHolders(func() error {
+	err = c.overrideLapsedHolders(func() error {
 		id, err := proposeChecked(c, &command, func(state *metadata.State) error {
 			if info, _ := state.ResolveStateID(command.Client, command.StateID); info.Kind != expectedKind {
 				return metadata.ErrBadStateID // RFC 8881 §8.2.4.
@@ -40,6 +40,15 @@ func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 		}
 		return err
 	})
+	if _, isDenied := findDenyingClient(err); isDenied && arguments.Locktype >= nfsv4.READW_LT {
+		c.coordinator.View(func(state *metadata.State) { lock.Owner = state.GetLockOwner(command) })
+		waiter := lockWaiter{lock, c.peer.Host}
+		c.lockWaiters.addWaiter(command.File, waiter)
+		c.notifyLockWaiter(command.File, waiter) // The conflict may have ended since the denial.
+	} else if err == nil && !lock.Exclusive {
+		c.notifyLockWaiters(command.File) // It may have replaced an exclusive lock.
+	}
+	return err
 }
 
 // testLock is LOCKT (RFC 8881 §18.11).
@@ -63,8 +72,17 @@ func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
 	id, err := propose(c, metadata.UnlockRange{
 		Client: lock.Client, File: c.current.file, StateID: c.getStateID(arguments.LockStateid), Range: lock.Range,
 	})
+	c.notifyLockWaiters(c.current.file)
 	c.returnStateID(id)
 	return err
+}
+
+// findDenyingClient returns the client whose lock caused err.
+func findDenyingClient(err error) (client base.ClientID, isDenied bool) {
+	if denied, isDenied := errors.AsType[*metadata.LockDeniedError](err); isDenied {
+		return denied.Lock.Client, true
+	}
+	return 0, false
 }
 
 // overrideLapsedHolders repeats attempt while the lock that denies it belongs to a
@@ -72,8 +90,7 @@ func (c *compound) unlockRange(arguments *nfsv4.Locku4args) error {
 func (c *compound) overrideLapsedHolders(attempt func() error) error {
 	for {
 		err := attempt()
-		denied, isDenied := errors.AsType[*metadata.LockDeniedError](err)
-		if !isDenied || !c.coordinator.ExpireLapsedLocks(denied.Lock.Client, c.current.file) {
+		if holder, isDenied := findDenyingClient(err); !isDenied || !c.coordinator.ExpireLapsedLocks(holder, c.current.file) {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func (c *compound) openFile(arguments *nfsv4.Open4args) error {
 		}
 	}
 	c.encodeChangeInfo(result.Directory)
-	c.results.PutUint32(nfsv4.OPEN4_RESULT_LOCKTYPE_POSIX | nfsv4.OPEN4_RESULT_PRESERVE_UNLINKED)
+	c.results.PutUint32(nfsv4.OPEN4_RESULT_LOCKTYPE_POSIX | nfsv4.OPEN4_RESULT_PRESERVE_UNLINKED | nfsv4.OPEN4_RESULT_MAY_NOTIFY_LOCK)
 	c.results.PutUint32s(attributeMask)
 	c.refuseDelegation(arguments.ShareAccess & delegationRequestBits)
 	return nil
@@ -220,6 +220,7 @@ func (c *compound) downgradeOpen(arguments *nfsv4.OpenDowngrade4args) (err error
 // closeFile is CLOSE (RFC 8881 §18.2).
 func (c *compound) closeFile(arguments *nfsv4.Close4args) error {
 	_, err := propose(c, metadata.CloseFile{Client: c.client.ID, File: c.current.file, StateID: c.getExactStateID(arguments.OpenStateid)})
+	c.notifyLockWaiters(c.current.file)
 	c.current.stateID = metadata.StateID{}
 	c.encodeStateID(invalidStateID)
 	return err

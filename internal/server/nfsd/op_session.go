@@ -3,6 +3,7 @@ package nfsd
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -72,6 +73,9 @@ func (c *compound) findOwnSession(id metadata.SessionID) (*session, metadata.Cli
 	var client metadata.Client
 	err := c.view(func(state *metadata.State) (err error) {
 		if client, err = c.getOwnClient(state, id.Client()); err != nil {
+			if state.IsForeignClientID(id.Client()) {
+				c.peer.hasForeignSession.Store(true)
+			}
 			return metadata.ErrBadSession
 		}
 		record, err = state.GetSession(id)
@@ -140,15 +144,18 @@ func (c *compound) checkRequest() error {
 // getStatusFlags returns sr_status_flags. A new leader does not know the
 // sequence numbers of an inherited back channel. A native client ignores them;
 // a stock client replaces the session, and keeps its opens, locks and layouts.
+//
+// Linux binds a new connection only when it is told to. Its old one may look open
+// indefinitely, if the machine at the mount address has failed.
 func (c *compound) getStatusFlags() uint32 {
 	switch channel := c.session.backChannel; {
 	case !channel.isRequested:
 		return 0
 	case c.session.isInherited && c.client.Stock:
 		return nfsv4.SEQ4_STATUS_BACKCHANNEL_FAULT
-	case channel.isConnected():
+	case channel.isConnected() && (!c.client.Stock || !channel.isUnassigned(c.request.Conn)):
 		return 0
-	case findCallbackSession(c.listLoadedSessions(c.client.ID)) != nil:
+	case findCallbackSession(slices.DeleteFunc(c.listLoadedSessions(c.client.ID), func(other *session) bool { return other == c.session })) != nil:
 		return nfsv4.SEQ4_STATUS_CB_PATH_DOWN_SESSION
 	default:
 		return nfsv4.SEQ4_STATUS_CB_PATH_DOWN_SESSION | nfsv4.SEQ4_STATUS_CB_PATH_DOWN
@@ -171,6 +178,7 @@ func (c *compound) bindConnection(arguments *nfsv4.BindConnToSession4args) error
 		if bound.backChannel.isBound(c.request.Conn) {
 			return fmt.Errorf("%w: the connection cannot leave the back channel", metadata.ErrInvalid)
 		}
+		bound.backChannel.excludeConnection(c.request.Conn)
 		direction = nfsv4.CDFS4_FORE
 	case nfsv4.CDFC4_BACK:
 		direction = nfsv4.CDFS4_BACK

@@ -112,6 +112,7 @@ func (s *Server) Lead(leader *coordinator.Coordinator) {
 	defer s.endTerm()
 	pollUntil(leader.Context().Done(), leader.LeaseTime()/2, func() bool {
 		t.maintainSessions()
+		t.notifyLockWaiters(t.lockWaiters.listFiles()...) // A lock also ends with its client or lease.
 		return false
 	})
 }

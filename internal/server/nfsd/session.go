@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -27,7 +28,8 @@ type session struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	// operations is held for reading by each running operation on a file.
-	operations sync.RWMutex
+	operations  sync.RWMutex
+	isUnloading atomic.Bool
 
 	mutex sync.Mutex
 	slots map[uint32]*slot // The slots used in this term.

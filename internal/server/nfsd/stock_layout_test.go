@@ -86,8 +86,22 @@ func TestLayoutsEndAtTheSizeThatTheClientMayHaveCached(t *testing.T) {
 	open = c.openFile(0)
 	expectLayoutEnd(3 * base.BlockSize)
 
+	appender.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 4*base.BlockSize))
 	appender.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 2*base.BlockSize), newWrite(anonymousStateID, 2*base.BlockSize, strings.Repeat("b", 3*base.BlockSize)))
 	expectLayoutEnd(2 * base.BlockSize)
 	c.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 4*base.BlockSize))
 	expectLayoutEnd(4 * base.BlockSize)
+}
+
+func TestRecalledStockClientIsSentThroughTheServer(t *testing.T) {
+	_, address := startCluster(t)
+	holder, writer := mount(t, address), mount(t, address)
+	_, grant := holder.acquireLayout()
+	outcome := writer.startWrite("new")
+	<-holder.callbacks
+	for _, mode := range []nfsv4.Layoutiomode4{nfsv4.LAYOUTIOMODE4_READ, nfsv4.LAYOUTIOMODE4_RW} {
+		holder.expect(nfsv4.NFS4ERR_BADLAYOUT, newLookup("file"), newLayoutGet(grant.LogrStateid, func(a *nfsv4.Layoutget4args) { a.LogaIomode = mode }))
+	}
+	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	require.NoError(t, <-outcome)
 }

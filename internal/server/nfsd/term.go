@@ -33,13 +33,14 @@ func newTermScope() *termScope {
 type term struct {
 	*Server
 	coordinator *coordinator.Coordinator
+	lockWaiters *lockWaiters
 
 	mutex        sync.Mutex
 	sessionsByID map[metadata.SessionID]*session // The sessions used in this term.
 }
 
 func (s *Server) beginTerm(leader *coordinator.Coordinator) *term {
-	t := &term{Server: s, coordinator: leader, sessionsByID: map[metadata.SessionID]*session{}}
+	t := &term{Server: s, coordinator: leader, lockWaiters: newLockWaiters(), sessionsByID: map[metadata.SessionID]*session{}}
 	s.scope.Load().term.Store(t)
 	return t
 }
@@ -93,11 +94,15 @@ func (t *term) loadSession(record metadata.Session, isInherited bool) (*session,
 	return loaded, nil
 }
 
+func (t *term) isSessionDeleted(id metadata.SessionID) bool {
+	_, err := coordinator.Query(t.coordinator, func(state *metadata.State) (metadata.Session, error) { return state.GetSession(id) })
+	return err != nil
+}
+
 // unloadIfDeleted drains and unloads a session whose replicated record is gone.
 func (t *term) unloadIfDeleted(id metadata.SessionID) {
-	_, err := coordinator.Query(t.coordinator, func(state *metadata.State) (metadata.Session, error) { return state.GetSession(id) })
-	loaded := t.findLoadedSession(id)
-	if err == nil || loaded == nil {
+	isDeleted, loaded := t.isSessionDeleted(id), t.findLoadedSession(id)
+	if !isDeleted || loaded == nil {
 		return
 	}
 	loaded.drain()
@@ -116,8 +121,9 @@ func (t *term) maintainSessions() {
 		if loaded.isHoldingLease() {
 			t.coordinator.RenewLease(loaded.id.Client())
 		}
-	}
-	for _, loaded := range sessions { // Separately, because draining a session can block.
-		t.unloadIfDeleted(loaded.id)
+		// A drain waits for the session's I/O, which must not delay the next renewals.
+		if t.isSessionDeleted(loaded.id) && !loaded.isUnloading.Swap(true) {
+			go t.unloadIfDeleted(loaded.id)
+		}
 	}
 }

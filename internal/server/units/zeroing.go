@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// zeroedReserve is the allocatable space that a unit keeps ahead of demand.
-	zeroedReserve = 4 << 30
+	// ZeroedReserve is the allocatable space that a unit keeps ahead of demand.
+	ZeroedReserve = 4 << 30
 	// contiguousReserve keeps small freed fragments from making up the whole reserve, and so every new extent.
 	contiguousReserve = 256 << 20
 	// maxZeroingBytes bounds one batch, so that mediated I/O never queues behind much of it.
@@ -70,7 +70,7 @@ type zeroer struct {
 // listRangesToZero returns the next batch, which is empty if the reserve is full and no release is due.
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
 	z.leader.View(func(state *metadata.State) {
-		if state.GetUnitSpace(z.id).Zeroed < zeroedReserve || !state.HasZeroedRun(z.id, contiguousReserve) {
+		if state.GetUnitSpace(z.id).Zeroed < ZeroedReserve || !state.HasZeroedRun(z.id, contiguousReserve) {
 			ranges = state.ListDirtyRanges(z.id, maxRangesPerRecord, maxZeroingBytes)
 		} else if time.Since(z.batchTime) > releaseInterval {
 			ranges = listFreedRanges(state, unit)
