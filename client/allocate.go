@@ -1,6 +1,12 @@
 package client
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+)
 
 // startAllocation sends an allocation through the server, unless the range is known to have storage.
 func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted bool) {
@@ -22,4 +28,13 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 	}
 	n.complete(request, nil)
 	return nil, true
+}
+
+// checkAllocationPastEnd is the step that refuses such an allocation while a server might grow the file for it.
+func (n *inode) checkAllocationPastEnd(*Request) error {
+	err := n.epoch.declareRetentionID(n.client.lifetime)
+	if errors.Is(err, companion.ERR_UNSUPPORTED) {
+		return fmt.Errorf("%w: an allocation past the size needs cluster version 3; finish upgrading the servers and units", ErrOutOfRange)
+	}
+	return err
 }

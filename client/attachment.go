@@ -55,8 +55,14 @@ func (f *File) openAndAttach(ctx context.Context, size base.FileOffset, options 
 		return newPathError("open", f.name, context.Cause(ctx))
 	}
 	defer f.openLock.Release(1)
+	if err := f.inode.waitForCloses(ctx, f.owner, nil); err != nil {
+		return newPathError("open", f.name, err)
+	}
 	return retry(ctx, func() error {
 		err := f.waitFor(ctx, f.newInternalRequest(operationOpen, int64(size), 0))
+		if err == nil && options.ResumeWrites {
+			err = newPathError("open", f.name, f.checkRetainedWrites())
+		}
 		if err != nil {
 			return err
 		}
@@ -136,7 +142,10 @@ func (f *File) recordAttachment(result companion.RoleResult) {
 // It is called by a step.
 func (f *File) resumeAttachment(session *nfsclient.Session) error {
 	n := f.inode
-	result, err := f.callAttach(n.client.lifetime, session, companion.Intent{MustResume: true})
+	result, err := session.Companion.RebindAttachment(n.client.lifetime, session.ClientID, n.id, []byte(f.owner))
+	if errors.Is(err, companion.ERR_UNSUPPORTED) {
+		result, err = f.callAttach(n.client.lifetime, session, companion.Intent{MustResume: true})
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch {
@@ -183,12 +192,12 @@ func (n *inode) checkWritable(request *Request) error {
 	return err
 }
 
-// endAttachment follows the CLOSE of f. It is called by a step, and its error is transient.
-func (f *File) endAttachment() (err error) {
-	client, e := f.inode.client, f.inode.epoch
+// endAttachment follows the CLOSE of f. Its error is transient.
+func (f *File) endAttachment(e *epoch) (err error) {
+	client := f.inode.client
 	switch {
 	case f.kind == kindUnattached:
-	case f.isAnonymous:
+	case f.isAnonymous || f.mustDetach:
 		err = e.session.Companion.DetachImage(client.lifetime, e.session.ClientID, f.inode.id, []byte(f.owner))
 	case f.isImage() && client.config.IsOwnerLive == nil && !f.isOnlyForReplay:
 		err = e.session.Companion.ReleaseAttachment(client.lifetime, f.newReference(e))

@@ -189,7 +189,7 @@ func (n *inode) retireOldestBatch() {
 	b := n.flushingBatches[0]
 	n.flushingBatches = slices.Delete(n.flushingBatches, 0, 1)
 	n.log.Release(b.end)
-	n.completed.pushAll(&b.syncs)
+	n.completeAll(&b.syncs, nil)
 	b.commands.Reset()
 	n.freeBatches = append(n.freeBatches, b)
 }

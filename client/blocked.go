@@ -84,5 +84,5 @@ func (n *inode) conflictsWithBlocked(request *Request) bool {
 
 // isBarrier reports whether r is ordered with every other request. A mutation of an ordinary file is, because it may change the size.
 func (r *Request) isBarrier() bool {
-	return r.Operation == operationClose || r.Operation == operationTruncate || r.isMutation() && !r.file.isImage()
+	return r.Operation == operationClose && !r.isBackgroundClose || r.Operation == operationTruncate || r.isMutation() && !r.file.isImage()
 }

@@ -11,34 +11,43 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/bootid"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
 // Client is one host's membership in a cluster. A process needs only one.
 type Client struct {
 	// Constant after Dial.
-	config        Config
-	connection    *nfsclient.Connection
-	root          base.FileID
-	retentionLock *os.File // Nil without a retention directory.
+	config      Config
+	connection  *nfsclient.Connection
+	root        base.FileID
+	bootID      bootid.ID
+	retentionID base.RetentionID
 	// mayShareInstance is set if neither a random name nor the lock makes Config.Instance unique.
 	mayShareInstance bool
 	lifetime         context.Context
 	cancel           context.CancelCauseFunc
 	background       sync.WaitGroup
 
-	hasStarted     atomic.Bool // Every File of an earlier process's retention logs exists.
-	counters       counters
-	busyInodeCount atomic.Int32 // Inodes with commands in flight.
+	retentionMutex sync.Mutex // No other mutex is taken under it.
+	retentionLock  *os.File   // Nil without a retention directory, and after Close.
+
+	hasStarted       atomic.Bool // Every File of an earlier process's retention logs exists.
+	counters         counters
+	replayFailureLog rate.Sometimes
+	busyInodeCount   atomic.Int32 // Inodes with commands in flight.
 
 	// mutex is never held together with an inode's.
-	mutex         sync.Mutex
-	epoch         *epoch        // The newest epoch. It may be revoked.
-	epochReplaced chan struct{} // Closed when epoch changes.
-	inodes        map[base.FileID]*inode
-	units         map[base.UnitID]*unit
-	isClosing     bool
+	mutex            sync.Mutex
+	epoch            *epoch        // The newest epoch. It may be revoked.
+	epochReplaced    chan struct{} // Closed when epoch changes.
+	inodes           map[base.FileID]*inode
+	units            map[base.UnitID]*unit
+	isClosing        bool
+	cancelledChanges []<-chan struct{} // Each is closed once its change of the namespace is answered. It is copied on write.
 }
 
 // Statistics are cumulative counters of one Client.
@@ -70,6 +79,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:           config,
 		mayShareInstance: mayShareInstance,
+		replayFailureLog: rate.Sometimes{Interval: time.Minute},
 		epochReplaced:    make(chan struct{}),
 		inodes:           map[base.FileID]*inode{},
 		units:            map[base.UnitID]*unit{},
@@ -87,9 +97,27 @@ func (c *Client) start(ctx context.Context) (err error) {
 		return err
 	}
 	history, err := c.loadHistory()
+	if err == nil {
+		c.bootID, err = bootid.Read()
+	}
 	if err != nil {
 		return err
 	}
+	logs, err := c.recoverLogs()
+	if err == nil {
+		err = c.joinCluster(ctx, history)
+	}
+	if err != nil {
+		for _, recovered := range logs {
+			err = errors.Join(err, recovered.log.Close())
+		}
+		return err
+	}
+	c.resumeRetainedWrites(logs)
+	return nil
+}
+
+func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err error) {
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
 		Servers:      c.config.Servers,
 		TLS:          c.config.TLS,
@@ -109,14 +137,11 @@ func (c *Client) start(ctx context.Context) (err error) {
 	}
 	c.background.Go(c.replaceRevokedEpochs)
 	c.background.Go(c.tickInodes)
-	if err := c.callServer(ctx, func(session *nfsclient.Session) error {
+	return c.callServer(ctx, func(session *nfsclient.Session) error {
 		root, err := session.GetRoot(ctx)
 		c.root = root.File
 		return err
-	}); err != nil {
-		return err
-	}
-	return c.resumeRetainedWrites()
+	})
 }
 
 // Close syncs and closes every File, and leaves the cluster. If ctx ends first,
@@ -153,10 +178,7 @@ func (c *Client) stop() error {
 		c.connection.Close()
 	}
 	c.background.Wait()
-	if c.retentionLock != nil {
-		return c.unlockRetentionDirectory()
-	}
-	return nil
+	return c.unlockRetentionDirectory()
 }
 
 // Err returns nil until the client has been closed or its host removed from the cluster.
@@ -184,6 +206,13 @@ func (c *Client) acquireInode(id base.FileID, size base.FileOffset) *inode {
 	}
 	c.inodes[id].referenceCount++
 	return c.inodes[id]
+}
+
+// retainInode adds a reference to an inode that has one.
+func (c *Client) retainInode(n *inode) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	n.referenceCount++
 }
 
 func (c *Client) releaseInode(n *inode) {

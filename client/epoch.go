@@ -29,6 +29,8 @@ type epoch struct {
 	lifetime  context.Context
 	cancel    context.CancelCauseFunc
 	isRevoked atomic.Bool
+	// hasClusterVersion3 is set once the server has accepted the client's base.RetentionID.
+	hasClusterVersion3 atomic.Bool
 	// replayMutex is read-locked by each replay to an ordinary file. A WRITE names
 	// no key, so the next key is not requested while one could still arrive: the
 	// server would run it although its regrant has been revoked.
@@ -84,6 +86,15 @@ func (c *Client) waitForEpoch(ctx context.Context) (*epoch, error) {
 // startEpoch retires the previous key, if any, and publishes an epoch with a new one.
 func (c *Client) startEpoch(ctx context.Context) (err error) {
 	next := &epoch{client: c, nexuses: map[base.UnitID]*nexus{}, prefetchSlots: make(chan struct{}, maxConcurrentPrefetches)}
+	if previous := c.getEpoch(); previous != nil && previous.session.IsExpired() {
+		// A new session would fence a client that has replaced this one, which would then do the same.
+		err := previous.session.Companion.CheckRejoin(ctx, c.config.Instance, c.retentionID)
+		if errors.Is(err, companion.ERR_IN_USE) {
+			return fmt.Errorf("a client with Instance %q has replaced this one: %w", c.config.Instance, ErrHostInUse)
+		} else if isTransient(err) {
+			return err
+		}
+	}
 	if next.session, err = c.connection.GetSession(ctx); nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
 		return errHostRefused
 	} else if err != nil {
@@ -96,6 +107,9 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 		}
 		previous.replayMutex.Lock() // The replays end promptly, since a client without a key cannot write.
 		defer previous.replayMutex.Unlock()
+	}
+	if err := next.declareRetentionID(ctx); err != nil && !errors.Is(err, companion.ERR_UNSUPPORTED) {
+		return fmt.Errorf("declare the retention id: %w", err)
 	}
 	if next.key, err = server.IssueKey(ctx, clientID); err != nil {
 		return fmt.Errorf("get a reservation key: %w", err)
@@ -113,6 +127,14 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 		c.background.Go(next.connectAllUnits)
 	}
 	return nil
+}
+
+func (e *epoch) declareRetentionID(ctx context.Context) error {
+	err := e.session.Companion.SetRetentionID(ctx, e.session.ClientID, e.client.retentionID)
+	if err == nil {
+		e.hasClusterVersion3.Store(true)
+	}
+	return err
 }
 
 func (c *Client) replaceRevokedEpochs() {

@@ -39,6 +39,9 @@ var (
 	// under a unit is full (it also matches ErrNoSpace) or has a bad block. The client
 	// keeps them, and syncs fail until they are saved, overwritten or discarded.
 	ErrWriteRejected = errors.New("completed writes cannot be saved yet")
+	// ErrOutcomeUnknown means that a request may or may not have taken effect: its reply was lost with the
+	// client's session, and so many later sessions of the host have expired that the servers have forgotten it.
+	ErrOutcomeUnknown = nfsclient.ErrOutcomeUnknown
 	// ErrOutOfRange means a negative offset or length, or a write past the end of an image.
 	ErrOutOfRange = errors.New("range is outside the file")
 )

@@ -50,3 +50,6 @@ func HasRejectedWrites(file *File) bool {
 	defer file.inode.mutex.Unlock()
 	return file.inode.rejection != nil || file.inode.isLogMediated
 }
+
+// StartClose is File.Close that does not wait.
+func StartClose(file *File) { file.release() }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -41,6 +39,10 @@ type File struct {
 	writeRefusal    error      // Why the File can never write, or nil.
 	isWriter        bool       // Listed in inode.writers.
 	isOnlyForReplay bool       // It holds the log of an earlier process, and its Owner has not opened it.
+	wasOpened       bool       // An Open has returned it.
+	isDraining      bool       // It holds the rejected records of a closed File: see drain.go.
+	mustDetach      bool       // Client.Detach was called while it was draining.
+	pendingCount    int        // Requests that have not completed.
 	observer        Observer
 	run             sequentialRun
 	isClosed        bool
@@ -72,6 +74,7 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 		}
 		return nil, err
 	}
+	file.recordOpen()
 	return file, nil
 }
 
@@ -91,6 +94,10 @@ func (n *inode) acquireFile(name string, options OpenOptions) *File {
 		}
 	}
 	defer n.mutex.Unlock()
+	return n.addFile(name, options)
+}
+
+func (n *inode) addFile(name string, options OpenOptions) *File {
 	file := &File{
 		inode:       n,
 		name:        name,
@@ -139,6 +146,12 @@ func (n *inode) openFile(request *Request) error {
 	if err := request.file.checkLossMarker(); err != nil {
 		return err
 	}
+	n.mutex.Lock()
+	predecessor := n.findDrainingFile(request.file.owner)
+	n.mutex.Unlock()
+	if predecessor != nil {
+		return n.adoptRejectedRecords(request, predecessor)
+	}
 	return request.file.open()
 }
 
@@ -164,116 +177,4 @@ func (f *File) open() error {
 	stateID.Sequence = 0 // Always the current version (RFC 8881 §8.2.2).
 	f.session, f.stateID = session, stateID
 	return nil
-}
-
-// Close syncs the File and, for the last Open of it, closes it. If ctx ends
-// first, both go on in the background.
-func (f *File) Close(ctx context.Context) error {
-	switch openCount := f.release(); {
-	case openCount < 0:
-		return newPathError("close", f.name, fs.ErrClosed)
-	case openCount > 0:
-		if err := f.Sync(ctx); !errors.Is(err, fs.ErrClosed) {
-			return err
-		}
-	}
-	select {
-	case <-f.closed:
-		return f.closeError
-	case <-ctx.Done():
-		return newPathError("close", f.name, context.Cause(ctx))
-	}
-}
-
-// release undoes one Open, and returns how many remain, or -1 if there was none.
-func (f *File) release() int {
-	f.inode.mutex.Lock()
-	defer f.inode.advanceAndUnlock()
-	if f.openCount == 0 {
-		return -1
-	}
-	if f.openCount--; f.openCount == 0 {
-		f.queueClose()
-	}
-	return f.openCount
-}
-
-// startClosingFiles queues the close of every File, and returns those that are not closed yet.
-func (n *inode) startClosingFiles() []*File {
-	n.mutex.Lock()
-	defer n.advanceAndUnlock()
-	for _, file := range n.files {
-		if file.openCount > 0 {
-			file.openCount = 0
-			file.queueClose()
-		}
-	}
-	return slices.Clone(n.files)
-}
-
-func (f *File) queueClose() {
-	n := f.inode
-	request := f.newInternalRequest(operationClose, 0, 0)
-	request.OnComplete = func(_ *Request, err error) {
-		n.mutex.Lock()
-		n.files = slices.DeleteFunc(n.files, func(other *File) bool { return other == f })
-		n.mutex.Unlock()
-		n.client.releaseInode(n)
-		f.closeError = err
-		close(f.closed)
-	}
-	n.waiting.push(request)
-}
-
-// closeFile is the step of Close, once the inode is drained.
-func (n *inode) closeFile(request *Request) error {
-	ctx, session, file := n.client.lifetime, n.epoch.session, request.file
-	n.mutex.Lock()
-	file.isClosed = true
-	n.mutex.Unlock()
-	// The layouts stay only for another File's writes.
-	if len(n.writers) == 0 || slices.Contains(n.writers, file) {
-		for len(n.discards.deferred) > 0 {
-			_ = n.freeDeferredRanges(nil)
-		}
-		if err := n.returnAllLayouts(); err != nil {
-			return err
-		}
-		n.mutex.Lock()
-		err := n.setWriters(nil)
-		n.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-	}
-	// Any other error of these calls means that the server no longer has the state.
-	if file.session == session {
-		if err := session.Close(ctx, n.id, file.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
-			return err
-		}
-		n.mutex.Lock()
-		file.session = nil
-		n.mutex.Unlock()
-	}
-	err := file.endAttachment()
-	if err != nil {
-		return err
-	}
-	request.finish(file.lossError)
-	return nil
-}
-
-// Detach ends the attachment of a named Owner, which must be closed. It forgets
-// that the Owner was revoked, so call it only once the Owner cannot return.
-func (c *Client) Detach(ctx context.Context, name, owner string) error {
-	attributes, err := c.resolvePath(ctx, name)
-	if err == nil {
-		err = c.callServer(ctx, func(session *nfsclient.Session) error {
-			return session.Companion.DetachImage(ctx, session.ClientID, attributes.File, []byte(owner))
-		})
-	}
-	if err == nil || errors.Is(err, companion.ERR_NOT_IMAGE) {
-		err = ignoreNotExist(os.Remove(c.getLossMarkerPath(attributes.File, owner)))
-	}
-	return newPathError("detach", name, err)
 }

@@ -10,7 +10,7 @@ import (
 func TestRetentionLabelAndLossMarkerKeepTheirFormat(t *testing.T) {
 	var label logLabel
 	err := json.Unmarshal([]byte(`{"file":7,"name":"vm1","owners":["Z3Vlc3Q="]}`), &label)
-	if expected := (logLabel{7, "vm1", [][]byte{[]byte("guest")}}); err != nil || !reflect.DeepEqual(label, expected) {
+	if expected := (logLabel{7, "vm1", [][]byte{[]byte("guest")}, 0}); err != nil || !reflect.DeepEqual(label, expected) {
 		t.Errorf("label is %+v, error %v; expected %+v", label, err, expected)
 	}
 	const expectedPath = "retained/7-84983c60f7daadc1cb8698621f802c0d9f9a3c3c295c810748fb048115c186ec.lost"

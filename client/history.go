@@ -69,7 +69,11 @@ func (c *Client) storeHistory(change nfsclient.HistoryChange) error {
 	if c.config.RetentionDirectory == "" {
 		return nil
 	}
-	return atomicfile.WriteJSON(c.getHistoryPath(), historyFormatVersion, historyRecord{change.ID}, 0o600)
+	return c.writeHistory(change.ID)
+}
+
+func (c *Client) writeHistory(id base.HistoryID) error {
+	return atomicfile.WriteJSON(c.getHistoryPath(), historyFormatVersion, historyRecord{id}, 0o600)
 }
 
 // invalidateInodes fails every File permanently. A later Open of the same file gets a new inode.
@@ -105,7 +109,7 @@ func (n *inode) failInvalidatedInode() {
 		file.lossError = errRestored
 	}
 	n.releaseAllRecords(errRestored)
-	err = errors.Join(err, n.setWriters(nil))
+	err = errors.Join(err, n.closeLog())
 	if err != nil {
 		n.client.config.Logger.Error("cannot record the loss of a file's writes", "error", err)
 	}

@@ -36,10 +36,11 @@ type inode struct {
 	// read without it the fields that only steps change.
 	mutex sync.Mutex
 
-	waiting       requestQueue // Not started yet.
-	completed     requestQueue // OnComplete not called yet.
-	isDelivering  bool
-	isStepRunning bool
+	waiting         requestQueue // Not started yet.
+	completed       requestQueue // OnComplete not called yet.
+	isDelivering    bool
+	isStepRunning   bool
+	isClientClosing bool
 	// isInvalidated is set permanently when the cluster is restored: see history.go.
 	isInvalidated bool
 	// mustRecover is set when a command fails. No request starts until recovery clears it.
@@ -82,8 +83,8 @@ type inode struct {
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
 	// mustRegrant is set while the log has records from an earlier epoch.
-	mustRegrant  bool
-	regrantedEnd base.FileOffset // Their ranges before this offset are held again.
+	mustRegrant bool
+	regranted   extentio.Map // Those of their ranges that are held again.
 
 	files         []*File
 	mediatedReads map[*Request]base.FileRange // In flight.
@@ -182,6 +183,7 @@ func (n *inode) isUsable() bool {
 // step. The step is nil if the request waits for a completion instead.
 func (n *inode) startWaitingRequests() (step, *Request) {
 	defer n.flushUnacknowledgedMutations()
+	n.closeDrainedFiles()
 	if n.mustRetryBlocked {
 		n.requeueBlockedRequests()
 	}
@@ -196,6 +198,10 @@ func (n *inode) startWaitingRequests() (step, *Request) {
 
 func (n *inode) startRequest(request *Request) (prerequisite step, isStarted bool) {
 	file := request.file
+	if request.Operation == operationClose && !request.isFinished && !file.isClosed && n.canCloseInBackground(file) {
+		return n.startBackgroundClose(request)
+	}
+	request.isBackgroundClose = false
 	if request.call != nil || len(n.blocked) > 0 {
 		if n.mustStayBlocked(request) {
 			return n.block(request)
@@ -258,6 +264,7 @@ func (n *inode) complete(request *Request, err error) {
 		err = io.EOF
 	}
 	request.err = err
+	request.file.pendingCount--
 	n.completed.push(request)
 }
 

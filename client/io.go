@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 )
 
@@ -32,9 +33,18 @@ func (f *File) Submit(requests ...*Request) {
 	n.mutex.Lock()
 	for _, request := range requests {
 		request.initialize(f)
-		n.waiting.push(request)
+		f.queueRequest(request)
 	}
 	n.advanceAndUnlock()
+}
+
+func (f *File) queueRequest(request *Request) {
+	f.pendingCount++
+	if f.openCount == 0 {
+		f.inode.complete(request, fs.ErrClosed)
+	} else {
+		f.inode.waiting.push(request)
+	}
 }
 
 // Execute submits request, ignoring its OnComplete, and returns its ByteCount
@@ -69,7 +79,7 @@ func (f *File) waitFor(ctx context.Context, request *Request) error {
 	request.OnComplete = func(_ *Request, err error) { result <- err }
 	request.cancellation = ctx.Done()
 	f.inode.mutex.Lock()
-	f.inode.waiting.push(request)
+	f.queueRequest(request)
 	f.inode.advanceAndUnlock()
 	select {
 	case err := <-result:

@@ -50,7 +50,7 @@ func (n *inode) mutateThroughServer(head *Request) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, request := range requests {
-		if request.finish(nil); request.remaining.End > n.size {
+		if request.finish(nil); request.Operation == OperationWrite && request.remaining.End > n.size {
 			n.updateSize(request.remaining.End, 0)
 		}
 	}
@@ -93,7 +93,8 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
 // startMediatedRead reads through the server, once the server can see the
 // retained writes that matter. Such reads run concurrently, and are not steps.
 func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarted bool) {
-	if n.overlapsLog(request.remaining) || n.size > n.committedSize && !n.log.IsEmpty() {
+	dependsOnLog := n.overlapsLog(request.remaining) || n.size > n.committedSize && !n.log.IsEmpty()
+	if dependsOnLog && !n.ignoresRejectedRecords(request.file) {
 		if n.rejection != nil {
 			return (*inode).readOverRejectedRecords, false
 		}

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
-
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
 )
@@ -48,7 +47,7 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 	}
 	for !request.remaining.IsEmpty() {
 		sectors := request.remaining.Intersect(base.NewRange(request.remaining.Start, retention.MaxRecordSize))
-		if err := n.log.Append(retention.Record{Range: sectors, Data: request.getData(sectors)}); err != nil {
+		if err := n.appendRecord(request.file, retention.Record{Range: sectors, Data: request.getData(sectors)}); err != nil {
 			return n.afterDrain((*inode).mutateThroughServer), false
 		}
 		n.isLogMediated, request.remaining.Start = true, sectors.End
@@ -106,7 +105,10 @@ func (n *inode) writeLogThroughServer(file *File) error {
 			return errTransient
 		}
 	}
-	isRejection := func(err error) bool { return nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC, nfsv4.NFS4ERR_IO) }
+	isRejection := func(err error) bool {
+		_, isStatus := errors.AsType[nfs.Error](err)
+		return isStatus && !isTransient(err) && mayReplaySucceedLater(err)
+	}
 	err := n.writeRecordsThroughServer(file, n.log.All())
 	if isRejection(err) { // A later record may replace the block that failed.
 		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file)))

@@ -54,6 +54,9 @@ func (c *Client) callServer(ctx context.Context, call func(*nfsclient.Session) e
 // resolvePath looks up a slash-separated path from the root directory.
 func (c *Client) resolvePath(ctx context.Context, name string) (nfsclient.Attributes, error) {
 	attributes := nfsclient.Attributes{Type: nfsv4.NF4DIR, File: c.root}
+	if err := c.waitForCancelledChanges(ctx); err != nil {
+		return attributes, err
+	}
 	for component := range strings.FieldsFuncSeq(path.Clean("/"+name), func(r rune) bool { return r == '/' }) {
 		directory := attributes.File
 		if err := c.callServer(ctx, func(session *nfsclient.Session) (err error) {
@@ -71,9 +74,45 @@ func (c *Client) changeEntry(ctx context.Context, operation, name string, change
 	directoryName, entryName := path.Split(path.Clean("/" + name))
 	directory, err := c.resolvePath(ctx, directoryName)
 	if err == nil {
-		err = c.callServer(ctx, func(session *nfsclient.Session) error { return change(session, directory.File, entryName) })
+		err = c.callServer(ctx, func(session *nfsclient.Session) error {
+			return c.runChange(ctx, func() error { return change(session, directory.File, entryName) })
+		})
 	}
 	return newPathError(operation, name, err)
+}
+
+// runChange returns when ctx ends, but change continues until it is answered, since a server may already have it.
+func (c *Client) runChange(ctx context.Context, change func() error) error {
+	var err error
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		err = change()
+	}()
+	select {
+	case <-answered:
+		return err
+	case <-ctx.Done():
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.cancelledChanges = append(slices.DeleteFunc(slices.Clone(c.cancelledChanges), isClosed), answered)
+		return context.Cause(ctx)
+	}
+}
+
+// waitForCancelledChanges precedes every use of a path, so that no cancelled change takes effect after a later call.
+func (c *Client) waitForCancelledChanges(ctx context.Context) error {
+	c.mutex.Lock()
+	changes := c.cancelledChanges
+	c.mutex.Unlock()
+	for _, answered := range changes {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
 // Create creates an image or an ordinary file. It fails if name exists.
@@ -84,9 +123,9 @@ func (c *Client) Create(ctx context.Context, name string, options CreateOptions)
 	return c.changeEntry(ctx, "create", name, func(session *nfsclient.Session, directory base.FileID, entry string) error {
 		switch {
 		case !options.Shared && directory == c.root:
-			return session.Companion.CreateImage(ctx, session.ClientID, entry, uint64(options.Size), false)
+			return session.Companion.CreateImage(c.lifetime, session.ClientID, entry, uint64(options.Size), false)
 		case options.Shared:
-			return session.CreateFile(ctx, directory, entry, base.FileOffset(options.Size))
+			return session.CreateFile(c.lifetime, directory, entry, base.FileOffset(options.Size))
 		}
 		return fmt.Errorf("%w: an image must be in the root directory", fs.ErrInvalid)
 	})
@@ -95,14 +134,14 @@ func (c *Client) Create(ctx context.Context, name string, options CreateOptions)
 // CreateDirectory creates a directory, whose parent must exist.
 func (c *Client) CreateDirectory(ctx context.Context, name string) error {
 	return c.changeEntry(ctx, "mkdir", name, func(session *nfsclient.Session, directory base.FileID, entry string) error {
-		return session.CreateDirectory(ctx, directory, entry)
+		return session.CreateDirectory(c.lifetime, directory, entry)
 	})
 }
 
 // Remove deletes a file, an image or an empty directory.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	return c.changeEntry(ctx, "remove", name, func(session *nfsclient.Session, directory base.FileID, entry string) error {
-		return session.Remove(ctx, directory, entry)
+		return session.Remove(c.lifetime, directory, entry)
 	})
 }
 

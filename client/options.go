@@ -20,6 +20,9 @@ type OpenOptions struct {
 	Owner string
 	// Resume fails with ErrOwnershipLost unless the servers still know the attachment of Owner.
 	Resume bool
+	// ResumeWrites is for an Owner that an earlier process has left open. It fails with ErrDataLost unless
+	// Config.RetentionDirectory proves that every completed write of Owner is saved or still retained.
+	ResumeWrites bool
 	// ExpectedID, if not 0, fails the Open without any effect unless it is the file's ID.
 	ExpectedID uint64
 	// ReadOnly opens without an attachment. It takes nothing, fences nobody and
@@ -53,6 +56,8 @@ func (o OpenOptions) validate(id uint64) error {
 		return fmt.Errorf("%w: Owner has %d bytes, limit is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH)
 	case len(o.GuestID) > companion.MAX_NAME_LENGTH:
 		return fmt.Errorf("%w: GuestID has %d bytes, limit is %d", fs.ErrInvalid, len(o.GuestID), companion.MAX_NAME_LENGTH)
+	case o.ResumeWrites && (o.Owner == "" || o.ReadOnly):
+		return fmt.Errorf("%w: ResumeWrites requires Owner and excludes ReadOnly", fs.ErrInvalid)
 	case o.Resume && o.Owner == "":
 		return fmt.Errorf("%w: Resume requires Owner", fs.ErrInvalid)
 	case o.ReadOnly && (o.Incoming || o.RequireWritable):

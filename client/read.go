@@ -34,7 +34,7 @@ type directRead struct {
 
 // startRead starts a read or a listing of regions.
 func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) {
-	if n.rejection != nil && n.overlapsLog(request.remaining) {
+	if n.rejection != nil && !n.ignoresRejectedRecords(request.file) && n.overlapsLog(request.remaining) {
 		return (*inode).readOverRejectedRecords, false
 	}
 	required := getRequiredRange(request)

@@ -1,18 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"time"
-
-	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+	"github.com/fencefs/fencefs/internal/retention"
 )
 
 // recoverSessions is the step that follows a failed command or a revoked key,
@@ -46,6 +48,11 @@ func (n *inode) recoverSessions(*Request) error {
 	case errors.Is(err, ErrWriteRejected):
 		n.keepRejectedRecords(err)
 	case mayReplaySucceedLater(err):
+		if !isTransient(err) {
+			n.client.replayFailureLog.Do(func() {
+				n.client.config.Logger.Warn("keeping unsynced writes whose replay has failed", "file", n.id, "error", err)
+			})
+		}
 		n.recoveryDelay = 0 // The step's own delay applies.
 		return fmt.Errorf("%w: replay: %w", errTransient, err)
 	default:
@@ -54,18 +61,25 @@ func (n *inode) recoverSessions(*Request) error {
 	return nil
 }
 
+// replayRefusals prove that the file is gone, or belongs to another writer.
+var replayRefusals = []error{ErrOwnershipLost, ErrDataLost, ErrPinned, ErrInUse, fs.ErrNotExist, fs.ErrPermission, companion.ERR_RANGE_LOST}
+
 // mayReplaySucceedLater reports whether a replay that failed with err has to be repeated, with its records kept.
-// A host can fall below its limits, and a quarantine ends when the unit's own disk returns.
+// An unknown error is no reason to drop them, and a quarantine ends when the unit's own disk returns.
 func mayReplaySucceedLater(err error) bool {
-	return isTransient(err) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC) ||
-		errors.Is(err, companion.ERR_NO_SPACE) || errors.Is(err, companion.ERR_QUARANTINED)
+	return isTransient(err) || errors.Is(err, companion.ERR_QUARANTINED) ||
+		!slices.ContainsFunc(replayRefusals, func(refusal error) bool { return errors.Is(translateError(err), refusal) })
 }
 
 func (n *inode) replayLog() error {
 	if !n.mustRegrant && !n.isLogMediated {
 		err := n.replayDirectly()
-		if !errors.Is(err, companion.ERR_QUARANTINED) {
+		switch {
+		case err == nil || isTransient(err):
 			return err
+		case !errors.Is(err, companion.ERR_QUARANTINED): // No login can settle the commands, so a preempt has to.
+			n.epoch.revoke(err)
+			return errTransient
 		}
 		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
@@ -83,6 +97,7 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	if n.epoch != current {
 		n.waitForCalls()
+		n.dropRecallsOfRejectedRecords()
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -91,13 +106,26 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.links = nil
 	if n.epoch != current {
-		n.epoch, n.mustRegrant, n.regrantedEnd = current, !n.log.IsEmpty(), 0
+		n.epoch, n.mustRegrant, n.regranted = current, !n.log.IsEmpty(), nil
 		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
 		n.invalidateRoles()
 		n.prefetch.reset()
 		n.discards = discardPolicy{}
 	}
 	return nil
+}
+
+// dropRecallsOfRejectedRecords follows the revocation of the recalled layouts. Their recalls would retire the next key too.
+func (n *inode) dropRecallsOfRejectedRecords() {
+	var dropped []nfsclient.Recall
+	n.mutex.Lock()
+	if n.rejection != nil {
+		dropped, n.recalls = n.recalls, nil
+	}
+	n.mutex.Unlock()
+	for range dropped {
+		n.client.releaseInode(n)
+	}
 }
 
 // mergeBatches replaces all batches by an empty one, and returns their syncs and layout updates.
@@ -181,14 +209,13 @@ func (n *inode) replayThroughServer() error {
 }
 
 // regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
-// It asks for each only once, because a recall that waits for the replay would block a repetition.
 func (n *inode) regrantRetainedRanges(file *File) error {
 	if !file.isImage() && !n.mustRegrant {
 		return nil
 	}
-	if !file.isImage() && n.client.mayShareInstance && file.session != n.epoch.session {
+	if !file.isImage() && n.client.mayShareInstance && !n.epoch.hasClusterVersion3.Load() && file.session != n.epoch.session {
 		// The server would not count the writes of that other client as another writer's.
-		return errors.New("another client with the same Instance may have replaced this one")
+		return fmt.Errorf("%w: another client with the same Instance may have replaced this one", ErrDataLost)
 	}
 	err := file.open()
 	if err != nil {
@@ -201,13 +228,45 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	for record := range n.log.All() {
 		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
 	}
-	session := n.epoch.session
-	for extent := range ranges.Clip(base.FileRange{Start: n.regrantedEnd, End: base.WholeFile().End}) {
-		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, extent.Range); err != nil {
-			return fmt.Errorf("regrant bytes %d to %d: %w", extent.Range.Start, extent.Range.End, err)
+	for _, extent := range ranges {
+		if err := n.regrantBlocks(file, extent.Range); err != nil && !errors.Is(err, companion.ERR_RANGE_LOST) {
+			return err
 		}
-		n.regrantedEnd, n.unnamedGrant = extent.Range.End, &unnamedGrant{file, extent.Range.Start}
 	}
+	return n.regrantRecords(file)
+}
+
+// regrantRecords asks for each record of the runs that another writer has touched, and drops those that are refused.
+func (n *inode) regrantRecords(file *File) error {
+	var kept, dropped []retention.Record
+	var cause error
+	for record := range n.log.All() {
+		switch err := n.regrantBlocks(file, extentio.AlignOutward(record.Range, base.BlockSize)); {
+		case err == nil:
+			kept = append(kept, record)
+		case errors.Is(err, companion.ERR_RANGE_LOST):
+			dropped, cause = append(dropped, record), err
+		default:
+			return err
+		}
+	}
+	if cause == nil {
+		return nil
+	}
+	return n.dropRecords(dropped, kept, cause)
+}
+
+// regrantBlocks does not ask again for what it has got, because a recall that waits for the replay would block that.
+func (n *inode) regrantBlocks(file *File, blocks base.FileRange) error {
+	if _, hasGap := n.regranted.FindGap(blocks); !hasGap {
+		return nil
+	}
+	session := n.epoch.session
+	if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, blocks); err != nil {
+		return fmt.Errorf("regrant bytes %d to %d: %w", blocks.Start, blocks.End, err)
+	}
+	n.regranted.Insert(base.Extent{Range: blocks, State: base.NoneData})
+	n.unnamedGrant = &unnamedGrant{file, blocks.Start}
 	return nil
 }
 
@@ -217,36 +276,56 @@ func (n *inode) releaseAllRecords(result error) {
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, result)
 	n.mustRecover, n.mustRegrant, n.isLogMediated, n.rejection = false, false, false, nil
+	if slices.ContainsFunc(n.writers, func(file *File) bool { return file.lossError != nil }) {
+		if err := n.closeLog(); err != nil { // Its label would tell a later process that their writes are saved.
+			n.client.config.Logger.Warn("cannot remove a retention log", "file", n.id, "error", err)
+		}
+	}
 }
 
+// completeAll completes requests with result, except those of a File that has lost writes.
 func (n *inode) completeAll(requests *requestQueue, result error) {
 	for request := requests.pop(); request != nil; request = requests.pop() {
-		n.complete(request, result)
+		n.complete(request, cmp.Or(request.file.lossError, result))
 	}
 }
 
-// dropRetainedWrites permanently fails the Files whose completed writes can no longer be saved.
+// dropRetainedWrites ends a recovery in which no record can be saved.
 func (n *inode) dropRetainedWrites(cause error) error {
-	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
-		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)
-	}
-	for _, file := range n.writers {
-		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)
-		if file.hasRole(companion.ROLE_REVOKED) {
-			continue // The server keeps the owner from resuming.
-		}
-		if err := file.createLossMarker(); err != nil {
-			return fmt.Errorf("%w: %w", errTransient, err)
-		}
+	if err := n.dropRecords(slices.Collect(n.log.All()), nil, cause); err != nil {
+		return err
 	}
 	n.forgetLayout(base.WholeFile())
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, file := range n.writers {
+	n.releaseAllRecords(nil)
+	return nil
+}
+
+// dropRecords leaves only kept in the log, and permanently fails the Files that have written dropped. Its error is transient.
+func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) error {
+	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
+		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for index, file := range n.writers {
+		if !slices.ContainsFunc(dropped, func(record retention.Record) bool { return record.Writer == 0 || int(record.Writer) == index+1 }) {
+			continue
+		}
+		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)
+		if !file.hasRole(companion.ROLE_REVOKED) { // Otherwise the server keeps the owner from resuming.
+			if err := file.createLossMarker(); err != nil {
+				return fmt.Errorf("%w: %w", errTransient, err)
+			}
+		}
 		file.lossError = cause
 	}
+	if err := n.rewriteLog(kept); err != nil {
+		return fmt.Errorf("%w: %w", errTransient, err)
+	}
 	n.size = n.committedSize
-	n.releaseAllRecords(cause)
+	n.extendSizeToRecords()
 	return nil
 }
 
@@ -254,7 +333,7 @@ func (n *inode) dropRetainedWrites(cause error) error {
 func (n *inode) abandonRequests(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	cause = errors.Join(cause, n.log.Close())
+	cause = errors.Join(cause, n.closeLog())
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
 	n.completeAll(&n.waiting, cause)

@@ -21,6 +21,8 @@ func TestRecovery(t *testing.T) {
 		"FallbackAndReturn":       testFallbackAndReturn,
 		"RestartReplaysWrites":    testRestartReplaysWrites,
 		"FenceDuringReplay":       testFenceDuringReplay,
+		"ReplacedProcess":         testReplacedProcessDoesNotReplay,
+		"ReplacedProcessWaits":    testReplacedProcessDoesNotFenceItsSuccessor,
 		"DuplicateInstance":       testDuplicateInstance,
 		"RestartAfterOtherWriter": testRestartAfterOtherWriter,
 	})

@@ -2,12 +2,12 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
@@ -19,17 +19,17 @@ import (
 //   - A sync tries them again, and fails with the rejection.
 //   - A mutation goes through the server at once, so it gets its own result and
 //     the log does not grow. It removes what it overwrites from the log.
-//   - A read of their ranges gets their data.
+//   - A read of their ranges gets their data, once the server has confirmed that they can still be saved.
+//     In an image only their own File does, since they may never be.
+//   - They outlast the close of their File: see drain.go.
 //   - An image's layout is still returned on a recall, so that its unit can be drained.
 //     The server accepts the records later only if the attachment still has the image.
 //     Such a recall saves nothing, so only the source's failed sync stops a migration.
+//   - A recall of their ranges in an ordinary file makes the client retire its key. That leaves a
+//     claim, so only the records that another host then overwrites are dropped (safety rule 9).
 
-const (
-	// rejectionRetryInterval is the time between attempts that no request causes.
-	rejectionRetryInterval = 2 * time.Second
-	// ownerReturnTimeout is how long the rejected records of an earlier process wait for their owner's Open.
-	ownerReturnTimeout = 2 * time.Minute
-)
+// rejectionRetryInterval is the time between attempts that no request causes.
+const rejectionRetryInterval = 2 * time.Second
 
 // mediateRejectedLog starts a recovery. If a unit has rejected a command, and the outcome
 // of every other one is known, it moves the log to the server (safety rule 6).
@@ -60,12 +60,16 @@ func (n *inode) keepRejectedRecords(cause error) {
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
 	n.mustRecover, n.mustRegrant = false, false
-	for record := range n.log.All() { // After a restart, nothing else knows how far they extend the file.
+	n.extendSizeToRecords() // After a restart, nothing else knows how far they extend the file.
+	n.recordRejection(cause)
+}
+
+func (n *inode) extendSizeToRecords() {
+	for record := range n.log.All() {
 		if record.Data != nil {
 			n.size = max(n.size, record.Range.End-base.FileOffset(record.PaddingSize))
 		}
 	}
-	n.recordRejection(cause)
 }
 
 func (n *inode) recordRejection(cause error) {
@@ -80,6 +84,7 @@ func (n *inode) recordRejection(cause error) {
 func (n *inode) resolveRejection(request *Request) error {
 	n.mutex.Lock()
 	cause, hasRecall, isReading := n.rejection, len(n.recalls) > 0, n.inFlightCount > 0
+	areRecordsRecalled := hasRecall && n.overlapsLog(n.recalls[0].Range)
 	n.mutex.Unlock()
 	switch {
 	case request == nil && !hasRecall:
@@ -88,34 +93,21 @@ func (n *inode) resolveRejection(request *Request) error {
 		return cause
 	case isReading:
 		return errTransient
-	case request == nil && n.writers[0].isImage():
+	case request == nil && (n.writers[0].isImage() || !areRecordsRecalled):
 		return n.returnRecalledLayout(nil)
-	case request != nil && !slices.Contains(n.writers, request.file):
+	case request == nil:
+		n.epoch.revoke(cause)
+		return errTransient
+	case !slices.Contains(n.writers, request.file):
 		return n.closeFile(request)
-	case n.client.leavesLogsToSuccessor():
+	case n.startDrainingFile(request, cause):
+		return nil
+	case n.client.config.RetentionDirectory != "": // A later client can replay them.
 		n.abandonRequests(cause)
 		return nil
 	default:
 		return n.dropRetainedWrites(cause)
 	}
-}
-
-// leavesLogsToSuccessor reports whether the client is closing, and a later one can replay its logs.
-func (c *Client) leavesLogsToSuccessor() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.isClosing && c.config.RetentionDirectory != ""
-}
-
-// releaseAfterReplay closes a File that was opened to replay the log of an earlier process.
-func (f *File) releaseAfterReplay() {
-	f.Submit(&Request{Operation: OperationSync, OnComplete: func(_ *Request, err error) {
-		if errors.Is(err, ErrWriteRejected) {
-			time.AfterFunc(ownerReturnTimeout, func() { f.release() })
-		} else {
-			f.release()
-		}
-	}})
 }
 
 func (n *inode) overlapsLog(fileRange base.FileRange) bool {
@@ -157,12 +149,11 @@ func (n *inode) mutateImmediately(request *Request) error {
 	for _, record := range n.listLiveRecords(request.file) {
 		records = appendRemainder(records, record, superseded)
 	}
-	err = n.log.Rewrite(records)
+	err = n.rewriteLog(records)
 	if err != nil {
 		// The old records would replace the mutation, so it must not count as completed.
-		return errors.Join(n.rejection, fmt.Errorf("rewrite the retention log: %w", err))
+		return errors.Join(n.rejection, err)
 	}
-	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
 	if n.log.IsEmpty() {
 		n.rejection, n.isLogMediated = nil, false
 	}
@@ -194,29 +185,56 @@ func appendRemainder(records []retention.Record, record retention.Record, supers
 	}
 }
 
+// ignoresRejectedRecords reports whether the log has rejected records that belong to another File of the image.
+func (n *inode) ignoresRejectedRecords(file *File) bool {
+	return n.rejection != nil && n.writers[0].isImage() && n.writers[0] != file
+}
+
 // readOverRejectedRecords is the step for a read or a listing that depends on the rejected records.
-func (n *inode) readOverRejectedRecords(request *Request) error {
-	requested := request.remaining
-	if request.Operation == operationListRegions {
+func (n *inode) readOverRejectedRecords(request *Request) (err error) {
+	if requested := request.remaining; request.Operation == operationListRegions {
 		request.regions = []Region{{Offset: int64(requested.Start), Length: int64(requested.Length())}}
+	} else if err := n.overlayRecords(request); err != nil {
+		return err
+	}
+
+	// No read is answered from memory alone (safety rule 12).
+	file, e := request.file, n.epoch
+	if file.isImage() {
+		err = n.checkRole(request)
 	} else {
-		data := request.getData(requested)
-		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, request.file.stateID, requested.Start, data)
+		err = e.session.Companion.ConfirmKey(n.client.lifetime, e.session.ClientID, e.key)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	switch {
+	case err != nil:
+	case file.isImage() && !file.hasRole(companion.ROLE_HOLDER):
+		n.mustRecover = true
+	default:
+		request.finish(nil)
+	}
+	return err
+}
+
+// overlayRecords fills a read from the records. Only the rest is read through the server, since the blocks under them may be corrupt.
+func (n *inode) overlayRecords(request *Request) error {
+	var retained extentio.Map
+	for record := range n.log.All() {
+		if record.Range.Overlaps(request.remaining) {
+			part := record.Clip(request.remaining)
+			target := request.getData(part.Range)
+			clear(target[copy(target, part.Data):])
+			retained.Insert(base.Extent{Range: part.Range, State: base.NoneData})
+		}
+	}
+	for _, gap := range appendRemainder(nil, retention.Record{Range: request.remaining, Data: request.getData(request.remaining)}, retained) {
+		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, request.file.stateID, gap.Range.Start, gap.Data)
 		if err != nil {
 			return err
 		}
 		n.client.counters.mediatedReadBytes.Add(uint64(byteCount))
-		clear(data[byteCount:]) // The records may extend the file.
-		for record := range n.log.All() {
-			if record.Range.Overlaps(requested) {
-				part := record.Clip(requested)
-				target := request.getData(part.Range)
-				clear(target[copy(target, part.Data):])
-			}
-		}
+		clear(gap.Data[byteCount:]) // The records may extend the file.
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	request.finish(nil)
 	return nil
 }

@@ -67,11 +67,21 @@ func TestWriteToACorruptBlockFailsSyncsUntilItIsReplaced(t *testing.T) {
 	}
 }
 
-func TestClosingAFileWithRejectedWritesReportsTheirLoss(t *testing.T) {
+func TestClosingAClientWithRejectedWritesReportsTheirLoss(t *testing.T) {
 	host, tap := startTappedHost(t, startOneUnit(t), client.Config{})
 	file := host.openFile(host.createFile(imageOptions))
 	rejectPartialWrite(t, host, tap, file)
-	require.ErrorIs(t, file.Close(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, file.Close(newContext(t)), client.ErrWriteRejected)
+	require.ErrorIs(t, host.Close(newContext(t)), client.ErrDataLost)
+}
+
+func TestRejectedWriteToACorruptBlockIsReadable(t *testing.T) {
+	host, tap := startTappedHost(t, startOneUnit(t), client.Config{})
+	for _, options := range []client.CreateOptions{imageOptions, sharedOptions} {
+		file := host.openFile(host.createFile(options))
+		rejectPartialWrite(t, host, tap, file)
+		file.requireData(512, secondData[:512])
+	}
 }
 
 func TestRejectedWritesNeverLandAfterATakeover(t *testing.T) {

@@ -75,15 +75,16 @@ type requestState struct {
 	file *File
 	// remaining is the part of a mutation that is not yet retained, or the
 	// part of a read that lies inside the file.
-	remaining        base.FileRange
-	isSizeCurrent    bool // The file size was fetched after Submit.
-	hasListedExtents bool // A layout was requested for it, although it goes through the server.
-	hasRecords       bool // It is a mutation of which a part has been retained.
-	isDeallocation   bool // It is a discard that goes to the server, and its range may have been widened.
-	isIsolated       bool // It must not share a compound with other writes.
-	isConfirmed      bool // It is a sync that needs no further proof of its attachment.
-	isFinished       bool // Finished while waiting; err is its result.
-	err              error
+	remaining         base.FileRange
+	isSizeCurrent     bool // The file size was fetched after Submit.
+	hasListedExtents  bool // A layout was requested for it, although it goes through the server.
+	hasRecords        bool // It is a mutation of which a part has been retained.
+	isDeallocation    bool // It is a discard that goes to the server, and its range may have been widened.
+	isIsolated        bool // It must not share a compound with other writes.
+	isConfirmed       bool // It is a sync that needs no further proof of its attachment.
+	isBackgroundClose bool // It is a close that other Files' requests may pass.
+	isFinished        bool // Finished while waiting; err is its result.
+	err               error
 
 	// Valid with isDeallocation.
 	unwidenedStart base.FileOffset

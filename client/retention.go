@@ -1,13 +1,12 @@
 package client
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -19,10 +18,13 @@ import (
 type logLabel struct {
 	File   base.FileID `json:"file"`
 	Name   string      `json:"name"`
-	Owners [][]byte    `json:"owners"`
+	Owners [][]byte    `json:"owners"` // Record.Writer is 1 more than an index.
+	// RetentionID is that of the client. It is 0 before format version 3.
+	RetentionID base.RetentionID `json:"retention_id,omitempty"`
 }
 
-func (c *Client) lockRetentionDirectory() (err error) {
+// lockRetentionDirectory creates and locks the directory, and releases the lock of a deleted one.
+func (c *Client) lockRetentionDirectory() error {
 	directory := c.config.RetentionDirectory
 	if directory == "" {
 		return nil
@@ -30,30 +32,70 @@ func (c *Client) lockRetentionDirectory() (err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if c.retentionLock, err = os.Open(directory); err != nil {
+	lock, err := os.Open(directory)
+	if err != nil {
 		return err
 	}
-	if err := unix.Flock(int(c.retentionLock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("retention directory %s is in use by another client: %w", directory, err)
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return errors.Join(fmt.Errorf("retention directory %s is in use by another client: %w", directory, err), lock.Close())
 	}
-	return nil
+	if deleted := c.retentionLock; deleted != nil {
+		err = deleted.Close()
+	}
+	c.retentionLock = lock
+	return err
+}
+
+// restoreRetentionDirectory precedes the creation of a file there. It creates the directory
+// and its history file again if they have been deleted. That hides no loss: see marker.go.
+func (c *Client) restoreRetentionDirectory() error {
+	c.retentionMutex.Lock()
+	defer c.retentionMutex.Unlock()
+	if c.retentionLock == nil {
+		return nil
+	}
+	if _, err := os.Stat(c.getHistoryPath()); err == nil {
+		return nil
+	}
+	locked, _ := c.retentionLock.Stat()
+	if current, _ := os.Stat(c.config.RetentionDirectory); !os.SameFile(locked, current) {
+		if err := c.lockRetentionDirectory(); err != nil {
+			return err
+		}
+	}
+	return c.writeHistory(c.connection.GetHistory().ID)
 }
 
 // unlockRetentionDirectory does not rely on Close: a child process shares the lock from its fork until its exec.
 func (c *Client) unlockRetentionDirectory() error {
-	return errors.Join(unix.Flock(int(c.retentionLock.Fd()), unix.LOCK_UN), c.retentionLock.Close())
+	c.retentionMutex.Lock()
+	defer c.retentionMutex.Unlock()
+	lock := c.retentionLock
+	if lock == nil {
+		return nil
+	}
+	c.retentionLock = nil
+	return errors.Join(unix.Flock(int(lock.Fd()), unix.LOCK_UN), lock.Close())
+}
+
+// closeLog ends the log. If it has records, they stay in the retention directory.
+func (n *inode) closeLog() error {
+	for _, file := range n.writers {
+		file.isWriter = false
+		if n.log.IsEmpty() && file.lossError == nil && !file.isAnonymous {
+			n.client.createSyncMarker(n.id, file.owner)
+		}
+	}
+	n.writers, n.flushedEnd, n.sentEnd, n.acknowledgedEnd = nil, 0, 0, 0
+	return n.log.Close()
 }
 
 // setWriters replaces the log, which must be empty, by one whose label names writers.
 func (n *inode) setWriters(writers []*File) error {
-	for _, file := range n.writers {
-		file.isWriter = false
-	}
-	n.writers, n.flushedEnd, n.sentEnd, n.acknowledgedEnd = nil, 0, 0, 0
-	if err := n.log.Close(); err != nil || len(writers) == 0 {
+	if err := errors.Join(n.closeLog(), n.client.restoreRetentionDirectory()); err != nil {
 		return err
 	}
-	label := logLabel{File: n.id, Name: writers[0].name}
+	label := logLabel{File: n.id, Name: writers[0].name, RetentionID: n.client.retentionID}
 	for _, file := range writers {
 		label.Owners = append(label.Owners, []byte(file.owner))
 	}
@@ -65,38 +107,71 @@ func (n *inode) setWriters(writers []*File) error {
 	if err != nil {
 		return err
 	}
+	n.writers = writers
 	for _, file := range writers {
+		if err := n.client.removeSyncMarker(n.id, file.owner); err != nil {
+			return errors.Join(err, n.closeLog())
+		}
 		file.isWriter = true
 	}
-	n.writers = writers
 	return nil
 }
 
-// recoverLogs returns the logs that an earlier process has left, and the label of each.
-func (c *Client) recoverLogs() ([]retention.Log, []logLabel, error) {
+// appendRecord appends a record of file, which is a writer.
+func (n *inode) appendRecord(file *File, record retention.Record) error {
+	record.Writer = uint16(slices.Index(n.writers, file) + 1)
+	return n.log.Append(record)
+}
+
+// rewriteLog replaces the records of a log that has no command in flight.
+func (n *inode) rewriteLog(records []retention.Record) error {
+	if err := n.log.Rewrite(records); err != nil {
+		return fmt.Errorf("rewrite the retention log: %w", err)
+	}
+	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
+	return nil
+}
+
+// recoveredLog is a log with records that an earlier process has left.
+type recoveredLog struct {
+	log   retention.Log
+	label logLabel
+}
+
+// recoverLogs returns the logs that have to be replayed, and sets c.retentionID to that of their process.
+func (c *Client) recoverLogs() (recovered []recoveredLog, err error) {
+	c.retentionID = base.RetentionID(rand.Uint64() | 1)
+	if c.config.RetentionDirectory == "" {
+		return nil, nil
+	}
 	logs, err := retention.Recover(c.config.RetentionDirectory)
-	labels := make([]logLabel, len(logs))
-	for index, log := range logs {
-		decodeError := json.Unmarshal(log.Label(), &labels[index])
-		if decodeError != nil || len(labels[index].Owners) == 0 {
-			return nil, nil, fmt.Errorf("retention log in %s has the invalid label %q", c.config.RetentionDirectory, log.Label())
+	for _, log := range logs {
+		var label logLabel
+		if json.Unmarshal(log.Label(), &label) != nil || len(label.Owners) == 0 {
+			return nil, fmt.Errorf("retention log in %s has the invalid label %q", c.config.RetentionDirectory, log.Label())
+		}
+		if !log.IsEmpty() {
+			recovered, c.retentionID = append(recovered, recoveredLog{log, label}), label.RetentionID
+			continue
+		}
+		if recovered == nil && label.RetentionID != 0 {
+			c.retentionID = label.RetentionID
+		}
+		for _, owner := range label.Owners {
+			err = errors.Join(err, os.WriteFile(c.getSyncMarkerPath(label.File, string(owner)), nil, 0o600))
+		}
+		if err == nil {
+			err = log.Close()
 		}
 	}
-	return logs, labels, err
+	return recovered, err
 }
 
 // resumeRetainedWrites starts to replay the logs of an earlier process. An Open
 // of such a file queues behind the replay.
-func (c *Client) resumeRetainedWrites() error {
-	if c.config.RetentionDirectory == "" {
-		return nil
-	}
-	logs, labels, err := c.recoverLogs()
-	if err != nil {
-		return err
-	}
-	for index, log := range logs {
-		label := labels[index]
+func (c *Client) resumeRetainedWrites(logs []recoveredLog) {
+	for _, recovered := range logs {
+		log, label := recovered.log, recovered.label
 		var files []*File
 		for _, owner := range label.Owners {
 			files = append(files, c.acquireInode(label.File, 0).acquireFile(label.Name, OpenOptions{Owner: string(owner)}))
@@ -109,40 +184,7 @@ func (c *Client) resumeRetainedWrites() error {
 		}
 		n.mutex.Unlock()
 		for _, file := range files {
-			file.releaseAfterReplay()
+			file.Submit(&Request{Operation: OperationSync, OnComplete: func(*Request, error) { file.release() }})
 		}
 	}
-	return nil
-}
-
-// getLossMarkerPath returns the file whose existence records that writes of
-// owner were dropped, so that the owner cannot resume as if they had been
-// saved. It is empty without a retention directory.
-func (c *Client) getLossMarkerPath(id base.FileID, owner string) string {
-	if c.config.RetentionDirectory == "" {
-		return ""
-	}
-	return filepath.Join(c.config.RetentionDirectory, fmt.Sprintf("%d-%x.lost", id, sha256.Sum256([]byte(owner))))
-}
-
-func (f *File) createLossMarker() error {
-	if path := f.inode.client.getLossMarkerPath(f.inode.id, f.owner); path != "" && !f.isAnonymous {
-		return os.WriteFile(path, nil, 0o600)
-	}
-	return nil
-}
-
-func (f *File) checkLossMarker() error {
-	_, err := os.Stat(f.inode.client.getLossMarkerPath(f.inode.id, f.owner))
-	if err == nil {
-		return fmt.Errorf("%w: unsynced writes of this owner were dropped", ErrDataLost)
-	}
-	return ignoreNotExist(err)
-}
-
-func ignoreNotExist(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -19,6 +21,8 @@ func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted
 		request.isConfirmed = true
 	}
 	switch {
+	case request.isConfirmed && n.rejection != nil && !slices.Contains(n.writers, file):
+		n.complete(request, nil)
 	case request.isConfirmed && n.isLogMediated:
 		return (*inode).saveMediatedLog, false
 	case request.isConfirmed:

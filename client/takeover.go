@@ -23,7 +23,7 @@ func (n *inode) canModify(file *File) bool {
 // addWriter prepares the log for the writes of a File, and takes the image if it is one.
 func (n *inode) addWriter(request *Request) error {
 	file := request.file
-	writers := append(slices.Clip(n.writers), file)
+	writers := append(slices.DeleteFunc(slices.Clone(n.writers), func(other *File) bool { return other == file || other.lossError != nil }), file)
 	if file.isImage() {
 		err := n.takeImageForWrite(request)
 		if err != nil {

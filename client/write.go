@@ -60,7 +60,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		if sectors.IsEmpty() {
 			return (*inode).patchSector, false
 		}
-		if err := n.retain(retention.Record{Range: sectors, Data: request.getData(sectors)}, extent); errors.Is(err, retention.ErrFull) {
+		if err := n.retain(request.file, retention.Record{Range: sectors, Data: request.getData(sectors)}, extent); errors.Is(err, retention.ErrFull) {
 			return nil, false
 		} else if err != nil {
 			n.complete(request, err)
@@ -98,8 +98,8 @@ func getNextRecordRange(request *Request, extent base.Extent) base.FileRange {
 }
 
 // retain appends a record that lies inside extent, and holds it for the next sync.
-func (n *inode) retain(record retention.Record, extent base.Extent) error {
-	if err := n.log.Append(record); err != nil {
+func (n *inode) retain(file *File, record retention.Record, extent base.Extent) error {
+	if err := n.appendRecord(file, record); err != nil {
 		n.flush()
 		return err
 	}
@@ -148,7 +148,7 @@ func (n *inode) patchSector(request *Request) error {
 	if !extentio.IsWritable(extent) { // A zeroing inside a hole.
 		record = retention.Record{Range: sector}
 	}
-	if err := n.retain(record, extent); errors.Is(err, retention.ErrFull) {
+	if err := n.retain(request.file, record, extent); errors.Is(err, retention.ErrFull) {
 		return errTransient
 	} else if err != nil {
 		return err

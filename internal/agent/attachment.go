@@ -38,10 +38,11 @@ type attachment struct {
 	imageID uint64
 	disk    *vhostDisk // Nil for NBD.
 
-	file     atomic.Pointer[client.File] // Set once, under mutex.
-	isBarred atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
-	counters [len(operationLabels)]requestCounters
-	faultLog rate.Sometimes
+	file        atomic.Pointer[client.File] // Set once, under mutex.
+	isBarred    atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
+	counters    [len(operationLabels)]requestCounters
+	faultLog    rate.Sometimes
+	fetchedSize atomic.Pointer[int64]
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
 
@@ -151,7 +152,7 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 		return err
 	}
 	opened := a.record
-	opened.ImageID, opened.IsReadOnly = a.imageID, a.file.Load().IsReadOnly()
+	opened.ImageID, opened.IsReadOnly, opened.HasRetentionProof = a.imageID, a.file.Load().IsReadOnly(), true
 	err = a.table.records.save(opened)
 	if err != nil {
 		return err
@@ -175,7 +176,16 @@ func (a *attachment) reopenLocked() error {
 	case imageID != a.imageID:
 		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
 	}
-	return a.openFileLocked(client.OpenOptions{Resume: !a.record.IsReadOnly, ReadOnly: a.record.IsReadOnly})
+	mayHaveWrites := !a.record.IsReadOnly && !a.table.wasSynced
+	err = a.openFileLocked(client.OpenOptions{Resume: !a.record.IsReadOnly, ResumeWrites: mayHaveWrites && a.record.HasRetentionProof, ReadOnly: a.record.IsReadOnly})
+	if errors.Is(err, client.ErrDataLost) {
+		return fmt.Errorf("%w; restart the guest with pid %d", err, a.key.Peer.PID)
+	}
+	if err == nil && !a.record.HasRetentionProof {
+		a.record.HasRetentionProof = true
+		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
+	}
+	return err
 }
 
 func (a *attachment) openFileLocked(options client.OpenOptions) error {
@@ -259,18 +269,18 @@ func (a *attachment) endLocked() {
 		}
 		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
 	}
-	if !a.record.IsReadOnlyExport {
-		a.detach()
-	}
+	isDeferred := !a.record.IsReadOnlyExport && errors.Is(a.detach(), client.ErrWriteRejected)
 	if t.ctx.Err() != nil {
 		return // The record stays, so the next agent finishes this.
 	}
-	a.logFailure("cannot remove an attachment record", errors.Join(
-		t.records.remove(a.key.getStoreKey()), os.RemoveAll(t.records.getOrderMarkerPath(a.key)), os.RemoveAll(t.records.getStopPath(a.key))))
+	if !isDeferred { // Otherwise the client detaches it later, and the next agent does if this one ends first.
+		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
+	}
+	a.logFailure("cannot remove the markers of an attachment", errors.Join(os.RemoveAll(t.records.getOrderMarkerPath(a.key)), os.RemoveAll(t.records.getStopPath(a.key))))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 
-func (a *attachment) detach() {
+func (a *attachment) detach() error {
 	t := a.table
 	err := t.cluster.Detach(t.ctx, a.key.Image, a.key.formatOwner())
 	if err == nil {
@@ -278,6 +288,7 @@ func (a *attachment) detach() {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		a.logFailure("cannot detach an image", ignoreIfDone(t.ctx, err))
 	}
+	return err
 }
 
 func (a *attachment) logFailure(message string, err error) {

@@ -32,6 +32,8 @@ type attachmentTable struct {
 	records attachmentRecords
 	limits  limits
 	logger  *slog.Logger
+	// wasSynced means that the previous agent left no unsynced write.
+	wasSynced bool
 
 	mutex sync.Mutex // Taken after attachment.mutex.
 	byKey map[attachmentKey]*attachment
@@ -40,6 +42,8 @@ type attachmentTable struct {
 // loadAttachmentTable reads the records, so that isOwnerLive can answer before the client has joined.
 func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits limits, logger *slog.Logger) (*attachmentTable, error) {
 	t := &attachmentTable{ctx: ctx, records: records, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
+	_, markerError := os.Stat(records.getSyncMarkerPath())
+	t.wasSynced = markerError == nil
 	loaded, corruptions, err := records.list()
 	for _, corruption := range corruptions {
 		logger.Error("refusing the process of a corrupt attachment record; restart that guest, then delete the file", "error", corruption)
@@ -165,14 +169,6 @@ func (t *attachmentTable) findAttachment(key attachmentKey) *attachment {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.byKey[key]
-}
-
-// findOpenFile returns the file of the attachment for key, or nil.
-func (t *attachmentTable) findOpenFile(key attachmentKey) *client.File {
-	if a := t.findAttachment(key); a != nil {
-		return a.file.Load()
-	}
-	return nil
 }
 
 func (t *attachmentTable) listAttachments() []*attachment {

@@ -107,8 +107,8 @@ func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Prope
 		return nbd.Properties{}, err
 	}
 	// NBD_OPT_INFO must agree with a following NBD_OPT_GO, which would use this file.
-	if file := c.server.attachments.findOpenFile(key); file != nil {
-		return describeFile(file), nil
+	if a := c.server.attachments.findAttachment(key); a != nil && a.file.Load() != nil {
+		return a.fetchProperties(ctx), nil
 	}
 	info, err := c.server.attachments.cluster.Stat(ctx, key.Image)
 	if err == nil && c.socket != nil {
@@ -119,7 +119,7 @@ func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Prope
 	return nbd.Properties{Size: info.Size, IsReadOnly: RoleReadOnly.isDeclaredBy(key.Tag)}, explainMissingImage(key.Image, err)
 }
 
-func (c *connection) OpenDevice(_ context.Context, name string) (nbd.Device, error) {
+func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, error) {
 	key, err := c.parseName(name)
 	if err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ func (c *connection) OpenDevice(_ context.Context, name string) (nbd.Device, err
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)
 	}
-	return nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c}, nil
+	return nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}, nil
 }
 
 func (c *connection) parseName(name string) (attachmentKey, error) {

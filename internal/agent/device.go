@@ -21,6 +21,8 @@ import (
 
 const (
 	errorLogInterval = 10 * time.Second
+	// sizeFetchTimeout spans an election.
+	sizeFetchTimeout = 2 * time.Second
 	// batchCapacity is the number of client requests that a Submit collects without an allocation.
 	batchCapacity = 96
 
@@ -82,6 +84,22 @@ func (d *device) getTask(source *block.Request) *task {
 
 func describeFile(file *client.File) block.Properties {
 	return block.Properties{Size: file.Size(), IsReadOnly: file.IsReadOnly()}
+}
+
+// fetchProperties describes the open file with its present size. While no server answers it
+// uses the last size that it fetched, so that a guest can reconnect during an outage.
+func (a *attachment) fetchProperties(ctx context.Context) block.Properties {
+	ctx, cancel := context.WithTimeout(ctx, sizeFetchTimeout)
+	defer cancel()
+	file := a.file.Load()
+	if size, err := file.FetchSize(ctx); err == nil {
+		a.fetchedSize.Store(&size)
+	}
+	properties := describeFile(file)
+	if size := a.fetchedSize.Load(); size != nil {
+		properties.Size = *size
+	}
+	return properties
 }
 
 func (d *device) GetProperties() block.Properties { return describeFile(d.file) }

@@ -14,7 +14,10 @@ import (
 type nbdDevice struct {
 	*device
 	connection *connection
+	properties block.Properties
 }
+
+func (d nbdDevice) GetProperties() block.Properties { return d.properties }
 
 func (d nbdDevice) Submit(requests []*block.Request) {
 	d.attachment.submitMutex.Lock()

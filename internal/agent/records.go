@@ -54,6 +54,8 @@ type attachmentRecord struct {
 	IsEnding bool `json:"is_ending,omitempty"`
 	// HasLostWrites means that a retention log vanished or was damaged, perhaps with unsynced writes of this attachment.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
+	// HasRetentionProof means that the retention directory holds a log or a marker of this attachment, unless it has been deleted.
+	HasRetentionProof bool `json:"has_retention_proof,omitempty"`
 }
 
 // attachmentRecords holds one file for each attachment that the servers may know,

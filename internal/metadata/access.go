@@ -168,7 +168,7 @@ func (s *State) checkUnitsReady(file File) error {
 
 // recordWriter makes the requester of a checked access the last writer of blocks.
 func (s *State) recordWriter(a *access, blocks base.FileRange) {
-	s.breakClaims(a.file.ID, blocks, a.client.getOwnerID())
+	s.breakClaims(a.file.ID, blocks, a.client.getClaimOwnerID())
 	if a.file.IsWatched {
 		a.file.IsWatched = false
 		s.storeChanged(&a.file)

@@ -30,6 +30,8 @@ type Attachment struct {
 	Instance ownerID `since:"2"`
 	// WasFenced means that a fence ended the holder's last write layout, so it may have writes to replay.
 	WasFenced bool `since:"2"`
+	// RetentionID is that of the client that has opened it last.
+	RetentionID base.RetentionID `since:"3"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.
@@ -128,7 +130,8 @@ func (c AttachImage) apply(s *State) (Attachment, error) {
 // bindAttachment stores attachment as attached to client and, unless it is zero, to openID.
 func (s *State) bindAttachment(attachment Attachment, client base.ClientID, openID StateID) (Attachment, error) {
 	s.attachedClients.Delete(attachment.Client, attachment.ID)
-	attachment.Client = client
+	opener, _ := s.clients.Get(client)
+	attachment.Client, attachment.RetentionID = client, opener.RetentionID
 	s.storeAttachment(attachment)
 	s.attachedClients.Set(client, attachment.ID, attachment.File)
 	if openID.Number != 0 {

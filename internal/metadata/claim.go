@@ -9,7 +9,7 @@ import (
 // A claim is what remains of a write layout after its key has been fenced. It
 // blocks nobody. It records which of the ranges no other writer has touched
 // since, which is where the owner may still replay unsynced writes (safety
-// rule 9). It belongs to the client owner, so it outlives a client restart.
+// rule 9). It belongs to the client owner and its base.RetentionID, so it outlives a client restart.
 //
 // A stock client resends fenced writes without marking them as replays, so its
 // claim covers the whole file, and is kept empty once broken in order to refuse
@@ -24,7 +24,7 @@ func (s *State) addClaim(client Client, layout Layout) {
 	if !found || len(layout.Write) == 0 || file.IsImage && !client.Stock {
 		return
 	}
-	owner := client.getOwnerID()
+	owner := client.getClaimOwnerID()
 	updated, _ := s.claims.Get(file.ID, owner)
 	updated.Ranges = updated.Ranges.Union(layout.Write)
 	if client.Stock {
@@ -37,9 +37,9 @@ func (s *State) addClaim(client Client, layout Layout) {
 }
 
 func (s *State) checkClaim(a access) error {
-	own, found := s.claims.Get(a.file.ID, a.client.getOwnerID())
+	own, found := s.claims.Get(a.file.ID, a.client.getClaimOwnerID())
 	isReplay := found && own.Stock || a.Resume && !a.file.IsImage
-	if isReplay && !own.Ranges.Covers(a.blocks) {
+	if isReplay && !own.Ranges.Covers(a.blocks) && !s.canReplayOlderClaim(a) {
 		return fmt.Errorf("%w: file %d, bytes %d to %d", ErrOwnershipLost, a.file.ID, a.blocks.Start, a.blocks.End)
 	}
 	return nil
@@ -86,7 +86,7 @@ func (s *State) deleteClaim(id base.FileID, owner ownerID) {
 
 // clipToClaims shrinks window so that a grant breaks no claim that a.blocks alone would leave intact.
 func (s *State) clipToClaims(a access, window base.FileRange) base.FileRange {
-	for _, owner := range s.findClaimOwners(a.file.ID, window, a.client.getOwnerID()) {
+	for _, owner := range s.findClaimOwners(a.file.ID, window, a.client.getClaimOwnerID()) {
 		if other, _ := s.claims.Get(a.file.ID, owner); !other.Ranges.Overlaps(a.blocks) {
 			window = window.Intersect(other.Ranges.findGap(a.blocks))
 		} else if !other.Stock && s.GetClusterVersion() >= base.ClusterVersion3 {

@@ -30,6 +30,7 @@ type Client struct {
 	LastSession    Session
 	StateIDCount   int
 	CreateTime     Timestamp
+	RetentionID    base.RetentionID `since:"3"`
 }
 
 // ownerID names a client across its restarts.
@@ -222,6 +223,7 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 	}
 	s.fenceClient(id, cause)
 	for _, session := range s.sessions.Values(id) {
+		s.recordExpiredSession(client, session.ID)
 		s.deleteSession(session.ID)
 	}
 	for _, number := range s.stateIDs.Keys(id) {

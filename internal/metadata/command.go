@@ -92,6 +92,8 @@ var commandTypes = [...]commandType{
 
 	210: describe[RevokeFileState]().since(base.ClusterVersion3),
 
+	243: describe[SetRetentionID]().since(base.ClusterVersion3),
+
 	226: describe[BeginAppend]().since(base.ClusterVersion3), 227: describe[AbandonAppend]().since(base.ClusterVersion3),
 	228: describe[CleanTail]().since(base.ClusterVersion3), 229: describe[FinishTruncation]().since(base.ClusterVersion3),
 }

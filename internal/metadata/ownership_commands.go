@@ -23,6 +23,8 @@ type OpenAttachment struct {
 	MustResume bool
 	Intent     Intent
 	Answers    Answers
+	// IsRebind means that the client continues with what it knows of the attachment, so no other process may have opened it since.
+	IsRebind bool `since:"3"`
 }
 
 func (c OpenAttachment) apply(s *State) (Attachment, error) {
@@ -63,6 +65,9 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 	}
 	if ownership.GetRole(existing.ID) == RoleRevoked {
 		return ownership, Attachment{}, newRevokedError(ownership.Image)
+	}
+	if err := existing.CheckRetentionID(client); err != nil && c.IsRebind {
+		return ownership, Attachment{}, err
 	}
 	opener := ownership.findAttachment(existing.ID)
 	opener.Instance = client.getOwnerID()

@@ -88,6 +88,8 @@ type State struct {
 	events        table.Map[uint64, Event]
 	disks         table.Map[string, DiskRecord] // By node name.
 
+	expiredSessions table.Grouped[string, uint64, expiredSession] // By host and session number.
+
 	tallies tallies
 
 	// Valid during Apply only.
@@ -136,6 +138,7 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.evictedOwners),
 		table.OfMap(&s.backups),
 		table.OfMap(&s.disks),
+		table.OfGrouped(&s.expiredSessions),
 	}
 }
 

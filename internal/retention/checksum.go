@@ -2,6 +2,7 @@ package retention
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"math/bits"
 )
@@ -9,6 +10,9 @@ import (
 // Since version 2, everything but the records' data has a check, so a flipped bit
 // cannot drop, reorder or misplace a write. The words that change with each record carry
 // 16 parity bits of their own, which keeps their stores atomic and nearly free.
+// Version 3 adds a CRC-32C of each record's data and writer.
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 const (
 	sequenceBitCount = 48
@@ -45,5 +49,25 @@ func (d *descriptor) getPaddingSize() uint32 { return d.paddingAndParity & (1<<p
 // computeChecksum covers the constant fields.
 func (h *header) computeChecksum() uint32 {
 	fields := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, h.version), h.labelSize)
-	return crc32.Checksum(append(fields, h.label[:h.labelSize]...), crc32.MakeTable(crc32.Castagnoli))
+	if h.hasExtensions() {
+		fields = append(fields, h.boot[:]...)
+	}
+	return crc32.Checksum(append(fields, h.label[:h.labelSize]...), castagnoliTable)
+}
+
+func (h *header) hasExtensions() bool { return h.version >= 3 }
+
+// computeRecordChecksum reads the log's copy of the data, because a guest can change its own at any time.
+func (l *Log) computeRecordChecksum(sequence Sequence) uint32 {
+	record := l.Get(sequence)
+	return crc32.Update(uint32(record.Writer), castagnoliTable, record.Data)
+}
+
+func (l *Log) verifyRecords() error {
+	for sequence := l.start; sequence < l.end && l.header.hasExtensions(); sequence++ {
+		if l.extensions.checksums[sequence%descriptorCount] != l.computeRecordChecksum(sequence) {
+			return fmt.Errorf("%w: record %d, of range %v, does not match its checksum", errDamaged, sequence, l.Get(sequence).Range)
+		}
+	}
+	return nil
 }

@@ -38,11 +38,13 @@ type Record struct {
 	// PaddingSize counts the bytes at the end of Data that only fill the last
 	// sector. They must not extend the file.
 	PaddingSize uint32
+	// Writer tells the log's user whose record it is. It is 0 in a log before version 3.
+	Writer uint16
 }
 
 // Clip returns the part of r inside bounds, which must overlap it.
 func (r Record) Clip(bounds base.FileRange) Record {
-	part := Record{Range: r.Range.Intersect(bounds)}
+	part := Record{Range: r.Range.Intersect(bounds), Writer: r.Writer}
 	if r.Data != nil {
 		part.Data = r.Data[part.Range.Start-r.Range.Start:][:part.Range.Length()]
 	}
@@ -59,6 +61,7 @@ type Log struct {
 	mapping     []byte
 	header      *header
 	descriptors *[descriptorCount]descriptor
+	extensions  *descriptorExtensions
 	data        []byte
 	hasChecks   bool // False for a recovered log of version 1.
 
@@ -98,6 +101,10 @@ func (l *Log) Append(record Record) error {
 		l.recordCounts[position/segmentSize]++
 	}
 	l.descriptors[l.end%descriptorCount] = l.newDescriptor(l.end, record, position)
+	l.extensions.writers[l.end%descriptorCount] = record.Writer
+	if l.file != nil {
+		l.extensions.checksums[l.end%descriptorCount] = l.computeRecordChecksum(l.end)
+	}
 	l.end++
 	l.header.end.Store(l.encodeSequence(l.end))
 	return nil
@@ -127,7 +134,7 @@ func (l *Log) openSegment() error {
 // Get returns the record with the given sequence. Its Data is valid until it is released.
 func (l *Log) Get(sequence Sequence) Record {
 	entry := &l.descriptors[sequence%descriptorCount]
-	record := Record{Range: entry.fileRange, PaddingSize: entry.getPaddingSize()}
+	record := Record{Range: entry.fileRange, PaddingSize: entry.getPaddingSize(), Writer: l.extensions.writers[sequence%descriptorCount]}
 	if entry.position != noData {
 		record.Data = l.data[entry.position:][:entry.fileRange.Length()]
 	}

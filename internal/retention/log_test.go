@@ -197,3 +197,41 @@ func TestFailedRewriteKeepsTheRecords(t *testing.T) {
 	requireRecords(t, &log, []Record{record})
 	require.NoError(t, log.Close())
 }
+
+func createLogWithOneRecord(t *testing.T) (log Log, directory string) {
+	directory = t.TempDir()
+	log, err := Create(directory, 1, testCapacity, []byte("label"))
+	require.NoError(t, err)
+	require.NoError(t, log.Append(Record{Range: base.FileRange{End: 512}, Data: make([]byte, 512), Writer: 1}))
+	return log, directory
+}
+
+func TestRecoverNoticesDamagedData(t *testing.T) {
+	for _, damage := range []func(*Log){func(log *Log) { log.data[100] ^= 1 }, func(log *Log) { log.extensions.writers[0] ^= 2 }} {
+		log, directory := createLogWithOneRecord(t)
+		damage(&log)
+		require.NoError(t, log.Close())
+		_, err := Recover(directory)
+		require.ErrorIs(t, err, errDamaged)
+	}
+}
+
+func TestRecoverRemovesTheLogOfAnEarlierBoot(t *testing.T) {
+	log, directory := createLogWithOneRecord(t)
+	log.header.boot[0] ^= 1
+	log.header.checksum = log.header.computeChecksum()
+	require.NoError(t, log.Close())
+	logs, err := Recover(directory)
+	if entries, _ := os.ReadDir(directory); err != nil || len(logs) > 0 || len(entries) > 0 {
+		t.Errorf("Recover = %d logs, %v, and left %v; expected none", len(logs), err, entries)
+	}
+}
+
+func TestRecoverReadsVersion2(t *testing.T) {
+	log, directory := createLogWithOneRecord(t)
+	log.header.version, log.header.boot, *log.extensions = 2, bootDigest{}, descriptorExtensions{}
+	log.header.checksum = log.header.computeChecksum()
+	require.NoError(t, log.Close())
+	log = recoverLog(t, directory)
+	requireRecords(t, &log, []Record{{Range: base.FileRange{End: 512}, Data: make([]byte, 512)}})
+}

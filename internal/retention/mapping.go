@@ -1,26 +1,29 @@
 package retention
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/bootid"
 )
 
 // The format is in the byte order of the machine, which a log never leaves.
 const (
 	formatMagic     = 0x4e544552 // "RETN"
-	formatVersion   = 2
+	formatVersion   = 3
 	headerSize      = 8 << 10
 	descriptorCount = 4096
 	segmentSize     = 256 << 10
-	dataOffset      = 128 << 10 // After the header and the descriptors.
+	dataOffset      = 128 << 10 // After the header, the descriptors and their extensions.
 	maxSegmentCount = 4096
 	noData          = 1<<32 - 1
 	filePattern     = "*.retained"
@@ -38,6 +41,23 @@ type header struct {
 	labelSize  uint32
 	label      [MaxLabelSize]byte
 	checksum   uint32
+	boot       bootDigest // Since version 3.
+}
+
+// bootDigest identifies the boot in which a log was written. Nothing flushes a log, so on a disk
+// one of an earlier boot may hold records that were saved and overwritten since.
+type bootDigest [16]byte
+
+var getBootDigest = sync.OnceValues(func() (bootDigest, error) {
+	id, err := bootid.Read()
+	digest := sha256.Sum256(id[:])
+	return bootDigest(digest[:]), err
+})
+
+// descriptorExtensions follows the descriptors since version 3, and has the same indexes.
+type descriptorExtensions struct {
+	checksums [descriptorCount]uint32
+	writers   [descriptorCount]uint16
 }
 
 type descriptor struct {
@@ -53,11 +73,14 @@ func Create(directory string, file base.FileID, capacity int, label []byte) (Log
 		return Log{}, fmt.Errorf("retention log label has %d bytes, limit is %d", len(label), MaxLabelSize)
 	}
 	log := Log{hasChecks: true}
-	err := log.createMapping(directory, getNamePattern(file), dataOffset+capacity/segmentSize*segmentSize)
+	boot, err := getBootDigest()
+	if err == nil {
+		err = log.createMapping(directory, getNamePattern(file), dataOffset+capacity/segmentSize*segmentSize)
+	}
 	if err != nil {
 		return Log{}, errors.Join(fmt.Errorf("create retention log: %w", err), log.Close())
 	}
-	log.header.version = formatVersion
+	log.header.version, log.header.boot = formatVersion, boot
 	log.header.labelSize = uint32(copy(log.header.label[:], label))
 	log.header.checksum = log.header.computeChecksum()
 	log.header.magic.Store(formatMagic)
@@ -85,6 +108,7 @@ func (l *Log) mapMemory(fileDescriptor, size, flags int) (err error) {
 	}
 	l.header = (*header)(unsafe.Pointer(&l.mapping[0]))
 	l.descriptors = (*[descriptorCount]descriptor)(unsafe.Pointer(&l.mapping[headerSize]))
+	l.extensions = (*descriptorExtensions)(unsafe.Pointer(&l.mapping[headerSize+unsafe.Sizeof(*l.descriptors)]))
 	l.data = l.mapping[dataOffset:]
 	return nil
 }
@@ -102,7 +126,7 @@ func (l *Log) reserveMemory(offset, size int64) error {
 	}
 }
 
-// Recover opens the logs in directory that have records, and removes the others.
+// Recover opens the logs in directory, and removes those that are unfinished or from an earlier boot.
 func Recover(directory string) ([]Log, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
@@ -122,7 +146,7 @@ func Recover(directory string) ([]Log, error) {
 			}
 			return nil, err
 		}
-		if !log.IsEmpty() {
+		if log.header != nil {
 			logs = append(logs, log)
 		} else if err := log.Close(); err != nil {
 			return nil, err
@@ -131,6 +155,7 @@ func Recover(directory string) ([]Log, error) {
 	return logs, nil
 }
 
+// openFile leaves l without a header if the log is unfinished or from an earlier boot.
 func (l *Log) openFile(path string) (err error) {
 	if l.file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
 		return err
@@ -156,6 +181,7 @@ func (l *Log) openFile(path string) (err error) {
 	end, isEndValid := l.decodeSequence(l.header.end.Load())
 	switch {
 	case magic == 0:
+		l.header = nil
 		return nil
 	case magic != formatMagic || version < 1:
 		return fmt.Errorf("%w: magic %#x, version %d", errDamaged, magic, version)
@@ -166,8 +192,15 @@ func (l *Log) openFile(path string) (err error) {
 	case l.hasChecks && l.header.checksum != l.header.computeChecksum():
 		return fmt.Errorf("%w: the header does not match its checksum", errDamaged)
 	}
+	if boot, err := getBootDigest(); err != nil || l.header.hasExtensions() && l.header.boot != boot {
+		l.header = nil
+		return err
+	}
 	l.start, l.end = start, end
-	return l.rebuildSegments()
+	if err := l.rebuildSegments(); err != nil {
+		return err
+	}
+	return l.verifyRecords()
 }
 
 // rebuildSegments derives the record counts and the free list from the descriptors.
@@ -217,7 +250,7 @@ func (l *Log) Shrink() error {
 // Close unmaps the log. Its file is removed if it is empty, and otherwise left for Recover.
 func (l *Log) Close() (err error) {
 	if l.file != nil && l.IsEmpty() {
-		err = os.Remove(l.path)
+		err = os.RemoveAll(l.path)
 	}
 	return errors.Join(err, l.unmap())
 }

@@ -233,8 +233,8 @@ func TestExportInformationAgreesWithTheOpenExport(t *testing.T) {
 	require.NoError(t, binary.Read(conn, binary.BigEndian, &reply))
 	guest, err := dialImage(t, agent)
 	require.NoError(t, err)
-	if reply.Size != guest.Size() {
-		t.Errorf("NBD_OPT_INFO gave size %d, NBD_OPT_GO %d", reply.Size, guest.Size())
+	if reply.Size != guest.Size() || reply.Size != 2<<30 {
+		t.Errorf("NBD_OPT_INFO gave size %d, NBD_OPT_GO %d; expected 2 GiB", reply.Size, guest.Size())
 	}
 }
 

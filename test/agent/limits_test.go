@@ -187,6 +187,17 @@ func TestCorruptRecordStopsOnlyItsOwnGuest(t *testing.T) {
 }
 
 func TestDamagedLogStopsOnlyItsOwnGuest(t *testing.T) {
+	const labelOffset, dataOffset = 28, 128 << 10
+	for name, damage := range map[string]func(*testing.T, string){
+		"label":   func(t *testing.T, path string) { testcluster.FlipBit(t, path, 8*labelOffset) },
+		"data":    func(t *testing.T, path string) { testcluster.FlipBit(t, path, 8*dataOffset) },
+		"deleted": func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) { testDamagedLog(t, damage) })
+	}
+}
+
+func testDamagedLog(t *testing.T, damage func(*testing.T, string)) {
 	cluster, agent, guest := startAttachedCluster(t)
 	written := make(chan error, 1)
 	guest.Submit(nbd.Call{Command: nbd.CommandWrite, Length: 512, Data: make([]byte, 512), OnComplete: func(err error) { written <- err }})
@@ -197,8 +208,7 @@ func TestDamagedLogStopsOnlyItsOwnGuest(t *testing.T) {
 	other := startQEMUIOOnSocket(t, agent.NBDSocket, "other")
 	other.runCommands("write -P 1 0 4k")
 	agent.Kill()
-	const labelOffset = 28
-	testcluster.FlipBit(t, paths[0], 8*labelOffset)
+	damage(t, paths[0])
 	cluster.StartNode(agent)
 	requireRefusal(t, agent, "lost")
 	other.runCommands("read -P 1 0 4k", "write -f -P 2 0 4k")

@@ -37,7 +37,7 @@ enum status {
     ERR_EXISTS = 13,
     /* No unit has free space. */
     ERR_NO_SPACE = 14,
-    /* The cluster has version 1. Use ATTACH_IMAGE and TAKE_IMAGE. */
+    /* The cluster's version lacks the procedure. At version 1, use ATTACH_IMAGE and TAKE_IMAGE. */
     ERR_UNSUPPORTED = 20,
     /* Another attachment of the image is live. */
     ERR_IN_USE = 21,
@@ -319,6 +319,29 @@ struct history_result {
     bool is_upgraded;
 };
 
+struct retention_arguments {
+    unsigned hyper client;
+    unsigned hyper retention_id;
+};
+
+struct rejoin_arguments {
+    /* The client owner of EXCHANGE_ID. */
+    opaque owner<MAX_OWNER_LENGTH>;
+    unsigned hyper retention_id;
+};
+
+/* The arguments of the SEQUENCE of a request whose session has ended. */
+struct outcome_arguments {
+    opaque session[16];
+    unsigned int slot;
+    unsigned int sequence;
+};
+
+struct outcome_result {
+    status status;
+    bool is_applied;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -343,5 +366,9 @@ program COMPANION_PROGRAM {
         role_result RECORD_FINGERPRINT(fingerprint_arguments) = 27;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
+        status_result SET_RETENTION(retention_arguments) = 60;
+        role_result REBIND_ATTACHMENT(attach_arguments) = 61;
+        status_result CHECK_REJOIN(rejoin_arguments) = 62;
+        outcome_result GET_OUTCOME(outcome_arguments) = 63;
     } = 1;
 } = 543581542;

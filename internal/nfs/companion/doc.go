@@ -17,8 +17,8 @@
 //  2. EXCHANGE_ID, CREATE_SESSION with a back channel, RECLAIM_COMPLETE. The
 //     verifier is new in every process. The client owner is constant for a client
 //     that resumes after a restart, and random for any other.
-//  3. ISSUE_KEY, which returns the live key if there is one. Layouts and mediated
-//     writes both need a live key.
+//  3. SET_RETENTION, and ISSUE_KEY, which returns the live key if there is one.
+//     Layouts and mediated writes both need a live key.
 //  4. HEARTBEAT every HeartbeatInterval from then on. It renews the NFS lease.
 //  5. Per unit, eagerly or on first use: GET_UNITS, log in with the key's ISID,
 //     REGISTER once, CONFIRM_KEY, and only then send I/O (safety rule 3). One
@@ -112,9 +112,10 @@
 //     the handle permanently. No LAYOUTGET or WRITE of the range may come first.
 //  5. LAYOUTGET to allocate, and replay of the retained writes.
 //
-// ERR_STALE_CLIENT means that the client has expired as well. It then starts from
-// step 2 of start-up with the same owner, repeats OPEN and OPEN_ATTACHMENT, and
-// continues with step 4 above.
+// ERR_STALE_CLIENT means that the client has expired as well. Once CHECK_REJOIN shows
+// that no live client has replaced it, it starts from step 2 of start-up with the same
+// owner, sends OPEN and REBIND_ATTACHMENT, and continues with step 4 above. It repeats an
+// unanswered request that is not idempotent only if GET_OUTCOME says that it had no effect.
 //
 // # Agent restart
 //

@@ -2,7 +2,6 @@ package companion
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -24,10 +23,7 @@ var GetUsageProcedure = oncrpc.Procedure{Program: COMPANION_PROGRAM_PROGRAM_NUMB
 // callForRole returns ERR_UNSUPPORTED for a server of release 0.2.0 too.
 func (c Client) callForRole(ctx context.Context, procedure uint32, arguments io.WriterTo) (result RoleResult, err error) {
 	err = c.call(ctx, procedure, arguments, &result, &result.Status)
-	if errors.Is(err, oncrpc.ErrProcedureUnavailable) {
-		err = ERR_UNSUPPORTED
-	}
-	return result, err
+	return result, detectUnsupported(err)
 }
 
 // OpenAttachment resumes the attachment of owner to file, or admits a new one.

@@ -104,7 +104,7 @@ func (r results) checkWrites(writes []Write) error {
 
 // Deallocate durably zeroes fileRange and frees the extents inside it.
 func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
-	return s.executeForStatus(ctx, "DEALLOCATE", newRangeCompound(nfsv4.OP_DEALLOCATE, file, stateID, fileRange))
+	return s.executeOnce(ctx, "DEALLOCATE", newRangeCompound(nfsv4.OP_DEALLOCATE, file, stateID, fileRange))
 }
 
 // WriteZeroes durably zeroes the part of fileRange below the size, and keeps its extents.
@@ -121,7 +121,7 @@ func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID Sta
 	request.PutUint32(0)
 	request.PutUint64(math.MaxUint64) // No pattern.
 	request.PutOpaque(nil)
-	err := s.executeForStatus(ctx, "WRITE_SAME", request)
+	err := s.executeOnce(ctx, "WRITE_SAME", request)
 	if HasStatus(err, nfsv4.NFS4ERR_NOTSUPP) {
 		return s.Deallocate(ctx, file, stateID, fileRange)
 	}
@@ -168,7 +168,7 @@ func (s *Session) Truncate(ctx context.Context, file base.FileID, stateID StateI
 	request.addOperation(nfsv4.OP_SETATTR)
 	request.putStateID(stateID)
 	request.putSizeAttribute(size)
-	return s.executeForStatus(ctx, "SETATTR", request)
+	return s.executeOnce(ctx, "SETATTR", request)
 }
 
 // putSizeAttribute appends a fattr4 that holds only the size.

@@ -108,7 +108,7 @@ func (s *Session) CreateDirectory(ctx context.Context, directory base.FileID, na
 	request.PutUint32s(nil) // An empty fattr4.
 	request.PutOpaque(nil)
 	request.addGetFilehandle()
-	return s.executeForStatus(ctx, "CREATE", request)
+	return s.executeOnce(ctx, "CREATE", request)
 }
 
 // Remove deletes name from directory.
@@ -117,7 +117,7 @@ func (s *Session) Remove(ctx context.Context, directory base.FileID, name string
 	request.isCached = true
 	request.addOperation(nfsv4.OP_REMOVE)
 	request.PutString(name)
-	return s.executeForStatus(ctx, "REMOVE", request)
+	return s.executeOnce(ctx, "REMOVE", request)
 }
 
 // addOpen appends the arguments of OPEN that precede openhow.
@@ -151,7 +151,7 @@ func (s *Session) CreateFile(ctx context.Context, directory base.FileID, name st
 	request.PutString(name)
 	request.addGetFilehandle()
 	request.addClose(StateID{Sequence: 1}) // The current stateid (RFC 8881 §16.2.3.1.2).
-	return s.executeForStatus(ctx, "OPEN", request)
+	return s.executeOnce(ctx, "OPEN", request)
 }
 
 // Open opens file for owner. Repeating it is harmless.

@@ -198,6 +198,7 @@ func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compoun
 			continue
 		case HasStatus(err, nfsv4.NFS4ERR_BADSESSION, nfsv4.NFS4ERR_DEADSESSION, nfsv4.NFS4ERR_STALE_CLIENTID, nfsv4.NFS4ERR_SEQ_MISORDERED):
 			s.expire()
+			slot.sequence++ // The next request must not be taken for this one by fetchOutcome.
 			err = fmt.Errorf("%w: %w", ErrSessionExpired, err)
 		}
 		s.slots.release(slot)

@@ -53,13 +53,16 @@ func (c caller) findOpenForWriting(file base.FileID, owner string) (id metadata.
 	return id, nil
 }
 
-// checkAttachment fails unless the image exists, and the attachment, if it still does, is of the caller's host.
+// checkAttachment fails unless the image exists, and the attachment, if it still does, is of the caller's host
+// and has not passed to another process there.
 func (c caller) checkAttachment(reference companion.AttachmentReference) (err error) {
 	c.View(func(state *metadata.State) {
 		_, err = state.GetFile(base.FileID(reference.File))
 		attachment, found := state.FindAttachment(base.FileID(reference.File), base.AttachmentID(reference.Attachment))
 		if found && attachment.Host != c.client.Host {
 			err = metadata.ErrPermission
+		} else if err == nil {
+			err = attachment.CheckRetentionID(c.client)
 		}
 	})
 	return err
@@ -72,7 +75,7 @@ func (s *service) serveAttachment(
 	file, id := base.FileID(reference.File), base.AttachmentID(reference.Attachment)
 	return s.serveRole(reference.Client, file, func(c caller) (base.AttachmentID, error) {
 		if err := c.checkAttachment(reference); err != nil {
-			return id, err
+			return 0, err
 		}
 		return id, handle(c, file, id)
 	})

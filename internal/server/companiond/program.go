@@ -73,6 +73,7 @@ var statusesByError = []struct {
 	{metadata.ErrNotAttached, companion.ERR_NOT_FOUND},
 	{metadata.ErrOwnershipLost, companion.ERR_BARRED},
 	{metadata.ErrLiveMember, companion.ERR_IN_USE},
+	{metadata.ErrClientInUse, companion.ERR_IN_USE},
 	{metadata.ErrNoHandoff, companion.ERR_NO_HANDOFF},
 	{metadata.ErrPinned, companion.ERR_PINNED},
 	{metadata.ErrPermission, companion.ERR_ACCESS},

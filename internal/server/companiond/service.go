@@ -44,12 +44,17 @@ func (s *service) runAsClient(c *coordinator.Coordinator, id uint64, handle func
 // serve runs handle on the leader. A client acts on every status, so none is returned before the state that
 // it came from is confirmed (safety rules 5 and 15). files lists those whose extents or holder the reply describes.
 func (s *service) serve(id uint64, handle func(caller) error, files ...base.FileID) companion.Status {
+	return s.serveWithoutClient(func(c *coordinator.Coordinator) error { return s.runAsClient(c, id, handle) }, files...)
+}
+
+// serveWithoutClient is serve for a caller that has only its host's certificate.
+func (s *service) serveWithoutClient(handle func(*coordinator.Coordinator) error, files ...base.FileID) companion.Status {
 	c := s.leadership.GetCoordinator()
 	if c == nil {
 		return companion.ERR_NOT_LEADER
 	}
 	mark := c.BeginRead()
-	status := getStatus(s.runAsClient(c, id, handle))
+	status := getStatus(handle(c))
 	err := c.ConfirmWithinMaxWait(mark, files...)
 	if err != nil {
 		return getStatus(err)

@@ -16,6 +16,15 @@ const maxAllocationSize = 256 << 20
 
 // AllocateRange backs fileRange with storage and grows the file to its end (RFC 7862 §15.1).
 func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
+	return c.allocateAndGrow(ctx, requester, id, fileRange, fileRange.End)
+}
+
+// ReserveRange is AllocateRange that keeps the size.
+func (c *Coordinator) ReserveRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
+	return c.allocateAndGrow(ctx, requester, id, fileRange, 0)
+}
+
+func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange, minSize base.FileOffset) error {
 	if err := checkFileEnd(fileRange.End); err != nil {
 		return err
 	}
@@ -38,7 +47,7 @@ func (c *Coordinator) AllocateRange(ctx context.Context, requester Requester, id
 				return err
 			}
 		}
-		return c.finishWrite(a, fileRange.End)
+		return c.finishWrite(a, minSize)
 	}
 	return c.runAccess(ctx, a)
 }

@@ -38,6 +38,10 @@ func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id bas
 		if err != nil {
 			return err
 		}
+		if !file.IsImage { // The stored result keeps a client from repeating it over another host's write.
+			_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(zeroed.End)})
+			return err
+		}
 		return c.finishWrite(a, zeroed.End)
 	}
 	err = c.runAccess(ctx, a)

@@ -151,8 +151,11 @@ func (c *compound) commitWrites(*nfsv4.Commit4args) error {
 	return c.checkRegularFile()
 }
 
-// allocateRange is ALLOCATE (RFC 7862 §15.1).
+// allocateRange is ALLOCATE (RFC 7862 §15.1). For a native client it keeps the size, which another host may have just reduced.
 func (c *compound) allocateRange(arguments *nfsv4.Allocate4args) error {
+	if !c.client.Stock {
+		return c.changeAllocation(arguments.AaStateid, arguments.AaOffset, arguments.AaLength, c.coordinator.ReserveRange)
+	}
 	return c.changeAllocation(arguments.AaStateid, arguments.AaOffset, arguments.AaLength, c.coordinator.AllocateRange)
 }
 

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"io/fs"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// rejectOverwrite saves firstData in block 0, fills the disks, and leaves a rejected write of secondData there.
+func rejectOverwrite(t *testing.T, cluster *testcluster.Cluster, file testFile) {
+	file.save(0, firstData)
+	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
+	file.write(0, secondData)
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
+}
+
+func TestRejectedWritesOutlastTheirFile(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFileAs(host.createFile(imageOptions), "vm")
+	rejectOverwrite(t, cluster, file)
+	require.ErrorIs(t, file.Close(newContext(t)), client.ErrWriteRejected)
+	require.ErrorIs(t, file.tryRead(), fs.ErrClosed)
+
+	reopened := host.openFileAs(file.Name(), "vm")
+	reopened.requireData(0, secondData)
+	require.ErrorIs(t, reopened.Close(newContext(t)), client.ErrWriteRejected)
+	require.ErrorIs(t, host.Detach(newContext(t), file.Name(), "vm"), client.ErrWriteRejected)
+	setUnitFaults(t, cluster, control.Faults{})
+	testcluster.WaitUntil(t, "the attachment has ended", func() bool {
+		return len(testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: file.Name()}).Attachments) == 0
+	})
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, secondData)
+}
+
+func TestRecallDropsOnlyOverwrittenRejectedWrites(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, holdingConfig)
+	name := host.createFile(sharedOptions)
+	kept, overwritten, other := host.openFile(name), host.openFile(name), startHost(t, cluster, client.Config{}).openFile(name)
+	kept.save(0, firstData)
+	overwritten.save(blockSize, firstData)
+	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
+	kept.write(0, secondData)
+	overwritten.write(blockSize, secondData)
+	require.ErrorIs(t, kept.Sync(newContext(t)), client.ErrWriteRejected)
+
+	require.NoError(t, other.Discard(newContext(t), 2*blockSize, blockSize))
+	overwritten.requireData(blockSize, secondData)
+	require.NoError(t, other.Discard(newContext(t), blockSize, blockSize))
+	setUnitFaults(t, cluster, control.Faults{})
+	kept.sync()
+	require.ErrorIs(t, overwritten.Sync(newContext(t)), client.ErrDataLost)
+	other.requireData(0, secondData)
+	other.requireData(blockSize, make([]byte, blockSize))
+}
+
+func TestRejectedWritesAreNotReadAfterATakeover(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	source := host.openFile(host.createFile(imageOptions))
+	reader := host.openReadOnly(source.Name())
+	rejectOverwrite(t, cluster, source)
+	reader.requireData(0, firstData)
+	reader.sync()
+
+	destination := startHost(t, cluster, client.Config{}).openDestination(source.Name())
+	require.NoError(t, destination.Discard(newContext(t), 0, 4*mebibyte))
+	reader.requireData(0, make([]byte, blockSize))
+	require.ErrorIs(t, source.tryRead(), client.ErrOwnershipLost)
+}
+
+func TestRejectedReplayDoesNotKeepItsFileOpen(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, newAgentConfig(t, new(atomic.Bool)))
+	file := host.openFileAs(host.createFile(imageOptions), "vm")
+	rejectOverwrite(t, cluster, file)
+	host.crash()
+	host.connect()
+	file = host.openWithOptions(file.Name(), resumeOptions)
+	setUnitFaults(t, cluster, control.Faults{})
+	require.NoError(t, file.Close(newContext(t)))
+	require.NoError(t, host.Detach(newContext(t), file.Name(), "vm"))
+}
+
+func TestReadersCloseDoesNotBlockOthersWithoutAServer(t *testing.T) {
+	host := startHost(t, startOneUnit(t), client.Config{})
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	for _, reader := range []testFile{host.openReadOnly(file.Name()), host.openFile(file.Name())} {
+		host.serverGate.Hold()
+		client.StartClose(reader.File)
+		file.save(0, secondData)
+		file.requireData(0, secondData)
+		host.serverGate.Release()
+	}
+	require.NoError(t, host.Close(newContext(t)))
+}

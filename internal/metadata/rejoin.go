@@ -1,0 +1,86 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// SetRetentionID records the base.RetentionID of a native client.
+type SetRetentionID struct {
+	Client base.ClientID
+	ID     base.RetentionID
+}
+
+func (c SetRetentionID) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+	client, err := s.GetClient(c.Client)
+	if err == nil {
+		client.RetentionID = c.ID
+		s.clients.Set(c.Client, client)
+	}
+	return None{}, err
+}
+
+// getClaimOwnerID returns the owner of the claims of c. A process that replaces c without its retained writes is another writer.
+func (c Client) getClaimOwnerID() ownerID {
+	if c.RetentionID == 0 {
+		return c.getOwnerID()
+	}
+	return ownerID(fmt.Sprintf("%s\x00%x", c.getOwnerID(), c.RetentionID))
+}
+
+// canReplayOlderClaim reports whether a replays under a claim that was made before its client had a
+// base.RetentionID. Its grant breaks that claim, so a repetition of the request finds the layout instead.
+func (s *State) canReplayOlderClaim(a access) bool {
+	older, _ := s.claims.Get(a.file.ID, a.client.getOwnerID())
+	own, _ := s.claims.Get(a.file.ID, a.client.getClaimOwnerID())
+	layout, _ := s.layouts.Get(a.file.ID, a.client.Key)
+	return a.client.RetentionID != 0 && older.Ranges.Union(own.Ranges).Union(layout.Write).Covers(a.blocks)
+}
+
+// CheckRetentionID fails with ErrOwnershipLost if another process than that of client has opened a last.
+func (a Attachment) CheckRetentionID(client Client) error {
+	if a.RetentionID != 0 && a.RetentionID != client.RetentionID {
+		return fmt.Errorf("%w: another process on host %q has resumed attachment %d", ErrOwnershipLost, a.Host, a.ID)
+	}
+	return nil
+}
+
+// maxExpiredSessionsPerHost bounds the sessions for which GetOutcome answers.
+const maxExpiredSessionsPerHost = 128
+
+// expiredSession is what remains of a session that was deleted with its native client.
+type expiredSession struct {
+	Requests []appliedRequest // The latest of each slot.
+}
+
+type appliedRequest struct {
+	Slot, Sequence uint32
+}
+
+// recordExpiredSession precedes the deletion of a session whose client may not have received its last replies.
+func (s *State) recordExpiredSession(client Client, id SessionID) {
+	if client.Stock || s.GetClusterVersion() < base.ClusterVersion3 {
+		return
+	}
+	var expired expiredSession
+	for index, stored := range s.slots.Scan(id.getNumber()) {
+		if slices.ContainsFunc(stored.Results, func(result storedResult) bool { return result.OperationIndex > 0 }) {
+			expired.Requests = append(expired.Requests, appliedRequest{index, stored.Sequence})
+		}
+	}
+	if numbers := s.expiredSessions.Keys(client.Host); len(numbers) >= maxExpiredSessionsPerHost {
+		s.expiredSessions.Delete(client.Host, numbers[0])
+	}
+	s.expiredSessions.Set(client.Host, id.getNumber(), expired)
+}
+
+// GetOutcome reports whether the latest request on a slot of an expired session of host has changed the state.
+func (s *State) GetOutcome(host string, request RequestID) (isApplied bool, err error) {
+	expired, found := s.expiredSessions.Get(host, request.Session.getNumber())
+	if !found {
+		return false, fmt.Errorf("expired session %x: %w", request.Session, ErrNotFound)
+	}
+	return slices.Contains(expired.Requests, appliedRequest{request.Slot, request.Sequence}), nil
+}

@@ -1,0 +1,48 @@
+package companion
+
+import (
+	"context"
+	"errors"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/oncrpc"
+)
+
+// The procedure numbers of companion.x for a client that loses its session. They need cluster version 3.
+const (
+	procedureSetRetention = iota + 60
+	procedureRebindAttachment
+	procedureCheckRejoin
+	procedureGetOutcome
+)
+
+// detectUnsupported returns ERR_UNSUPPORTED for a server that lacks the procedure.
+func detectUnsupported(err error) error {
+	if errors.Is(err, oncrpc.ErrProcedureUnavailable) {
+		return ERR_UNSUPPORTED
+	}
+	return err
+}
+
+// SetRetentionID tells the server whose claims and attachments client may replay under.
+func (c Client) SetRetentionID(ctx context.Context, client base.ClientID, id base.RetentionID) error {
+	return detectUnsupported(c.callForStatus(ctx, procedureSetRetention, &RetentionArguments{uint64(client), uint64(id)}))
+}
+
+// RebindAttachment resumes an attachment, but fails with ERR_BARRED if a client with another base.RetentionID has opened it since.
+func (c Client) RebindAttachment(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) (RoleResult, error) {
+	return c.callForRole(ctx, procedureRebindAttachment, &AttachArguments{uint64(client), uint64(file), owner})
+}
+
+// CheckRejoin fails with ERR_IN_USE while a client with the same client owner and another base.RetentionID answers.
+func (c Client) CheckRejoin(ctx context.Context, owner string, id base.RetentionID) error {
+	return detectUnsupported(c.callForStatus(ctx, procedureCheckRejoin, &RejoinArguments{[]byte(owner), uint64(id)}))
+}
+
+// GetOutcome reports whether a request of an ended session has changed the metadata. It fails
+// with ERR_NOT_FOUND if the server has forgotten that session.
+func (c Client) GetOutcome(ctx context.Context, request OutcomeArguments) (isApplied bool, err error) {
+	var result OutcomeResult
+	err = c.call(ctx, procedureGetOutcome, &request, &result, &result.Status)
+	return result.IsApplied, detectUnsupported(err)
+}

@@ -1,0 +1,70 @@
+package companiond
+
+import (
+	"context"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+func (s *service) CompanionV1SetRetention(_ context.Context, arguments *companion.RetentionArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) (err error) {
+		if c.GetClusterVersion() < base.ClusterVersion3 {
+			return companion.ERR_UNSUPPORTED
+		}
+		if id := base.RetentionID(arguments.RetentionId); id != c.client.RetentionID {
+			_, err = metastore.Propose(c.Leader, metadata.SetRetentionID{Client: c.client.ID, ID: id})
+		}
+		return err
+	})
+}
+
+func (s *service) CompanionV1RebindAttachment(ctx context.Context, arguments *companion.AttachArguments) (*companion.RoleResult, error) {
+	file, owner := base.FileID(arguments.File), string(arguments.Owner)
+	return s.serveRole(arguments.Client, file, func(c caller) (base.AttachmentID, error) {
+		open, err := c.findOpenForWriting(file, owner)
+		if err != nil {
+			return 0, err
+		}
+		attachment, err := c.OpenAttachment(ctx, metadata.OpenAttachment{
+			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: true, IsRebind: c.GetClusterVersion() >= base.ClusterVersion3,
+		})
+		return attachment.ID, err
+	})
+}
+
+func (s *service) CompanionV1CheckRejoin(_ context.Context, arguments *companion.RejoinArguments) (*companion.StatusResult, error) {
+	status := s.serveWithoutClient(func(c *coordinator.Coordinator) error {
+		var successor metadata.Client
+		c.View(func(state *metadata.State) {
+			successor, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: s.host, Owner: string(arguments.Owner)})
+		})
+		if successor.RetentionID == 0 || successor.RetentionID == base.RetentionID(arguments.RetentionId) {
+			return nil
+		}
+		return c.WaitForSilentPredecessor(successor, c.LeaseTime())
+	})
+	return &companion.StatusResult{Status: status}, nil
+}
+
+func (s *service) CompanionV1GetOutcome(_ context.Context, arguments *companion.OutcomeArguments) (*companion.OutcomeResult, error) {
+	result := &companion.OutcomeResult{}
+	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) (err error) {
+		if c.GetClusterVersion() < base.ClusterVersion3 {
+			return companion.ERR_UNSUPPORTED
+		}
+		request := metadata.RequestID{Session: arguments.Session, Slot: arguments.Slot, Sequence: arguments.Sequence}
+		c.View(func(state *metadata.State) {
+			if _, err = state.GetSession(request.Session); err == nil { // The request can still be applied.
+				err = companion.ERR_DELAY
+			} else {
+				result.IsApplied, err = state.GetOutcome(s.host, request)
+			}
+		})
+		return err
+	})
+	return result, nil
+}

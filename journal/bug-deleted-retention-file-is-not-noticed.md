@@ -1,0 +1,28 @@
+# A deleted or damaged log went unnoticed
+
+Found by a model tester of lost writes. One log was deleted, or a bit of its data flipped, while the agent was down. The guest flushed successfully,
+and read zeros or wrong data.
+
+## Cause
+
+The agent checked only that the directory exists. A missing file meant that nothing was unsynced or lost, and the data of a record had no checksum.
+
+## Fix
+
+While a named owner has a file open, the retention directory always holds proof of its state: a log that names it, or an empty `*.synced` marker. Each
+is created before the other is removed, and an owner that loses writes gets neither. The agent resumes with `OpenOptions.ResumeWrites`, which requires
+that proof. Format version 3 adds a CRC-32C of the data of each record.
+
+## Test
+
+`TestOwnerWithoutItsLogCannotResume` and `TestOwnerWithoutItsLossMarkerCannotResume` in `client`, `TestRecoverNoticesDamagedData` in
+`internal/retention`, and `TestDamagedLogStopsOnlyItsOwnGuest` in `test/agent`.
+
+## Cost
+
+One empty file per attachment, and a CRC-32C of each retained write. A guest whose files were deleted is refused after a crash of the agent even if it
+had flushed.
+
+## Rejected
+
+A flag in the durable attachment record would put a disk flush before the first write, which is part of the downtime of a migration.
