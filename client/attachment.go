@@ -183,6 +183,30 @@ func (n *inode) checkRole(request *Request) error {
 	return nil
 }
 
+// startRoleCheck precedes a read under a layout. Beside the holder it uses a call, which does not
+// stop the holder's requests while no server answers. If that settles nothing, checkRole follows.
+func (n *inode) startRoleCheck(request *Request) (prerequisite step, isStarted bool) {
+	if !n.isImageTaken() || request.hasCheckedRole {
+		return (*inode).checkRole, false
+	}
+	file, e, reference := request.file, n.epoch, request.file.newReference(n.epoch)
+	var result companion.RoleResult
+	var err error
+	run := func() error {
+		if result, err = e.session.Companion.CheckAttachment(n.client.lifetime, reference, false); isTransient(err) {
+			return err
+		}
+		return nil
+	}
+	return n.blockOnCall(request, &call{run: run, apply: func() {
+		if err == nil {
+			file.attachment.role, file.attachment.isCurrent = result.Role, n.isImageTaken()
+		} else {
+			request.hasCheckedRole = true
+		}
+	}})
+}
+
 // checkWritable is checkRole that fails unless the File holds the image or may take it.
 func (n *inode) checkWritable(request *Request) error {
 	err := n.checkRole(request)

@@ -102,3 +102,18 @@ func TestReadersCloseDoesNotBlockOthersWithoutAServer(t *testing.T) {
 	}
 	require.NoError(t, host.Close(newContext(t)))
 }
+
+func TestReadersRoleCheckDoesNotBlockOthersWithoutAServer(t *testing.T) {
+	host := startHost(t, startOneUnit(t), client.Config{})
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	reader := host.openFile(file.Name())
+	host.serverGate.Hold()
+	read := client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)}
+	waitForRead := reader.start(read)
+	file.save(blockSize, secondData)
+	file.requireData(0, firstData)
+	host.serverGate.Release()
+	require.NoError(t, waitForRead())
+	requireEqualBytes(t, 0, read.Data, firstData)
+}

@@ -45,7 +45,7 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 		return n.prepareDirectIO(request)
 	}
 	if request.file.isImage() && !request.file.attachment.isCurrent {
-		return (*inode).checkRole, false
+		return n.startRoleCheck(request)
 	}
 	if n.isLogMediated && n.rejection == nil {
 		return n.startSaving(), false

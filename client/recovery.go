@@ -197,7 +197,7 @@ func (n *inode) replayThroughServer() error {
 		return err
 	}
 	n.client.counters.replayCount.Add(1)
-	if !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
+	if !n.log.IsEmpty() && !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) { // Every record may have been dropped.
 		if err := n.writeLogThroughServer(file); err != nil {
 			return file.detectBarring(err)
 		}

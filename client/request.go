@@ -78,6 +78,7 @@ type requestState struct {
 	remaining         base.FileRange
 	isSizeCurrent     bool // The file size was fetched after Submit.
 	hasListedExtents  bool // A layout was requested for it, although it goes through the server.
+	hasCheckedRole    bool // A call has asked for the role of its File.
 	hasRecords        bool // It is a mutation of which a part has been retained.
 	isDeallocation    bool // It is a discard that goes to the server, and its range may have been widened.
 	isIsolated        bool // It must not share a compound with other writes.

@@ -10,11 +10,12 @@ A close was a step, which blocks all Files of the image, and it called the serve
 ## Fix
 
 A File that is no writer, and leaves the layouts to another File, closes in the background once its own requests have completed.
+The check of the role before the first read of such a File was a step too, and is now a call that blocks only that read.
 
 ## Test
 
-`TestReadersCloseDoesNotBlockOthersWithoutAServer` in `client`.
+`TestReadersCloseDoesNotBlockOthersWithoutAServer` and `TestReadersRoleCheckDoesNotBlockOthersWithoutAServer` in `client`.
 
 ## Cost
 
-None.
+None. An open is still a step: if an outage begins between its lookup and its OPEN, the other Files of the image wait for a server.
