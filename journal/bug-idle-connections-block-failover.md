@@ -11,4 +11,7 @@ beyond 2,048. At its limit an HTTP server closes its least advanced connection, 
 **Tests.** `TestSilentConnectionsAreNeverAcceptedAndAreBounded` and `TestUnfinishedRequestsLockNobodyOut`.
 `TestConnectionLimiterClosesTheLeastAdvancedConnection` replaces a test that expected the new connection to be closed.
 
-**Cost.** One goroutine and one system call per connection. Nothing else was tried.
+**Cost.** One goroutine and one system call per connection.
+
+**What failed.** The ported order closed a new connection before it could send its request, when all others had unfinished bodies. Its test
+failed on a busy machine for that reason. A state now counts against a connection only after 2 s.

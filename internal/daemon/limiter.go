@@ -13,6 +13,9 @@ import (
 // evictionOrder starts with the state that a peer without credentials cannot leave.
 var evictionOrder = []http.ConnState{http.StateNew, http.StateIdle, http.StateActive}
 
+// evictionGraceTime is how long a connection may be in one state before that state makes it a victim.
+const evictionGraceTime = 2 * time.Second
+
 // connectionLimiter bounds the connections of an http.Server. At the limit it closes an old
 // connection instead of the new one, so unfinished handshakes and requests lock nobody out.
 type connectionLimiter struct {
@@ -28,6 +31,13 @@ type trackedConnection struct {
 	changeTime   time.Time
 }
 
+func (c trackedConnection) getRank(now time.Time) int {
+	if now.Sub(c.changeTime) < evictionGraceTime {
+		return len(evictionOrder)
+	}
+	return c.evictionRank
+}
+
 // newConnectionLimiter returns an http.Server.ConnState hook.
 func newConnectionLimiter(limit int) func(net.Conn, http.ConnState) {
 	limiter := &connectionLimiter{limit: limit, connections: map[net.Conn]trackedConnection{}}
@@ -38,8 +48,9 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if state == http.StateNew && len(l.connections) >= l.limit {
+		now := time.Now()
 		victim := slices.MinFunc(slices.Collect(maps.Values(l.connections)), func(a, b trackedConnection) int {
-			return cmp.Or(cmp.Compare(a.evictionRank, b.evictionRank), a.changeTime.Compare(b.changeTime))
+			return cmp.Or(cmp.Compare(a.getRank(now), b.getRank(now)), a.changeTime.Compare(b.changeTime))
 		})
 		delete(l.connections, victim.conn)
 		go victim.conn.Close() // Closing a TLS connection can block.

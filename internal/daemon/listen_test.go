@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -78,20 +79,23 @@ func TestUnfinishedRequestsLockNobodyOut(t *testing.T) {
 }
 
 func TestConnectionLimiterClosesTheLeastAdvancedConnection(t *testing.T) {
-	reportState := newConnectionLimiter(3)
-	connect := func(state http.ConnState) net.Conn {
-		serverEnd, clientEnd := net.Pipe()
-		reportState(serverEnd, http.StateNew)
-		if state != http.StateNew {
-			reportState(serverEnd, state)
+	synctest.Test(t, func(t *testing.T) {
+		reportState := newConnectionLimiter(3)
+		connect := func(state http.ConnState) net.Conn {
+			serverEnd, clientEnd := net.Pipe()
+			reportState(serverEnd, http.StateNew)
+			if state != http.StateNew {
+				reportState(serverEnd, state)
+			}
+			return clientEnd
 		}
-		return clientEnd
-	}
-	connect(http.StateClosed)
-	active, idle, unauthenticated := connect(http.StateActive), connect(http.StateIdle), connect(http.StateNew)
-	for _, victim := range []net.Conn{unauthenticated, idle, active} {
-		require.NoError(t, victim.SetDeadline(time.Time{})) // It fails on a closed pipe.
-		connect(http.StateActive)
-		requireClosedByPeer(t, victim)
-	}
+		connect(http.StateClosed)
+		active, idle, unauthenticated := connect(http.StateActive), connect(http.StateIdle), connect(http.StateNew)
+		time.Sleep(evictionGraceTime)
+		for _, victim := range []net.Conn{unauthenticated, idle, active} {
+			require.NoError(t, victim.SetDeadline(time.Time{})) // It fails on a closed pipe.
+			connect(http.StateNew)                              // It has had no time to advance, so it is not the next victim.
+			requireClosedByPeer(t, victim)
+		}
+	})
 }
