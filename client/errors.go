@@ -27,7 +27,7 @@ var (
 	ErrInUse = errors.New("image is in use by another attachment")
 	// ErrNoHandoff means that the guest's previous attachment may have left writes or requests behind, or still runs it.
 	ErrNoHandoff = errors.New("the guest's previous attachment has not handed the image over")
-	// ErrDataLost means that a unit is quarantined, or that completed writes
+	// ErrDataLost means that an administrator's client needs a quarantined unit, or that completed writes
 	// cannot be saved, for example because another host wrote their range while
 	// this one was fenced. Once writes are lost, every request on the File fails.
 	ErrDataLost = errors.New("data was lost")

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -51,5 +55,22 @@ func TestOneFailedLoginAtAPartitionedPrimaryCausesTheFallback(t *testing.T) {
 	file.requireData(0, secondData)
 	if statistics := host.Statistics(); statistics.MediatedWriteBytes == 0 {
 		t.Errorf("expected a mediated write: %+v", statistics)
+	}
+}
+
+func TestUnitOutageForAllHostsRetiresNoKey(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	gateURL := strings.TrimSuffix(cluster.Units[0].MetricsURL, "/metrics") + control.HostGatePath
+	require.NoError(t, netfault.SetHeld(t.Context(), gateURL, true))
+	waitForWrite := file.start(client.Request{Operation: client.OperationWrite, Data: secondData})
+	waitForSync := file.start(client.Request{Operation: client.OperationSync})
+	time.Sleep(4 * time.Second) // Longer than a failed login, and shorter than the timeout of the leader's session.
+	require.NoError(t, netfault.SetHeld(t.Context(), gateURL, false))
+	require.NoError(t, errors.Join(waitForWrite(), waitForSync()))
+	if count := host.Statistics().RejoinCount; count != 0 {
+		t.Errorf("the host replaced its key %d times, expected 0", count)
 	}
 }

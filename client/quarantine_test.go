@@ -2,14 +2,14 @@ package client_test
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fencefs/fencefs/client"
-	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
-	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func TestUnsyncedWritesOutlastAQuarantine(t *testing.T) {
@@ -25,22 +25,40 @@ func TestUnsyncedWritesOutlastAQuarantine(t *testing.T) {
 		file.write(blockSize, secondData)
 		files = append(files, file)
 	}
+	idleHost := startHost(t, cluster, client.Config{})
+	idle := idleHost.openFile(idleHost.createFile(sharedOptions))
+	idle.save(0, firstData)
+	require.NoError(t, idle.Close(newContext(t)))
 
 	cluster.RestartWithDisks((*localcluster.Node).HideDisk, cluster.Units...)
-	testcluster.WaitUntil(t, "the unit is quarantined", func() bool {
-		return testcluster.CallAdmin(cluster, admin.GetStatus, admin.Empty{}).Units[0].State == admin.UnitQuarantined
-	})
+	waitForQuarantine(t, cluster)
 	restartedHost.crash()
 	restartedHost.connect()
-	files[2] = restartedHost.openFileAs(files[2].Name(), "vm")
-	for _, file := range files[:3] {
-		require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
+	var opening sync.WaitGroup
+	opening.Go(func() { files[2] = restartedHost.openFileAs(files[2].Name(), "vm") })
+	var waits []func() error
+	var hasDiskReturned atomic.Bool
+	requireDisk := func(request *client.Request, err error) {
+		if !hasDiskReturned.Load() {
+			t.Errorf("%v completed during the quarantine, with error %v", request.Operation, err)
+		}
 	}
+	for _, file := range files[:2] {
+		waits = append(waits, file.start(client.Request{Operation: client.OperationSync, OnComplete: requireDisk}))
+	}
+	reader, data := startHost(t, cluster, client.Config{}), make([]byte, blockSize)
+	waits = append(waits, reader.openReadOnly(idle.Name()).start(client.Request{Operation: client.OperationRead, Data: data, OnComplete: requireDisk}))
+	time.Sleep(time.Second) // The requests reach the server.
+	hasDiskReturned.Store(true)
 
 	cluster.RestartWithDisks((*localcluster.Node).RevealDisk, cluster.Units...)
 	cluster.RequireHealthy()
+	opening.Wait()
 	files[3] = restartedHost.openFileAs(files[3].Name(), "vm")
-	reader := startHost(t, cluster, client.Config{})
+	for _, wait := range waits {
+		require.NoError(t, wait())
+	}
+	requireEqualBytes(t, 0, data, firstData)
 	for _, file := range files {
 		file.save(2*blockSize, thirdData)
 		reader.openReadOnly(file.Name()).requireData(0, slices.Concat(firstData, secondData, thirdData))

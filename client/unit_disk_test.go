@@ -109,3 +109,11 @@ func TestSecondaryWithAHungDiskIsNotPromoted(t *testing.T) {
 	secondary.Kill()
 	file.save(0, secondData)
 }
+
+func TestPrimaryIsNotRemovedBesideASecondaryWithAHungDisk(t *testing.T) {
+	host, _, primary, secondary := startPairWithImage(t)
+	hangStateFile(t, secondary)
+	if _, err := host.cluster.TryCLI("unit", "remove-replica", primary.Name); err == nil {
+		t.Error("the only replica with a working disk was removed")
+	}
+}

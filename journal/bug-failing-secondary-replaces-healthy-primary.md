@@ -11,7 +11,10 @@ secondary works. A hung primary could drop a healthy secondary in the same way.
 **Fix.** Before the in-sync set shrinks, the remaining replica must complete a write and a flush. After 5 s its disk counts as hung, and the other is
 chosen. A primary reports that it waits for its peer, and is not blamed meanwhile.
 
-**Test.** `TestSecondaryWithAHungDiskIsNotPromoted`, `TestPlanReplicaSet`.
+`unit remove-replica` makes the same check. A secondary also saves its role before it accepts a stream: in our first version the hung one
+rejoined at once, and stalled the primary for 15 s more.
+
+**Test.** `TestPrimaryIsNotRemovedBesideASecondaryWithAHungDisk`, `TestSecondaryWithAHungDiskIsNotPromoted`, `TestPlanReplicaSet`.
 
 **Cost.** Each failover takes one more request and up to three more syncs. Replicas of an earlier release are not checked.
 

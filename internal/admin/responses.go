@@ -61,7 +61,7 @@ const (
 	UnitUnavailable UnitState = "unavailable"
 	// UnitOutOfService is new, or has been silent for a lease. Its files wait for it.
 	UnitOutOfService UnitState = "out of service"
-	// UnitQuarantined came back with an old or empty disk. Its files fail.
+	// UnitQuarantined came back with an old or empty disk. Its files wait for the right one.
 	UnitQuarantined UnitState = "quarantined"
 )
 

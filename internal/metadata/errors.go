@@ -45,7 +45,7 @@ var (
 	ErrNotAttached       = errors.New("client is not attached to the image")        // ACCESS
 	ErrHostRemoved       = errors.New("host has been removed")                      // ACCESS
 	ErrInUse             = errors.New("in use")                                     // FILE_OPEN
-	ErrQuarantined       = errors.New("unit is quarantined")                        // IO
+	ErrQuarantined       = errors.New("unit is quarantined")                        // DELAY, or IO for an administrator
 
 	// These are temporary (DELAY): the command can succeed after a later one has been applied.
 	ErrUnitUnavailable = errors.New("unit is not in service")

@@ -15,7 +15,7 @@ const (
 	UnitOutOfService UnitStatus = iota
 	// UnitInService is a unit that a leader has taken over.
 	UnitInService
-	// UnitQuarantined is a unit that came back old or empty. Its files fail.
+	// UnitQuarantined is a unit that came back old or empty. Its files wait for the right disk.
 	UnitQuarantined
 )
 

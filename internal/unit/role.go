@@ -26,7 +26,7 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 	case next != current:
 		u.resign()
 		u.setAssignment(next)
-		if err := u.discardCorruptLog(); err != nil {
+		if err := u.prepareForStream(); err != nil {
 			u.failStorage(err)
 			return err
 		}
@@ -35,18 +35,16 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 	return nil
 }
 
-// discardCorruptLog makes a store with a corrupt log usable, once the leader has left it out of the in-sync set.
-func (u *unit) discardCorruptLog() error {
+// prepareForStream saves a secondary's role, so that a disk that hangs accepts no stream. It
+// discards a corrupt log, but only once the leader has left the replica out of the in-sync set.
+func (u *unit) prepareForStream() error {
 	u.mutex.Lock()
-	isDue := u.logCorruption != "" && u.state.IsResynchronizing
-	if isDue {
+	discardsLog := u.logCorruption != "" && u.state.IsResynchronizing
+	if discardsLog {
 		u.state.RollbackEvidence, u.logCorruption = u.logCorruption, ""
 	}
 	u.mutex.Unlock()
-	if !isDue {
-		return nil
-	}
-	if err := u.saveState(); err != nil {
+	if err := u.saveState(); err != nil || !discardsLog {
 		return err
 	}
 	return u.store.DiscardCorruptLog()

@@ -4,12 +4,24 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 // The fence of a guest's host stays pending on a lost unit until that is removed, which needs its images deleted first.
 func TestLostUnitIsGivenUpWhileGuestsHoldItsImages(t *testing.T) {
+	testUnitIsGivenUp(t, func(cluster *testcluster.Cluster) { cluster.Units[0].Kill() })
+}
+
+func TestQuarantinedUnitIsGivenUpWhileGuestsWaitForIt(t *testing.T) {
+	testUnitIsGivenUp(t, func(cluster *testcluster.Cluster) {
+		cluster.RestartWithDisks((*localcluster.Node).Wipe, cluster.Units...)
+		cluster.WaitForWarning("unit unit0 is quarantined")
+	})
+}
+
+func testUnitIsGivenUp(t *testing.T, loseUnit func(*testcluster.Cluster)) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, ConfigureServer: func(server *config.Server) {
 		server.LeaseTime = server.RecallTimeout
@@ -17,7 +29,7 @@ func TestLostUnitIsGivenUpWhileGuestsHoldItsImages(t *testing.T) {
 	cluster.CreateImage("vm1", config.GiB)
 	file, data := attachImage(t, cluster, "alpha", "vm1"), generateData(1, 4096)
 	require.NoError(t, saveData(t.Context(), file, data, 0))
-	cluster.Units[0].Kill()
+	loseUnit(cluster)
 	_, err := file.WriteAt(data, 0)
 	require.NoError(t, err)
 

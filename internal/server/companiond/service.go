@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -55,6 +56,9 @@ func (s *service) serveWithoutClient(handle func(*coordinator.Coordinator) error
 	}
 	mark := c.BeginRead()
 	status := getStatus(handle(c))
+	if status == companion.ERR_QUARANTINED && s.host != pki.AdminIdentity.Name {
+		status = companion.ERR_DELAY // The right disk ends a quarantine.
+	}
 	err := c.ConfirmWithinMaxWait(mark, files...)
 	if err != nil {
 		return getStatus(err)
@@ -138,6 +142,10 @@ func (s *service) CompanionV1GetUnits(ctx context.Context, arguments *companion.
 			return err
 		}
 		if arguments.Unit != 0 {
+			// A host that cannot log in takes a prompt answer as proof that the fault is its own, and retires its key.
+			if !c.Units.WaitUntilResponsive(ctx, base.UnitID(arguments.Unit)) {
+				return coordinator.ErrDelay
+			}
 			return c.appendLogin(ctx, &logins, base.UnitID(arguments.Unit))
 		}
 		ctx, cancel := context.WithTimeout(ctx, allUnitsWait)

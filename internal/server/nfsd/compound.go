@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -150,6 +151,9 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 		return 0, coordinator.ErrTermEnded
 	}
 	status := getStatus(err)
+	if errors.Is(err, metadata.ErrQuarantined) && c.client.Host == pki.AdminIdentity.Name {
+		status = nfsv4.NFS4ERR_IO // The operator's tools must not wait for the operator.
+	}
 	if err != nil {
 		c.results = c.results[:statusOffset]
 		c.results.PutUint32(uint32(status))

@@ -95,7 +95,7 @@ func getStatus(err error) nfsv4.Nfsstat4 {
 	if _, isDenied := errors.AsType[*metadata.LockDeniedError](err); isDenied {
 		return nfsv4.NFS4ERR_DENIED
 	}
-	if metadata.IsTemporary(err) {
+	if metadata.IsTemporary(err) || errors.Is(err, metadata.ErrQuarantined) { // The right disk ends a quarantine.
 		return nfsv4.NFS4ERR_DELAY
 	}
 	return nfsv4.NFS4ERR_IO

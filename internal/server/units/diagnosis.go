@@ -34,7 +34,7 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 	case !isCurrent:
 		return fmt.Errorf("%w: the disk of %s is old or empty", ErrUnprovenCopy, remaining.Name)
 	case own.Mirror.IsProvenCurrent || other != nil && other.Mirror.LocalFlushCounter <= own.Mirror.LocalFlushCounter:
-		return nil
+		return l.waitForDiskCheck(ctx, unit, remaining)
 	default:
 		return fmt.Errorf("%w: %s has rebooted, so its disk may be old", ErrUnprovenCopy, remaining.Name)
 	}

@@ -2,6 +2,7 @@ package units
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -26,6 +27,20 @@ func (r *replica) requestDiskCheck() (hasPassed bool) {
 		r.link.leader.NotifyChange()
 	}
 	return false
+}
+
+// waitForDiskCheck fails if remaining, which is to be the only copy of a redundant unit, cannot sync its disk.
+func (l *link) waitForDiskCheck(ctx context.Context, unit metadata.Unit, remaining metadata.Replica) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
+	defer cancel()
+	err := l.leader.WaitUntil(ctx, pollInterval, func() bool {
+		r, found := l.replicas.find(remaining)
+		return !unit.Mirror.IsRedundant() || found && r.requestDiskCheck()
+	})
+	if err != nil {
+		return fmt.Errorf("%w: the disk of %s does not complete a flush", ErrUnprovenCopy, remaining.Name)
+	}
+	return nil
 }
 
 func (r *replica) runDiskChecks(ctx context.Context) {

@@ -52,7 +52,7 @@ type MirrorStatus struct {
 	// IsResynchronizing says that a secondary has not been synchronized in Epoch, so
 	// its blocks may be a mixture of old and new ones. It survives a restart.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
-	// IsPeerLagging says that a primary has been waiting for its peer for over half a second.
+	// IsPeerLagging says that a primary's reads and logins have been waiting for its peer for over half a second.
 	IsPeerLagging bool `json:"is_peer_lagging,omitempty"`
 	// ResyncOffset is how far a primary in MirrorAlone has resynchronized its peer.
 	ResyncOffset base.DeviceOffset `json:"resync_offset"`

@@ -145,19 +145,32 @@ func (l *link) receiveReplies() error {
 	}
 }
 
-// measureDelay returns how long the secondary has left a request unanswered, or a batch unread.
-func (l *link) measureDelay() time.Duration {
+// measureDelay returns how long the secondary has left a request unanswered, or a batch
+// unread. Of the requests, streamDelay counts only confirm barriers.
+func (l *link) measureDelay() (delay, streamDelay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delay := time.Since(l.batchTime)
+	streamDelay = time.Since(l.batchTime)
 	for _, request := range l.requestsByID {
 		delay = max(delay, time.Since(request.startTime))
+		if request.flushCounter == 0 && request.reply == nil {
+			streamDelay = max(streamDelay, time.Since(request.startTime))
+		}
 	}
-	return delay
+	return max(delay, streamDelay), streamDelay
+}
+
+// delaysLogins accepts a nil receiver.
+func (l *link) delaysLogins() bool {
+	if l == nil {
+		return false
+	}
+	_, streamDelay := l.measureDelay()
+	return streamDelay > maxPromptReplyDelay
 }
 
 func (l *link) closeIfUnanswered() {
-	if l.measureDelay() > replyTimeout {
+	if delay, _ := l.measureDelay(); delay > replyTimeout {
 		_ = l.socket.Close()
 	}
 }

@@ -118,7 +118,6 @@ func NewVolume(options Options) *Volume {
 
 // GetStatus returns the replica's status.
 func (v *Volume) GetStatus() control.MirrorStatus {
-	link := v.link.Load()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return control.MirrorStatus{
@@ -127,7 +126,7 @@ func (v *Volume) GetStatus() control.MirrorStatus {
 		WasSecondary:      v.assignment.IsSecondary,
 		LocalFlushCounter: v.store.FlushCounter(),
 		ResyncOffset:      base.DeviceOffset(v.resyncOffset.Load()),
-		IsPeerLagging:     link != nil && link.measureDelay() > maxPromptReplyDelay,
+		IsPeerLagging:     v.requiredLink.Load().delaysLogins(),
 		CopiedBytes:       v.copiedBytes.Load(),
 	}
 }
