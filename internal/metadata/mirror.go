@@ -127,3 +127,36 @@ func (c SetMirrorState) apply(s *State) (Unit, error) {
 		return nil
 	})
 }
+
+// HasUnverifiedReplicaSet reports whether a member of the in-sync set may in fact have left it.
+func (u Unit) HasUnverifiedReplicaSet() bool {
+	return u.Mirror.IsRedundant() && u.UnverifiedEpoch == u.Mirror.Epoch
+}
+
+// These return None only because Command requires a result.
+var _ = []Command[None]{MarkReplicaSetsUnverified{}}
+
+// MarkReplicaSetsUnverified records that an operator has let the servers continue from a log that may lack committed entries.
+type MarkReplicaSetsUnverified struct{}
+
+func (MarkReplicaSetsUnverified) apply(s *State) (None, error) {
+	for _, unit := range s.units.Values() {
+		if unit.Mirror.IsRedundant() {
+			unit.UnverifiedEpoch = unit.Mirror.Epoch
+			s.units.Set(unit.ID, unit)
+		}
+	}
+	return None{}, nil
+}
+
+// VerifyReplicaSet records that both replicas of Unit have answered, with no mark and no epoch that the log lacks.
+type VerifyReplicaSet struct {
+	Unit base.UnitID
+}
+
+func (c VerifyReplicaSet) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		unit.UnverifiedEpoch = 0
+		return nil
+	})
+}

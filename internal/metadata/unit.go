@@ -70,6 +70,8 @@ type Unit struct {
 	InterruptedMoves []RecordedMove `since:"3"`
 	// UnrecordedCommits are the committed relocations to the unit that its reuse log does not yet show as such, oldest first.
 	UnrecordedCommits []RelocationID `since:"3"`
+	// UnverifiedEpoch is that of a replica set which lost entries of the log may have replaced, or 0.
+	UnverifiedEpoch base.Epoch `since:"3"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

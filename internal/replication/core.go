@@ -96,6 +96,8 @@ type Core struct {
 	submitted         logSummary
 	pendingWriteCount int
 
+	trustedTerm base.Term // See Status.TrustedTerm.
+
 	applied EntryID
 	members membership // As of applied.
 	snapshotSchedule
@@ -222,6 +224,9 @@ func (c *Core) stepRaft(received Message) {
 	if c.isBelowVoteFloor(message) {
 		return
 	}
+	if message.GetType() == pb.MsgPreVote || message.GetType() == pb.MsgVote {
+		c.announceTrust(received.From)
+	}
 	if !c.admitMessage(received) {
 		return
 	}
@@ -345,7 +350,7 @@ func (c *Core) applyEntries(entries []*pb.Entry) error {
 func (c *Core) Status() Status {
 	status := Status{
 		Role: RoleRecovering, Term: base.Term(c.submitted.hardState.GetTerm()),
-		AppliedIndex: c.applied.Index, SnapshotIndex: c.submitted.snapshotIndex,
+		AppliedIndex: c.applied.Index, SnapshotIndex: c.submitted.snapshotIndex, TrustedTerm: c.trustedTerm,
 		Members: c.describeMembers(), History: c.getHistory(), ForeignPeers: c.listForeignPeers(), Conflict: c.describeConflict(),
 	}
 	if c.raft == nil {

@@ -61,6 +61,8 @@ type Comparison struct {
 	RejectedEntry *base.Mark         `json:"rejected_entry,omitempty"`
 	Request       *ComparisonRequest `json:"request,omitempty"`
 	Reply         *ComparisonReply   `json:"reply,omitempty"`
+	// TrustedTerm is the sender's Status.TrustedTerm. Earlier releases ignore it.
+	TrustedTerm base.Term `json:"trusted_term,omitempty"`
 }
 
 // ComparisonRequest asks whether the recipient's log has the units' marks and the sender's last entry.
@@ -212,6 +214,8 @@ func (c *Core) stepComparison(sender MemberID, comparison Comparison) {
 		c.acceptComparisonRequest(sender, *comparison.Request)
 	case comparison.Reply != nil:
 		c.acceptComparisonReply(sender, *comparison.Reply)
+	default:
+		c.trustedTerm = max(c.trustedTerm, comparison.TrustedTerm)
 	}
 }
 

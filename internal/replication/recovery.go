@@ -312,6 +312,9 @@ func (c *Core) TrustDisk() error {
 	if survey.latest.LastEntry.Index == 0 && !c.isRestorePending(survey.latest) {
 		return errors.New("this server has no log to trust: " + c.explainWait(survey))
 	}
+	if !survey.hasLeader {
+		c.trustedTerm = base.Term(survey.latest.Term)
+	}
 	c.finishRecovery(survey.latest)
 	return nil
 }

@@ -68,6 +68,8 @@ type Status struct {
 	Members       []MemberStatus `json:"members"`
 	History       base.History   `json:"history"`
 	ForeignPeers  []ForeignPeer  `json:"foreign_peers,omitempty"`
+	// TrustedTerm is the latest term in which this server, or one that it has asked for a vote, has had a TrustDisk.
+	TrustedTerm base.Term `json:"trusted_term,omitempty"`
 	// Recovery is nil unless Role is RoleRecovering.
 	Recovery *RecoveryStatus `json:"recovery,omitempty"`
 	// Conflict is nil unless a server has been reverted.

@@ -34,10 +34,23 @@ func (s *server) leadTerms(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if c, err := coordinator.Begin(settings, metastore.NewLeader(s.store, leader), leader.LeaderlessTime()); err == nil {
+		storeLeader := metastore.NewLeader(s.store, leader)
+		if s.recordTrust(storeLeader) != nil {
+			continue
+		}
+		if c, err := coordinator.Begin(settings, storeLeader, leader.LeaderlessTime()); err == nil {
 			s.lead(c)
 		}
 	}
+}
+
+// recordTrust precedes the first BeginTerm after a 'server trust-disk'. It fails only if the term has ended.
+func (s *server) recordTrust(leader *metastore.Leader) (err error) {
+	state, command := leader.Clone(), metadata.MarkReplicaSetsUnverified{}
+	if term := s.raft.Status().TrustedTerm; term != 0 && term >= state.Term() && state.CheckEnabled(command) == nil {
+		_, err = metastore.Propose(leader, command)
+	}
+	return err
 }
 
 // lead returns when the term of c ends.

@@ -377,7 +377,9 @@ func TestBackupOfAServerHasTheEndOfItsLog(t *testing.T) {
 	testcluster.WaitUntil(t, "the server answers", func() bool { return len(o.Admin.ListServerReports(t.Context())) == 1 })
 
 	o.runBlock("Restoring an old server disk", 0, leader)
-	o.restoreBackup()
+	o.eraseNodes(leader)
+	o.RunCLI(o.newRestoreCommand()...)
+	o.StartAll()
 	requireImageContents(t, o.CLI, "vm1", data)
 }
 
@@ -387,7 +389,7 @@ func TestRestoreReadsACorruptRecordFromTheMirror(t *testing.T) {
 	primary, _ := o.getReplicas()
 	logStart := base.DeviceOffset(testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).CapacityBytes)
 	o.takeBackup()
-	o.eraseNodes(o.Servers[0])
+	o.Servers[0].Kill()
 	require.NoError(t, control.FaultClient{MetricsURL: primary.MetricsURL}.Corrupt(t.Context(), base.NewRange(logStart, 2*base.BlockSize)))
 	o.restoreBackup()
 	requireImageContents(t, o.CLI, "vm1", data)

@@ -69,3 +69,27 @@ func revertServerBesideUnit(t *testing.T, expectedReason string, beginFault func
 	o.RequireHealthy()
 	requireImageContents(t, o.CLI, "vm1", data)
 }
+
+func TestTrustedServerPromotesNoReplicaThatMayBeStale(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	primary, secondary := o.getReplicas()
+	leader, follower, survivor := o.listServers()
+	survivor.Kill()
+	secondary.Kill()
+	o.overwriteImage("vm1", data, 2)
+	o.eraseNodes(leader, follower)
+	primary.Kill()
+	o.startNodes(leader, follower, survivor, secondary)
+	_, err := o.TryCLI("recover", "--apply")
+	requireText(t, fmt.Sprint(err), "only the disk of "+primary.Name+" can show")
+
+	o.startNodes(primary)
+	testcluster.WaitUntil(t, "the restore of a server's state is advised", func() bool {
+		advice, _ := o.TryCLI("recover")
+		return strings.Contains(advice, "fencefs backup --server")
+	})
+	o.runBlock("Restoring an old server disk", 0, survivor)
+	o.restoreBackup()
+	requireImageContents(t, o.CLI, "vm1", data)
+}

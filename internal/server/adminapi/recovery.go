@@ -109,8 +109,14 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 	case units.WaitForReuseLog:
 		finding.Cause = "its freed space is reused slowly, so that the backups of the last day stay restorable"
 		finding.Remedy, finding.Loss = "wait, or relocate an image to another unit", "nothing"
+	case units.WaitForVerification:
+		other, _ := unit.FindPeer(wait.Replica)
+		finding.Cause = fmt.Sprintf("the servers have continued from a trusted disk, and only the disk of %s can show that %s is still in sync", name, other.Name)
+		finding.Remedy = fmt.Sprintf("if %[1]s can return on its own disk, start it, which loses nothing. Otherwise remove %[1]s", name)
+		finding.Loss = fmt.Sprintf("nothing, unless the trusted server was behind: then any writes that %s saved alone", name)
+		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
 	case units.WaitForRestore:
-		finding.Cause = "it has reused blocks that the servers do not know of, so their disks are old"
+		finding.Cause = "it has reused blocks or begun epochs that the servers do not know of, so their disks are old"
 		finding.Remedy = fmt.Sprintf("stop the guests, save this state with 'fencefs backup --server %s FILE', and restore it unless you have a newer backup: see 'fencefs server restore --help'", l.name)
 		finding.Loss = "with a restore, the images and extents that the servers have lost"
 	}

@@ -33,6 +33,8 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 		return fmt.Errorf("replica %q is %w: the disk of %s is old or empty, so it is the only current copy of unit %q", removed.Name, metadata.ErrInUse, remaining.Name, unit.Name)
 	case !isCurrent:
 		return fmt.Errorf("%w: the disk of %s is old or empty", ErrUnprovenCopy, remaining.Name)
+	case unit.HasUnverifiedReplicaSet():
+		return fmt.Errorf("%w: the servers have continued from a disk that may not know %s to be out of sync", ErrUnprovenCopy, remaining.Name)
 	case own.Mirror.IsProvenCurrent || other != nil && other.Mirror.LocalFlushCounter <= own.Mirror.LocalFlushCounter:
 		return l.waitForDiskCheck(ctx, unit, remaining)
 	default:
@@ -78,8 +80,10 @@ const (
 	WaitForPortal
 	// WaitForReuseLog is freed space that is not zeroed yet, in order to keep a backup restorable.
 	WaitForReuseLog
-	// WaitForRestore is a unit whose reuse log is ahead of the metadata.
+	// WaitForRestore is a unit whose reuse log or epoch is ahead of the metadata.
 	WaitForRestore
+	// WaitForVerification is a replica without whose disk a trusted log cannot show that the other is in sync.
+	WaitForVerification
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -95,6 +99,8 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 	switch {
 	case found && l.reuseLog.isAheadOfMetadata.Load():
 		return Wait{WaitForRestore, primary}
+	case unit.HasUnverifiedReplicaSet() && m.diagnoseVerification(unit).Kind != WaitNone:
+		return m.diagnoseVerification(unit)
 	case !state.IsUnitReady(unit) || !m.IsReachable(unit.ID):
 		return m.diagnoseOutage(unit)
 	case state.GetUnitSpace(unit.ID).Zeroed == 0 && isZeroingPaced(state, unit):

@@ -56,6 +56,9 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 
 // planMirror returns the mirror state that unit should have, once the state of every replica is known.
 func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown bool) {
+	if unit.HasUnverifiedReplicaSet() {
+		return unit.Mirror, false
+	}
 	statuses, isKnown := l.listStatuses(unit)
 	if getAssignedSet(unit).Epoch == 0 || !isKnown {
 		return unit.Mirror, isKnown
