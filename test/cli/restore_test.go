@@ -410,3 +410,24 @@ func TestRestoreFindsAThirdPartyUnitByItsURL(t *testing.T) {
 	o.StartAll()
 	requireImageContents(t, o.CLI, "vm1", data)
 }
+
+func TestRestoreNamesTheSuccessorOfARemovedReplica(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.takeBackup()
+	removed, configPath := o.Units[0], o.Servers[0].ConfigPath
+	testcluster.RunTool(t, exec.Command("cp", configPath, configPath+".old"))
+	startUnitReplica(t, o.Cluster, "unit0", "successor")
+	o.RunCLI("unit", "add-replica", "successor")
+	o.RequireHealthy()
+	o.RunCLI("unit", "remove-replica", removed.Name)
+	o.overwriteImage("vm1", data, 2)
+
+	o.eraseNodes(o.Servers[0])
+	o.rebootNodes(removed)
+	requireFailure(t, o.CLI, "replica successor may have replaced "+removed.Name, "server", "restore", o.getBackupPath(), "--config", configPath+".old")
+	o.RunCLI(o.newRestoreCommand()...)
+	o.startNodes(o.Servers[0])
+	o.GetLeader()
+	requireImageContents(t, o.CLI, "vm1", data)
+}

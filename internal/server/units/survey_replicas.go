@@ -173,6 +173,12 @@ func (d *replicatedDevice) listRisks() (risks []Risk) {
 		cause := fmt.Sprintf("replica %s has not finished a resynchronization, so its blocks may be old or another image's", d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
+	// Nothing tells a replica that it has been removed.
+	peerName := d.newest.status.Mirror.PeerName
+	if peerName != "" && !isUnreplacedPrimary(d.newest.status.Mirror) && !slices.ContainsFunc(d.replicas, func(r *surveyedReplica) bool { return r.Name == peerName }) {
+		cause := fmt.Sprintf("replica %s may have replaced %s; restore with a server configuration that lists the unit's present replicas", peerName, d.newest.Name)
+		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
+	}
 	for _, r := range d.replicas {
 		if cause := d.explainRisk(r); cause != "" {
 			cause = fmt.Sprintf("replica %s %s, and may have writes that %s lacks", r.Name, cause, d.newest.Name)
@@ -180,6 +186,11 @@ func (d *replicatedDevice) listRisks() (risks []Risk) {
 		}
 	}
 	return risks
+}
+
+// isUnreplacedPrimary reports the states that a primary leaves when another replica replaces it.
+func isUnreplacedPrimary(mirror control.MirrorStatus) bool {
+	return mirror.State == control.MirrorAlone || mirror.State == control.MirrorSynchronized
 }
 
 // explainRisk returns why a disk of r may have writes that the newest replica lacks, or "".
@@ -191,8 +202,8 @@ func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 	case r.failure == nil && !r.status.Mirror.IsResynchronizing &&
 		(precedesRestore(r.status.Mirror.Epoch, newest.Mirror.Epoch) || !isRelated([]base.History{r.status.History}, []base.History{newest.History})):
 		return "was left out by an earlier restore"
-	case newest.Mirror.State == control.MirrorAlone || newest.Mirror.State == control.MirrorSynchronized:
-		return "" // No other replica has replaced a primary in these states.
+	case isUnreplacedPrimary(newest.Mirror):
+		return ""
 	case r.status == nil:
 		if slices.ContainsFunc(d.replicas, func(other *surveyedReplica) bool { return other.Name == r.Name && other.status != nil }) {
 			return "" // It answers at another address.

@@ -45,6 +45,8 @@ type MirrorStatus struct {
 	Epoch Epoch       `json:"epoch"` // The newest one assigned; it survives a restart.
 	// WasSecondary is the role in Epoch; it survives a restart too.
 	WasSecondary bool `json:"was_secondary"`
+	// PeerName is the other replica in Epoch, if there is one; it survives a restart too.
+	PeerName string `json:"peer_name,omitempty"`
 	// LocalFlushCounter is durable on this replica, but possibly not on its peer.
 	LocalFlushCounter base.FlushCounter `json:"local_flush_counter"`
 	// IsProvenCurrent says that the runtime directory shows the disk to hold every flush that it acknowledged.
