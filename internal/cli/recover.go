@@ -100,12 +100,16 @@ func fetchPersistentFindings(ctx context.Context, s *session) (findings []admin.
 	deadline, hasHadLeader := time.Now().Add(minFindingDuration), false
 	for {
 		reports := s.client.ListServerReports(ctx)
-		if slices.ContainsFunc(reports, func(report admin.ServerReport) bool { return report.Role == string(replication.RoleLeader) }) {
+		if hasLeader(reports) {
 			if !hasHadLeader {
 				deadline, hasHadLeader = time.Now().Add(minFindingDuration), true
 			}
 			findings, err = admin.ListFindings.Call(ctx, s.client, admin.Empty{})
-		} else {
+			if err != nil { // A leader that lacks a unit's mark resigns at once.
+				reports = s.client.ListServerReports(ctx)
+			}
+		}
+		if !hasLeader(reports) {
 			findings, err = []admin.Finding{diagnoseServers(reports)}, nil
 		}
 		if err == nil && len(findings) == 0 || time.Now().After(deadline) {
@@ -116,6 +120,10 @@ func fetchPersistentFindings(ctx context.Context, s *session) (findings []admin.
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+func hasLeader(reports []admin.ServerReport) bool {
+	return slices.ContainsFunc(reports, func(report admin.ServerReport) bool { return report.Role == string(replication.RoleLeader) })
 }
 
 func printFindings(t *table, findings []admin.Finding) {
