@@ -66,7 +66,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 		return err
 	}
 	registerMetrics(node.Registry, server, sockets, isSocketShared)
-	node.SetReadinessCheck(func(context.Context) error { return attachments.cluster.Err() })
+	node.SetReadinessCheck(func(context.Context) error { return errors.Join(attachments.cluster.Err(), records.checkWritable()) })
 	node.Logger.Info("exporting images", "nbd_socket", settings.NBDSocket)
 	sockets.finishDetaches()
 	server.startAccepting()

@@ -67,7 +67,11 @@ func (t *attachmentTable) resume(cluster *client.Client) {
 
 // clearSyncMarker precedes the first write that this agent accepts.
 func (t *attachmentTable) clearSyncMarker() error {
-	err := errors.Join(atomicfile.CreateDirectory(t.records.directory), os.RemoveAll(t.records.getSyncMarkerPath()))
+	err := atomicfile.CreateDirectory(t.records.directory)
+	// A read-only file system refuses even to remove a missing file.
+	if _, markerError := os.Stat(t.records.getSyncMarkerPath()); !errors.Is(markerError, fs.ErrNotExist) {
+		err = errors.Join(err, os.Remove(t.records.getSyncMarkerPath()))
+	}
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
@@ -126,6 +127,9 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	}
 	guests := c.server.guests
 	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, guests.chooseOpenOptions(c.peer, key.Tag)})
+	if errors.Is(err, client.ErrNoHandoff) {
+		return nil, fmt.Errorf("another user has taken image %q since this guest had it; boot the guest afresh", key.Image)
+	}
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)
 	}

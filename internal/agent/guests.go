@@ -52,8 +52,7 @@ func (g *guestTable) chooseOpenOptions(p peer, tag string) client.OpenOptions {
 	options := client.OpenOptions{Guest: p.isSystemQEMU || RoleGuest.isDeclaredBy(tag), GuestID: p.uuid, Incoming: RoleIncoming.isDeclaredBy(tag)}
 	if !options.Incoming && g.mayBeIncoming(p) {
 		// A restore of saved memory has the command line of a migration, but its view of the disk may be outdated.
-		options.Exclusive = g.isStartedWithoutMigration(p.uuid)
-		options.MayBeIncoming = !options.Exclusive
+		options.MayBeIncoming, options.Exclusive = true, g.isStartedWithoutMigration(p.uuid)
 	}
 	return options
 }

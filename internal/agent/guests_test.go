@@ -64,7 +64,7 @@ func TestOnlyAStartThatLibvirtReportsAsAMigrationMayJoinAGuest(t *testing.T) {
 		for event := range strings.FieldsSeq(events) {
 			require.NoError(t, guests.applyDomainEvent(testUUID, DomainEvent(event)))
 		}
-		if options := guests.chooseOpenOptions(destination, ""); options.MayBeIncoming != isMigration || options.Exclusive == isMigration {
+		if options := guests.chooseOpenOptions(destination, ""); !options.MayBeIncoming || options.Exclusive == isMigration {
 			t.Errorf("after %q the options are %+v", events, options)
 		}
 	}

@@ -67,3 +67,16 @@ func (s store[Record]) list() (records []Record, corruptions []error, err error)
 	}
 	return records, corruptions, nil
 }
+
+// checkWritable fails if s cannot take a new record.
+func (s store[Record]) checkWritable() error {
+	probe, err := atomicfile.Create(filepath.Join(s.directory, "probe"), 0o600)
+	if err == nil {
+		defer probe.Discard()
+		_, err = probe.Write([]byte{0})
+	}
+	if err != nil {
+		return fmt.Errorf("new guests are refused, because data_directory is not writable: %w", err)
+	}
+	return nil
+}

@@ -186,7 +186,7 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 	options := s.guests.chooseOpenOptions(c.peer, key.Tag)
 	if !options.ReadOnly {
 		options.Guest, options.RequireWritable = true, true
-		options.RequireHandoff = options.Incoming || options.MayBeIncoming || options.Exclusive
+		options.RequireHandoff = options.Incoming || options.MayBeIncoming
 	}
 	a, err := s.attachments.addConnection(openRequest{key, c, options})
 	if errors.Is(err, client.ErrNoHandoff) && c.peer.isSystemQEMU && !c.peer.hasVhostDisk && !options.Incoming {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/transfer"
 )
@@ -68,7 +69,8 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 		if err != nil {
 			return err
 		}
-		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: source.Size, Shared: isShared})
+		size := (source.Size + base.SectorSize - 1) / base.SectorSize * base.SectorSize // Guests address whole sectors.
+		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: size, Shared: isShared})
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,17 @@ func (o *Ownership) HasHandoffFor(guestID string) bool {
 
 func (o *Ownership) clearHandoff() { o.HasHandoff, o.HandoffGuestID = false, "" }
 
+// recordTaker maintains OutdatedGuestID. guestID is empty for a tool, and for a guest that cannot be recognized.
+func (o *Ownership) recordTaker(guestID string) {
+	if !o.tracksGuests || guestID == o.LastGuestID {
+		return
+	}
+	if o.LastGuestID != "" || guestID == o.OutdatedGuestID {
+		o.OutdatedGuestID = o.LastGuestID
+	}
+	o.LastGuestID = guestID
+}
+
 // RecordHandoff notes that the holder has ended ready for a handoff. It does nothing for another attachment.
 type RecordHandoff struct {
 	File       base.FileID

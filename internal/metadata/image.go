@@ -24,6 +24,10 @@ type Image struct {
 	HandoffGuestID string `since:"2"`
 	// HandoffFingerprint is that of the last RecordHandoff. It outlasts HasHandoff, for the guest that has taken the image.
 	HandoffFingerprint uint64 `since:"3"`
+	// LastGuestID is the GuestID of the last attachment that took the image. OutdatedGuestID is
+	// that of the last guest from which another user took it, until that guest boots again.
+	LastGuestID     string `since:"3"`
+	OutdatedGuestID string `since:"3"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.

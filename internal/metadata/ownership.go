@@ -113,7 +113,8 @@ type Ownership struct {
 	Image
 	Attachments []Attachment // Oldest first.
 
-	cause RevocationCause // Of the last transition.
+	cause        RevocationCause // Of the last transition.
+	tracksGuests bool            // From cluster version 3.
 }
 
 func (o *Ownership) findAttachment(id base.AttachmentID) *Attachment {
@@ -209,6 +210,8 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		opener.Role = RoleDestination
 	case intent.RequireHandoff && refusal == nil && (len(members) > 0 || !o.HasHandoffFor(intent.GuestID)):
 		return fmt.Errorf("%w: the last holder of image %q was another user, or did not end in order", ErrNoHandoff, o.Name)
+	case intent.MayBeIncoming && refusal == nil && intent.GuestID != "" && intent.GuestID == o.OutdatedGuestID:
+		return fmt.Errorf("%w: another user has taken image %q since this guest had it", ErrNoHandoff, o.Name)
 	case refusal != nil && intent.RequireWritable:
 		return refusal
 	case refusal != nil:
@@ -274,6 +277,7 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	}
 	taker.Role, taker.WasFenced = RoleHolder, false
 	o.Writer, o.Host = taker.ID, taker.Host
+	o.recordTaker(taker.GuestID)
 	o.clearHandoff()
 }
 

@@ -240,7 +240,7 @@ func (s *State) attachStockClient(client Client, file base.FileID, answers Answe
 // GetOwnership returns a copy of the ownership of an image.
 func (s *State) GetOwnership(id base.FileID) Ownership {
 	file, _ := s.files.Get(id)
-	ownership := Ownership{Image: file.Image, Attachments: s.attachments.Values(id)}
+	ownership := Ownership{Image: file.Image, Attachments: s.attachments.Values(id), tracksGuests: s.GetClusterVersion() >= base.ClusterVersion3}
 	for index := range ownership.Attachments {
 		ownership.Attachments[index].deriveRole(file.Image)
 	}

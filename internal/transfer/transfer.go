@@ -32,7 +32,7 @@ var (
 // ProgressFunc receives the bytes copied so far and the bytes to copy. Calls do not overlap.
 type ProgressFunc func(completedBytes, totalBytes int64)
 
-// Import copies source to image, which must have the same size and read as zeros, and syncs image.
+// Import copies source to image, which must be at least as large and read as zeros, and syncs image.
 // It fails if source is written meanwhile.
 func Import(ctx context.Context, image *client.File, source *Source, reportProgress ProgressFunc) error {
 	err := source.copyConsistently(ctx, image, reportProgress)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"net"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -54,5 +56,33 @@ func TestClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
 	testcluster.WaitUntil(t, "the first connection has ended", func() bool { return readMetric(t, agent, "fencefs_agent_connections") == 1 })
 	if data := second.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, sectorSize), sectorSize); data[0] != 1 {
 		t.Errorf("sector 0 has pattern %d, expected 1: the closed connection has written it", data[0])
+	}
+}
+
+func TestAgentWithAReadOnlyDataDirectoryResumesItsGuestsAndIsNotReady(t *testing.T) {
+	requireRoot(t)
+	_, agent := startTenantCluster(t)
+	data := bytes.Repeat([]byte{7}, 512)
+	guest, err := openExport(t, agent.NBDSocket, imageName)
+	require.NoError(t, err)
+	guest.exchangeRequest(t, encodeNBDRequest(nbd.CommandWrite, 0, 512, data...), 0)
+	agent.Kill()
+	agent.Argv = append([]string{testcluster.RequireTool(t, "unshare"), "--mount", "sh", "-ec", `mount -o bind,ro "$0" "$0"; exec "$@"`, agent.DataDirectory}, agent.Argv...)
+	require.NoError(t, agent.Start())
+	testcluster.WaitUntil(t, "the guest reconnects", func() bool {
+		conn, err := net.Dial("unix", agent.NBDSocket)
+		return err == nil && conn.Close() == nil
+	})
+	guest, err = openExport(t, agent.NBDSocket, imageName)
+	require.NoError(t, err)
+	if !bytes.Equal(guest.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, 512), 512), data) {
+		t.Error("the guest has lost its write")
+	}
+
+	response, err := http.Get(agent.BaseURL + "/readyz")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if reason, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !bytes.Contains(reason, []byte("read-only")) {
+		t.Errorf("/readyz has status %d and the reason %q", response.StatusCode, reason)
 	}
 }

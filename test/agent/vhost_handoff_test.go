@@ -174,3 +174,20 @@ func TestMigratedGuestGetsItsFirstVhostUserDisk(t *testing.T) {
 		guest.execute("device_add", map[string]any{"driver": "vhost-user-blk-pci", "chardev": id})
 	}
 }
+
+func TestNBDRestoreIsRefusedAfterAnotherUsersWrite(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	restoreArguments := guest.saveMemory()
+	guest.kill()
+	runTool(t, "qemu-io", "-f", "raw", "-c", "write 1M 4k", formatURL(s.Agents[1], imageName))
+	launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart("boot the guest afresh")
+
+	guest = s.bootGuest(0)
+	restoreArguments = guest.saveMemory()
+	guest.kill()
+	runTool(t, "qemu-io", "-f", "raw", "-c", "read 1M 4k", formatURL(s.Agents[1], imageName))
+	guest = startMachine(t, s.describeMachine(1, restoreArguments...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}

@@ -19,7 +19,7 @@ import (
 func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	t.Parallel()
 	cli := testcluster.Start(t, testcluster.Options{ServerCount: 1}).CLI
-	const size = 1<<40 + 777
+	const size, paddedSize = 1<<40 + 777, 1<<40 + 1024
 	data := generateData(1, 5*mebibyte+3)
 	dataOffsets := []int64{0, 300<<30 + 1, size - int64(len(data))}
 
@@ -33,7 +33,7 @@ func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	}
 	require.NoError(t, source.Close())
 	cli.RunCLI("image", "import", source.Name(), "vm1")
-	if image := queryJSON[admin.Image](t, cli, "image", "info", "vm1"); image.SizeBytes != size || image.AllocatedBytes > 48*mebibyte {
+	if image := queryJSON[admin.Image](t, cli, "image", "info", "vm1"); image.SizeBytes != paddedSize || image.AllocatedBytes > 48*mebibyte {
 		t.Errorf("the imported image is %+v", image)
 	}
 
@@ -43,7 +43,7 @@ func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	cli.RunCLI("image", "export", "vm1", path, "--overwrite")
 	var status syscall.Stat_t
 	require.NoError(t, syscall.Stat(path, &status))
-	if status.Size != size || status.Blocks*512 > 48*mebibyte {
+	if status.Size != paddedSize || status.Blocks*512 > 48*mebibyte {
 		t.Errorf("the exported file has %d bytes in %d sectors", status.Size, status.Blocks)
 	}
 	exported, err := os.Open(path)
