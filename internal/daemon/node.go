@@ -37,12 +37,15 @@ type Node struct {
 // Open locks the directories of settings, loads its credentials, which must
 // have role, and starts serving Mux. It skips each setting that is empty.
 func Open(settings config.Node, role pki.Role, logOutput io.Writer) (*Node, error) {
+	log := &logQueue{output: logOutput}
 	node := &Node{
-		Node:     settings,
-		Logger:   newLogger(settings, logOutput),
-		Registry: prometheus.NewRegistry(),
-		Mux:      http.NewServeMux(),
+		Node:      settings,
+		Logger:    newLogger(settings, log),
+		Registry:  prometheus.NewRegistry(),
+		Mux:       http.NewServeMux(),
+		resources: []io.Closer{log},
 	}
+	log.reportDrops = func(recordCount int) { node.Logger.Warn("the log was blocked", "dropped_record_count", recordCount) }
 	node.SetReadinessCheck(func(context.Context) error { return errors.New("starting") })
 	if err := node.acquireResources(role); err != nil {
 		return nil, errors.Join(err, node.Close())
