@@ -119,15 +119,16 @@ func (c *Client) start(ctx context.Context) (err error) {
 
 func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err error) {
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
-		Servers:      c.config.Servers,
-		TLS:          c.config.TLS,
-		Dial:         c.config.DialServer,
-		Owner:        c.config.Instance,
-		Handler:      serverEvents{c},
-		Attachments:  serverEvents{c},
-		History:      history,
-		StoreHistory: c.storeHistory,
-		Logger:       c.config.Logger,
+		Servers:        c.config.Servers,
+		ObserveServers: c.config.ObserveServers,
+		TLS:            c.config.TLS,
+		Dial:           c.config.DialServer,
+		Owner:          c.config.Instance,
+		Handler:        serverEvents{c},
+		Attachments:    serverEvents{c},
+		History:        history,
+		StoreHistory:   c.storeHistory,
+		Logger:         c.config.Logger,
 	})
 	if err != nil {
 		return err

@@ -28,6 +28,9 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 type Config struct {
 	// Servers lists the NFS addresses (host:port) of the servers. The client learns of later membership changes.
 	Servers []string
+	// ObserveServers, if set, receives the servers' addresses whenever they change, so that
+	// a program can store them for its next start. Calls are serial, and must not block.
+	ObserveServers func(addresses []string)
 	// TLS holds the host's certificate and the cluster's CA. LoadTLSConfig returns it.
 	TLS *tls.Config
 	// Instance distinguishes the clients of one host. Dialing with the Instance

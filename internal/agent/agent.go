@@ -39,6 +39,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 		return err
 	}
 	clientConfig := newClientConfig(settings, node)
+	trackServers(ctx, &clientConfig, node.DataDirectory, node.Logger)
 	err = errors.Join(records.markLostWrites(clientConfig.RetentionDirectory), records.discardDamagedLogs(clientConfig.RetentionDirectory, node.Logger))
 	if err != nil {
 		return err

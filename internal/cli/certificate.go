@@ -25,12 +25,14 @@ type certificateSummary struct {
 
 func newCertificateListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the certificates that 'fencefs init' issued"}
-	return newQueryCommand(command, listCertificates, func(t *table, certificates []certificateSummary) {
-		t.addRow("NAME", "ROLE", "EXPIRES", "FILE")
-		for _, certificate := range certificates {
-			t.addRow(certificate.Name, certificate.Role, certificate.ExpiryTime.Format(time.DateOnly), certificate.Path)
-		}
-	})
+	return newOfflineCommand(command, newQueryRunner(command, listCertificates, printCertificates))
+}
+
+func printCertificates(t *table, certificates []certificateSummary) {
+	t.addRow("NAME", "ROLE", "EXPIRES", "FILE")
+	for _, certificate := range certificates {
+		t.addRow(certificate.Name, certificate.Role, certificate.ExpiryTime.Format(time.DateOnly), certificate.Path)
+	}
 }
 
 func listCertificates(_ context.Context, s *session) (certificates []certificateSummary, err error) {
@@ -55,7 +57,7 @@ in the directory that 'fencefs init' wrote, and prints their paths. Copy each
 over the file on its machine. A running daemon uses it from its next connection.`,
 	}
 	lifetime := command.Flags().Duration("lifetime", pki.DefaultLifetime, "validity period of the new certificates")
-	newAdminCommand(command, func(_ context.Context, s *session) error {
+	newOfflineCommand(command, func(_ context.Context, s *session) error {
 		if *lifetime <= 0 {
 			return fmt.Errorf("--lifetime %v is not positive; use a value such as 8760h", *lifetime)
 		}
@@ -74,7 +76,7 @@ credentials file and prints the paths. Copy all of them to their machines before
 the next stage, and no connection fails.`,
 		ValidArgs: []string{string(deployment.StagePrepare), string(deployment.StageSwitch), string(deployment.StageFinish)},
 	}
-	return newAdminCommand(command, func(_ context.Context, s *session) error {
+	return newOfflineCommand(command, func(_ context.Context, s *session) error {
 		if err := s.directory.EnterAuthorityStage(deployment.AuthorityStage(s.arguments[0])); err != nil {
 			return err
 		}

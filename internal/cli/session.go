@@ -30,10 +30,19 @@ type session struct {
 
 // newAdminCommand completes command so that it finds the cluster and calls run.
 func newAdminCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
+	return newSessionCommand(command, openSession, run)
+}
+
+// newOfflineCommand is newAdminCommand without session.client, so it works after the certificates have expired.
+func newOfflineCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
+	return newSessionCommand(command, openOfflineSession, run)
+}
+
+func newSessionCommand(command *cobra.Command, open func(*cobra.Command, []string) (*session, error), run func(context.Context, *session) error) *cobra.Command {
 	command.Flags().StringP("config", "c", "", "admin configuration `FILE` (default $"+configEnvironmentVariable+", then that of 'fencefs up')")
 	command.Args = checkArguments
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		s, err := openSession(command, arguments)
+		s, err := open(command, arguments)
 		if err != nil {
 			return err
 		}
@@ -56,14 +65,18 @@ func buildNameRequest(arguments []string) admin.NameRequest {
 
 // newQueryCommand completes a command that prints a result as a table or as JSON.
 func newQueryCommand[Result any](command *cobra.Command, fetchResult func(context.Context, *session) (Result, error), printResult func(*table, Result)) *cobra.Command {
+	return newAdminCommand(command, newQueryRunner(command, fetchResult, printResult))
+}
+
+func newQueryRunner[Result any](command *cobra.Command, fetchResult func(context.Context, *session) (Result, error), printResult func(*table, Result)) func(context.Context, *session) error {
 	useJSON := addJSONFlag(command)
-	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+	return func(ctx context.Context, s *session) error {
 		result, err := fetchResult(ctx, s)
 		if err != nil {
 			return err
 		}
 		return writeResult(s.stdout, result, *useJSON, printResult)
-	})
+	}
 }
 
 // newFetcher adapts an endpoint without parameters to newQueryCommand.
@@ -76,6 +89,14 @@ func newFetcher[Result any](endpoint admin.Endpoint[admin.Empty, Result]) func(c
 var fetchStatus = newFetcher(admin.GetStatus)
 
 func openSession(command *cobra.Command, arguments []string) (*session, error) {
+	s, err := openOfflineSession(command, arguments)
+	if err == nil {
+		s.client, err = admin.NewClient(s.config)
+	}
+	return s, err
+}
+
+func openOfflineSession(command *cobra.Command, arguments []string) (*session, error) {
 	path, err := findAdminConfig(command.Flag("config").Value.String())
 	if err != nil {
 		return nil, err
@@ -86,11 +107,7 @@ func openSession(command *cobra.Command, arguments []string) (*session, error) {
 		stdout:    command.OutOrStdout(),
 		stderr:    command.ErrOrStderr(),
 	}
-	if err := config.Load(path, &s.config); err != nil {
-		return nil, err
-	}
-	s.client, err = admin.NewClient(s.config)
-	return s, err
+	return s, config.Load(path, &s.config)
 }
 
 func findAdminConfig(flagValue string) (string, error) {

@@ -29,7 +29,8 @@ type Server struct {
 	IdleFenceTimeout Duration `toml:"idle_fence_timeout"`
 
 	// Peers lists every server, this one included. Peers, Units and StockHosts
-	// seed a new cluster; afterwards the replicated state is authoritative.
+	// seed a new cluster; afterwards the replicated state is authoritative,
+	// except for the new address of a node that answers there.
 	Peers      []Peer        `toml:"peer"`
 	Units      []LogicalUnit `toml:"unit,omitempty"`
 	StockHosts []StockHost   `toml:"stock_host,omitempty"`

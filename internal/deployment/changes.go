@@ -8,7 +8,7 @@ import (
 )
 
 // ListUnsupportedChanges describes each difference from previous that a cluster
-// which has been started cannot follow, and what to do instead.
+// which has been started cannot follow by itself, and what to do.
 func (d *Description) ListUnsupportedChanges(previous *Description) (changes []string) {
 	reportIf := func(condition bool, format string, arguments ...any) {
 		if condition {
@@ -31,7 +31,7 @@ func (d *Description) ListUnsupportedChanges(previous *Description) (changes []s
 		old := previousNodes[index]
 		reportIf(node.unit != old.unit, "replica %q belonged to unit %q, and will not start with that unit's data; use a new name", node.Name, old.unit)
 		reportIf(node.Role != pki.RoleHost && node.MetricsAddress != old.MetricsAddress,
-			"%v had another address or first_port, which the other nodes keep using; add a node with a new name, then remove this one", node.Identity)
+			"%v had another address or first_port, which the servers use until they restart; install every new config.toml, restart this node, then each server", node.Identity)
 		reportIf(node.dataDirectory != old.dataDirectory,
 			"%v had its data in %s; move it to %s before the node restarts", node.Identity, old.dataDirectory, node.dataDirectory)
 	}

@@ -186,4 +186,5 @@ func (c *Core) tickLeadership() {
 	}
 	c.leadership.silentTicks[c.id] = 0
 	c.promoteLearner()
+	c.adoptConfiguredAddresses()
 }

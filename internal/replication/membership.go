@@ -218,6 +218,19 @@ func (c *Core) promoteLearner() {
 	}
 }
 
+// adoptConfiguredAddresses records the addresses of a member that has moved. The
+// transport dials the configured address, so a member that is caught up answers there.
+func (c *Core) adoptConfiguredAddresses() {
+	for _, member := range c.describeMembers() {
+		for _, configured := range c.config.Peers {
+			if member.IsCaughtUp && configured.Name == member.Name && configured.RaftAddress != member.RaftAddress {
+				c.AddMember(configured, ignoreResult)
+				return
+			}
+		}
+	}
+}
+
 // TransferLeadership starts handing the leadership to the most up-to-date other voter.
 func (c *Core) TransferLeadership() error {
 	if c.leadership == nil {

@@ -61,6 +61,7 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	group.Go(func() { s.nfs.Lead(c) })
 	group.Go(func() { upgrade.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
 	group.Go(func() { identity.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
+	group.Go(func() { c.Units.FollowAddresses(c.Context(), s.settings.Units) })
 	s.coordinator.Store(c)
 	defer s.coordinator.Store(nil)
 	if err := s.bootstrap(c); err != nil {

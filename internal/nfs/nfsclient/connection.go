@@ -47,7 +47,9 @@ type Config struct {
 	History *base.HistoryID
 	// StoreHistory, if not nil, runs before the first request to a leader of a new history.
 	StoreHistory func(HistoryChange) error
-	Logger       *slog.Logger
+	// ObserveServers, if not nil, receives each new list of the servers' addresses. It must not block.
+	ObserveServers func(addresses []string)
+	Logger         *slog.Logger
 }
 
 // Connection carries calls to whichever server leads. A call that loses its
@@ -69,7 +71,7 @@ type Connection struct {
 // Dial connects to the leader, and waits for one to be elected until ctx ends.
 func Dial(ctx context.Context, config Config) (*Connection, error) {
 	c := &Connection{config: config, history: newHistoryBinding(config.History), monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
-	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1)}
+	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1), observe: config.ObserveServers}
 	var err error
 	c.leader, err = c.joinLeader(ctx)
 	if err != nil {

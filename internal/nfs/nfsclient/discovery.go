@@ -5,8 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -22,6 +26,8 @@ const (
 	// maxProbeInterval. Otherwise a thousand searching clients delay the election.
 	minProbeInterval = 100 * time.Millisecond
 	maxProbeInterval = companion.HeartbeatInterval
+	// certificateRetryInterval is the time between attempts on a server after a certificate error.
+	certificateRetryInterval = 2 * time.Second
 )
 
 // searchResult is how the polling of one server ended.
@@ -38,6 +44,9 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 	searching, stopSearching := context.WithCancel(ctx)
 	defer stopSearching()
 	results, isPolled := make(chan searchResult), map[string]bool{}
+	errorsByAddress := map[string]error{}
+	ticker, logLimiter := time.NewTicker(certificateRetryInterval), rate.Sometimes{Interval: time.Minute}
+	defer ticker.Stop()
 	for resultCount := 0; ; {
 		for _, address := range c.servers.list() {
 			if !isPolled[address] && leader == nil {
@@ -55,12 +64,23 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 		select {
 		case <-c.servers.changed:
 			continue
+		case <-ticker.C:
+			if searching.Err() == nil {
+				logLimiter.Do(func() {
+					c.config.Logger.Warn("waiting for a leader", "servers", slices.Sorted(maps.Keys(isPolled)), "errors", fmt.Sprint(errorsByAddress))
+				})
+				// Either certificate may have been renewed, so those servers are polled again.
+				maps.DeleteFunc(isPolled, func(address string, _ bool) bool { return errorsByAddress[address] != nil })
+				resultCount -= len(errorsByAddress)
+				clear(errorsByAddress)
+			}
+			continue
 		case result = <-results:
 			resultCount++
 		}
 		switch {
 		case result.err != nil:
-			err = errors.Join(err, fmt.Errorf("server %s: %w", result.address, result.err))
+			errorsByAddress[result.address] = fmt.Errorf("server %s: %w", result.address, result.err)
 		case leader == nil:
 			c.config.Logger.Info("connected to the leader", "address", result.address)
 			leader = result.transport
@@ -70,6 +90,7 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 		}
 	}
 	if leader == nil {
+		err = errors.Join(slices.Collect(maps.Values(errorsByAddress))...)
 		return nil, fmt.Errorf("find the leader: %w", errors.Join(context.Cause(ctx), err))
 	}
 	return leader, nil

@@ -15,7 +15,8 @@ const membershipRefreshInterval = 2 * time.Second
 // cluster's membership, so every configured server can be replaced under a running client.
 type serverList struct {
 	configured []string
-	changed    chan struct{} // Capacity 1. Signalled when a follower names an unknown leader.
+	changed    chan struct{}            // Capacity 1. Signalled when a follower names an unknown leader.
+	observe    func(addresses []string) // May be nil.
 
 	mutex       sync.Mutex
 	learned     []string
@@ -40,6 +41,9 @@ func (s *serverList) learn(result companion.LeaderResult) {
 	defer s.mutex.Unlock()
 	switch {
 	case result.IsLeader:
+		if s.observe != nil && !slices.Equal(s.learned, result.ServerAddresses) {
+			s.observe(slices.Clone(result.ServerAddresses))
+		}
 		s.learned, s.refreshTime = result.ServerAddresses, time.Now()
 	case result.LeaderAddress != "" && !slices.Contains(s.learned, result.LeaderAddress):
 		s.learned = append(s.learned[max(len(s.learned)-companion.MAX_SERVER_COUNT, 0):], result.LeaderAddress)

@@ -1,0 +1,62 @@
+package units
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+// addressCheckInterval exceeds the time after which a new leader knows which replicas are silent.
+const addressCheckInterval = failureTimeout + 2*pollInterval
+
+// FollowAddresses records the configured addresses of each replica that is silent at its recorded
+// ones and answers at those, until ctx ends. An outdated configuration therefore changes nothing.
+func (m *Manager) FollowAddresses(ctx context.Context, configured []config.LogicalUnit) {
+	replicasByName := map[string]metadata.Replica{}
+	for _, unit := range configured {
+		for _, replica := range unit.Replicas {
+			replicasByName[replica.Name] = NewReplica(replica)
+		}
+	}
+	logLimiter := rate.Sometimes{Interval: time.Minute}
+	for wait.Sleep(ctx, addressCheckInterval) {
+		var group errgroup.Group
+		for _, unit := range m.listUnits() {
+			if !unit.ThirdParty {
+				group.Go(func() error { return m.adoptAddresses(ctx, unit, replicasByName) })
+			}
+		}
+		err := group.Wait()
+		if err != nil && ctx.Err() == nil {
+			logLimiter.Do(func() { m.config.Logger.Warn("cannot adopt a replica's configured address", "error", err) })
+		}
+	}
+}
+
+// adoptAddresses moves the replicas of unit in one command, so that neither appears to have failed.
+func (m *Manager) adoptAddresses(ctx context.Context, unit metadata.Unit, replicasByName map[string]metadata.Replica) (err error) {
+	command := metadata.SetReplicaAddresses{Unit: unit.ID}
+	for _, recorded := range unit.Replicas {
+		configured, isConfigured := replicasByName[recorded.Name]
+		if !isConfigured || configured == recorded || m.GetReplicaStatus(unit.ID, recorded.Name) != nil {
+			continue
+		}
+		_, inspectionError := m.inspectNewReplica(ctx, configured, unit.UnitSpec)
+		if inspectionError == nil {
+			command.Replicas = append(command.Replicas, configured)
+		}
+		err = errors.Join(err, inspectionError)
+	}
+	if len(command.Replicas) > 0 {
+		_, err = metastore.Propose(m.leader, command)
+	}
+	return err
+}
