@@ -43,7 +43,7 @@ func TestSilentMembers(t *testing.T) {
 		"GuestOpenFencesOldGuest":       testGuestOpenFencesOldGuest,
 		"EmptySyncNeedsALiveKey":        testEmptySyncNeedsALiveKey,
 		"ReturningGuestRevokesTool":     testReturningGuestRevokesTool,
-		"EndedGuestReplaysBesideTool":   testEndedGuestReplaysBesideTool,
+		"EndedGuestReplaysAfterTool":    testEndedGuestReplaysAfterTool,
 		"DestinationBesideSilentSource": testDestinationBesideSilentSource,
 	})
 }
@@ -297,25 +297,37 @@ func testReturningGuestRevokesTool(t *testing.T, cluster *testcluster.Cluster) {
 	guest.requireData(0, secondData)
 }
 
-func testEndedGuestReplaysBesideTool(t *testing.T, cluster *testcluster.Cluster) {
+func testEndedGuestReplaysAfterTool(t *testing.T, cluster *testcluster.Cluster) {
 	var hasEnded atomic.Bool
 	host, guest := startGuest(t, cluster, newAgentConfig(t, &hasEnded))
 	unobserved := host.openWithOptions(host.createFile(imageOptions), guestOptions)
-	guest.save(0, firstData)
-	guest.write(0, secondData)
+	taken := host.openWithOptions(host.createFile(imageOptions), guestOptions)
+	for _, file := range []testFile{guest, taken} {
+		file.save(0, firstData)
+		file.write(0, secondData)
+	}
 	unobserved.write(0, secondData)
 	host.crash()
 	hasEnded.Store(true)
 	other := startHost(t, cluster, client.Config{})
-	tool := other.openFile(guest.Name())
-	tool.requireData(0, firstData)
+	reader, writer := other.openFile(guest.Name()), other.openFile(taken.Name())
 
 	host.connect()
-	_, err := host.Open(newContext(t), guest.Name(), client.OpenOptions{Owner: "vm", Resume: true}) // It waits for the replay.
-	require.NoError(t, err)
-	require.ErrorIs(t, tool.tryRead(), client.ErrOwnershipLost)
-	require.ErrorIs(t, tool.tryWrite(blockSize, thirdData), client.ErrOwnershipLost)
-	other.openFile(guest.Name()).requireData(0, secondData)
+	for _, tool := range []testFile{reader, writer} {
+		host.openReadOnly(tool.Name()) // It waits for the first attempt to replay.
+		tool.requireData(0, firstData)
+	}
+	writer.save(blockSize, thirdData)
+	_, err := host.Open(newContext(t), taken.Name(), client.OpenOptions{Owner: "vm", Resume: true})
+	require.ErrorIs(t, err, client.ErrOwnershipLost)
+	writer.requireData(0, firstData)
+
+	require.NoError(t, reader.Close(newContext(t)))
+	observer, actual := other.openReadOnly(guest.Name()), make([]byte, blockSize)
+	testcluster.WaitUntil(t, "the write is replayed", func() bool {
+		_, err := observer.ReadAt(actual, 0)
+		return err == nil && slices.Equal(actual, secondData)
+	})
 	other.openFile(unobserved.Name()).requireData(0, secondData)
 }
 

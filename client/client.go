@@ -235,10 +235,18 @@ func (c *Client) listInodes() []*inode {
 func (c *Client) tickInodes() {
 	ticker := time.NewTicker(max(c.config.HoldTimeout/2, minTickInterval))
 	defer ticker.Stop()
+	retryTicker := time.NewTicker(rejectionRetryInterval) // Rejected records must not wait for a long HoldTimeout.
+	defer retryTicker.Stop()
 	for {
 		select {
 		case <-c.lifetime.Done():
 			return
+		case now := <-retryTicker.C:
+			for _, n := range c.listInodes() {
+				n.mutex.Lock()
+				n.saveIfDue(now)
+				n.mutex.Unlock()
+			}
 		case now := <-ticker.C:
 			for _, n := range c.listInodes() {
 				n.handleTick(now)

@@ -117,3 +117,18 @@ func TestReadersRoleCheckDoesNotBlockOthersWithoutAServer(t *testing.T) {
 	require.NoError(t, waitForRead())
 	requireEqualBytes(t, 0, read.Data, firstData)
 }
+
+func TestClosedFileWithRejectedWritesRevokesNoTool(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	for _, toolHost := range []*testHost{host, startHost(t, cluster, client.Config{})} {
+		file := host.openFile(host.createFile(imageOptions))
+		rejectOverwrite(t, cluster, file)
+		require.ErrorIs(t, file.Close(newContext(t)), client.ErrWriteRejected)
+		tool := toolHost.openFile(file.Name())
+		testcluster.WaitUntil(t, "the writes have been tried again", func() bool { return client.IsReplayDeferred(file.File) || tool.tryRead() != nil })
+		setUnitFaults(t, cluster, control.Faults{})
+		tool.save(blockSize, thirdData)
+		tool.requireData(0, firstData)
+	}
+}

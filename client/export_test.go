@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 )
@@ -53,3 +55,10 @@ func HasRejectedWrites(file *File) bool {
 
 // StartClose is File.Close that does not wait.
 func StartClose(file *File) { file.release() }
+
+// IsReplayDeferred reports whether the retained writes of the image of file wait for a candidate.
+func IsReplayDeferred(file *File) bool {
+	file.inode.mutex.Lock()
+	defer file.inode.mutex.Unlock()
+	return errors.Is(file.inode.rejection, errReplayDeferred)
+}

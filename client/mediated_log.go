@@ -65,9 +65,22 @@ func (n *inode) listExtents(request *Request) error {
 	return nil
 }
 
+// saveIfDue starts the attempt to save a mediated log that no request causes.
+func (n *inode) saveIfDue(now time.Time) {
+	if n.isLogMediated && now.After(n.mediatedSaveTime) && !n.isStepRunning && n.isUsable() {
+		n.startStep((*inode).saveMediatedLog, nil)
+	}
+}
+
 // saveMediatedLog is the step that makes the records durable. It leaves the loss of the file to a recovery.
-func (n *inode) saveMediatedLog(request *Request) error {
-	err := n.writeLogThroughServer(n.writers[0])
+func (n *inode) saveMediatedLog(request *Request) (err error) {
+	file := n.writers[0]
+	if file.isImage() && n.holder != file && file.hasUserEnded() { // A WRITE would take the image from a live candidate.
+		err = n.retakeImage(file)
+	}
+	if err == nil {
+		err = n.writeLogThroughServer(file)
+	}
 	isRejected := errors.Is(err, ErrWriteRejected)
 	n.mutex.Lock()
 	switch {

@@ -28,8 +28,12 @@ import (
 //   - A recall of their ranges in an ordinary file makes the client retire its key. That leaves a
 //     claim, so only the records that another host then overwrites are dropped (safety rule 9).
 
-// rejectionRetryInterval is the time between attempts that no request causes.
-const rejectionRetryInterval = 2 * time.Second
+const (
+	// rejectionRetryInterval is the time between attempts that no request causes.
+	rejectionRetryInterval = 2 * time.Second
+	// deferralRetryInterval replaces it after errReplayDeferred, whose attempts carry no data.
+	deferralRetryInterval = 500 * time.Millisecond
+)
 
 // mediateRejectedLog starts a recovery. If a unit has rejected a command, and the outcome
 // of every other one is known, it moves the log to the server (safety rule 6).
@@ -74,9 +78,12 @@ func (n *inode) extendSizeToRecords() {
 
 func (n *inode) recordRejection(cause error) {
 	if n.rejection == nil {
-		n.client.config.Logger.Warn("keeping unsynced writes that a unit rejects", "file", n.writers[0].name, "cause", cause)
+		n.client.config.Logger.Warn("keeping unsynced writes that cannot be saved yet", "file", n.writers[0].name, "cause", cause)
 	}
 	n.rejection, n.isLogMediated, n.mediatedSaveTime = cause, true, time.Now().Add(rejectionRetryInterval)
+	if errors.Is(cause, errReplayDeferred) {
+		n.mediatedSaveTime = time.Now().Add(deferralRetryInterval)
+	}
 	n.invalidateAllExtents()
 }
 
@@ -125,6 +132,11 @@ func (n *inode) planImmediateMutation(request *Request) step {
 	isRemovable := isAligned && canSupersede(request.file, request.isZeroing())
 	conflictsWithLog := request.Operation != OperationAllocate && !isRemovable && n.overlapsLog(request.remaining)
 	switch {
+	case n.ignoresRejectedRecords(request.file) && n.writers[0].isDraining && n.holder != request.file:
+		if n.inFlightCount > 0 {
+			return nil
+		}
+		return (*inode).takeImageForWrite // The next attempt to save the records then drops them.
 	case conflictsWithLog || !slices.Contains(n.writers, request.file):
 		return (*inode).saveMediatedLog
 	case n.inFlightCount > 0: // A discard must not free the storage under a read.
@@ -209,7 +221,7 @@ func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 	defer n.mutex.Unlock()
 	switch {
 	case err != nil:
-	case file.isImage() && !file.hasRole(companion.ROLE_HOLDER):
+	case file.isImage() && !file.hasRole(companion.ROLE_HOLDER) && !file.hasRole(companion.ROLE_CANDIDATE):
 		n.mustRecover = true
 	default:
 		request.finish(nil)

@@ -102,16 +102,27 @@ func (n *inode) prepareTake(file *File) {
 	n.invalidateRoles()
 }
 
-// retakeImage precedes the replay of the records of file.
+// errReplayDeferred keeps the records of an ended user like rejected ones. Their replay would
+// revoke a live candidate, and dropping them would be needless if that never takes the image.
+var errReplayDeferred = fmt.Errorf("%w: another attachment has opened the image since their user ended", ErrWriteRejected)
+
+// retakeImage precedes the replay of the records of file. A holder that has been
+// released is a candidate only for as long as nobody else has taken the image.
 func (n *inode) retakeImage(file *File) error {
+	isReleased := file.hasRole(companion.ROLE_CANDIDATE) && n.epoch.hasClusterVersion3.Load()
 	switch {
-	case !file.hasRole(companion.ROLE_HOLDER) && !mutation.IsDisabled(mutation.BarOlderAttachments):
+	case !file.hasRole(companion.ROLE_HOLDER) && !isReleased && !mutation.IsDisabled(mutation.BarOlderAttachments):
 		return ErrOwnershipLost
 	case n.holder == file:
 		return nil
-	default:
+	case !isReleased && !file.hasUserEnded():
 		return n.takeImage(file, companion.TAKE_FOR_REPLAY)
 	}
+	err := n.takeImage(file, companion.TAKE_FOR_ENDED_REPLAY)
+	if errors.Is(err, companion.ERR_IN_USE) {
+		return errReplayDeferred
+	}
+	return err
 }
 
 // invalidateRoles follows the loss of a layout, which no longer protects what the Files know about their attachments,

@@ -50,3 +50,12 @@ func (c *Client) getFileUsage(id base.FileID, owner string) (usage companion.Usa
 	}
 	return usage, isAnonymous
 }
+
+// hasUserEnded reports whether nobody waits for the writes of f.
+func (f *File) hasUserEnded() bool {
+	c := f.inode.client
+	f.inode.mutex.Lock()
+	isDraining := f.isDraining
+	f.inode.mutex.Unlock()
+	return isDraining || !f.isAnonymous && c.config.IsOwnerLive != nil && !c.config.IsOwnerLive(c.lifetime, f.ID(), f.owner)
+}

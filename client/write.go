@@ -178,9 +178,7 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
 	if n.isLogMediated {
-		if now.After(n.mediatedSaveTime) && !n.isStepRunning && n.isUsable() {
-			n.startStep((*inode).saveMediatedLog, nil)
-		}
+		n.saveIfDue(now)
 	} else if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
 		n.sendHeldRecords()
 		n.sendEnqueuedCommands()

@@ -9,4 +9,5 @@ data.
 
 **Test.** `TestSilentMembers/EndedGuestReplaysBesideTool`. It replaces a case that expected the loss.
 
-**Cost.** The tool gets errors, and has to open the image again. Nothing else was tried.
+**Cost.** The tool gets errors, and has to open the image again. That proved a regression, so the replay now
+[waits for the tool](bug-ended-guests-replay-revokes-live-successor.md).

@@ -15,7 +15,7 @@ waits for a close in progress. If records are still unsaved, it takes effect onc
 
 ## Test
 
-`TestRejectedReplayDoesNotKeepItsFileOpen` in `client`.
+`TestRejectedReplayDoesNotKeepItsFileOpen` in `client`. The workload `shared-blocks-agent-kills` then passed 25 runs in a row, with seeds 170001 to 170025.
 
 ## Cost
 

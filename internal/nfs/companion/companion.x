@@ -185,7 +185,7 @@ enum take_purpose {
     TAKE_FOR_WRITE = 0,
     /* The writes were accepted under an earlier key, so the attachment must still be the holder. */
     TAKE_FOR_REPLAY = 1,
-    /* The same. Release 0.3.0~pre1 sends it for a user that has ended. */
+    /* A replay for a user that has ended, even if it has been released. It gets ERR_IN_USE while another candidate is open. */
     TAKE_FOR_ENDED_REPLAY = 2
 };
 

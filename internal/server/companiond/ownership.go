@@ -106,6 +106,12 @@ func (s *service) CompanionV1TakeAttachment(ctx context.Context, arguments *comp
 			return c.TakeImage(ctx, metadata.Requester{Client: c.client.ID, Attachment: id}, file)
 		}
 		requester := metadata.Requester{Client: c.client.ID, Attachment: id, Resume: arguments.Purpose != companion.TAKE_FOR_WRITE}
+		if arguments.Purpose == companion.TAKE_FOR_ENDED_REPLAY && c.checkKey(arguments.Reference.Key) == nil {
+			if err := c.DeferEndedReplay(ctx, file, id); err != nil {
+				return err
+			}
+			requester.Resume = false // It may have been released. Any take since then has revoked it.
+		}
 		return c.grantRange(ctx, requester, arguments.Reference.Key, file, base.FileRange{End: 1})
 	})
 }

@@ -76,6 +76,25 @@ func (c *Coordinator) runAccessWithAnswers(ctx context.Context, a *access, answe
 	})
 }
 
+// DeferEndedReplay precedes the replay for a user that has ended. It fails with metadata.ErrLiveMember while another
+// candidate is open, which the replay would revoke. It then releases ended, so that this candidate can take the image at once.
+func (c *Coordinator) DeferEndedReplay(ctx context.Context, file base.FileID, ended base.AttachmentID) error {
+	ownership := c.GetOwnership(file)
+	isOpenCandidate := func(other metadata.Attachment) bool {
+		return other.ID != ended && other.Role == metadata.RoleCandidate && other.Client != 0
+	}
+	role := ownership.GetRole(ended)
+	if !role.IsWritable() || !slices.ContainsFunc(ownership.Attachments, isOpenCandidate) {
+		return nil
+	}
+	if role.IsMember() {
+		if _, err := ProposeExclusive(ctx, c, "release", file, metadata.ReleaseAttachment{File: file, Attachment: ended, Force: true}); err != nil {
+			return err
+		}
+	}
+	return metadata.ErrLiveMember
+}
+
 // RevokeExpiredDestinations follows a write of a write-through holder.
 func (c *Coordinator) RevokeExpiredDestinations(file base.FileID, holder base.AttachmentID) error {
 	var hasExpired bool
