@@ -32,3 +32,6 @@ A silent stock client now also [keeps its state](bug-idle-outage-fails-guests.md
 
 Refusing the host until it reboots would break the promise that a revoked image can be opened again. The server cannot tell a recovery from a new open
 by its arguments: both use CLAIM_FH.
+
+One case remains, from reading the source. After any OPEN has failed with NFS4ERR_INVAL, Linux stops using CLAIM_FH on that mount. If such a host also loses
+its whole client, its recovery by name ends the claim.

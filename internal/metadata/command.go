@@ -91,7 +91,7 @@ var commandTypes = [...]commandType{
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 
-	210: describe[RevokeFileState]().since(base.ClusterVersion3),
+	210: describe[RevokeFileState]().since(base.ClusterVersion3), 211: describe[ReserveInitiator]().since(base.ClusterVersion3),
 
 	243: describe[SetRetentionID]().since(base.ClusterVersion3),
 

@@ -19,6 +19,8 @@ type Host struct {
 	// Removed is a tombstone: the host's credentials are refused.
 	Removed     bool
 	ClientCount int
+	// InitiatorOwner is the stock client that last got a device.
+	InitiatorOwner ownerID `since:"3"`
 }
 
 // IsOperatorDefined reports whether the operator added h, with its addresses or
@@ -90,7 +92,7 @@ func (c RemoveHost) apply(s *State) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
-	host.Removed = true
+	host.Removed, host.InitiatorOwner = true, ""
 	host.SecretGeneration++
 	s.hosts.Set(c.Name, host)
 	s.logEvent(Event{Kind: EventHost, Subject: c.Name, Cause: "removed"})

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -83,7 +84,8 @@ func (c LockRange) apply(s *State) (StateID, error) {
 	if err := s.TestLock(c.File, Lock{c.Client, state.Owner, c.Range, c.Exclusive}); err != nil {
 		return StateID{}, err
 	}
-	return s.advanceLockState(state)
+	id, err := s.advanceLockState(state)
+	return id, cmp.Or(err, s.mediateBufferedWrites(c.Client, c.File))
 }
 
 func (c LockRange) findOrCreateState(s *State) (lockState, error) {

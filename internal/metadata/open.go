@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -27,6 +28,9 @@ type Open struct {
 	Attachment   base.AttachmentID
 	// OutdatedSize is the lowest size that a stock client may have cached, if another has grown the file during this open.
 	OutdatedSize *uint64 `since:"3"`
+	// IsBuffered is set by OpenFile.IsBuffered. IsMediated follows once the client also locks the file.
+	IsBuffered bool `since:"3"`
+	IsMediated bool `since:"3"`
 }
 
 // ListOpens returns the opens of a file, oldest first.
@@ -68,6 +72,8 @@ type OpenFile struct {
 	Answers Answers `since:"2"`
 	// IsByHandle means that a stock client sent CLAIM_FH, as it does to recover a lost open.
 	IsByHandle bool `since:"3"`
+	// IsBuffered means that a stock client opens the file for writing without O_DIRECT.
+	IsBuffered bool `since:"3"`
 }
 
 // OpenResult is the outcome of OpenFile.
@@ -102,8 +108,9 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 			return result, err
 		}
 	}
+	open.IsBuffered = open.IsBuffered || c.IsBuffered
 	result.StateID = s.advanceOpen(open)
-	return result, checkOwnerLength(c.Owner)
+	return result, cmp.Or(checkOwnerLength(c.Owner), s.mediateBufferedWrites(c.Client, open.File))
 }
 
 func (c OpenFile) findOrCreateFile(s *State) (result OpenResult, err error) {

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -25,6 +26,10 @@ func (s *State) checkStockGrant(c GetLayout) error {
 		return fmt.Errorf("%w: this incarnation has been fenced", ErrLayoutUnavailable)
 	case host.InitiatorName == "":
 		return fmt.Errorf("%w: host %q has no initiator name", ErrLayoutUnavailable, host.Name)
+	case s.isInitiatorTaken(client):
+		return fmt.Errorf("%w: another client uses the initiator of host %q", ErrLayoutUnavailable, host.Name)
+	case c.Mode == base.IOModeReadWrite && s.hasMediatedOpen(client.ID, c.File):
+		return fmt.Errorf("%w: the client locks a file that it writes through its page cache", ErrBadLayout)
 	case c.Mode == base.IOModeRead && !s.isCommitted(c.File, c.Required):
 		return fmt.Errorf("%w: a stock client gets no layout of a hole", ErrBadLayout)
 	case c.Mode == base.IOModeReadWrite && !file.getWholeBlocks().Covers(c.Required):
@@ -79,6 +84,26 @@ func (s *State) findLockedBounds(client base.ClientID, file base.FileID, r base.
 		bounds = base.FileRange{}
 	}
 	return bounds
+}
+
+// mediateBufferedWrites ends the direct writes of a client that both locks a file and writes it through its page
+// cache. The lock can drop a page between its read and its partial change, and Linux then writes all of that page.
+func (s *State) mediateBufferedWrites(client base.ClientID, file base.FileID) error {
+	if !slices.ContainsFunc(s.locks.Values(file), func(lock lockState) bool { return lock.Client == client }) {
+		return nil
+	}
+	hasChanged := false
+	for _, open := range s.opens.Values(file) {
+		if open.Client == client && open.IsBuffered && !open.IsMediated {
+			open.IsMediated, hasChanged = true, true
+			s.opens.Set(file, open.StateID.Number, open)
+		}
+	}
+	return s.checkNoWriteLayouts(file, func(layout Layout) bool { return hasChanged && layout.Client == client })
+}
+
+func (s *State) hasMediatedOpen(client base.ClientID, file base.FileID) bool {
+	return slices.ContainsFunc(s.opens.Values(file), func(open Open) bool { return open.Client == client && open.IsMediated })
 }
 
 // trimToPages returns the longest prefix of extents that consists of whole pages outside

@@ -63,6 +63,7 @@ func (s *State) migrateToVersion2() {
 // migrateToVersion3 converts the rows of version 2.
 func (s *State) migrateToVersion3() {
 	s.keepIssuedHandles()
+	s.assignInitiatorOwners()
 	for _, id := range s.listFilesWithProvisionalExtents() {
 		if _, found := s.findFileOrDeleted(id); !found {
 			s.freeExtents(id, allBlocks) // ReclaimFile has leaked them.

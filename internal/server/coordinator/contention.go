@@ -66,6 +66,11 @@ func (c *Coordinator) hasContention(id base.FileID) bool {
 	return shard.files[id] != nil
 }
 
+func (c *Coordinator) hasWaiters(id base.FileID) (hasWaiters bool) {
+	c.updateContention(id, func(file *contention) { hasWaiters = len(file.waiters) > 0 })
+	return hasWaiters
+}
+
 // addWaiter registers a as waiting. The returned context ends if a has to yield to a recall.
 func (c *Coordinator) addWaiter(ctx context.Context, a *access) (context.Context, *waiter) {
 	client, _ := c.GetClient(a.Client)

@@ -135,6 +135,17 @@ func (c *Coordinator) ReturnAllLayouts(ctx context.Context, id base.ClientID, mo
 	return c.ConfirmFiles(ctx, start, files...)
 }
 
+// LockAfterRecall recalls the write layout that has refused command, and applies it.
+func (c *Coordinator) LockAfterRecall(ctx context.Context, request metadata.RequestID, command metadata.LockRange) (id metadata.StateID, err error) {
+	a := c.newAccess(Requester{Request: request}, accessModify, "lock", command.File, base.WholeFile())
+	a.attempt = func() (err error) {
+		id, err = proposeFor(c, a, command)
+		return err
+	}
+	err = c.runAccess(ctx, a)
+	return id, err
+}
+
 // GetDevice returns the unit that a device id of client names, once that unit
 // accepts the key in the id. An id of any other key gives metadata.ErrNotFound.
 func (c *Coordinator) GetDevice(ctx context.Context, id base.ClientID, device base.DeviceID) (metadata.Unit, error) {
@@ -145,7 +156,22 @@ func (c *Coordinator) GetDevice(ctx context.Context, id base.ClientID, device ba
 	if client.Key == 0 || client.Key != device.Key() {
 		return metadata.Unit{}, fmt.Errorf("device of key %v: %w", device.Key(), metadata.ErrNotFound)
 	}
+	if err := c.reserveInitiator(client); err != nil {
+		return metadata.Unit{}, err
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
 	defer cancel()
 	return c.Units.WaitForAdmission(ctx, device.Unit(), client.Key)
+}
+
+// reserveInitiator precedes the registration of a stock client's key.
+func (c *Coordinator) reserveInitiator(client metadata.Client) (err error) {
+	var isNeeded bool
+	c.View(func(state *metadata.State) {
+		isNeeded = client.Stock && state.GetClusterVersion() >= base.ClusterVersion3 && !state.HasReservedInitiator(client)
+	})
+	if isNeeded {
+		_, err = metastore.Propose(c.Leader, metadata.ReserveInitiator{Client: client.ID})
+	}
+	return err
 }

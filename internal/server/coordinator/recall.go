@@ -56,6 +56,8 @@ type recall struct {
 	isStock   bool
 	startTime time.Time
 	finish    context.CancelFunc
+	// isOptional means that no request waited when it began. It then causes a fence only while one does.
+	isOptional bool
 	// isReturnQueued means that a return of the whole range has been proposed. Guarded like the contention.
 	isReturnQueued bool
 }
@@ -65,7 +67,7 @@ func (c *Coordinator) startRecall(file *contention, conflict metadata.Conflict) 
 	layout := conflict.Layout
 	r := &recall{
 		Recall: Recall{layout.Client, layout.File, layout.StateID, conflict.Range, conflict.Mode},
-		key:    layout.Key, host: layout.Host, isStock: layout.Stock, startTime: time.Now(),
+		key:    layout.Key, host: layout.Host, isStock: layout.Stock, startTime: time.Now(), isOptional: len(file.waiters) == 0,
 	}
 	var canSplit bool
 	c.View(func(state *metadata.State) { canSplit = state.CanSplitLayout(layout) })
@@ -179,7 +181,9 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 		}
 		untilSilent := silenceTimeout - c.GetSilenceTime(r.Client)
 		timeout := min(untilSilent, time.Until(returnDeadline))
-		if timeout <= 0 {
+		if timeout <= 0 && r.isOptional && !c.hasWaiters(r.File) {
+			timeout = retryInterval
+		} else if timeout <= 0 {
 			cause := fmt.Sprintf("silent for %v with a recall waiting", silenceTimeout)
 			if untilSilent > 0 {
 				cause = fmt.Sprintf("no layout return within %v of a recall", c.config.LeaseTime)

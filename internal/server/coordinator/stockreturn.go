@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -17,22 +18,36 @@ import (
 // then recalls again, the client has no layout left to match, and that answer
 // releases the range. A server may always assume that a client holds more than
 // it does (RFC 8881 §12.5.5.1).
+//
+// Linux also keeps the extents when it returns a layout because a device is
+// unusable. That return names the I/O modes of the failed segments. It drops them
+// before any other return without a recall, which always names both modes.
+
+// releaseDelay is the time after a deferred return at which an unused layout is recalled.
+const releaseDelay = time.Second
 
 // AcceptReturn handles a client's LAYOUTRETURN. It is ReturnLayout, unless the
 // client may go on using the returned extents.
 func (c *Coordinator) AcceptReturn(ctx context.Context, request metadata.RequestID, command metadata.ReturnLayout) (metadata.ReturnResult, error) {
-	var layout metadata.Layout
-	var isOpen bool
-	c.View(func(state *metadata.State) {
-		layout, _ = state.FindLayout(command.Client, command.File)
-		isOpen = state.GetOpenAccess(command.Client, command.File) != 0
-	})
+	layout, _ := c.findLayout(command.Client, command.File)
 	// The sequence number of a recall is not logged, so it also reveals one sent by an earlier leader.
 	mayAnswerRecall := command.StateID != layout.StateID || c.hasRecall(command.Client, command.File, base.WholeFile())
-	if layout.Stock && layout.StateID.Number == command.StateID.Number && isOpen && mayAnswerRecall {
-		return c.deferReturn(request, command, layout)
+	mayFollowFailure := command.Mode != base.IOModeAny || len(layout.Read) > 0 && len(layout.Write) > 0
+	if !layout.Stock || layout.StateID.Number != command.StateID.Number || !mayAnswerRecall && !mayFollowFailure {
+		return c.ReturnLayout(ctx, request, command)
 	}
-	return c.ReturnLayout(ctx, request, command)
+	result, err := c.deferReturn(request, command, layout)
+	if err == nil {
+		time.AfterFunc(releaseDelay, func() { c.recallUnusedLayout(command.Client, command.File, result.StateID) })
+	}
+	return result, err
+}
+
+// recallUnusedLayout recalls a layout that still has stateID, so that deferred returns do not accumulate.
+func (c *Coordinator) recallUnusedLayout(client base.ClientID, id base.FileID, stateID metadata.StateID) {
+	if layout, _ := c.findLayout(client, id); layout.StateID == stateID {
+		c.updateContention(id, func(file *contention) { c.startRecall(file, metadata.Conflict{Layout: layout}) })
+	}
 }
 
 // deferReturn advances the stateid of layout past the returned one. It also stops

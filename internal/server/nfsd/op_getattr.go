@@ -116,9 +116,14 @@ type attributeEncoder struct {
 // The end of the layout stores a later time.
 func (c *compound) newAttributeEncoder(encoder *xdr.Encoder, state *metadata.State, file metadata.File) attributeEncoder {
 	isNativeWriter := func(layout metadata.Layout) bool { return !layout.Stock && len(layout.Write) > 0 }
-	if slices.ContainsFunc(state.ListFileLayouts(file.ID), isNativeWriter) {
+	isOtherWriter := func(layout metadata.Layout) bool {
+		return len(layout.Write) > 0 && layout.Client != c.client.ID && state.GetOpenAccess(layout.Client, file.ID)&metadata.ShareWrite != 0
+	}
+	if layouts := state.ListFileLayouts(file.ID); slices.ContainsFunc(layouts, isNativeWriter) {
 		now := metadata.NewTimestamp(time.Now())
 		file.Change, file.ModifyTime, file.ChangeTime = rand.Uint64(), now, now
+	} else if slices.ContainsFunc(layouts, isOtherWriter) {
+		file.Change = rand.Uint64() // A stock client's writes are saved before its LAYOUTCOMMIT, which sets the times.
 	}
 	return attributeEncoder{encoder, state, &file, c.coordinator.LeaseTime(), c.client.Stock}
 }

@@ -35,6 +35,9 @@ func (c *compound) lockRange(arguments *nfsv4.Lock4args) error {
 			}
 			return nil
 		})
+		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict {
+			id, err = c.coordinator.LockAfterRecall(c.session.lifetime, c.getRequestID(), command)
+		}
 		if err == nil {
 			c.returnStateID(id)
 		}

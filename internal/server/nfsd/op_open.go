@@ -48,11 +48,14 @@ func (c *compound) parseOpen(arguments *nfsv4.Open4args) (command metadata.OpenF
 	if command.Access, command.Deny, err = parseShareModes(arguments.ShareAccess, arguments.ShareDeny); err != nil {
 		return command, err
 	}
+	// Linux declines delegations exactly for O_DIRECT, and sends every open(2) to the server.
+	isDirect := arguments.ShareAccess&nfsv4.OPEN4_SHARE_ACCESS_WANT_DELEG_MASK == nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG
+	command.IsBuffered = command.Access&metadata.ShareWrite != 0 && !isDirect
 	switch claim := arguments.Claim.(type) {
 	case *nfsv4.OpenClaim4_CLAIM_NULL:
 		command.Directory, command.Name = c.current.file, claim.File
 	case *nfsv4.OpenClaim4_CLAIM_FH:
-		command.File = c.current.file
+		command.File, command.IsByHandle = c.current.file, true
 	case *nfsv4.OpenClaim4_CLAIM_DELEGATE_CUR, *nfsv4.OpenClaim4_CLAIM_DELEG_CUR_FH:
 		return command, metadata.ErrBadStateID // No delegation is ever granted.
 	default:
@@ -131,7 +134,7 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 			continue
 		}
 		if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict {
-			// The deny mode contradicts a layout that has outlived its open, or a writer's fence is unconfirmed.
+			// The deny mode or a buffered open contradicts a layout, or a writer's fence is unconfirmed.
 			result, err = coordinator.ProposeExclusive(c.session.lifetime, c.coordinator, "open", command.File, command)
 		}
 		if !result.Created {
@@ -144,7 +147,9 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 // authorizeOpen checks permissions, and narrows command to the case that it
 // checked, so that a concurrent change of the directory cannot substitute another file.
 func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFile) error {
-	command.IsByHandle = command.File != 0 && c.client.Stock && state.GetClusterVersion() >= base.ClusterVersion3
+	if !c.client.Stock || state.GetClusterVersion() < base.ClusterVersion3 {
+		command.IsByHandle, command.IsBuffered = false, false
+	}
 	if command.File == 0 {
 		if _, err := c.user.getDirectory(state, command.Directory, mayExecute); err != nil {
 			return err

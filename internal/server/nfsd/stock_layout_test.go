@@ -6,9 +6,11 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func TestLayoutsAreAlignedToLargePages(t *testing.T) {
@@ -104,4 +106,84 @@ func TestRecalledStockClientIsSentThroughTheServer(t *testing.T) {
 	}
 	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
 	require.NoError(t, <-outcome)
+}
+
+func TestOnlyOneClientOfAHostGetsDevices(t *testing.T) {
+	cluster, address := startCluster(t)
+	first, second := mount(t, address), mount(t, address)
+	// newDeviceRequest takes a write layout of name, and returns the GETDEVICEINFO of its device.
+	newDeviceRequest := func(c *testClient, name string) nfsv4.NfsArgop4 {
+		open := newOpen(name, shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{})
+		reply := c.run(open, newSetAttribute(nfsv4.FATTR4_SIZE, 0, base.BlockSize), newLayoutGet(currentStateID, nil))
+		grant := getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
+		key, extents, err := nfs.DecodeLayout(grant.LogrLayout[0].LoContent.LocBody)
+		require.NoError(t, err)
+		c.run(open, newClose(currentStateID))
+		return newGetDeviceInfo(base.NewDeviceID(extents[0].Unit, key), 4096)
+	}
+	firstRequest, secondRequest := newDeviceRequest(first, "other"), newDeviceRequest(second, "file")
+	first.run(firstRequest)
+	second.expect(nfsv4.NFS4ERR_NOENT, secondRequest)
+	second.expect(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, newLookup("file"), newLayoutGet(second.openFile(0), nil))
+
+	// The fenced client would use its layout under any new key, until it has unmounted.
+	testcluster.CallAdmin(cluster, admin.FenceHost, admin.NameRequest{Name: "stock"})
+	third := mount(t, address)
+	third.expect(nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, newLookup("file"), newLayoutGet(third.openFile(0), nil))
+	first.send(nfsv4.NFS4_OK, newDestroySession(first))
+	first.send(nfsv4.NFS4_OK, &nfsv4.NfsArgop4_OP_DESTROY_CLIENTID{OpdestroyClientid: nfsv4.DestroyClientid4args{DcaClientid: first.id}})
+	third.run(newDeviceRequest(third, "file"))
+}
+
+func TestReturnAfterADeviceFailureReleasesNothingBeforeARecall(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	_, grant := c.acquireLayout()
+	request := newLayoutReturn(grant.LogrStateid).(*nfsv4.NfsArgop4_OP_LAYOUTRETURN)
+	request.Oplayoutreturn.LoraIomode = nfsv4.LAYOUTIOMODE4_RW
+	result := getLastResult[*nfsv4.NfsResop4_OP_LAYOUTRETURN](c.run(file, request)).Oplayoutreturn.(*nfsv4.Layoutreturn4res_NFS4_OK).LorrStateid
+	kept, isKept := result.(*nfsv4.LayoutreturnStateid_TRUE)
+	if !isKept {
+		t.Fatal("the layout ended while the client may have its extents cached")
+	}
+	c.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	testcluster.WaitUntil(t, "a recall ends the layout", func() bool {
+		reply := c.run(&nfsv4.NfsArgop4_OP_TEST_STATEID{OptestStateid: nfsv4.TestStateid4args{TsStateids: []nfsv4.Stateid4{kept.LrsStateid}}})
+		statuses := getLastResult[*nfsv4.NfsResop4_OP_TEST_STATEID](reply).OptestStateid.(*nfsv4.TestStateid4res_NFS4_OK).TsrResok4.TsrStatusCodes
+		return statuses[0] == nfsv4.NFS4ERR_BAD_STATEID
+	})
+}
+
+func TestLockEndsTheDirectWritesOfABufferedOpen(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	c.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	open, grant := c.acquireLayout()
+	c.run(file, newWriteLock(open, 0, base.BlockSize))
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+	c.run(file, newClose(open))
+
+	open = c.openFileWith(shareBoth|nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG, 0).Stateid
+	reply := c.run(file, newWriteLock(open, 0, base.BlockSize), newLayoutGet(open, nil))
+	grant = getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(c.openFile(0), nil))
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
+}
+
+func TestChangeAttributeVariesBesideAStockWriter(t *testing.T) {
+	_, address := startCluster(t)
+	writer, reader, file := mount(t, address), mount(t, address), newLookup("file")
+	isChanging := func(c *testClient) bool {
+		var values [2]string
+		for index := range values {
+			reply := c.run(file, newGetAttributes(nfs.NewBitmap(nfsv4.FATTR4_CHANGE)))
+			values[index] = string(getLastResult[*nfsv4.NfsResop4_OP_GETATTR](reply).Opgetattr.(*nfsv4.Getattr4res_NFS4_OK).Resok4.ObjAttributes.AttrVals)
+		}
+		return values[0] != values[1]
+	}
+	open, _ := writer.acquireLayout()
+	expectEqual(t, "variation for the reader and the writer", []bool{isChanging(reader), isChanging(writer)}, []bool{true, false})
+	writer.run(file, newClose(open))
+	expectEqual(t, "variation after the close", isChanging(reader), false)
 }

@@ -30,7 +30,9 @@ func testRecordsInOneBlock(h *linuxHost) {
 		file.write(0, expected[:recordSize])
 		file.sync()
 		h.expectSavedData(name, 0, expected)
+		file.close()
 
+		file = h.openFile(name, unix.O_DIRECT)
 		file.call("Lock", fileservice.Call{Flags: unix.F_WRLCK, Offset: 2 * blockSize, Length: blockSize})
 		h.expectDirectIO(blockSize, func() { file.write(2*blockSize, generateData(2, blockSize)); file.sync() })
 		file.close()
