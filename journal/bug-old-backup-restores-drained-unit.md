@@ -26,3 +26,4 @@ Such a restore reads up to 4 GiB per idle unit, and most backups of a busy clust
 ## Rejected, and remaining
 
 Nothing says which image the later data belongs to, so the relocation cannot be followed.
+The first version took over 5 minutes for one idle unit on a loaded machine, because the control API sent every zero in JSON. A unit now omits a range of zeros.

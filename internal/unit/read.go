@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -20,6 +21,9 @@ func (u *unit) serveBlocks(writer http.ResponseWriter, httpRequest *http.Request
 	if err != nil {
 		http.Error(writer, err.Error(), control.GetHTTPStatus(err))
 		return
+	}
+	if request.OmitsZeros && bytes.Count(data, []byte{0}) == len(data) {
+		data = nil
 	}
 	writeJSON(writer, data)
 }

@@ -18,10 +18,16 @@ type ReadRequest struct {
 	// ProcessID is that of the Status that the caller judged. Any other process refuses the request.
 	ProcessID uint64           `json:"process_id"`
 	Range     base.DeviceRange `json:"range"`
+	// OmitsZeros permits an empty reply for a range of zeros. ReadBlocks sets it.
+	OmitsZeros bool `json:"omits_zeros,omitempty"`
 }
 
 // ReadBlocks reads a replica in any role and of any history, and changes nothing. A restore uses it before it decides.
 func (c Client) ReadBlocks(ctx context.Context, request ReadRequest) (data []byte, err error) {
+	request.OmitsZeros = true
 	err = callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(ReadPath), request, &data)
+	if err == nil && len(data) == 0 {
+		data = make([]byte, request.Range.Length())
+	}
 	return data, err
 }
