@@ -69,7 +69,7 @@ func (s *State) ListProtectedBackups(now time.Time) []Backup {
 	return slices.DeleteFunc(s.backups.Values(), func(backup Backup) bool { return backup.GetAge(now) >= BackupProtectionTime })
 }
 
-// RecordBackup precedes a backup. It closes the open records, which would make a
+// RecordBackup precedes a backup. It closes the open records of cluster version 2, which would make a
 // restore take blocks for reused that were zeroed only before the backup.
 type RecordBackup struct{}
 
@@ -79,7 +79,9 @@ func (RecordBackup) apply(s *State) (None, error) {
 		backup.AgeLimit = BackupAgingInterval
 	}
 	for _, unit := range s.units.Values() {
-		unit.OpenRecordCount = 0
+		if unit.HasUndatedRecords() {
+			unit.OpenRecordCount = 0
+		}
 		s.units.Set(unit.ID, unit)
 		backup.Positions = append(backup.Positions, LogPosition{unit.ID, unit.ZeroingCount})
 	}

@@ -100,6 +100,9 @@ func (s *State) addUnrecordedCommit(target base.UnitID, id RelocationID) {
 // GetReuseLogStart returns the sequence number of the first record that a restore of this state must read.
 func (u Unit) GetReuseLogStart() uint64 { return u.ZeroingCount - u.OpenRecordCount }
 
+// HasUndatedRecords reports whether u has open records without batch numbers; see ReuseRecord.IsUndated.
+func (u Unit) HasUndatedRecords() bool { return u.OpenRecordCount > 0 && u.OpenBatchCount == 0 }
+
 // RecordKind says which record of the reuse log names the ranges of a MarkZeroed.
 type RecordKind uint8
 

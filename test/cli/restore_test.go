@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -8,12 +9,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -304,6 +307,20 @@ func TestRestoreOfAServerKeepsBlocksThatAnOpenRecordNames(t *testing.T) {
 	o.restoreBackup()
 	requireImageContents(t, o.CLI, "kept", data)
 	requireImageContents(t, o.CLI, "deleted", make([]byte, len(data)))
+}
+
+func TestBackupOfARunningServerIsProtected(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	for range 2 { // The second shows the effect of the first.
+		o.runBlock("Restoring an old server disk", 0, o.Servers[0])
+	}
+	snapshot, err := os.ReadFile(o.getBackupPath())
+	require.NoError(t, err)
+	state, err := metadata.ReadSnapshot(bytes.NewReader(snapshot))
+	require.NoError(t, err)
+	if backups := state.ListProtectedBackups(time.Now()); len(backups) != 1 {
+		t.Fatalf("the protected backups are %+v, expected one", backups)
+	}
 }
 
 func startThirdPartyUnit(t *testing.T) (url string) {

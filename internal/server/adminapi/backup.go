@@ -34,16 +34,17 @@ func (l *leader) captureBackup(ctx context.Context) error {
 	return l.Units.ConfirmUnits(ctx, start, convertSlice(l.state.ListUnits(), func(unit metadata.Unit) base.UnitID { return unit.ID }))
 }
 
+func (l leader) protectBackup(context.Context, admin.Empty) error { return l.recordBackup() }
+
 // recordBackup makes the reuse logs keep what the backup needs, and replaces l.state with the state to save.
 func (l *leader) recordBackup() error {
-	hasOpenRecord := func(unit metadata.Unit) bool { return unit.OpenRecordCount > 0 }
 	for isDone := l.state.GetClusterVersion() < base.ClusterVersion2; !isDone; {
 		err := propose(*l, metadata.RecordBackup{})
 		if err != nil {
 			return err
 		}
 		l.state = l.Clone()
-		isDone = !slices.ContainsFunc(l.state.ListUnits(), hasOpenRecord) // A unit opens at most one a second.
+		isDone = !slices.ContainsFunc(l.state.ListUnits(), metadata.Unit.HasUndatedRecords)
 	}
 	return nil
 }
