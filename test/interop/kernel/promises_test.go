@@ -57,7 +57,7 @@ func TestPromises(t *testing.T) {
 }
 
 // TestExpiredGuestCannotWriteMovedFiles pauses the guest until the servers have
-// forgotten it. It wakes to a new client id, and reopens its files unasked.
+// fenced it for its silence alone. It wakes with its opens intact.
 func TestExpiredGuestCannotWriteMovedFiles(t *testing.T) {
 	options := testcluster.Options{UnitCount: 1, ConfigureServer: func(server *config.Server) {
 		server.LeaseTime.Duration, server.IdleFenceTimeout.Duration = shortLeaseTime, shortLeaseTime
