@@ -46,13 +46,29 @@ func writeJSON(writer http.ResponseWriter, value any) {
 	_, _ = writer.Write(encodeJSON(value)) // The client sees a broken connection by itself.
 }
 
+// minAvailableBytes is the free space below which a file system counts as full.
+const minAvailableBytes = 16 << 20
+
+func (u *unit) getDiskWarning(space store.Statistics) string {
+	switch {
+	case space.AvailableBytes < minAvailableBytes:
+		return "its file system is full, so writes to unallocated blocks fail"
+	case u.watchdog.IsSlow() && !u.watchdog.IsHung():
+		return "its disk is slow: accesses take over a second"
+	default:
+		return ""
+	}
+}
+
 func (u *unit) getStatus() control.Status {
+	space := u.store.Statistics()
 	status := control.Status{
 		ProcessID:        u.processID,
 		SupportedVersion: base.NewestClusterVersion,
 		TargetName:       u.settings.TargetName,
 		SizeBytes:        u.store.Size(),
-		AllocatedBytes:   u.store.Statistics().UsedBytes,
+		AllocatedBytes:   space.UsedBytes,
+		DiskWarning:      u.getDiskWarning(space),
 		Mirror:           u.volume.GetStatus(),
 		IsDiskHung:       u.watchdog.IsHung(),
 		Counters:         u.statistics.getCounters(),

@@ -9,6 +9,8 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
@@ -80,4 +82,30 @@ func TestSecondaryStopsAfterAFailedFlush(t *testing.T) {
 	require.NoError(t, secondary.Faults.SetFaults(t.Context(), control.Faults{HasFlushErrors: true}))
 	host.startCommand(newFlush())
 	require.ErrorIs(t, secondary.Wait(), syscall.EIO)
+}
+
+func TestDamagedTableOfARestartedPrimaryIsRepairedFromAnEqualSecondary(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	registerKey(t, u, 1).saveBlocks(0, 300, 1)
+	u.Processes[1].Stop()
+	u.Converge()
+	u.Processes[0].Stop()
+	zeroSector(t, u.Processes[0], "index", base.BlockSize)
+	u.Processes[0].Start()
+	u.Processes[1].Start()
+	u.Converge()
+	logIn(t, u, 1).requireBlocks(0, 300, 1)
+}
+
+func TestUnitStartsWithAFlippedBitInItsState(t *testing.T) {
+	u := unittest.StartUnit(t, 1)
+	leader, process := reserveUnit(t, u), getPrimary(u)
+	registerKey(t, u, 1).saveBlocks(0, 1, 1)
+	require.NoError(t, leader.preemptKey(1))
+	process.Stop()
+	testcluster.FlipBit(t, filepath.Join(process.Settings.DataDirectory, "state"), 1000)
+	process.Start()
+	u.Converge()
+	requireError(t, logIn(t, u, 1).Register(t.Context(), 1), scsi.ErrReservationConflict)
+	registerKey(t, u, 2).requireBlocks(0, 1, 1)
 }

@@ -58,7 +58,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	u.mutex.Lock()
 	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
 	wasSecondary := u.state.IsSecondary
-	wasInSync := wasSecondary && !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
+	wasInSync := !wasSecondary || !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
 	u.mutex.Unlock()
 	switch {
 	case isServing && isSameEpoch:
@@ -69,7 +69,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	case !isServing:
 		u.resign()
 		if wasInSync && next.Peer.Name != "" {
-			u.volume.RecordPromotion(next.Peer.Name)
+			u.volume.StartChangeTracking(next.Peer.Name)
 		}
 		if err := u.skipCounters(wasSecondary); err != nil {
 			u.failStorage(err)

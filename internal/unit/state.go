@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/rand"
@@ -10,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -29,6 +31,8 @@ const (
 	stateFormatVersion = 1
 	// stateFileSize is the space reserved for the state, enough for several thousand hosts.
 	stateFileSize = 1 << 20
+	// stateCopyOffset is where a state that ends before it is stored again. Releases up to 0.3.0~pre1 wrote no copy.
+	stateCopyOffset = stateFileSize / 2
 )
 
 // sharedState is what both replicas of a pair hold besides the data.
@@ -79,14 +83,14 @@ func loadState(settings config.Unit) (state durableState, isNew bool, err error)
 	directory, isStandalone := settings.DataDirectory, settings.Standalone
 	state.TargetName = settings.TargetName
 	path := filepath.Join(directory, stateFileName)
-	data, err := os.ReadFile(path)
+	encoded, err := readStateFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		state.Shared.Designator, state.DiskID = newDesignator(), base.NewDiskID()
 		return state, true, nil
 	}
 	if err == nil {
 		// A killed process may not have synced its exchange, and then the spare file is still the durable one.
-		err = errors.Join(decodeState(data, &state), atomicfile.SyncDirectory(directory))
+		err = errors.Join(json.Unmarshal(encoded, &state), atomicfile.SyncDirectory(directory))
 	}
 	keys := &state.Shared.Keys
 	switch {
@@ -105,18 +109,37 @@ func loadState(settings config.Unit) (state durableState, isNew bool, err error)
 	return state, false, nil
 }
 
-func decodeState(data []byte, state *durableState) error {
-	var file stateFile
-	data, _, _ = bytes.Cut(data, []byte{0})
-	switch err := json.Unmarshal(data, &file); {
-	case err != nil:
-		return err
-	case file.FormatVersion != stateFormatVersion:
-		return fmt.Errorf("format version %d is not supported, expected %d", file.FormatVersion, stateFormatVersion)
-	case file.Checksum != crc32.ChecksumIEEE(file.State):
-		return errors.New("checksum mismatch")
+// readStateFile returns the encoded durableState of the first intact copy.
+func readStateFile(path string) ([]byte, error) {
+	source, err := os.Open(path)
+	if err != nil {
+		return nil, err
 	}
-	return json.Unmarshal(file.State, state)
+	defer func() { _ = source.Close() }() // It was only read.
+	encoded, err := readStateCopy(source, 0)
+	if err != nil {
+		if encoded, copyErr := readStateCopy(source, stateCopyOffset); copyErr == nil {
+			return encoded, nil
+		}
+	}
+	return encoded, err
+}
+
+func readStateCopy(source *os.File, offset int64) ([]byte, error) {
+	data, err := bufio.NewReader(io.NewSectionReader(source, offset, math.MaxInt64)).ReadBytes(0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	var file stateFile
+	switch err := json.Unmarshal(bytes.TrimSuffix(data, []byte{0}), &file); {
+	case err != nil:
+		return nil, err
+	case file.FormatVersion != stateFormatVersion:
+		return nil, fmt.Errorf("format version %d is not supported, expected %d", file.FormatVersion, stateFormatVersion)
+	case file.Checksum != crc32.ChecksumIEEE(file.State):
+		return nil, errors.New("checksum mismatch")
+	}
+	return file.State, nil
 }
 
 func newDesignator() (designator control.Designator) {
@@ -154,8 +177,12 @@ func replaceInReservedSpace(path string, data []byte) error {
 		return err
 	}
 	size, err := spare.Seek(0, io.SeekEnd)
+	data = append(data, make([]byte, -len(data)&(base.BlockSize-1))...) // Whole pages replace an unreadable sector without reading it.
 	if err == nil {
 		_, err = spare.WriteAt(append(data, make([]byte, max(0, stateFileSize-size))...), 0)
+	}
+	if err == nil && len(data) <= stateCopyOffset {
+		_, err = spare.WriteAt(data, stateCopyOffset)
 	}
 	if err := errors.Join(err, spare.Sync(), spare.Close()); err != nil {
 		return err

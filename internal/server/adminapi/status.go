@@ -57,6 +57,7 @@ func (l leader) summarizeCluster() admin.Status {
 			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))
 	}
 	status.Warnings = append(status.Warnings, l.listUsageWarnings()...)
+	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
 	if status.UsedPercent() >= poolWarningPercent {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}

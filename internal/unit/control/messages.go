@@ -77,6 +77,8 @@ type Status struct {
 	IsServing bool `json:"is_serving"`
 	// IsDiskHung reports that an access to the disk is overdue.
 	IsDiskHung bool `json:"is_disk_hung,omitempty"`
+	// DiskWarning says why a disk that works delays or refuses writes, if it does.
+	DiskWarning string `json:"disk_warning,omitempty"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
 	QuarantineReason string       `json:"quarantine_reason,omitempty"`
 	Mirror           MirrorStatus `json:"mirror"`

@@ -117,7 +117,7 @@ func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
 	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address})
 	if primary.volume.GetStatus().WasSecondary {
 		primary.volume.Resign()
-		primary.volume.RecordPromotion(secondary.address.Name)
+		primary.volume.StartChangeTracking(secondary.address.Name)
 	}
 	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: epoch, Peer: secondary.address})
 }
@@ -166,7 +166,7 @@ func TestBlockWithoutAChecksumIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing
 	unchanged, changedByNew, changedByDeposed := newBlockRange(0, 1), newBlockRange(1, 1), newBlockRange(300, 1)
 	first, second := startSynchronizedPair(t, newBlockRange(0, 301))
 	second.volume.Resign()
-	second.volume.RecordPromotion(first.address.Name)
+	second.volume.StartChangeTracking(first.address.Name)
 	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
 	second.saveRange(changedByNew, 2)
 	require.NoError(t, first.volume.Write(make([]byte, base.BlockSize), changedByDeposed.Start))

@@ -47,9 +47,10 @@ func (p *primary) end(cause error) {
 	p.workers.Wait()
 }
 
-// RecordPromotion notes that this replica was in sync with peerName up to its present flush counter. It precedes BecomePrimary.
-func (v *Volume) RecordPromotion(peerName string) {
-	changes, counter := newChangeMap(v.store.Size()), uint64(v.store.FlushCounter())
+// StartChangeTracking precedes BecomePrimary on a member of the in-sync set that does not serve yet.
+// If peerName has reached its present flush counter too, they share every block that does not change.
+func (v *Volume) StartChangeTracking(peerName string) {
+	changes, counter := newChangeMap(v.store.Size()), max(1, uint64(v.store.FlushCounter())) // An empty disk has 0.
 	changes.advanceCheckpoint(checkpoint{peerName, counter})
 	changes.trackChangedBlocks(v.getBounds())
 	changes.markRange(v.getBounds(), counter) // The replicas may differ in unflushed writes anywhere.

@@ -86,7 +86,7 @@ type Volume struct {
 	link atomic.Pointer[link]
 	// requiredLink is the link that barriers wait for, once the secondary has caught up.
 	requiredLink atomic.Pointer[link]
-	// changes is nil until this primary has had a secondary or has replaced one. It is set under all range locks.
+	// changes is nil until this primary has had a peer. It is set under all range locks.
 	changes      atomic.Pointer[changeMap]
 	resyncOffset atomic.Uint64
 	copiedBytes  atomic.Uint64

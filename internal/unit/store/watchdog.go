@@ -13,6 +13,8 @@ import (
 const (
 	watchdogInterval = 500 * time.Millisecond
 	hungTickCount    = 16
+	// It is slow once the ticks that found an overdue access outnumber the others by slowTickCount.
+	slowTickCount = 20
 )
 
 // Watchdog detects a disk that does not complete its accesses. Its zero value is ready for use.
@@ -21,6 +23,7 @@ type Watchdog struct {
 	pendingCounts    [2]atomic.Int64
 	generation       atomic.Int32
 	stalledTickCount atomic.Int64
+	excessTickCount  atomic.Int64
 }
 
 // Access is a disk access in progress.
@@ -39,14 +42,19 @@ func (a Access) End() { a.pendingCount.Add(-1) }
 // IsHung reports whether an access has lasted about 8 s. It accepts a nil receiver.
 func (w *Watchdog) IsHung() bool { return w != nil && w.stalledTickCount.Load() >= hungTickCount }
 
-// Run updates the result of IsHung until ctx ends.
+// IsSlow reports whether accesses have taken over a second each for at least 10 s.
+func (w *Watchdog) IsSlow() bool { return w.excessTickCount.Load() >= slowTickCount }
+
+// Run updates the results of IsHung and IsSlow until ctx ends.
 func (w *Watchdog) Run(ctx context.Context) {
 	for wait.Sleep(ctx, watchdogInterval) {
 		if older := 1 - w.generation.Load(); w.pendingCounts[older].Load() == 0 {
 			w.generation.Store(older)
 			w.stalledTickCount.Store(0)
+			w.excessTickCount.Store(max(0, w.excessTickCount.Load()-1))
 		} else {
 			w.stalledTickCount.Add(1)
+			w.excessTickCount.Store(min(2*slowTickCount, w.excessTickCount.Load()+1))
 		}
 	}
 }
