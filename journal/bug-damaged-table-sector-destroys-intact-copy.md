@@ -18,5 +18,5 @@ damaged entries that its start found, and is not in sync until they are repaired
 earlier releases ignore that and send none.
 
 **Rejected, and what remains.** Trusting an entry that differs from its tag would let a lost index write vouch for a stale copy. The records live in
-memory. If the new primary restarts before the resynchronization reaches the block, nothing proves the peer's copy, and the block is lost. If the
+memory. If the new primary crashes before the resynchronization reaches the block, nothing proves the peer's copy, and the block is lost. If the
 deposed primary has restarted, its copy may hold a write that was never flushed instead of the last saved one.

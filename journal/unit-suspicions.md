@@ -11,6 +11,3 @@ Model testers listed these without a reproduction.
 | A slow or full replica stays in service, and `status` is silent | `status` now warns. Neither is evicted, because that would trade a copy of every saved write for speed or space | `TestWatchdogReportsOnlyLongAccesses` |
 | A promoted secondary that boots empty gives EIO beside the intact former primary | Guests now wait. Returning to the former primary needs proof that nothing was saved since, which only the missing disk has; see `mirror-promotion.md` | |
 | A repair accepts a stale copy after a lost index write, in about 1 of 1,400 such cases | Open, and not reproduced. It needs a disk that drops a flushed write. Refusing every corrected entry would lose blocks after one flipped bit | |
-
-Reviewing `bug-damaged-table-sector-destroys-intact-copy.md` showed one more case: the secondary stops first, and the primary restarts with a damaged
-table. Equal flush counters now prove the secondary's copy there too (`TestDamagedTableOfARestartedPrimaryIsRepairedFromAnEqualSecondary`).

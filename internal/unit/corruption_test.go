@@ -16,11 +16,15 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
-// zeroSector damages a file of the log engine.
-func zeroSector(t *testing.T, process *unittest.Process, fileName string, offset int64) {
+func skipWithoutLogEngine(t *testing.T, process *unittest.Process) {
 	if store.IsMemoryBacked(process.Settings.DataDirectory) {
 		t.Skip("the temporary directory is on tmpfs")
 	}
+}
+
+// zeroSector damages a file of the log engine.
+func zeroSector(t *testing.T, process *unittest.Process, fileName string, offset int64) {
+	skipWithoutLogEngine(t, process)
 	file, err := os.OpenFile(filepath.Join(process.Settings.DataDirectory, "store", fileName), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = file.WriteAt(make([]byte, base.SectorSize), offset)
@@ -84,17 +88,45 @@ func TestSecondaryStopsAfterAFailedFlush(t *testing.T) {
 	require.ErrorIs(t, secondary.Wait(), syscall.EIO)
 }
 
-func TestDamagedTableOfARestartedPrimaryIsRepairedFromAnEqualSecondary(t *testing.T) {
+func TestDamagedTableOfARestartedPrimaryIsRepaired(t *testing.T) {
+	for _, isOrderly := range []bool{false, true} {
+		u := unittest.StartUnit(t, 2)
+		registerKey(t, u, 1).saveBlocks(0, 300, 1)
+		u.Processes[1].Stop()
+		u.Converge()
+		if isOrderly {
+			logIn(t, u, 1).saveBlocks(0, 1, 2)
+		} else {
+			require.NoError(t, u.Processes[0].Faults.CutPower(t.Context(), 1))
+		}
+		u.Processes[0].Stop()
+		zeroSector(t, u.Processes[0], "index", base.BlockSize)
+		u.Processes[0].Start()
+		u.Processes[1].Start()
+		u.Converge()
+		reader := logIn(t, u, 1)
+		reader.requireBlocks(1, 299, 1)
+		if isOrderly {
+			requireError(t, reader.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
+		}
+	}
+}
+
+func TestOnlyReplicaInSyncServesOnceItsLogIsReadable(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
-	registerKey(t, u, 1).saveBlocks(0, 300, 1)
 	u.Processes[1].Stop()
 	u.Converge()
-	u.Processes[0].Stop()
-	zeroSector(t, u.Processes[0], "index", base.BlockSize)
-	u.Processes[0].Start()
-	u.Processes[1].Start()
-	u.Converge()
-	logIn(t, u, 1).requireBlocks(0, 300, 1)
+	registerKey(t, u, 1).saveBlocks(0, 1, 1)
+	primary := getPrimary(u)
+	primary.Stop()
+	path := filepath.Join(primary.Settings.DataDirectory, "store", "log")
+	skipWithoutLogEngine(t, primary)
+	for _, changeProcess := range []func(){primary.Start, u.Converge} {
+		testcluster.FlipBit(t, path, 200) // The second round restores the checkpoint.
+		testcluster.FlipBit(t, path, 201)
+		changeProcess()
+	}
+	logIn(t, u, 1).requireBlocks(0, 1, 1)
 }
 
 func TestUnitStartsWithAFlippedBitInItsState(t *testing.T) {

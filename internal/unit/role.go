@@ -39,6 +39,7 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 // discards a corrupt log, but only once the leader has left the replica out of the in-sync set.
 func (u *unit) prepareForStream() error {
 	u.mutex.Lock()
+	u.state.Divergence = nil
 	discardsLog := u.logCorruption != "" && u.state.IsResynchronizing
 	if discardsLog {
 		u.state.RollbackEvidence, u.logCorruption = u.logCorruption, ""
@@ -57,7 +58,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	next := request.Mirror
 	u.mutex.Lock()
 	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
-	wasSecondary := u.state.IsSecondary
+	wasSecondary, divergence := u.state.IsSecondary, u.state.Divergence
 	wasInSync := !wasSecondary || !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
 	u.mutex.Unlock()
 	switch {
@@ -69,7 +70,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	case !isServing:
 		u.resign()
 		if wasInSync && next.Peer.Name != "" {
-			u.volume.StartChangeTracking(next.Peer.Name)
+			u.volume.StartChangeTracking(next.Peer.Name, divergence)
 		}
 		if err := u.skipCounters(wasSecondary); err != nil {
 			u.failStorage(err)

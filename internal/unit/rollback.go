@@ -2,16 +2,19 @@ package unit
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // A disk can come back old (safety rule 13). Every acknowledged flush has a
@@ -26,6 +29,8 @@ import (
 const (
 	minGapLength = 1 << 40
 	maxGapCount  = 64
+
+	maxLogRecoveryInterval = 16 * time.Second
 )
 
 // findRollbackLocked returns the evidence of a rollback that counter gives, or "".
@@ -128,7 +133,7 @@ func (u *unit) skipCounters(isPromotion bool) error {
 	// An earlier gap that the store never crossed may cover the counters after this one. Statuses share the old slice.
 	gaps := slices.DeleteFunc(slices.Clone(u.state.Shared.SkippedCounters), func(earlier control.CounterGap) bool { return earlier.After >= counter })
 	gaps = append(gaps, gap)
-	u.state.Shared.SkippedCounters = gaps[max(0, len(gaps)-maxGapCount):]
+	u.state.Shared.SkippedCounters, u.state.Divergence = gaps[max(0, len(gaps)-maxGapCount):], nil
 	u.mutex.Unlock()
 	if err := u.saveState(); err != nil { // A store beyond an unrecorded gap would seem to contain its counters.
 		return err
@@ -142,4 +147,28 @@ func (u *unit) skipCounters(isPromotion bool) error {
 	}
 	u.acknowledgedCounter.Store(uint64(counter))
 	return nil
+}
+
+// retryLogRecovery ends the quarantine of a log that only seemed corrupt, because of a passing read error.
+func (u *unit) retryLogRecovery(ctx context.Context) {
+	for interval := time.Second; wait.Sleep(ctx, interval) && !u.attemptLogRecovery(); {
+		interval = min(2*interval, maxLogRecoveryInterval)
+	}
+}
+
+func (u *unit) attemptLogRecovery() (isUsable bool) {
+	u.roleMutex.Lock()
+	defer u.roleMutex.Unlock()
+	if u.logCorruption == "" { // Its changes hold both mutexes.
+		return true
+	}
+	if u.store.RetryLogRecovery() != nil {
+		return false
+	}
+	u.node.Logger.Info("the log is readable again")
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.logCorruption = ""
+	u.reviewRollbackLocked()
+	return true
 }

@@ -48,6 +48,7 @@ func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
 	server := &target.Server{TargetName: u.settings.TargetName, Device: u, Logger: u.node.Logger, Gate: u.faults.hostGate}
 	group.Go(func() error { server.Serve(ctx, listener); return nil })
 	group.Go(func() error { u.watchdog.Run(ctx); return nil })
+	group.Go(func() error { u.retryLogRecovery(ctx); return nil })
 	group.Go(func() error { u.scrubPeriodically(ctx); return nil })
 	if !u.settings.Standalone {
 		if err := u.startClusterServices(ctx, group); err != nil {

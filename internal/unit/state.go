@@ -24,6 +24,7 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/admission"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
 
 const (
@@ -67,6 +68,8 @@ type durableState struct {
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while
 	// the store is unchanged since. A store that contains it lifts the verdict.
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
+	// Divergence is that of a primary at its orderly stop. It is removed before the data changes again.
+	Divergence *mirror.Divergence `json:"divergence,omitempty"`
 	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
 	ScrubTime   time.Time         `json:"scrub_time,omitzero"`
 	ScrubOffset base.DeviceOffset `json:"scrub_offset,omitempty"`

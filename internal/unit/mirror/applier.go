@@ -68,6 +68,7 @@ func (a *applier) applyRecord(message *record) error {
 	case recordInvalidate:
 		return a.invalidateBlock(message)
 	case recordState:
+		a.hasCaughtUp = true // A primary of release 0.3.0~pre1 ignores every report.
 		return a.volume.options.Owner.AdoptState(message.payload)
 	case recordFlush:
 		a.startFlush(message.id, base.FlushCounter(message.value))
@@ -142,7 +143,7 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 	damaged := encodeRanges(a.damagedBlocks.takeRanges())
-	a.hasCaughtUp = a.hasCaughtUp || minimumCounter == 0
+	a.hasCaughtUp = a.hasCaughtUp || minimumCounter == 0 && len(damaged) == 0
 	acknowledge := func(_ base.FlushCounter, err error) {
 		if err != nil {
 			a.volume.options.Logger.Error("cannot flush the primary's writes", "error", err)

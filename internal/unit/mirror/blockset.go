@@ -46,6 +46,24 @@ func (s *blockSet) takeRanges() (ranges []base.DeviceRange) {
 	return ranges
 }
 
+// listCoveringRanges returns at most maxCount ranges that cover the set, at the finest alignment that allows that.
+func (s *blockSet) listCoveringRanges(maxCount int) []base.DeviceRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for stride := uint64(1); ; stride *= 4 {
+		var ranges []base.DeviceRange
+		iterator := s.blocks.Iterator()
+		for stepCount := 0; iterator.HasNext() && len(ranges) < maxCount && stepCount < 64*maxCount; stepCount++ {
+			first := iterator.PeekNext() / stride * stride
+			ranges = appendRange(ranges, base.NewRange(base.DeviceOffset(first*base.BlockSize), stride*base.BlockSize))
+			iterator.AdvanceIfNeeded(first + stride)
+		}
+		if !iterator.HasNext() {
+			return ranges
+		}
+	}
+}
+
 // appendRange joins extent to the last of ranges if they touch.
 func appendRange(ranges []base.DeviceRange, extent base.DeviceRange) []base.DeviceRange {
 	if last := len(ranges) - 1; last >= 0 && ranges[last].End == extent.Start {

@@ -117,7 +117,7 @@ func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
 	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address})
 	if primary.volume.GetStatus().WasSecondary {
 		primary.volume.Resign()
-		primary.volume.StartChangeTracking(secondary.address.Name)
+		primary.volume.StartChangeTracking(secondary.address.Name, nil)
 	}
 	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: epoch, Peer: secondary.address})
 }
@@ -166,7 +166,7 @@ func TestBlockWithoutAChecksumIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing
 	unchanged, changedByNew, changedByDeposed := newBlockRange(0, 1), newBlockRange(1, 1), newBlockRange(300, 1)
 	first, second := startSynchronizedPair(t, newBlockRange(0, 301))
 	second.volume.Resign()
-	second.volume.StartChangeTracking(first.address.Name)
+	second.volume.StartChangeTracking(first.address.Name, nil)
 	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
 	second.saveRange(changedByNew, 2)
 	require.NoError(t, first.volume.Write(make([]byte, base.BlockSize), changedByDeposed.Start))
@@ -277,5 +277,44 @@ func TestInterruptedResynchronizationContinuesOnlyOnTheSameDisk(t *testing.T) {
 				t.Errorf("offset 0 was compared again: %t, expected %t", keepsDisk, !keepsDisk)
 			}
 		})
+	}
+}
+
+func TestUnreadableBlockIsRetriedByTheNextStream(t *testing.T) {
+	primary, secondary := startPair(t)
+	written, block := base.DeviceRange{End: 12 << 20}, newBlockRange(3, 1)
+	primary.saveRange(written, 1)
+	primary.volume.options.ResyncBytesPerSecond = 4 << 20 // A checkpoint precedes the retry.
+	var readCount atomic.Int32
+	primary.beforeRead.Store(new(func(extent base.DeviceRange) error {
+		if !extent.Covers(block) {
+			return nil
+		}
+		switch readCount.Add(1) {
+		case 1, 2:
+			return &store.ChecksumError{Offset: block.Start, ReadError: syscall.EIO}
+		case 3:
+			_ = primary.volume.link.Load().socket.Close()
+		}
+		return nil
+	}))
+	startEpoch(1, primary, secondary)
+	primary.waitUntilSynchronized()
+	secondary.requireValue(written, 1)
+}
+
+func TestCoveringRangesOfABlockSetAreBounded(t *testing.T) {
+	const maxCount = 8
+	var set, covering blockSet
+	added := []base.DeviceRange{{Start: 1 << 45, End: 1<<45 + 1<<36}}
+	for index := range 100 {
+		added = append(added, newBlockRange(index*index, 1))
+	}
+	set.addRanges(added...)
+	ranges := set.listCoveringRanges(maxCount)
+	covering.addRanges(ranges...)
+	blockCount := covering.countBlocks()
+	if covering.addRanges(added...); len(ranges) > maxCount || covering.countBlocks() != blockCount {
+		t.Errorf("ranges %v do not cover the set, or exceed %d", ranges, maxCount)
 	}
 }

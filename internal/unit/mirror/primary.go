@@ -47,16 +47,6 @@ func (p *primary) end(cause error) {
 	p.workers.Wait()
 }
 
-// StartChangeTracking precedes BecomePrimary on a member of the in-sync set that does not serve yet.
-// If peerName has reached its present flush counter too, they share every block that does not change.
-func (v *Volume) StartChangeTracking(peerName string) {
-	changes, counter := newChangeMap(v.store.Size()), max(1, uint64(v.store.FlushCounter())) // An empty disk has 0.
-	changes.advanceCheckpoint(checkpoint{peerName, counter})
-	changes.trackChangedBlocks(v.getBounds())
-	changes.markRange(v.getBounds(), counter) // The replicas may differ in unflushed writes anywhere.
-	v.changes.Store(changes)
-}
-
 // BecomePrimary starts an epoch in which this replica alone is in sync. Barriers
 // that wait for the previous epoch's secondary therefore pass.
 func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {

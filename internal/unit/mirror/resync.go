@@ -3,6 +3,8 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,7 +90,9 @@ func (v *Volume) copyRanges(ctx context.Context, link *link, ranges []base.Devic
 			return v.synchronizeChunk(link, chunk, buffer)
 		},
 	}
-	for changes := v.changes.Load(); ; {
+	changes := v.changes.Load()
+	changes.markRanges(ranges, v.issuedCounter.Add(1)-1) // The checkpoint may have passed those that are repeated.
+	for {
 		ranges, err = walk.runUntil(ctx, time.Now().Add(progressInterval), ranges)
 		if err != nil || len(ranges) == 0 {
 			return err
@@ -120,7 +124,17 @@ func (v *Volume) retryUnreadableBlocks(ctx context.Context, link *link) {
 		case <-link.ended:
 			return
 		case <-time.After(interval):
-			_ = v.newScrubWalk(ctx, v.options.ResyncBytesPerSecond).run(ctx, v.unreadableBlocks.takeRanges()...) // It logs its errors.
+		}
+		ranges := v.unreadableBlocks.takeRanges()
+		if len(ranges) == 0 {
+			continue
+		}
+		err := v.newScrubWalk(ctx, v.options.ResyncBytesPerSecond).run(ctx, slices.Clone(ranges)...)
+		if err == nil {
+			_, err = v.flushSecondary(link, 0)
+		}
+		if err != nil {
+			v.unreadableBlocks.addRanges(ranges...)
 		}
 	}
 }
@@ -138,7 +152,7 @@ func (v *Volume) Scrub(ctx context.Context, offset base.DeviceOffset, deadline t
 
 func (v *Volume) newScrubWalk(ctx context.Context, bytesPerSecond uint64) *chunkWalk {
 	logFailure := func(extent base.DeviceRange, err error) {
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errLinkLost) {
 			v.options.Logger.Error("scrub cannot verify a range", "offset", extent.Start, "length", extent.Length(), "error", err)
 		}
 	}

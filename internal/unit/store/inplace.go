@@ -90,6 +90,8 @@ func (s *inPlaceStore) RaiseFlushCounter(minimum base.FlushCounter) {
 
 func (s *inPlaceStore) GetLogCorruption() error { return nil }
 
+func (s *inPlaceStore) RetryLogRecovery() error { return errors.ErrUnsupported }
+
 func (s *inPlaceStore) DiscardCorruptLog() error { return errors.ErrUnsupported }
 
 func (s *inPlaceStore) Size() uint64 { return s.size }

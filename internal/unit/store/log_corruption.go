@@ -105,12 +105,23 @@ func (s *logStore) DiscardCorruptLog() error {
 	if err == nil {
 		err = s.startLog()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		s.clearLogCorruption()
 	}
+	return err
+}
+
+func (s *logStore) RetryLogRecovery() error {
+	err := s.index.accessTables(func() error { return s.recoverState(s.options.Size) })
+	if err == nil {
+		s.clearLogCorruption()
+	}
+	return err
+}
+
+func (s *logStore) clearLogCorruption() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.failure = nil
 	s.startMaintenance()
-	return nil
 }

@@ -62,8 +62,10 @@ type Store interface {
 	// RaiseFlushCounter makes every later Flush report at least minimum.
 	RaiseFlushCounter(minimum base.FlushCounter)
 	// GetLogCorruption returns why Open could not recover every durable change, or nil.
-	// Such a store fails every access with ErrFailed, and a later Open tries again.
+	// Such a store fails every access with ErrFailed.
 	GetLogCorruption() error
+	// RetryLogRecovery makes it usable if the cause, such as a read error, has ended.
+	RetryLogRecovery() error
 	// DiscardCorruptLog gives up those changes. Any block may then be old, so the flush counter becomes 0.
 	DiscardCorruptLog() error
 	// Statistics returns the current space and I/O counters.
