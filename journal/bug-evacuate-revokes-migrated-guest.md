@@ -5,9 +5,10 @@ to host1.
 
 **Cause.** The command took the first attached host other than the source, which is that of the oldest destination.
 
-**Fix.** It takes the newest, since management runs only the newest copy of a guest. Preferring a live host was rejected: the newest destination is
-silent while its agent restarts, and an older one may not have been ended yet.
+**Fix.** Among several it prefers the active hosts, and then those that `--to` names. If several remain, it leaves that image and names them.
 
-**Test.** `TestEvacuationFollowsTheNewestDestination`.
+**Test.** `TestEvacuationIgnoresAFailedMigration`.
 
 **Cost.** None.
+
+**What failed.** Taking the newest destination [followed a later failed migration](bug-evacuate-follows-later-failed-migration.md).

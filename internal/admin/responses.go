@@ -103,7 +103,6 @@ type Image struct {
 	// Holder is the host of the writing attachment, if there is one.
 	Holder string `json:"holder"`
 	// AttachedHosts have the image open for writing: the holder, and the destination of a migration.
-	// The one with the newest attachment is last.
 	AttachedHosts []string `json:"attached_hosts"`
 	// Host wrote the image last, or is the destination of its last move.
 	Host string `json:"host"`

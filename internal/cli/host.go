@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -156,6 +157,11 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 	if err != nil {
 		return nil, err
 	}
+	hosts, err := admin.ListHosts.Call(ctx, client, admin.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	var refusals []error
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentMoves)
 	moves := []admin.MoveImageRequest{}
@@ -163,11 +169,12 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 		if image.Holder == source || image.IsPinned && image.Host == source {
 			move := admin.MoveImageRequest{Name: image.Name, Host: destinations[len(moves)%len(destinations)]}
 			// A guest that has migrated away has not taken its image before its first write.
-			// It runs on the newest destination: the others are those of failed migrations.
-			for _, host := range image.AttachedHosts {
-				if host != source && !image.IsPinned {
-					move.Host = host
-				}
+			switch candidates := listGuestHosts(image, source, destinations, hosts); {
+			case len(candidates) > 1:
+				refusals = append(refusals, fmt.Errorf("image %q is open on hosts %q; run 'fencefs image move' to the one that runs its guest", image.Name, candidates))
+				continue
+			case len(candidates) == 1:
+				move.Host = candidates[0]
 			}
 			moves = append(moves, move)
 			group.Go(func() error {
@@ -176,7 +183,23 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 			})
 		}
 	}
-	return moves, group.Wait()
+	return moves, errors.Join(append(refusals, group.Wait())...)
+}
+
+// listGuestHosts returns the hosts to which the guest of image may have migrated from source. A failed
+// migration leaves an attachment too, so it prefers the hosts that are active, and then those in destinations.
+func listGuestHosts(image admin.Image, source string, destinations []string, hosts []admin.Host) []string {
+	candidates := slices.DeleteFunc(slices.Clone(image.AttachedHosts), func(name string) bool { return name == source || image.IsPinned })
+	isSilent := func(name string) bool {
+		return !slices.ContainsFunc(hosts, func(host admin.Host) bool { return host.Name == name && host.State == admin.HostActive })
+	}
+	isUnlisted := func(name string) bool { return !slices.Contains(destinations, name) }
+	for _, isUnlikely := range []func(string) bool{isSilent, isUnlisted} {
+		if remaining := slices.DeleteFunc(slices.Clone(candidates), isUnlikely); len(remaining) > 0 {
+			candidates = remaining
+		}
+	}
+	return candidates
 }
 
 func requireHosts(ctx context.Context, client *admin.Client, names []string) error {

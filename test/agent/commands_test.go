@@ -51,8 +51,13 @@ func TestForceEndsTheWritersOfASharedImage(t *testing.T) {
 	}
 }
 
-func TestEvacuationFollowsTheNewestDestination(t *testing.T) {
+func TestEvacuationIgnoresAFailedMigration(t *testing.T) {
 	t.Parallel()
+	requireEvacuationToSurvivor(t, "host1", "host2")
+	requireEvacuationToSurvivor(t, "host2", "host1")
+}
+
+func requireEvacuationToSurvivor(t *testing.T, failed, survivor string) {
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 3})
 	cluster.CreateImage(imageName, 8*config.MiB)
 	for index, tag := range []string{"//guest", "//incoming", "//incoming"} {
@@ -60,9 +65,9 @@ func TestEvacuationFollowsTheNewestDestination(t *testing.T) {
 		require.NoError(t, err)
 		defer func() { _ = guest.Close(t.Context()) }()
 	}
-	cluster.Agents[1].Kill()
-	cluster.RunCLI("host", "evacuate", "host0", "--to", "host2")
-	if host := fetchImage(t, cluster, imageName).Host; host != "host2" {
-		t.Errorf("the image has moved to %q, expected host2", host)
+	cluster.FindNode(failed).Kill()
+	cluster.RunCLI("host", "evacuate", "host0", "--to", survivor)
+	if host := fetchImage(t, cluster, imageName).Host; host != survivor {
+		t.Errorf("the image has moved to %q, expected %q", host, survivor)
 	}
 }

@@ -53,8 +53,8 @@ func (l leader) getHolder(file metadata.File) string {
 func listAttachedHosts(state *metadata.State, file metadata.File) []string {
 	hosts := []string{}
 	for _, attachment := range state.ListAttachments(file.ID) {
-		if attachment.IsInUse() {
-			hosts = append(slices.DeleteFunc(hosts, func(host string) bool { return host == attachment.Host }), attachment.Host)
+		if attachment.IsInUse() && !slices.Contains(hosts, attachment.Host) {
+			hosts = append(hosts, attachment.Host)
 		}
 	}
 	return hosts
