@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -22,7 +23,7 @@ func (c *Coordinator) zeroAbandonedTail(ctx context.Context, id base.FileID, end
 	a.attempt = func() error {
 		tail, err := Query(c, findTail)
 		if err == nil {
-			err = c.zeroBeyondSize(tail.Extents)
+			err = c.zeroTailExtents(tail.Extents)
 		}
 		if err == nil && tail.Command != nil {
 			_, err = Propose(c, metadata.RequestID{}, *tail.Command)
@@ -30,6 +31,17 @@ func (c *Coordinator) zeroAbandonedTail(ctx context.Context, id base.FileID, end
 		return err
 	}
 	return c.attemptAccess(ctx, a)
+}
+
+// zeroTailExtents skips a partial first block that is corrupt. That shows
+// no bytes until it is overwritten whole, which an error here would prevent.
+func (c *Coordinator) zeroTailExtents(extents []base.Extent) error {
+	err := c.zeroBeyondSize(extents)
+	if !isMediumError(err) {
+		return err
+	}
+	wholeBlocks := metadata.GetWholeBlocks(base.FileRange{Start: extents[0].Range.Start, End: metadata.MaxFileSize})
+	return c.zeroBeyondSize(slices.Collect(extentio.Map(extents).Clip(wholeBlocks)))
 }
 
 func (c *Coordinator) zeroBeyondSize(extents []base.Extent) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 func TestGrowthHidesUncommittedAppendOfFencedHost(t *testing.T) {
@@ -148,4 +149,16 @@ func TestNextLeaderFinishesALoggedTruncation(t *testing.T) {
 	f.waitUntil("one block remains", func(state *metadata.State) bool { return state.GetAllocatedBytes(file) == base.BlockSize })
 	f.check(writer.setSize(file, fileSize))
 	f.requireContents(file, 0, slices.Concat(newBlock(1)[:size], make([]byte, 4*base.BlockSize)))
+}
+
+func TestCorruptLastBlockWithAStaleTailCanBeOverwritten(t *testing.T) {
+	f := newDefaultFixture(t)
+	id, writer := f.createOrdinaryFile(), f.addHost("writer")
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)[:700]}))
+	f.failOver()
+	file, _ := f.getFile(id)
+	corruptRange := f.Clone().MapExtents(file, firstBlock, 1)[0].StorageRange()
+	f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}.Corrupt(t.Context(), corruptRange))
+	f.check(writer.writeMediated(id, Segment{0, newBlock(2)}))
+	f.requireContents(id, 0, newBlock(2))
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -20,7 +21,12 @@ func (c *Coordinator) proposeSize(a *access, tail base.FileRange, command metada
 	if err != nil {
 		return file, err
 	}
-	if err = c.finishTruncation(a.file); err != nil {
+	// It has taken effect. After a delay status, the client's new request would truncate again.
+	waitError := c.WaitUntil(c.Context(), retryInterval, func() bool {
+		err = c.finishTruncation(a.file)
+		return !metadata.IsTemporary(err)
+	})
+	if err = cmp.Or(waitError, err); err != nil {
 		c.addTruncationJob(a.file)
 	}
 	return file, err
