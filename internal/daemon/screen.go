@@ -1,12 +1,10 @@
 package daemon
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,9 +22,7 @@ type screeningListener struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	results  chan acceptResult
-
-	mutex  sync.Mutex
-	silent list.List // The context.CancelFunc of each connection being screened, oldest first.
+	silent   HandshakeSlots
 }
 
 type acceptResult struct {
@@ -62,28 +58,11 @@ func (l *screeningListener) acceptConnections() {
 			l.deliverResult(l.lifetime, acceptResult{err: err}) // The caller paces the retries.
 			continue
 		}
-		ctx, release := l.reserveSlot()
+		ctx, release := l.silent.Reserve(l.lifetime, maxSilentConnections)
 		go func() {
 			defer release()
 			l.screenConnection(ctx, conn.(*net.TCPConn))
 		}()
-	}
-}
-
-// reserveSlot returns a context that ends when maxSilentConnections newer connections are being screened.
-func (l *screeningListener) reserveSlot() (ctx context.Context, release func()) {
-	ctx, cancel := context.WithCancel(l.lifetime)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.silent.Len() == maxSilentConnections {
-		l.silent.Remove(l.silent.Front()).(context.CancelFunc)()
-	}
-	element := l.silent.PushBack(cancel)
-	return ctx, func() {
-		cancel()
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.silent.Remove(element)
 	}
 }
 

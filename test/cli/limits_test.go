@@ -174,23 +174,42 @@ func TestServerRefusesConnectionsOverItsLimitsUnderAMemoryCap(t *testing.T) {
 		connect := func(index int) (net.Conn, error) {
 			return startExchange(t, formatSource(index/connectionsPerHost), test.address, test.request)
 		}
-		var connection net.Conn
+		connections := make([]net.Conn, test.limit)
 		for index := range test.limit {
 			// The readiness probe's own connection may not have been counted out yet.
 			testcluster.WaitUntil(t, fmt.Sprintf("%s connection %d is accepted", name, index), func() (isAccepted bool) {
 				var err error
-				connection, err = connect(index)
+				connections[index], err = connect(index)
 				return err == nil
 			})
+		}
+		if name == "HTTP" { // It closes an old connection instead of the new one.
+			_, err := connect(test.limit)
+			require.NoError(t, err)
+			requireOneClosed(t, connections)
+			continue
 		}
 		if _, err := connect(test.limit); err == nil {
 			t.Fatalf("%s connection %d was accepted", name, test.limit)
 		}
-		require.NoError(t, connection.Close())
+		require.NoError(t, connections[test.limit-1].Close())
 		testcluster.WaitUntil(t, name+" connections are accepted again", func() bool {
 			_, err := connect(test.limit)
 			return err == nil
 		})
 	}
 	cluster.RequireHealthy()
+}
+
+// requireOneClosed waits until the peer has closed one of connections.
+func requireOneClosed(t *testing.T, connections []net.Conn) {
+	results := make(chan error, len(connections))
+	for _, connection := range connections {
+		require.NoError(t, connection.SetDeadline(time.Now().Add(testcluster.Timeout)))
+		go func() {
+			_, err := io.Copy(io.Discard, connection)
+			results <- err
+		}()
+	}
+	require.NoError(t, <-results)
 }

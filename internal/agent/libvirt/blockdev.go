@@ -1,13 +1,14 @@
 package libvirt
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// optionPattern matches one KEY=VALUE of a QEMU argument, in which a doubled comma is a literal one.
-var optionPattern = regexp.MustCompile(`([\w.-]+)=((?:[^,]|,,)*)`)
+// optionPattern matches one KEY=VALUE or KEY of a QEMU argument, in which a doubled comma is a literal one.
+var optionPattern = regexp.MustCompile(`([\w.-]+)(=(?:[^,]|,,)*)?`)
 
 // trueValues are the spellings that QEMU's qapi_bool_parse accepts.
 var trueValues = []string{"on", "yes", "true", "y"}
@@ -22,7 +23,7 @@ func parseOptions(argument string) blockOptions {
 	options := blockOptions{values: map[string]string{}}
 	for _, match := range optionPattern.FindAllStringSubmatch(argument, -1) {
 		options.keys = append(options.keys, match[1])
-		options.values[match[1]] = strings.ReplaceAll(match[2], ",,", ",")
+		options.values[match[1]] = strings.ReplaceAll(cmp.Or(match[2], "=on")[1:], ",,", ",")
 	}
 	return options
 }
@@ -33,7 +34,7 @@ func (o blockOptions) isReadOnly(prefix string, readOnlyNames map[string]bool) b
 	ancestor := ""
 	for child := range strings.SplitAfterSeq(prefix, ".") {
 		isDeclared := slices.Contains(trueValues, o.values[ancestor+"read-only"]) || slices.Contains(trueValues, o.values[ancestor+"readonly"])
-		if isDeclared || child == "backing." || readOnlyNames[o.values[ancestor+"node-name"]] {
+		if isDeclared || o.values["media"] == "cdrom" || child == "backing." || readOnlyNames[o.values[ancestor+"node-name"]] {
 			return true
 		}
 		ancestor += child

@@ -110,6 +110,8 @@ func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {
 		node + ",read-only=off":  false,
 		node + ",read-only=true": true,
 		node + ",read-only=yes":  true,
+		node + ",readonly":       true,
+		node + ",media=cdrom":    true,
 		node + ",readonly=y":     true,
 		"file.read-only=on,file.export=a,file.server.path=/a.sock":     true,
 		"backing.read-only=on,file.export=a,file.server.path=/a.sock":  false,

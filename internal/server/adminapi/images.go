@@ -49,11 +49,17 @@ func (l leader) retryWhileInUse(ctx context.Context, file base.FileID, change fu
 		l.ReleaseEndedMembers(ctx, file)
 		// A member outlives its client, so expiring that would only harm its host.
 		hasMember := len(l.GetOwnership(file).ListAttachments(metadata.Role.IsMember)) > 0
-		hasExpired := !hasMember && l.ExpireLapsedHolders(file, func(metadata.Open) bool { return true })
+		hasExpired := !hasMember && l.ExpireLapsedHolders(file, l.mayExpireOpen)
 		if !hasExpired && time.Now().After(deadline) {
 			return err
 		}
 	}
+}
+
+// mayExpireOpen is false for the reader of an agent, whose guest outlasts a restart of that agent.
+func (l leader) mayExpireOpen(open metadata.Open) bool {
+	client, _ := l.GetClient(open.Client)
+	return open.Access != metadata.ShareRead || client.Stock || client.Host == pki.AdminIdentity.Name
 }
 
 // changeUnusedImage makes a change that would end a guest of the named image. With force it ends that guest.

@@ -10,14 +10,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const (
-	maxConnectionCount = 16
-	helloTimeout       = 5 * time.Second
+	maxHandshakeCount = 1024
+	helloTimeout      = 5 * time.Second
 )
 
 type secondaryState int
@@ -93,7 +94,7 @@ func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
 func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var group errgroup.Group
-	group.SetLimit(maxConnectionCount)
+	var handshakes daemon.HandshakeSlots
 	for {
 		conn, err := listener.Accept()
 		switch {
@@ -103,9 +104,10 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 			v.options.Logger.Warn("cannot accept a mirror connection", "error", err)
 			time.Sleep(reconnectInterval)
 		default:
+			slot, release := handshakes.Reserve(ctx, maxHandshakeCount)
 			group.Go(func() error {
 				socket := newMonitoredSocket(conn, v.options.Gate)
-				if err := v.serveStream(socket); err != nil {
+				if err := v.serveStream(slot, release, socket); err != nil {
 					v.options.Logger.Debug("refused a mirror stream", "address", conn.RemoteAddr(), "error", err)
 				}
 				_ = socket.Close()
@@ -115,15 +117,18 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-// serveStream returns an error if it did not accept the stream.
-func (v *Volume) serveStream(socket *monitoredSocket) error {
-	timer := time.AfterFunc(helloTimeout, func() { _ = socket.Close() })
+// serveStream returns an error if it did not accept the stream. It calls releaseSlot after the handshake.
+func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *monitoredSocket) error {
+	handshake, cancel := context.WithTimeout(slot, helloTimeout)
+	defer cancel()
+	keepOpen := context.AfterFunc(handshake, func() { _ = socket.Close() })
 	transport, err := openTransport(socket, roleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), v.listProtocols())
 	var hello record
 	if err == nil {
 		hello, err = transport.reader.readRecord()
 	}
-	timer.Stop()
+	keepOpen()
+	releaseSlot()
 	if err != nil {
 		return err
 	}
