@@ -21,11 +21,12 @@ func (c *Client) getUsage(ctx context.Context, id base.FileID, owner string) (co
 		return usage, nil
 	case c.config.IsOwnerLive(ctx, uint64(id), owner):
 		return companion.USAGE_LIVE, nil
-	case usage == companion.USAGE_LIVE:
-		return companion.USAGE_ENDING, nil
-	default:
-		return usage, nil
 	}
+	usage, _ = c.getFileUsage(id, owner) // IsOwnerLive may have waited for an Open.
+	if usage == companion.USAGE_LIVE {
+		return companion.USAGE_ENDING, nil
+	}
+	return usage, nil
 }
 
 // getFileUsage returns the usage that the Files of owner show.

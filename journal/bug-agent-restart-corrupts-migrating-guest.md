@@ -33,3 +33,6 @@ Letting `keep-connections` hold the connection until QEMU has read the log was r
 
 The first libvirt test killed the agent as the migration began, and the source's QEMU exited. By its source, `vhost_log_global_start` aborts if the back end
 fails in that exchange. The back end cannot prevent that, and the test now kills it after the first pages.
+
+A loop of migrations then showed a false refusal, once in ten: the source's QEMU had exited, and its restarted agent reported that before it had reopened the image
+and recorded the stop. An attachment with a recorded stop now counts as live until it has resumed (`TestExitOfAStoppedGuestIsReportedOnlyOnceItsAttachmentHasResumed`).

@@ -21,3 +21,5 @@ The agent keeps a duplicate of what the keeper should hold, watches its socket, 
 ## Cost and rejected options
 
 Two more descriptors in the agent for each stopped device.
+
+The test first failed under load. It counted the sockets of the agent's child, which has all of the agent's until its `exec`, and so killed the agent before the keeper ran.

@@ -43,6 +43,9 @@ type attachment struct {
 	counters    [len(operationLabels)]requestCounters
 	faultLog    rate.Sometimes
 	fetchedSize atomic.Pointer[int64]
+	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.
+	// If the leader learned of the guest's exit meanwhile, it would refuse the guest's destination or restore.
+	hasUnreportedStop atomic.Bool
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
 
@@ -63,6 +66,7 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 	}
 	if a.key.Protocol == ProtocolVhostUser {
 		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
+		a.hasUnreportedStop.Store(record.ImageID != 0 && a.disk.stop.getRecord().IsComplete)
 	}
 	return a
 }
@@ -83,6 +87,10 @@ func (a *attachment) isLive(ctx context.Context) bool {
 		phase, connections := a.phase, slices.Clone(a.connections)
 		a.table.mutex.Unlock()
 		switch {
+		case a.hasUnreportedStop.Load():
+			if time.Now().After(deadline) || ctx.Err() != nil {
+				return true
+			}
 		case phase != phaseActive:
 			return false
 		case slices.ContainsFunc(connections, (*connection).isOpen):
@@ -105,6 +113,7 @@ func (a *attachment) resumeAndUnlock() {
 		err := a.reopenLocked()
 		a.logFailure("cannot resume an attachment", ignoreIfDone(t.ctx, err))
 	}
+	a.hasUnreportedStop.Store(false)
 	if a.record.IsEnding {
 		a.endLocked()
 	} else {

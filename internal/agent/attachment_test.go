@@ -66,3 +66,22 @@ func TestLivenessDoesNotWaitForTheAgentToNotice(t *testing.T) {
 		})
 	}
 }
+
+func TestExitOfAStoppedGuestIsReportedOnlyOnceItsAttachmentHasResumed(t *testing.T) {
+	exited, err := identifyProcess(os.Getpid())
+	require.NoError(t, err)
+	exited.StartTime = "0"
+	record := attachmentRecord{attachmentKey: attachmentKey{Peer: exited, Protocol: ProtocolVhostUser}, ImageID: 7, IsEnding: true}
+	table := &attachmentTable{records: newAttachmentRecords(t.TempDir(), t.TempDir())}
+	loadStopFile(table.records.getStopPath(record.attachmentKey)).saveFingerprint(9)
+	synctest.Test(t, func(t *testing.T) {
+		a := newAttachment(table, record, record.ImageID)
+		if !a.isLive(t.Context()) {
+			t.Error("the attachment has ended before it could record its handoff")
+		}
+		time.AfterFunc(hangUpTimeout/2, func() { a.hasUnreportedStop.Store(false) })
+		if a.isLive(t.Context()) {
+			t.Error("the attachment is live after it has resumed")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/agent/keeper"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -29,9 +30,12 @@ func (s *guestScenario) waitForKeeper(excludedPID int) (pid int) {
 		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", s.Agents[0].PID()))
 		for _, list := range lists {
 			children, _ := os.ReadFile(list)
-			pid, _ = strconv.Atoi(strings.TrimSpace(string(children)))
-			if pid != excludedPID && countSockets(pid) >= minSocketCount {
-				return true
+			for child := range strings.FieldsSeq(string(children)) {
+				pid, _ = strconv.Atoi(child)
+				commandLine, _ := os.ReadFile("/proc/" + child + "/cmdline") // Until its exec, a child has all the agent's sockets.
+				if pid != excludedPID && strings.Contains(string(commandLine), keeper.CommandName) && countSockets(pid) >= minSocketCount {
+					return true
+				}
 			}
 		}
 		return false
