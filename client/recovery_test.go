@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -191,12 +192,14 @@ func TestUnitErrors(t *testing.T) {
 	file.sync()
 	file.requireData(0, secondData)
 
-	// A unit that comes back empty must give an error, never zeros.
-	unit := cluster.Units[0]
-	unit.Kill()
-	require.NoError(t, unit.Wipe())
-	require.NoError(t, unit.Start())
-	require.ErrorIs(t, file.start(client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)})(), client.ErrDataLost)
+	// A unit that comes back empty must never give zeros. The read waits for the right disk.
+	cluster.RestartWithDisks((*localcluster.Node).HideDisk, cluster.Units...)
+	data := make([]byte, blockSize)
+	waitForRead := file.start(client.Request{Operation: client.OperationRead, Data: data})
+	waitForQuarantine(t, cluster)
+	cluster.RestartWithDisks((*localcluster.Node).RevealDisk, cluster.Units...)
+	require.NoError(t, waitForRead())
+	requireEqualBytes(t, 0, data, secondData)
 }
 
 func TestPortalSwitch(t *testing.T) {
