@@ -36,15 +36,21 @@ func (n *inode) requeueBlockedRequests() {
 // A unit or the server may reorder the two, and the read may have to be repeated.
 func (n *inode) mustFollowRead(request *Request) bool {
 	if request.Operation == operationTruncate {
-		return n.isReading(base.WholeFile())
+		return n.isReading(request, base.WholeFile())
 	}
-	return request.isMutation() && n.isReading(extentio.AlignOutward(request.remaining, base.BlockSize))
+	return request.isMutation() && n.isReading(request, extentio.AlignOutward(request.remaining, base.BlockSize))
 }
 
-// isReading reports whether a direct or mediated read of some of fileRange is in flight.
-func (n *inode) isReading(fileRange base.FileRange) bool {
-	for _, readRange := range n.mediatedReads {
-		if readRange.Overlaps(fileRange) {
+// mayPassRead reports whether earlier, which waits for a server, is a read by another user of the image of r.
+// Like one on another host, it may return newer data, and must not stop the holder during an outage.
+func (r *Request) mayPassRead(earlier *Request) bool {
+	return r.file.isImage() && earlier.file != r.file && !earlier.isMutation()
+}
+
+// isReading reports whether a read of some of fileRange that request has to follow is in flight.
+func (n *inode) isReading(request *Request, fileRange base.FileRange) bool {
+	for read, readRange := range n.mediatedReads {
+		if readRange.Overlaps(fileRange) && !request.mayPassRead(read) {
 			return true
 		}
 	}
@@ -76,6 +82,8 @@ func (n *inode) conflictsWithBlocked(request *Request) bool {
 			return true
 		case request.Operation == OperationSync:
 			return earlier.isMutation()
+		case request.mayPassRead(earlier):
+			return false
 		default:
 			return (isMutation || earlier.isMutation()) && earlier.remaining.Overlaps(blocks)
 		}

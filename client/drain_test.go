@@ -112,6 +112,7 @@ func TestReadersRoleCheckDoesNotBlockOthersWithoutAServer(t *testing.T) {
 	read := client.Request{Operation: client.OperationRead, Data: make([]byte, blockSize)}
 	waitForRead := reader.start(read)
 	file.save(blockSize, secondData)
+	file.save(0, firstData)
 	file.requireData(0, firstData)
 	host.serverGate.Release()
 	require.NoError(t, waitForRead())
@@ -131,4 +132,20 @@ func TestClosedFileWithRejectedWritesRevokesNoTool(t *testing.T) {
 		tool.save(blockSize, thirdData)
 		tool.requireData(0, firstData)
 	}
+}
+
+func TestAnotherFileDiscardsBesideRejectedWrites(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	closed := host.openFile(host.createFile(sharedOptions))
+	rejectOverwrite(t, cluster, closed)
+	require.ErrorIs(t, closed.Close(newContext(t)), client.ErrWriteRejected)
+
+	file := host.openFile(closed.Name())
+	require.NoError(t, file.Discard(newContext(t), mebibyte, mebibyte))
+	file.requireData(0, secondData)
+	require.NoError(t, file.Discard(newContext(t), 0, blockSize))
+	require.NoError(t, host.Close(newContext(t))) // Nothing is left to save.
+	setUnitFaults(t, cluster, control.Faults{})
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, make([]byte, blockSize))
 }

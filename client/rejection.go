@@ -129,7 +129,7 @@ func canSupersede(file *File, isZeroing bool) bool { return !isZeroing || file.i
 // planImmediateMutation returns the step for a mutation while the log has rejected records.
 func (n *inode) planImmediateMutation(request *Request) step {
 	isAligned := extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
-	isRemovable := isAligned && canSupersede(request.file, request.isZeroing())
+	isRemovable := isAligned && (canSupersede(request.file, request.isZeroing()) || request.remaining.End <= n.committedSize)
 	conflictsWithLog := request.Operation != OperationAllocate && !isRemovable && n.overlapsLog(request.remaining)
 	switch {
 	case n.ignoresRejectedRecords(request.file) && n.writers[0].isDraining && n.holder != request.file:
@@ -137,7 +137,7 @@ func (n *inode) planImmediateMutation(request *Request) step {
 			return nil
 		}
 		return (*inode).takeImageForWrite // The next attempt to save the records then drops them.
-	case conflictsWithLog || !slices.Contains(n.writers, request.file):
+	case conflictsWithLog || request.file.isImage() && !slices.Contains(n.writers, request.file):
 		return (*inode).saveMediatedLog
 	case n.inFlightCount > 0: // A discard must not free the storage under a read.
 		return nil

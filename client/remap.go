@@ -17,7 +17,7 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 		return nil, false
 	}
 	blocks := extentio.AlignOutward(request.remaining, base.BlockSize)
-	isDrained := n.startDraining(blocks)
+	isDrained := n.startDraining(request, blocks)
 	if !isDrained {
 		n.mustRetryBlocked = true
 		return n.block(request)
@@ -35,7 +35,7 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 }
 
 // startDraining reports whether no record, layout commit or read uses blocks. Otherwise it sends the flush that they need.
-func (n *inode) startDraining(blocks base.FileRange) (isDrained bool) {
+func (n *inode) startDraining(request *Request, blocks base.FileRange) (isDrained bool) {
 	sequence, hasRecord := n.log.FindOverlap(blocks, n.log.Start(), n.log.End())
 	updatesBlocks := func(b *batch) bool {
 		return slices.ContainsFunc(b.update.extents, func(extent base.Extent) bool { return extent.Range.Overlaps(blocks) })
@@ -44,7 +44,7 @@ func (n *inode) startDraining(blocks base.FileRange) (isDrained bool) {
 		n.flush()
 		return false
 	}
-	return !hasRecord && !slices.ContainsFunc(n.flushingBatches, updatesBlocks) && !n.isReading(blocks)
+	return !hasRecord && !slices.ContainsFunc(n.flushingBatches, updatesBlocks) && !n.isReading(request, blocks)
 }
 
 // waitUntilClosed returns at once if channel is nil.
