@@ -23,7 +23,10 @@ func TestBackupOfTheEarlierReleaseIsRestored(t *testing.T) {
 		guest.WaitForProgress()
 	}
 	guest.Stop()
-	testcluster.NewCLI(t, binary, "FENCEFS_CONFIG="+c.AdminConfigPath).RunCLI("backup", backupPath)
+	earlier := testcluster.NewCLI(t, binary, "FENCEFS_CONFIG="+c.AdminConfigPath)
+	// The restore would revoke an attachment that is still closing.
+	testcluster.WaitUntil(t, "the image has no holder", func() bool { return !strings.Contains(earlier.RunCLI("image", "list"), "host0") })
+	earlier.RunCLI("backup", backupPath)
 	for _, name := range serverNames {
 		c.stopNode(name)
 		c.wipeNode(name)
@@ -48,6 +51,9 @@ func TestBackupOfTheEarlierReleaseIsRestored(t *testing.T) {
 		c.startNode(c.CLI, name)
 	}
 	c.waitForNewestVersion()
+	c.stopNode("host0") // A restore refuses the running agents of release 0.2.0.
+	c.startNode(earlier, "host0")
+	c.waitForNode("host0")
 	for _, host := range []string{"host0", "host1"} { // The first still runs release 0.2.0.
 		c.startGuest(host, "new-"+host, 2).WaitForProgress()
 		guest.VerifyAll(c.findNode(host).NBDSocket)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // assessUnrecordedMoves names the files that a cluster of version 1, which recorded no relocation, may have moved.
@@ -49,10 +50,14 @@ func (p *planner) mayHoldLaterData(ctx context.Context, unit *surveyedUnit) bool
 	for _, record := range unit.records {
 		ranges = append(ranges, record.Ranges...)
 	}
-	zeros := make([]byte, maxReadSize)
+	readSize := uint64(control.MaxReadSize)
+	if unit.ThirdParty {
+		readSize = maxReadSize
+	}
+	zeros := make([]byte, readSize)
 	for _, remaining := range ranges {
-		for ; !remaining.IsEmpty(); remaining.Start += maxReadSize {
-			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, maxReadSize)))
+		for ; !remaining.IsEmpty(); remaining.Start += base.DeviceOffset(readSize) {
+			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, readSize)))
 			if err != nil || !bytes.HasPrefix(zeros, data) {
 				return true
 			}
