@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"io/fs"
 	"sync/atomic"
 	"testing"
@@ -148,4 +149,22 @@ func TestAnotherFileDiscardsBesideRejectedWrites(t *testing.T) {
 	require.NoError(t, host.Close(newContext(t))) // Nothing is left to save.
 	setUnitFaults(t, cluster, control.Faults{})
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, make([]byte, blockSize))
+}
+
+func TestReplayAfterARestartRevokesNoDetachedTool(t *testing.T) {
+	cluster := startOneUnit(t)
+	config := newAgentConfig(t, nil)
+	config.IsOwnerLive = func(_ context.Context, _ uint64, owner string) bool { return owner == "tool" }
+	host := startHost(t, cluster, config)
+	file := host.openFileAs(host.createFile(imageOptions), "vm")
+	rejectOverwrite(t, cluster, file)
+	require.ErrorIs(t, file.Close(newContext(t)), client.ErrWriteRejected)
+	host.openFileAs(file.Name(), "tool")
+	host.crash()
+	setUnitFaults(t, cluster, control.Faults{})
+
+	host.connect()
+	tool := host.openWithOptions(file.Name(), client.OpenOptions{Owner: "tool", Resume: true})
+	tool.save(blockSize, thirdData)
+	tool.requireData(0, firstData)
 }

@@ -81,7 +81,7 @@ func (c *Coordinator) runAccessWithAnswers(ctx context.Context, a *access, answe
 func (c *Coordinator) DeferEndedReplay(ctx context.Context, file base.FileID, ended base.AttachmentID) error {
 	ownership := c.GetOwnership(file)
 	isOpenCandidate := func(other metadata.Attachment) bool {
-		return other.ID != ended && other.Role == metadata.RoleCandidate && other.Client != 0
+		return other.ID != ended && other.Role == metadata.RoleCandidate && (other.Client != 0 || c.mayBeLive(ctx, other))
 	}
 	role := ownership.GetRole(ended)
 	if !role.IsWritable() || !slices.ContainsFunc(ownership.Attachments, isOpenCandidate) {
@@ -93,6 +93,18 @@ func (c *Coordinator) DeferEndedReplay(ctx context.Context, file base.FileID, en
 		}
 	}
 	return metadata.ErrLiveMember
+}
+
+// mayBeLive asks about a detached attachment, whose user may be waiting for its restarted agent to resume it.
+func (c *Coordinator) mayBeLive(ctx context.Context, detached metadata.Attachment) bool {
+	client, _ := c.findMemberClient(detached)
+	if client.ID == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	usage, err := c.config.Recaller.QueryUsage(ctx, client.ID, detached.File, detached.Owner)
+	return usage == UsageLive || err != nil && !errors.Is(err, ErrCannotAnswer)
 }
 
 // RevokeExpiredDestinations follows a write of a write-through holder.
