@@ -49,6 +49,9 @@ func NewInjector(cluster *localcluster.Cluster, random *rand.Rand, logger *log.L
 // RunEvent injects event and heals it, at endTime at the latest. It waits for
 // suitable victims, and skips the event if there are none before endTime.
 func (i *Injector) RunEvent(ctx context.Context, event workload.Event, endTime time.Time) error {
+	if event.Action == workload.FenceHost { // It claims no node, and the host heals it by renewing its key.
+		return i.fenceHosts(ctx, event.VictimCount)
+	}
 	var group errgroup.Group
 	selectors := i.listSelectors(event)
 	for _, selectVictim := range selectors {

@@ -44,6 +44,8 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 		return faultSteps{[]step{setUnitFaults(control.Faults{IsQueueHeld: true})}, []step{setUnitFaults(control.Faults{})}}
 	case workload.FillUnitDisk:
 		return faultSteps{[]step{setUnitFaults(control.Faults{IsDiskFull: true})}, []step{setUnitFaults(control.Faults{})}}
+	case workload.RemoveUnitReplica:
+		return i.newReplicaRemoval()
 	case workload.FlipUnitReplicaBits:
 		return faultSteps{[]step{i.flipStoredBits}, []step{i.stopNode, i.repairReplica}}
 	case workload.DropLeaderPackets, workload.DropUnitPackets, workload.DropAgentPackets:

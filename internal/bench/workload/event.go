@@ -43,6 +43,12 @@ const (
 	DropAgentPackets         Action = "drop_agent_packets"
 )
 
+// Operators' commands.
+const (
+	FenceHost         Action = "fence_host"
+	RemoveUnitReplica Action = "remove_unit_replica"
+)
+
 // Actions on images.
 const (
 	MigrationStorm        Action = "migration_storm"
@@ -59,7 +65,8 @@ var (
 	imageActions  = []Action{MigrationStorm, DeleteAndCreateImages, RelocateImages, InspectImages}
 	mediumActions = []Action{FillUnitDisk, FlipUnitReplicaBits, DropLeaderPackets, DropUnitPackets, DropAgentPackets} // Faults of disks and links.
 	commonActions = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
-	allActions    = slices.Concat(commonActions, mediumActions)
+	adminActions  = []Action{FenceHost, RemoveUnitReplica}
+	allActions    = slices.Concat(commonActions, mediumActions, adminActions)
 )
 
 // IsHostFault reports whether a disables hosts, whose images other hosts may then take.
@@ -70,7 +77,7 @@ func (a Action) IsNodeFault() bool { return !a.IsHostFault() && !slices.Contains
 
 // NeedsMirrors reports whether a applies only to units with two replicas.
 func (a Action) NeedsMirrors() bool {
-	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits
+	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits || a == RemoveUnitReplica
 }
 
 // NeedsAgents reports whether a applies to an agent.
@@ -119,7 +126,7 @@ func (e Event) validate(v *validator, prefix string, w *Workload) {
 	v.require(e.Action != FlipUnitReplicaBits || !e.IsOnSecondary, "%ssecondary is true, but %s applies only to a primary", prefix, e.Action)
 	maxVictimCount, otherHostCount := w.UnitCount, w.HostCount
 	switch {
-	case e.Action.IsHostFault() || e.Action.NeedsAgents():
+	case e.Action.IsHostFault() || e.Action.NeedsAgents() || e.Action == FenceHost:
 		maxVictimCount, otherHostCount = w.HostCount, max(0, w.HostCount-e.VictimCount)
 	case e.Action == KillAllServers:
 		maxVictimCount = ServerCount
@@ -175,6 +182,11 @@ func (w *Workload) AddRandomFaults(meanInterval Seconds, hasMirrors, hasAgents b
 	}
 	for at := drawInterval(); at < w.Duration; at += drawInterval() {
 		w.Events = append(w.Events, Event{At: at, Action: InspectImages, VictimCount: 1, ImageCount: new(min(2, w.ImageCount))})
+	}
+	const faultsPerCommand = 3
+	actions = slices.DeleteFunc(slices.Clone(adminActions), isUnsupported)
+	for at := drawInterval(); at < w.Duration; at += faultsPerCommand * drawInterval() {
+		addEvent(at, actions[random.IntN(len(actions))])
 	}
 }
 
