@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -62,6 +63,20 @@ func AcceptTLS(ctx context.Context, transport net.Conn, config *tls.Config) (net
 		secured := tls.Server(&corkableConn{Conn: transport}, restrictConfig(config))
 		return secured, secured.Handshake()
 	})
+}
+
+// ForwardTLSProbe copies the first call of a connection, and fails unless that is the AUTH_TLS probe.
+func ForwardTLSProbe(destination io.Writer, source io.Reader) error {
+	prefix := make([]byte, probeSize)
+	_, err := io.ReadFull(source, prefix)
+	if err != nil {
+		return err
+	}
+	if _, isProbe := decodeProbe(prefix); !isProbe {
+		return errors.New("the first call is not the AUTH_TLS probe")
+	}
+	_, err = destination.Write(prefix)
+	return err
 }
 
 func decodeProbe(prefix []byte) (xid uint32, isProbe bool) {

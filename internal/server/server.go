@@ -20,6 +20,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/replication"
@@ -119,6 +120,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	s.nfs = nfsd.New(nfsd.Config{
 		ClusterID: s.deriveClusterID(), Credentials: s.node.Credentials, Store: s.store,
 		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.gate.DialContext,
+		Relay:        &tunnel.Relay{DialDestination: s.dialForPeer, Logger: s.node.Logger},
 		NewCompanion: func(peer nfsd.Peer) oncrpc.Program { return companiond.NewProgram(s, peer.Host) },
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
@@ -175,7 +177,7 @@ func (s *server) checkReadiness(context.Context) (err error) {
 
 func (s *server) newUnitsConfig() units.Config {
 	return units.Config{
-		Dial: s.gate.DialContext, Secret: s.secret, Logger: s.node.Logger,
+		Dial: s.newUnitDialer().DialContext, Secret: s.secret, Logger: s.node.Logger,
 		NewTLSConfig:   func(name string) *tls.Config { return s.node.Credentials.NewClientConfig(pki.RoleUnit, name) },
 		SuspendTimeout: s.settings.LeaseTime.Duration,
 		WitnessTime:    companion.HeartbeatInterval + companion.FailoverTimeout,

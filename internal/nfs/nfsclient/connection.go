@@ -18,6 +18,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -60,6 +61,7 @@ type Connection struct {
 	cancel      context.CancelCauseFunc
 	monitorDone chan struct{}
 	servers     serverList
+	dialer      tunnel.Dialer
 	history     *historyBinding
 	session     atomic.Pointer[Session] // The newest session, or nil.
 
@@ -71,7 +73,8 @@ type Connection struct {
 // Dial connects to the leader, and waits for one to be elected until ctx ends.
 func Dial(ctx context.Context, config Config) (*Connection, error) {
 	c := &Connection{config: config, history: newHistoryBinding(config.History), monitorDone: make(chan struct{}), leaderEnded: make(chan struct{})}
-	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1), observe: config.ObserveServers}
+	c.servers = serverList{configured: config.Servers, changed: make(chan struct{}, 1), observe: config.ObserveServers, leadersByFollower: map[string]string{}}
+	c.dialer = tunnel.Dialer{DialDirect: config.Dial, TLS: config.TLS, ListRelays: c.servers.listFollowers}
 	var err error
 	c.leader, err = c.joinLeader(ctx)
 	if err != nil {

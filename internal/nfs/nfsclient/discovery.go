@@ -119,7 +119,7 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if transport == nil {
-		socket, err := c.config.Dial(ctx, "tcp", address)
+		socket, err := c.dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
 			socket, err = oncrpc.StartTLS(ctx, rawsocket.New(socket), nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
 		}
@@ -130,8 +130,18 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
 		}, c.newUsageProgram())
 	}
-	return transport, c.checkLeadership(ctx, newCompanionClient(transport.Call))
+	err := c.checkLeadership(ctx, newCompanionClient(transport.Call))
+	if follower, isFollower := errors.AsType[notLeaderError](err); isFollower {
+		c.servers.recordFollower(address, follower.leaderAddress)
+	}
+	return transport, err
 }
+
+// notLeaderError is the answer of a follower.
+type notLeaderError struct{ leaderAddress string }
+
+func (e notLeaderError) Error() string { return e.Unwrap().Error() }
+func (notLeaderError) Unwrap() error   { return companion.ERR_NOT_LEADER }
 
 func (c *Connection) checkLeadership(ctx context.Context, server companion.Client) error {
 	result, err := server.GetLeader(ctx)
@@ -142,7 +152,7 @@ func (c *Connection) checkLeadership(ctx context.Context, server companion.Clien
 		return err
 	}
 	if c.servers.learn(result); !result.IsLeader {
-		return companion.ERR_NOT_LEADER
+		return notLeaderError{result.LeaderAddress}
 	}
 	return nil
 }

@@ -18,9 +18,11 @@ type serverList struct {
 	changed    chan struct{}            // Capacity 1. Signalled when a follower names an unknown leader.
 	observe    func(addresses []string) // May be nil.
 
-	mutex       sync.Mutex
-	learned     []string
-	refreshTime time.Time
+	mutex sync.Mutex
+	// leadersByFollower holds the leader that each follower has named during the current search.
+	leadersByFollower map[string]string
+	learned           []string
+	refreshTime       time.Time
 }
 
 func (s *serverList) list() []string {
@@ -44,6 +46,7 @@ func (s *serverList) learn(result companion.LeaderResult) {
 		if s.observe != nil && !slices.Equal(s.learned, result.ServerAddresses) {
 			s.observe(slices.Clone(result.ServerAddresses))
 		}
+		clear(s.leadersByFollower)
 		s.learned, s.refreshTime = result.ServerAddresses, time.Now()
 	case result.LeaderAddress != "" && !slices.Contains(s.learned, result.LeaderAddress):
 		s.learned = append(s.learned[max(len(s.learned)-companion.MAX_SERVER_COUNT, 0):], result.LeaderAddress)
@@ -52,4 +55,23 @@ func (s *serverList) learn(result companion.LeaderResult) {
 		default:
 		}
 	}
+}
+
+// recordFollower notes that the server at address follows the one at leaderAddress.
+func (s *serverList) recordFollower(address, leaderAddress string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leadersByFollower[address] = leaderAddress
+}
+
+// listFollowers returns the servers that can relay a connection to leaderAddress.
+func (s *serverList) listFollowers(leaderAddress string) (addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for address, leader := range s.leadersByFollower {
+		if leader == leaderAddress && address != leaderAddress {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }

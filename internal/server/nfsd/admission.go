@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
@@ -66,7 +67,7 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 	secured, isTLS := stream.(*tls.Conn)
 	if isTLS {
 		identity := pki.GetPeerIdentity(new(secured.ConnectionState()))
-		if identity.Role != pki.RoleServer {
+		if identity.Role != pki.RoleServer || requestsTunnel(secured) {
 			return stream, Peer{Host: identity.Name, Role: identity.Role}, nil
 		}
 		if source, err = readRelayHeader(stream); err != nil {
@@ -75,6 +76,10 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 	}
 	host, err := s.findStockHost(source)
 	return stream, Peer{Host: host, source: source, isRelayed: isTLS}, err
+}
+
+func requestsTunnel(stream *tls.Conn) bool {
+	return stream.ConnectionState().ServerName == tunnel.ServerName
 }
 
 func getSourceAddress(transport net.Conn) (netip.Addr, error) {

@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -41,6 +43,9 @@ func (s *Server) serveConnection(ctx context.Context, scope *termScope, transpor
 	s.connectionCount.Inc()
 	defer s.connectionCount.Dec()
 
+	if secured, isTLS := stream.(*tls.Conn); isTLS && requestsTunnel(secured) {
+		return s.config.Relay.Serve(ctx, stream, pki.Identity{Name: peer.Host, Role: peer.Role})
+	}
 	if !peer.hasCertificate() && !peer.isRelayed && s.relayIfFollowing(ctx, stream) {
 		return nil
 	}

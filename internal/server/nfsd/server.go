@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
@@ -38,6 +39,8 @@ type Config struct {
 	GetLeaderAddress func() string
 	// Dial connects to the leader, to relay a client.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Relay serves the connections that request a tunnel.
+	Relay *tunnel.Relay
 	// NewCompanion returns the companion program for a connection with a certificate.
 	NewCompanion func(Peer) oncrpc.Program
 	Logger       *slog.Logger

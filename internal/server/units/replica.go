@@ -74,6 +74,7 @@ func (r *replica) pollStatus(ctx context.Context) {
 	requestTime, identity := time.Now(), r.link.getIdentity(metadata.Unit{}, true)
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {
+		r.client.HTTP.CloseIdleConnections() // They share the path that failed, and a new dial can find another.
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
 		r.setRefusal("")
 		return
