@@ -11,6 +11,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -59,7 +60,7 @@ type Config struct {
 	//
 	// It may be called concurrently, before Dial returns, and during any request.
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
-	// DialServer and DialUnit open connections. The default is a net.Dialer.
+	// DialServer and DialUnit open connections. The default avoids large packets on a path that drops them.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.
 	Logger *slog.Logger
@@ -83,10 +84,10 @@ func (c *Config) applyDefaults() error {
 	c.HoldTimeout = cmp.Or(c.HoldTimeout, defaultHoldTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.DialServer == nil {
-		c.DialServer = new(net.Dialer).DialContext
+		c.DialServer = pathmtu.Dial
 	}
 	if c.DialUnit == nil {
-		c.DialUnit = new(net.Dialer).DialContext
+		c.DialUnit = pathmtu.Dial
 	}
 	return nil
 }

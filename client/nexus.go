@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -226,6 +227,9 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
 	}
 	leaderReceipt := base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}
+	if len(x.parameters.ChapSecret) == 0 { // Only the cluster's own units have a secret for each host.
+		ctx = pathmtu.WithoutProbe(ctx)
+	}
 	session, err := initiator.Login(ctx, initiator.Config{
 		InitiatorName:  x.parameters.InitiatorName,
 		TargetName:     x.parameters.TargetName,

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/pathmtu"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 )
 
 // screeningListener yields a connection only once it has sent a byte, so silent ones use up no limit
-// of the protocol behind it. In all of those the client sends first.
+// of the protocol behind it. In all of those the client sends first. It also answers path MTU probes.
 type screeningListener struct {
 	net.Listener
 	lifetime context.Context
@@ -68,7 +70,12 @@ func (l *screeningListener) acceptConnections() {
 
 func (l *screeningListener) screenConnection(ctx context.Context, conn *net.TCPConn) {
 	keepOpen := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if waitForFirstByte(conn) == nil && keepOpen() {
+	firstByte, err := peekFirstByte(conn)
+	switch {
+	case err != nil:
+	case firstByte == pathmtu.ProbeMarker:
+		pathmtu.ServeProbe(conn)
+	case keepOpen():
 		l.deliverResult(ctx, acceptResult{conn: conn})
 	}
 }
@@ -83,10 +90,10 @@ func (l *screeningListener) deliverResult(ctx context.Context, result acceptResu
 	}
 }
 
-func waitForFirstByte(conn *net.TCPConn) error {
+func peekFirstByte(conn *net.TCPConn) (byte, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	timer := time.AfterFunc(firstByteTimeout, func() { _ = conn.Close() })
 	defer timer.Stop()
@@ -100,5 +107,5 @@ func waitForFirstByte(conn *net.TCPConn) error {
 	if err == nil && byteCount != 1 {
 		err = io.EOF
 	}
-	return err
+	return buffer[0], err
 }

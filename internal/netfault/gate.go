@@ -11,6 +11,8 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/pathmtu"
 )
 
 // DialFunc has the signature of net.Dialer.DialContext.
@@ -51,9 +53,9 @@ func (g *Gate) waitForRelease(cancel <-chan struct{}) bool {
 	return true
 }
 
-// DialContext connects like net.Dialer.DialContext, through g, which may be nil.
+// DialContext connects like pathmtu.Dial, through g, which may be nil.
 func (g *Gate) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return g.WrapDialer(new(net.Dialer).DialContext)(ctx, network, address)
+	return g.WrapDialer(pathmtu.Dial)(ctx, network, address)
 }
 
 // WrapDialer returns a dialer that blocks while g is held and whose connections pass through g.

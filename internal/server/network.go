@@ -3,10 +3,15 @@ package server
 import (
 	"context"
 	"net"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
+
+// peerDeliveryTimeout ends a Raft connection that still brings keepalives but delivers nothing.
+const peerDeliveryTimeout = 2 * time.Second
 
 // A server's messages are small and far apart, so waking the Go runtime's monitor
 // thread for each would cost more than the message. Its sockets avoid that.
@@ -21,7 +26,15 @@ func (s *server) listen(key, address string) (net.Listener, error) {
 
 func (s *server) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
 	return s.gate.WrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		return wrapRaw(new(net.Dialer).DialContext(ctx, network, address))
+		conn, err := pathmtu.Dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		err = pathmtu.SetDeliveryTimeout(conn.(*net.TCPConn), peerDeliveryTimeout)
+		if err != nil {
+			conn.Close()
+		}
+		return wrapRaw(conn, err)
 	})(ctx, network, address)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/tunnel"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -33,7 +34,11 @@ func (s *server) listRelays(string) (addresses []string) {
 func (s *server) dialForPeer(ctx context.Context, peer pki.Identity, destination string) (net.Conn, error) {
 	isAllowed := destination != "" && destination == s.getRemoteLeaderAddress()
 	if peer.Role == pki.RoleServer {
-		_, isAllowed = s.findUnitAt(destination)
+		var unit metadata.Unit
+		unit, isAllowed = s.findUnitAt(destination)
+		if unit.ThirdParty {
+			ctx = pathmtu.WithoutProbe(ctx)
+		}
 	}
 	if !isAllowed {
 		return nil, fmt.Errorf("destination %q is not allowed", destination)

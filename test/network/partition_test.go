@@ -14,6 +14,7 @@ const (
 	allPackets   = ""
 	requestsOnly = "ct direction original"
 	repliesOnly  = "ct direction reply"
+	largePackets = " meta length > 1500"
 )
 
 // selectNodes returns the nodes that currently have the named part in the cluster.
@@ -33,6 +34,9 @@ func TestGuestsContinueThroughAPartialPartition(t *testing.T) {
 		"LeaderFromHostsOneWay":   {"leader", "hosts", repliesOnly},
 		"LeaderFromUnitsOneWay":   {"leader", "units", requestsOnly},
 		"LeaderFromHostsAndUnits": {"leader", "clients", allPackets},
+		"LargePacketsOfLeader":    {"leader", "all", largePackets},
+		"LargePacketsOfPrimary":   {"primary", "all", largePackets},
+		"LargeRepliesToHost":      {"host", "all", repliesOnly + largePackets},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInNamespace(t, func() {

@@ -22,7 +22,7 @@ const (
 // layers assigns every directory tree to a layer, lowest first.
 // A package imports only from its own layer and lower ones.
 var layers = []struct{ name, trees string }{
-	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/eventloop internal/mutation internal/netfault internal/pki internal/rawsocket internal/wait"},
+	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/eventloop internal/mutation internal/netfault internal/pathmtu internal/pki internal/rawsocket internal/wait"},
 	{"wire", "internal/iscsi internal/nbd internal/nfs internal/oncrpc internal/scsi internal/vhostuser internal/virtio"},
 	{"library", "client internal/extentio internal/history internal/metadata internal/replication internal/retention"},
 	{"node support", "internal/admin internal/config internal/daemon"},

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/fence"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -24,6 +25,9 @@ func (c Config) logIn(ctx context.Context, term base.Term, unit metadata.Unit, i
 	if len(unit.Replicas) > 1 {
 		login.SilenceTimeout = failureTimeout
 	}
+	if unit.ThirdParty {
+		ctx = pathmtu.WithoutProbe(ctx)
+	}
 	return initiator.Login(ctx, login)
 }
 
@@ -34,6 +38,9 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 	})
 	defer cancel()
 	session, err := l.config.logIn(ctx, l.leader.Term(), unit, initiatorName)
+	if fenceSession := l.fenceSession.Load(); fenceSession != nil && errors.Is(err, pathmtu.ErrBlackHole) {
+		fenceSession.Close() // Its small commands still succeed, which would keep the mirror from taking over.
+	}
 	if err != nil {
 		l.logFailure(ctx, "cannot log in", err)
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/server/fence"
 )
 
@@ -37,7 +38,7 @@ func (d thirdPartyFenceDevice) PreemptAndAbort(ctx context.Context, victim base.
 	if host.Name != "" && !host.IsOperatorDefined() { // A stock client gets no layouts here.
 		login := d.link.config.newLoginConfig(unit, d.link.GetHostLogin(host), victim)
 		login.Dial, login.SilenceTimeout = d.link.config.Dial, requestTimeout
-		session, err := initiator.Login(ctx, login)
+		session, err := initiator.Login(pathmtu.WithoutProbe(ctx), login)
 		if err != nil {
 			return fmt.Errorf("end the session of host %q: %w", host.Name, err)
 		}

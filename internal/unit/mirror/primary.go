@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -101,7 +101,9 @@ func (p *primary) runEpoch(ctx context.Context) {
 
 func (p *primary) runStream(ctx context.Context) error {
 	v, assignment := p.volume, p.assignment
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", assignment.Peer.MirrorAddress)
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	conn, err := pathmtu.Dial(dialContext, "tcp", assignment.Peer.MirrorAddress)
+	cancelDial()
 	if err != nil {
 		return err
 	}
