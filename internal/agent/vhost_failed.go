@@ -17,7 +17,7 @@ func (a *attachment) isLostBy(err error) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	_, isClientError := errors.AsType[*fs.PathError](err)
-	isPermanent := !isClientError || errors.Is(err, client.ErrOwnershipLost) || errors.Is(err, fs.ErrNotExist)
+	isPermanent := !isClientError || errors.Is(err, client.ErrOwnershipLost) || errors.Is(err, client.ErrDataLost) || errors.Is(err, fs.ErrNotExist)
 	return isPermanent && a.table.ctx.Err() == nil && a.record.ImageID != 0 && !a.record.IsUnplugged && a.file.Load() == nil
 }
 
