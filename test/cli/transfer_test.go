@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -76,7 +77,8 @@ func TestImportRefusesWhatIsNotARawDisk(t *testing.T) {
 	cli.RunCLI("image", "import", "--raw", path, "vm1")
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	requireImageContents(t, cli, "vm1", expected)
+	padding := make([]byte, (base.SectorSize-len(expected)%base.SectorSize)%base.SectorSize)
+	requireImageContents(t, cli, "vm1", append(expected, padding...))
 }
 
 func TestImportRefusesCompressedFilesAndArchives(t *testing.T) {
