@@ -397,6 +397,8 @@ func TestBackupOfAServerHasTheEndOfItsLog(t *testing.T) {
 	o.eraseNodes(leader)
 	o.RunCLI(o.newRestoreCommand()...)
 	o.StartAll()
+	o.RequireHealthy()
+	o.RunCLI("check")
 	requireImageContents(t, o.CLI, "vm1", data)
 }
 

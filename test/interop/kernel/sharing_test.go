@@ -15,11 +15,17 @@ import (
 // locked read and write of the adjacent one. Under a layout, the kernel writes whole pages.
 func testRecordsInOneBlock(h *linuxHost) {
 	const recordSize = 8
-	for name, lockOffset := range map[string]int64{"records": 0, "records-with-lock-table": 1 << 30} {
-		file, expected := h.openFile(name, 0), generateData(1, 4*blockSize)
+	for name, test := range map[string]struct {
+		lockOffset int64
+		flags      int
+	}{
+		"records": {0, 0}, "records-with-lock-table": {1 << 30, 0},
+		"direct-records": {0, unix.O_DIRECT}, "direct-records-with-lock-table": {1 << 30, unix.O_DIRECT},
+	} {
+		file, expected := h.openFile(name, test.flags), generateData(1, 4*blockSize)
 		file.write(0, expected)
 		file.sync()
-		file.call("Lock", fileservice.Call{Flags: unix.F_WRLCK, Offset: lockOffset, Length: recordSize})
+		file.call("Lock", fileservice.Call{Flags: unix.F_WRLCK, Offset: test.lockOffset, Length: recordSize})
 		file.expectData(0, expected[:recordSize])
 
 		copy(expected, "guest...native..")
