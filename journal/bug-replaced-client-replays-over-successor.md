@@ -28,3 +28,6 @@ has to drop the writes of ordinary files at an expiry.
 
 A count of the bindings of an attachment: after a lost reply and a second expiry, a client would present an old count and lose its own writes. It
 would not cover ordinary files either.
+
+`TestRecovery/ReplacedProcessWaits` failed once on a busy machine: the replaced process asked between its successor's first session and that
+successor's declaration, and was let in. The server now delays it while a client of less than 5 s has declared nothing.

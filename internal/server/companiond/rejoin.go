@@ -2,6 +2,7 @@ package companiond
 
 import (
 	"context"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -9,6 +10,9 @@ import (
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
+
+// declarationTimeout is how long a new client may take to declare its base.RetentionID.
+const declarationTimeout = 5 * time.Second
 
 func (s *service) CompanionV1SetRetention(_ context.Context, arguments *companion.RetentionArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) (err error) {
@@ -42,6 +46,10 @@ func (s *service) CompanionV1CheckRejoin(_ context.Context, arguments *companion
 		c.View(func(state *metadata.State) {
 			successor, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: s.host, Owner: string(arguments.Owner)})
 		})
+		isNew := time.Since(successor.CreateTime.Time()).Abs() < declarationTimeout
+		if successor.RetentionID == 0 && isNew && c.GetClusterVersion() >= base.ClusterVersion3 {
+			return companion.ERR_DELAY
+		}
 		if successor.RetentionID == 0 || successor.RetentionID == base.RetentionID(arguments.RetentionId) {
 			return nil
 		}
