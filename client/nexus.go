@@ -288,7 +288,8 @@ func (x *nexus) establishKey(session *initiator.Session) error {
 	if mutation.IsDisabled(mutation.RetirePreemptedKey) {
 		return session.Register(ctx, key)
 	}
-	if x.isKeyConfirmed && !session.IsThirdParty() {
+	// A standalone fencefs unit can be a third-party unit too. Only the cluster's own units give a host a secret.
+	if x.isKeyConfirmed && !session.IsThirdParty() && len(x.parameters.ChapSecret) > 0 {
 		// This also clears the unit attentions of a new session.
 		return session.ExecuteRetrying(ctx, &new(extentio.CommandList).AddKeyCheck(x.id)[0].Command)
 	}
@@ -307,6 +308,7 @@ func (x *nexus) establishKey(session *initiator.Session) error {
 
 // verifyIdentity checks that session leads to the logical unit that layouts
 // name (RFC 8154 §2.3.1), since a target may map LUNs differently for each initiator.
+// The server answers only once it has seen, since the login, that the target has the current disk.
 func (x *nexus) verifyIdentity(session *initiator.Session) error {
 	volume, err := x.epoch.session.GetDeviceInfo(x.epoch.lifetime, base.NewDeviceID(x.id, x.epoch.key))
 	if err != nil {

@@ -88,6 +88,7 @@ var commandTypes = [...]commandType{
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 
 	190: describe[SetUnitCredentials]().since(base.ClusterVersion2), 254: describe[SetReplicaAddresses]().since(base.ClusterVersion3),
+	225: describe[RecordUnitStamp]().since(base.ClusterVersion3),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 

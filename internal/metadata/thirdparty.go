@@ -32,3 +32,23 @@ func (s *State) markThirdPartySpaceDirty() {
 		}
 	}
 }
+
+// UnitStamp dates the disk of a third-party unit.
+type UnitStamp struct {
+	// Sequence is the slot of the reuse log that holds the stamp until a record replaces it.
+	Sequence uint64
+	Counter  uint64
+}
+
+// RecordUnitStamp records a stamp that is durable on a third-party unit.
+type RecordUnitStamp struct {
+	Unit  base.UnitID
+	Stamp UnitStamp
+}
+
+func (c RecordUnitStamp) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		unit.Stamp = c.Stamp
+		return nil
+	})
+}

@@ -72,6 +72,8 @@ type Unit struct {
 	UnrecordedCommits []RelocationID `since:"3"`
 	// UnverifiedEpoch is that of a replica set which lost entries of the log may have replaced, or 0.
 	UnverifiedEpoch base.Epoch `since:"3"`
+	// Stamp is the newest that a third-party unit is known to have held.
+	Stamp UnitStamp `since:"3"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

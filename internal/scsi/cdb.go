@@ -124,6 +124,11 @@ func NewReadCapacity(allocationLength uint32) CDB {
 	return newBlockCDB(OpServiceActionIn16, ServiceActionReadCapacity16, 0, allocationLength)
 }
 
+// NewGetLBAStatus returns GET LBA STATUS(16) for the blocks from lba on.
+func NewGetLBAStatus(lba base.LBA, allocationLength uint32) CDB {
+	return newBlockCDB(OpServiceActionIn16, ServiceActionGetLBAStatus, lba, allocationLength)
+}
+
 // NewInquiryVPD returns INQUIRY for one vital product data page.
 func NewInquiryVPD(page byte, allocationLength uint16) CDB {
 	cdb := CDB{byte(OpInquiry), 0x01, page}

@@ -324,7 +324,7 @@ func TestBackupOfARunningServerIsProtected(t *testing.T) {
 }
 
 func startThirdPartyUnit(t *testing.T) (url string) {
-	return "iscsi://" + unittest.StartStandalone(t).Settings.ISCSIAddress + "/" + unittest.TargetName + "/0"
+	return getTargetURL(unittest.StartStandalone(t))
 }
 
 func TestRestoreTellsTwoAdditionsOfAThirdPartyUnitApart(t *testing.T) {

@@ -103,6 +103,9 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Remedy = fmt.Sprintf("if %[1]s can return, start it, which loses nothing. Otherwise remove %[1]s", name)
 		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", rebooted.Name)
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
+	case units.WaitForLogicalUnit:
+		finding.Cause = l.Units.GetDiskRejection(unit.ID)
+		finding.Remedy = fmt.Sprintf("map the unit's newest disk to LUN %d of target %s", unit.LUN, unit.TargetName)
 	case units.WaitForPortal:
 		finding.Cause = fmt.Sprintf("the leader has not taken it over at %s", wait.Replica.Portal)
 		finding.Remedy, finding.Loss = fmt.Sprintf("let %s reach that address, and see its log", l.name), "nothing"

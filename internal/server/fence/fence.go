@@ -59,6 +59,9 @@ const maxIdleKeysPerTask = 16
 // Driver performs the reservation work of one leader term on one unit, through one
 // session. It is not safe for concurrent use.
 type Driver struct {
+	// RunPreempts calls preempt for each of victims, possibly concurrently, and returns the first error. The default is sequential.
+	RunPreempts func(victims []base.Key, preempt func(base.Key) error) error
+
 	key    base.Key
 	unit   base.UnitID
 	device Device
@@ -72,7 +75,16 @@ type Driver struct {
 
 // NewDriver returns the driver of unit for the leader of term, which has applied metadata.BeginTerm.
 func NewDriver(term base.Term, unit base.UnitID, device Device, log Log) *Driver {
-	return &Driver{key: base.LeaderKey(term), unit: unit, device: device, log: log}
+	return &Driver{RunPreempts: runSequentially, key: base.LeaderKey(term), unit: unit, device: device, log: log}
+}
+
+func runSequentially(victims []base.Key, preempt func(base.Key) error) error {
+	for _, victim := range victims {
+		if err := preempt(victim); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Task is the work that a unit needs next.
@@ -220,12 +232,16 @@ func (d *Driver) preemptKeys(ctx context.Context, victims []base.Key) error {
 	if len(victims) == 0 {
 		return nil
 	}
-	for _, victim := range victims {
+	err := d.RunPreempts(victims, func(victim base.Key) error {
 		// A conflict means that the victim is not registered, or that the leader
 		// is not (SPC-4 §5.13.11.2.5). Only the read-back tells which.
 		if err := d.device.PreemptAndAbort(ctx, victim); err != nil && !scsi.HasStatus(err, scsi.StatusReservationConflict) {
 			return fmt.Errorf("preempt key %s: %w", victim, err)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	keys, err := d.readKeys(ctx)
 	if err != nil {

@@ -152,7 +152,9 @@ func (l *link) acceptsKey(unit metadata.Unit, key base.Key) bool {
 
 // WaitForAdmission returns a unit once it answers the leader and lets key register.
 func (m *Manager) WaitForAdmission(ctx context.Context, id base.UnitID, key base.Key) (metadata.Unit, error) {
-	return m.waitForLink(ctx, id, func(l *link, unit metadata.Unit) bool { return l.acceptsKey(unit, key) })
+	return m.waitForLink(ctx, id, func(l *link, unit metadata.Unit) bool {
+		return l.acceptsKey(unit, key) && (!unit.ThirdParty || l.hasLiveSession(ctx))
+	})
 }
 
 // AdmitRanges lets the stock client with key write the storage of extents (safety rule 14).

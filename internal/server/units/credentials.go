@@ -90,6 +90,9 @@ func (c Config) newLoginConfig(unit metadata.Unit, identity control.Initiator, k
 		// registering a new key would revive the sessions of a preempted one. The unit
 		// id keeps the sessions to two logical units of one target apart.
 		login.InitiatorName += fmt.Sprintf(".k%x.u%d", uint64(key), unit.ID)
+		if unit.Incarnation != 0 { // The login of an earlier cluster must not reinstate a session of this one.
+			login.InitiatorName += fmt.Sprintf(".i%x", unit.Incarnation)
+		}
 		login.CHAP = initiator.CHAP{Name: unit.CHAPUser, Secret: unit.CHAPSecret}
 	}
 	return login

@@ -84,6 +84,8 @@ const (
 	WaitForRestore
 	// WaitForVerification is a replica without whose disk a trusted log cannot show that the other is in sync.
 	WaitForVerification
+	// WaitForLogicalUnit is a third-party unit whose URL leads to a foreign, old or empty disk.
+	WaitForLogicalUnit
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -117,6 +119,8 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 	secondaryStatus := m.GetReplicaStatus(unit.ID, secondary.Name)
 	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && secondaryStatus == nil
 	switch isOld := m.HasOldDisk(unit, primary) || unit.Status == metadata.UnitQuarantined; {
+	case m.GetDiskRejection(unit.ID) != "":
+		return Wait{WaitForLogicalUnit, primary}
 	case unit.ThirdParty:
 		return Wait{WaitForPortal, primary}
 	case status == nil && secondaryStatus != nil && unit.IsInSync(secondary) && !secondaryStatus.Mirror.IsProvenCurrent && !m.HasOldDisk(unit, secondary):

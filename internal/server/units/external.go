@@ -46,6 +46,9 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 			return m.config.logIn(ctx, m.leader.Term(), unit, dataInitiatorName)
 		},
 	}
+	if m.leader.GetClusterVersion() >= base.ClusterVersion3 {
+		p.identity = recordExtension{Incarnation: rand.Uint64() | 1, History: m.leader.GetHistory().ID}
+	}
 	unit.Designator, unit.HasEUI64Designator, err = readDesignator(ctx, session)
 	if existing, found := m.findWithOtherCredentials(unit); err == nil && found {
 		_, err = metastore.Propose(m.leader, metadata.SetUnitCredentials{Unit: existing, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})
@@ -60,9 +63,7 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 	if err != nil {
 		return fmt.Errorf("%w: target %s: %w", metadata.ErrInvalid, unit.TargetName, err)
 	}
-	if m.leader.GetClusterVersion() >= base.ClusterVersion3 {
-		unit.Incarnation = rand.Uint64() | 1
-	}
+	unit.Incarnation = p.identity.Incarnation
 	_, err = metastore.Propose(m.leader, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
 	return err
 }

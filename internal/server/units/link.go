@@ -34,6 +34,8 @@ type link struct {
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
 	reuseLog      reuseWriter
+	// diskRejection is why the latest verification of a third-party unit found the wrong disk, or nil.
+	diskRejection atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// flushCounter is the highest counter that the unit has shown this leader.
@@ -60,7 +62,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.zeroFreeSpace, l.recordLateCommits, l.verifyReplicaSet} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.zeroFreeSpace, l.recordLateCommits, l.verifyReplicaSet} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -16,8 +16,8 @@ import (
 const (
 	// probeKey is the victim of the trial fence. No host is ever issued a key this high.
 	probeKey base.Key = 1 << 62
-	// The search for existing data reads sampleCount windows, the first and the last of the device among them.
-	sampleCount, sampleSize = 65, 256 << 10
+	// minDeviceSize is a little over 16 MiB, which leaves space for the reuse log.
+	minDeviceSize = 65 * 256 << 10
 )
 
 // probe tries on a third-party logical unit everything that the promises need of it.
@@ -28,6 +28,8 @@ const (
 type probe struct {
 	session *initiator.Session
 	key     base.Key
+	// identity names this addition. It is zero before cluster version 3.
+	identity recordExtension
 	// confirmTerm succeeds only if the leader's term was still current after the call began.
 	confirmTerm func(context.Context) error
 	// logInVictim opens a session of another initiator, always with the same name and ISID.
@@ -47,10 +49,10 @@ func (p probe) run(ctx context.Context, overwrite bool) (size uint64, err error)
 	deviceSize, err := p.session.ReadCapacity(ctx) // Linux LIO refuses this under another initiator's reservation.
 	switch {
 	case err != nil:
-	case deviceSize < sampleCount*sampleSize:
-		err = fmt.Errorf("it has %d bytes, fewer than %d", deviceSize, sampleCount*sampleSize)
+	case deviceSize < minDeviceSize:
+		err = fmt.Errorf("it has %d bytes, fewer than %d", deviceSize, minDeviceSize)
 	case !overwrite:
-		err = checkEmpty(ctx, p.session, deviceSize)
+		err = checkEmpty(ctx, p.session, deviceSize, time.Now().Add(scanTimeout))
 	}
 	if err == nil {
 		err = p.register(ctx, p.session, p.key)
@@ -62,7 +64,23 @@ func (p probe) run(ctx context.Context, overwrite bool) (size uint64, err error)
 	if err == nil {
 		err = p.tryZeroing(ctx)
 	}
-	return getAllocatableSize(deviceSize), errors.Join(err, p.clearKeys(ctx))
+	size = getAllocatableSize(deviceSize)
+	if err == nil && p.identity.Incarnation != 0 {
+		err = p.writeIdentity(ctx, size)
+	}
+	return size, errors.Join(err, p.clearKeys(ctx))
+}
+
+func (p probe) getSession(context.Context, base.UnitID) (*initiator.Session, error) {
+	return p.session, nil
+}
+
+// writeIdentity starts the reuse log at logOffset with empty records, after which no earlier user accepts the logical unit.
+func (p probe) writeIdentity(ctx context.Context, logOffset uint64) error {
+	var list extentio.CommandList
+	list.AddWrite(mapDevice(0), base.FileOffset(logOffset), bytes.Repeat(reuseRecord{Extension: p.identity}.encode(), identitySlotCount))
+	list.AddFlush(0)
+	return extentio.Sessions(p.getSession).Execute(ctx, list.Commands())
 }
 
 // register registers key for session, and undoes that unless the term is still current.
@@ -155,7 +173,7 @@ func (p probe) tryFencing(ctx context.Context) error {
 // tryZeroing writes the first blocks, and zeroes a range of them that is aligned only to sectors.
 func (p probe) tryZeroing(ctx context.Context) error {
 	const size = extentio.MaxZeroingSize + 2*base.SectorSize
-	sessions := extentio.Sessions(func(context.Context, base.UnitID) (*initiator.Session, error) { return p.session, nil })
+	sessions := extentio.Sessions(p.getSession)
 	device, expected := mapDevice(0), bytes.Repeat([]byte{0xff}, size)
 	err := sessions.Execute(ctx, new(extentio.CommandList).AddWrite(device, 0, expected))
 	if err != nil {
@@ -183,14 +201,23 @@ func (p probe) tryZeroing(ctx context.Context) error {
 	return nil
 }
 
-// readDesignator returns the NAA or EUI-64 designator of the logical unit (SPC-4 §7.8.6).
-func readDesignator(ctx context.Context, session *initiator.Session) (designator []byte, isEUI64 bool, err error) {
+// listDesignators returns the NAA and EUI-64 designators of the logical unit (SPC-4 §7.8.6).
+func listDesignators(ctx context.Context, session *initiator.Session) ([]scsi.Designator, error) {
 	const maxSize = 1024
 	page, err := session.Query(ctx, scsi.NewInquiryVPD(scsi.DeviceIdentificationPage, maxSize), 0, maxSize)
 	if err != nil {
+		return nil, err
+	}
+	return scsi.ListUnitDesignators(page), nil
+}
+
+// readDesignator returns the first of listDesignators.
+func readDesignator(ctx context.Context, session *initiator.Session) (designator []byte, isEUI64 bool, err error) {
+	designators, err := listDesignators(ctx, session)
+	if err != nil {
 		return nil, false, err
 	}
-	if designators := scsi.ListUnitDesignators(page); len(designators) > 0 {
+	if len(designators) > 0 {
 		return designators[0].Value, designators[0].Type == scsi.DesignatorEUI64, nil
 	}
 	return nil, false, errors.New("it has no NAA or EUI-64 designator")
@@ -205,20 +232,6 @@ func checkPersistence(ctx context.Context, session *initiator.Session) error {
 	}
 	if capabilities[2]&0x01 == 0 {
 		return errors.New("it does not support APTPL, so a power loss would undo every fence")
-	}
-	return nil
-}
-
-func checkEmpty(ctx context.Context, session *initiator.Session, deviceSize uint64) error {
-	for index := range uint64(sampleCount) {
-		offset := base.DeviceOffset((deviceSize - sampleSize) / (sampleCount - 1) * index)
-		data, err := session.Query(ctx, scsi.NewRead(offset.LBA(), sampleSize/base.SectorSize), sampleSize, sampleSize)
-		if err != nil {
-			return err
-		}
-		if slices.Max(data) != 0 {
-			return fmt.Errorf("it holds data near offset %d; pass --overwrite to erase it", offset)
-		}
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ const (
 	closedRecordShare burstShare = 2.0 / 16
 	openRecordShare   burstShare = 6.0 / 16
 	moveRecordShare   burstShare = 7.0 / 16
+	// overdueRecordShare bounds the records of isRecordOverdue, each term's first of which does not wait.
+	overdueRecordShare burstShare = 7.5 / 16
 	// minPacedCapacity exempts units below about 1 GiB, which would wait for many minutes per record.
 	minPacedCapacity = 1000
 )

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -15,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/fence"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // logIn opens a session to the primary of unit under one of the servers' initiator names.
@@ -50,6 +52,11 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 		<-session.Done()
 		cancel()
 	}()
+	if err := l.verifySession(ctx, session); err != nil {
+		l.logFailure(ctx, "cannot verify the logical unit", err)
+		wait.Sleep(ctx, failureTimeout) // Each attempt may register a key on another user's logical unit.
+		return
+	}
 	use(ctx, session)
 	l.raiseFlushCounter(session.FlushReceipt().Counter)
 }
@@ -81,6 +88,7 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 	defer l.fenceSession.Store(nil)
 	term := l.leader.Term()
 	driver := fence.NewDriver(term, l.id, l.newFenceDevice(session), fenceLog{l.leader, l})
+	driver.RunPreempts = l.runPreempts
 	prober := rate.Sometimes{Interval: pollInterval}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
 		var task fence.Task
@@ -90,7 +98,11 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 			return
 		}
 		l.fenceRequestTime.CompareAndSwap(nil, new(time.Now()))
+		requestTime := l.fenceRequestTime.Load()
 		err := driver.Execute(ctx, task)
+		if err != nil && l.fenceRequestTime.Load() != nil {
+			l.fenceRequestTime.Store(requestTime) // The preempts of a task that fails are no progress.
+		}
 		if errors.Is(err, fence.ErrKeyLost) {
 			// A new login ends every old command, after which a takeover may register again.
 			session.Close()
@@ -101,6 +113,31 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 		}
 		l.logFailure(l.leader.Context(), "reservation work failed", err)
 	})
+}
+
+// maxConcurrentPreempts is how many preempts can share one commit of a unit's state.
+const maxConcurrentPreempts = 256
+
+// runPreempts implements fence.Driver.RunPreempts. Each answer restarts the unit's SuspendTimeout.
+func (l *link) runPreempts(victims []base.Key, preempt func(base.Key) error) error {
+	group, ctx := errgroup.WithContext(l.leader.Context())
+	group.SetLimit(maxConcurrentPreempts)
+	if unit, _, _ := l.getUnit(l.id); unit.ThirdParty {
+		group.SetLimit(1) // Each preempt needs a login.
+	}
+	for _, victim := range victims {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			err := preempt(victim)
+			if err == nil {
+				l.fenceRequestTime.Store(new(time.Now()))
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // probePortal sends a command that no disk delays. An idle session would not notice a silent portal.

@@ -86,6 +86,11 @@ func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 // errAddedAgain means that a logical unit holds the data of a later 'unit add', of any cluster.
 var errAddedAgain = errors.New("its logical unit was erased by another 'unit add'")
 
+var errNoReuseLog = errors.New("it holds no reuse log, so it may have another user")
+
+// identitySlotCount slots of a reuse log hold at least one record: one can be torn, and one can follow the newest record.
+const identitySlotCount = 3
+
 // checkIncarnation fails unless the reuse log of the logical unit is that of unit. A unit
 // that the backup lacks takes the identity that the log has, and its history is returned.
 func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.Unit) ([]base.History, error) {
@@ -94,9 +99,8 @@ func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.
 		return nil, err
 	}
 	// Each addition starts its log at the first slot, whose offset depends on the device's size at that time.
-	const slotCount = 3 // One can be torn, and one can follow the newest record.
 	for _, size := range []uint64{max(getAllocatableSize(deviceSize), unit.Size), unit.Size} {
-		blocks, err := d.readBlocks(ctx, base.NewRange(base.DeviceOffset(size), slotCount*recordSize))
+		blocks, err := d.readBlocks(ctx, base.NewRange(base.DeviceOffset(size), identitySlotCount*recordSize))
 		if err != nil {
 			return nil, err
 		}
@@ -113,7 +117,7 @@ func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.
 			}
 		}
 	}
-	return nil, errors.New("it holds no reuse log, so it may have another user")
+	return nil, errNoReuseLog
 }
 
 func (d *thirdPartyDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {

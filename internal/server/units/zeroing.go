@@ -101,7 +101,7 @@ func sumLengths(ranges []base.DeviceRange) (byteCount uint64) {
 // no longer fit into the open record wait for the next.
 func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []base.DeviceRange) metadata.MarkZeroed {
 	batch, now := metadata.MarkZeroed{Unit: unit.ID, Ranges: ranges}, time.Now()
-	if hasRecordBudget(state, unit, closedRecordShare, now) {
+	if hasRecordBudget(state, unit, closedRecordShare, now) || z.isRecordOverdue(state, unit, now) {
 		return batch
 	}
 	covered := z.reuseLog.selectOpenRanges(unit, ranges)
@@ -111,6 +111,16 @@ func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []b
 		batch.Record = metadata.RecordOpen
 	}
 	return batch
+}
+
+// isRecordOverdue reports whether unit is short of zeroed space, and the ring has released a record since the zeroing's
+// last. That record goes to the zeroing even if moves have taken the log beyond openRecordShare, which lasts for hours.
+func (z *zeroer) isRecordOverdue(state *metadata.State, unit metadata.Unit, now time.Time) bool {
+	recordInterval := 2 * metadata.BackupProtectionTime / time.Duration(getRecordCapacity(unit.Size))
+	earlier := unit
+	earlier.ZeroingCount -= 2 // The zeroing's own open record and its spare can pass openRecordShare.
+	return state.GetUnitSpace(unit.ID).Zeroed < contiguousReserve && now.Sub(z.recordTime) >= recordInterval &&
+		!hasRecordBudget(state, earlier, openRecordShare, now) && hasRecordBudget(state, unit, overdueRecordShare, now)
 }
 
 // zeroBatch needs no range hold: no file owns dirty space, and only this loop ends that state.

@@ -1,0 +1,78 @@
+package units
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/scsi"
+)
+
+const (
+	// scanTimeout bounds the search for existing data, so that its result arrives within the operator's request.
+	scanTimeout    = 30 * time.Second
+	scanQueueDepth = 16
+)
+
+// checkEmpty succeeds only if it has read zeros, before deadline, from every block that the target does not report as deallocated.
+func checkEmpty(ctx context.Context, session *initiator.Session, deviceSize uint64, deadline time.Time) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(scanQueueDepth)
+	var offset, mappedEnd base.DeviceOffset
+	end := base.DeviceOffset(deviceSize)
+	for offset < end && groupContext.Err() == nil && time.Now().Before(deadline) {
+		if offset < mappedEnd {
+			blocks := base.DeviceRange{Start: offset, End: min(offset+maxReadSize, mappedEnd)}
+			group.Go(func() error { return checkBlocksEmpty(ctx, session, blocks) })
+			offset = blocks.End
+		} else if runEnd, isDeallocated := readProvisioningRun(ctx, session, base.DeviceRange{Start: offset, End: end}); isDeallocated {
+			offset = runEnd
+		} else {
+			mappedEnd = runEnd
+		}
+	}
+	if err := group.Wait(); err != nil || offset == end {
+		return err
+	}
+	return fmt.Errorf("only the first %d of its %d bytes could be read in time, and the rest may hold data; pass --overwrite to erase it", offset, deviceSize)
+}
+
+// readProvisioningRun returns the first run of blocks from GET LBA STATUS (SBC-4), or all of them as mapped if the target gives none.
+func readProvisioningRun(ctx context.Context, session *initiator.Session, blocks base.DeviceRange) (end base.DeviceOffset, isDeallocated bool) {
+	const replySize, deallocated = 24, 1
+	reply, err := session.Query(ctx, scsi.NewGetLBAStatus(blocks.Start.LBA(), replySize), replySize, replySize)
+	if err != nil {
+		return blocks.End, false
+	}
+	run := base.NewRange(base.DeviceOffset(binary.BigEndian.Uint64(reply[8:])*base.SectorSize), uint64(binary.BigEndian.Uint32(reply[16:]))*base.SectorSize)
+	if run.Start > blocks.Start || run.End <= blocks.Start {
+		return blocks.End, false
+	}
+	return min(run.End, blocks.End), reply[20]&0x0f == deallocated
+}
+
+// checkBlocksEmpty also accepts the empty record that an interrupted addition has left.
+func checkBlocksEmpty(ctx context.Context, session *initiator.Session, blocks base.DeviceRange) error {
+	data, err := (&thirdPartyDevice{session: session}).readBlocks(ctx, blocks)
+	for block := range slices.Chunk(data, recordSize) {
+		if bytes.Count(block, []byte{0}) < len(block) && !isInitialRecord(block) {
+			return fmt.Errorf("it holds data near offset %d; pass --overwrite to erase it", blocks.Start)
+		}
+	}
+	return err
+}
+
+func isInitialRecord(block []byte) bool {
+	if len(block) < recordSize {
+		return false
+	}
+	record, isValid := decodeReuseRecord(block)
+	return isValid && record.Sequence == 0 && len(record.Ranges) == 0
+}

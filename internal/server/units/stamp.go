@@ -1,0 +1,78 @@
+package units
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+// A stamp replaces the flush counter that a third-party unit lacks (safety rule 13). It is one
+// sector, which a power loss does not tear, at the start of the reuse log's next slot: stampMagic,
+// the unit's Incarnation, and a metadata.UnitStamp. Readers of the log take it for an interrupted record.
+
+const stampMagic = "fencefs-stamp-1\n"
+
+type storedStamp struct {
+	Magic       [len(stampMagic)]byte
+	Incarnation uint64
+	metadata.UnitStamp
+}
+
+func encodeStamp(unit metadata.Unit, stamp metadata.UnitStamp) []byte {
+	sector := make([]byte, base.SectorSize)
+	_, _ = binary.Encode(sector, binary.BigEndian, storedStamp{[len(stampMagic)]byte([]byte(stampMagic)), unit.Incarnation, stamp}) // It fits.
+	return sector
+}
+
+func decodeStamp(unit metadata.Unit, block []byte) (stamp metadata.UnitStamp, isValid bool) {
+	var stored storedStamp
+	_, err := binary.Decode(block, binary.BigEndian, &stored)
+	return stored.UnitStamp, err == nil && string(stored.Magic[:]) == stampMagic && stored.Incarnation == unit.Incarnation
+}
+
+// keepStamp advances the stamp of a third-party unit every flushRecordInterval.
+func (l *link) keepStamp(ctx context.Context) {
+	for wait.Sleep(ctx, flushRecordInterval) {
+		unit, isReady, _ := l.getUnit(l.id)
+		if unit.ThirdParty && isReady && unit.ZeroingCount > 0 && l.dataSession.Load() != nil && l.leader.GetClusterVersion() >= base.ClusterVersion3 {
+			l.logFailure(ctx, "cannot advance the stamp", l.advanceStamp(ctx))
+		}
+	}
+}
+
+// advanceStamp verifies the logical unit first, because a target can revert or remap it without ending a session.
+func (l *link) advanceStamp(ctx context.Context) error {
+	run := func(operation Operation) error { return l.RunUnsettled(ctx, operation) }
+	unit, err := l.reuseLog.begin(ctx, run)
+	if err != nil {
+		return err
+	}
+	defer l.reuseLog.end()
+	stamp := metadata.UnitStamp{Sequence: unit.ZeroingCount, Counter: unit.Stamp.Counter + 1}
+	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
+		session, err := sessions(ctx, unit.ID)
+		if err == nil {
+			err = verifyLogicalUnit(ctx, session, unit)
+		}
+		if err != nil {
+			return err
+		}
+		var list extentio.CommandList
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence), encodeStamp(unit, stamp))
+		list.AddFlush(unit.ID)
+		return sessions.Execute(ctx, list.Commands())
+	})
+	if errors.Is(err, errWrongDisk) {
+		l.rejectDisk(ctx, err)
+	}
+	if err == nil {
+		_, err = metastore.Propose(l.leader, metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp})
+	}
+	return err
+}

@@ -1,0 +1,73 @@
+package units
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/unit/unittest"
+)
+
+func TestOnlyACurrentLogIsAccepted(t *testing.T) {
+	unit := metadata.Unit{
+		UnitSpec:     metadata.UnitSpec{Size: 1 << 30, Incarnation: 7},
+		ZeroingCount: 5, OpenRecordCount: 1, OpenBatchCount: 2, Stamp: metadata.UnitStamp{Sequence: 5, Counter: 9},
+	}
+	newRecord := func(sequence uint64, batchNumber uint32) []byte {
+		record := reuseRecord{Sequence: sequence}.addRange(base.DeviceRange{End: base.BlockSize}, batchNumber)
+		record.Extension.Incarnation = unit.Incarnation
+		return record.encode()
+	}
+	newStamp := func(counter uint64) []byte {
+		return encodeStamp(unit, metadata.UnitStamp{Sequence: 5, Counter: counter})
+	}
+	for name, test := range map[string]struct {
+		lastSlot, nextSlot []byte
+		isCurrent          bool
+	}{
+		"current":               {newRecord(4, 1), newStamp(9), true},
+		"uncounted stamp":       {newRecord(4, 1), newStamp(10), true},
+		"uncounted torn record": {newRecord(4, 1), newRecord(5, 0)[:base.SectorSize], true},
+		"damaged record":        {newRecord(4, 1)[:base.SectorSize], newStamp(9), true},
+		"old stamp":             {newRecord(4, 1), newStamp(8), false},
+		"no stamp":              {newRecord(4, 1), nil, false},
+		"old batch":             {newRecord(4, 0), newStamp(9), false},
+		"empty":                 {},
+	} {
+		err := checkLogIsCurrent(unit, func(blocks base.DeviceRange) ([]byte, error) {
+			block := make([]byte, recordSize)
+			copy(block, map[uint64][]byte{4: test.lastSlot, 5: test.nextSlot}[(uint64(blocks.Start)-unit.Size)/recordSize])
+			return block, nil
+		})
+		if errors.Is(err, errWrongDisk) == test.isCurrent {
+			t.Errorf("%s: got error %v, expected isCurrent = %v", name, err, test.isCurrent)
+		}
+	}
+}
+
+func TestProbeFindsOneSectorOfData(t *testing.T) {
+	p := newTestProbe(t, unittest.StartStandalone(t).Settings.ISCSIAddress, 0, new(atomic.Uint64), nil)
+	p.identity.Incarnation = 1
+	for range 2 { // An interrupted addition can be repeated.
+		_, err := p.run(t.Context(), false)
+		require.NoError(t, err)
+	}
+	size, err := p.session.ReadCapacity(t.Context())
+	require.NoError(t, err)
+	if err := checkEmpty(t.Context(), p.session, size, time.Time{}); !strings.Contains(fmt.Sprint(err), "may hold data") {
+		t.Errorf("an unfinished scan returned %v, expected a refusal", err)
+	}
+	write := &initiator.Command{CDB: scsi.NewWrite(base.DeviceOffset(size/128*65).LBA(), 1), Output: []byte{base.SectorSize - 1: 1}}
+	require.NoError(t, p.session.ExecuteRetrying(t.Context(), write))
+	if _, err := p.run(t.Context(), false); !strings.Contains(fmt.Sprint(err), "holds data") {
+		t.Errorf("the probe returned %v, expected a refusal", err)
+	}
+}

@@ -1,0 +1,32 @@
+package units
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func TestMovesDelayZeroingByOneRecord(t *testing.T) {
+	state, now := metadata.NewState(), time.Now()
+	unit, err := metadata.Execute(state, metadata.Header{}, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit0", Size: 1 << 30}, Replicas: []metadata.Replica{{}}})
+	require.NoError(t, err)
+	_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now)}, metadata.RecordBackup{})
+	require.NoError(t, err)
+	for _, test := range []struct {
+		usedShare          burstShare
+		recordAge          time.Duration
+		expectedRangeCount int
+	}{{moveRecordShare, time.Second, 0}, {moveRecordShare, 3 * time.Minute, 1}, {overdueRecordShare, time.Hour, 0}} {
+		for ; hasRecordBudget(state, unit, test.usedShare, now.Add(2*time.Minute)); unit.ZeroingCount++ {
+			_, err = metadata.Execute(state, metadata.Header{}, metadata.MarkZeroed{Unit: unit.ID})
+			require.NoError(t, err)
+		}
+		z := zeroer{link: &link{}, recordTime: now.Add(-test.recordAge)}
+		if batch := z.planBatch(state, unit, []base.DeviceRange{{End: base.BlockSize}}); len(batch.Ranges) != test.expectedRangeCount {
+			t.Errorf("%+v: the batch has %d ranges", test, len(batch.Ranges))
+		}
+	}
+}
