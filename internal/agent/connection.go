@@ -79,9 +79,15 @@ func (c *connection) releaseSlots() {
 }
 
 // isOpen reports whether the client can still send requests.
-func (c *connection) isOpen() (isOpen bool) {
-	err := c.conn.Control(func(fd uintptr) { isOpen = !hasPollEvent(fd, unix.POLLRDHUP) })
-	return err == nil && isOpen
+func (c *connection) isOpen() bool { return !c.hasShutdownEvent(unix.POLLRDHUP) }
+
+// canReceiveReplies is isOpen, but stays true after the client's shutdown(SHUT_WR).
+func (c *connection) canReceiveReplies() bool { return !c.hasShutdownEvent(unix.POLLHUP) }
+
+// hasShutdownEvent reports whether the socket has the poll event, or the agent has closed it.
+func (c *connection) hasShutdownEvent(event int16) (hasEvent bool) {
+	err := c.conn.Control(func(fd uintptr) { hasEvent = hasPollEvent(fd, event) })
+	return err != nil || hasEvent
 }
 
 func (c *connection) ListNames(ctx context.Context) ([]string, error) {

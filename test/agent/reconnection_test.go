@@ -23,11 +23,16 @@ func encodeNBDRequest(command nbd.Command, offset uint64, length uint32, payload
 // exchangeRequest returns the dataLength bytes of a successful reply.
 func (e rawExport) exchangeRequest(t *testing.T, request []byte, dataLength int) []byte {
 	t.Helper()
-	const headerSize = 16
 	_, err := e.Write(request)
 	require.NoError(t, err)
+	return e.readReply(t, dataLength)
+}
+
+func (e rawExport) readReply(t *testing.T, dataLength int) []byte {
+	t.Helper()
+	const headerSize = 16
 	reply := make([]byte, headerSize+dataLength)
-	_, err = io.ReadFull(e, reply)
+	_, err := io.ReadFull(e, reply)
 	require.NoError(t, err)
 	if errno := binary.BigEndian.Uint32(reply[4:]); errno != 0 {
 		t.Fatalf("the request has failed with errno %d", errno)
@@ -84,5 +89,24 @@ func TestAgentWithAReadOnlyDataDirectoryResumesItsGuestsAndIsNotReady(t *testing
 	defer response.Body.Close()
 	if reason, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !bytes.Contains(reason, []byte("read-only")) {
 		t.Errorf("/readyz has status %d and the reason %q", response.StatusCode, reason)
+	}
+}
+
+func TestHalfClosedConnectionIsServedBesideAnother(t *testing.T) {
+	const sectorSize, commandDisconnect = 512, 2
+	_, agent := startTenantCluster(t)
+	first, err := openExport(t, agent.NBDSocket, imageName+"//guest")
+	require.NoError(t, err)
+	second, err := openExport(t, agent.NBDSocket, imageName+"//guest")
+	require.NoError(t, err)
+	expected := bytes.Repeat([]byte{2}, sectorSize)
+	require.NoError(t, agent.Pause()) // The half-close precedes the submission.
+	_, err = first.Write(slices.Concat(encodeNBDRequest(nbd.CommandWrite, 0, sectorSize, expected...), encodeNBDRequest(commandDisconnect, 0, 0)))
+	require.NoError(t, err)
+	require.NoError(t, first.Conn.(*net.UnixConn).CloseWrite())
+	require.NoError(t, agent.Resume())
+	first.readReply(t, 0)
+	if data := second.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, sectorSize), sectorSize); !bytes.Equal(data, expected) {
+		t.Errorf("sector 0 has pattern %d, expected 2", data[0])
 	}
 }
