@@ -8,7 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/vhostuser"
 )
 
-// stopRecord describes rings that have stopped in order, with every completed write saved, and have not started since.
+// stopRecord describes rings that have stopped in order, with every completed write saved or retained, and have not started since.
 type stopRecord struct {
 	vhostuser.RingState
 	// IsComplete means that the connection has outlasted the stop. Otherwise QEMU may have discarded a part of the dirty log.

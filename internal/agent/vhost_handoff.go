@@ -114,7 +114,8 @@ func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
 	return nil
 }
 
-// HandleStop syncs, because QEMU sends no flush when it stops a guest. After a failure the client still has the writes.
+// HandleStop syncs, because QEMU sends no flush when it stops a guest. The client keeps rejected writes, so the stop is
+// recorded without them: File.RecordHandoff and the admission of a destination each require a sync of their own.
 func (b *vhostBackend) HandleStop(kind vhostuser.StopKind, state vhostuser.RingState) {
 	b.lastStop = kind
 	if b.isOutdated {
@@ -125,7 +126,7 @@ func (b *vhostBackend) HandleStop(kind vhostuser.StopKind, state vhostuser.RingS
 		err = b.file.Sync(b.ctx)
 		_ = b.convertError(ignoreIfDone(b.ctx, err)) // It logs the error.
 	}
-	if err == nil && kind != vhostuser.StopUnordered && state.Fingerprint != vhostuser.UnknownFingerprint {
+	if (err == nil || errors.Is(err, client.ErrWriteRejected)) && kind != vhostuser.StopUnordered && state.Fingerprint != vhostuser.UnknownFingerprint {
 		b.disk.stop.saveRecord(stopRecord{state, kind == vhostuser.StopDisconnected})
 	}
 	b.disk.recordStop(kind)

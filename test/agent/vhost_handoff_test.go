@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/virtio"
 )
 
@@ -123,6 +124,32 @@ func TestVhostUserGuestPausedWithARequestMigratesAndIsRestored(t *testing.T) {
 		}
 		destination.resume()
 		guest = destination
+	}
+}
+
+func TestVhostUserGuestPausedOnAFullDiskContinuesOnceItsWritesAreSaved(t *testing.T) {
+	for name, isMigration := range map[string]bool{"restore": false, "migration": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &guestScenario{testcluster.Start(t, testcluster.Options{UnitCount: 1, AgentCount: 2}), t, "raw"}
+			s.CreateImage(imageName, 64*config.MiB)
+			copyToExport(t, writeBootDisk(t, "raw"), formatURL(s.Agents[0], imageName))
+			guest, faults := s.bootVhostGuest(), control.FaultClient{MetricsURL: s.Units[0].MetricsURL}
+			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
+			s.waitForLog(0, "request failed")
+			guest.execute("stop", nil)
+			launchMachine(t, s.describeVhostMachine(1, incomingArguments...)).requireFailedStart(vhostRefusalMessage)
+			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
+			if isMigration {
+				destination := startMachine(t, s.describeVhostMachine(1, incomingArguments...))
+				guest.migrateTo(destination)
+				destination.resume()
+			} else {
+				restoreArguments := guest.saveMemory()
+				guest.kill()
+				s.restoreVhostGuest(1, restoreArguments).resume()
+			}
+		})
 	}
 }
 
