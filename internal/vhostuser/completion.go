@@ -13,7 +13,7 @@ const noSpaceRetryInterval = 500 * time.Millisecond
 func (q *queue) completeRequest(r *request, errno syscall.Errno) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.budget.releaseBytes(r.getTransferBytes())
+	q.budget.releaseBytes(r.getBudgetBytes())
 	q.accessMemory(func() { q.deliverResult(r, errno) })
 	q.activeCount--
 	q.checkDrained()

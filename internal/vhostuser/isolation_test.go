@@ -41,8 +41,10 @@ func TestDirtyLogOmitsBuffersThatARequestCannotWrite(t *testing.T) {
 	}
 }
 
-func TestDeviceGetsABoundedNumberOfBytes(t *testing.T) {
-	const regionAddress = 1 << 30
+const regionAddress = 1 << 30
+
+// startGuestWithLargeWrites stores writes of maxTransferBytes from regionAddress at heads 0 to 3.
+func startGuestWithLargeWrites(t *testing.T) *testGuest {
 	g := startGuest(t)
 	file, _ := createMemoryFile(t, maxTransferBytes, true)
 	g.callBackend(protocol.SetMemoryTable, []int{g.memoryFile, file}, protocol.MemoryTableHeader{RegionCount: 2},
@@ -53,6 +55,21 @@ func TestDeviceGetsABoundedNumberOfBytes(t *testing.T) {
 	}
 	g.backend.size.Store(2 * maxTransferBytes)
 	g.session.UpdateSize()
+	return g
+}
+
+func TestReadPassesLargePendingWrites(t *testing.T) {
+	g := startGuestWithLargeWrites(t)
+	g.storeRequest(3, virtio.BlockRead, 3, newWritable(dataAddress, 512))
+	g.publishHeads(0, 1, 2, 3)
+	for _, request := range g.receiveWrites(0, 1, 2, 3) {
+		completeRequest(request)
+	}
+	g.waitForUsedIndex(4)
+}
+
+func TestDeviceGetsABoundedNumberOfBytes(t *testing.T) {
+	g := startGuestWithLargeWrites(t)
 	g.storeRequest(0, virtio.BlockRead, 0, newWritable(regionAddress, maxTransferBytes))
 	g.storeRequest(1, virtio.BlockRead, 1, newWritable(regionAddress, maxTransferBytes))
 	g.publishHeads(0, 1, 2, 3)

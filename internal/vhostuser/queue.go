@@ -50,7 +50,7 @@ type queue struct {
 
 	// Used only by handleKick.
 	batch []*block.Request
-	// batchBytes counts the readable buffers of batch, and batchTransferBytes its data in both directions.
+	// batchBytes counts the readable buffers of batch, and batchTransferBytes its charge to budget.
 	batchBytes, batchTransferBytes int64
 
 	mutex sync.Mutex
@@ -233,12 +233,11 @@ func (q *queue) takeRequest(next inflightRequest) error {
 }
 
 func (q *queue) addToBatch(r *request) {
-	transferBytes := r.getTransferBytes()
-	if q.hasHugePages && transferBytes > 0 {
+	if q.hasHugePages && r.getTransferBytes() > 0 {
 		r.acquireBounceBuffer()
 	}
 	q.batch = append(q.batch, &r.operation)
-	q.batchBytes, q.batchTransferBytes = q.batchBytes+r.chain.readableBytes, q.batchTransferBytes+transferBytes
+	q.batchBytes, q.batchTransferBytes = q.batchBytes+r.chain.readableBytes, q.batchTransferBytes+r.getBudgetBytes()
 }
 
 // updateSettings applies to every request that is published afterwards.

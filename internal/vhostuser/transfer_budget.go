@@ -4,18 +4,28 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/eventloop"
 )
 
 // maxActiveBytes keeps one guest from filling the queue to a unit, which all images of a host share.
 const maxActiveBytes = 2 * maxTransferBytes
 
-// transferBudget counts the data of the reads and writes that the queues of one session have submitted.
+// transferBudget counts the getBudgetBytes of the requests that the queues of one session have submitted.
 type transferBudget struct {
 	activeBytes atomic.Int64
 
 	mutex   sync.Mutex
 	waiters map[*eventloop.Watch]struct{}
+}
+
+// getBudgetBytes returns 0 for a write without a bounce buffer. A write may wait for a server, and
+// reaches a unit only through the client's retention log, which has its own limit.
+func (r *request) getBudgetBytes() int64 {
+	if r.operation.Operation == block.Write && !r.queue.hasHugePages {
+		return 0
+	}
+	return r.getTransferBytes()
 }
 
 // hasCapacity reports whether another request may follow unchargedBytes.
