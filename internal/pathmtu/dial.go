@@ -92,6 +92,9 @@ func dialAndProbe(ctx context.Context, network, address string) (conn net.Conn, 
 	if info.Snd_mss <= maxProbeBytes {
 		limit, err = findSegmentLimit(ctx, conn.RemoteAddr().String(), int(info.Snd_mss), time.Duration(info.Rtt)*time.Microsecond)
 	}
+	if limit == 0 && err == nil {
+		err = ctx.Err() // A cancelled probe proves nothing.
+	}
 	if limit != 0 || err != nil {
 		conn.Close()
 		return nil, limit, err
