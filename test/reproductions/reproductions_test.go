@@ -47,6 +47,14 @@ func TestScripts(t *testing.T) {
 			t.Errorf("the attempts %q, expected a reproduction; if the bug is fixed, remove it from open_bugs.txt and from the README", outcomes)
 		})
 	}
+	for _, name := range readScriptNames(t, "open_races.txt") {
+		t.Run("race/"+name, func(t *testing.T) {
+			t.Parallel()
+			if result := runScript(t, name); result == outcomeBroken {
+				t.Errorf("the script %s", result)
+			}
+		})
+	}
 	for _, name := range readScriptNames(t, "fixed_bugs.txt") {
 		t.Run("fixed/"+name, func(t *testing.T) {
 			t.Parallel()
