@@ -74,15 +74,23 @@ func (s *State) ListProtectedBackups(now time.Time) []Backup {
 type RecordBackup struct{}
 
 func (RecordBackup) apply(s *State) (None, error) {
-	backup := Backup{Time: s.now}
-	if s.GetClusterVersion() >= base.ClusterVersion3 {
-		backup.AgeLimit = BackupAgingInterval
-	}
 	for _, unit := range s.units.Values() {
 		if unit.HasUndatedRecords() {
 			unit.OpenRecordCount = 0
 		}
 		s.units.Set(unit.ID, unit)
+	}
+	s.protectLogPositions()
+	return None{}, nil
+}
+
+// protectLogPositions adds a Backup for the present state, unless a recent one stands for it.
+func (s *State) protectLogPositions() {
+	backup := Backup{Time: s.now}
+	if s.GetClusterVersion() >= base.ClusterVersion3 {
+		backup.AgeLimit = BackupAgingInterval
+	}
+	for _, unit := range s.units.Values() {
 		backup.Positions = append(backup.Positions, LogPosition{unit.ID, unit.ZeroingCount})
 	}
 	isRepresented := false
@@ -96,5 +104,4 @@ func (RecordBackup) apply(s *State) (None, error) {
 	if !isRepresented {
 		s.backups.Set(backup.Time, backup)
 	}
-	return None{}, nil
 }

@@ -1,6 +1,11 @@
 package metadata
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // HasLostHome reports whether file waits for a home unit that holds none of its data.
 func (s *State) HasLostHome(file File) bool {
@@ -10,9 +15,11 @@ func (s *State) HasLostHome(file File) bool {
 }
 
 // LeaveLostHome gives a file another home if HasLostHome. Every live layout
-// conflicts. A revoked one no longer waits for the old home, where it can write nothing.
+// conflicts. So does a revoked one until the old home has preempted its key, because that unit validates reads of holes.
 type LeaveLostHome struct {
 	File base.FileID
+	// IsUnitRemoval says that the operator gives up the old home, so no fence waits for it.
+	IsUnitRemoval bool
 }
 
 var _ Command[None] = LeaveLostHome{}
@@ -25,6 +32,11 @@ func (c LeaveLostHome) apply(s *State) (None, error) {
 	err = s.checkNoLiveLayouts(c.File)
 	if err != nil {
 		return None{}, err
+	}
+	for _, fence := range s.fences.Values() {
+		if _, hasLayout := s.layouts.Get(c.File, fence.Key); hasLayout && !c.IsUnitRemoval && slices.Contains(fence.PendingUnits, file.HomeUnit) {
+			return None{}, fmt.Errorf("%w: the home unit has not fenced host %q; start that unit, or stop it permanently and run 'fencefs unit remove'", ErrUnitUnavailable, fence.Host)
+		}
 	}
 	candidates := s.usage.Keys(c.File)
 	if unit, err := s.selectHomeUnit(); err == nil && unit.ID != file.HomeUnit {

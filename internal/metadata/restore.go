@@ -76,6 +76,9 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	if err != nil {
 		return RestoreReport{}, err
 	}
+	if s.GetClusterVersion() >= base.ClusterVersion3 {
+		s.protectLogPositions() // No RecordBackup precedes the backup of a single server.
+	}
 	err = s.restoreUnits(input.Units, storage.followedFiles)
 	s.advanceIdentifiers(input.HighestKey)
 	report := storage.buildReport()

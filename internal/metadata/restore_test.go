@@ -404,7 +404,9 @@ func TestRevokedLayoutDoesNotWaitForTheHomeThatItsFileHasLeft(t *testing.T) {
 	requireEqual(f, "whether a live layout conflicts", err != nil, true)
 	mustApply(f, BeginFence{Key: client.Key})
 	mustApply(f, ConfirmFence{Unit: 3 - home, Keys: []base.Key{client.Key}})
-	mustApply(f, LeaveLostHome{File: file})
+	_, err = tryApply(f, LeaveLostHome{File: file})
+	requireEqual(f, "whether a relocation waits for the fence on the home unit", err != nil, true)
+	mustApply(f, LeaveLostHome{File: file, IsUnitRemoval: true})
 	requireEqual(f, "layout count", f.layouts.Len(), 0)
 	mustApply(f, RemoveUnit{Unit: home})
 }

@@ -83,6 +83,7 @@ func (u *unit) getStatus() control.Status {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
 	status.Mirror.IsResynchronizing, status.Mirror.PeerName = u.state.IsResynchronizing, u.state.PeerName
+	status.Mirror.PeerAddress = u.state.PeerAddress
 	status.Mirror.IsProvenCurrent = u.acknowledgedCounter.Load() != 0
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())

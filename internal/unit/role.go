@@ -99,6 +99,7 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	u.assignment, u.reconciledTerm = assignment, 0
 	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch)
 	u.state.Epoch, u.state.IsSecondary, u.state.PeerName = assignment.Epoch, assignment.IsSecondary, assignment.Peer.Name
+	u.state.PeerAddress = assignment.Peer.ControlAddress
 	if u.state.IsResynchronizing || !assignment.IsSecondary {
 		u.state.MissingCounter = 0 // A resynchronization raises the store's counter before it has copied the data.
 	}

@@ -61,6 +61,8 @@ type durableState struct {
 	IsSecondary bool          `json:"is_secondary,omitempty"` // In Epoch.
 	// PeerName is the other replica in Epoch, if there is one. Releases up to 0.3.0~pre1 did not write it.
 	PeerName string `json:"peer_name,omitempty"`
+	// PeerAddress is the control address of PeerName.
+	PeerAddress string `json:"peer_address,omitempty"`
 	// IsResynchronizing is set from a secondary's assignment to Epoch until its primary has synchronized it.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
 	// RollbackEvidence is set once the data is known to be old.

@@ -236,7 +236,7 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 	if err != nil {
 		return progress, admin.NewNotFoundError("unit", request.Unit)
 	}
-	err = l.leaveLostHomes(ctx, file.ID)
+	err = l.leaveLostHomes(ctx, false, file.ID)
 	if err != nil {
 		return progress, err
 	}

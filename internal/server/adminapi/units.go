@@ -103,7 +103,7 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 		return admin.NewNotFoundError("unit", request.Name)
 	}
 	if len(l.state.ListUnitPaths(unit.ID)) == 0 {
-		err = l.leaveLostHomes(ctx, l.state.ListUnitFiles(unit.ID)...)
+		err = l.leaveLostHomes(ctx, true, l.state.ListUnitFiles(unit.ID)...)
 	}
 	if err != nil {
 		return err
@@ -112,9 +112,9 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 }
 
 // leaveLostHomes gives another home to each of the files that waits for a unit without any of its data.
-func (l leader) leaveLostHomes(ctx context.Context, ids ...base.FileID) error {
+func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...base.FileID) error {
 	for _, id := range ids {
-		command := metadata.LeaveLostHome{File: id}
+		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval}
 		if file, _ := l.state.GetFile(id); l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
 			_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "change of the home unit", id, command)
 			if err != nil {

@@ -175,7 +175,7 @@ func (d *replicatedDevice) listRisks() (risks []Risk) {
 	}
 	// Nothing tells a replica that it has been removed.
 	peerName := d.newest.status.Mirror.PeerName
-	if peerName != "" && !isUnreplacedPrimary(d.newest.status.Mirror) && !slices.ContainsFunc(d.replicas, func(r *surveyedReplica) bool { return r.Name == peerName }) {
+	if peerName != "" && !isUnreplacedPrimary(d.newest.status.Mirror) && !slices.ContainsFunc(d.replicas, d.isPeerOfNewest) {
 		cause := fmt.Sprintf("replica %s may have replaced %s; restore with a server configuration that lists the unit's present replicas", peerName, d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
@@ -186,6 +186,13 @@ func (d *replicatedDevice) listRisks() (risks []Risk) {
 		}
 	}
 	return risks
+}
+
+// isPeerOfNewest reports whether r is the last peer of the newest replica. A removed
+// replica can have the name of that peer, but then has another address and an older epoch.
+func (d *replicatedDevice) isPeerOfNewest(r *surveyedReplica) bool {
+	newest := d.newest.status.Mirror
+	return r.Name == newest.PeerName && (r.ControlAddress == newest.PeerAddress || r.status != nil && r.status.Mirror.Epoch >= newest.Epoch)
 }
 
 // isUnreplacedPrimary reports the states that a primary leaves when another replica replaces it.

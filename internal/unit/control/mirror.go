@@ -47,6 +47,8 @@ type MirrorStatus struct {
 	WasSecondary bool `json:"was_secondary"`
 	// PeerName is the other replica in Epoch, if there is one; it survives a restart too.
 	PeerName string `json:"peer_name,omitempty"`
+	// PeerAddress is the control address of PeerName, if the replica has stored it.
+	PeerAddress string `json:"peer_address,omitempty"`
 	// LocalFlushCounter is durable on this replica, but possibly not on its peer.
 	LocalFlushCounter base.FlushCounter `json:"local_flush_counter"`
 	// IsProvenCurrent says that the runtime directory shows the disk to hold every flush that it acknowledged.
