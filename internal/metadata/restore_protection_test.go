@@ -7,5 +7,5 @@ func TestRestoreProtectsAnUnrecordedBackup(t *testing.T) {
 	if _, err := f.PrepareRestore(f.newRestoreInput(nil)); err != nil {
 		t.Fatal(err)
 	}
-	requireEqual(f, "protected backup count", len(f.ListProtectedBackups(f.State.now.Time())), 1)
+	requireEqual(f, "protected backup count", len(f.ListProtectedBackups(f.now.Time())), 1)
 }

@@ -450,3 +450,19 @@ func TestRestoreNamesTheSuccessorOfARemovedReplica(t *testing.T) {
 	o.GetLeader()
 	requireImageContents(t, o.CLI, "vm1", data)
 }
+
+func TestHostRemovalOutlastsTheUnitThatRecordedIt(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o.RunCLI("unit", "drain", "unit1")
+	o.RunCLI("unit", "remove", "unit1")
+	o.eraseNodes(o.Units[1])
+	o.importImage("vm1", "unit0", generateData(1, mebibyte))
+	o.takeBackup()
+	o.RunCLI("host", "remove", "host0", "--allow-unknown")
+	o.rebootNodes(o.Units[1])
+	o.RunCLI("unit", "add", "unit1")
+	o.RunCLI("unit", "drain", "unit0")
+	o.RunCLI("unit", "remove", "unit0")
+	o.eraseNodes(o.Servers[0], o.Units[0])
+	requireText(t, o.RunCLI(o.newRestoreCommand()...), "Host host0 was removed after the backup")
+}

@@ -34,7 +34,19 @@ func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
 		}
 	}
 	_, err := metastore.Propose(m.leader, metadata.RemoveUnit{Unit: unit.ID})
-	return err
+	if err != nil {
+		return err
+	}
+	// The unit may have had the only record of a host's removal.
+	for _, host := range m.leader.Clone().ListHosts() {
+		if host.Removed {
+			err = m.RecordHostRemoval(ctx, host.Name)
+		}
+		if err != nil {
+			return fmt.Errorf("unit %q is removed, but 'fencefs host remove' must be repeated: %w", unit.Name, err)
+		}
+	}
+	return nil
 }
 
 // removalTimeout covers a zeroing batch, behind which the record of a unit's removal waits.
