@@ -34,4 +34,4 @@ Refusing the host until it reboots would break the promise that a revoked image 
 by its arguments: both use CLAIM_FH.
 
 One case remains, from reading the source. After any OPEN has failed with NFS4ERR_INVAL, Linux stops using CLAIM_FH on that mount. If such a host also loses
-its whole client, its recovery by name ends the claim.
+its whole client, its recovery by name ends the claim. It was [fixed later](bug-invalid-name-lets-revoked-host-write.md).

@@ -35,6 +35,8 @@ type GetLayout struct {
 	// PageSize is the power of two in which a stock client transfers data, and to which
 	// Required is aligned. Without it, only the restrictions of cluster version 1 apply.
 	PageSize uint64 `since:"2"`
+	// ExpectedLayout, if set, is the layout whose stateid a stock client has presented, or 0 for another kind of stateid.
+	ExpectedLayout *StateNumber `since:"3"`
 }
 
 // Grant is a granted layout.

@@ -19,6 +19,8 @@ func (s *State) checkStockGrant(c GetLayout) error {
 		return nil
 	}
 	file, err := s.getRegularFile(c.File)
+	layout, _ := s.FindLayout(c.Client, c.File)
+	isOtherLayout := c.ExpectedLayout != nil && *c.ExpectedLayout != layout.StateID.Number
 	switch host, _ := s.hosts.Get(client.Host); {
 	case err != nil:
 		return err
@@ -28,6 +30,10 @@ func (s *State) checkStockGrant(c GetLayout) error {
 		return fmt.Errorf("%w: host %q has no initiator name", ErrLayoutUnavailable, host.Name)
 	case s.isInitiatorTaken(client):
 		return fmt.Errorf("%w: another client uses the initiator of host %q", ErrLayoutUnavailable, host.Name)
+	case isOtherLayout && *c.ExpectedLayout != 0:
+		return fmt.Errorf("%w: layout %d has ended", ErrBadStateID, *c.ExpectedLayout)
+	case isOtherLayout:
+		return fmt.Errorf("%w: another inode of the client may hold layout %d", ErrBadLayout, layout.StateID.Number)
 	case c.Mode == base.IOModeReadWrite && s.hasMediatedOpen(client.ID, c.File):
 		return fmt.Errorf("%w: the client locks a file that it writes through its page cache", ErrBadLayout)
 	case c.Mode == base.IOModeRead && !s.isCommitted(c.File, c.Required):

@@ -1,6 +1,10 @@
 package metadata
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // Under a layout, Linux ends a read at the file size that it has cached, and pads a write
 // that reaches that size to a whole page. Neither a lock nor a layout refreshes the size.
@@ -14,12 +18,13 @@ func (s *State) trackCachedSizes(next File) {
 	if previous.Size == next.Size || s.GetClusterVersion() < base.ClusterVersion3 {
 		return
 	}
+	isRequesterCurrent := !s.hasMultipleSuperblocks(s.requestingClient, next.ID)
 	for _, open := range s.opens.Values(next.ID) {
 		client, _ := s.clients.Get(open.Client)
 		switch {
 		case open.OutdatedSize != nil && next.Size < *open.OutdatedSize:
 			open.OutdatedSize = new(next.Size)
-		case open.OutdatedSize == nil && next.Size > previous.Size && client.Stock && client.ID != s.requestingClient:
+		case open.OutdatedSize == nil && next.Size > previous.Size && client.Stock && (client.ID != s.requestingClient || !isRequesterCurrent):
 			open.OutdatedSize = new(previous.Size)
 		default:
 			continue
@@ -30,6 +35,9 @@ func (s *State) trackCachedSizes(next File) {
 
 // clearOutdatedSize follows a SETATTR in which client has chosen the size of file.
 func (s *State) clearOutdatedSize(client base.ClientID, file base.FileID) {
+	if s.hasMultipleSuperblocks(client, file) {
+		return
+	}
 	for _, open := range s.opens.Values(file) {
 		if open.Client == client && open.OutdatedSize != nil {
 			open.OutdatedSize = nil
@@ -47,4 +55,25 @@ func (s *State) getMinCachedSize(client base.ClientID, file File) uint64 {
 		}
 	}
 	return size
+}
+
+// A Linux open-owner starts with linuxOwnerPrefix and the 32-bit device number of its superblock.
+const (
+	linuxOwnerPrefix   = "open id:"
+	superblockIDLength = len(linuxOwnerPrefix) + 4
+)
+
+// hasMultipleSuperblocks reports whether client has file open through mounts that cache its size separately.
+func (s *State) hasMultipleSuperblocks(client base.ClientID, file base.FileID) bool {
+	var superblockID string
+	for _, open := range s.opens.Scan(file) {
+		if open.Client != client || len(open.Owner) < superblockIDLength || !strings.HasPrefix(open.Owner, linuxOwnerPrefix) {
+			continue
+		}
+		if !strings.HasPrefix(open.Owner, superblockID) {
+			return true
+		}
+		superblockID = open.Owner[:superblockIDLength]
+	}
+	return false
 }

@@ -46,8 +46,17 @@ func (c *Coordinator) AcceptReturn(ctx context.Context, request metadata.Request
 // recallUnusedLayout recalls a layout that still has stateID, so that deferred returns do not accumulate.
 func (c *Coordinator) recallUnusedLayout(client base.ClientID, id base.FileID, stateID metadata.StateID) {
 	if layout, _ := c.findLayout(client, id); layout.StateID == stateID {
-		c.updateContention(id, func(file *contention) { c.startRecall(file, metadata.Conflict{Layout: layout}) })
+		c.StartLayoutRecall(layout)
 	}
+}
+
+// StartLayoutRecall recalls all of a stock client's layout. It returns false if a recall is already outstanding.
+func (c *Coordinator) StartLayoutRecall(layout metadata.Layout) bool {
+	if c.hasRecall(layout.Client, layout.File, base.WholeFile()) {
+		return false
+	}
+	c.updateContention(layout.File, func(file *contention) { c.startRecall(file, metadata.Conflict{Layout: layout}) })
+	return true
 }
 
 // deferReturn advances the stateid of layout past the returned one. It also stops

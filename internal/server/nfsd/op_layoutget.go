@@ -90,6 +90,7 @@ func (c *compound) grantLayout(arguments *nfsv4.Layoutget4args) error {
 	if err := c.renewStockKey(); err != nil {
 		return err
 	}
+	c.restrictLayoutToInode(presented, &command)
 	c.noteLayoutRequest()
 	grant, err := c.coordinator.GetLayout(c.session.lifetime, c.getRequestID(), command)
 	if err != nil {

@@ -133,6 +133,10 @@ func withArguments[A any, P interface {
 			c.arguments.Fixed(int(size))
 			return handle(c, arguments)
 		case strings.Contains(err.Error(), "UTF-8"): // RFC 8881 §14.5. The library does not export this error.
+			if _, isOpen := any(arguments).(*nfsv4.Open4args); isOpen {
+				// After NFS4ERR_INVAL, Linux stops sending CLAIM_FH, which identifies the recovery of a lost open.
+				return errors.Join(metadata.ErrBadName, err)
+			}
 			return errors.Join(metadata.ErrInvalid, err)
 		default:
 			return errors.Join(xdr.ErrMalformed, err)

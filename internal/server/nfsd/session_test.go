@@ -171,6 +171,7 @@ func TestMalformedCompounds(t *testing.T) {
 		{1, []nfsv4.NfsArgop4{newExchangeID("a", nfsv4.EXCHGID4_FLAG_SUPP_FENCE_OPS)}, nfsv4.NFS4ERR_INVAL},
 		{2, []nfsv4.NfsArgop4{newExchangeID("a", nfsv4.EXCHGID4_FLAG_SUPP_FENCE_OPS)}, nfsv4.NFS4_OK},
 		{2, c.newRequest(newCreateDirectory("LATIN")), nfsv4.NFS4ERR_INVAL},
+		{2, c.newRequest(newOpen("LATIN", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{})), nfsv4.NFS4ERR_BADNAME},
 	} {
 		arguments, err := nfs.Marshal(&nfsv4.Compound4args{Minorversion: test.minorVersion, Argarray: test.requests})
 		require.NoError(t, err)

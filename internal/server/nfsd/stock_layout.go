@@ -1,6 +1,7 @@
 package nfsd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -43,6 +44,41 @@ func (c *compound) adjustStockRequest(state *metadata.State, file metadata.File,
 		return fmt.Errorf("%w: offset %d is beyond the last whole page", metadata.ErrBadLayout, command.Required.Start)
 	}
 	return nil
+}
+
+// restrictLayoutToInode keeps two inodes of a stock client from sharing a layout. Linux has an inode of a file
+// in each superblock, and a recall reaches only one. An inode without a layout presents an open or lock
+// stateid, so an existing layout is recalled first. If that takes too long, command fails with ErrBadLayout.
+//
+// It must precede noteLayoutRequest, because Linux delays a recall that refers to a pending request.
+func (c *compound) restrictLayoutToInode(presented metadata.StateInfo, command *metadata.GetLayout) {
+	if !c.client.Stock {
+		return
+	}
+	var isSupported, isRefused bool
+	var layout metadata.Layout
+	c.coordinator.View(func(state *metadata.State) {
+		isSupported = state.GetClusterVersion() >= base.ClusterVersion3
+		err := state.CheckGetLayout(*command)
+		isRefused = errors.Is(err, metadata.ErrBadLayout) || errors.Is(err, metadata.ErrLayoutUnavailable)
+		layout, _ = state.FindLayout(c.client.ID, command.File)
+	})
+	if !isSupported {
+		return
+	}
+	if presented.Kind == metadata.KindLayout {
+		command.ExpectedLayout = new(presented.Current.Number)
+		return
+	}
+	command.ExpectedLayout = new(metadata.StateNumber)
+	if layout.StateID.Number == 0 || isRefused || !c.coordinator.StartLayoutRecall(layout) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.session.lifetime, callbackTimeout)
+	defer cancel()
+	pollUntil(ctx.Done(), returnPollInterval, func() bool {
+		return c.findLayout(c.client.ID, command.File).StateID.Number != layout.StateID.Number
+	})
 }
 
 // renewStockKey gives a new key to a stock client that lost neither a layout nor a lock with its last one.

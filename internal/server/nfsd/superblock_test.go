@@ -1,0 +1,42 @@
+package nfsd
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// openInSuperblock opens "file" with the open-owner that Linux sends for the superblock with deviceNumber.
+func (c *testClient) openInSuperblock(deviceNumber byte) nfsv4.Stateid4 {
+	request := newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}).(*nfsv4.NfsArgop4_OP_OPEN)
+	request.Opopen.Owner.Owner = append([]byte("open id:"), 0, 0, 0, deviceNumber)
+	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(request)).Opopen.(*nfsv4.Open4res_NFS4_OK).Resok4.Stateid
+}
+
+func TestAppendOutdatesTheSizeInAnotherSuperblock(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	first, second := c.openInSuperblock(1), c.openInSuperblock(2)
+	c.run(file, newWrite(second, 0, strings.Repeat("b", 2*base.BlockSize)))
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(first, nil))
+	c.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 3*base.BlockSize), newClose(second))
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(first, nil))
+	c.run(file, newClose(first))
+	c.run(file, newLayoutGet(c.openInSuperblock(1), nil))
+}
+
+func TestSuperblocksDoNotShareALayout(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	_, grant := c.acquireLayout()
+	second := c.openInSuperblock(2)
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(second, nil))
+	<-c.callbacks
+	c.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	mount(t, address).run(file, newWrite(anonymousStateID, 0, "a")) // It waits for the end of the recall.
+	c.run(file, newLayoutGet(second, nil))
+	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
+}
