@@ -384,6 +384,11 @@ func (m *viewModel) openUser(t *rapid.T) {
 		t.Skip("a silent host opens nothing")
 	}
 	command := m.newOpen(hostIndex, rapid.SampledFrom([]Intent{{}, guestIntent, incomingIntent}).Draw(t, "intent"), answers)
+	if errors.Is(m.CheckOpenAttachment(command), ErrNoHandoff) {
+		holder, _ := m.FindAttachment(m.image, m.GetOwnership(m.image).Writer)
+		requireEqual(m.fixture, "the refused opener continues a guest that a tool has displaced", command.Intent == incomingIntent && holder.Kind == UserTool, true)
+		return
+	}
 	m.users = append(m.users, &modelUser{Requester: Requester{Client: command.Client, Attachment: mustApply(m.fixture, command).ID}, hostIndex: hostIndex})
 	requireEqual(m.fixture, "live members remain", len(m.askMembers().Live) >= len(answers.Live), true)
 }
