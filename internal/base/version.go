@@ -11,8 +11,10 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 is that of release 0.3.0~pre2.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 is that of release 0.3.0~pre3.
+	ClusterVersion4 ClusterVersion = 4
 	// NewestClusterVersion is the highest version that this release supports.
-	NewestClusterVersion = ClusterVersion3
+	NewestClusterVersion = ClusterVersion4
 )
 
 // OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.

@@ -13,7 +13,7 @@ import (
 
 func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 	t.Parallel()
-	for release, version := range map[string]base.ClusterVersion{"0.2.0": base.ClusterVersion1, "0.3.0~pre1": base.ClusterVersion2} {
+	for release, version := range map[string]base.ClusterVersion{"0.2.0": base.ClusterVersion1, "0.3.0~pre1": base.ClusterVersion2, "0.3.0~pre2": base.ClusterVersion3} {
 		t.Run(release, func(t *testing.T) { runRollingUpgrades(t, buildRelease(t, release), version) })
 	}
 }
