@@ -141,3 +141,92 @@ func TestUnitStartsWithAFlippedBitInItsState(t *testing.T) {
 	requireError(t, logIn(t, u, 1).Register(t.Context(), 1), scsi.ErrReservationConflict)
 	registerKey(t, u, 2).requireBlocks(0, 1, 1)
 }
+
+func crashProcess(t *testing.T, process *unittest.Process) {
+	require.NoError(t, process.Faults.CutPower(t.Context(), 1))
+	process.Stop()
+}
+
+func TestDamagedTableOfACrashedPrimaryIsRepaired(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	primary := u.Processes[0]
+	registerKey(t, u, 1).saveBlocks(0, 300, 1)
+	u.Processes[1].Stop()
+	for blockIndex := range 2 {
+		u.Converge()
+		logIn(t, u, 1).saveBlocks(blockIndex, 1, 2)
+		crashProcess(t, primary)
+		primary.Start()
+	}
+	zeroSector(t, primary, "index", base.BlockSize)
+	u.Processes[1].Start()
+	failOver(u)
+	reader := logIn(t, u, 1)
+	reader.requireBlocks(2, 298, 1)
+	for blockIndex := range 2 {
+		requireError(t, reader.runCommand(newRead(blockIndex, 1)), scsi.SenseUnrecoveredReadError.Err())
+	}
+}
+
+func TestPeerThatLacksAFlushIsUsedForRepairsUnlessItIsOld(t *testing.T) {
+	for _, witness := range []string{"None", "Leader", "RuntimeDirectory"} {
+		t.Run(witness, func(t *testing.T) {
+			u := unittest.StartUnit(t, 2)
+			primary, secondary := u.Processes[0], u.Processes[1]
+			registerKey(t, u, 1).saveBlocks(0, 2, 1)
+			u.Request.Identity.MinimumFlushCounter = u.GetStatus(0).FlushCounter
+			restoreDisk := func(bool) { secondary.Start() }
+			if witness == "None" { // The flush is never acknowledged.
+				host := logIn(t, u, 1)
+				partitionMirror(t, primary)
+				host.startCommand(newFlush())
+				testcluster.WaitUntil(t, "the primary is ahead", func() bool {
+					return u.GetStatus(0).Mirror.LocalFlushCounter > u.Request.Identity.MinimumFlushCounter
+				})
+			} else {
+				restoreDisk = backUpDisk(t, secondary)
+				waitUntilBlocked(t, u)
+				u.Converge()
+				logIn(t, u, 1).saveBlocks(0, 2, 2)
+			}
+			if witness == "Leader" {
+				u.Request.Identity.MinimumFlushCounter = u.GetStatus(0).FlushCounter
+			}
+			crashProcess(t, primary)
+			zeroSector(t, primary, "index", base.BlockSize)
+			secondary.Stop()
+			primary.Start()
+			u.Converge()
+			restoreDisk(witness == "Leader")
+			u.Converge()
+			if reader := logIn(t, u, 1); witness == "None" {
+				reader.requireBlocks(0, 2, 1)
+			} else {
+				requireError(t, reader.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
+			}
+		})
+	}
+}
+
+func TestPartlyResynchronizedEmptyPeerIsNotUsedForRepairs(t *testing.T) {
+	const blockCount = 8192
+	u := unittest.StartUnit(t, 2)
+	primary, secondary := u.Processes[0], u.Processes[1]
+	registerKey(t, u, 1).saveBlocks(0, blockCount, 1)
+	secondary.Stop()
+	u.Converge()
+	primary.Stop()
+	defaultRate := primary.Settings.ResyncRate
+	primary.Settings.ResyncRate = 128 << 10
+	primary.Start()
+	u.Converge()
+	wipeDisk(t, secondary)
+	require.NoError(t, u.Reconcile(1))
+	testcluster.WaitUntil(t, "the secondary has a flush counter", func() bool { return u.GetStatus(1).Mirror.LocalFlushCounter > 0 })
+	crashProcess(t, primary)
+	zeroSector(t, primary, "index", base.BlockSize+8*blockCount-base.SectorSize)
+	primary.Settings.ResyncRate = defaultRate
+	primary.Start()
+	u.Converge()
+	requireError(t, logIn(t, u, 1).runCommand(newRead(blockCount-1, 1)), scsi.SenseUnrecoveredReadError.Err())
+}

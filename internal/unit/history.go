@@ -60,6 +60,7 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 	u.mutex.Lock()
 	u.state.History, u.lastStamp, u.state.Shared.Mark = stamp.History, stamp, base.Mark{}
 	u.state.Shared.Keys = admission.State{Term: stamp.Term, Watermark: request.Watermark}
+	u.state.SynchronizedEpoch = 0 // The new history has lost the witnesses of the last flushes.
 	u.initiators, u.writableRanges, u.identityError = nil, nil, ""
 	u.mutex.Unlock()
 	return u.saveState()

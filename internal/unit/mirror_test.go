@@ -21,8 +21,8 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
-func setMirrorPartition(t *testing.T, process *unittest.Process, isHeld bool) {
-	require.NoError(t, netfault.SetHeld(t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, isHeld))
+func partitionMirror(t *testing.T, process *unittest.Process) {
+	require.NoError(t, netfault.SetHeld(t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, true))
 }
 
 func waitUntilBlocked(t *testing.T, u *unittest.Unit) {
@@ -84,7 +84,7 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 
 func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
-	setMirrorPartition(t, u.Processes[0], true)
+	partitionMirror(t, u.Processes[0])
 	u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
 	require.NoError(t, u.Reconcile(1))
 
@@ -103,7 +103,7 @@ func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 func TestPrimaryContinuesAloneOnlyInANewEpoch(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)
-	setMirrorPartition(t, u.Processes[1], true)
+	partitionMirror(t, u.Processes[1])
 	require.NoError(t, host.runCommand(newWrite(0, 1, 1)))
 	result := host.startCommand(newFlush())
 	waitUntilBlocked(t, u)
@@ -417,7 +417,7 @@ func TestRepliesThatWaitForTheMirrorAreBounded(t *testing.T) {
 	const blockCount = 16 << 20 / base.BlockSize
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)
-	setMirrorPartition(t, u.Processes[1], true)
+	partitionMirror(t, u.Processes[1])
 	for range 4 { // These announce a transfer length of 0.
 		host.Enqueue(&initiator.Command{CDB: newRead(0, blockCount).CDB, Completer: initiator.CompleterFunc(func(*initiator.Command, error) {})})
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -45,7 +46,10 @@ func (u *unit) prepareForStream() error {
 		u.state.RollbackEvidence, u.logCorruption = u.logCorruption, ""
 	}
 	u.mutex.Unlock()
-	if err := u.saveState(); err != nil || !discardsLog {
+	if err := u.saveState(); err != nil {
+		return err
+	}
+	if err := u.store.TrackChanges(nil); err != nil || !discardsLog {
 		return err
 	}
 	return u.store.DiscardCorruptLog()
@@ -60,6 +64,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
 	wasSecondary, divergence := u.state.IsSecondary, u.state.Divergence
 	wasInSync := !wasSecondary || !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
+	wasPeerInSync := u.state.Epoch > 0 && u.state.SynchronizedEpoch == u.state.Epoch && next.Epoch == u.state.Epoch+1
 	u.mutex.Unlock()
 	switch {
 	case isServing && isSameEpoch:
@@ -70,7 +75,11 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	case !isServing:
 		u.resign()
 		if wasInSync && next.Peer.Name != "" {
-			u.volume.StartChangeTracking(next.Peer.Name, divergence)
+			var acknowledgedCounter base.FlushCounter
+			if wasPeerInSync {
+				acknowledgedCounter = request.Identity.MinimumFlushCounter
+			}
+			u.volume.StartChangeTracking(next.Peer.Name, divergence, acknowledgedCounter)
 		}
 		if err := u.skipCounters(wasSecondary); err != nil {
 			u.failStorage(err)
@@ -78,6 +87,11 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 		}
 	}
 	u.setAssignment(next)
+	if wasPeerInSync { // The stored state must stop saying so before a flush passes without the peer.
+		if err := u.saveState(); err != nil {
+			return err
+		}
+	}
 	u.faults.landings.recordRole(control.LandingPromotion, next.Epoch)
 	u.volume.BecomePrimary(next)
 	return nil

@@ -58,6 +58,13 @@ func (u *unit) reviewRollbackLocked() {
 	}
 }
 
+// IsDataOld implements mirror.Owner.
+func (u *unit) IsDataOld() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.state.RollbackEvidence != ""
+}
+
 func (u *unit) getQuarantineReasonLocked() string {
 	return cmp.Or(u.identityError, u.logCorruption, u.state.RollbackEvidence)
 }

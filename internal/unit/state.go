@@ -65,6 +65,8 @@ type durableState struct {
 	PeerAddress string `json:"peer_address,omitempty"`
 	// IsResynchronizing is set from a secondary's assignment to Epoch until its primary has synchronized it.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
+	// SynchronizedEpoch is the latest in which both replicas had every acknowledged flush, or 0.
+	SynchronizedEpoch control.Epoch `json:"synchronized_epoch,omitempty"`
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while

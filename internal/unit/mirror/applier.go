@@ -80,7 +80,8 @@ func (a *applier) applyRecord(message *record) error {
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
 		reply := record{id: message.id, payload: a.readRange(message.getRange(), buffer)}
-		if a.formerChanges != nil && uint64(message.offset) < a.volume.store.Size() && !a.formerChanges.isBlockShared(message.offset) {
+		if a.volume.options.Owner.IsDataOld() ||
+			a.formerChanges != nil && uint64(message.offset) < a.volume.store.Size() && !a.formerChanges.isBlockShared(message.offset) {
 			reply.value = unreplicatedCopy
 		}
 		a.sendReply(reply)

@@ -35,6 +35,12 @@ func (s *blockSet) countBlocks() uint64 {
 	return s.blocks.GetCardinality()
 }
 
+func (s *blockSet) cloneBlocks() *roaring64.Bitmap {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.blocks.Clone()
+}
+
 // takeRanges empties the set, and returns its blocks as ascending ranges.
 func (s *blockSet) takeRanges() (ranges []base.DeviceRange) {
 	s.mutex.Lock()

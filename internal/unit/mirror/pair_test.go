@@ -36,6 +36,7 @@ func (r *testReplica) ResendState() error       { return WaitFor(r.volume.Confir
 func (r *testReplica) AdoptState([]byte) error  { return nil }
 func (r *testReplica) DisconnectHosts()         {}
 func (r *testReplica) FailStorage(err error)    { r.t.Error(err) }
+func (r *testReplica) IsDataOld() bool          { return false }
 func (r *testReplica) GetHistory() base.History { return base.History{} }
 
 func runHook(hook *func(base.DeviceRange) error, transfer func([]byte, base.DeviceOffset) error, data []byte, offset base.DeviceOffset) error {
@@ -117,7 +118,7 @@ func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
 	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address})
 	if primary.volume.GetStatus().WasSecondary {
 		primary.volume.Resign()
-		primary.volume.StartChangeTracking(secondary.address.Name, nil)
+		primary.volume.StartChangeTracking(secondary.address.Name, nil, 0)
 	}
 	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: epoch, Peer: secondary.address})
 }
@@ -166,7 +167,7 @@ func TestBlockWithoutAChecksumIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing
 	unchanged, changedByNew, changedByDeposed := newBlockRange(0, 1), newBlockRange(1, 1), newBlockRange(300, 1)
 	first, second := startSynchronizedPair(t, newBlockRange(0, 301))
 	second.volume.Resign()
-	second.volume.StartChangeTracking(first.address.Name, nil)
+	second.volume.StartChangeTracking(first.address.Name, nil, 0)
 	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
 	second.saveRange(changedByNew, 2)
 	require.NoError(t, first.volume.Write(make([]byte, base.BlockSize), changedByDeposed.Start))

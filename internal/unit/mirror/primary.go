@@ -57,6 +57,9 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 	if v.requiredLink.Swap(nil) != nil {
 		v.changes.Load().trackChangedBlocks(v.getBounds())
 	}
+	if assignment.Epoch > 0 {
+		v.updateStoredChanges()
+	}
 	v.resyncOffset.Store(0)
 	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
 
@@ -137,6 +140,7 @@ func (p *primary) runStream(ctx context.Context) error {
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
 	v.changes.Load().changedBlocks.Store(nil)
 	p.setState(control.MirrorSynchronized)
+	p.workers.Go(v.updateStoredChanges)
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
 	<-link.ended
 	return link.err

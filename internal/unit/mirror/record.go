@@ -40,7 +40,7 @@ const (
 )
 
 // unreplicatedCopy is the value of the reply to a recordFetch if the secondary, as the
-// primary of an earlier epoch, may have applied a write there that its peer never received.
+// primary of an earlier epoch, may have applied a write there that its peer never received, or if its disk is old.
 const unreplicatedCopy = 1
 
 const encodedRangeSize = 16

@@ -44,6 +44,8 @@ type Owner interface {
 	FailStorage(err error)
 	// GetHistory returns the history of the data. Replicas of different histories exchange nothing.
 	GetHistory() base.History
+	// IsDataOld reports whether a witness has shown that the store lacks an acknowledged flush.
+	IsDataOld() bool
 }
 
 // Options configure a Volume.

@@ -94,6 +94,10 @@ func (s *inPlaceStore) RetryLogRecovery() error { return errors.ErrUnsupported }
 
 func (s *inPlaceStore) DiscardCorruptLog() error { return errors.ErrUnsupported }
 
+func (s *inPlaceStore) TrackChanges(*ChangeSet) error { return nil }
+
+func (s *inPlaceStore) GetChanges() *ChangeSet { return nil }
+
 func (s *inPlaceStore) Size() uint64 { return s.size }
 
 func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sys/unix"
@@ -41,6 +42,7 @@ type logStore struct {
 	partialBlocks [len(regionLocks{})]partialBlock // Each is guarded by the lock with its index.
 	diskReads     chan struct{}                    // A semaphore.
 	cleaner       cleaner                          // Used only by runMaintenance.
+	changes       changeTracker
 
 	// stopMaintenance returns once runMaintenance has.
 	stopMaintenance     func()
@@ -97,6 +99,7 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	}
 	s := &logStore{options: options, log: log, cachedLog: cachedLog, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
+	s.changes.errorLog.Interval = time.Minute
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
 	err = index.accessTables(func() error { return s.recoverState(previousSize) })

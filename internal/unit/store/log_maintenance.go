@@ -255,10 +255,11 @@ func (s *logStore) checkpointAll() error {
 	return nil
 }
 
-// writeCheckpoint makes the index durable, and then stores checkpoint as the record in slot 0.
+// writeCheckpoint makes the index and the change set durable, and then stores checkpoint as the record in slot 0.
 func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
 	if err := errors.Join(s.disk.sync(s.index.locations.file), s.disk.sync(s.index.tagTable.file)); err != nil {
 		return err
 	}
+	s.saveChanges()
 	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.sequence)
 }

@@ -69,6 +69,7 @@ func (s *logStore) replayLog() error {
 	if last.sequence < durableSequence {
 		return newMissingRecordError(last.sequence, durableSequence)
 	}
+	s.loadChanges(headers)
 	for _, header := range headers {
 		for _, c := range header.changes {
 			s.index.prefetchEntry(c.block)

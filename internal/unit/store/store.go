@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -68,10 +70,22 @@ type Store interface {
 	RetryLogRecovery() error
 	// DiscardCorruptLog gives up those changes. Any block may then be old, so the flush counter becomes 0.
 	DiscardCorruptLog() error
+	// TrackChanges takes ownership of initial, and adds each later change to it, across restarts.
+	// Nil ends the tracking. Once it has succeeded, no crash brings back an earlier set.
+	TrackChanges(initial *ChangeSet) error
+	// GetChanges returns a copy of that set with every durable change, or nil. The in-place engine keeps none.
+	GetChanges() *ChangeSet
 	// Statistics returns the current space and I/O counters.
 	Statistics() Statistics
 	// Close flushes and releases the store. No other call may be in progress or follow.
 	Close() error
+}
+
+// ChangeSet has the blocks in which a store may differ from a peer whose flush counter is at least PeerFlushCounter.
+type ChangeSet struct {
+	PeerName         string
+	PeerFlushCounter base.FlushCounter
+	Blocks           *roaring64.Bitmap
 }
 
 // UnknownChecksum is that of a block whose table entry is damaged.
