@@ -53,7 +53,7 @@ func TestFencedClientResumesOnlyUntouchedRanges(t *testing.T) {
 		"write layout":   func(f *fixture, other Requester, file base.FileID) { mustApply(f, newWriteLayout(other, file, 6, 7)) },
 		"mediated write": func(f *fixture, other Requester, file base.FileID) { mustApply(f, newMediatedWrite(other, file, 6, 7)) },
 		"truncate": func(f *fixture, other Requester, file base.FileID) {
-			mustApply(f, SetAttributes{other, file, Attributes{Size: new(uint64(6 * base.BlockSize))}})
+			mustApply(f, SetAttributes{Requester: other, File: file, Attributes: Attributes{Size: new(uint64(6 * base.BlockSize))}})
 		},
 	}
 	for name, interfere := range interferences {

@@ -102,7 +102,7 @@ func (f File) CheckRegular() error {
 
 // storeChanged stores file after a change of its attributes.
 func (s *State) storeChanged(file *File) {
-	s.trackCachedSizes(*file)
+	s.trackCachedSizes(*file, s.requestingClient)
 	file.Change++
 	file.ChangeTime = s.now
 	s.files.Set(file.ID, *file)
@@ -148,6 +148,9 @@ type SetAttributes struct {
 	Requester
 	File       base.FileID
 	Attributes Attributes
+	// HasNoOpen means that a stock client sets the size with a special stateid, as for truncate(2).
+	// That names no superblock, so none of its opens is known to learn the size.
+	HasNoOpen bool `since:"4"`
 }
 
 func (c SetAttributes) apply(s *State) (File, error) {
@@ -170,8 +173,12 @@ func (c SetAttributes) apply(s *State) (File, error) {
 		file.ModifyTime = s.now
 	}
 	err = c.Attributes.applyTo(&file)
+	mayBeOtherSuperblock := c.HasNoOpen && s.hasLinuxOpen(c.Client, c.File)
+	if mayBeOtherSuperblock {
+		s.trackCachedSizes(file, 0)
+	}
 	s.storeChanged(&file)
-	if c.Attributes.Size != nil {
+	if c.Attributes.Size != nil && !mayBeOtherSuperblock {
 		s.clearOutdatedSize(c.Client, c.File)
 	}
 	return file, err

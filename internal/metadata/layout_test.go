@@ -19,7 +19,7 @@ func TestByteRangeLayoutsHaveOneWriter(t *testing.T) {
 	conflict := requireConflict(f, overlapping, first)
 	requireConflict(f, newReadLayout(second, file, 8, 9), first)
 	requireConflict(f, newMediatedWrite(newRequester(second), file, 8, 9), first)
-	requireConflict(f, SetAttributes{newRequester(second), file, Attributes{Size: new(uint64(0))}}, first)
+	requireConflict(f, SetAttributes{Requester: newRequester(second), File: file, Attributes: Attributes{Size: new(uint64(0))}}, first)
 
 	returned := mustApply(f, ReturnLayout{Client: first.ID, File: file, Range: conflict.Range, Mode: conflict.Mode})
 	requireEqual(f, "stateid after a partial return", returned, ReturnResult{StateID{conflict.Layout.StateID.Number, 2}, true})

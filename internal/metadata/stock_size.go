@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -12,19 +13,19 @@ import (
 // another has grown a file, a stock client gets no layout from the previous size onward until
 // it closes or truncates the file. Linux writes back its pages before both (safety rule 14).
 
-// trackCachedSizes updates Open.OutdatedSize before next replaces the stored file.
-func (s *State) trackCachedSizes(next File) {
+// trackCachedSizes updates Open.OutdatedSize before next replaces the stored file. Only requester learns the new size.
+func (s *State) trackCachedSizes(next File, requester base.ClientID) {
 	previous, _ := s.files.Get(next.ID)
 	if previous.Size == next.Size || s.GetClusterVersion() < base.ClusterVersion3 {
 		return
 	}
-	isRequesterCurrent := !s.hasMultipleSuperblocks(s.requestingClient, next.ID)
+	isRequesterCurrent := !s.hasMultipleSuperblocks(requester, next.ID)
 	for _, open := range s.opens.Values(next.ID) {
 		client, _ := s.clients.Get(open.Client)
 		switch {
 		case open.OutdatedSize != nil && next.Size < *open.OutdatedSize:
 			open.OutdatedSize = new(next.Size)
-		case open.OutdatedSize == nil && next.Size > previous.Size && client.Stock && (client.ID != s.requestingClient || !isRequesterCurrent):
+		case open.OutdatedSize == nil && next.Size > previous.Size && client.Stock && (client.ID != requester || !isRequesterCurrent):
 			open.OutdatedSize = new(previous.Size)
 		default:
 			continue
@@ -63,11 +64,20 @@ const (
 	superblockIDLength = len(linuxOwnerPrefix) + 4
 )
 
+// IsLinuxOwner reports whether an open-owner has the form that Linux gives it.
+func IsLinuxOwner(owner string) bool {
+	return len(owner) >= superblockIDLength && strings.HasPrefix(owner, linuxOwnerPrefix)
+}
+
+func (s *State) hasLinuxOpen(client base.ClientID, file base.FileID) bool {
+	return slices.ContainsFunc(s.opens.Values(file), func(open Open) bool { return open.Client == client && IsLinuxOwner(open.Owner) })
+}
+
 // hasMultipleSuperblocks reports whether client has file open through mounts that cache its size separately.
 func (s *State) hasMultipleSuperblocks(client base.ClientID, file base.FileID) bool {
 	var superblockID string
 	for _, open := range s.opens.Scan(file) {
-		if open.Client != client || len(open.Owner) < superblockIDLength || !strings.HasPrefix(open.Owner, linuxOwnerPrefix) {
+		if open.Client != client || !IsLinuxOwner(open.Owner) {
 			continue
 		}
 		if !strings.HasPrefix(open.Owner, superblockID) {

@@ -64,6 +64,8 @@ type Requester struct {
 	Request metadata.RequestID
 	// Origin is nil if every write of the sender has a log entry, as those of a stock client have.
 	Origin *Origin
+	// HasNoOpen is copied to metadata.SetAttributes.
+	HasNoOpen bool
 }
 
 // Coordinator serves one term of leadership. Its methods are safe for concurrent use.

@@ -40,10 +40,15 @@ func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode
 	return c.newRequester(attachment), err
 }
 
+// isSpecialStateID reports whether stateID permits I/O without an open (RFC 8881 §8.2.3).
+func isSpecialStateID(stateID nfsv4.Stateid4) bool {
+	return stateID == anonymousStateID || stateID == bypassStateID
+}
+
 // checkIOStateID accepts an open, lock or special stateid (RFC 8881 §9.1.2). Any open permits
 // reading unless another denies it, because a client reads a page to change a part of it.
 func (c *compound) checkIOStateID(state *metadata.State, file metadata.File, stateID nfsv4.Stateid4, access metadata.ShareMode) (base.AttachmentID, error) {
-	if stateID == anonymousStateID || stateID == bypassStateID {
+	if isSpecialStateID(stateID) {
 		return 0, cmp.Or(c.user.checkDataAccess(file, access), state.CheckShareAccess(file.ID, access))
 	}
 	switch info, err := c.resolveStateID(state, stateID); {

@@ -40,3 +40,13 @@ func TestSuperblocksDoNotShareALayout(t *testing.T) {
 	c.run(file, newLayoutGet(second, nil))
 	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
 }
+
+func TestTruncationByPathOutdatesTheSizeOfEveryOpen(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	open := c.openInSuperblock(1)
+	c.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 2*base.BlockSize))
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+	c.run(file, &nfsv4.NfsArgop4_OP_SETATTR{Opsetattr: nfsv4.Setattr4args{Stateid: open, ObjAttributes: newAttribute(nfsv4.FATTR4_SIZE, 0, 3*base.BlockSize)}})
+	c.run(file, newLayoutGet(open, nil))
+}
