@@ -11,4 +11,4 @@ send.
 
 **Test.** The OPEN of a Latin-1 name in `internal/server/nfsd/session_test.go`.
 
-**Cost.** A departure from RFC 8881 §14.5. A mount that got NFS4ERR_INVAL from an earlier release stays exposed until it is mounted again.
+**Cost.** A departure from RFC 8881 §14.5. A mount that got NFS4ERR_INVAL from an earlier release stayed exposed, until [a later fix](bug-upgraded-mount-writes-lost-image.md).

@@ -70,7 +70,7 @@ type OpenFile struct {
 
 	// Answers are needed if the command has failed with ErrMembersUnknown.
 	Answers Answers `since:"2"`
-	// IsByHandle means that a stock client sent CLAIM_FH, as it does to recover a lost open.
+	// IsByHandle means that a stock client sent CLAIM_FH, or another request with which it may recover a lost open.
 	IsByHandle bool `since:"3"`
 	// IsBuffered means that a stock client opens the file for writing without O_DIRECT.
 	IsBuffered bool `since:"3"`

@@ -54,6 +54,26 @@ func TestExpiredClientCannotRecoverItsOpenOfARevokedImage(t *testing.T) {
 	c.openFile(0)
 }
 
+func TestRecoveryByNameIsRefusedForEachOwner(t *testing.T) {
+	server := startTestServer(t)
+	c, image := mount(t, server.address), applyCommand(server, metadata.CreateImage{Directory: metadata.RootID, Name: "file"})
+	newOpenByName := func(owner string) nfsv4.NfsArgop4 {
+		return &nfsv4.NfsArgop4_OP_OPEN{Opopen: nfsv4.Open4args{
+			ShareAccess: shareBoth, Owner: nfsv4.StateOwner4{Owner: []byte("open id:" + owner)},
+			Openhow: &nfsv4.Openflag4_default{}, Claim: &nfsv4.OpenClaim4_CLAIM_NULL{File: "file"},
+		}}
+	}
+	first, second := newOpenByName("0000first"), newOpenByName("0000second")
+	c.run(first)
+	c.run(second)
+	applyCommand(server, metadata.RevokeAttachments{File: image.ID})
+	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
+	c.startSession(nil)
+	c.expect(nfsv4.NFS4ERR_STALE, first)
+	c.expect(nfsv4.NFS4ERR_STALE, second)
+	c.run(first) // Only a new open is repeated.
+}
+
 func TestFilehandleOfAnotherHistoryIsStale(t *testing.T) {
 	server := startTestServer(t)
 	server.config.Store.BeginHistory(base.History{ID: 0x1234_5678_9abc})

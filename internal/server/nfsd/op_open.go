@@ -137,6 +137,7 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 			// The deny mode or a buffered open contradicts a layout, or a writer's fence is unconfirmed.
 			result, err = coordinator.ProposeExclusive(c.session.lifetime, c.coordinator, "open", command.File, command)
 		}
+		c.session.refusedOpens.recordResult(command, err)
 		if !result.Created {
 			result.Directory = metadata.ChangeInfo{Before: directory.Change, After: directory.Change}
 		}
@@ -147,7 +148,8 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 // authorizeOpen checks permissions, and narrows command to the case that it
 // checked, so that a concurrent change of the directory cannot substitute another file.
 func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFile) error {
-	if !c.client.Stock || state.GetClusterVersion() < base.ClusterVersion3 {
+	hasStockRules := c.client.Stock && state.GetClusterVersion() >= base.ClusterVersion3
+	if !hasStockRules {
 		command.IsByHandle, command.IsBuffered = false, false
 	}
 	if command.File == 0 {
@@ -169,6 +171,7 @@ func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFi
 			return metadata.ErrExists
 		}
 		command.File = file.ID
+		command.IsByHandle = hasStockRules && c.session.refusedOpens.mayBeRecovery(*command)
 	}
 	file, err := state.GetFile(command.File)
 	if err != nil {

@@ -31,6 +31,8 @@ type session struct {
 	operations  sync.RWMutex
 	isUnloading atomic.Bool
 
+	refusedOpens refusedOpens
+
 	mutex sync.Mutex
 	slots map[uint32]*slot // The slots used in this term.
 }
