@@ -82,7 +82,7 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 	}
 	var result companion.RoleResult
 	if kind == kindUnknown {
-		result, err = f.callAttach(ctx, session, options.newIntent())
+		result, err = f.callAttach(ctx, session, options)
 	}
 
 	n.mutex.Lock()
@@ -107,12 +107,12 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 }
 
 // callAttach resumes or creates the attachment of f, by the rule of the cluster's version.
-func (f *File) callAttach(ctx context.Context, session *nfsclient.Session, intent companion.Intent) (companion.RoleResult, error) {
-	result, err := session.Companion.OpenAttachment(ctx, session.ClientID, f.inode.id, []byte(f.owner), intent)
+func (f *File) callAttach(ctx context.Context, session *nfsclient.Session, options OpenOptions) (companion.RoleResult, error) {
+	result, err := session.Companion.OpenForRestore(ctx, session.ClientID, f.inode.id, []byte(f.owner), options.newIntent(), options.SaveTime)
 	if !errors.Is(err, companion.ERR_UNSUPPORTED) {
 		return result, err
 	}
-	if intent.RequireHandoff || f.getObserver() != nil {
+	if options.RequireHandoff || f.getObserver() != nil {
 		return result, errNoHandoffSupport
 	}
 	id, isWriter, err := session.Companion.AttachImage(ctx, session.ClientID, f.inode.id, []byte(f.owner))
@@ -144,7 +144,7 @@ func (f *File) resumeAttachment(session *nfsclient.Session) error {
 	n := f.inode
 	result, err := session.Companion.RebindAttachment(n.client.lifetime, session.ClientID, n.id, []byte(f.owner))
 	if errors.Is(err, companion.ERR_UNSUPPORTED) {
-		result, err = f.callAttach(n.client.lifetime, session, companion.Intent{MustResume: true})
+		result, err = f.callAttach(n.client.lifetime, session, OpenOptions{Resume: true})
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
@@ -47,6 +48,9 @@ type OpenOptions struct {
 	// RequireHandoff is for a guest that continues from migrated or saved memory, over an interface that sends no flush
 	// first. It fails with ErrNoHandoff unless the guest's previous attachment is ready, or ended with RecordHandoff.
 	RequireHandoff bool
+	// SaveTime, if not zero, is when the memory that the guest may continue from was saved. Unless the File is a destination, Open
+	// fails with ErrNoHandoff if a successor of a guest has begun to write the image since. It is ignored before cluster version 4.
+	SaveTime time.Time
 }
 
 // validate checks the options of an Open of the file with the given ID.

@@ -132,9 +132,16 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 		return nil, err
 	}
 	guests := c.server.guests
-	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, guests.chooseOpenOptions(c.peer, key.Tag)})
+	options := guests.chooseOpenOptions(c.peer, key.Tag)
+	if options.MayBeIncoming {
+		options.SaveTime, err = guests.findSaveTime(c.peer, key, c.conn.LocalAddr().String())
+		if err != nil {
+			return nil, err
+		}
+	}
+	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, options})
 	if errors.Is(err, client.ErrNoHandoff) {
-		return nil, fmt.Errorf("another user has taken image %q since this guest had it; boot the guest afresh", key.Image)
+		return nil, explainRefusedRestore(key.Image, options.SaveTime)
 	}
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)

@@ -7,6 +7,7 @@ import (
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"os"
+	"time"
 )
 
 // The control socket carries JSON-RPC calls of controlService. Only root and the agent's user can connect.
@@ -32,6 +33,8 @@ type DomainReport struct {
 	Event DomainEvent
 	// Sockets are created by DomainStarting, and last until DomainReleased.
 	Sockets []Socket
+	// SaveTime is when the memory of DomainRestoring was saved, or zero if that is unknown.
+	SaveTime time.Time
 }
 
 // DetachRequest selects sockets of Image. An empty Role or Domain matches every one.
@@ -70,7 +73,7 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 	if !uuidPattern.MatchString(report.UUID) {
 		return fmt.Errorf("domain UUID %q is invalid", report.UUID)
 	}
-	err := s.guests.applyDomainEvent(report.UUID, report.Event)
+	err := s.guests.applyDomainEvent(report.UUID, report.Event, report.SaveTime)
 	if err != nil || report.Event != DomainStarting && report.Event != DomainReleased {
 		return err
 	}

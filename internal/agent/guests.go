@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/daemon"
@@ -19,6 +20,8 @@ type domainRecord struct {
 	IsMigrationAnnounced bool `json:"is_migration_announced,omitempty"`
 	// IsMigration means that the latest start was.
 	IsMigration bool `json:"is_migration,omitempty"`
+	// SaveTime is that of the latest DomainRestoring.
+	SaveTime time.Time `json:"save_time,omitzero"`
 }
 
 func (r domainRecord) getStoreKey() string { return r.UUID }
@@ -107,7 +110,7 @@ func (g *guestTable) removeExitedWriters() {
 }
 
 // applyDomainEvent updates the record of the domain with the given UUID.
-func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent) error {
+func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent, saveTime time.Time) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if event == DomainReleased {
@@ -120,6 +123,9 @@ func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent) error {
 	}
 	if event == DomainStarting {
 		domain.IsMigration = domain.IsMigrationAnnounced
+	}
+	if event == DomainRestoring {
+		domain.SaveTime = saveTime
 	}
 	domain.IsMigrationAnnounced = event == DomainMigrating
 	return g.domains.save(domain)

@@ -65,14 +65,20 @@ func identifyPeer(conn *net.UnixConn) (peer, error) {
 	return peer{identity, credentials.Uid, program}, err
 }
 
-func readProgram(pid int) (program, error) {
+// readCommandLine returns at most one byte more than maxCommandLineSize.
+func readCommandLine(pid int) (string, error) {
 	file, err := os.Open(fmt.Sprintf("/proc/%d/cmdline", pid))
 	if err != nil {
-		return program{}, err
+		return "", err
 	}
 	defer func() { _ = file.Close() }()
 	commandLine, err := io.ReadAll(io.LimitReader(file, maxCommandLineSize+1))
-	result := classifyProgram(strings.Split(string(commandLine), "\x00"))
+	return string(commandLine), err
+}
+
+func readProgram(pid int) (program, error) {
+	commandLine, err := readCommandLine(pid)
+	result := classifyProgram(strings.Split(commandLine, "\x00"))
 	if result.isSystemQEMU && len(commandLine) > maxCommandLineSize {
 		return result, fmt.Errorf("the command line of pid %d exceeds %d bytes", pid, maxCommandLineSize)
 	}

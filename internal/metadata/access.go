@@ -179,6 +179,7 @@ func (s *State) recordWriter(a *access, blocks base.FileRange) {
 		s.storeOwnership(a.file.ID, ownership)
 		a.file, _ = s.files.Get(a.file.ID)
 	}
+	s.recordFirstWrite(&a.file, a.Attachment)
 }
 
 func checkFileRange(r base.FileRange) error {

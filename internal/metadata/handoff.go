@@ -32,6 +32,34 @@ func (o *Ownership) recordTaker(guestID string) {
 	o.LastGuestID = guestID
 }
 
+// mayHaveSavedGuest reports whether saved memory with a view of the image may exist.
+func (i *Image) mayHaveSavedGuest() bool {
+	return i.HasHadGuest || i.LastGuestID != "" || i.OutdatedGuestID != ""
+}
+
+// recordRun maintains HasFormerGuest when the image gets a new holder.
+func (o *Ownership) recordRun(kind UserKind) {
+	if o.tracksRuns {
+		o.HasFormerGuest = o.mayHaveSavedGuest()
+		o.HasHadGuest = o.HasFormerGuest || kind == UserGuest
+	}
+}
+
+// recordFirstWrite maintains FirstWriteTime. A take alone does not count, so that a restore that has failed can be repeated.
+func (s *State) recordFirstWrite(file *File, writer base.AttachmentID) {
+	if image := &file.Image; image.HasFormerGuest && writer != 0 && writer != image.LastWriter {
+		image.LastWriter, image.FirstWriteTime = writer, s.now
+		s.files.Set(file.ID, *file)
+	}
+}
+
+// invalidateSaves treats an image that takes the name of replaced as a write to it.
+func (s *State) invalidateSaves(file *File, replaced File) {
+	if file.IsImage && replaced.Image.mayHaveSavedGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
+		file.Image.HasHadGuest, file.Image.FirstWriteTime = true, s.now
+	}
+}
+
 // RecordHandoff notes that the holder has ended ready for a handoff. It does nothing for another attachment.
 type RecordHandoff struct {
 	File       base.FileID

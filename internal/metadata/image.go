@@ -28,6 +28,13 @@ type Image struct {
 	// that of the last guest from which another user took it, until that guest boots again.
 	LastGuestID     string `since:"3"`
 	OutdatedGuestID string `since:"3"`
+	// HasHadGuest means that a guest has taken the image, and HasFormerGuest that another attachment has taken it since.
+	HasHadGuest    bool `since:"4"`
+	HasFormerGuest bool `since:"4"`
+	// LastWriter is the last attachment that has written after a former guest. It began
+	// at FirstWriteTime, so memory that was saved earlier has an outdated view. Both may be 0.
+	LastWriter     base.AttachmentID `since:"4"`
+	FirstWriteTime Timestamp         `since:"4"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.

@@ -66,6 +66,7 @@ type Intent struct {
 	RequireWritable bool
 	IsExclusive     bool
 	RequireHandoff  bool
+	SaveTime        Timestamp `since:"4"`
 }
 
 // Answers is what the leader learned when it asked the members of an image.
@@ -115,6 +116,7 @@ type Ownership struct {
 
 	cause        RevocationCause // Of the last transition.
 	tracksGuests bool            // From cluster version 3.
+	tracksRuns   bool            // From cluster version 4.
 }
 
 func (o *Ownership) findAttachment(id base.AttachmentID) *Attachment {
@@ -212,6 +214,8 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		return fmt.Errorf("%w: the last holder of image %q was another user, or did not end in order", ErrNoHandoff, o.Name)
 	case intent.MayBeIncoming && refusal == nil && intent.GuestID != "" && intent.GuestID == o.OutdatedGuestID:
 		return fmt.Errorf("%w: another user has taken image %q since this guest had it", ErrNoHandoff, o.Name)
+	case refusal == nil && intent.SaveTime != 0 && intent.SaveTime < o.FirstWriteTime:
+		return fmt.Errorf("%w: image %q has been written since the guest's memory was saved", ErrNoHandoff, o.Name)
 	case refusal != nil && intent.RequireWritable:
 		return refusal
 	case refusal != nil:
@@ -270,6 +274,7 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	previousHolder, isMigration := o.Writer, taker.Role == RoleDestination || taker.Role == RoleLegacy
 	o.revoke(cause, isMigration, func(other Attachment) bool { return isDisplaced(other, *taker) })
 	if taker.Role != RoleHolder {
+		o.recordRun(taker.Kind)
 		o.Source, o.Successor = 0, 0
 		if isMigration && o.GetRole(previousHolder) == RoleYielded {
 			o.Source, o.Successor = previousHolder, taker.ID

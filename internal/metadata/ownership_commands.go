@@ -241,6 +241,7 @@ func (s *State) attachStockClient(client Client, file base.FileID, answers Answe
 func (s *State) GetOwnership(id base.FileID) Ownership {
 	file, _ := s.files.Get(id)
 	ownership := Ownership{Image: file.Image, Attachments: s.attachments.Values(id), tracksGuests: s.GetClusterVersion() >= base.ClusterVersion3}
+	ownership.tracksRuns = s.GetClusterVersion() >= base.ClusterVersion4
 	for index := range ownership.Attachments {
 		ownership.Attachments[index].deriveRole(file.Image)
 	}

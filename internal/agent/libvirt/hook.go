@@ -58,6 +58,9 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 	if err != nil {
 		return err
 	}
+	if event == agent.DomainRestoring {
+		report.SaveTime = findSaveTime(d.UUID)
+	}
 	if event == agent.DomainStarting {
 		report.Sockets, err = listSockets(d, directory)
 		if err != nil {

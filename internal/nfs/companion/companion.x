@@ -174,6 +174,12 @@ struct open_arguments {
     intent intent;
 };
 
+struct restore_arguments {
+    open_arguments open;
+    /* Nanoseconds since the guest's memory was saved. */
+    hyper save_age;
+};
+
 struct attachment_reference {
     unsigned hyper client;
     unsigned hyper key;
@@ -364,6 +370,7 @@ program COMPANION_PROGRAM {
         role_result RECORD_HANDOFF(attachment_reference) = 25;
         fingerprint_result GET_FINGERPRINT(attachment_reference) = 26;
         role_result RECORD_FINGERPRINT(fingerprint_arguments) = 27;
+        role_result OPEN_FOR_RESTORE(restore_arguments) = 28;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         status_result SET_RETENTION(retention_arguments) = 60;

@@ -1827,6 +1827,68 @@ func (m *OpenArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "restore_arguments".
+
+type RestoreArguments struct {
+	Open    OpenArguments
+	SaveAge int64
+}
+
+func (m *RestoreArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Open
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.SaveAge
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *RestoreArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Open
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.SaveAge
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *RestoreArguments) GetEncodedSizeBytes() (nTotal int) {
+	{
+		m := &m.Open
+		nTotal += m.GetEncodedSizeBytes()
+	}
+	nTotal += 8
+	return
+}
+
 // Type definition "attachment_reference".
 
 type AttachmentReference struct {
@@ -3473,6 +3535,7 @@ type CompanionProgram interface {
 	CompanionV1RecordHandoff(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1GetFingerprint(context.Context, *AttachmentReference) (*FingerprintResult, error)
 	CompanionV1RecordFingerprint(context.Context, *FingerprintArguments) (*RoleResult, error)
+	CompanionV1OpenForRestore(context.Context, *RestoreArguments) (*RoleResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1SetRetention(context.Context, *RetentionArguments) (*StatusResult, error)
@@ -3982,6 +4045,34 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1RecordFingerprint(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 28:
+				var a0 RestoreArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1OpenForRestore(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

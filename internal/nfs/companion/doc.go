@@ -53,6 +53,9 @@
 // RECORD_HANDOFF with one. GET_FINGERPRINT returns the recorded one, or else asks the holder with QUERY_FINGERPRINT.
 // It revokes a destination whose holder has not seen the guest stop, or is silent for a lease.
 //
+// From cluster version 4, OPEN_FOR_RESTORE is OPEN_ATTACHMENT for a guest that may continue from saved memory. Unless it
+// joins members, it fails with ERR_NO_HANDOFF if a successor of a guest has begun to write the image within save_age.
+//
 // # First write
 //
 // On an image, TAKE_ATTACHMENT recalls or fences every other client's layout, revokes

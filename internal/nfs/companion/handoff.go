@@ -3,7 +3,9 @@ package companion
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 )
 
@@ -13,6 +15,7 @@ const (
 	procedureRecordHandoff
 	procedureGetFingerprint
 	procedureRecordFingerprint
+	procedureOpenForRestore
 )
 
 // The calls that the leader sends on a client's back channel, besides GetUsageProcedure.
@@ -47,4 +50,15 @@ func (c Client) GetFingerprint(ctx context.Context, reference AttachmentReferenc
 		return 0, nil
 	}
 	return result.Fingerprint, err
+}
+
+// OpenForRestore is OpenAttachment for memory that was saved at saveTime. It omits a zero saveTime, and any before cluster version 4.
+func (c Client) OpenForRestore(ctx context.Context, client base.ClientID, file base.FileID, owner []byte, intent Intent, saveTime time.Time) (RoleResult, error) {
+	if !saveTime.IsZero() {
+		arguments := RestoreArguments{OpenArguments{uint64(client), uint64(file), owner, intent}, int64(time.Since(saveTime))}
+		if result, err := c.callForRole(ctx, procedureOpenForRestore, &arguments); !errors.Is(err, ERR_UNSUPPORTED) {
+			return result, err
+		}
+	}
+	return c.OpenAttachment(ctx, client, file, owner, intent)
 }

@@ -2,6 +2,7 @@ package companiond
 
 import (
 	"context"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -47,4 +48,10 @@ func (s *service) CompanionV1GetFingerprint(ctx context.Context, reference *comp
 		return err
 	})
 	return &companion.FingerprintResult{Status: result.Status, Fingerprint: fingerprint}, err
+}
+
+// CompanionV1OpenForRestore gets an age, so that the clocks of the host and the leader need not agree.
+func (s *service) CompanionV1OpenForRestore(ctx context.Context, arguments *companion.RestoreArguments) (*companion.RoleResult, error) {
+	saveTime := metadata.NewTimestamp(time.Now()) - metadata.Timestamp(max(arguments.SaveAge, 0))
+	return s.openAttachment(ctx, &arguments.Open, max(saveTime, 1))
 }

@@ -82,8 +82,15 @@ func (s *service) serveAttachment(
 }
 
 func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *companion.OpenArguments) (*companion.RoleResult, error) {
+	return s.openAttachment(ctx, arguments, 0)
+}
+
+func (s *service) openAttachment(ctx context.Context, arguments *companion.OpenArguments, saveTime metadata.Timestamp) (*companion.RoleResult, error) {
 	file, owner, intent := base.FileID(arguments.File), string(arguments.Owner), arguments.Intent
 	return s.serveRole(arguments.Client, file, func(c caller) (base.AttachmentID, error) {
+		if saveTime != 0 && c.GetClusterVersion() < base.ClusterVersion4 {
+			return 0, companion.ERR_UNSUPPORTED
+		}
 		open, err := c.findOpenForWriting(file, owner)
 		if err != nil {
 			return 0, err
@@ -93,7 +100,7 @@ func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *comp
 			Intent: metadata.Intent{
 				IsGuest: intent.IsGuest, GuestID: string(intent.GuestId), IsIncoming: intent.IsIncoming,
 				MayBeIncoming: intent.MayBeIncoming, RequireWritable: intent.RequireWritable, IsExclusive: intent.IsExclusive,
-				RequireHandoff: intent.RequireHandoff,
+				RequireHandoff: intent.RequireHandoff, SaveTime: saveTime,
 			},
 		})
 		return attachment.ID, err

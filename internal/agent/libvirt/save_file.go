@@ -1,0 +1,53 @@
+package libvirt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	// A save begins with saveMagic and, within saveHeaderSize, the domain's name and UUID (libvirt's qemu_saveimage.h).
+	saveMagic      = "LibvirtQemudSave"
+	saveHeaderSize = 4096
+	// ioHelperName is the content of /proc/PID/comm for the process that reads a save under --bypass-cache.
+	ioHelperName = "libvirt_iohelpe\n"
+)
+
+// findSaveTime returns the modification time of the file from which the domain is being restored, or zero.
+// libvirt does not pass the path to its hook, but has the file open meanwhile.
+func findSaveTime(uuid string) (oldest time.Time) {
+	processes := []string{fmt.Sprintf("/proc/%d", os.Getppid())}
+	namePaths, _ := filepath.Glob("/proc/[0-9]*/comm") // The patterns are valid.
+	for _, path := range namePaths {
+		if name, _ := os.ReadFile(path); string(name) == ioHelperName {
+			processes = append(processes, filepath.Dir(path))
+		}
+	}
+	for _, process := range processes {
+		paths, _ := filepath.Glob(process + "/fd/*")
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			if err == nil && info.Mode().IsRegular() && info.Size() > saveHeaderSize && mayBeSaveOf(path, uuid) && (oldest.IsZero() || info.ModTime().Before(oldest)) {
+				oldest = info.ModTime()
+			}
+		}
+	}
+	return oldest
+}
+
+// mayBeSaveOf is also true for a file that root cannot read, as on NFS with root_squash.
+func mayBeSaveOf(path, uuid string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return errors.Is(err, fs.ErrPermission)
+	}
+	defer func() { _ = file.Close() }()
+	header, _ := io.ReadAll(io.LimitReader(file, saveHeaderSize))
+	return bytes.HasPrefix(header, []byte(saveMagic)) && bytes.Contains(header, []byte("<uuid>"+uuid+"</uuid>"))
+}

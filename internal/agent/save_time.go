@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// NBD shows neither that a guest is saved nor which save is restored. The only evidence
+// that a restored guest's view is current is the modification time of its file (safety rule 8).
+
+// unknownSaveTime precedes every write.
+var unknownSaveTime = time.Unix(0, 0)
+
+// findSaveTime returns client.OpenOptions.SaveTime for a QEMU with -incoming that opens key through the socket at socketPath.
+func (g *guestTable) findSaveTime(p peer, key attachmentKey, socketPath string) (time.Time, error) {
+	commandLine, err := readCommandLine(p.PID)
+	// Saved memory has no view of a disk that is plugged in later.
+	isColdPlugged := strings.Contains(commandLine, filepath.Base(socketPath)) && (key.SocketPath != "" || strings.Contains(commandLine, key.Image))
+	if err != nil || !isColdPlugged || g.isStartedByMigration(p.uuid) {
+		return time.Time{}, err
+	}
+	if domain, err := g.domains.load(p.uuid); err == nil && isCurrentBoot(domain.BootID) && !domain.SaveTime.IsZero() {
+		return domain.SaveTime, nil
+	}
+	var saveTimes []time.Time
+	for _, path := range listIncomingPaths(p.PID, commandLine) {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 == 0 {
+			saveTimes = append(saveTimes, info.ModTime())
+		}
+	}
+	if len(saveTimes) == 0 {
+		return unknownSaveTime, nil
+	}
+	return slices.MinFunc(saveTimes, time.Time.Compare), nil
+}
+
+// listIncomingPaths returns the paths that the value of -incoming may refer to.
+func listIncomingPaths(pid int, commandLine string) (paths []string) {
+	_, remainder, _ := strings.Cut(commandLine, "-incoming\x00")
+	uri, _, _ := strings.Cut(remainder, "\x00")
+	switch scheme, address, _ := strings.Cut(uri, ":"); scheme {
+	case "fd":
+		return []string{fmt.Sprintf("/proc/%d/fd/%s", pid, address)}
+	case "file":
+		path, _, _ := strings.Cut(address, ",offset=")
+		paths = []string{path}
+	case "exec":
+		paths = strings.FieldsFunc(address, func(character rune) bool { return strings.ContainsRune(` '"<|;`, character) })
+	}
+	for index, path := range paths {
+		if !filepath.IsAbs(path) {
+			paths[index] = fmt.Sprintf("/proc/%d/cwd/%s", pid, path)
+		}
+	}
+	return paths
+}
+
+func explainRefusedRestore(image string, saveTime time.Time) error {
+	if saveTime.Equal(unknownSaveTime) {
+		return fmt.Errorf("image %q has had several runs, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated; "+
+			"boot the guest afresh or, if nothing has written the image since the save, use the export name %q", image, image+tagSeparator+string(RoleIncoming))
+	}
+	return fmt.Errorf("image %q has been used since this guest's memory was saved; boot the guest afresh", image)
+}
