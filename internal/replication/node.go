@@ -45,8 +45,8 @@ type Config struct {
 
 	// Listener accepts TCP connections from other servers. Run closes it.
 	Listener net.Listener
-	// Dial defaults to a net.Dialer.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Dial defaults to a net.Dialer, and DialForSnapshot to Dial.
+	Dial, DialForSnapshot func(ctx context.Context, network, address string) (net.Conn, error)
 	// ServerTLS must accept only servers' certificates, and ClientTLS only that of peerName.
 	ServerTLS *tls.Config
 	ClientTLS func(peerName string) *tls.Config

@@ -65,6 +65,9 @@ func newTransport(config Config, self Member, diskID base.DiskID, snapshots snap
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
 	}
+	if config.DialForSnapshot == nil {
+		config.DialForSnapshot = config.Dial
+	}
 	return &transport{config: config, self: self, diskID: diskID, snapshots: snapshots, receiver: receiver, peers: map[MemberID]*peer{}}
 }
 
@@ -212,7 +215,7 @@ func (t *transport) withConnection(ctx context.Context, recipient MemberID, gree
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	connection, err := t.dial(ctx, t.findMember(recipient))
+	connection, err := t.dial(ctx, t.findMember(recipient), greeting.SnapshotSize != 0)
 	if err != nil {
 		return err
 	}
@@ -225,10 +228,14 @@ func (t *transport) withConnection(ctx context.Context, recipient MemberID, gree
 }
 
 // dial returns a connection that is closed when ctx ends.
-func (t *transport) dial(ctx context.Context, member Member) (net.Conn, error) {
+func (t *transport) dial(ctx context.Context, member Member, isForSnapshot bool) (net.Conn, error) {
 	dialContext, cancel := context.WithTimeout(ctx, connectionTimeout)
 	defer cancel()
-	socket, err := t.config.Dial(dialContext, "tcp", member.RaftAddress)
+	dialSocket := t.config.Dial
+	if isForSnapshot {
+		dialSocket = t.config.DialForSnapshot
+	}
+	socket, err := dialSocket(dialContext, "tcp", member.RaftAddress)
 	if err != nil {
 		return nil, err
 	}

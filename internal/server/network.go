@@ -6,12 +6,18 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
-// peerDeliveryTimeout ends a Raft connection that still brings keepalives but delivers nothing.
-const peerDeliveryTimeout = 2 * time.Second
+const (
+	// peerDeliveryTimeout ends a Raft connection that still brings keepalives but delivers nothing.
+	peerDeliveryTimeout = 2 * time.Second
+	// snapshotDeliveryTimeout is longer because it also expires on a zero window, which a recipient
+	// advertises while its disk stalls, and because an interrupted transfer starts again.
+	snapshotDeliveryTimeout = time.Minute
+)
 
 // A server's messages are small and far apart, so waking the Go runtime's monitor
 // thread for each would cost more than the message. Its sockets avoid that.
@@ -24,18 +30,18 @@ func (s *server) listen(key, address string) (net.Listener, error) {
 	return s.gate.WrapListener(rawListener{listener}), nil
 }
 
-func (s *server) dialPeer(ctx context.Context, network, address string) (net.Conn, error) {
+func (s *server) newPeerDialer(deliveryTimeout time.Duration) netfault.DialFunc {
 	return s.gate.WrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := pathmtu.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		err = pathmtu.SetDeliveryTimeout(conn.(*net.TCPConn), peerDeliveryTimeout)
+		err = pathmtu.SetDeliveryTimeout(conn.(*net.TCPConn), deliveryTimeout)
 		if err != nil {
 			conn.Close()
 		}
 		return wrapRaw(conn, err)
-	})(ctx, network, address)
+	})
 }
 
 type rawListener struct{ net.Listener }

@@ -108,7 +108,7 @@ func (s *server) openReplica(listener net.Listener) error {
 	s.raft, err = replication.Open(replication.Config{
 		Name: s.settings.Name, Peers: peers, StateMachine: s.store, InitialTerm: s.restoredTerm,
 		DataDirectory: s.node.DataDirectory, RuntimeDirectory: s.node.RuntimeDirectory,
-		Listener: listener, Dial: s.dialPeer,
+		Listener: listener, Dial: s.newPeerDialer(peerDeliveryTimeout), DialForSnapshot: s.newPeerDialer(snapshotDeliveryTimeout),
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
 		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
 		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,
