@@ -67,7 +67,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, func(ctx context.Context, node *localcluster.Node) {
+	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, &r.faults, func(ctx context.Context, node *localcluster.Node) {
 		r.meter.sampleLocalNode(ctx, node)
 		r.markImagesInvolved(ctx, r.imagesByUnit[node.Unit]...)
 	})

@@ -67,6 +67,7 @@ func (r *runner) disableHost(ctx context.Context, event workload.Event, victim i
 		return err
 	}
 	r.logger.Printf("%s: %s, %d images to %d hosts", event.Action, getHostName(victim), len(images), len(destinations))
+	endFault := r.faults.BeginFault(r.getClientName(victim))
 	heal, err := r.injectHostFault(ctx, event.Action, victim)
 	if err != nil {
 		return err
@@ -79,6 +80,7 @@ func (r *runner) disableHost(ctx context.Context, event workload.Event, victim i
 	if err := heal(); err != nil {
 		return err
 	}
+	endFault()
 	r.placement.releaseHost(victim)
 	return r.recoverOrphans(ctx, victim)
 }

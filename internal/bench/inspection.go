@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/bench/host"
 )
@@ -27,13 +29,21 @@ func (r *runner) inspectImages(ctx context.Context, eventIndex int) error {
 }
 
 func (r *runner) inspectImage(ctx context.Context, claimed *image, hostIndex int, openVerb host.Verb) error {
-	inspector, err := r.openImage(ctx, claimed, hostIndex, openVerb)
-	if err != nil {
+	inspector, startTime := r.newAttachment(claimed, hostIndex), time.Now()
+	reply, err := r.executeVerbs(ctx, inspector, openVerb)
+	hasMemberFault := r.hasMemberFault(claimed, startTime)
+	switch {
+	case err != nil:
 		return err
+	case reply.WasRefused && hasMemberFault: // A silent owner has returned and revoked the tool during its open.
+		return r.inspectImage(ctx, claimed, hostIndex, host.OpenReader)
+	case reply.WasRefused:
+		return fmt.Errorf("a tool was refused image %s, although its owner %s had no fault", claimed.Name, getHostName(claimed.owner.HostIndex))
 	}
-	reply, err := r.executeVerbs(ctx, claimed.owner, host.TakeCheckpoint)
+	inspector.Handle = reply.Handle
+	reply, err = r.executeVerbs(ctx, claimed.owner, host.TakeCheckpoint)
 	if err == nil && !reply.WasKilled {
-		_, err = r.executeCommand(ctx, host.Command{Verb: host.Inspect, Attachment: inspector, Checkpoint: reply.Checkpoint})
+		_, err = r.executeCommand(ctx, host.Command{Verb: host.Inspect, Attachment: inspector, Checkpoint: reply.Checkpoint, HasMemberFault: hasMemberFault})
 	}
 	if err == nil {
 		_, err = r.executeVerbs(ctx, inspector, host.Close)

@@ -89,6 +89,9 @@ func (r *runner) openSuccessor(ctx context.Context, claimed *image, destination 
 	for ; ; verb = host.Open {
 		next.Attachment = r.newAttachment(claimed, destination)
 		next.opening, err = r.executeVerbs(ctx, next.Attachment, verb)
+		if next.opening.WasRefused {
+			err = r.checkRefusal(claimed, next.Attachment, startTime)
+		}
 		if err != nil || !next.opening.WasRefused || !kind.isTakeover() {
 			break
 		}

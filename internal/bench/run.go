@@ -50,6 +50,7 @@ type runner struct {
 	admin             *admin.Client         // Nil for a peer.
 	cluster           *localcluster.Cluster // Nil unless the run started it, as is injector.
 	injector          *nodefault.Injector
+	faults            nodefault.Timeline
 	unitDataDirectory string
 	machines          []host.Remote
 	localMachine      sync.WaitGroup

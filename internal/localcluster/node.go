@@ -70,7 +70,6 @@ type Node struct {
 type process struct {
 	*os.Process
 	isExitExpected atomic.Bool
-	isTentative    atomic.Bool // Its exit is not reported to OnUnexpectedExit.
 	exited         chan struct{}
 	exitError      error // Set before exited is closed.
 }
@@ -101,15 +100,7 @@ func (n *Node) PID() int {
 }
 
 // Start starts the node unless it is running. It does not wait for readiness.
-func (n *Node) Start() error { return n.startProcess(false) }
-
-// StartTentatively is Start for a node that may refuse its disk. Until ConfirmStart, its exit is not reported to OnUnexpectedExit.
-func (n *Node) StartTentatively() error { return n.startProcess(true) }
-
-// ConfirmStart ends the effect of StartTentatively.
-func (n *Node) ConfirmStart() { n.process.Load().isTentative.Store(false) }
-
-func (n *Node) startProcess(isTentative bool) (err error) {
+func (n *Node) Start() (err error) {
 	n.startMutex.Lock()
 	defer n.startMutex.Unlock()
 	if n.getRunningProcess() != nil {
@@ -130,7 +121,6 @@ func (n *Node) startProcess(isTentative bool) (err error) {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	started := &process{Process: command.Process, exited: make(chan struct{})}
-	started.isTentative.Store(isTentative)
 	n.process.Store(started)
 	go n.reapProcess(command, started)
 	return nil
@@ -144,7 +134,7 @@ func (n *Node) reapProcess(command *exec.Cmd, p *process) {
 		cause = string(bytes.TrimPrefix(tail[bytes.LastIndexByte(tail, '\n')+1:], []byte("fencefs: ")))
 	}
 	p.exitError = fmt.Errorf("%s exited: %s (log: %s)", n.Name, cause, n.LogPath)
-	if report := n.cluster.options.OnUnexpectedExit; report != nil && !p.isExitExpected.Load() && !p.isTentative.Load() {
+	if report := n.cluster.options.OnUnexpectedExit; report != nil && !p.isExitExpected.Load() {
 		report(n, p.exitError)
 	}
 	close(p.exited)

@@ -122,11 +122,9 @@ func TestVhostUserDestinationNeedsTheSourcesAgent(t *testing.T) {
 	source.resume()
 
 	t.Log("a guest that was paused while its agent was dead migrates later")
-	source.disableTimer()
 	s.Agents[0].Kill()
 	source.execute("stop", nil)
 	s.resumeAgent(0, source)
-	source.enableTimer()
 	destination = startMachine(t, s.describeVhostMachine(1, incomingArguments...))
 	source.migrateTo(destination)
 	destination.resume()

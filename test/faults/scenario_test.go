@@ -81,7 +81,8 @@ func startScenario(t *testing.T, disabledProtection mutation.Protection, unitCou
 	s.Cluster = testcluster.Open(t, options)
 	go s.serveProxy(listener)
 	s.StartAll()
-	s.injector = nodefault.NewInjector(s.Cluster.Cluster, rand.New(rand.NewPCG(1, 1)), log.New(t.Output(), "", log.Lmicroseconds), func(context.Context, *localcluster.Node) {})
+	s.injector = nodefault.NewInjector(s.Cluster.Cluster, rand.New(rand.NewPCG(1, 1)), log.New(t.Output(), "", log.Lmicroseconds), new(nodefault.Timeline),
+		func(context.Context, *localcluster.Node) {})
 	s.CreateImage(testImage.String(), config.GiB)
 	return s
 }

@@ -6,10 +6,8 @@ import (
 	"github.com/fencefs/fencefs/internal/bench"
 )
 
-// A queue depth of 1 keeps the rings in order. If a read has passed a request that waits for
-// space, the destination waits for the handoff timeout instead, which outlasts the fault.
 func TestRefusedMigrationLeavesTheGuestOnItsSource(t *testing.T) {
-	w := loadSmallWorkload(t, "smoke", "duration_s=5", "image_zipf=0", "migrations_per_hour=18000", "queue_depth_per_host=1",
+	w := loadSmallWorkload(t, "smoke", "duration_s=5", "image_zipf=0", "migrations_per_hour=18000",
 		`events=[{"at_s": 0.5, "action": "fill_unit_disk", "count": 2, "duration_s": 4}]`)
 	result := runLoadedWorkload(t, bench.Options{UseAgents: true, UseVhostUser: true}, w)
 	if result.RefusedMigrationCount == 0 {

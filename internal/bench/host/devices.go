@@ -36,11 +36,6 @@ func (h *loadHost) openDevice(ctx context.Context, command *Command) (load.Devic
 	}
 	device, err := h.openAttachment(ctx, *command)
 	isRefused := errors.Is(err, frontend.ErrRefused) // Where other interfaces make the image read-only.
-	if command.Verb == OpenTool && h.config.Settings.Workload.HasFaults() && (errors.Is(err, client.ErrOwnershipLost) || errors.Is(err, nbd.ErrExportRefused)) {
-		h.logger.Info("a silent owner has returned and revoked the tool during its open", "image", command.Image.Name, "error", err)
-		command.Verb = OpenReader
-		return h.openAttachment(ctx, *command)
-	}
 	if command.Verb != Open || !isRefused && (err != nil || !isReadOnly(device)) {
 		return device, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/bench/load"
 	"github.com/fencefs/fencefs/internal/bench/workload"
 	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/vhostuser/frontend"
@@ -78,7 +79,9 @@ func (h *loadHost) executeCommand(ctx context.Context, command Command, reply *R
 	case Open, OpenIncoming, OpenReadOnly, OpenReader, OpenTool:
 		reply.Handle, err = h.openImage(ctx, &command)
 		reply.IsDestination = command.Verb == OpenIncoming
-		if reply.IsDestination && errors.Is(err, frontend.ErrRefused) && h.config.Settings.Workload.HasFaults() {
+		isToolRefused := command.Verb == OpenTool && (errors.Is(err, client.ErrOwnershipLost) || errors.Is(err, nbd.ErrExportRefused))
+		if isToolRefused || reply.IsDestination && errors.Is(err, frontend.ErrRefused) {
+			h.logger.Info("open refused", "command", command.Verb, "image", command.Image.Name, "error", err)
 			reply.WasRefused, err = true, nil
 		}
 	default:
@@ -120,7 +123,7 @@ func (h *loadHost) executeOnImage(ctx context.Context, image *openImage, command
 	case ReadBack:
 		return image.Read(ctx, image.geometry.ListReadBackSpans()...)
 	case Inspect:
-		return h.inspectImage(ctx, image, command.Checkpoint)
+		return h.inspectImage(ctx, image, command)
 	case Close:
 		h.imagesByHandle.Delete(command.Handle)
 		image.Close(ctx)

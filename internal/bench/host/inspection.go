@@ -8,11 +8,11 @@ import (
 )
 
 // inspectImage reads the working set beside the image's owner, and then tries to save a write if that must fail.
-func (h *loadHost) inspectImage(ctx context.Context, image *openImage, checkpoint history.Checkpoint) error {
-	image.Recorder().FollowOwner(checkpoint)
+func (h *loadHost) inspectImage(ctx context.Context, image *openImage, command Command) error {
+	image.Recorder().FollowOwner(command.Checkpoint)
 	if !image.isReadOnly { // The owner's host was silent. A write would take the image, and the owner's return revokes this tool.
 		h.memory.journal.Depose(image.Handle())
-		if !h.config.Settings.Workload.HasFaults() {
+		if !command.HasMemberFault {
 			image.Recorder().RecordViolation(history.SingleWriter, errors.New("a tool opened the image for writing beside a live owner"))
 		}
 	}

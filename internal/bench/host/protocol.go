@@ -119,6 +119,8 @@ type Command struct {
 	Attachment
 	Span       history.Span
 	Checkpoint history.Checkpoint
+	// HasMemberFault tells Inspect that the image's owner may have been silent at the open.
+	HasMemberFault bool
 	// DueTime is set by the Machine when the command reaches it.
 	DueTime time.Time
 }
@@ -129,7 +131,7 @@ type Reply struct {
 	WasKilled bool
 	// HasFailed means that an I/O request failed.
 	HasFailed bool
-	// WasRefused means that the agent refused a vhost-user destination, in a workload whose faults can justify that.
+	// WasRefused means that the open of a vhost-user destination or of a tool was refused.
 	WasRefused bool
 	// IsDestination means that the image was opened as by OpenIncoming.
 	IsDestination bool

@@ -78,27 +78,10 @@ func listAllocatedBlocks(file *os.File) (offsets []int64) {
 	}
 }
 
-// repairReplica restarts a stopped primary on its corrupt disk, or on an empty one if it refuses
-// that. It returns after the resynchronization, because the mirror has the only intact copy until then.
-func (i *Injector) repairReplica(ctx context.Context, victim *node) error {
-	err := victim.StartTentatively()
-	if err != nil {
+// waitUntilRepaired returns after the resynchronization, because the mirror has the only intact copy until then.
+func (i *Injector) waitUntilRepaired(ctx context.Context, victim *node) error {
+	if err := wait.UntilTime(ctx, time.Now().Add(statusLag)); err != nil {
 		return err
 	}
-	err = wait.UntilTime(ctx, time.Now().Add(statusLag))
-	if err != nil {
-		return err
-	}
-	return wait.UntilSuccess(ctx, func() error {
-		if victim.PID() == 0 {
-			i.logger.Printf("%s refuses its corrupt disk, and restarts with an empty one", victim.Name)
-			return errors.Join(errors.New("the replica has only just started"), victim.Wipe(), victim.Start())
-		}
-		err := victim.WaitUntilReady(ctx)
-		if err == nil {
-			err = i.waitUntilInSync(ctx, victim.Unit)
-		}
-		victim.ConfirmStart()
-		return err
-	})
+	return i.waitUntilInSync(ctx, victim.Unit)
 }

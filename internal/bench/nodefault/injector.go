@@ -22,6 +22,7 @@ type node = localcluster.Node
 type Injector struct {
 	cluster *localcluster.Cluster
 	logger  *log.Logger
+	faults  *Timeline
 	// beforeFault lets the caller read a node's counters while it still answers.
 	beforeFault func(context.Context, *node)
 	landings    map[*node]*landingRecord
@@ -30,14 +31,14 @@ type Injector struct {
 	random    *rand.Rand
 	isClaimed map[*node]bool
 	healTimes map[*node]time.Time
-	// areUnitsReserved prevents new claims of units. Only the fault that has claimed every server sets it.
-	areUnitsReserved bool
 }
 
-// NewInjector returns an injector that draws victims from random.
-func NewInjector(cluster *localcluster.Cluster, random *rand.Rand, logger *log.Logger, beforeFault func(context.Context, *localcluster.Node)) *Injector {
+// NewInjector returns an injector that draws victims from random, and records their faults in faults.
+func NewInjector(
+	cluster *localcluster.Cluster, random *rand.Rand, logger *log.Logger, faults *Timeline, beforeFault func(context.Context, *localcluster.Node),
+) *Injector {
 	i := &Injector{
-		cluster: cluster, logger: logger, beforeFault: beforeFault, random: random,
+		cluster: cluster, logger: logger, faults: faults, beforeFault: beforeFault, random: random,
 		landings: map[*node]*landingRecord{}, isClaimed: map[*node]bool{}, healTimes: map[*node]time.Time{},
 	}
 	for _, unit := range cluster.Units {
@@ -103,8 +104,10 @@ func (i *Injector) injectClaimed(ctx context.Context, action workload.Action, cl
 		record.hadFault = true
 	}
 	i.logger.Printf("%s: %s", action, victim.Name)
+	endFault := i.faults.BeginFault(victim.Name)
 	return func() error {
 		defer i.releaseNodes(claimed)
+		defer endFault()
 		i.logger.Printf("end of %s: %s", action, victim.Name)
 		return runSteps(ctx, victim, steps.heal)
 	}, runSteps(ctx, victim, steps.inject)

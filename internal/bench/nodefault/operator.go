@@ -17,7 +17,9 @@ func (i *Injector) fenceHosts(ctx context.Context, hostCount int) error {
 		for index := 0; err == nil && index < min(hostCount, len(hosts)); index++ {
 			name := hosts[(seed+uint64(index))%uint64(len(hosts))].Name
 			i.logger.Printf("%s: %s", workload.FenceHost, name)
+			endFault := i.faults.BeginFault(name)
 			_, err = admin.FenceHost.Call(ctx, i.cluster.Admin, admin.NameRequest{Name: name})
+			endFault()
 		}
 		return err
 	})

@@ -40,23 +40,8 @@ func (i *Injector) revertFollower(ctx context.Context, leader *node) error {
 	return errors.Join(reverted.RevertToSnapshot(), reverted.Start(), lagging.Start(), waitUntilListening(ctx, reverted), waitUntilListening(ctx, lagging))
 }
 
-// reserveUnits delays new faults of units, and waits for the end of the current ones. That keeps a revert inside the fault
-// model: a leader that cannot read the only mark that it lacks swaps the other units, and then no log has every mark.
-func (i *Injector) reserveUnits(ctx context.Context, _ *node) error {
-	i.setUnitsReserved(true)
-	return wait.UntilSuccess(ctx, func() error {
-		i.mutex.Lock()
-		defer i.mutex.Unlock()
-		if slices.ContainsFunc(i.cluster.Units, func(unit *node) bool { return i.isClaimed[unit] }) {
-			return errors.New("a unit has a fault")
-		}
-		return nil
-	})
-}
-
-// releaseUnitsAfterHealing ends the reservation once every server follows one leader's log, and fails after healingTimeout.
-func (i *Injector) releaseUnitsAfterHealing(ctx context.Context, _ *node) error {
-	defer i.setUnitsReserved(false)
+// waitUntilServersCatchUp waits until every server follows one leader's log, and fails after healingTimeout.
+func (i *Injector) waitUntilServersCatchUp(ctx context.Context, _ *node) error {
 	ctx, cancel := context.WithTimeout(ctx, healingTimeout)
 	defer cancel()
 	return wait.UntilSuccess(ctx, func() error {
@@ -71,10 +56,4 @@ func (i *Injector) releaseUnitsAfterHealing(ctx context.Context, _ *node) error 
 		}
 		return nil
 	})
-}
-
-func (i *Injector) setUnitsReserved(isReserved bool) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.areUnitsReserved = isReserved
 }

@@ -47,7 +47,7 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 	case workload.RemoveUnitReplica:
 		return i.newReplicaRemoval()
 	case workload.FlipUnitReplicaBits:
-		return faultSteps{[]step{i.flipStoredBits}, []step{i.stopNode, i.repairReplica}}
+		return faultSteps{[]step{i.flipStoredBits}, []step{i.killNode, start, waitUntilListening, i.waitUntilRepaired}}
 	case workload.DropLeaderPackets, workload.DropUnitPackets, workload.DropAgentPackets:
 		percents := []int{10, 30, 100}
 		return newSwitchedFault(fmt.Sprint(netfault.PacketLossPath, "?percent=", percents[i.drawSeed()%uint64(len(percents))]))
@@ -66,7 +66,7 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 	case workload.WipeFollower, workload.WipeUnitReplica:
 		return faultSteps{[]step{i.killNode, newStep((*node).Wipe)}, restart}
 	case workload.RevertFollower: // Its victim is the leader.
-		return faultSteps{[]step{i.reserveUnits, i.revertFollower}, append(restart, i.releaseUnitsAfterHealing)}
+		return faultSteps{[]step{i.revertFollower}, append(restart, i.waitUntilServersCatchUp)}
 	case workload.RollBackUnitReplica:
 		return faultSteps{[]step{i.rollBackDisk, reboot}, restart}
 	default:
@@ -137,11 +137,6 @@ func (i *Injector) cutPower(ctx context.Context, victim *node) error {
 
 func (i *Injector) killNode(ctx context.Context, victim *node) error {
 	defer victim.Kill()
-	return i.saveLandings(ctx, victim)
-}
-
-func (i *Injector) stopNode(ctx context.Context, victim *node) error {
-	defer victim.Stop()
 	return i.saveLandings(ctx, victim)
 }
 

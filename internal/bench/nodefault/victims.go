@@ -155,9 +155,7 @@ func (i *Injector) claimNodes(ctx context.Context, selectVictim selector) (claim
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		claims = slices.DeleteFunc(claims, func(claim []*node) bool {
-			return slices.ContainsFunc(claim, func(candidate *node) bool {
-				return i.isClaimed[candidate] || i.areUnitsReserved && slices.Contains(i.cluster.Units, candidate)
-			})
+			return slices.ContainsFunc(claim, func(candidate *node) bool { return i.isClaimed[candidate] })
 		})
 		if len(claims) == 0 {
 			return errors.New("every candidate has another fault or is recovering from one")

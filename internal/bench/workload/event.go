@@ -88,11 +88,6 @@ func (w *Workload) HasEvent(action Action) bool {
 	return slices.ContainsFunc(w.Events, func(event Event) bool { return event.Action == action })
 }
 
-// HasFaults reports whether an event disables a host or a node.
-func (w *Workload) HasFaults() bool {
-	return slices.ContainsFunc(w.Events, func(event Event) bool { return event.Action.IsHostFault() || event.Action.IsNodeFault() })
-}
-
 // Event is a fault or a burst of work at a given time after the warm-up.
 type Event struct {
 	At          Seconds `json:"at_s"`

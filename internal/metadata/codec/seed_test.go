@@ -1,0 +1,3 @@
+package codec
+
+import _ "github.com/fencefs/fencefs/internal/propertyseed"

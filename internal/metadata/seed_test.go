@@ -1,0 +1,3 @@
+package metadata
+
+import _ "github.com/fencefs/fencefs/internal/propertyseed"

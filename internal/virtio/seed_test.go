@@ -1,0 +1,3 @@
+package virtio
+
+import _ "github.com/fencefs/fencefs/internal/propertyseed"
