@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -46,6 +47,8 @@ type access struct {
 	held      base.FileRange // What an attempt holds: all that it may grant or touch.
 	// mayGrowFile makes each attempt start with zeroAbandonedTail.
 	mayGrowFile bool
+	// tailError is the errUnreadableTail of the current attempt, which then holds the whole file.
+	tailError error
 	// attempt returns a *metadata.ConflictError or a temporary error to be called again.
 	attempt func() error
 
@@ -123,14 +126,29 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 
 func (c *Coordinator) attemptAccess(ctx context.Context, a *access) error {
 	if a.mayGrowFile {
-		if err := c.zeroAbandonedTail(ctx, a.file, a.held.End); err != nil {
-			return err
-		}
+		a.tailError = c.zeroAbandonedTail(ctx, a.file, a.held.End)
 	}
+	if a.tailError == nil {
+		return c.attemptWithHold(ctx, a, a.held)
+	}
+	if !errors.Is(a.tailError, errUnreadableTail) {
+		return a.tailError
+	}
+	switch err := c.attemptWithHold(ctx, a, base.WholeFile()); {
+	case !errors.Is(err, metadata.ErrStaleTail): // The state machine refuses only what would expose the tail.
+		return err
+	case a.kind == accessWriteLayout:
+		return fmt.Errorf("%w: file %d: %w", metadata.ErrLayoutUnavailable, a.file, errUnreadableTail)
+	default:
+		return a.tailError
+	}
+}
+
+func (c *Coordinator) attemptWithHold(ctx context.Context, a *access, held base.FileRange) error {
 	if mutation.IsDisabled(mutation.HoldMediatedRange) {
 		return a.attempt()
 	}
-	hold := rangelock.Lock[string]{File: a.file, Range: a.held, IsExclusive: a.kind == accessModify, Description: a.operation}
+	hold := rangelock.Lock[string]{File: a.file, Range: held, IsExclusive: a.kind == accessModify, Description: a.operation}
 	if err := c.holds.Acquire(ctx, &hold); err != nil {
 		return err
 	}

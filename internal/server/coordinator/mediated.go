@@ -94,6 +94,11 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 			}
 			extents = append(extents, prepared)
 		}
+		if a.tailError != nil {
+			if err := c.overwriteUnreadableTail(a, segments, extents); err != nil {
+				return err
+			}
+		}
 		return c.runAppend(id, span.End, func() error {
 			if err := c.writeSegments(a, segments, extents); err != nil {
 				return err

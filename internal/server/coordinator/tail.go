@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -14,34 +16,55 @@ import (
 // size in a committed extent, so they would appear when the file grows. It precedes
 // every request that grows the file, and every one that ends the claim which records them.
 func (c *Coordinator) zeroAbandonedTail(ctx context.Context, id base.FileID, end base.FileOffset) error {
-	findTail := func(state *metadata.State) (metadata.AbandonedTail, error) { return state.FindAbandonedTail(id, end) }
-	if tail, err := Query(c, findTail); tail.Extents == nil && tail.Command == nil || err != nil {
+	if tail, err := c.findAbandonedTail(id, end); tail.Extents == nil && tail.Command == nil || err != nil {
 		return err
 	}
 	// A mediated append also lies beyond the size until it finishes, so the hold comes before the final list.
 	a := &access{kind: accessModify, operation: "zeroing beyond the size", file: id, held: base.WholeFile()}
-	a.attempt = func() error {
-		tail, err := Query(c, findTail)
-		if err == nil {
-			err = c.zeroTailExtents(tail.Extents)
-		}
-		if err == nil && tail.Command != nil {
-			_, err = Propose(c, metadata.RequestID{}, *tail.Command)
-		}
-		return err
-	}
+	a.attempt = func() error { return c.cleanTail(id, end) }
 	return c.attemptAccess(ctx, a)
 }
 
-// zeroTailExtents skips a partial first block that is corrupt. That shows
-// no bytes until it is overwritten whole, which an error here would prevent.
-func (c *Coordinator) zeroTailExtents(extents []base.Extent) error {
-	err := c.zeroBeyondSize(extents)
-	if !isMediumError(err) {
+func (c *Coordinator) findAbandonedTail(id base.FileID, end base.FileOffset) (metadata.AbandonedTail, error) {
+	return Query(c, func(state *metadata.State) (metadata.AbandonedTail, error) { return state.FindAbandonedTail(id, end) })
+}
+
+// errUnreadableTail leaves the tail stale, because a repair from the mirror may bring its bytes back.
+var errUnreadableTail = errors.New("the file cannot grow until its unreadable last block is repaired or overwritten")
+
+// cleanTail is zeroAbandonedTail for a caller that holds the whole file.
+func (c *Coordinator) cleanTail(id base.FileID, end base.FileOffset) error {
+	tail, err := c.findAbandonedTail(id, end)
+	if err == nil {
+		err = c.zeroBeyondSize(tail.Extents)
+	}
+	if isMediumError(err) && c.isEnabled(metadata.AbandonAppend{}) {
+		if tail.Command == nil { // Only a claim records the bytes, and the request may end it.
+			if _, err := Propose(c, metadata.RequestID{}, metadata.AbandonAppend{File: id}); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("%w: %w", errUnreadableTail, err)
+	}
+	if err == nil && tail.Command != nil {
+		_, err = Propose(c, metadata.RequestID{}, *tail.Command)
+	}
+	return err
+}
+
+// overwriteUnreadableTail cleans the tail of a.file if one of segments replaces its unreadable last block.
+func (c *Coordinator) overwriteUnreadableTail(a *access, segments []Segment, extents [][]base.Extent) error {
+	file, _ := c.getFile(a.file)
+	lastBlock := metadata.AlignToBlocks(base.NewRange(base.FileOffset(file.Size), 1))
+	index := slices.IndexFunc(segments, func(segment Segment) bool { return segment.getRange().Covers(lastBlock) })
+	if index < 0 {
+		return nil
+	}
+	data := segments[index].Data[lastBlock.Start-segments[index].Offset:][:base.BlockSize]
+	if err := c.writeSegments(a, []Segment{{lastBlock.Start, data}}, extents[index:]); err != nil {
 		return err
 	}
-	wholeBlocks := metadata.GetWholeBlocks(base.FileRange{Start: extents[0].Range.Start, End: metadata.MaxFileSize})
-	return c.zeroBeyondSize(slices.Collect(extentio.Map(extents).Clip(wholeBlocks)))
+	return c.cleanTail(a.file, a.held.End)
 }
 
 func (c *Coordinator) zeroBeyondSize(extents []base.Extent) error {

@@ -151,14 +151,36 @@ func TestNextLeaderFinishesALoggedTruncation(t *testing.T) {
 	f.requireContents(file, 0, slices.Concat(newBlock(1)[:size], make([]byte, 4*base.BlockSize)))
 }
 
-func TestCorruptLastBlockWithAStaleTailCanBeOverwritten(t *testing.T) {
-	f := newDefaultFixture(t)
-	id, writer := f.createOrdinaryFile(), f.addHost("writer")
-	f.check(writer.writeMediated(id, Segment{0, newBlock(1)[:700]}))
+// createFileWithCorruptStaleTail returns a file of size bytes.
+func (f *fixture) createFileWithCorruptStaleTail(writer *host, size int) base.FileID {
+	id := f.createOrdinaryFile()
+	f.check(writer.writeMediated(id, Segment{0, slices.Repeat([]byte{1}, size)}))
 	f.failOver()
 	file, _ := f.getFile(id)
-	corruptRange := f.Clone().MapExtents(file, firstBlock, 1)[0].StorageRange()
-	f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}.Corrupt(t.Context(), corruptRange))
+	lastBlock := metadata.AlignToBlocks(base.NewRange(base.FileOffset(size), 1))
+	corruptRange := f.Clone().MapExtents(file, lastBlock, 1)[0].StorageRange()
+	f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}.Corrupt(f.t.Context(), corruptRange))
+	return id
+}
+
+func TestCorruptLastBlockWithAStaleTailCanBeOverwritten(t *testing.T) {
+	f := newDefaultFixture(t)
+	writer := f.addHost("writer")
+	id := f.createFileWithCorruptStaleTail(writer, 700)
 	f.check(writer.writeMediated(id, Segment{0, newBlock(2)}))
 	f.requireContents(id, 0, newBlock(2))
+}
+
+func TestUnreadableStaleTailRefusesOnlyGrowth(t *testing.T) {
+	f := newDefaultFixture(t)
+	writer := f.addHost("writer")
+	id := f.createFileWithCorruptStaleTail(writer, base.BlockSize+700)
+	if err := writer.setSize(id, 4*base.BlockSize); !isMediumError(err) {
+		t.Fatalf("the growth returned %v, expected a medium error", err)
+	}
+	f.check(writer.writeMediated(id, Segment{0, newBlock(2)}))
+	f.check(writer.setSize(id, base.BlockSize+100))
+	f.check(writer.setSize(id, base.BlockSize))
+	f.check(writer.setSize(id, 2*base.BlockSize))
+	f.requireContents(id, 0, slices.Concat(newBlock(2), make([]byte, base.BlockSize)))
 }

@@ -51,7 +51,7 @@ func (c *Coordinator) finishTruncation(id base.FileID) error {
 			return err
 		}
 	}
-	return zeroingError
+	return nil // After a rejection the tail is stale, so the next growth zeroes it.
 }
 
 func (c *Coordinator) addTruncationJob(id base.FileID) {
