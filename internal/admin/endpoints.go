@@ -54,7 +54,7 @@ var (
 	AddExternalUnit   = Endpoint[AddExternalUnitRequest, Empty]{"/v1/unit/add-external", false}
 	DrainUnit         = Endpoint[DrainUnitRequest, Empty]{"/v1/unit/drain", true}
 	RemoveUnit        = Endpoint[NameRequest, Empty]{"/v1/unit/remove", false}
-	RecheckUnit       = Endpoint[NameRequest, Empty]{"/v1/unit/recheck", true}
+	RecheckUnit       = Endpoint[RecheckUnitRequest, Empty]{"/v1/unit/recheck", true}
 	AddUnitReplica    = Endpoint[AddUnitReplicaRequest, Empty]{"/v1/unit/add-replica", false}
 	RemoveUnitReplica = Endpoint[RemoveReplicaRequest, Empty]{"/v1/unit/remove-replica", false}
 

@@ -68,6 +68,8 @@ const (
 	ActionTrustDisk RecoveryAction = "server trust-disk"
 	// ActionRemoveReplica is RemoveUnitReplica with Force.
 	ActionRemoveReplica RecoveryAction = "unit remove-replica --force"
+	// ActionTrustUnitDisk is RecheckUnit with TrustsDisk.
+	ActionTrustUnitDisk RecoveryAction = "unit recheck --trust-disk"
 )
 
 // RecoveryStep is an action on the node Name.
@@ -83,6 +85,13 @@ type RemoveReplicaRequest struct {
 	Name string `json:"name"`
 	// Force removes it although nothing shows that the remaining replica is current.
 	Force bool `json:"force,omitempty"`
+}
+
+// RecheckUnitRequest makes the leader examine the disk of a unit again.
+type RecheckUnitRequest struct {
+	Name string `json:"name"`
+	// TrustsDisk asserts that a third-party unit is current, although the blocks that would show it are unreadable.
+	TrustsDisk bool `json:"trust_disk,omitempty"`
 }
 
 // ListServerReports asks every server at once, and returns the reports of those that answer.

@@ -73,6 +73,8 @@ func runRecoveryStep(ctx context.Context, s *session, step admin.RecoveryStep) (
 		err = trustDisk(ctx, s, step.Name)
 	case admin.ActionRemoveReplica:
 		_, err = admin.RemoveUnitReplica.Call(ctx, s.client, admin.RemoveReplicaRequest{Name: step.Name, Force: true})
+	case admin.ActionTrustUnitDisk:
+		_, err = admin.RecheckUnit.Call(ctx, s.client, admin.RecheckUnitRequest{Name: step.Name, TrustsDisk: true})
 	default:
 		err = errors.New("this release does not know the step; upgrade it")
 	}

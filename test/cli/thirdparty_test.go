@@ -3,12 +3,16 @@ package cli_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
@@ -80,4 +84,74 @@ func TestOldClusterLeavesAReassignedThirdPartyUnit(t *testing.T) {
 	first.RunCLI("image", "delete", "vm1", "--force")
 	first.RunCLI("unit", "remove", "san0")
 	requireImageContents(t, second.CLI, "vm1", data)
+}
+
+// corruptBlocks makes blocks that start with magic unreadable: the last maxCount that target has written.
+func corruptBlocks(t *testing.T, target *unittest.Process, magic string, maxCount int) {
+	target.Stop()
+	log, err := os.OpenFile(filepath.Join(target.Settings.DataDirectory, "store", "log"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	content, err := io.ReadAll(log)
+	require.NoError(t, err)
+	if !bytes.Contains(content, []byte(magic)) {
+		t.Fatalf("no block starts with %q", magic)
+	}
+	for ; maxCount > 0 && bytes.Contains(content, []byte(magic)); maxCount-- {
+		content = content[:bytes.LastIndex(content, []byte(magic))]
+		_, writeError := log.WriteAt([]byte("damage"), int64(len(content)+2000))
+		err = errors.Join(err, writeError)
+	}
+	require.NoError(t, errors.Join(err, log.Close()))
+	target.Start()
+}
+
+func (o operator) waitForNewStamp(unitName string) {
+	getCounter := func() uint64 {
+		unit, err := o.readState().LookupUnit(unitName)
+		require.NoError(o.t, err)
+		return unit.Stamp.Counter
+	}
+	previous := getCounter()
+	testcluster.WaitUntil(o.t, "the unit has a new stamp", func() bool { return getCounter() > previous })
+}
+
+func (o operator) readState() *metadata.State {
+	path := filepath.Join(o.t.TempDir(), "backup")
+	o.RunCLI("backup", path)
+	content, err := os.ReadFile(path)
+	require.NoError(o.t, err)
+	state, err := metadata.ReadSnapshot(bytes.NewReader(content))
+	require.NoError(o.t, err)
+	return state
+}
+
+func TestThirdPartyUnitSurvivesUnreadableBlocksInItsReuseLog(t *testing.T) {
+	const stampMagic, recordMagic = "fencefs-stamp-", "fencefs-reuse-"
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	target := unittest.StartStandalone(t)
+	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
+	o.importImage("vm1", "san0", data)
+	restartWithDamage := func(magic string, maxCount int) {
+		o.waitForNewStamp("san0")
+		o.Servers[0].Kill()
+		corruptBlocks(t, target, magic, maxCount)
+		o.startNodes(o.Servers[0])
+	}
+	restartWithDamage(stampMagic, 1)
+	requireImageContents(t, o.CLI, "vm1", data)
+
+	restartWithDamage(stampMagic, 3) // The kill may have interrupted a pair.
+	o.waitForStatusText("unit recheck --trust-disk san0")
+	o.RunCLI("unit", "recheck", "--trust-disk", "san0")
+	requireImageContents(t, o.CLI, "vm1", data)
+
+	o.waitForNewStamp("san0")
+	o.takeBackup()
+	o.eraseNodes(o.Servers[0])
+	corruptBlocks(t, target, stampMagic, 1)
+	o.RunCLI(o.newRestoreCommand()...)
+	o.StartAll()
+
+	restartWithDamage(recordMagic, 1)
+	requireImageContents(t, o.CLI, "vm1", data)
 }

@@ -104,8 +104,12 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", rebooted.Name)
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
 	case units.WaitForLogicalUnit:
-		finding.Cause = l.Units.GetDiskRejection(unit.ID)
+		finding.Cause = fmt.Sprint(l.Units.GetDiskRejection(unit.ID))
 		finding.Remedy = fmt.Sprintf("map the unit's newest disk to LUN %d of target %s", unit.LUN, unit.TargetName)
+	case units.WaitForTrust:
+		finding.Cause, finding.Remedy = fmt.Sprint(l.Units.GetDiskRejection(unit.ID)), "assert that the disk is current"
+		finding.Loss = "nothing, unless the disk is a copy or a snapshot: then the writes after it"
+		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
 	case units.WaitForPortal:
 		finding.Cause = fmt.Sprintf("the leader has not taken it over at %s", wait.Replica.Portal)
 		finding.Remedy, finding.Loss = fmt.Sprintf("let %s reach that address, and see its log", l.name), "nothing"

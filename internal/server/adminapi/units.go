@@ -125,7 +125,10 @@ func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...b
 	return nil
 }
 
-func (l leader) recheckUnit(_ context.Context, request admin.NameRequest) error {
+func (l leader) recheckUnit(_ context.Context, request admin.RecheckUnitRequest) error {
+	if unit, err := l.state.LookupUnit(request.Name); err == nil && request.TrustsDisk {
+		return l.Units.TrustDisk(unit)
+	}
 	err := changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
 		return metadata.LiftQuarantine{Unit: id}
 	})

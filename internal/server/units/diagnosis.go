@@ -86,6 +86,8 @@ const (
 	WaitForVerification
 	// WaitForLogicalUnit is a third-party unit whose URL leads to a foreign, old or empty disk.
 	WaitForLogicalUnit
+	// WaitForTrust is a third-party unit whose target cannot read the blocks that date its disk.
+	WaitForTrust
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -119,7 +121,9 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 	secondaryStatus := m.GetReplicaStatus(unit.ID, secondary.Name)
 	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && secondaryStatus == nil
 	switch isOld := m.HasOldDisk(unit, primary) || unit.Status == metadata.UnitQuarantined; {
-	case m.GetDiskRejection(unit.ID) != "":
+	case errors.Is(m.GetDiskRejection(unit.ID), errUnprovenDisk):
+		return Wait{WaitForTrust, primary}
+	case m.GetDiskRejection(unit.ID) != nil:
 		return Wait{WaitForLogicalUnit, primary}
 	case unit.ThirdParty:
 		return Wait{WaitForPortal, primary}

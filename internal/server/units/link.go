@@ -34,8 +34,10 @@ type link struct {
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
 	reuseLog      reuseWriter
-	// diskRejection is why the latest verification of a third-party unit found the wrong disk, or nil.
-	diskRejection atomic.Pointer[string]
+	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
+	diskRejection atomic.Pointer[error]
+	// isDiskTrusted is set from TrustDisk until the next stamp.
+	isDiskTrusted atomic.Bool
 
 	mutex sync.Mutex
 	// flushCounter is the highest counter that the unit has shown this leader.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
 )
 
 // The reuse log lets an old backup of the metadata be restored safely. A backup
@@ -130,6 +131,10 @@ func getRecordOffset(unit metadata.Unit, sequence uint64) base.FileOffset {
 	return base.FileOffset(unit.Size + sequence%getRecordCapacity(unit.Size)*recordSize)
 }
 
+func getSlotRange(unit metadata.Unit, sequence uint64) base.DeviceRange {
+	return base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence)), recordSize)
+}
+
 func (r reuseRecord) encode() []byte {
 	magic, fields := recordMagic, []any{r.Sequence, uint64(len(r.Ranges)), r.Ranges, uint64(len(r.Moves)), r.Moves}
 	if r.Extension != (recordExtension{}) || r.isOpen() {
@@ -189,9 +194,15 @@ func readReuseLog(unit metadata.Unit, readBlocks blockReader) (records []reuseRe
 		if len(blocks) == 0 {
 			size := min((capacity-sequence%capacity)*recordSize, maxReadSize)
 			blocks, err = readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence)), size))
+			if scsi.GetSense(err).Key == scsi.MediumError { // The unreadable block may follow the end of the log.
+				blocks, err = readSlotOrStampCopy(unit, sequence, readBlocks)
+			}
 			if err != nil {
 				return nil, fmt.Errorf("read the reuse log: %w", err)
 			}
+		}
+		if sequence >= unit.ZeroingCount && isStampOf(unit, sequence, blocks) { // Its copy need not be readable.
+			return records, checkLogEnd(unit, sequence, (&slotReader{readBlocks: readBlocks}).readSlot)
 		}
 		record, isValid := decodeUnitRecord(unit, blocks[:recordSize])
 		if !isValid {
@@ -226,7 +237,7 @@ func checkLogEnd(unit metadata.Unit, sequence uint64, readBlocks blockReader) er
 
 // readRecord returns the record in the slot of sequence.
 func readRecord(unit metadata.Unit, sequence uint64, readBlocks blockReader) (record reuseRecord, isValid bool, err error) {
-	block, err := readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence)), recordSize))
+	block, err := readBlocks(getSlotRange(unit, sequence))
 	if err != nil {
 		return record, false, fmt.Errorf("read the reuse log: %w", err)
 	}

@@ -88,7 +88,7 @@ var errAddedAgain = errors.New("its logical unit was erased by another 'unit add
 
 var errNoReuseLog = errors.New("it holds no reuse log, so it may have another user")
 
-// identitySlotCount slots of a reuse log hold at least one record: one can be torn, and one can follow the newest record.
+// identitySlotCount slots of a reuse log hold at least one record or stamp: one can be torn, and one can follow the newest record.
 const identitySlotCount = 3
 
 // checkIncarnation fails unless the reuse log of the logical unit is that of unit. A unit
@@ -98,14 +98,18 @@ func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.
 	if err != nil {
 		return nil, err
 	}
+	reader := slotReader{readBlocks: func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }}
 	// Each addition starts its log at the first slot, whose offset depends on the device's size at that time.
 	for _, size := range []uint64{max(getAllocatableSize(deviceSize), unit.Size), unit.Size} {
-		blocks, err := d.readBlocks(ctx, base.NewRange(base.DeviceOffset(size), identitySlotCount*recordSize))
-		if err != nil {
-			return nil, err
-		}
-		for block := range slices.Chunk(blocks, recordSize) {
+		for index := range uint64(identitySlotCount) {
+			block, err := reader.readSlot(base.NewRange(base.DeviceOffset(size+index*recordSize), recordSize))
+			if err != nil {
+				return nil, err
+			}
+			_, isOwnStamp := decodeStamp(*unit, block)
 			switch record, isValid := decodeReuseRecord(block); {
+			case isOwnStamp && unit.ID != 0:
+				return nil, nil
 			case !isValid:
 			case unit.ID == 0 && record.Extension.Incarnation != 0:
 				unit.Size, unit.Incarnation = size, record.Extension.Incarnation
@@ -116,6 +120,9 @@ func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.
 				return nil, nil
 			}
 		}
+	}
+	if reader.hasMediumError {
+		return nil, errUnprovenDisk
 	}
 	return nil, errNoReuseLog
 }

@@ -18,6 +18,9 @@ import (
 // errWrongDisk means that the URL of a third-party unit leads to a logical unit that is foreign, or older than the metadata.
 var errWrongDisk = errors.New("the target has the wrong disk")
 
+// errUnprovenDisk means that only unreadable blocks could show whether a logical unit is current.
+var errUnprovenDisk = errors.New("the target cannot read the newest blocks of the reuse log, which would show that its disk is current")
+
 // verifySession precedes every other use of a new session to a third-party unit (safety rule 13).
 // If a reservation forbids its reads, it registers probeKey for them, which displaces no other key.
 func (l *link) verifySession(ctx context.Context, session *initiator.Session) error {
@@ -25,13 +28,14 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 	if err != nil || !unit.ThirdParty {
 		return err
 	}
-	err = verifyLogicalUnit(ctx, session, unit)
+	isTrusted := l.isDiskTrusted.Load()
+	err = verifyLogicalUnit(ctx, session, unit, isTrusted)
 	if scsi.HasStatus(err, scsi.StatusReservationConflict) {
 		if err = session.Register(ctx, probeKey); err == nil {
-			err = errors.Join(verifyLogicalUnit(ctx, session, unit), session.Register(ctx, 0))
+			err = errors.Join(verifyLogicalUnit(ctx, session, unit, isTrusted), session.Register(ctx, 0))
 		}
 	}
-	if errors.Is(err, errWrongDisk) {
+	if errors.Is(err, errWrongDisk) || errors.Is(err, errUnprovenDisk) {
 		l.rejectDisk(ctx, err)
 	} else {
 		l.diskRejection.Store(nil)
@@ -41,7 +45,10 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 
 // rejectDisk takes the unit out of service until a new session passes verifySession.
 func (l *link) rejectDisk(ctx context.Context, cause error) {
-	l.diskRejection.Store(new(cause.Error()))
+	l.diskRejection.Store(&cause)
+	if errors.Is(cause, errWrongDisk) {
+		l.isDiskTrusted.Store(false)
+	}
 	for _, session := range []*initiator.Session{l.fenceSession.Load(), l.dataSession.Load()} {
 		if session != nil {
 			session.Close()
@@ -53,14 +60,26 @@ func (l *link) rejectDisk(ctx context.Context, cause error) {
 	}
 }
 
-// GetDiskRejection returns why the leader refuses the logical unit at the URL of a third-party unit, or "".
-func (m *Manager) GetDiskRejection(id base.UnitID) string {
+// GetDiskRejection returns why the leader refuses the logical unit at the URL of a third-party unit, or nil.
+func (m *Manager) GetDiskRejection(id base.UnitID) error {
 	if l, found := m.links.find(id); found {
 		if reason := l.diskRejection.Load(); reason != nil {
 			return *reason
 		}
 	}
-	return ""
+	return nil
+}
+
+// TrustDisk accepts the disk of a third-party unit that is refused with errUnprovenDisk, until it has a new stamp.
+func (m *Manager) TrustDisk(unit metadata.Unit) error {
+	l, found := m.links.find(unit.ID)
+	switch {
+	case found && errors.Is(m.GetDiskRejection(unit.ID), errUnprovenDisk):
+		l.isDiskTrusted.Store(true)
+	case !unit.ThirdParty || !m.IsReachable(unit.ID):
+		return fmt.Errorf("%w: unit %q is not a third-party unit that waits because of unreadable blocks; see 'fencefs recover'", metadata.ErrInvalid, unit.Name)
+	}
+	return nil
 }
 
 // hasLiveSession reports whether a verified session outlasted the start of the call. A session that a
@@ -83,7 +102,8 @@ func (l *link) hasLiveSession(ctx context.Context) bool {
 }
 
 // verifyLogicalUnit only reads. It fails with errWrongDisk unless session leads to the current disk of unit.
-func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit metadata.Unit) error {
+// If unreadable blocks leave that undecided, it fails with errUnprovenDisk unless isTrusted is set.
+func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit metadata.Unit, isTrusted bool) error {
 	designators, err := listDesignators(ctx, session)
 	switch {
 	case err != nil:
@@ -97,36 +117,66 @@ func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit met
 	_, err = device.checkIncarnation(ctx, &unit)
 	if errors.Is(err, errAddedAgain) || errors.Is(err, errNoReuseLog) {
 		return fmt.Errorf("%w: %w", errWrongDisk, err)
-	} else if err != nil {
-		return err
 	}
-	return checkLogIsCurrent(unit, func(blocks base.DeviceRange) ([]byte, error) { return device.readBlocks(ctx, blocks) })
+	if unit.ZeroingCount > 0 && (err == nil || errors.Is(err, errUnprovenDisk)) { // The newest blocks name the incarnation too.
+		err = checkLogIsCurrent(unit, func(blocks base.DeviceRange) ([]byte, error) { return device.readBlocks(ctx, blocks) })
+	}
+	if isTrusted && errors.Is(err, errUnprovenDisk) {
+		return nil
+	}
+	return err
 }
 
 // checkLogIsCurrent requires the newest record, zeroing batch and stamp that the metadata has counted. Each was flushed before that.
 func checkLogIsCurrent(unit metadata.Unit, readBlocks blockReader) error {
-	if unit.ZeroingCount == 0 {
-		return nil
+	reader := slotReader{readBlocks: readBlocks}
+	next, err := reader.readSlot(getSlotRange(unit, unit.ZeroingCount))
+	if reader.hasMediumError {
+		next, err = reader.readSlot(getSlotRange(unit, unit.ZeroingCount+1))
 	}
-	next, err := readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, unit.ZeroingCount)), recordSize))
 	if err != nil {
 		return err
 	}
-	stamp, hasStamp := decodeStamp(unit, next)
-	hasStamp = hasStamp && stamp.Sequence >= unit.ZeroingCount && stamp.Counter >= unit.Stamp.Counter
-	if unit.Stamp.Sequence == unit.ZeroingCount && !hasStamp && !startsRecordFrom(next, unit.ZeroingCount) {
+	stamp, isStamp := decodeStamp(unit, next)
+	hasStamp := isStamp && stamp.Sequence >= unit.ZeroingCount && stamp.Counter >= unit.Stamp.Counter
+	lacksStamp := unit.Stamp.Sequence == unit.ZeroingCount && !hasStamp && !startsRecordFrom(next, unit.ZeroingCount)
+	if lacksStamp && (isStamp || !reader.hasMediumError) {
 		return fmt.Errorf("%w: it is older than the metadata, and lacks stamp %d", errWrongDisk, unit.Stamp.Counter)
 	}
 	sequence := unit.ZeroingCount - 1
-	record, isValid, err := readRecord(unit, sequence, readBlocks)
+	reader.hasMediumError = false
+	record, isValid, err := readRecord(unit, sequence, reader.readSlot)
+	isUnreadable := reader.hasMediumError
 	if err == nil && !isValid {
-		record, isValid, err = replaceTornRecord(unit, sequence, readBlocks)
+		record, isValid, err = replaceTornRecord(unit, sequence, reader.readSlot)
 	}
+	lacksRecord := !isValid && !hasStamp
 	lacksBatch := record.Sequence == sequence && unit.OpenRecordCount == 1 && record.isOpen() && slices.Max(record.BatchNumbers)+1 < unit.OpenBatchCount
-	if err == nil && (!isValid && !hasStamp || isValid && (record.Sequence < sequence || lacksBatch)) {
+	switch {
+	case err != nil:
+		return err
+	case lacksRecord && !isUnreadable || isValid && (record.Sequence < sequence || lacksBatch):
 		return fmt.Errorf("%w: it is older than the metadata, and lacks record %d of the reuse log", errWrongDisk, sequence)
+	case lacksRecord || lacksStamp:
+		return errUnprovenDisk
+	default:
+		return nil
 	}
-	return err
+}
+
+// slotReader reads single slots of a reuse log, and returns zeros for one that the target cannot read.
+type slotReader struct {
+	readBlocks     blockReader
+	hasMediumError bool
+}
+
+func (r *slotReader) readSlot(slot base.DeviceRange) ([]byte, error) {
+	block, err := r.readBlocks(slot)
+	if scsi.GetSense(err).Key == scsi.MediumError {
+		r.hasMediumError = true
+		return make([]byte, recordSize), nil
+	}
+	return block, err
 }
 
 // startsRecordFrom reports whether the first sector of block is that of a record, whole or torn, of at least minSequence.

@@ -71,3 +71,35 @@ func TestProbeFindsOneSectorOfData(t *testing.T) {
 		t.Errorf("the probe returned %v, expected a refusal", err)
 	}
 }
+
+func TestUnreadableSlotsProveNothing(t *testing.T) {
+	unit := metadata.Unit{UnitSpec: metadata.UnitSpec{Size: 1 << 30}, ZeroingCount: 1, Stamp: metadata.UnitStamp{Sequence: 1, Counter: 9}}
+	record, zeros := reuseRecord{}.encode(), make([]byte, recordSize)
+	stamp, oldStamp := encodeStamp(unit, unit.Stamp), encodeStamp(unit, metadata.UnitStamp{Sequence: 1, Counter: 8})
+	for name, test := range map[string]struct {
+		slots        [3][]byte // nil is unreadable.
+		expected     error
+		isRestorable bool
+	}{
+		"record":              {[3][]byte{nil, stamp, stamp}, nil, false},
+		"stamp":               {[3][]byte{record, nil, stamp}, nil, true},
+		"copy":                {[3][]byte{record, stamp, nil}, nil, true},
+		"stamp and copy":      {[3][]byte{record, nil, nil}, errUnprovenDisk, false},
+		"stamp without copy":  {[3][]byte{record, nil, zeros}, errUnprovenDisk, false},
+		"stamp with old copy": {[3][]byte{record, nil, oldStamp}, errWrongDisk, true},
+		"record of old disk":  {[3][]byte{nil, oldStamp, oldStamp}, errWrongDisk, false},
+	} {
+		readBlocks := func(blocks base.DeviceRange) ([]byte, error) {
+			if block := test.slots[(uint64(blocks.Start)-unit.Size)/recordSize]; uint64(len(block)) == blocks.Length() {
+				return block, nil
+			}
+			return nil, &scsi.StatusError{Status: scsi.StatusCheckCondition, Sense: scsi.Sense{Key: scsi.MediumError}}
+		}
+		if err := checkLogIsCurrent(unit, readBlocks); !errors.Is(err, test.expected) {
+			t.Errorf("%s: got error %v, expected %v", name, err, test.expected)
+		}
+		if _, err := readReuseLog(unit, readBlocks); (err == nil) != test.isRestorable {
+			t.Errorf("%s: got error %v, expected isRestorable = %v", name, err, test.isRestorable)
+		}
+	}
+}
