@@ -26,3 +26,8 @@ While a server is down or slow, a reply takes up to three swaps in parallel inst
 
 Swapping no unit while a server and a unit are both unheard would be complete, but one failed machine with a server and an unmirrored unit would then stop every image.
 The servers still stop if the unit and its witnesses are all silent at the election, or no witness answered the old leader.
+
+No rule removes that. A new leader that hears neither one server nor some units has the same log and gets the same messages in two runs. In one, a machine
+with that server and those units has failed for good, and the other units' files must continue. In the other, its own log is reverted and the silent nodes have
+the only evidence, so anything that it commits forks the log. More witnesses only raise the number of units that must be silent. The servers then stop rather
+than discard either log.

@@ -138,10 +138,14 @@ func addQuery[Request, Response any](r router, endpoint admin.Endpoint[Request, 
 	})
 }
 
-// addChange serves an operation on the leader and logs it.
+// addChange serves an operation on the leader and logs it. Its success outlives a server's revert (safety rule 15).
 func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Empty], execute func(leader, context.Context, Request) error) {
 	addQuery(r, endpoint, func(l leader, ctx context.Context, request Request) (admin.Empty, error) {
+		start := l.BeginRead()
 		err := execute(l, ctx, request)
+		if err == nil && endpoint.Path != admin.RemoveServer.Path { // That can end the term.
+			err = l.Units.ConfirmUnits(ctx, start, nil)
+		}
 		r.Logger.Info("admin request", "path", endpoint.Path, "request", request, "error", err)
 		return admin.Empty{}, err
 	})

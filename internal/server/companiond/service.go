@@ -197,7 +197,7 @@ func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion
 			_, err = metastore.Propose(c.Leader, command)
 		}
 		return err
-	})
+	}, metadata.RootID)
 }
 
 func (s *service) CompanionV1AttachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.AttachResult, error) {

@@ -101,6 +101,17 @@ func TestReplyNeedsEveryServerOrItsOwnUnits(t *testing.T) {
 	f.requireCommittedMark(otherUnit)
 }
 
+func TestReplyWithoutUnitsGetsTwoWitnesses(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	_, unit := f.createWrittenFile("file")
+	_, otherUnit := f.createWrittenFile("other")
+	f.witnesses.IsDegraded.Store(true)
+	f.witnesses.EntryCount.Add(1)
+	f.check(f.confirmFile(metadata.RootID, testcluster.Timeout))
+	f.requireCommittedMark(unit)
+	f.requireCommittedMark(otherUnit)
+}
+
 // The leader's memory of its last swap may be as old as its log.
 func TestFetchSwapsEvenAnUnchangedMark(t *testing.T) {
 	f := newDefaultFixture(t)

@@ -39,6 +39,20 @@ func TestOnlyRepliesAboutExtentsWaitForWitnesses(t *testing.T) {
 	}
 }
 
+func TestChangesOfNamesWaitForWitnesses(t *testing.T) {
+	s := startTestServer(t)
+	client := mount(t, s.address)
+	for _, operation := range []nfsv4.NfsArgop4{
+		newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}),
+		newCreateDirectory("old"),
+		&nfsv4.NfsArgop4_OP_RENAME{Oprename: nfsv4.Rename4args{Oldname: "old", Newname: "new"}},
+		&nfsv4.NfsArgop4_OP_REMOVE{Opremove: nfsv4.Remove4args{Target: "new"}},
+	} {
+		s.witnesses.StopRounds()
+		requireReplyAfter(t, client.startRequest(&nfsv4.NfsArgop4_OP_SAVEFH{}, operation), s.witnesses.ResumeRounds)
+	}
+}
+
 func TestNewConnectionWaitsForProposalsInProgress(t *testing.T) {
 	s := startTestServer(t)
 	client, proposals := mount(t, s.address), make(chan struct{})

@@ -18,7 +18,7 @@ const unanimityTimeout = 5 * time.Millisecond
 
 // ConfirmUnits returns once no single reverted server can undo what View has shown since start about
 // the storage of units (safety rule 15): every server has confirmed the log, or a majority has and each
-// unit has its mark, and a witness too. While all servers keep up, the Raft round of the request is enough.
+// unit has its mark, and the witnesses too. While all servers keep up, the Raft round of the request is enough.
 func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, ids []base.UnitID) error {
 	err := m.leader.ConfirmRead(start)
 	committed := m.leader.GetCommittedMark()
@@ -35,11 +35,12 @@ func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, id
 	for {
 		pending = slices.DeleteFunc(pending, m.isSettled)
 		agreement, changed := m.leader.WatchAgreement(start.Round, committed.Index)
+		mayAskUnits := isOverdue || agreement >= replication.AgreementDegraded
 		switch {
 		case agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap),
-			len(pending) == 0 && agreement != replication.AgreementNone && witnesses.isSettled():
+			len(pending) == 0 && agreement != replication.AgreementNone && mayAskUnits && witnesses.isSettled():
 			return nil
-		case isOverdue || agreement >= replication.AgreementDegraded:
+		case mayAskUnits:
 			m.requestSwaps(pending)
 			witnesses.request()
 		}

@@ -7,35 +7,43 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// A new leader does not wait for a silent unit. If only that unit had the mark of a reply, a reverted leader would miss
-// it and swap the other units, and no log would have every mark. So a reply that rests on the mark of one unit also
-// waits for the mark of a second, its witness, if any answers. One silent unit or unmounted disk then hides nothing.
+// A reply that no mark covers can be undone unnoticed. And a new leader does not wait for a silent unit: if only that unit had the
+// mark of a reply, a reverted leader would miss it and swap the other units, and no log would have every mark. So a reply whose
+// own units take fewer than minMarkCount marks also waits for those of other units, its witnesses, as far as any answer.
 
-// witnessCount is how many units are asked. The first answer is enough, so one slow unit delays no reply.
-const witnessCount = 2
+const (
+	minMarkCount = 2
+	// witnessCount is how many units are asked at a time, so that one slow unit delays no reply.
+	witnessCount = 2
+)
 
 // witnessSwaps are the swaps of the witnesses of one reply.
 type witnessSwaps struct {
 	*Manager
-	// confirmedIDs are the units that the reply is about.
+	// confirmedIDs are the units that the reply is about, and the witnesses that have the mark.
 	confirmedIDs []base.UnitID
 	swaps        []pendingSwap
-	hasWitness   bool
 }
 
-// isSettled reports whether a witness has the mark, or none is needed or can take it.
+// isSettled reports whether no further witness is needed or can take the mark.
 func (w *witnessSwaps) isSettled() bool {
 	w.request()
 	return len(w.swaps) == 0
 }
 
-// request starts the swaps, replaces those of units that have stopped answering, and ends all once one has succeeded.
+// request starts the swaps, replaces those that have succeeded or whose units have stopped answering, and ends all once there are enough marks.
 func (w *witnessSwaps) request() {
-	if w.hasWitness = w.hasWitness || slices.ContainsFunc(w.swaps, w.Manager.isSettled); w.hasWitness || !w.restsOnOneUnit() {
+	w.swaps = slices.DeleteFunc(w.swaps, func(swap pendingSwap) bool {
+		if !w.Manager.isSettled(swap) {
+			return !w.canWitness(swap.id)
+		}
+		w.confirmedIDs = append(slices.Clip(w.confirmedIDs), swap.id)
+		return true
+	})
+	if w.hasEnoughMarks() {
 		w.swaps = nil
 		return
 	}
-	w.swaps = slices.DeleteFunc(w.swaps, func(swap pendingSwap) bool { return !w.canWitness(swap.id) })
 	for _, unit := range w.listUnits() {
 		isAsked := slices.Contains(w.confirmedIDs, unit.ID) || slices.ContainsFunc(w.swaps, func(swap pendingSwap) bool { return swap.id == unit.ID })
 		if len(w.swaps) < witnessCount && !isAsked && w.canWitness(unit.ID) {
@@ -45,17 +53,14 @@ func (w *witnessSwaps) request() {
 	w.requestSwaps(w.swaps)
 }
 
-func (w *witnessSwaps) restsOnOneUnit() bool {
-	var marked base.UnitID
+func (w *witnessSwaps) hasEnoughMarks() bool {
+	var markedIDs []base.UnitID
 	for _, id := range w.confirmedIDs {
-		if unit, _, err := w.getUnit(id); err == nil && w.needsMark(unit) {
-			if marked != 0 && marked != id {
-				return false
-			}
-			marked = id
+		if unit, _, err := w.getUnit(id); err == nil && w.needsMark(unit) && !slices.Contains(markedIDs, id) {
+			markedIDs = append(markedIDs, id)
 		}
 	}
-	return marked != 0
+	return len(markedIDs) >= minMarkCount
 }
 
 // canWitness reports whether a unit serves, and has left no swap unanswered for failureTimeout.
