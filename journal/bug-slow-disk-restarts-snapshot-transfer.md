@@ -1,7 +1,7 @@
 # A stall of 2 s restarted the transfer of a snapshot
 
 A model tester of the fixes suspected it from the code. A socket of the servers' dialer confirmed it: its write failed with `ETIMEDOUT` while the recipient was
-alive and did not read. A follower whose disk stalls for 2 s in every transfer would never catch up. That was not reproduced on a cluster.
+alive and did not read. A model tester of the core then showed that an emptied follower whose disk writes 6 MiB/s never received a snapshot of 63 MiB.
 
 **Cause.** The [fix for paths that drop large packets](bug-mtu-black-hole-hang.md) set `TCP_USER_TIMEOUT` to 2 s on every Raft connection. Linux applies it to a zero
 window too, and the recipient of a snapshot reads only as fast as it writes the file.
