@@ -81,6 +81,7 @@ never as another image's data, and the command names the images affected.`,
 	var options server.RestoreOptions
 	command.Flags().StringSliceVar(&options.LostUnits, "lost-unit", nil, "if the unit `NAME` is unusable, remove it; its blocks then read as zeros; repeatable")
 	command.Flags().StringSliceVar(&options.LostReplicas, "lost-replica", nil, "use the mirror of the replica `NAME`, although NAME may be newer; repeatable")
+	command.Flags().StringSliceVar(&options.OldReplicas, "old-replica", nil, "if its unit has no current copy, use the replica `NAME`, although it lacks saved writes; repeatable")
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "accept the other losses that the command has named")
 	command.Flags().StringToStringVar(&options.UnitURLs, "unit-url", nil, "`NAME=URL` of a third-party unit that was added, or got another secret, after the backup; repeatable")
 	restoreBackup := func(ctx context.Context, settings config.Server, node *daemon.Node) error {

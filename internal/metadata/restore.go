@@ -34,6 +34,8 @@ type RestoredUnit struct {
 	Mirror   base.ReplicaSet
 	// IsRemoved reports that Records ends with the removal of the unit, which frees all its blocks.
 	IsRemoved bool
+	// IsOld reports that the unit need not have the flushes that the backup has seen.
+	IsOld bool
 }
 
 // RestoreReport lists the paths of the files that a restore affects.
@@ -120,6 +122,9 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 		if restored, isPresent := present[unit.ID]; isPresent && !restored.IsRemoved {
 			unit.ZeroingCount, unit.OpenRecordCount = unit.GetReuseLogStart()+uint64(len(restored.Records)), 0
 			unit.Replicas, unit.Mirror, unit.InterruptedMoves = restored.Replicas, restored.Mirror, nil
+			if restored.IsOld {
+				unit.FlushCounter = 0
+			}
 			s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
 		} else {
 			unit.Draining = true // It is no candidate for a home.

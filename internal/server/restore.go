@@ -32,8 +32,8 @@ const (
 
 // RestoreOptions lists the losses that an operator accepts. A unit or replica that is usable is used even if it is listed.
 type RestoreOptions struct {
-	LostUnits, LostReplicas []string
-	AcceptsDataLoss         bool
+	LostUnits, LostReplicas, OldReplicas []string
+	AcceptsDataLoss                      bool
 	// UnitURLs has the URL of each third-party unit that was added or changed after the backup, by name.
 	UnitURLs map[string]string
 }
@@ -60,7 +60,9 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, inp
 	if err != nil {
 		return plan, err
 	}
-	survey, err := s.newUnitsConfig().BeginSurvey(ctx, backup, settings.Units, options.UnitURLs)
+	unitsConfig := s.newUnitsConfig()
+	unitsConfig.OldReplicas = options.OldReplicas
+	survey, err := unitsConfig.BeginSurvey(ctx, backup, settings.Units, options.UnitURLs)
 	if err == nil {
 		defer survey.Close(ctx)
 		plan, err = options.makePlan(ctx, survey)
@@ -124,9 +126,11 @@ func (o RestoreOptions) checkNames(backup *metadata.State, configured []config.L
 			isReplica[replica.Name] = true
 		}
 	}
-	for _, name := range o.LostReplicas {
-		if !isReplica[name] {
-			return fmt.Errorf("--lost-replica %q is not a replica in the backup or in the configuration", name)
+	for flag, names := range map[string][]string{"--lost-replica": o.LostReplicas, "--old-replica": o.OldReplicas} {
+		for _, name := range names {
+			if !isReplica[name] {
+				return fmt.Errorf("%s %q is not a replica in the backup or in the configuration", flag, name)
+			}
 		}
 	}
 	return nil

@@ -79,6 +79,7 @@ func (u *unit) getStatus() control.Status {
 	status.ReconciledTerm, status.Mark, status.Omissions = u.reconciledTerm, u.state.Shared.Mark, u.state.Shared.Omissions
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason, status.SkippedCounters = u.getQuarantineReasonLocked(), u.state.Shared.SkippedCounters
+	status.IsIntactOldCopy = u.isIntactOldCopyLocked()
 	if status.Mirror.State == control.MirrorUnassigned {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}

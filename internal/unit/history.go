@@ -60,6 +60,9 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 	u.mutex.Lock()
 	u.state.History, u.lastStamp, u.state.Shared.Mark = stamp.History, stamp, base.Mark{}
 	u.state.Shared.Keys = admission.State{Term: stamp.Term, Watermark: request.Watermark}
+	if request.AcceptedProcessID == u.processID && u.isIntactOldCopyLocked() {
+		u.state.RollbackEvidence, u.state.MissingCounter = "", 0
+	}
 	u.state.SynchronizedEpoch = 0 // The new history has lost the witnesses of the last flushes.
 	u.initiators, u.writableRanges, u.identityError = nil, nil, ""
 	u.mutex.Unlock()

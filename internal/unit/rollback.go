@@ -65,6 +65,10 @@ func (u *unit) IsDataOld() bool {
 	return u.state.RollbackEvidence != ""
 }
 
+func (u *unit) isIntactOldCopyLocked() bool {
+	return u.state.MissingCounter != 0 && u.identityError == "" && u.logCorruption == ""
+}
+
 func (u *unit) getQuarantineReasonLocked() string {
 	return cmp.Or(u.identityError, u.logCorruption, u.state.RollbackEvidence)
 }

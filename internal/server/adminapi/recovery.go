@@ -97,6 +97,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Cause, finding.Remedy = fmt.Sprintf("replica %s does not answer, and no replica that answers is current", name), fmt.Sprintf("start %s on its own disk", name)
 	case units.WaitForDisk:
 		finding.Cause, finding.Remedy = joinDetail(fmt.Sprintf("replica %s has an old or empty disk", name), unit.Reason), fmt.Sprintf("restart %s on its newest disk", name)
+		finding.Remedy += fmt.Sprintf(" (if that is refused too, take a backup, and restore it with --old-replica %s)", name)
 	case units.WaitForProof:
 		rebooted, _ := unit.FindPeer(wait.Replica)
 		finding.Cause = fmt.Sprintf("replica %s has rebooted, and only %s, which does not answer, can show that its disk is current", rebooted.Name, name)

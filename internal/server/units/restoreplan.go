@@ -85,7 +85,11 @@ func newHeader() metadata.Header { return metadata.Header{Time: metadata.NewTime
 // addUnit reads the reuse log of unit. One that the backup lacks is added if a file of the backup has moved to it.
 func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	if unit.failure == nil && !unit.isLeftOut {
-		unit.records, unit.logFailure = readReuseLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
+		readLog := readReuseLog
+		if unit.found.isOld {
+			readLog = readOldReuseLog
+		}
+		unit.records, unit.logFailure = readLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
 	}
 	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
 	for _, record := range records {
@@ -152,7 +156,7 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	ids := p.mapUnitTags()
 	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
-		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved()}
+		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld}
 		for _, record := range unit.records {
 			resolved := record.resolveUnits(ids)
 			resolved.IsUndated = record.Sequence < unit.ZeroingCount && !record.isOpen()
@@ -215,6 +219,10 @@ func (p *planner) assessRisks() {
 			if len(risk.Paths) > 0 {
 				p.Risks = append(p.Risks, risk)
 			}
+		}
+		if unit.found.isOld {
+			const format = "Unit %s continues from an old disk. Images %q may lack writes, and their newer extents may hold another image's data."
+			p.Notes = append(p.Notes, fmt.Sprintf(format, unit.Name, p.State.ListUnitPaths(id)))
 		}
 		if len(unit.Replicas) > 1 {
 			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s uses replica %s, which will overwrite the other.", unit.Name, unit.GetPrimary().Name))

@@ -59,6 +59,7 @@ type inspection struct {
 	term       base.Term
 	highestKey base.Key
 	omissions  []control.Omission
+	isOld      bool // See surveyedReplica.
 }
 
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.

@@ -42,6 +42,8 @@ type surveyedReplica struct {
 	hasUnitData bool
 	// failure says why the replica cannot be the unit's copy.
 	failure error
+	// isOld reports that the operator accepts its disk, which lacks saved writes.
+	isOld bool
 }
 
 func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (found inspection, err error) {
@@ -64,11 +66,14 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			found.term, found.highestKey = max(found.term, r.status.NewestTerm), max(found.highestKey, r.status.HighestKey)
 		}
 	}
+	if selectNewestReplica(d.replicas) == nil {
+		d.acceptOldDisks()
+	}
 	d.newest = selectNewestReplica(d.replicas)
 	if d.newest == nil {
 		return found, errors.New(strings.Join(failures, ", "))
 	}
-	found.omissions = d.newest.status.Omissions
+	found.omissions, found.isOld = d.newest.status.Omissions, d.newest.isOld
 	if unit.ID == 0 {
 		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
 	}
@@ -118,12 +123,8 @@ func (d *replicatedDevice) checkCopy(unit metadata.Unit, replicaName string, sta
 		return errSuperseded
 	case !status.History.IsSameAs(d.backupHistory) && !status.History.Succeeds(d.backupHistory.ID):
 		return fmt.Errorf("its disk belongs to history %v, which does not follow the backup's history %v", status.History.ID, d.backupHistory.ID)
-	case status.QuarantineReason != "":
-		return errors.New(status.QuarantineReason)
-	case status.Mirror.LocalFlushCounter < unit.FlushCounter:
-		return errors.New("its disk is older than the backup")
 	default:
-		return nil
+		return checkDiskAge(unit, replicaName, status)
 	}
 }
 
@@ -251,7 +252,7 @@ func (d *replicatedDevice) takeOver(ctx context.Context, history base.History, t
 			continue
 		}
 		r.client.GetHistory, r.client.Term = func() base.History { return history }, term
-		_, err := r.client.SwitchHistory(ctx, control.SwitchRequest{Watermark: r.status.HighestKey})
+		_, err := r.client.SwitchHistory(ctx, control.SwitchRequest{Watermark: r.status.HighestKey, AcceptedProcessID: r.getAcceptedProcessID()})
 		if err != nil {
 			return fmt.Errorf("replica %s: %w", r.Name, err)
 		}

@@ -79,6 +79,8 @@ type Status struct {
 	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// DiskWarning says why a disk that works delays or refuses writes, if it does.
 	DiskWarning string `json:"disk_warning,omitempty"`
+	// IsIntactOldCopy reports that the only cause of a quarantine is a missing flush, and that the data is unchanged since.
+	IsIntactOldCopy bool `json:"is_intact_old_copy,omitempty"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
 	QuarantineReason string       `json:"quarantine_reason,omitempty"`
 	Mirror           MirrorStatus `json:"mirror"`
@@ -180,4 +182,6 @@ type SwitchRequest struct {
 	Stamp Stamp `json:"stamp"`
 	// Watermark retires every host key up to it.
 	Watermark base.Key `json:"watermark"`
+	// AcceptedProcessID ends the quarantine of that process, if it has Status.IsIntactOldCopy.
+	AcceptedProcessID uint64 `json:"accepted_process_id,omitempty"`
 }

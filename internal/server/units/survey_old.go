@@ -1,0 +1,59 @@
+package units
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// If an old disk has saved a write before a witness exposed it, no disk has every saved write
+// (safety rule 13). Only an operator can choose one, and only a new history ends the evidence against it.
+
+// errOldDisk marks an intact copy of a unit that lacks saved writes.
+var errOldDisk = errors.New("its disk lacks saved writes")
+
+// checkDiskAge fails if the backup of unit, or another witness, has seen a flush that the replica lacks.
+func checkDiskAge(unit metadata.Unit, replicaName string, status control.Status) error {
+	cause := status.QuarantineReason
+	switch {
+	case cause != "" && !status.IsIntactOldCopy:
+		return errors.New(cause)
+	case cause != "":
+	case status.Mirror.LocalFlushCounter < unit.FlushCounter || status.SkippedCounters.Contains(unit.FlushCounter):
+		cause = "it is older than the backup"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w (%s; if no disk has them all, --old-replica %s uses this one)", errOldDisk, cause, replicaName)
+}
+
+// acceptOldDisks makes the replicas in OldReplicas usable, if only their age excludes them.
+func (d *replicatedDevice) acceptOldDisks() {
+	for _, r := range d.replicas {
+		if errors.Is(r.failure, errOldDisk) && slices.Contains(d.OldReplicas, r.Name) {
+			r.failure, r.isOld = nil, true
+		}
+	}
+}
+
+// readOldReuseLog is readReuseLog for a disk whose log may end before the backup's position.
+func readOldReuseLog(unit metadata.Unit, readBlocks blockReader) ([]reuseRecord, error) {
+	records, err := readReuseLog(unit, readBlocks)
+	if errors.Is(err, errLogWrapped) {
+		start := unit.GetReuseLogStart()
+		if first, isValid, readErr := readRecord(unit, start, readBlocks); readErr == nil && (!isValid || first.Sequence < start) {
+			return nil, checkLogEnd(unit, start, readBlocks)
+		}
+	}
+	return records, err
+}
+
+func (r *surveyedReplica) getAcceptedProcessID() uint64 {
+	if r.isOld {
+		return r.status.ProcessID
+	}
+	return 0
+}
