@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +19,7 @@ import (
 const addressCheckInterval = failureTimeout + 2*pollInterval
 
 // FollowAddresses records the configured addresses of each replica that is silent at its recorded
-// ones and answers at those, until ctx ends. An outdated configuration therefore changes nothing.
+// ones and answers at those with its disk, until ctx ends. An outdated configuration therefore changes nothing.
 func (m *Manager) FollowAddresses(ctx context.Context, configured []config.LogicalUnit) {
 	replicasByName := map[string]metadata.Replica{}
 	for _, unit := range configured {
@@ -49,7 +50,7 @@ func (m *Manager) adoptAddresses(ctx context.Context, unit metadata.Unit, replic
 		if !isConfigured || configured == recorded || m.GetReplicaStatus(unit.ID, recorded.Name) != nil {
 			continue
 		}
-		_, inspectionError := m.inspectNewReplica(ctx, configured, unit.UnitSpec)
+		inspectionError := m.checkMovedReplica(ctx, configured, unit)
 		if inspectionError == nil {
 			command.Replicas = append(command.Replicas, configured)
 		}
@@ -59,4 +60,19 @@ func (m *Manager) adoptAddresses(ctx context.Context, unit metadata.Unit, replic
 		_, err = metastore.Propose(m.leader, command)
 	}
 	return err
+}
+
+// checkMovedReplica compares disk ids, because a removed replica of the same name may still run at an outdated address.
+func (m *Manager) checkMovedReplica(ctx context.Context, configured metadata.Replica, unit metadata.Unit) error {
+	status, err := m.inspectNewReplica(ctx, configured, unit.UnitSpec)
+	if err != nil {
+		return err
+	}
+	for _, disk := range m.leader.Clone().ListDisks() {
+		if disk.Node == configured.Name && disk.ID != status.DiskID {
+			return fmt.Errorf("replica %q at %s has another disk; to use it, run 'fencefs unit remove-replica' and 'add-replica'",
+				configured.Name, configured.ControlAddress)
+		}
+	}
+	return nil
 }
