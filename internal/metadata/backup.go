@@ -64,6 +64,23 @@ func (c AgeBackups) apply(s *State) (None, error) {
 	return None{}, nil
 }
 
+// AgeRestoredBackups follows PrepareRestore. The time that the lost leaders counted is unknown,
+// so getMinAge derives it from the reuse logs. The clock still bounds the age of a recorded backup.
+func (s *State) AgeRestoredBackups(getMinAge func(*State, Backup) time.Duration) {
+	defer s.undo.Commit()
+	for _, backup := range s.backups.Values() {
+		s.backups.Delete(backup.Time)
+		minAge := getMinAge(s, backup)
+		if backup.AgeLimit != 0 {
+			backup.AgeLimit = max(backup.AgeLimit, minAge)
+		}
+		if backup.Time == s.now { // PrepareRestore has added it.
+			backup.Time = NewTimestamp(s.now.Time().Add(-minAge))
+		}
+		s.backups.Set(backup.Time, backup)
+	}
+}
+
 // ListProtectedBackups returns the backups that must still be restorable at now.
 func (s *State) ListProtectedBackups(now time.Time) []Backup {
 	return slices.DeleteFunc(s.backups.Values(), func(backup Backup) bool { return backup.GetAge(now) >= BackupProtectionTime })

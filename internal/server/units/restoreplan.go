@@ -72,6 +72,7 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	if err != nil {
 		return RestorePlan{}, err
 	}
+	p.State.AgeRestoredBackups(getMinBackupAge)
 	p.addOmittedMoves()
 	p.assessRisks()
 	if p.backup.GetClusterVersion() == base.ClusterVersion1 {

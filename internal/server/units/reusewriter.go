@@ -32,6 +32,8 @@ const (
 	moveRecordShare   burstShare = 7.0 / 16
 	// overdueRecordShare bounds the records of isRecordOverdue, each term's first of which does not wait.
 	overdueRecordShare burstShare = 7.5 / 16
+	// restoredRecordShare is below openRecordShare, because a restore makes all free space dirty.
+	restoredRecordShare burstShare = 5.0 / 16
 	// minPacedCapacity exempts units below about 1 GiB, which would wait for many minutes per record.
 	minPacedCapacity = 1000
 )
@@ -43,6 +45,17 @@ func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare
 		releasedShare := float64(backup.GetAge(now)) / float64(metadata.BackupProtectionTime) / 2
 		return float64(unit.ZeroingCount-backup.GetSequence(unit.ID)) >= float64(capacity)*(float64(share)+releasedShare)
 	})
+}
+
+// getMinBackupAge returns the age at which backup leaves every unit of state a budget for zeroing.
+func getMinBackupAge(state *metadata.State, backup metadata.Backup) (age time.Duration) {
+	for _, unit := range state.ListUnits() {
+		if capacity := getRecordCapacity(unit.Size); capacity >= minPacedCapacity {
+			usedShare := float64(unit.ZeroingCount-backup.GetSequence(unit.ID)) / float64(capacity)
+			age = max(age, time.Duration((usedShare-float64(restoredRecordShare))*2*float64(metadata.BackupProtectionTime)))
+		}
+	}
+	return age
 }
 
 // ageBackups counts the time for which the backups have been protected, until ctx ends.

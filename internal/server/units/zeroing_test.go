@@ -30,3 +30,27 @@ func TestMovesDelayZeroingByOneRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreOfAnOldBackupLeavesAZeroingBudget(t *testing.T) {
+	for _, wasRecorded := range []bool{false, true} {
+		state, now := metadata.NewState(), time.Now()
+		unit, err := metadata.Execute(state, metadata.Header{}, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit0", Size: 1 << 30}, Replicas: []metadata.Replica{{}}})
+		require.NoError(t, err)
+		if wasRecorded {
+			_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now.Add(-20 * time.Hour))}, metadata.RecordBackup{})
+			require.NoError(t, err)
+		}
+		_, err = metadata.Execute(state, newHeader(), metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
+		require.NoError(t, err)
+		restored := metadata.RestoredUnit{Records: make([]metadata.ReuseRecord, 600), Replicas: unit.Replicas}
+		_, err = state.PrepareRestore(metadata.RestoreInput{Term: 1, Units: map[base.UnitID]metadata.RestoredUnit{unit.ID: restored}})
+		require.NoError(t, err)
+		state.AgeRestoredBackups(getMinBackupAge)
+		if !hasRecordBudget(state, state.ListUnits()[0], openRecordShare, now) {
+			t.Errorf("wasRecorded=%t: no budget for zeroing", wasRecorded)
+		}
+		if hasRecordBudget(state, state.ListUnits()[0], closedRecordShare, now) {
+			t.Errorf("wasRecorded=%t: the backup is no longer protected", wasRecorded)
+		}
+	}
+}
