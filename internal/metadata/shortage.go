@@ -25,7 +25,9 @@ func (s *State) getShortageError() error {
 
 // isReclaimable reports whether ReclaimFile can free a deleted file without the return of a unit.
 func (s *State) isReclaimable(file File) bool {
-	return !s.layouts.HasGroup(file.ID) || !slices.ContainsFunc(s.ListFileUnits(file), func(id base.UnitID) bool {
+	// A layout needs a fence on the file's units, and a mediated write holds the file until its unit answers.
+	needsUnits := s.layouts.HasGroup(file.ID) || s.GetClusterVersion() >= base.ClusterVersion4
+	return !needsUnits || !slices.ContainsFunc(s.ListFileUnits(file), func(id base.UnitID) bool {
 		unit, _ := s.units.Get(id)
 		return unit.Status != UnitInService
 	})

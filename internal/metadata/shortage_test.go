@@ -73,3 +73,12 @@ func TestDrainsMustFitTogether(t *testing.T) {
 	mustApply(f, DrainUnit{Unit: 1, Draining: true})
 	requireError(f, DrainUnit{Unit: 2, Draining: true}, ErrNoSpace)
 }
+
+func TestDeletedFileOnASuspendedUnitDelaysNoAllocation(t *testing.T) {
+	f := newFixture(t, 2)
+	client, other := f.connectNative("host0"), f.createSharedFile("other")
+	f.fillPool(client, "deleted")
+	mustApply(f, Remove{Directory: RootID, Name: "deleted"})
+	mustApply(f, SuspendUnit{Unit: 3 - f.mustGetFile(other).HomeUnit})
+	requireError(f, newMediatedWrite(newRequester(client), other, 0, 1), ErrNoSpace)
+}
