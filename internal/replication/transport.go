@@ -23,6 +23,8 @@ const (
 	// Otherwise TCP's retransmission backoff would outlast a partition.
 	keepaliveInterval = 500 * time.Millisecond
 	connectionTimeout = 5 * time.Second
+	// keepaliveSize ends a connection whose path carries only heartbeats, on which no dial would succeed.
+	keepaliveSize = 1024
 
 	keepaliveByte      = 0
 	snapshotStoredByte = 1

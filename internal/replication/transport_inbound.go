@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -74,7 +75,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 
 func writeKeepalives(ctx context.Context, connection net.Conn) {
 	for err := error(nil); err == nil && !isCanceled(ctx); wait.Sleep(ctx, keepaliveInterval) {
-		_, err = connection.Write([]byte{keepaliveByte})
+		_, err = connection.Write(bytes.Repeat([]byte{keepaliveByte}, keepaliveSize))
 	}
 }
 
