@@ -22,4 +22,4 @@ taken for an old disk. It now needs only the counter that the leader and the hos
 
 **Rejected, and what remains.** A write-intent bitmap needs a sync before the first write to each region, and with regions large enough for that,
 one write would leave all 256 blocks unproven. A disk that is too full for the file, or that damages it too, still loses the proof in a crash.
-A block that is repaired after the crash of an in-sync pair may lack a write that no flush had covered.
+For unflushed writes, see `bug-repair-revives-fenced-hosts-write.md`.

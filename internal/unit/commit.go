@@ -142,6 +142,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 		}
 	}
 	u.state.IsResynchronizing, u.state.SynchronizedEpoch = false, u.state.Epoch
+	u.state.WasPrimary, u.state.Divergence = false, nil
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
 	u.witness.designator = shared.Designator

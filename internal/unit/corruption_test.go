@@ -230,3 +230,43 @@ func TestPartlyResynchronizedEmptyPeerIsNotUsedForRepairs(t *testing.T) {
 	u.Converge()
 	requireError(t, logIn(t, u, 1).runCommand(newRead(blockCount-1, 1)), scsi.SenseUnrecoveredReadError.Err())
 }
+
+// Each case leaves an unflushed write of block 0 on one replica. Block 256 has the same damage, and no such write.
+func TestRepairNeitherAddsNorRemovesAnUnflushedWrite(t *testing.T) {
+	for name, test := range map[string]struct{ holderIndex, survivorIndex int }{
+		"OnDeposedPrimary": {0, 1}, "OnRestartedPrimary": {0, 0}, "OnPromotedSecondary": {1, 1}, "OnReturningSecondary": {1, 0},
+	} {
+		for fileName, entrySize := range map[string]int64{"index": 8, "tags": 2} {
+			t.Run(name+"/"+fileName, func(t *testing.T) {
+				u := unittest.StartUnit(t, 2)
+				primary, survivor := u.Processes[0], u.Processes[test.survivorIndex]
+				host := registerKey(t, u, 1)
+				host.saveBlocks(0, 257, 1)
+				if test.holderIndex == 0 {
+					partitionMirror(t, primary)
+				}
+				require.NoError(t, primary.Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: test.holderIndex == 1}))
+				require.NoError(t, host.runCommand(newWrite(0, 1, 2)))
+				if test.holderIndex == 1 {
+					host.requireBlocks(0, 1, 2) // The secondary has applied it.
+				}
+				crashProcess(t, primary)
+				u.Processes[1].Stop()
+				survivor.Start()
+				u.Converge()
+				reader := logIn(t, u, 1)
+				require.NoError(t, reader.runCommand(newRead(0, 1)))
+
+				zeroSector(t, survivor, fileName, base.BlockSize)
+				zeroSector(t, survivor, fileName, base.BlockSize+256*entrySize)
+				u.Processes[1-test.survivorIndex].Start()
+				u.Converge()
+				requireError(t, reader.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
+				reader.requireBlocks(256, 1, 1)
+				if fileName == "tags" {
+					reader.requireBlocks(1, 255, 1)
+				}
+			})
+		}
+	}
+}

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
 
 // The functions in this file run under roleMutex. None waits for the mirror, so
@@ -31,7 +31,10 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 			u.failStorage(err)
 			return err
 		}
-		u.volume.BecomeSecondary(next)
+		u.mutex.Lock()
+		previous := mirror.PreviousRole{WasSecondary: !u.state.WasPrimary, Divergence: u.state.Divergence}
+		u.mutex.Unlock()
+		u.volume.BecomeSecondary(next, previous)
 	}
 	return nil
 }
@@ -40,16 +43,15 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 // discards a corrupt log, but only once the leader has left the replica out of the in-sync set.
 func (u *unit) prepareForStream() error {
 	u.mutex.Lock()
-	u.state.Divergence = nil
 	discardsLog := u.logCorruption != "" && u.state.IsResynchronizing
 	if discardsLog {
 		u.state.RollbackEvidence, u.logCorruption = u.logCorruption, ""
 	}
 	u.mutex.Unlock()
-	if err := u.saveState(); err != nil {
+	if err := u.saveState(); err != nil || !discardsLog {
 		return err
 	}
-	if err := u.store.TrackChanges(nil); err != nil || !discardsLog {
+	if err := u.store.TrackChanges(nil); err != nil {
 		return err
 	}
 	return u.store.DiscardCorruptLog()
@@ -75,11 +77,11 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	case !isServing:
 		u.resign()
 		if wasInSync && next.Peer.Name != "" {
-			var acknowledgedCounter base.FlushCounter
+			previous := mirror.PreviousRole{WasSecondary: wasSecondary, Divergence: divergence}
 			if wasPeerInSync {
-				acknowledgedCounter = request.Identity.MinimumFlushCounter
+				previous.AcknowledgedCounter = request.Identity.MinimumFlushCounter
 			}
-			u.volume.StartChangeTracking(next.Peer.Name, divergence, acknowledgedCounter)
+			u.volume.StartChangeTracking(next.Peer.Name, previous)
 		}
 		if err := u.skipCounters(wasSecondary); err != nil {
 			u.failStorage(err)
@@ -112,6 +114,7 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	defer u.mutex.Unlock()
 	u.assignment, u.reconciledTerm = assignment, 0
 	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch)
+	u.state.WasPrimary = assignment.IsSecondary && (u.state.WasPrimary || !u.state.IsSecondary)
 	u.state.Epoch, u.state.IsSecondary, u.state.PeerName = assignment.Epoch, assignment.IsSecondary, assignment.Peer.Name
 	u.state.PeerAddress = assignment.Peer.ControlAddress
 	if u.state.IsResynchronizing || !assignment.IsSecondary {

@@ -16,10 +16,14 @@ import (
 
 // applier is the secondary's end of one stream.
 type applier struct {
-	volume        *Volume
-	outbox        *outbox
-	comparisons   errgroup.Group
-	formerChanges *changeMap // See secondary.
+	volume      *Volume
+	outbox      *outbox
+	comparisons errgroup.Group
+	role        *secondary
+	// changes are those of the stream, with flushCount in place of a flush counter. The store keeps them once isTracked.
+	changes    *changeMap
+	flushCount uint64
+	isTracked  bool
 	// damagedBlocks are reported in the reply to the next flush.
 	damagedBlocks blockSet
 	// hasCaughtUp is set at the last flush of a resynchronization, after which the primary may ignore those reports.
@@ -64,11 +68,18 @@ func (a *applier) applyRecord(message *record) error {
 	switch message.recordType {
 	case recordHeartbeat:
 	case recordWrite, recordDeallocate:
+		a.markChange(message)
 		return a.applyChange(message)
 	case recordInvalidate:
 		return a.invalidateBlock(message)
 	case recordState:
 		a.hasCaughtUp = true // A primary of release 0.3.0~pre1 ignores every report.
+		if !a.isTracked {
+			if err := a.volume.trackUnflushedChanges(a.changes); err != nil {
+				return err
+			}
+			a.isTracked = true
+		}
 		return a.volume.options.Owner.AdoptState(message.payload)
 	case recordFlush:
 		a.startFlush(message.id, base.FlushCounter(message.value))
@@ -79,16 +90,28 @@ func (a *applier) applyRecord(message *record) error {
 	case recordFetch:
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		reply := record{id: message.id, payload: a.readRange(message.getRange(), buffer)}
-		if a.volume.options.Owner.IsDataOld() ||
-			a.formerChanges != nil && uint64(message.offset) < a.volume.store.Size() && !a.formerChanges.isBlockShared(message.offset) {
-			reply.value = unreplicatedCopy
-		}
-		a.sendReply(reply)
+		a.sendReply(record{id: message.id, value: a.describeCopy(message.offset), payload: a.readRange(message.getRange(), buffer)})
 	default:
 		return fmt.Errorf("unknown mirror record type %d", message.recordType)
 	}
 	return nil
+}
+
+// markChange ignores the deallocation of a hole, which every scrub sends.
+func (a *applier) markChange(change *record) {
+	extent := change.getRange().Intersect(a.volume.getBounds())
+	if change.recordType == recordDeallocate {
+		for !extent.IsEmpty() {
+			run, err := a.volume.store.AllocationStatus(extent)
+			if err != nil || run.IsAllocated {
+				break
+			}
+			extent.Start += base.DeviceOffset(run.Length)
+		}
+	}
+	if !extent.IsEmpty() {
+		a.changes.markRange(extent, a.flushCount)
+	}
 }
 
 // applyChange leaves a corrupt block, of which change covers only a part, to the resynchronization in progress.
@@ -145,6 +168,8 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 	damaged := encodeRanges(a.damagedBlocks.takeRanges())
 	a.hasCaughtUp = a.hasCaughtUp || minimumCounter == 0 && len(damaged) == 0
+	a.flushCount++
+	flushed := checkpoint{flushCounter: a.flushCount}
 	acknowledge := func(_ base.FlushCounter, err error) {
 		if err != nil {
 			a.volume.options.Logger.Error("cannot flush the primary's writes", "error", err)
@@ -152,6 +177,7 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 			a.volume.options.Owner.FailStorage(err)
 			return
 		}
+		a.changes.advanceCheckpoint(flushed)
 		a.volume.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
 		a.sendReply(record{id: id, payload: damaged})
 	}

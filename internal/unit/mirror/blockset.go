@@ -41,6 +41,12 @@ func (s *blockSet) cloneBlocks() *roaring64.Bitmap {
 	return s.blocks.Clone()
 }
 
+func (s *blockSet) clearBlocks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blocks.Clear()
+}
+
 // takeRanges empties the set, and returns its blocks as ascending ranges.
 func (s *blockSet) takeRanges() (ranges []base.DeviceRange) {
 	s.mutex.Lock()

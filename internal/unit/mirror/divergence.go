@@ -1,6 +1,10 @@
 package mirror
 
 import (
+	"cmp"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
@@ -16,33 +20,48 @@ type Divergence struct {
 	ChangedRanges []byte `json:"changed_ranges"`
 }
 
-// GetDivergence returns the argument for the next StartChangeTracking, or nil if it is unknown. It follows Resign and all changes.
+// PreviousRole is what the unit's state says about the last role in which the replica had current data.
+type PreviousRole struct {
+	WasSecondary bool
+	Divergence   *Divergence // Of a primary's orderly stop, or nil.
+	// AcknowledgedCounter, unless 0, suffices for a peer that was in sync: it may lack the flushes that were in progress.
+	AcknowledgedCounter base.FlushCounter
+}
+
+// GetDivergence returns the next PreviousRole.Divergence, or nil if it is unknown. It follows Resign and all changes.
 func (v *Volume) GetDivergence() *Divergence {
 	changes := v.changes.Load()
 	if changes == nil {
 		return nil
 	}
 	changes.trackChangedBlocks(v.getBounds())
-	ranges := changes.changedBlocks.Load().listCoveringRanges(maxDivergenceRangeCount)
+	ranges := (&blockSet{blocks: *changes.listDivergentBlocks()}).listCoveringRanges(maxDivergenceRangeCount)
 	peer := changes.getCheckpoint()
 	return &Divergence{peer.peerName, peer.flushCounter, encodeRanges(ranges)}
 }
 
 // StartChangeTracking precedes BecomePrimary on a member of the in-sync set that does not serve yet.
 // Without a stored record, peerName shares the unchanged blocks only if it has the present flush counter.
-// If it was in sync until now, it may lack flushes that were in progress, and a non-zero acknowledgedCounter suffices.
-func (v *Volume) StartChangeTracking(peerName string, stored *Divergence, acknowledgedCounter base.FlushCounter) {
+func (v *Volume) StartChangeTracking(peerName string, previous PreviousRole) {
 	counter := max(1, uint64(v.store.FlushCounter())) // An empty disk has 0.
 	changes, changed := newChangeMap(v.store.Size()), new(blockSet)
 	changes.markRange(v.getBounds(), counter) // The replicas may differ in unflushed writes anywhere.
-	switch tracked := v.store.GetChanges(); {
+	tracked, stored := v.store.GetChanges(), previous.Divergence
+	if tracked != nil && tracked.PeerName == "" {
+		changes.unflushedBlocks.blocks = *tracked.Blocks
+	}
+	switch {
 	case tracked != nil && tracked.PeerName == peerName:
 		counter, changed.blocks = max(1, uint64(tracked.PeerFlushCounter)), *tracked.Blocks
+		changes.crashCounter.Store(uint64(tracked.CrashFlushCounter))
 	case stored != nil && stored.PeerName == peerName && stored.PeerFlushCounter <= counter:
 		counter = max(1, stored.PeerFlushCounter)
 		changed.addRanges(decodeRanges(stored.ChangedRanges, v.getBounds())...)
-	case acknowledgedCounter != 0:
-		counter = min(counter, uint64(acknowledgedCounter))
+	default:
+		if !previous.WasSecondary {
+			changes.crashCounter.Store(counter)
+		}
+		counter = min(counter, cmp.Or(uint64(previous.AcknowledgedCounter), counter))
 	}
 	changes.advanceCheckpoint(checkpoint{peerName, counter})
 	changes.changedBlocks.Store(changed)
@@ -58,13 +77,26 @@ func (v *Volume) saveChangedBlocks() error {
 	defer v.locks.excludeChanges(v.getBounds())() // A change reaches the store before it is recorded here.
 	peer := changes.getCheckpoint()
 	return v.store.TrackChanges(&store.ChangeSet{
-		PeerName: peer.peerName, PeerFlushCounter: base.FlushCounter(peer.flushCounter), Blocks: changes.changedBlocks.Load().cloneBlocks(),
+		PeerName: peer.peerName, PeerFlushCounter: base.FlushCounter(peer.flushCounter), CrashFlushCounter: base.FlushCounter(changes.crashCounter.Load()),
+		Blocks: changes.listDivergentBlocks(),
 	})
 }
 
-// updateStoredChanges is saveChangedBlocks for a caller that can continue, because an earlier set stays true.
-func (v *Volume) updateStoredChanges() {
-	if err := v.saveChangedBlocks(); err != nil {
+// logTrackingError is for a caller that can continue, because an earlier set stays true.
+func (v *Volume) logTrackingError(err error) {
+	if err != nil {
 		v.options.Logger.Warn("cannot update the set of changed blocks", "error", err)
 	}
+}
+
+// forgetDivergence follows a resynchronization.
+func (m *changeMap) forgetDivergence() {
+	m.changedBlocks.Store(nil)
+	m.unflushedBlocks.clearBlocks()
+	m.crashCounter.Store(0)
+	m.isPeerAhead.Store(false)
+}
+
+func (m *changeMap) listDivergentBlocks() *roaring64.Bitmap {
+	return roaring64.Or(m.changedBlocks.Load().cloneBlocks(), m.unflushedBlocks.cloneBlocks())
 }

@@ -115,10 +115,11 @@ func startPair(t *testing.T) (first, second *testReplica) {
 }
 
 func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
-	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address})
+	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address},
+		PreviousRole{WasSecondary: secondary.volume.GetStatus().WasSecondary})
 	if primary.volume.GetStatus().WasSecondary {
 		primary.volume.Resign()
-		primary.volume.StartChangeTracking(secondary.address.Name, nil, 0)
+		primary.volume.StartChangeTracking(secondary.address.Name, PreviousRole{WasSecondary: true})
 	}
 	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: epoch, Peer: secondary.address})
 }
@@ -167,7 +168,7 @@ func TestBlockWithoutAChecksumIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing
 	unchanged, changedByNew, changedByDeposed := newBlockRange(0, 1), newBlockRange(1, 1), newBlockRange(300, 1)
 	first, second := startSynchronizedPair(t, newBlockRange(0, 301))
 	second.volume.Resign()
-	second.volume.StartChangeTracking(first.address.Name, nil, 0)
+	second.volume.StartChangeTracking(first.address.Name, PreviousRole{WasSecondary: true})
 	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
 	second.saveRange(changedByNew, 2)
 	require.NoError(t, first.volume.Write(make([]byte, base.BlockSize), changedByDeposed.Start))

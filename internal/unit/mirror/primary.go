@@ -58,7 +58,7 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 		v.changes.Load().trackChangedBlocks(v.getBounds())
 	}
 	if assignment.Epoch > 0 {
-		v.updateStoredChanges()
+		v.logTrackingError(v.saveChangedBlocks())
 	}
 	v.resyncOffset.Store(0)
 	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
@@ -138,9 +138,10 @@ func (p *primary) runStream(ctx context.Context) error {
 	}
 	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.peerName,
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
-	v.changes.Load().changedBlocks.Store(nil)
+	changes := v.changes.Load()
+	changes.forgetDivergence()
 	p.setState(control.MirrorSynchronized)
-	p.workers.Go(v.updateStoredChanges)
+	p.workers.Go(func() { v.logTrackingError(v.trackUnflushedChanges(changes)) })
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
 	<-link.ended
 	return link.err

@@ -43,6 +43,9 @@ const (
 // primary of an earlier epoch, may have applied a write there that its peer never received, or if its disk is old.
 const unreplicatedCopy = 1
 
+// unflushedCopy is that value if it may have received a write there after its last flush. Releases up to 0.3.0~pre2 ignore it.
+const unflushedCopy = 2
+
 const encodedRangeSize = 16
 
 // encodeRanges joins the last of ranges, which ascend, if there are too many for one record.

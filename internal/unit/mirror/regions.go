@@ -48,8 +48,15 @@ type changeMap struct {
 	regionSize base.DeviceOffset
 	// counters holds, per region, the issued flush counter just after its latest change, or when it was last known to be stale.
 	counters []atomic.Uint64
+	// pendingCounts holds, per region, the changes that may be in the store but not yet in counters.
+	pendingCounts []atomic.Int32
 	// changedBlocks covers every change since the secondary was last in sync. It is nil while that is, or if it never was.
 	changedBlocks atomic.Pointer[blockSet]
+	// unflushedBlocks may have had a change that the peer lacks when this replica began to serve.
+	unflushedBlocks blockSet
+	// crashCounter is store.ChangeSet.CrashFlushCounter. isPeerAhead is set once the peer has shown a higher one.
+	crashCounter atomic.Uint64
+	isPeerAhead  atomic.Bool
 
 	mutex      sync.Mutex
 	checkpoint checkpoint
@@ -67,12 +74,19 @@ func newChangeMap(size uint64) *changeMap {
 	for size/regionSize > maxRegionCount {
 		regionSize *= 2
 	}
-	return &changeMap{regionSize: base.DeviceOffset(regionSize), counters: make([]atomic.Uint64, size/regionSize+1)}
+	count := size/regionSize + 1
+	return &changeMap{regionSize: base.DeviceOffset(regionSize), counters: make([]atomic.Uint64, count), pendingCounts: make([]atomic.Int32, count)}
 }
 
 func (m *changeMap) markRange(extent base.DeviceRange, counter uint64) {
 	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
 		base.RaiseCounter(&m.counters[index], counter)
+	}
+}
+
+func (m *changeMap) addPendingChanges(extent base.DeviceRange, count int32) {
+	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
+		m.pendingCounts[index].Add(count)
 	}
 }
 
@@ -94,7 +108,7 @@ func (m *changeMap) trackChangedBlocks(bounds base.DeviceRange) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if changed := new(blockSet); m.changedBlocks.CompareAndSwap(nil, changed) {
-		changed.addRanges(m.listUncoveredRangesLocked(bounds)...)
+		changed.addRanges(m.listChangedRanges(bounds, m.checkpoint.flushCounter)...)
 	}
 }
 
@@ -106,10 +120,10 @@ func (m *changeMap) isBlockShared(offset base.DeviceOffset) bool {
 	return changed != nil && !changed.containsOffset(offset) || !m.hasChangedSince(base.NewRange(offset, base.BlockSize), m.checkpoint.flushCounter)
 }
 
-// hasChangedSince reports whether a change to extent may have returned since the issued flush counter was counter.
+// hasChangedSince reports whether a change to extent is in progress, or may have returned since the issued flush counter was counter.
 func (m *changeMap) hasChangedSince(extent base.DeviceRange, counter uint64) bool {
 	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
-		if m.counters[index].Load() >= counter {
+		if m.pendingCounts[index].Load() > 0 || m.counters[index].Load() >= counter {
 			return true
 		}
 	}
@@ -133,16 +147,19 @@ func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 func (m *changeMap) markStaleRanges(bounds base.DeviceRange, peer checkpoint, counter uint64) []base.DeviceRange {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if crashCounter := m.crashCounter.Load(); crashCounter != 0 && peer.flushCounter > crashCounter {
+		m.isPeerAhead.Store(true)
+	}
 	if peer.peerName != m.checkpoint.peerName || peer.flushCounter < m.checkpoint.flushCounter {
 		m.changedBlocks.Store(nil)
 		m.markRange(bounds, counter)
 	}
-	return m.listUncoveredRangesLocked(bounds)
+	return m.listChangedRanges(bounds, m.checkpoint.flushCounter)
 }
 
-func (m *changeMap) listUncoveredRangesLocked(bounds base.DeviceRange) (ranges []base.DeviceRange) {
+func (m *changeMap) listChangedRanges(bounds base.DeviceRange, counter uint64) (ranges []base.DeviceRange) {
 	for start := bounds.Start; start < bounds.End; start += m.regionSize {
-		if region := base.NewRange(start, uint64(m.regionSize)).Intersect(bounds); m.hasChangedSince(region, m.checkpoint.flushCounter) {
+		if region := base.NewRange(start, uint64(m.regionSize)).Intersect(bounds); m.hasChangedSince(region, counter) {
 			ranges = appendRange(ranges, region)
 		}
 	}

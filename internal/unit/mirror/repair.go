@@ -99,8 +99,16 @@ func (v *Volume) checkVersion(fetched record, offset base.DeviceOffset) error {
 	}
 	sum, err := v.store.GetChecksum(offset)
 	changes := v.changes.Load() // nil if this replica has become the secondary meanwhile.
-	if err == nil && (sum != store.UnknownChecksum || fetched.value == unreplicatedCopy || changes == nil || !changes.isBlockShared(offset)) {
-		return errUnprovenCopy
+	switch {
+	case err != nil:
+		return err
+	case sum != store.UnknownChecksum || changes == nil || !changes.isBlockShared(offset):
+	case !changes.mayDifferInUnflushedWrites(offset, fetched.value):
+		return nil
+	case len(fetched.payload) == base.BlockSize:
+		if isMatch, err := v.store.MatchesDamagedEntry(fetched.payload, offset); isMatch || err != nil {
+			return err
+		}
 	}
-	return err
+	return errUnprovenCopy
 }

@@ -33,8 +33,9 @@ const (
 type secondary struct {
 	assignment control.MirrorAssignment
 	streams    sync.WaitGroup
-	// formerChanges are those of this process as the primary of the previous epoch, or nil.
+	// formerChanges are those that the primary may lack. wasSecondary is that of PreviousRole.
 	formerChanges *changeMap
+	wasSecondary  bool
 
 	mutex  sync.Mutex
 	state  secondaryState
@@ -80,14 +81,17 @@ func (s *secondary) releaseStream() {
 
 // BecomeSecondary accepts a stream from the primary of assignment, and from no
 // other. The caller has drained all calls of Write and Deallocate.
-func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
+func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment, previous PreviousRole) {
 	v.Resign()
 	formerChanges := v.changes.Swap(nil)
+	if formerChanges == nil {
+		formerChanges = v.loadFormerChanges(previous.Divergence)
+	}
 	v.requiredLink.Store(nil)
 	v.locks.excludeChanges(v.getBounds())() // Waits for any repair in progress.
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.role, v.assignment = &secondary{assignment: assignment, formerChanges: formerChanges}, assignment
+	v.role, v.assignment = &secondary{assignment: assignment, formerChanges: formerChanges, wasSecondary: previous.WasSecondary}, assignment
 }
 
 // Serve accepts streams until ctx ends. It returns once they have ended too, which Resign forces.
@@ -142,7 +146,7 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *m
 	}
 	defer s.releaseStream()
 
-	applier := applier{volume: v, outbox: newOutbox(transport), formerChanges: s.formerChanges}
+	applier := applier{volume: v, outbox: newOutbox(transport), role: s, changes: newChangeMap(v.store.Size())}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
 	go applier.outbox.runSender(func() {})
 	applier.sendReply(record{id: hello.id, value: uint64(v.store.FlushCounter())})

@@ -172,11 +172,16 @@ func (v *Volume) attemptChange(change record) error {
 	extent := change.getRange()
 	v.locks.forEach(extent, (*sync.RWMutex).RLock)
 	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
+	changes := v.changes.Load()
+	if changes != nil {
+		changes.addPendingChanges(extent, 1)
+		defer changes.addPendingChanges(extent, -1)
+	}
 	err := change.applyTo(v.store)
 	if link := v.link.Load(); link != nil && err == nil {
 		link.enqueue(change)
 	}
-	if changes := v.changes.Load(); changes != nil {
+	if changes != nil {
 		changes.recordChange(extent, v.issuedCounter.Load())
 	}
 	return err

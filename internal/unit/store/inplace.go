@@ -278,6 +278,10 @@ func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset)
 	return checksum(sum) == computeChecksum(content), err
 }
 
+func (s *inPlaceStore) MatchesDamagedEntry([]byte, base.DeviceOffset) (bool, error) {
+	return false, nil
+}
+
 func (s *inPlaceStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {
 	defer s.lockRegion(offset).Unlock()
 	var pairs [1]checksumPair

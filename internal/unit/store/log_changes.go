@@ -29,7 +29,7 @@ type changeTracker struct {
 	saved     *ChangeSet
 	savedID   uint64
 	errorLog  rate.Sometimes
-	// unsaved has the blocks that saved lacks, and is nil if that is. logStore.mutex guards it.
+	// unsaved has the blocks that saved lacks, and is nil if that is nil or has ListBlocks. logStore.mutex guards it.
 	unsaved *roaring64.Bitmap
 }
 
@@ -37,9 +37,10 @@ type changeTracker struct {
 type changesHeader struct {
 	// The set covers every record before either of RecordIDs. A start changes the id of the
 	// next record, so until its checkpoint is durable, only the previous one is in the log.
-	RecordIDs        [2]uint64
-	PeerFlushCounter base.FlushCounter
-	NameLength       uint32
+	RecordIDs         [2]uint64
+	PeerFlushCounter  base.FlushCounter
+	CrashFlushCounter base.FlushCounter
+	NameLength        uint32
 }
 
 func (s *logStore) getChangesPath() string {
@@ -51,7 +52,7 @@ func (s *logStore) TrackChanges(initial *ChangeSet) error {
 	t.fileMutex.Lock()
 	defer t.fileMutex.Unlock()
 	s.mutex.Lock()
-	if t.saved, t.savedID, t.unsaved = initial, s.durable.next.id, nil; initial != nil {
+	if t.saved, t.savedID, t.unsaved = initial, s.durable.next.id, nil; initial != nil && initial.ListBlocks == nil {
 		t.unsaved = roaring64.New()
 	}
 	s.mutex.Unlock()
@@ -72,16 +73,25 @@ func (s *logStore) GetChanges() *ChangeSet {
 		return nil
 	}
 	s.mergeChangesLocked()
-	return &ChangeSet{t.saved.PeerName, t.saved.PeerFlushCounter, t.saved.Blocks.Clone()}
+	copied := *t.saved
+	copied.Blocks, copied.ListBlocks = copied.Blocks.Clone(), nil
+	return &copied
 }
 
 // mergeChangesLocked moves the unsaved blocks to the saved set, and returns the first record that it does not cover.
 func (s *logStore) mergeChangesLocked() (recordID uint64) {
+	t := &s.changes
 	s.mutex.Lock()
-	unsaved := s.changes.unsaved
-	s.changes.unsaved, recordID = roaring64.New(), s.durable.next.id
+	unsaved, recordID := t.unsaved, s.durable.next.id
+	if unsaved != nil {
+		t.unsaved = roaring64.New()
+	}
 	s.mutex.Unlock()
-	s.changes.saved.Blocks.Or(unsaved)
+	if unsaved == nil {
+		t.saved.Blocks = t.saved.ListBlocks()
+	} else {
+		t.saved.Blocks.Or(unsaved)
+	}
 	return recordID
 }
 
@@ -133,7 +143,7 @@ func (s *logStore) loadChanges(headers []recordHeader) {
 func encodeChanges(set *ChangeSet, recordIDs [2]uint64) ([]byte, error) {
 	set.Blocks.RunOptimize()
 	blocks, blocksErr := set.Blocks.MarshalBinary()
-	header, err := binary.Append(nil, binary.LittleEndian, changesHeader{recordIDs, set.PeerFlushCounter, uint32(len(set.PeerName))})
+	header, err := binary.Append(nil, binary.LittleEndian, changesHeader{recordIDs, set.PeerFlushCounter, set.CrashFlushCounter, uint32(len(set.PeerName))})
 	encoded := slices.Concat(header, []byte(set.PeerName), blocks)
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable)), errors.Join(err, blocksErr)
 }
@@ -149,6 +159,8 @@ func readChanges(path string) (set *ChangeSet, recordIDs [2]uint64, err error) {
 	if err != nil || nameEnd > end || binary.LittleEndian.Uint32(encoded[end:]) != crc32.Checksum(encoded[:end], castagnoliTable) {
 		return nil, recordIDs, &fs.PathError{Op: "read", Path: path, Err: errors.New("checksum mismatch")}
 	}
-	set = &ChangeSet{string(encoded[nameStart:nameEnd]), header.PeerFlushCounter, roaring64.New()}
+	set = &ChangeSet{
+		PeerName: string(encoded[nameStart:nameEnd]), PeerFlushCounter: header.PeerFlushCounter, CrashFlushCounter: header.CrashFlushCounter, Blocks: roaring64.New(),
+	}
 	return set, header.RecordIDs, set.Blocks.UnmarshalBinary(encoded[nameEnd:end])
 }

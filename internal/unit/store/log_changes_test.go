@@ -24,7 +24,7 @@ func TestChangeSetSurvivesACrash(t *testing.T) {
 	crashed := options
 	crashed.Directory = filepath.Join(t.TempDir(), "crashed")
 	withStore(t, options, func(store Store) {
-		require.NoError(t, store.TrackChanges(&ChangeSet{"peer", 7, roaring64.BitmapOf(1)}))
+		require.NoError(t, store.TrackChanges(&ChangeSet{PeerName: "peer", PeerFlushCounter: 7, Blocks: roaring64.BitmapOf(1)}))
 		saveBlock(t, store, 2)
 		store.(*logStore).stopMaintenance()
 		require.NoError(t, store.(*logStore).checkpointAll())
@@ -48,7 +48,7 @@ func TestOutdatedOrCorruptChangeSetIsIgnored(t *testing.T) {
 		options := createLogStore(t, regionSize)
 		path := filepath.Join(options.Directory, changesFileName)
 		withStore(t, options, func(store Store) {
-			require.NoError(t, store.TrackChanges(&ChangeSet{"peer", 7, roaring64.New()}))
+			require.NoError(t, store.TrackChanges(&ChangeSet{PeerName: "peer", PeerFlushCounter: 7, Blocks: roaring64.New()}))
 			require.NoError(t, os.Link(path, path+".old"))
 			saveBlock(t, store, 2)
 		})

@@ -48,6 +48,9 @@ type Store interface {
 	// MatchesChecksum reports whether the stored checksum of the corrupt block at offset
 	// identifies content as that block's last version. The caller excludes changes to it.
 	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
+	// MatchesDamagedEntry reports whether the unverified table entry of the corrupt block at
+	// offset has the checksum of content. After a lost write, that is of an earlier version.
+	MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (bool, error)
 	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
@@ -85,7 +88,11 @@ type Store interface {
 type ChangeSet struct {
 	PeerName         string
 	PeerFlushCounter base.FlushCounter
-	Blocks           *roaring64.Bitmap
+	// CrashFlushCounter, unless 0, is the store's own after a crash that may have lost changes which the peer has.
+	CrashFlushCounter base.FlushCounter
+	Blocks            *roaring64.Bitmap
+	// ListBlocks, which is optional, replaces Blocks at each checkpoint until the store is closed. It must not wait for the store.
+	ListBlocks func() *roaring64.Bitmap
 }
 
 // UnknownChecksum is that of a block whose table entry is damaged.
