@@ -24,4 +24,4 @@ One record per removed host and unit at each `unit remove`.
 
 ## Rejected, and remaining
 
-The record is still lost if the last unit is removed before another is added, or if the leader fails during `unit remove`. Repeat `host remove` then.
+This fix had gaps, and [another](bug-restore-revives-revoked-host.md) has replaced it.

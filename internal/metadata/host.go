@@ -95,6 +95,7 @@ func (c RemoveHost) apply(s *State) (None, error) {
 	host.Removed, host.InitiatorOwner = true, ""
 	host.SecretGeneration++
 	s.hosts.Set(c.Name, host)
+	s.queueHostRemovals(HostRemoval{c.Name, host.SecretGeneration})
 	s.logEvent(Event{Kind: EventHost, Subject: c.Name, Cause: "removed"})
 	return None{}, nil
 }

@@ -22,6 +22,8 @@ type RestoreInput struct {
 	HighestKey base.Key
 	// Units lacks the units that cannot be read.
 	Units map[base.UnitID]RestoredUnit
+	// HostRemovals are those in every reuse log that was read, also of a unit that is left out.
+	HostRemovals []HostRemoval
 	// ComputeChecksum returns the RecordedMove.Checksum of what an extent on one of Units holds now.
 	ComputeChecksum func(base.Extent) (uint32, error)
 }
@@ -84,20 +86,18 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	err = s.restoreUnits(input.Units, storage.followedFiles)
 	s.advanceIdentifiers(input.HighestKey)
 	report := storage.buildReport()
-	report.RemovedHosts = s.repeatHostRemovals(input.Units)
+	report.RemovedHosts = s.repeatHostRemovals(input.HostRemovals)
 	return report, err
 }
 
 // repeatHostRemovals returns the names of the hosts that it has removed.
-func (s *State) repeatHostRemovals(units map[base.UnitID]RestoredUnit) (names []string) {
-	for _, unit := range units {
-		for _, record := range unit.Records {
-			removal := record.RemovedHost
-			if host, _ := s.hosts.Get(removal.Name); host.SecretGeneration < removal.SecretGeneration {
-				host.Name, host.Removed, host.SecretGeneration = removal.Name, true, removal.SecretGeneration
-				s.hosts.Set(host.Name, host)
-				names = append(names, host.Name)
-			}
+func (s *State) repeatHostRemovals(removals []HostRemoval) (names []string) {
+	for _, removal := range removals {
+		if host, _ := s.hosts.Get(removal.Name); host.SecretGeneration < removal.SecretGeneration {
+			host.Name, host.Removed, host.SecretGeneration, host.InitiatorOwner = removal.Name, true, removal.SecretGeneration, ""
+			s.hosts.Set(host.Name, host)
+			s.queueHostRemovals(removal)
+			names = append(names, host.Name)
 		}
 	}
 	slices.Sort(names)

@@ -23,8 +23,6 @@ type ReuseRecord struct {
 	Commits []RelocationID
 	// IsUndated marks an open record of cluster version 2, which does not say whether Ranges were zeroed before the state or after it.
 	IsUndated bool
-	// RemovedHost is zero unless the record is that of a RemoveHost.
-	RemovedHost HostRemoval
 }
 
 // HostRemoval is the name of a removed host, and its SecretGeneration after the removal.

@@ -74,6 +74,8 @@ type Unit struct {
 	UnverifiedEpoch base.Epoch `since:"3"`
 	// Stamp is the newest that a third-party unit is known to have held.
 	Stamp UnitStamp `since:"3"`
+	// UnrecordedRemovals are the latest removals of hosts that its reuse log lacks.
+	UnrecordedRemovals []HostRemoval `since:"4"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -179,6 +181,9 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 		if err := unit.addReplica(replica); err != nil {
 			return Unit{}, err
 		}
+	}
+	if s.GetClusterVersion() >= base.ClusterVersion4 {
+		unit.UnrecordedRemovals = s.listHostRemovals()
 	}
 	s.units.Set(unit.ID, unit)
 	s.addDirtySpace(unit.ID, base.NewRange(base.DeviceOffset(0), unit.Size))

@@ -48,6 +48,9 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 	if previous < base.ClusterVersion3 && c.Version >= base.ClusterVersion3 {
 		s.migrateToVersion3()
 	}
+	if previous < base.ClusterVersion4 {
+		s.queueHostRemovals(s.listHostRemovals()...)
+	}
 	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
 	return None{}, nil
 }

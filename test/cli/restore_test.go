@@ -466,3 +466,32 @@ func TestHostRemovalOutlastsTheUnitThatRecordedIt(t *testing.T) {
 	o.eraseNodes(o.Servers[0], o.Units[0])
 	requireText(t, o.RunCLI(o.newRestoreCommand()...), "Host host0 was removed after the backup")
 }
+
+func TestHostRemovalOutlastsTheLastUnitAndAReadmission(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o.RunCLI("unit", "drain", "unit1")
+	o.RunCLI("unit", "remove", "unit1")
+	o.RunCLI("host", "add", "stock0", "--address", "127.0.0.7")
+	o.takeBackup()
+	o.RunCLI("host", "remove", "stock0")
+	o.RunCLI("host", "add", "stock0", "--address", "127.0.0.8")
+	o.RunCLI("unit", "drain", "unit0")
+	o.RunCLI("unit", "remove", "unit0")
+	o.eraseNodes(o.Units...)
+	o.rebootNodes(o.Units[1])
+	o.RunCLI("unit", "add", "unit1")
+	o.RequireHealthy()
+	testcluster.WaitUntil(t, "the new unit has the record", func() bool { return len(o.readState().ListUnits()[0].UnrecordedRemovals) == 0 })
+	o.eraseNodes(o.Servers[0])
+	requireText(t, o.RunCLI(o.newRestoreCommand("--lost-unit", "unit0")...), "Host stock0 was removed after the backup")
+}
+
+func TestUnitRemovalDoesNotWaitForADeadUnit(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 3})
+	for index := range 15 {
+		o.RunCLI("host", "remove", fmt.Sprint("host", index), "--allow-unknown")
+	}
+	o.RunCLI("unit", "drain", "unit1")
+	o.Units[2].Kill()
+	o.RunCLI("unit", "remove", "unit1")
+}

@@ -64,7 +64,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.zeroFreeSpace, l.recordLateCommits, l.verifyReplicaSet} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.zeroFreeSpace, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

@@ -10,11 +10,13 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // RemoveUnit removes a unit that no file uses. If it is a third-party unit that answers, its
 // reuse log records that, so the restore of an older backup leaves it to its next user.
 func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
+	m.waitForRemovalRecords(ctx) // The unit may have the only ones.
 	if l, found := m.links.find(unit.ID); found && unit.ThirdParty && m.leader.GetClusterVersion() >= base.ClusterVersion3 {
 		ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 		defer cancel()
@@ -34,19 +36,7 @@ func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
 		}
 	}
 	_, err := metastore.Propose(m.leader, metadata.RemoveUnit{Unit: unit.ID})
-	if err != nil {
-		return err
-	}
-	// The unit may have had the only record of a host's removal.
-	for _, host := range m.leader.Clone().ListHosts() {
-		if host.Removed {
-			err = m.RecordHostRemoval(ctx, host.Name)
-		}
-		if err != nil {
-			return fmt.Errorf("unit %q is removed, but 'fencefs host remove' must be repeated: %w", unit.Name, err)
-		}
-	}
-	return nil
+	return err
 }
 
 // removalTimeout covers a zeroing batch, behind which the record of a unit's removal waits.
@@ -62,7 +52,6 @@ func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	record := reuseRecord{RemovedHostName: []byte(name), Extension: recordExtension{SecretGeneration: host.SecretGeneration}}
 	units := state.ListUnits()
 	failures := make([]error, len(units))
 	var group sync.WaitGroup
@@ -74,7 +63,7 @@ func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 				return l.dataSession.Load() != nil
 			})
 			if failures[index] == nil {
-				failures[index] = ready.reuseLog.appendRecord(ctx, record)
+				failures[index] = ready.appendHostRemoval(ctx, metadata.HostRemoval{Name: name, SecretGeneration: host.SecretGeneration})
 			}
 		})
 	}
@@ -83,4 +72,36 @@ func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 		return nil
 	}
 	return fmt.Errorf("host %q is removed, but no unit has recorded that, so a restore would readmit it; repeat the command once a unit is in service: %s", name, errors.Join(failures...).Error())
+}
+
+func (l *link) appendHostRemoval(ctx context.Context, removal metadata.HostRemoval) error {
+	err := l.reuseLog.appendRecord(ctx, reuseRecord{RemovedHostName: []byte(removal.Name), Extension: recordExtension{SecretGeneration: removal.SecretGeneration}})
+	if err == nil && l.leader.GetClusterVersion() >= base.ClusterVersion4 {
+		_, err = metastore.Propose(l.leader, metadata.ConfirmRemovalRecord{Unit: l.id, Removal: removal})
+	}
+	return err
+}
+
+// recordMissedRemovals gives the unit the removals that preceded its addition, or that it missed.
+func (l *link) recordMissedRemovals(ctx context.Context) {
+	var previous []metadata.HostRemoval
+	for wait.Sleep(ctx, pollInterval) {
+		unit, _, err := l.getUnit(l.id)
+		for _, removal := range unit.UnrecordedRemovals {
+			if err == nil && l.dataSession.Load() != nil && slices.Contains(previous, removal) { // A newer one is left to RecordHostRemoval.
+				err = l.appendHostRemoval(ctx, removal)
+				l.logFailure(ctx, "cannot record the removal of a host", err)
+			}
+		}
+		previous = unit.UnrecordedRemovals
+	}
+}
+
+// waitForRemovalRecords gives recordMissedRemovals requestTimeout to finish on the units that answer.
+func (m *Manager) waitForRemovalRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_ = m.leader.WaitUntil(ctx, pollInterval, func() bool { // After a timeout it continues in the background.
+		return !slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool { return len(unit.UnrecordedRemovals) > 0 && m.IsReachable(unit.ID) })
+	})
 }

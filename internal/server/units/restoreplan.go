@@ -165,6 +165,13 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 		}
 		input.Units[id] = restored
 	}
+	for _, unit := range p.units {
+		for _, record := range unit.records {
+			if name := string(record.RemovedHostName); name != "" {
+				input.HostRemovals = append(input.HostRemovals, metadata.HostRemoval{Name: name, SecretGeneration: record.Extension.SecretGeneration})
+			}
+		}
+	}
 	input.ComputeChecksum = func(extent base.Extent) (checksum uint32, err error) {
 		unit := p.present[extent.Unit]
 		for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += maxReadSize {

@@ -101,7 +101,7 @@ func getUnitTag(unit metadata.Unit) unitTag {
 
 // resolveUnits converts r. A unit that is missing from ids becomes unit 0.
 func (r reuseRecord) resolveUnits(ids map[unitTag]base.UnitID) metadata.ReuseRecord {
-	record := metadata.ReuseRecord{Ranges: r.Ranges, RemovedHost: metadata.HostRemoval{Name: string(r.RemovedHostName), SecretGeneration: r.Extension.SecretGeneration}}
+	record := metadata.ReuseRecord{Ranges: r.Ranges}
 	for _, stored := range r.Moves {
 		if stored.Length == 0 {
 			record.Commits = append(record.Commits, stored.Relocation)
