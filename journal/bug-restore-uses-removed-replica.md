@@ -24,4 +24,4 @@ One field in a unit's `state`, which earlier releases ignore.
 
 ## Rejected, and remaining
 
-A replica that was removed under an earlier release has stored no name.
+A replica that was removed under an earlier release has stored no name. [Its epoch](bug-restore-uses-removed-replica-beside-resynchronization.md) is used instead.

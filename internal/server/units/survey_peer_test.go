@@ -17,3 +17,22 @@ func TestRemovedReplicaWithThePeerNameIsARisk(t *testing.T) {
 		}
 	}
 }
+
+func TestEpochsShowAnUnknownSuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		newest, other control.MirrorStatus
+		isRisk        bool
+	}{
+		"copying from another": {control.MirrorStatus{Epoch: 2, PeerName: "a"}, control.MirrorStatus{Epoch: 5, IsResynchronizing: true, PeerName: "c"}, true},
+		"copying from it":      {control.MirrorStatus{Epoch: 2, PeerName: "a"}, control.MirrorStatus{Epoch: 3, IsResynchronizing: true, PeerName: "b"}, false},
+		"unrecorded peer":      {control.MirrorStatus{Epoch: 3}, control.MirrorStatus{Epoch: 1}, true},
+		"one promotion":        {control.MirrorStatus{Epoch: 2}, control.MirrorStatus{Epoch: 1}, false},
+	} {
+		newest := &surveyedReplica{Replica: metadata.Replica{Name: "b"}, status: &control.Status{Mirror: test.newest}}
+		other := &surveyedReplica{Replica: metadata.Replica{Name: "a"}, status: &control.Status{Mirror: test.other}}
+		device := replicatedDevice{replicas: []*surveyedReplica{newest, other}, newest: newest}
+		if risks := device.listRisks(); len(risks) > 0 != test.isRisk {
+			t.Errorf("%s: the risks are %v, expected isRisk = %v", name, risks, test.isRisk)
+		}
+	}
+}

@@ -174,10 +174,8 @@ func (d *replicatedDevice) listRisks() (risks []Risk) {
 		cause := fmt.Sprintf("replica %s has not finished a resynchronization, so its blocks may be old or another image's", d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
-	// Nothing tells a replica that it has been removed.
-	peerName := d.newest.status.Mirror.PeerName
-	if peerName != "" && !isUnreplacedPrimary(d.newest.status.Mirror) && !slices.ContainsFunc(d.replicas, d.isPeerOfNewest) {
-		cause := fmt.Sprintf("replica %s may have replaced %s; restore with a server configuration that lists the unit's present replicas", peerName, d.newest.Name)
+	if successor := d.describeSuccessor(); successor != "" {
+		cause := fmt.Sprintf("%s may have replaced %s; restore with a server configuration that lists the unit's present replicas", successor, d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
 	for _, r := range d.replicas {
@@ -187,6 +185,27 @@ func (d *replicatedDevice) listRisks() (risks []Risk) {
 		}
 	}
 	return risks
+}
+
+// describeSuccessor returns what may have replaced the newest replica, or "". Nothing tells a replica that it has been removed.
+func (d *replicatedDevice) describeSuccessor() string {
+	newest := d.newest.status.Mirror
+	if newest.PeerName != "" && !isUnreplacedPrimary(newest) && !slices.ContainsFunc(d.replicas, d.isPeerOfNewest) {
+		return "replica " + newest.PeerName
+	}
+	for _, r := range d.replicas {
+		if r.failure != nil && !r.hasUnitData {
+			continue
+		}
+		const epochsPerReplacement = 2
+		switch other := r.status.Mirror; {
+		case other.Epoch > newest.Epoch && other.IsResynchronizing && (other.PeerName != d.newest.Name || other.PeerAddress != d.newest.ControlAddress):
+			return fmt.Sprintf("the peer of replica %s, which has a later epoch,", r.Name)
+		case newest.PeerName == "" && !isUnreplacedPrimary(newest) && other.Epoch+epochsPerReplacement <= newest.Epoch:
+			return "a replica that no release before cluster version 3 has recorded"
+		}
+	}
+	return ""
 }
 
 // isPeerOfNewest reports whether r is the last peer of the newest replica. A removed
