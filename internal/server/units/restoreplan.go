@@ -59,7 +59,13 @@ type planner struct {
 func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, absent: map[base.UnitID]error{}}
 	p.State, p.isRecorded = s.backup.Clone(), map[uint64]bool{}
-	_, err := metadata.Execute(p.State, newHeader(), metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
+	versions := []base.ClusterVersion{base.NewestClusterVersion}
+	for _, unit := range s.units {
+		if unit.failure == nil {
+			versions = append(versions, unit.found.versions...)
+		}
+	}
+	_, err := metadata.Execute(p.State, newHeader(), metadata.RaiseClusterVersion{Version: slices.Min(versions)})
 	for _, unit := range s.units {
 		err = errors.Join(err, p.addUnit(ctx, unit))
 	}

@@ -59,7 +59,9 @@ type inspection struct {
 	term       base.Term
 	highestKey base.Key
 	omissions  []control.Omission
-	isOld      bool // See surveyedReplica.
+	// versions has the newest cluster version that each usable replica supports.
+	versions []base.ClusterVersion
+	isOld    bool // See surveyedReplica.
 }
 
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.

@@ -3,7 +3,9 @@ package units
 import (
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -34,5 +36,15 @@ func TestEpochsShowAnUnknownSuccessor(t *testing.T) {
 		if risks := device.listRisks(); len(risks) > 0 != test.isRisk {
 			t.Errorf("%s: the risks are %v, expected isRisk = %v", name, risks, test.isRisk)
 		}
+	}
+}
+
+func TestRestoreKeepsTheVersionOfItsUnits(t *testing.T) {
+	unit := &surveyedUnit{isLeftOut: true, found: inspection{versions: []base.ClusterVersion{base.ClusterVersion2}}}
+	survey := Survey{backup: metadata.NewVersion1State(), units: []*surveyedUnit{unit}}
+	plan, err := survey.Plan(t.Context())
+	require.NoError(t, err)
+	if version := plan.State.GetClusterVersion(); version != base.ClusterVersion2 {
+		t.Fatalf("the restored cluster has version %d, expected 2", version)
 	}
 }

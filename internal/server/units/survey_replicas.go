@@ -61,6 +61,9 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			continue
 		}
 		newestEpoch = max(newestEpoch, r.status.Mirror.Epoch)
+		if r.failure == nil {
+			found.versions = append(found.versions, r.status.SupportedVersion)
+		}
 		if r.failure == nil || r.hasUnitData {
 			found.histories = append(found.histories, r.status.History)
 			found.term, found.highestKey = max(found.term, r.status.NewestTerm), max(found.highestKey, r.status.HighestKey)
