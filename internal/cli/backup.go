@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -83,7 +85,7 @@ never as another image's data, and the command names the images affected.`,
 	command.Flags().StringSliceVar(&options.LostReplicas, "lost-replica", nil, "use the mirror of the replica `NAME`, although NAME may be newer; repeatable")
 	command.Flags().StringSliceVar(&options.OldReplicas, "old-replica", nil, "if its unit has no current copy, use the replica `NAME`, although it lacks saved writes; repeatable")
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "accept the other losses that the command has named")
-	command.Flags().StringToStringVar(&options.UnitURLs, "unit-url", nil, "`NAME=URL` of a third-party unit that was added, or got another secret, after the backup; repeatable")
+	unitURLs := command.Flags().StringArray("unit-url", nil, "`NAME=URL` of a third-party unit that was added, or got another secret, after the backup; repeatable")
 	restoreBackup := func(ctx context.Context, settings config.Server, node *daemon.Node) error {
 		backup, err := os.Open(command.Flags().Arg(0))
 		if err != nil {
@@ -100,11 +102,32 @@ never as another image's data, and the command names the images affected.`,
 		return nil
 	}
 	settings := config.NewServer()
-	return newDaemonCommand(command, &settings, func() error {
+	return newDaemonCommand(command, &settings, func() (err error) {
+		options.UnitURLs, err = parseUnitURLFlags(*unitURLs)
+		if err != nil {
+			return err
+		}
 		settings.MetricsAddress, settings.FaultInjection = "", false
 		// An interrupt is a normal end for a daemon, but a failure here.
 		return cmp.Or(runDaemon(command, pki.RoleServer, settings.Node, settings, restoreBackup), context.Cause(command.Context()))
 	})
+}
+
+// unitURLSeparator is a comma between two pairs of one flag. Any other can belong to a secret.
+var unitURLSeparator = regexp.MustCompile(`,([^,=]+=iscsi://)`)
+
+func parseUnitURLFlags(values []string) (map[string]string, error) {
+	urlsByName := map[string]string{}
+	for _, value := range values {
+		for pair := range strings.SplitSeq(unitURLSeparator.ReplaceAllString(value, "\x00$1"), "\x00") {
+			name, address, found := strings.Cut(pair, "=iscsi://")
+			if !found { // The value may contain a secret, so the message does not repeat it.
+				return nil, errors.New("--unit-url must have the form NAME=iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN")
+			}
+			urlsByName[name] = "iscsi://" + address
+		}
+	}
+	return urlsByName, nil
 }
 
 func printRestorePlan(output io.Writer, plan units.RestorePlan) {

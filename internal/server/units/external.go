@@ -84,7 +84,7 @@ func (m *Manager) checkAddable(unit metadata.Unit) error {
 	return err
 }
 
-var unitURLPattern = regexp.MustCompile(`^iscsi://(?:([^%@/]+)%([^@]+)@)?(?:\[([^]]+)\]|([^:/@]+))(?::(\d+))?/([^/]+)/(\d{1,4})$`)
+var unitURLPattern = regexp.MustCompile(`^iscsi://(?:([^%@/]+)%(.+)@)?(?:\[([^]]+)\]|([^:/@]+))(?::(\d+))?/([^/]+)/(\d{1,4})$`)
 
 func parseUnitURL(url string) (metadata.Unit, error) {
 	match := unitURLPattern.FindStringSubmatch(url)

@@ -37,3 +37,11 @@ func TestUnitURLReplacesTheCredentialsOfTheBackup(t *testing.T) {
 		t.Fatalf("got %+v, %v; expected unit 1 with the new secret", units, err)
 	}
 }
+
+func TestSecretMayContainPunctuation(t *testing.T) {
+	const secret = "P@ss/w%rd:1"
+	unit, err := parseUnitURL("iscsi://user%" + secret + "@192.0.2.1/target/0")
+	if err != nil || unit.CHAPSecret != secret || unit.Replicas[0].Portal != "192.0.2.1:3260" {
+		t.Fatalf("got %+v and error %v, expected secret %q", unit, err, secret)
+	}
+}
