@@ -25,4 +25,5 @@ The removal of a third-party unit that hangs takes up to 20 s.
 
 ## Rejected, and remaining
 
-A unit that does not answer at its removal gets no record. If its next user is no fencefs cluster and leaves the ring intact, nothing shows that. The leader logs the advice to take a backup.
+A unit that does not answer at its removal gets no record. If its next user is no fencefs cluster and leaves the ring intact, only the reservation shows that, which it had to clear.
+So a unit without a leader's key needs `--accept-data-loss`, also if its target has only restarted and hides its keys (`TestThirdPartyUnitThatMayHaveAnotherUserIsARisk`).

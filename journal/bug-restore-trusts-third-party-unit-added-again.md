@@ -25,4 +25,4 @@ A second record format, from cluster version 3 on. A record has 250 ranges inste
 
 ## Rejected, and remaining
 
-Two additions that both precede cluster version 3 have left nothing that tells them apart. A new backup after the upgrade ends that exposure.
+Two additions that both precede cluster version 3 have left nothing that tells them apart. So the restore of a backup of that age names each third-party unit, and needs `--accept-data-loss` (`TestThirdPartyUnitThatMayHaveAnotherUserIsARisk`).

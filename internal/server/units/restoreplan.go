@@ -224,6 +224,10 @@ func (p *planner) assessRisks() {
 			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was removed after the backup, and is left out unchanged.", unit.Name))
 		} else {
 			p.keptUnits = append(p.keptUnits, unit)
+			if cause := p.explainPossibleReassignment(unit); cause != "" {
+				cause = fmt.Sprintf("unit %s may have had another user, whose data the restore would expose or erase: %s", unit.Name, cause)
+				p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.State.ListUnitPaths(id)})
+			}
 		}
 		if paths := p.MissingPaths[id]; len(paths) > 0 {
 			p.Risks = append(p.Risks, Risk{RiskOther, "", fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), paths})

@@ -59,3 +59,21 @@ func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
 		}
 	}
 }
+
+func TestThirdPartyUnitThatMayHaveAnotherUserIsARisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		version base.ClusterVersion
+		keyTerm base.Term
+		isRisk  bool
+	}{"unchanged": {base.ClusterVersion3, 1, false}, "cleared": {base.ClusterVersion3, 0, true}, "old backup": {base.ClusterVersion2, 1, true}} {
+		backup := metadata.NewVersion1State()
+		mustExecute(t, backup, metadata.RaiseClusterVersion{Version: test.version})
+		unit := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "san0", Size: 1 << 20, ThirdParty: true}, Replicas: []metadata.Replica{{}}})
+		surveyed := &surveyedUnit{Unit: unit, device: memoryDevice{data: make([]byte, 2<<20)}, found: inspection{term: test.keyTerm}}
+		plan, err := (&Survey{backup: backup, units: []*surveyedUnit{surveyed}}).Plan(t.Context())
+		require.NoError(t, err)
+		if len(plan.Risks) > 0 != test.isRisk {
+			t.Errorf("%s: the risks are %v, expected isRisk = %v", name, plan.Risks, test.isRisk)
+		}
+	}
+}

@@ -157,6 +157,20 @@ func (d *thirdPartyDevice) takeOver(ctx context.Context, _ base.History, term ba
 
 func (d *thirdPartyDevice) listRisks() []Risk { return nil }
 
+// explainPossibleReassignment returns why a third-party unit may have been removed since the backup without a record of that, or "".
+func (p *planner) explainPossibleReassignment(unit *surveyedUnit) string {
+	switch {
+	case !unit.ThirdParty:
+		return ""
+	case unit.found.term == 0: // Another user has to clear the reservation.
+		return "its target lists no key of a leader"
+	case unit.Incarnation == 0 && p.backup.GetClusterVersion() < base.ClusterVersion3:
+		return "before cluster version 3, nothing recorded a second 'unit add'"
+	default:
+		return ""
+	}
+}
+
 func (d *thirdPartyDevice) close(ctx context.Context) {
 	if d.session == nil {
 		return
