@@ -22,6 +22,7 @@ From cluster version 3 on, the restore adds that row.
 
 The reuse logs are rate-limited after such a restore, as after any other.
 
-## Rejected, and remaining
+## A backup without a leader
 
-From reading: a backup without a leader that `recover --apply` follows is still not recorded.
+No leader recorded such a backup, so it could expire if the cluster continued. The server that serves it now keeps a marker file until a leader has recorded it
+(`TestBackupWithoutALeaderIsProtectedByTheNext`). Recording a backup at every election was rejected, because it would pace clusters that have none.

@@ -42,7 +42,7 @@ restore --help'. The units keep what a restore needs for at least a day.`,
 			return err
 		}
 		err = output.Commit()
-		if err == nil && *serverName != "" && hasLeader(s.client.ListServerReports(ctx)) { // Without one, no block is reused.
+		if err == nil && *serverName != "" && hasLeader(s.client.ListServerReports(ctx)) { // Otherwise that server tells the next one.
 			if _, err := admin.ProtectBackup.Call(ctx, s.client, admin.Empty{}); err != nil {
 				fmt.Fprintf(s.stderr, "The backup is saved, but may expire within a day, because no leader has recorded it: %v\n", err)
 			}

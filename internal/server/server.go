@@ -128,7 +128,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, ForeignHosts: &s.foreignHosts, Logger: s.node.Logger,
 		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
 		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
-		CaptureOwnState:  s.captureOwnState,
+		CaptureOwnState:  s.captureBackup,
 	}
 	for _, peer := range s.settings.Peers {
 		adminConfig.PeerNames = append(adminConfig.PeerNames, peer.Name)
@@ -147,6 +147,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	group, ctx := errgroup.WithContext(running)
 	group.Go(func() error { return s.raft.Run(ctx) })
 	group.Go(func() error { return s.resolveConflicts(ctx) })
+	group.Go(func() error { return s.protectBackups(ctx) })
 	group.Go(func() error { return s.nfs.Serve(ctx, nfsListener) })
 	group.Go(func() error { return s.node.RunHTTPServer(ctx, adminListener, adminapi.NewHandler(adminConfig)) })
 	if s.restoredTerm != 0 {

@@ -495,3 +495,26 @@ func TestUnitRemovalDoesNotWaitForADeadUnit(t *testing.T) {
 	o.Units[2].Kill()
 	o.RunCLI("unit", "remove", "unit1")
 }
+
+func TestBackupWithoutALeaderIsProtectedByTheNext(t *testing.T) {
+	o := newOperator(t, testcluster.Options{UnitCount: 1})
+	leader, first, second := o.listServers()
+	for _, server := range o.Servers {
+		server.Stop()
+	}
+	o.startNodes(first)
+	testcluster.WaitUntil(t, "the server answers", func() bool { return len(o.Admin.ListServerReports(t.Context())) == 1 })
+	o.runBlock("Restoring an old server disk", 0, first)
+	first.Stop()
+	o.startNodes(leader, second)
+	o.GetLeader()
+	o.startNodes(first)
+	testcluster.WaitUntil(t, "the server has reported its backup", func() bool {
+		_, err := os.Stat(filepath.Join(first.DataDirectory, "unrecorded-backup"))
+		return err != nil
+	})
+	reportTime := time.Now()
+	if backups := o.readState().ListProtectedBackups(time.Now()); !backups[0].Time.Time().Before(reportTime) {
+		t.Fatalf("the protected backups are %+v, expected one from before %v", backups, reportTime)
+	}
+}

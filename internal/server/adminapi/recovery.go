@@ -11,10 +11,10 @@ import (
 	"github.com/fencefs/fencefs/internal/server/units"
 )
 
-// restrictServers lets a server's certificate, with which a restore runs, call nothing but admin.GetServerReport.
+// restrictServers lets a server's certificate, with which a restore runs, call nothing but admin.GetServerReport and admin.ProtectBackup.
 func restrictServers(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if peer := pki.GetPeerIdentity(request.TLS); peer.Role != pki.RoleAdmin && request.URL.Path != admin.GetServerReport.Path {
+		if peer := pki.GetPeerIdentity(request.TLS); peer.Role != pki.RoleAdmin && request.URL.Path != admin.GetServerReport.Path && request.URL.Path != admin.ProtectBackup.Path {
 			writeError(writer, request, newError(http.StatusForbidden, "the server refused the credentials of %v; set credentials_file to this cluster's admin.pem", peer))
 			return
 		}
