@@ -141,6 +141,11 @@ func (h StockHost) Validate(v *Validator) {
 	v.CheckNotAdministrator(h.Name)
 	v.Require(!IsReservedInitiatorName(h.InitiatorName),
 		"initiator name %q starts with %q, which fencefs uses itself; give the host's own name", h.InitiatorName, ReservedInitiatorPrefix)
+	const maxNameLength = 223 // RFC 7143 §4.2.7.1
+	v.Require(len(h.InitiatorName) <= maxNameLength, "the initiator name of stock host %q has %d bytes, expected at most %d", h.Name, len(h.InitiatorName), maxNameLength)
+	for _, network := range h.Networks {
+		v.Require(network.IsValid(), "stock host %q has an empty network", h.Name)
+	}
 	v.Require(len(h.Networks) > 0, `stock host %q has no networks; list its addresses, such as ["192.0.2.7/32"]`, h.Name)
 }
 

@@ -97,6 +97,7 @@ func TestStockHostIsAdmittedByAddress(t *testing.T) {
 	requireFailure(t, cluster.CLI, `overlap 127.0.0.1/32 of host "kernel0"`, "host", "add", "kernel1", "--address", "127.0.0.0/8")
 	requireFailure(t, cluster.CLI, "is invalid", "host", "add", "kernel1", "--address", "kernel1.example")
 	requireFailure(t, cluster.CLI, "not an iSCSI name", "host", "add", "kernel1", "--address", "127.0.0.2", "--initiator-name", "InitiatorName=iqn.2027-01.test:kernel1")
+	requireFailure(t, cluster.CLI, "at most 223", "host", "add", "kernel1", "--address", "127.0.0.2", "--initiator-name", "iqn.2027-01.test:"+strings.Repeat("a", 223))
 	requireFailure(t, cluster.CLI, "the administrator, not a host", "host", "add", "admin", "--address", "127.0.0.2")
 	requireFailure(t, cluster.CLI, "fencefs uses itself", "host", "add", "kernel1", "--address", "127.0.0.2", "--initiator-name", "iqn.2027-01.io.fencefs:server.fence")
 	requireFailure(t, cluster.CLI, "is invalid", "host", "remove", "a\tb", "--allow-unknown")
