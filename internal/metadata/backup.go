@@ -122,3 +122,17 @@ func (s *State) protectLogPositions() {
 		s.backups.Set(backup.Time, backup)
 	}
 }
+
+// ApplyUnconfirmed applies a command that may be uncommitted to an unreplicated state, and marks the units on which it
+// allocates. A later leader can replace the command and give those blocks to another file, which no reuse log shows.
+func (s *State) ApplyUnconfirmed(command []byte) {
+	defer s.undo.Commit()
+	previous := s.Clone()
+	_, _ = s.Apply(command) // A command that fails changes nothing.
+	for _, unit := range s.units.Values() {
+		if s.GetClusterVersion() >= base.ClusterVersion4 && s.GetUnitSpace(unit.ID).Zeroed < previous.GetUnitSpace(unit.ID).Zeroed {
+			unit.HasUnconfirmedAllocations = true
+			s.units.Set(unit.ID, unit)
+		}
+	}
+}

@@ -125,6 +125,7 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 			if restored.IsOld {
 				unit.FlushCounter = 0
 			}
+			unit.HasUnconfirmedAllocations = false
 			s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
 		} else {
 			unit.Draining = true // It is no candidate for a home.

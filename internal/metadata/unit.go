@@ -76,6 +76,8 @@ type Unit struct {
 	Stamp UnitStamp `since:"3"`
 	// UnrecordedRemovals are the latest removals of hosts that its reuse log lacks.
 	UnrecordedRemovals []HostRemoval `since:"4"`
+	// HasUnconfirmedAllocations is set only in a backup: see ApplyUnconfirmed.
+	HasUnconfirmedAllocations bool `since:"4"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

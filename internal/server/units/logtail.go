@@ -25,7 +25,9 @@ func (c Config) ApplyLogTail(ctx context.Context, state *metadata.State, tail []
 	if len(survey.units) > 0 && !slices.ContainsFunc(survey.units, hasTerm) {
 		return errors.New("only the units can show whether the last entries of its log were committed, and none answers; start them")
 	}
+	applyCommand := state.ApplyUnconfirmed
 	if slices.ContainsFunc(survey.units, func(unit *surveyedUnit) bool { return unit.found.term > tail[len(tail)-1].Term }) {
+		applyCommand = func(command []byte) { _, _ = state.Apply(command) } // A command that fails changes nothing, on every server.
 		marks := slices.Collect(maps.Values(c.ReadMarks(ctx, state).Marks))
 		for len(tail) > 0 && !slices.Contains(marks, tail[len(tail)-1].Mark) {
 			tail = tail[:len(tail)-1]
@@ -33,8 +35,13 @@ func (c Config) ApplyLogTail(ctx context.Context, state *metadata.State, tail []
 	}
 	for _, entry := range tail {
 		if entry.Command != nil {
-			_, _ = state.Apply(entry.Command) // A command that fails changes nothing, on every server.
+			applyCommand(entry.Command)
 		}
 	}
 	return nil
+}
+
+// mayHaveReplacedTail reports whether the backup allocates on unit in entries that a later leader of its own history may have replaced.
+func (p *planner) mayHaveReplacedTail(unit *surveyedUnit) bool {
+	return unit.HasUnconfirmedAllocations && unit.found.term > p.backup.Term() && unit.found.term < p.backup.Term()+metadata.RestoreTermGap/2
 }

@@ -232,6 +232,10 @@ func (p *planner) assessRisks() {
 		if paths := p.MissingPaths[id]; len(paths) > 0 {
 			p.Risks = append(p.Risks, Risk{RiskOther, "", fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), paths})
 		}
+		if p.mayHaveReplacedTail(unit) {
+			cause := fmt.Sprintf("the cluster has continued after a backup without a leader, and may have given the last blocks that the backup allocates on unit %s to another image", unit.Name)
+			p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.State.ListUnitPaths(id)})
+		}
 		for _, risk := range unit.listRisks() {
 			risk.Paths = p.State.ListUnitPaths(id)
 			if len(risk.Paths) > 0 {

@@ -77,3 +77,26 @@ func TestThirdPartyUnitThatMayHaveAnotherUserIsARisk(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
+	const unitSize = 8 << 20
+	backup, record := metadata.NewState(), reuseRecord{Ranges: []base.DeviceRange{{End: unitSize}}}
+	mustExecute(t, backup, metadata.BeginTerm{Term: 1})
+	id := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit0", Size: unitSize}, Replicas: []metadata.Replica{{}}}).ID
+	mustExecute(t, backup, metadata.ActivateUnit{Unit: id})
+	mustExecute(t, backup, metadata.MarkZeroed{Unit: id, Ranges: record.Ranges})
+	file := mustExecute(t, backup, metadata.CreateImage{Directory: metadata.RootID, Name: "vm1", Size: base.BlockSize, Shared: true})
+	client := mustExecute(t, backup, metadata.ExchangeID{ClientIdentity: metadata.ClientIdentity{Host: "host0", Owner: "agent"}})
+	mustExecute(t, backup, metadata.CreateSession{Client: client.ID, Host: client.Host, Sequence: 1, SlotCount: 1})
+	backup.ApplyUnconfirmed(metadata.Encode(metadata.Header{}, metadata.PrepareWrite{Requester: metadata.Requester{Client: client.ID}, File: file.ID, Range: base.FileRange{End: base.BlockSize}}))
+
+	device := memoryDevice{data: slices.Concat(make([]byte, unitSize), record.encode(), make([]byte, maxReadSize))}
+	for term, expectedCount := range map[base.Term]int{1: 0, 2: 1} {
+		unit := &surveyedUnit{Unit: backup.ListUnits()[0], device: device, found: inspection{term: term}}
+		plan, err := (&Survey{backup: backup, units: []*surveyedUnit{unit}}).Plan(t.Context())
+		require.NoError(t, err)
+		if len(plan.Risks) != expectedCount {
+			t.Errorf("with term %d on the unit the risks are %v, expected %d", term, plan.Risks, expectedCount)
+		}
+	}
+}
