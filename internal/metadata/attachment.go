@@ -242,6 +242,7 @@ func (s *State) detachFromLostClient(attachment Attachment, client Client) {
 // endAttachment deletes an attachment whose user cannot return.
 func (s *State) endAttachment(attachment Attachment) {
 	s.deleteAttachment(attachment)
+	s.recordEndedGuest(attachment)
 	if file, found := s.files.Get(attachment.File); found && s.hasRoles() && file.Image.Writer == attachment.ID {
 		s.transferImage(&file, 0, file.Image.Host, "")
 	}

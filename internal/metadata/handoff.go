@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -38,10 +39,22 @@ func (i *Image) mayHaveSavedGuest() bool {
 }
 
 // recordRun maintains HasFormerGuest when the image gets a new holder.
-func (o *Ownership) recordRun(kind UserKind) {
+func (o *Ownership) recordRun(taker Attachment) {
+	isOlderGuest := func(other Attachment) bool { return other.ID < taker.ID && other.isWritingGuest() }
 	if o.tracksRuns {
-		o.HasFormerGuest = o.mayHaveSavedGuest()
-		o.HasHadGuest = o.HasFormerGuest || kind == UserGuest
+		o.HasFormerGuest = o.mayHaveSavedGuest() || slices.ContainsFunc(o.Attachments, isOlderGuest)
+		o.HasHadGuest = o.HasFormerGuest || taker.Kind == UserGuest
+	}
+}
+
+func (a Attachment) isWritingGuest() bool { return a.Kind == UserGuest && a.Role != RoleReadOnly }
+
+// recordEndedGuest sets HasHadGuest for a guest that took its image before cluster version 4.
+func (s *State) recordEndedGuest(attachment Attachment) {
+	file, found := s.files.Get(attachment.File)
+	if found && !file.Image.HasHadGuest && attachment.isWritingGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
+		file.Image.HasHadGuest = true
+		s.files.Set(file.ID, file)
 	}
 }
 

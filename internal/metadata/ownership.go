@@ -274,7 +274,7 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	previousHolder, isMigration := o.Writer, taker.Role == RoleDestination || taker.Role == RoleLegacy
 	o.revoke(cause, isMigration, func(other Attachment) bool { return isDisplaced(other, *taker) })
 	if taker.Role != RoleHolder {
-		o.recordRun(taker.Kind)
+		o.recordRun(*taker)
 		o.Source, o.Successor = 0, 0
 		if isMigration && o.GetRole(previousHolder) == RoleYielded {
 			o.Source, o.Successor = previousHolder, taker.ID
