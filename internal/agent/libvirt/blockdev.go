@@ -2,6 +2,9 @@ package libvirt
 
 import (
 	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,7 +16,7 @@ var optionPattern = regexp.MustCompile(`([\w.-]+)(=(?:[^,]|,,)*)?`)
 // trueValues are the spellings that QEMU's qapi_bool_parse accepts.
 var trueValues = []string{"on", "yes", "true", "y"}
 
-// blockOptions is a -blockdev or -drive argument. The keys of a nested node have a prefix, such as "backing.file.".
+// blockOptions is a -blockdev, -drive or -device argument. The keys of a nested node have a prefix, such as "backing.file.".
 type blockOptions struct {
 	keys   []string // In order.
 	values map[string]string
@@ -21,6 +24,11 @@ type blockOptions struct {
 
 func parseOptions(argument string) blockOptions {
 	options := blockOptions{values: map[string]string{}}
+	var object map[string]any
+	if json.Unmarshal([]byte(argument), &object) == nil {
+		options.addObject("", object)
+		return options
+	}
 	for _, match := range optionPattern.FindAllStringSubmatch(argument, -1) {
 		options.keys = append(options.keys, match[1])
 		options.values[match[1]] = strings.ReplaceAll(cmp.Or(match[2], "=on")[1:], ",,", ",")
@@ -28,9 +36,24 @@ func parseOptions(argument string) blockOptions {
 	return options
 }
 
+func (o *blockOptions) addObject(prefix string, object map[string]any) {
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		if nested, isObject := object[key].(map[string]any); isObject {
+			o.addObject(prefix+key+".", nested)
+		} else if object[key] != nil {
+			o.keys, o.values[prefix+key] = append(o.keys, prefix+key), fmt.Sprint(object[key])
+		}
+	}
+}
+
+// isCDROM reports whether o is the -device argument of a CD-ROM drive.
+func (o *blockOptions) isCDROM() bool {
+	return strings.HasSuffix(cmp.Or(o.values["driver"], o.keys[0]), "-cd")
+}
+
 // isReadOnly reports whether the node with prefix, or one that it is nested in, is
 // declared read-only, is a backing file or is one of readOnlyNames.
-func (o blockOptions) isReadOnly(prefix string, readOnlyNames map[string]bool) bool {
+func (o *blockOptions) isReadOnly(prefix string, readOnlyNames map[string]bool) bool {
 	ancestor := ""
 	for child := range strings.SplitAfterSeq(prefix, ".") {
 		isDeclared := slices.Contains(trueValues, o.values[ancestor+"read-only"]) || slices.Contains(trueValues, o.values[ancestor+"readonly"])
@@ -42,14 +65,15 @@ func (o blockOptions) isReadOnly(prefix string, readOnlyNames map[string]bool) b
 	return false
 }
 
-// findReadOnlyNames returns the names of the nodes that are the backing file of another, or the file of a read-only one.
+// findReadOnlyNames returns the names of the nodes that are only the backing file of others, or the file of read-only ones.
 func findReadOnlyNames(nodes []blockOptions) map[string]bool {
-	names := map[string]bool{}
+	names, writableNames := map[string]bool{}, map[string]bool{}
 	for _, node := range slices.Backward(nodes) { // A reference follows the definition of its node.
 		for _, key := range node.keys {
 			child := key[strings.LastIndex(key, ".")+1:]
-			if name := node.values[key]; name != "" && (child == "backing" || child == "file") && node.isReadOnly(key+".", names) {
-				names[name] = true
+			if name := node.values[key]; name != "" && (child == "backing" || child == "file" || key == "drive" && !node.isCDROM()) {
+				writableNames[name] = writableNames[name] || !node.isReadOnly(key+".", names)
+				names[name] = !writableNames[name]
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/agent"
@@ -74,9 +75,18 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 	return err
 }
 
+// resolveRunLink replaces /var/run, a link to /run, in a path that leads into directory.
+func resolveRunLink(path string, directory agent.SocketDirectory) string {
+	if remainder, found := strings.CutPrefix(path, "/var/run/"); found && directory.Contains("/run/"+remainder) {
+		return "/run/" + remainder
+	}
+	return path
+}
+
 // listSockets returns the sockets in directory that d needs.
 func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Socket, err error) {
 	for _, path := range d.listVhostPaths() {
+		path = resolveRunLink(path, directory)
 		if !directory.Contains(path) {
 			continue
 		}
@@ -88,6 +98,7 @@ func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Soc
 		sockets = append(sockets, socket)
 	}
 	for _, e := range d.listExports() {
+		e.socketPath = resolveRunLink(e.socketPath, directory)
 		if !directory.Contains(e.socketPath) {
 			continue
 		}

@@ -31,7 +31,7 @@ func listDomainSockets(t *testing.T, text string) ([]agent.Socket, error) {
 func TestEveryUseOfTheAgentGetsASocket(t *testing.T) {
 	text := strings.Replace(formatDomain(
 		formatSource("root", "/run/nbd.d/a.sock"),
-		formatSource("iso", "/run/nbd.d/b.sock")+"<readonly/>",
+		formatSource("iso", "/var/run/nbd.d/b.sock")+"<readonly/>",
 		"<source file='/overlay'/><backingStore>"+formatSource("base", "/run/nbd.d/c.sock")+"<backingStore/></backingStore>",
 		formatSource("shared//readonly", "/run/nbd.d/d.sock"),
 		formatSource("foreign", "/run/other.sock"),
@@ -119,12 +119,20 @@ func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {
 		node + " driver=raw,node-name=r,file=n,read-only=on":           true,
 		node + " driver=qcow2,file=overlay,backing=n":                  true,
 		node + " driver=raw,node-name=r,file=n driver=qcow2,backing=r": true,
+
+		node + " virtio-blk,drive=n driver=qcow2,file=overlay,backing=n":     false,
+		node + " driver=qcow2,file=overlay,backing=n driver=raw,file=n":      false,
+		node + " driver=qcow2,file=overlay,backing=n ide-cd,drive=n":         true,
+		node + ` driver=qcow2,backing=n {"driver":"virtio-blk","drive":"n"}`: false,
+
+		`{"driver":"nbd","export":"a","server":{"path":"/a.sock"}}`:        false,
+		`{"read-only":true,"file":{"export":"a","server.path":"/a.sock"}}`: true,
 	} {
 		var nodes []blockOptions
 		for argument := range strings.FieldsSeq(arguments) {
 			nodes = append(nodes, parseOptions(argument))
 		}
-		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0].isReadOnly != expected {
+		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0] != (export{"a", "/a.sock", expected}) {
 			t.Errorf("%s: the exports are %+v, expected one with isReadOnly %v", arguments, exports, expected)
 		}
 	}
