@@ -40,6 +40,7 @@ type attachment struct {
 
 	file        atomic.Pointer[client.File] // Set once, under mutex.
 	isBarred    atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
+	isRefused   atomic.Bool                 // That of record, for the data path.
 	counters    [len(operationLabels)]requestCounters
 	faultLog    rate.Sometimes
 	fetchedSize atomic.Pointer[int64]
@@ -61,11 +62,15 @@ type attachment struct {
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, faultLog: rate.Sometimes{Interval: errorLogInterval}}
+	a.isRefused.Store(record.IsRefused)
 	if record.IsEnding {
 		a.phase = phaseEnding
 	}
 	if a.key.Protocol == ProtocolVhostUser {
 		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
+		if stop := a.disk.stop.getRecord(); record.ExpectedFingerprint != 0 && !stop.IsComplete && stop.Bases == nil {
+			a.disk.stop.saveFingerprint(record.ExpectedFingerprint)
+		}
 		a.hasUnreportedStop.Store(record.ImageID != 0 && a.disk.stop.getRecord().IsComplete)
 	}
 	return a

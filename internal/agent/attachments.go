@@ -133,7 +133,7 @@ func (t *attachmentTable) addLockedAttachment(request openRequest, imageID uint6
 	if t.byKey[request.key] != nil {
 		return nil, nil
 	}
-	err := t.checkNewAttachment(request, imageID)
+	err := t.checkNewAttachment(request)
 	if err != nil {
 		return nil, err
 	}
@@ -143,9 +143,17 @@ func (t *attachmentTable) addLockedAttachment(request openRequest, imageID uint6
 	return a, nil
 }
 
-func (t *attachmentTable) checkNewAttachment(request openRequest, imageID uint64) error {
-	if _, err := t.records.load(request.key.getStoreKey()); errors.Is(err, atomicfile.ErrCorrupt) {
-		return fmt.Errorf("the attachment of pid %d to image %q cannot be resumed: %w; restart that guest", request.key.Peer.PID, request.key.Image, err)
+// checkFormerAttachment fails if the process of key may still use an attachment that cannot be resumed.
+func (r attachmentRecords) checkFormerAttachment(key attachmentKey) error {
+	if _, err := r.load(key.getStoreKey()); errors.Is(err, atomicfile.ErrCorrupt) {
+		return fmt.Errorf("the attachment of pid %d to image %q cannot be resumed: %w; restart that guest", key.Peer.PID, key.Image, err)
+	}
+	return r.checkStaleClient(key)
+}
+
+func (t *attachmentTable) checkNewAttachment(request openRequest) error {
+	if err := t.records.checkFormerAttachment(request.key); err != nil {
+		return err
 	}
 	if len(t.byKey) >= t.limits.attachmentCount {
 		return fmt.Errorf("the agent has reached its limit of %d attachments", t.limits.attachmentCount)
@@ -153,18 +161,14 @@ func (t *attachmentTable) checkNewAttachment(request openRequest, imageID uint64
 	if request.connection.socket == nil {
 		return nil
 	}
-	err := t.records.checkStaleClient(request.key)
-	if err != nil {
-		return err
-	}
-	imageAttachmentCount := 0
+	socketAttachmentCount := 0
 	for _, a := range t.byKey {
-		if a.imageID == imageID {
-			imageAttachmentCount++
+		if a.key.SocketPath == request.key.SocketPath {
+			socketAttachmentCount++
 		}
 	}
-	if imageAttachmentCount >= maxImageAttachmentCount {
-		return fmt.Errorf("image %q has reached its limit of %d attachments on this host", request.key.Image, maxImageAttachmentCount)
+	if socketAttachmentCount >= maxSocketAttachmentCount {
+		return fmt.Errorf("socket %s has reached its limit of %d attachments", request.key.SocketPath, maxSocketAttachmentCount)
 	}
 	return nil
 }

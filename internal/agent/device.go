@@ -107,6 +107,10 @@ func (d *device) GetProperties() block.Properties { return describeFile(d.file) 
 func isModifying(request *block.Request) bool { return request.Operation.IsModifying() }
 
 func (d *device) Submit(requests []*block.Request) {
+	if d.attachment.isRefused.Load() {
+		failRequests(requests)
+		return
+	}
 	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
 		d.observeWrite()
 	}

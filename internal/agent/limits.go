@@ -12,7 +12,7 @@ const (
 	maxSocketCount     = 4096
 	// An image's own socket gets a small share of the agent, so that one guest cannot exhaust it.
 	maxSocketConnectionCount = 8
-	maxImageAttachmentCount  = 64
+	maxSocketAttachmentCount = 64
 
 	// The sizes of the pools of nbd.MemoryBudget. The reserve exceeds what the connections of one image's socket can hold.
 	sharedMemorySize  = 256 << 20

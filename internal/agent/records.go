@@ -56,6 +56,10 @@ type attachmentRecord struct {
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 	// HasRetentionProof means that the retention directory holds a log or a marker of this attachment, unless it has been deleted.
 	HasRetentionProof bool `json:"has_retention_proof,omitempty"`
+	// IsRefused means that the process is the refused destination of a migration.
+	IsRefused bool `json:"is_refused,omitempty"`
+	// ExpectedFingerprint, unless it is 0, is that of the only restored rings that may start. It is 0 once rings have started.
+	ExpectedFingerprint uint64 `json:"expected_fingerprint,omitempty"`
 }
 
 // attachmentRecords holds one file for each attachment that the servers may know,

@@ -35,6 +35,8 @@ type ringOrder struct {
 	isQEMU      bool // The front end of running.
 	// changeCount outdates an answer of the servers that no destination is attached.
 	changeCount uint64
+	// hasNoDestination holds from such an answer until PrepareHandoff, without which no destination is admitted.
+	hasNoDestination bool
 }
 
 func newRingOrder(markerPath string, stop *stopFile) *ringOrder {
@@ -123,6 +125,7 @@ func (o *ringOrder) requireOrder() (isOrdered bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.changeCount++
+	o.hasNoDestination = false
 	wasRequired := o.isRequired.Swap(true)
 	if !wasRequired {
 		sendSignal(o.checkRequests)
@@ -142,12 +145,16 @@ func (o *ringOrder) requireOrder() (isOrdered bool) {
 // relax lets running rings complete out of order if the image has no destination, and reports whether it must be called again.
 func (o *ringOrder) relax(hasDestination func() (bool, error)) (mustRepeat bool) {
 	o.mutex.Lock()
-	changeCount, isNeeded := o.changeCount, o.running != nil && o.isRequired.Load()
+	changeCount, hasNoDestination, isNeeded := o.changeCount, o.hasNoDestination, o.running != nil && o.isRequired.Load()
 	o.mutex.Unlock()
 	if !isNeeded {
 		return false
 	}
-	isMigrating, err := hasDestination()
+	var isMigrating bool
+	var err error
+	if !hasNoDestination {
+		isMigrating, err = hasDestination()
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if err != nil || isMigrating || o.changeCount != changeCount {
@@ -155,7 +162,7 @@ func (o *ringOrder) relax(hasDestination func() (bool, error)) (mustRepeat bool)
 	}
 	err = os.RemoveAll(o.markerPath)
 	if err == nil {
-		o.hasMarker = false
+		o.hasMarker, o.hasNoDestination = false, true
 		o.isRequired.Store(false)
 	}
 	return err != nil

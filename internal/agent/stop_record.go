@@ -15,6 +15,11 @@ type stopRecord struct {
 	IsComplete bool `json:"is_complete"`
 }
 
+// isInitial reports whether no ring has run, and only new ones may start.
+func (r stopRecord) isInitial() bool {
+	return r.Fingerprint == vhostuser.InitialFingerprint && r.Bases == nil
+}
+
 // stopFile keeps the stopRecord of an attachment for the next agent. The zero record stands for none.
 // A file that is missing or torn only keeps destinations out.
 type stopFile struct {

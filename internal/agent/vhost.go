@@ -198,6 +198,10 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 		lost.logFailure("cannot resume a vhost-user disk; its requests fail", err)
 		return serveFailedDisk(s.ctx, conn, sessionOptions)
 	}
+	if err != nil && c.peer.isSystemQEMU && s.attachments.records.checkFormerAttachment(key) != nil {
+		s.reportRefusal(fmt.Errorf("vhost-user socket %s: %w", socket.Path, err))
+		return serveFailedDisk(s.ctx, conn, sessionOptions)
+	}
 	if err != nil {
 		return explainMissingImage(key.Image, err)
 	}

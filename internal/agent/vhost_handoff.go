@@ -3,7 +3,6 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/vhostuser"
@@ -29,17 +28,15 @@ func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
 	fingerprint, file := vhostuser.InitialFingerprint, a.file.Load()
 	switch {
 	case !file.HasAttachment():
-		err = a.checkUnattachedDisk(request.connection)
-		if err == nil {
-			fingerprint = vhostuser.UnknownFingerprint
-		} else if !request.connection.peer.hasVhostDisk { // It is probably plugged in after a migration, and then has new rings.
-			err = nil
-		}
+		fingerprint, err = a.admitUnattachedDisk(request.connection)
 	case request.options.RequireHandoff && !file.IsDestination():
 		fingerprint, err = file.FetchFingerprint(a.table.ctx)
 	}
 	if err != nil {
 		return err
+	}
+	if request.connection.peer.hasIncoming && !file.IsDestination() { // A destination asks again before each start.
+		a.record.ExpectedFingerprint = fingerprint
 	}
 	a.disk.isNew.Store(true)
 	a.disk.stop.saveFingerprint(fingerprint)
@@ -47,40 +44,63 @@ func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
 	return nil
 }
 
-// checkUnattachedDisk refuses a migration's destination a read-only or shared disk, unless it has another disk
-// whose source confirms that its agent ran at the switchover. The servers know no source of this one.
-func (a *attachment) checkUnattachedDisk(c *connection) error {
-	isConfirming := func(other *attachment) bool {
-		file := other.file.Load()
-		return other.key.Peer == a.key.Peer && other.disk != nil && file != nil && file.HasAttachment()
-	}
-	guests := c.server.guests
-	if !guests.mayBeIncoming(c.peer) || guests.isStartedWithoutMigration(c.peer.uuid) || slices.ContainsFunc(a.table.listAttachments(), isConfirming) {
+// clearExpectedFingerprint precedes the first request of rings that have passed the check.
+func (a *attachment) clearExpectedFingerprint() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.record.ExpectedFingerprint == vhostuser.UnknownFingerprint {
 		return nil
 	}
-	return fmt.Errorf("image %q is read-only or shared, so no source can confirm the migrated memory of pid %d; "+
-		"put a writable vhost-user disk that is not shared before it, or use NBD", a.key.Image, a.key.Peer.PID)
+	a.record.ExpectedFingerprint = vhostuser.UnknownFingerprint
+	return a.table.records.save(a.record)
 }
 
 func isRefusal(err error) bool {
 	return errors.Is(err, client.ErrNoHandoff) || errors.Is(err, client.ErrOwnershipLost)
 }
 
-const revocationMessage = "a migration's destination is revoked; its requests fail"
+// refuseProcess fails the requests of each writable disk of a refused destination, so that its source can resume with all of them.
+func (t *attachmentTable) refuseProcess(refused process) {
+	for _, a := range t.listAttachments() {
+		if a.key.Peer != refused {
+			continue
+		}
+		a.mutex.Lock()
+		if a.phase == phaseActive && !a.record.IsReadOnly {
+			a.record.IsRefused = true
+			a.isRefused.Store(true)
+			a.logFailure("cannot update an attachment record", t.records.save(a.record))
+		}
+		a.mutex.Unlock()
+	}
+}
+
+func (b *vhostBackend) handleRefusal(cause error) {
+	b.attachment.logFailure("a migration's destination is revoked; its requests fail", cause)
+	if b.guests.mayBeIncoming(b.peer) { // Otherwise the guest already runs here, and has started this disk late.
+		b.attachment.table.refuseProcess(b.peer.process)
+	}
+}
 
 // PrepareStart asks the source while QEMU waits, so that a refusal precedes the end of the source.
 func (b *vhostBackend) PrepareStart() error {
-	if !b.peer.isSystemQEMU || !b.file.IsDestination() {
+	var fingerprint vhostuser.Fingerprint
+	var err error
+	switch {
+	case b.peer.isSystemQEMU && b.file.IsDestination():
+		fingerprint, err = b.file.FetchFingerprint(b.ctx)
+	case !b.hasAttachment && b.disk.stop.getRecord().isInitial():
+		fingerprint, err = b.attachment.confirmUnattachedDisk(b.ctx)
+	default:
 		return nil
 	}
-	fingerprint, err := b.file.FetchFingerprint(b.ctx)
 	if err == nil {
 		b.disk.stop.saveFingerprint(fingerprint)
 	}
 	if !isRefusal(err) {
 		return err
 	}
-	b.attachment.logFailure(revocationMessage, err)
+	b.handleRefusal(err)
 	if !b.guests.isStartedByMigration(b.peer.uuid) {
 		return b.disk.stop.removeRecord()
 	}
@@ -97,11 +117,16 @@ func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
 			fmt.Errorf("its rings have fingerprint %#x, expected %#x", fingerprint, expected))
 		return nil
 	}
-	err := b.file.TakeOver(b.ctx)
-	if err != nil && !isRefusal(err) {
+	var err error
+	if !b.attachment.isRefused.Load() {
+		err = b.file.TakeOver(b.ctx)
+	}
+	if isRefusal(err) {
+		b.handleRefusal(err)
+	} else if err != nil {
 		return err
 	}
-	b.attachment.logFailure(revocationMessage, err)
+	b.attachment.logFailure("cannot record the start of a restored guest; its requests will fail after a restart of the agent", b.attachment.clearExpectedFingerprint())
 	err = b.disk.stop.removeRecord()
 	if err != nil {
 		return err

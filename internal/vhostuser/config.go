@@ -1,6 +1,7 @@
 package vhostuser
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -36,6 +37,9 @@ func (s *Session) getOfferedFeatures() uint64 {
 
 // readConfig returns a part of the configuration space. Fields that this device lacks read as zeros.
 func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
+	if s.options.IsSizeUnknown {
+		return nil, errors.New("a new device cannot use this connection")
+	}
 	if header.Offset > maxConfigSize || header.Size > maxConfigSize-header.Offset {
 		return nil, fmt.Errorf("%d bytes at offset %d exceed the configuration space of %d bytes", header.Size, header.Offset, maxConfigSize)
 	}

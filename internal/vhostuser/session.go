@@ -70,7 +70,7 @@ type Options struct {
 	Channel *net.UnixConn
 	// Bases are those of a stop that the previous process may not have finished reporting on that connection.
 	Bases []uint16
-	// IsSizeUnknown leaves the front end with the size that it has read on an earlier connection.
+	// IsSizeUnknown leaves the front end with the size that it has read on an earlier connection. A new device is refused.
 	IsSizeUnknown bool
 }
 

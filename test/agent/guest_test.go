@@ -97,6 +97,7 @@ type machine struct {
 
 // machineOptions describe a machine. Its only disk is imageName unless exportName is set.
 type machineOptions struct {
+	leadingArguments               []string // They precede the disk.
 	socketPath, format, exportName string
 	errorAction                    string // QEMU's werror; "report" by default.
 	isVhostUser                    bool
@@ -127,7 +128,7 @@ func launchMachine(t *testing.T, options machineOptions) *machine {
 	m.command = newToolCommand(t, "qemu-system-x86_64", slices.Concat([]string{
 		"-accel", "tcg", "-m", "16", "-nodefaults", "-display", "none", "-uuid", guestUUID,
 		"-serial", "file:" + string(m.serial), "-qmp", "unix:" + m.monitorPath + ",server=on,wait=off",
-	}, options.formatDiskArguments(), options.arguments)...)
+	}, options.leadingArguments, options.formatDiskArguments(), options.arguments)...)
 	output, err := os.Create(m.outputPath)
 	require.NoError(t, err)
 	m.command.Stdout, m.command.Stderr = output, output

@@ -22,7 +22,7 @@ import (
 var migrationCount = flag.Int("migrations", 4, "an even number of libvirt's migrations of a vhost-user guest")
 
 // hypervisorScript runs an agent and libvirtd in the layout of the package, on private copies of /etc and /run.
-// libvirtd has no network and no cgroup controller, so it changes nothing outside its namespaces.
+// libvirtd has no network and no cgroup controller, so it changes nothing outside its namespaces. The agent has only its service's capability.
 const hypervisorScript = `exec > output 2>&1
 hostname "$NAME"
 cp -a /etc etc
@@ -45,7 +45,7 @@ for directory in /var/lib/libvirt /var/log/libvirt /var/cache/libvirt; do mount 
 unshare --net --mount sh -c 'mount -t sysfs sysfs /sys; exec libvirtd' &
 exec 3<&0
 while :; do
-	"$BINARY" agent --config "/etc/fencefs/$NAME/config.toml" &
+	setpriv --bounding-set=-all,+kill --inh-caps=-all --no-new-privs "$BINARY" agent --config "/etc/fencefs/$NAME/config.toml" &
 	read -r request <&3 || exit
 	kill -KILL $!
 	[ "$request" != stop ] || read -r _ <&3 || exit

@@ -118,6 +118,8 @@ func TestOneGuestGetsASmallShareOfTheAgent(t *testing.T) {
 	}
 	_, err := dialSocket(t, path, "//readonly-last")
 	requireErrorText(t, err, "limit of 64 attachments")
+	_, err = openExport(t, attachSocket(cluster, agent, imageName, "--read-only"), "")
+	require.NoError(t, err)
 	runTool(t, "qemu-io", "-f", "raw", "-c", "write 0 4k", formatSocketURL(attachSocket(cluster, agent, "other"), ""))
 }
 

@@ -3,6 +3,8 @@ package agent_test
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -217,4 +219,89 @@ func TestNBDRestoreIsRefusedAfterAnotherUsersWrite(t *testing.T) {
 	guest = startMachine(t, s.describeMachine(1, restoreArguments...))
 	guest.waitForStatus("query-status", "paused")
 	guest.resume()
+}
+
+func TestOutdatedVhostUserGuestStaysRefusedWithoutItsStopFile(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	olderArguments := guest.saveMemory()
+	guest.resume()
+	newerArguments := guest.saveMemory()
+	guest.kill()
+	restartWithoutStopFiles := func() {
+		s.Agents[0].Kill()
+		paths, _ := filepath.Glob(filepath.Join(s.Agents[0].RuntimeDirectory, "stopped-*"))
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+		s.StartNode(s.Agents[0])
+	}
+
+	outdated := s.restoreVhostGuest(0, olderArguments)
+	restartWithoutStopFiles()
+	outdated.execute("cont", nil)
+	outdated.serial.requireError(t)
+	s.waitForLog(0, outdatedGuestMessage)
+	outdated.kill()
+
+	guest = s.restoreVhostGuest(0, newerArguments)
+	guest.resume()
+	restartWithoutStopFiles()
+	guest.serial.requireProgress(t)
+}
+
+func TestReadOnlyVhostUserDiskMayPrecedeTheImage(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	s.CreateImage("base", config.MiB)
+	describeMachine := func(hostIndex int, arguments ...string) machineOptions {
+		path := strings.TrimSpace(s.RunCLI("agent", "attach", "base", "--read-only", "--config", s.Agents[hostIndex].ConfigPath))
+		options := s.describeVhostMachine(hostIndex, arguments...)
+		options.leadingArguments = []string{"-chardev", "socket,id=base,reconnect=1,path=" + path, "-device", "vhost-user-blk-pci,chardev=base,addr=0x10"}
+		return options
+	}
+	source := startMachine(t, describeMachine(0))
+	source.serial.requireProgress(t)
+	destination := startMachine(t, describeMachine(1, incomingArguments...))
+	source.migrateTo(destination)
+	destination.resume()
+	source.kill()
+	if log := string(s.Agents[1].ReadLogTail(1 << 20)); strings.Contains(log, outdatedGuestMessage) || strings.Contains(log, "refused a connection") {
+		t.Fatal("the agent has refused a disk of the destination")
+	}
+}
+
+func TestRefusedVhostUserDestinationTakesNoOtherDisk(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	s.CreateImage("data", config.MiB)
+	describeMachine := func(hostIndex int, arguments ...string) machineOptions {
+		path := strings.TrimSpace(s.RunCLI("agent", "attach", "data", "--config", s.Agents[hostIndex].ConfigPath))
+		return s.describeMachine(hostIndex, append([]string{
+			"-object", "memory-backend-memfd,id=memory,share=on,size=16M", "-machine", "memory-backend=memory",
+			"-chardev", "socket,id=data,reconnect=1,path=" + path, "-device", "vhost-user-blk-pci,chardev=data",
+		}, arguments...)...)
+	}
+	source := startMachine(t, describeMachine(0))
+	source.serial.requireProgress(t)
+	refused := startMachine(t, describeMachine(1, incomingArguments...))
+	source.migrateTo(refused)
+	source.resume() // So its agent confirms no stop.
+	refused.execute("cont", nil)
+	refused.serial.requireError(t)
+	for range 2 {
+		refused.executeMonitorCommand(`qemu-io disk "write 1M 4k"`)
+		source.serial.requireProgress(t)
+		s.restartAgent(1)
+	}
+}
+
+func TestResumedVhostUserGuestReordersWithoutServers(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	s.waitForReordering(0)
+	for _, server := range s.Servers {
+		require.NoError(t, server.Pause())
+	}
+	guest.execute("stop", nil)
+	guest.resume()
+	s.waitForReordering(0)
 }

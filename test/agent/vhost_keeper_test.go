@@ -117,3 +117,36 @@ func TestRevokedVhostUserGuestGetsErrorsAfterARestart(t *testing.T) {
 	revoked.execute("cont", nil)
 	successor.serial.requireProgress(t)
 }
+
+func TestRefusedVhostUserReconnectionGetsErrors(t *testing.T) {
+	for name, loseAttachment := range map[string]func(*guestScenario){
+		"detached socket": func(s *guestScenario) {
+			detachSockets(s.Cluster, s.Agents[0])
+			s.restartAgent(0)
+			attachVhostSocket(s.Cluster, s.Agents[0])
+		},
+		"corrupt record": func(s *guestScenario) {
+			s.Agents[0].Kill()
+			paths, _ := filepath.Glob(filepath.Join(s.Agents[0].DataDirectory, "attachments", "*.json"))
+			for _, path := range paths {
+				require.NoError(s.t, os.WriteFile(path, []byte("{"), 0o600))
+			}
+			s.StartNode(s.Agents[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startGuestScenario(t, "raw")
+			options := s.describeVhostMachine(0)
+			guest := startMachine(t, options)
+			guest.serial.requireProgress(t)
+			loseAttachment(s)
+			s.waitForLog(0, "vhost-user")
+			guest.execute("stop", nil)
+			guest.execute("cont", nil)
+			guest.serial.requireError(t)
+
+			guest.executeMonitorCommand("chardev-add socket,id=plugged,path=" + options.socketPath)
+			requireErrorText(t, guest.tryExecute("device_add", map[string]any{"driver": "vhost-user-blk-pci", "chardev": "plugged"}, nil), "vhost_get_config failed")
+		})
+	}
+}
