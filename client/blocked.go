@@ -81,7 +81,7 @@ func (n *inode) conflictsWithBlocked(request *Request) bool {
 		case isBarrier || earlier.isBarrier():
 			return true
 		case request.Operation == OperationSync:
-			return earlier.isMutation()
+			return earlier.isMutation() && (!request.IsPartial || earlier.getSubmittedRange().Overlaps(request.getSubmittedRange()))
 		case request.mayPassRead(earlier):
 			return false
 		default:

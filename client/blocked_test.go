@@ -19,6 +19,9 @@ func TestBlockedRequests(t *testing.T) {
 		"DiscardIsNotWidenedOverABlockedWrite":    testDiscardIsNotWidenedOverABlockedWrite,
 		"DeallocationWaitsForAReadOfItsBlocks":    testDeallocationWaitsForAReadOfItsBlocks,
 		"DeallocationFollowsTheWritesOfItsBlocks": testDeallocationFollowsTheWritesOfItsBlocks,
+		"OpenDelaysNoOtherFile":                   testOpenDelaysNoOtherFile,
+		"PartialSyncPassesAFirstWrite":            testPartialSyncPassesAFirstWrite,
+		"RecallFreesDeferredDiscards":             testRecallFreesDeferredDiscards,
 	})
 }
 
@@ -127,4 +130,49 @@ func testDeallocationFollowsTheWritesOfItsBlocks(t *testing.T, cluster *testclus
 	if count := host.Statistics().RejoinCount; count != 0 {
 		t.Errorf("the client replaced its key %d times, expected 0", count)
 	}
+}
+
+func testOpenDelaysNoOtherFile(t *testing.T, cluster *testcluster.Cluster) {
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	for _, isReadOnly := range []bool{false, true} {
+		host.serverGate.Hold()
+		result := client.StartOpenAfterLookup(file.File, client.OpenOptions{ReadOnly: isReadOnly})
+		file.save(0, secondData)
+		file.requireData(0, secondData)
+		host.serverGate.Release()
+		require.NoError(t, <-result)
+	}
+}
+
+func testPartialSyncPassesAFirstWrite(t *testing.T, cluster *testcluster.Cluster) {
+	const holeOffset = 64 * mebibyte
+	host := startHost(t, cluster, client.Config{HoldTimeout: time.Hour})
+	file := host.openFile(host.createFile(imageOptions))
+	file.save(0, firstData)
+	startFUAWrite := func(offset int64) (wait func() error) {
+		file.start(newWrite(offset, secondData))
+		return file.start(client.Request{Operation: client.OperationSync, IsPartial: true, Offset: offset, Length: blockSize})
+	}
+	host.serverGate.Hold()
+	waitForFirstWrite := startFUAWrite(holeOffset)
+	require.NoError(t, startFUAWrite(0)())
+	reader := startHost(t, cluster, client.Config{}).openReadOnly(file.Name())
+	reader.requireData(0, secondData)
+	host.serverGate.Release()
+	require.NoError(t, waitForFirstWrite())
+	reader.requireData(holeOffset, secondData)
+}
+
+func testRecallFreesDeferredDiscards(t *testing.T, cluster *testcluster.Cluster) {
+	const size = 4 * mebibyte
+	host := startHost(t, cluster, client.Config{})
+	source := host.openFile(host.createFile(imageOptions))
+	for range 3 {
+		source.save(0, firstData)
+		require.NoError(t, source.Discard(newContext(t), 0, size))
+	}
+	startHost(t, cluster, client.Config{}).openDestination(source.Name()).requireData(0, make([]byte, blockSize))
+	requireAllocatedBytes(t, cluster, source.Name(), 0)
 }

@@ -23,6 +23,8 @@ const (
 	maxDeferredSize = 256 << 20
 	// maxConcurrentDeallocations bounds the deferred ranges that one step frees.
 	maxConcurrentDeallocations = 32
+	// recallDeallocationTimeout bounds how long they delay the return of a recalled layout.
+	recallDeallocationTimeout = 500 * time.Millisecond
 )
 
 // discardPolicy keeps the extents of an image that writes again what it discards,
@@ -158,6 +160,21 @@ func (n *inode) cacheHole(blocks base.FileRange) {
 func (n *inode) freeDeferredRanges(*Request) error {
 	defer n.waitForDeallocation()
 	return n.startFreeingDeferredRanges(nil)
+}
+
+// freeDeferredRangesForRecall precedes the return of the layout, after which nobody knows these ranges.
+func (n *inode) freeDeferredRangesForRecall() {
+	timeout := time.After(recallDeallocationTimeout)
+	for len(n.discards.deferred) > 0 || n.isDeallocating() {
+		if !n.isDeallocating() {
+			_ = n.startFreeingDeferredRanges(nil)
+		}
+		select {
+		case <-n.deallocationDone:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 func (n *inode) isDeallocating() bool {

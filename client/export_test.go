@@ -62,3 +62,17 @@ func IsReplayDeferred(file *File) bool {
 	defer file.inode.mutex.Unlock()
 	return errors.Is(file.inode.rejection, errReplayDeferred)
 }
+
+// StartOpenAfterLookup queues the first request of another Open of the file of f, and returns its result.
+func StartOpenAfterLookup(f *File, options OpenOptions) <-chan error {
+	n, result := f.inode, make(chan error, 1)
+	n.client.retainInode(n)
+	file := n.acquireFile(f.name, options)
+	request := file.newInternalRequest(operationOpen, f.Size(), 0)
+	request.OnComplete = func(_ *Request, err error) { result <- err }
+	n.mutex.Lock()
+	defer n.advanceAndUnlock()
+	file.pendingCount++
+	n.waiting.push(request)
+	return result
+}

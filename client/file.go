@@ -141,6 +141,39 @@ func (f *File) detectBarring(err error) error {
 	return err
 }
 
+// startOpen precedes a request of a File that is not open in the current NFS session. A new File beside
+// others uses a call, which does not stop their requests while no server answers. If that fails, openFile follows.
+func (n *inode) startOpen(request *Request) (prerequisite step, isStarted bool) {
+	file, session := request.file, n.epoch.session
+	isNew := request.Operation == operationOpen && !file.isImage() && !slices.Contains(n.writers, file) && n.findDrainingFile(file.owner) == nil
+	if !isNew || len(n.files) == 1 || file.mayWriteOrdinaryFile() || request.hasOpenFailed {
+		return (*inode).openFile, false
+	}
+	var stateID nfsclient.StateID
+	var err error
+	run := func() error {
+		if err = file.checkLossMarker(); err == nil {
+			stateID, err = session.Open(n.client.lifetime, n.id, file.owner, file.isReadOnly)
+		}
+		if isTransient(err) {
+			return err
+		}
+		return nil
+	}
+	return n.blockOnCall(request, &call{run: run, apply: func() {
+		if err == nil {
+			file.recordStateID(session, stateID)
+		} else {
+			request.hasOpenFailed = true
+		}
+	}})
+}
+
+// mayWriteOrdinaryFile is false if f is read-only, or the file is known to be an image.
+func (f *File) mayWriteOrdinaryFile() bool {
+	return !f.isReadOnly && !slices.ContainsFunc(f.inode.files, (*File).isImage)
+}
+
 // openFile is the step for a File that is not open in the current NFS session.
 func (n *inode) openFile(request *Request) error {
 	if err := request.file.checkLossMarker(); err != nil {
@@ -174,7 +207,11 @@ func (f *File) open() error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	f.recordStateID(session, stateID)
+	return nil
+}
+
+func (f *File) recordStateID(session *nfsclient.Session, stateID nfsclient.StateID) {
 	stateID.Sequence = 0 // Always the current version (RFC 8881 §8.2.2).
 	f.session, f.stateID = session, stateID
-	return nil
 }

@@ -224,7 +224,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		}
 		return n.afterDrain((*inode).closeFile), false
 	case file.session != n.epoch.session:
-		return (*inode).openFile, false
+		return n.startOpen(request)
 	case n.mustFollowRead(request):
 		n.mustRetryBlocked = true
 		return n.block(request)

@@ -19,6 +19,7 @@ func (n *inode) forgetLayout(fileRange base.FileRange) {
 
 func (n *inode) returnRecalledLayout(*Request) error {
 	n.waitForCalls()
+	n.freeDeferredRangesForRecall()
 	n.mutex.Lock()
 	recall := n.recalls[0]
 	n.mutex.Unlock()

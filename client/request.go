@@ -62,6 +62,9 @@ type Request struct {
 	Data []byte
 	// Length is the byte count of a discard, a zeroing or an allocation.
 	Length int64
+	// IsPartial lets the sync of an image omit the mutations that have not completed, except
+	// for those that overlap Length bytes from Offset. That suffices for a write with FUA.
+	IsPartial bool
 	// OnComplete is called exactly once, possibly before Submit returns. Calls
 	// for one File never overlap. It may call Submit, and must not block.
 	OnComplete func(request *Request, err error)
@@ -79,6 +82,7 @@ type requestState struct {
 	isSizeCurrent     bool // The file size was fetched after Submit.
 	hasListedExtents  bool // A layout was requested for it, although it goes through the server.
 	hasCheckedRole    bool // A call has asked for the role of its File.
+	hasOpenFailed     bool // A call has failed to open its File.
 	hasRecords        bool // It is a mutation of which a part has been retained.
 	isDeallocation    bool // It is a discard that goes to the server, and its range may have been widened.
 	isIsolated        bool // It must not share a compound with other writes.
@@ -115,6 +119,10 @@ func (r *Request) initialize(file *File) {
 	r.requestState = requestState{file: file}
 	switch r.Operation {
 	case OperationSync:
+		if r.IsPartial {
+			r.setLength(r.Length) // It only validates the range.
+			r.remaining = base.FileRange{}
+		}
 	case OperationRead, OperationWrite:
 		r.setLength(int64(len(r.Data)))
 	case OperationDiscard, OperationWriteZeroes, OperationAllocate:
@@ -130,6 +138,14 @@ func (r *Request) setLength(length int64) {
 		return
 	}
 	r.remaining = base.NewRange(base.FileOffset(r.Offset), uint64(length))
+}
+
+// getSubmittedRange returns the range of a mutation or a partial sync.
+func (r *Request) getSubmittedRange() base.FileRange {
+	if r.Operation == OperationWrite {
+		return base.NewRange(base.FileOffset(r.Offset), uint64(len(r.Data)))
+	}
+	return base.NewRange(base.FileOffset(r.Offset), uint64(r.Length))
 }
 
 // finish sets the result of a request that is still waiting.

@@ -76,7 +76,7 @@ func (d *device) getTask(source *block.Request) *task {
 	if !ok {
 		t = &task{device: d, source: source}
 		t.operation.OnComplete = t.completeRequest
-		t.sync = client.Request{Operation: client.OperationSync, OnComplete: t.operation.OnComplete}
+		t.sync = client.Request{Operation: client.OperationSync, IsPartial: true, OnComplete: t.operation.OnComplete}
 		source.DeviceState = t
 	}
 	return t
@@ -129,6 +129,7 @@ func (d *device) Submit(requests []*block.Request) {
 			})
 		}
 		if source.Flags&block.FUA != 0 {
+			t.sync.Offset, t.sync.Length = source.Offset, source.Length
 			batch = append(batch, &t.sync)
 		}
 		t.startTime, t.pendingCount, t.err = now, len(batch)-previousCount, nil
