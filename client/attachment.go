@@ -60,6 +60,9 @@ func (f *File) openAndAttach(ctx context.Context, size base.FileOffset, options 
 	}
 	return retry(ctx, func() error {
 		err := f.waitFor(ctx, f.newInternalRequest(operationOpen, int64(size), 0))
+		if err == nil {
+			err = newPathError("open", f.name, f.checkGeneration(options.ExpectedGeneration))
+		}
 		if err == nil && options.ResumeWrites {
 			err = newPathError("open", f.name, f.checkRetainedWrites())
 		}

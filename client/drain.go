@@ -34,6 +34,7 @@ func (n *inode) startDrainingFile(request *Request, cause error) (isStarted bool
 func (n *inode) replaceWriter(previous, next *File) {
 	next.session, next.stateID, next.kind, next.attachment = previous.session, previous.stateID, previous.kind, previous.attachment
 	next.isWriter, next.lossError = previous.isWriter, previous.lossError
+	next.generation, next.hasGeneration = previous.generation, previous.hasGeneration
 	previous.session, previous.isWriter, previous.isClosed = nil, false, true
 	n.writers[slices.Index(n.writers, previous)] = next
 	if n.holder == previous {

@@ -48,6 +48,8 @@ type File struct {
 	isClosed        bool
 	lossError       error // Why completed writes were dropped.
 	openCount       int   // 0 once the close request is queued.
+	hasGeneration   bool
+	generation      uint64 // That of its first OPEN: see generation.go.
 }
 
 // Open opens an existing file or image. While an Owner has it open, opening it
@@ -192,11 +194,21 @@ func (n *inode) openFile(request *Request) error {
 func (f *File) open() error {
 	n := f.inode
 	session := n.epoch.session
+	n.mutex.Lock()
+	needsGeneration := f.mayWriteOrdinaryFile()
+	n.mutex.Unlock()
 	stateID, err := session.Open(n.client.lifetime, n.id, f.owner, f.isReadOnly)
+	var generation uint64
+	if err == nil && needsGeneration {
+		generation, err = f.fetchGeneration(session)
+	}
 	if err != nil {
 		return err
 	}
 	n.mutex.Lock()
+	if needsGeneration {
+		n.recordGeneration(f, generation)
+	}
 	mustResume := f.isImage() && !f.hasRole(companion.ROLE_REVOKED) || f.kind == kindUnknown && slices.Contains(n.writers, f)
 	n.mutex.Unlock()
 	if mustResume {

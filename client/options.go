@@ -26,6 +26,9 @@ type OpenOptions struct {
 	ResumeWrites bool
 	// ExpectedID, if not 0, fails the Open without any effect unless it is the file's ID.
 	ExpectedID uint64
+	// ExpectedGeneration, if not nil, fails the Open with ErrOwnershipLost unless it is the File's Generation.
+	// It is for an ordinary file what Resume is for an image.
+	ExpectedGeneration *uint64
 	// ReadOnly opens without an attachment. It takes nothing, fences nobody and
 	// is never revoked. Writes fail with fs.ErrPermission.
 	ReadOnly bool

@@ -1,13 +1,17 @@
-# A shared image's writer regains its access after --force (open)
+# A shared image's writer regained its access after --force
 
-A model tester of the fixes found it. After a forced shrink, a new open on the same host, or a restart of its agent, lets the ended guest write again.
+A model tester of the fixes found it. After a forced shrink, a new open on the same host, or a restart of its agent, let the ended guest write again.
 
-**Cause.** [The fix](bug-forced-overwrite-keeps-shared-writer.md) makes the opens read-only, but a host shares one open among its handles of an
-ordinary file, and the server records nothing about a handle.
+**Cause.** [The first fix](bug-forced-overwrite-keeps-shared-writer.md) made the opens read-only. But a layout belongs to the client, so any new OPEN
+served all of a host's handles, and the server recorded nothing about a handle. A fenced writer also kept its claim, and replayed under it.
 
-**Tried.** Deleting the opens made the client renew its key for ever. Making them read-only ends the guest only until the host's next OPEN.
+**Fix.** From cluster version 4, `--force` starts a new generation of the file and deletes its claims. After each OPEN for writing, and before any other
+request of the file, the client fetches the generation and fails its Files of earlier ones. The agent's record holds it across a restart. A Linux host
+cannot tell its descriptors apart, so it gets a broken claim, which refuses all its writes until it has closed the file.
 
-**Left to try.** A generation number in the file, which each handle and the agent's record remember, and which an OPEN for an existing handle must
-match.
+**Test.** `TestRevokedWriterOfAnOrdinaryFile`, `TestRevokedStockWriterOfAnOrdinaryFileWritesOnlyAfterAClose`, and the script
+`forced_shared_writer_regains_access --restart`.
 
-**Test.** The script `forced_shared_writer_regains_access`, as an expected failure.
+**Cost.** One more call, without a log entry, for an open for writing. An agent of an earlier release does not make it, and keeps the bug.
+
+**What failed.** Deleting the opens made the client renew its key for ever. Making them read-only ended the guest only until the host's next OPEN.

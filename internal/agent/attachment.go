@@ -167,6 +167,7 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	}
 	opened := a.record
 	opened.ImageID, opened.IsReadOnly, opened.HasRetentionProof = a.imageID, a.file.Load().IsReadOnly(), true
+	opened.Generation = new(a.file.Load().Generation())
 	err = a.table.records.save(opened)
 	if err != nil {
 		return err
@@ -191,12 +192,15 @@ func (a *attachment) reopenLocked() error {
 		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
 	}
 	mayHaveWrites := !a.record.IsReadOnly && !a.table.wasSynced
-	err = a.openFileLocked(client.OpenOptions{Resume: !a.record.IsReadOnly, ResumeWrites: mayHaveWrites && a.record.HasRetentionProof, ReadOnly: a.record.IsReadOnly})
+	err = a.openFileLocked(client.OpenOptions{
+		Resume: !a.record.IsReadOnly, ResumeWrites: mayHaveWrites && a.record.HasRetentionProof, ReadOnly: a.record.IsReadOnly,
+		ExpectedGeneration: a.record.Generation,
+	})
 	if errors.Is(err, client.ErrDataLost) {
 		return fmt.Errorf("%w; restart the guest with pid %d", err, a.key.Peer.PID)
 	}
-	if err == nil && !a.record.HasRetentionProof {
-		a.record.HasRetentionProof = true
+	if err == nil && (!a.record.HasRetentionProof || a.record.Generation == nil) {
+		a.record.HasRetentionProof, a.record.Generation = true, new(a.file.Load().Generation())
 		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
 	}
 	return err

@@ -42,6 +42,8 @@ type attachmentRecord struct {
 	attachmentKey
 	// ImageID is the image that the name denoted at the first open, or 0 until that has succeeded.
 	ImageID uint64 `json:"image_id,omitempty"`
+	// Generation is client.File.Generation at the first open. Earlier releases did not write it.
+	Generation *uint64 `json:"generation,omitempty"`
 	// History is that of the cluster at the first open. Release 0.2.0 did not write it.
 	History *uint64 `json:"history,omitempty"`
 	// IsReadOnlyExport means that the client asked for a read-only export, which the servers do not record.

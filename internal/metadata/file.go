@@ -58,6 +58,8 @@ type File struct {
 	Tail      Tail `since:"3"`
 	// IsTruncating means that the bytes beyond Size await FinishTruncation.
 	IsTruncating bool `since:"3"`
+	// Generation counts the revocations of an ordinary file's writers.
+	Generation uint64 `since:"4"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

@@ -132,6 +132,9 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
 			return file, err
 		}
+		if c.Force && s.hasGenerations(file) { // A writer whose client has expired has no open.
+			s.startGeneration(file)
+		}
 		s.revokeAllAttachments(c.File, CauseShrink)
 		file, _ = s.files.Get(c.File)
 		tail := s.findFreeStep(c.File, GetWholeBlocks(rangeFrom(base.FileOffset(c.Size))))

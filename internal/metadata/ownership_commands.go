@@ -188,10 +188,11 @@ type RevokeAttachments struct {
 }
 
 func (c RevokeAttachments) apply(s *State) (None, error) {
-	if file, _ := s.files.Get(c.File); file.Type == TypeRegular && !file.IsImage && s.GetClusterVersion() >= base.ClusterVersion3 {
-		for _, open := range s.opens.Values(c.File) { // A client would take the deletion of its open for a fence.
-			open.Access = ShareRead
-			s.opens.Set(c.File, open.StateID.Number, open)
+	if file, _ := s.files.Get(c.File); s.hasGenerations(file) {
+		s.startGeneration(file)
+	} else if file.Type == TypeRegular && !file.IsImage && s.GetClusterVersion() >= base.ClusterVersion3 {
+		for _, open := range s.opens.Values(c.File) {
+			s.makeOpenReadOnly(open)
 		}
 	} else if _, err := s.getImage(c.File); err != nil {
 		return None{}, err

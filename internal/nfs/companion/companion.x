@@ -348,6 +348,11 @@ struct outcome_result {
     bool is_applied;
 };
 
+struct generation_result {
+    status status;
+    unsigned hyper generation;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -377,5 +382,6 @@ program COMPANION_PROGRAM {
         role_result REBIND_ATTACHMENT(attach_arguments) = 61;
         status_result CHECK_REJOIN(rejoin_arguments) = 62;
         outcome_result GET_OUTCOME(outcome_arguments) = 63;
+        generation_result GET_GENERATION(attach_arguments) = 64;
     } = 1;
 } = 543581542;

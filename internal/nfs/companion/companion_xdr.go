@@ -3512,6 +3512,63 @@ done:
 
 const OutcomeResultEncodedSizeBytes = 8
 
+// Type definition "generation_result".
+
+type GenerationResult struct {
+	Status     Status
+	Generation uint64
+}
+
+func (m *GenerationResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Generation
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *GenerationResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Generation
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const GenerationResultEncodedSizeBytes = 12
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -3542,6 +3599,7 @@ type CompanionProgram interface {
 	CompanionV1RebindAttachment(context.Context, *AttachArguments) (*RoleResult, error)
 	CompanionV1CheckRejoin(context.Context, *RejoinArguments) (*StatusResult, error)
 	CompanionV1GetOutcome(context.Context, *OutcomeArguments) (*OutcomeResult, error)
+	CompanionV1GetGeneration(context.Context, *AttachArguments) (*GenerationResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -4241,6 +4299,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					return nil, errProc
 				}
 				w := newReturnValue(8)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 64:
+				var a0 AttachArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1GetGeneration(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(12)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

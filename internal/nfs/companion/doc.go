@@ -41,6 +41,9 @@
 // has taken the image for another attachment, sends CHECK_ATTACHMENT before a direct
 // read or a sync that has nothing to flush.
 //
+// GET_GENERATION follows each OPEN of an ordinary file for writing. The operator has revoked
+// the handles that were first opened in an earlier generation. Before cluster version 4 it is 0.
+//
 // # Handoff
 //
 // A destination whose guest migrates without a flush sends CHECK_HANDOFF after its open, and

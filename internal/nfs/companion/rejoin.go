@@ -14,6 +14,7 @@ const (
 	procedureRebindAttachment
 	procedureCheckRejoin
 	procedureGetOutcome
+	procedureGetGeneration
 )
 
 // detectUnsupported returns ERR_UNSUPPORTED for a server that lacks the procedure.
@@ -45,4 +46,11 @@ func (c Client) GetOutcome(ctx context.Context, request OutcomeArguments) (isApp
 	var result OutcomeResult
 	err = c.call(ctx, procedureGetOutcome, &request, &result, &result.Status)
 	return result.IsApplied, detectUnsupported(err)
+}
+
+// GetGeneration returns the generation of an ordinary file. It fails with ERR_NOT_FOUND unless owner has it open for writing.
+func (c Client) GetGeneration(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) (uint64, error) {
+	var result GenerationResult
+	err := c.call(ctx, procedureGetGeneration, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status)
+	return result.Generation, detectUnsupported(err)
 }

@@ -3,11 +3,12 @@
 
 Steps: a guest on host0 writes the shared image vm. 'image resize --size=1MiB --force' runs (--import: 'image import --overwrite --force').
 Then another process on host0 opens vm (--fence: 'host fence host0' runs; --restart: the agent restarts first). Both write block 0, the old guest last.
-Expected: the old guest's write or its flush fails, and the new process can write. --control opens vm on host1 instead.
+Expected: the old guest's reconnection, write or flush fails, and the new process can write. --control opens vm on host1 instead.
 """
 import sys
 import time
 
+import nbd
 from cluster import MIB, Cluster, flush_with_timeout, write_with_timeout
 from go_client import run_main
 
@@ -29,7 +30,12 @@ def main(is_control):
         if "--restart" in sys.argv and not is_control:
             cluster.stop_node("host0")
             cluster.start_node("host0")
-            guest = cluster.connect_export("host0", "vm")
+            try:
+                guest = cluster.connect_export("host0", "vm")
+            except nbd.Error as error:
+                print(f"revoked guest: {error}")
+                successor = cluster.connect_export("host0", "vm//guest")
+                return (write_with_timeout(successor, block, 0), flush_with_timeout(successor)) != ("ok", "ok")
         time.sleep(3)
         is_other_host = is_control or {"--fence", "--restart"} & set(sys.argv)
         successor = cluster.connect_export("host1" if is_other_host else "host0", "vm//guest")
