@@ -12,4 +12,4 @@ voter's log names the later members, so a removed server in an outdated configur
 
 **Cost.** A rebooted sole server whose configuration lists a server that is down waits for it, for a corrected configuration, or for `server trust-disk`.
 
-**Limit.** If the configuration is as old as the disk, the server knows of nobody to ask, and only the units' marks detect the rollback.
+**Limit.** If the configuration is as old as the disk, the server knows of nobody to ask, and only [the units' marks](bug-old-config-of-sole-server-leads-alone.md) detect the rollback.

@@ -145,3 +145,43 @@ func TestOldDiskOfASoleServerWaitsForAddedServers(t *testing.T) {
 		})
 	}
 }
+
+func TestSoleServerThatLacksAMarkAdoptsTheLogOfAddedServers(t *testing.T) {
+	t.Parallel()
+	const unit base.UnitID = 1
+	s := newBlankSimulation(t, 1, 3)
+	founder := s.replicas[0]
+	founder.SetPeers(founder.Name())
+	founder.Start()
+	require.NoError(t, founder.Core().Bootstrap(base.History{ID: 1}))
+	s.runTicks(50)
+	oldDisk := founder.CopyDisk()
+	for _, index := range []int{1, 2} {
+		founder.Core().AddMember(newMember(index), func(err error) { require.NoError(t, err) })
+		s.runTicks(5)
+	}
+	s.requireConvergence()
+	mark := founder.Core().GetAppliedMark()
+
+	for _, replica := range s.replicas {
+		replica.CutPower()
+	}
+	founder.ReplaceDisk(oldDisk)
+	founder.Start()
+	s.runTicks(200)
+	founder.Core().ReportMarks(replication.MarkSurvey{Marks: replication.UnitMarks{unit: mark}})
+	s.replicas[1].Start()
+	s.replicas[2].Start()
+	for range 200 {
+		for _, replica := range s.replicas {
+			if replica.Core().Status().Conflict != nil {
+				replica.Core().ReportMarks(replication.MarkSurvey{UnreadUnits: []base.UnitID{unit}, IsComplete: true})
+			}
+		}
+		s.runTicks(10)
+	}
+	if !founder.Core().HasUnitMark(unit, mark) {
+		t.Fatalf("the founder lacks %v, with status %+v", mark, founder.Core().Status())
+	}
+	s.requireConvergence()
+}

@@ -47,7 +47,9 @@ type MarkSurvey struct {
 	SilentUnits []string
 	// EmptyUnits names the units whose replicas all answered, but one of them from a disk without the unit's data.
 	EmptyUnits []string
-	// IsComplete reports that Marks has the latest mark of every unit of this server's state.
+	// UnreadUnits lists the units whose marks only a leader can read. A mark that is known of one stays known.
+	UnreadUnits []base.UnitID
+	// IsComplete reports that Marks has the latest mark of every other unit of this server's state.
 	IsComplete bool
 }
 
@@ -164,14 +166,19 @@ func (c *Core) ReportMarks(survey MarkSurvey) {
 	c.beginConflict()
 	known := &c.conflict.survey
 	known.IsComplete, known.SilentUnits, known.EmptyUnits = survey.IsComplete, survey.SilentUnits, survey.EmptyUnits
+	known.UnreadUnits = survey.UnreadUnits
 	c.recordMarks(survey.Marks, survey.IsComplete)
 	c.endSuspensionIfDecided(survey)
 	request := ComparisonRequest{Marks: maps.Clone(c.conflict.survey.Marks), LastEntry: c.submitted.getLastMark()}
 	if c.canCompareLogs() {
 		request.Nonce = c.conflict.nonce
 	}
+	recipients := slices.Clone(c.conflict.suspension.peers) // A reverted log may not list them.
 	for _, peer := range c.ListPeers() {
-		c.sendMessage(Message{To: peer.id(), Comparison: &Comparison{Request: &request}})
+		recipients = append(slices.DeleteFunc(recipients, func(id MemberID) bool { return id == peer.id() }), peer.id())
+	}
+	for _, recipient := range recipients {
+		c.sendMessage(Message{To: recipient, Comparison: &Comparison{Request: &request}})
 	}
 }
 
@@ -186,7 +193,7 @@ func (c *Core) canCompareLogs() bool {
 func (c *Core) recordMarks(marks UnitMarks, isComplete bool) {
 	hadLackedMark := c.lacksUnitMark()
 	if isComplete {
-		clear(c.conflict.survey.Marks)
+		maps.DeleteFunc(c.conflict.survey.Marks, func(unit base.UnitID, _ base.Mark) bool { return !slices.Contains(c.conflict.survey.UnreadUnits, unit) })
 	}
 	maps.Copy(c.conflict.survey.Marks, marks)
 	if !c.lacksUnitMark() {

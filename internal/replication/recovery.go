@@ -181,10 +181,12 @@ func (c *Core) describeDisk() RecoveryReply {
 func (c *Core) answerRecoveryRequest(message Message) {
 	requester, request, reply := message.From, message.RecoveryRequest, c.describeDisk()
 	reply.Nonce = request.Nonce
-	if c.leadership == nil && slices.Contains(c.conflict.refusedVoters, requester) {
+	record, isMember := c.members.find(requester)
+	precedesRequester := !isMember && c.lacksUnitMark() // This log was reverted to before the requester joined.
+	if c.leadership == nil && (precedesRequester || slices.Contains(c.conflict.refusedVoters, requester)) {
 		reply.LastEntry = EntryID{} // As its vote floor, a log that it cannot elect would prevent every election.
 	}
-	if record, isMember := c.members.find(requester); isMember && c.leadership != nil && c.AcceptsSender(message) {
+	if isMember && c.leadership != nil && c.AcceptsSender(message) {
 		if reply.IsAdmitted = record.RecoveryNonce == request.Nonce; reply.IsAdmitted {
 			reply.LastEntry = c.applied
 		} else {

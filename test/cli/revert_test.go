@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
 // listServers returns the leader, and the two followers once they have its log.
@@ -48,9 +49,24 @@ func TestServerSavesItsStateBeforeItIsReplacedBesideAnEmptyUnit(t *testing.T) {
 
 // revertServerBesideUnit elects a reverted server during a fault of unit0, until the status has expectedReason.
 func revertServerBesideUnit(t *testing.T, expectedReason string, beginFault func(operator) (endFault func())) {
-	o, data := newOperator(t, testcluster.Options{UnitCount: 2}), generateData(1, mebibyte)
+	o := newOperator(t, testcluster.Options{UnitCount: 2})
 	o.RunCLI("image", "create", "vm1", "--size", "1MiB")
 	o.RunCLI("image", "relocate", "vm1", "--to", "unit0")
+	revertServerAfterFirstWrite(t, o, expectedReason, beginFault)
+}
+
+func TestRevertedServerHealsWithOnlyAThirdPartyUnit(t *testing.T) {
+	o := newOperator(t, testcluster.Options{UnitCount: 1})
+	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(unittest.StartStandalone(t)))
+	o.RunCLI("unit", "drain", "unit0")
+	o.RunCLI("unit", "remove", "unit0")
+	o.RunCLI("image", "create", "vm1", "--size", "1MiB")
+	revertServerAfterFirstWrite(t, o, "its log lacks committed entries", func(operator) func() { return func() {} })
+}
+
+// revertServerAfterFirstWrite elects a server that lacks the first write of vm1, and requires that the servers heal and keep that write.
+func revertServerAfterFirstWrite(t *testing.T, o operator, expectedReason string, beginFault func(operator) (endFault func())) {
+	data := generateData(1, mebibyte)
 	leader, reverted, lagging := o.listServers()
 	lagging.Kill()
 	require.NoError(t, reverted.TakeSnapshot(t.Context()))

@@ -32,7 +32,11 @@ func (l leader) addServer(ctx context.Context, peer config.Peer) error {
 	if err != nil {
 		return err
 	}
-	return log.AddMember(ctx, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
+	err = log.AddMember(ctx, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
+	if err != nil {
+		return err
+	}
+	return l.Units.WaitForWitnesses(ctx) // A sole server that returns on a disk from before the addition asks no other server.
 }
 
 func (l leader) removeServer(ctx context.Context, request admin.NameRequest) error {

@@ -112,6 +112,14 @@ func TestReplyWithoutUnitsGetsTwoWitnesses(t *testing.T) {
 	f.requireCommittedMark(otherUnit)
 }
 
+func TestWaitForWitnessesSwapsAlthoughEveryServerConfirms(t *testing.T) {
+	f := newDefaultFixture(t)
+	_, unit := f.createWrittenFile("file")
+	f.witnesses.EntryCount.Add(1)
+	f.check(f.Units.WaitForWitnesses(t.Context()))
+	f.requireCommittedMark(unit)
+}
+
 // The leader's memory of its last swap may be as old as its log.
 func TestFetchSwapsEvenAnUnchangedMark(t *testing.T) {
 	f := newDefaultFixture(t)

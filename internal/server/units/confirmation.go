@@ -20,16 +20,19 @@ const unanimityTimeout = 5 * time.Millisecond
 // the storage of units (safety rule 15): every server has confirmed the log, or a majority has and each
 // unit has its mark, and the witnesses too. While all servers keep up, the Raft round of the request is enough.
 func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, ids []base.UnitID) error {
+	return m.waitForConfirmation(ctx, start, witnessSwaps{Manager: m, subjectIDs: ids, mayStamp: true})
+}
+
+func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadMark, witnesses witnessSwaps) error {
 	err := m.leader.ConfirmRead(start)
 	committed := m.leader.GetCommittedMark()
 	if err != nil || committed.Hash == 0 { // A cluster of version 1 has only Raft's own proof.
 		return err
 	}
 	var pending []pendingSwap
-	for _, id := range ids {
+	for _, id := range witnesses.subjectIDs {
 		pending = append(pending, pendingSwap{id: id})
 	}
-	witnesses := witnessSwaps{Manager: m, confirmedIDs: ids}
 	var timeout <-chan time.Time
 	isOverdue := false
 	for {
@@ -76,12 +79,19 @@ type pendingSwap struct {
 
 // isSettled reports whether the swap has succeeded, or the unit takes none.
 func (m *Manager) isSettled(swap pendingSwap) bool {
+	if swap.hasSucceeded() {
+		return true
+	}
+	unit, _, err := m.getUnit(swap.id)
+	return err != nil || !m.needsMark(unit) && !m.awaitsFirstLogin(unit)
+}
+
+func (s pendingSwap) hasSucceeded() bool {
 	select {
-	case <-swap.completion:
+	case <-s.completion:
 		return true
 	default:
-		unit, _, err := m.getUnit(swap.id)
-		return err != nil || !m.needsMark(unit)
+		return false
 	}
 }
 
@@ -89,7 +99,7 @@ func (m *Manager) isSettled(swap pendingSwap) bool {
 // cannot confirm that: the leader may have truncated its entry. A unit that is out of service is exempt, or
 // its images could be neither closed nor backed up. It gets no grant and no I/O until the leader has its mark.
 func (m *Manager) needsFirstSwap(swap pendingSwap) bool {
-	if l, found := m.links.find(swap.id); found && l.swaps.hasSwapped.Load() {
+	if l, found := m.links.find(swap.id); found && l.swaps.hasComparedMark.Load() {
 		return false
 	}
 	unit, _, _ := m.getUnit(swap.id)
@@ -134,5 +144,5 @@ func (m *Manager) confirmSession(ctx context.Context, id base.UnitID, session *i
 		case <-ctx.Done():
 		}
 	}()
-	return m.ConfirmUnits(ctx, m.leader.BeginRead(), []base.UnitID{id})
+	return m.waitForConfirmation(ctx, m.leader.BeginRead(), witnessSwaps{Manager: m, subjectIDs: []base.UnitID{id}})
 }

@@ -52,7 +52,7 @@ type swapQueue struct {
 	nextSwap chan struct{}
 	wake     chan struct{}
 
-	hasSwapped atomic.Bool // In this term.
+	hasComparedMark atomic.Bool // In this term.
 	// startTime is that of the swap in progress, or nil.
 	startTime atomic.Pointer[time.Time]
 	// verifiedMark is the latest mark of the unit that is known to be in the log.
@@ -102,14 +102,14 @@ func (l *link) keepMark(ctx context.Context) {
 			l.swaps.startTime.Store(nil)
 			if err == nil {
 				timer.ObserveDuration()
-				l.swaps.hasSwapped.Store(true)
+				l.swaps.hasComparedMark.Store(true)
 				close(completion)
 			}
 		}
 	}
 }
 
-// needsMark is false for a third-party unit, and for every unit at cluster version 1.
+// needsMark is false for a third-party unit, which is at most a witness, and for every unit at cluster version 1.
 func (m *Manager) needsMark(unit metadata.Unit) bool {
 	return !unit.ThirdParty && m.leader.GetCommittedMark().Hash != 0
 }
@@ -120,13 +120,16 @@ func (l *link) attemptSwap(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
+	if unit.ThirdParty {
+		return l.attemptStamp(ctx)
+	}
 	primary := l.findServingPrimary(unit)
 	if primary == nil {
 		return false
 	}
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.GetPrimary() == unit.GetPrimary() })
 	defer cancel()
-	err = l.swapMark(ctx, unit, primary.client, *l.swaps.verifiedMark.Load())
+	err = l.swapMark(ctx, primary.client, *l.swaps.verifiedMark.Load())
 	if errors.Is(err, control.ErrOutOfOrder) {
 		err = l.swapCurrentMark(ctx, unit, primary.client)
 	}
@@ -144,25 +147,34 @@ func (l *link) swapCurrentMark(ctx context.Context, unit metadata.Unit, client c
 	if err != nil {
 		return err
 	}
-	return l.swapMark(ctx, unit, client, status.Mark)
+	return l.swapMark(ctx, client, status.Mark)
 }
 
 // swapMark replaces expected, which the log contains.
-func (l *link) swapMark(ctx context.Context, unit metadata.Unit, client control.Client, expected base.Mark) error {
-	next := l.leader.GetCommittedMark()
-	if window := l.leader.ListMarkWindows()[unit.ID]; next.Index > window.Last {
-		window = base.MarkWindow{First: cmp.Or(expected.Index, window.First, next.Index), Last: next.Index + markWindowLength}
-		_, err := metastore.Propose(l.leader, metadata.SetMarkWindow{Unit: l.id, Window: window})
-		if err != nil {
-			return err
-		}
-		return l.swapMark(ctx, unit, client, expected) // A snapshot before the new window may have dropped the hash of next.
+func (l *link) swapMark(ctx context.Context, client control.Client, expected base.Mark) error {
+	next, err := l.selectNextMark(expected)
+	if err == nil {
+		err = client.SwapMark(ctx, expected, next)
 	}
-	err := client.SwapMark(ctx, expected, next)
 	if err == nil {
 		l.swaps.verifiedMark.Store(&next)
 	}
 	return err
+}
+
+// selectNextMark returns the committed mark, once the unit's window contains it. The unit holds no mark before expected.
+func (l *link) selectNextMark(expected base.Mark) (base.Mark, error) {
+	for { // A snapshot before a new window may have dropped the hash of next.
+		next, window := l.leader.GetCommittedMark(), l.leader.ListMarkWindows()[l.id]
+		if next.Index <= window.Last {
+			return next, nil
+		}
+		window = base.MarkWindow{First: cmp.Or(expected.Index, window.First, next.Index), Last: next.Index + markWindowLength}
+		_, err := metastore.Propose(l.leader, metadata.SetMarkWindow{Unit: l.id, Window: window})
+		if err != nil {
+			return next, err
+		}
+	}
 }
 
 // holdsDataOf reports whether status is that of a disk of unit. The mark of any other disk says nothing about unit.
@@ -172,13 +184,20 @@ func holdsDataOf(status control.Status, unit metadata.Unit) bool {
 
 // checkMark fails, and ends the term, if the log lacks the mark of a replica.
 func (l *link) checkMark(ctx context.Context, unit metadata.Unit, status control.Status) error {
-	verified := l.swaps.verifiedMark.Load()
-	if status.Mark == *verified || !holdsDataOf(status, unit) {
+	if !holdsDataOf(status, unit) {
 		return nil
 	}
-	err := l.leader.CheckMark(ctx, l.id, status.Mark)
-	if err == nil && status.Mark.Index > verified.Index {
-		l.swaps.verifiedMark.CompareAndSwap(verified, &status.Mark)
+	return l.verifyMark(ctx, status.Mark)
+}
+
+func (l *link) verifyMark(ctx context.Context, mark base.Mark) error {
+	verified := l.swaps.verifiedMark.Load()
+	if mark == *verified {
+		return nil
+	}
+	err := l.leader.CheckMark(ctx, l.id, mark)
+	if err == nil && mark.Index > verified.Index {
+		l.swaps.verifiedMark.CompareAndSwap(verified, &mark)
 	}
 	return err
 }

@@ -40,6 +40,8 @@ func (c Config) readMarks(ctx context.Context, state *metadata.State, peerTimeou
 	for index, unit := range units {
 		survey.Marks.AddReplicas(unit.ID, marks[index])
 		switch {
+		case unit.ThirdParty:
+			survey.UnreadUnits = append(survey.UnreadUnits, unit.ID)
 		case unit.Status == metadata.UnitQuarantined: // It has lost its mark with its data.
 		case outcomes[index] == markOnSilentReplica:
 			survey.SilentUnits = append(survey.SilentUnits, unit.Name)

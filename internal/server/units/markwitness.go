@@ -1,6 +1,7 @@
 package units
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -20,9 +21,17 @@ const (
 // witnessSwaps are the swaps of the witnesses of one reply.
 type witnessSwaps struct {
 	*Manager
-	// confirmedIDs are the units that the reply is about, and the witnesses that have the mark.
-	confirmedIDs []base.UnitID
-	swaps        []pendingSwap
+	// subjectIDs are the units that the reply is about, and markedIDs the witnesses that have the mark.
+	subjectIDs, markedIDs []base.UnitID
+	// mayStamp permits third-party witnesses. It is false for the leader's own I/O, for which a stamp may wait.
+	mayStamp bool
+	swaps    []pendingSwap
+}
+
+// WaitForWitnesses gives the committed mark to witnesses, even if every server has the log.
+func (m *Manager) WaitForWitnesses(ctx context.Context) error {
+	witnesses := witnessSwaps{Manager: m, mayStamp: true}
+	return m.leader.WaitUntil(ctx, unanimityTimeout, witnesses.isSettled)
 }
 
 // isSettled reports whether no further witness is needed or can take the mark.
@@ -34,40 +43,45 @@ func (w *witnessSwaps) isSettled() bool {
 // request starts the swaps, replaces those that have succeeded or whose units have stopped answering, and ends all once there are enough marks.
 func (w *witnessSwaps) request() {
 	w.swaps = slices.DeleteFunc(w.swaps, func(swap pendingSwap) bool {
-		if !w.Manager.isSettled(swap) {
+		if !swap.hasSucceeded() {
 			return !w.canWitness(swap.id)
 		}
-		w.confirmedIDs = append(slices.Clip(w.confirmedIDs), swap.id)
+		w.markedIDs = append(w.markedIDs, swap.id)
 		return true
 	})
-	if w.hasEnoughMarks() {
+	markCount := len(w.markedIDs)
+	var candidateIDs []base.UnitID
+	for _, unit := range w.listUnits() {
+		switch {
+		case !slices.Contains(w.subjectIDs, unit.ID):
+			candidateIDs = append(candidateIDs, unit.ID)
+		case w.needsMark(unit):
+			markCount++
+		default: // A new leader compares this mark before it replies about the unit.
+			candidateIDs = slices.Insert(candidateIDs, 0, unit.ID)
+		}
+	}
+	if markCount >= minMarkCount {
 		w.swaps = nil
 		return
 	}
-	for _, unit := range w.listUnits() {
-		isAsked := slices.Contains(w.confirmedIDs, unit.ID) || slices.ContainsFunc(w.swaps, func(swap pendingSwap) bool { return swap.id == unit.ID })
-		if len(w.swaps) < witnessCount && !isAsked && w.canWitness(unit.ID) {
-			w.swaps = append(w.swaps, pendingSwap{id: unit.ID})
+	for _, id := range candidateIDs {
+		isAsked := slices.Contains(w.markedIDs, id) || slices.ContainsFunc(w.swaps, func(swap pendingSwap) bool { return swap.id == id })
+		if len(w.swaps) < witnessCount && !isAsked && w.canWitness(id) {
+			w.swaps = append(w.swaps, pendingSwap{id: id})
 		}
 	}
 	w.requestSwaps(w.swaps)
 }
 
-func (w *witnessSwaps) hasEnoughMarks() bool {
-	var markedIDs []base.UnitID
-	for _, id := range w.confirmedIDs {
-		if unit, _, err := w.getUnit(id); err == nil && w.needsMark(unit) && !slices.Contains(markedIDs, id) {
-			markedIDs = append(markedIDs, id)
-		}
-	}
-	return len(markedIDs) >= minMarkCount
-}
-
-// canWitness reports whether a unit serves, and has left no swap unanswered for failureTimeout.
-func (m *Manager) canWitness(id base.UnitID) bool {
-	unit, _, err := m.getUnit(id)
-	l, found := m.links.find(id)
-	if err != nil || !found || !m.needsMark(unit) || l.findServingPrimary(unit) == nil {
+// canWitness reports whether a unit takes marks, serves, and has left no swap unanswered for failureTimeout.
+func (w *witnessSwaps) canWitness(id base.UnitID) bool {
+	unit, _, err := w.getUnit(id)
+	l, found := w.links.find(id)
+	switch {
+	case err != nil || !found,
+		unit.ThirdParty && (!w.mayStamp || !l.canStamp() || !w.usesThirdPartyMarks()),
+		!unit.ThirdParty && (!w.needsMark(unit) || l.findServingPrimary(unit) == nil):
 		return false
 	}
 	startTime := l.swaps.startTime.Load()

@@ -25,7 +25,7 @@ import (
 // sequence number, the range count, the ranges as pairs of offsets, the move count,
 // the moves, and in the last four bytes a CRC-32 of the rest. Numbers are big-endian,
 // and counts are 64 bits wide. Release 0.2.0 wrote zeros after the ranges and ignores
-// the moves. A zeroed block follows the newest record.
+// the moves. The block after the newest record is zeroed, apart from a stamp and a mark.
 //
 // From cluster version 3 on, a record that needs them starts with extendedRecordMagic, and
 // has three more fields after the moves: a recordExtension, the batch numbers and a host's name.

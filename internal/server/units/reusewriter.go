@@ -143,7 +143,7 @@ func (w *reuseWriter) write(unit metadata.Unit, record reuseRecord, run runner) 
 	return run(func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence+1), make([]byte, recordSize))
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence+1), w.encodeLogEnd(unit))
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
 	})

@@ -59,11 +59,23 @@ func readSlotOrStampCopy(unit metadata.Unit, sequence uint64, readBlocks blockRe
 // keepStamp advances the stamp of a third-party unit every flushRecordInterval.
 func (l *link) keepStamp(ctx context.Context) {
 	for wait.Sleep(ctx, flushRecordInterval) {
-		unit, isReady, _ := l.getUnit(l.id)
-		if unit.ThirdParty && isReady && unit.ZeroingCount > 0 && l.dataSession.Load() != nil && l.leader.GetClusterVersion() >= base.ClusterVersion3 {
-			l.logFailure(ctx, "cannot advance the stamp", l.advanceStamp(ctx))
-		}
+		l.attemptStamp(ctx)
 	}
+}
+
+func (l *link) canStamp() bool {
+	unit, isReady, _ := l.getUnit(l.id)
+	return unit.ThirdParty && isReady && unit.ZeroingCount > 0 && l.dataSession.Load() != nil && l.leader.GetClusterVersion() >= base.ClusterVersion3
+}
+
+// attemptStamp reports whether it has advanced the stamp.
+func (l *link) attemptStamp(ctx context.Context) bool {
+	if !l.canStamp() {
+		return false
+	}
+	err := l.advanceStamp(ctx)
+	l.logFailure(ctx, "cannot advance the stamp", err)
+	return err == nil
 }
 
 // advanceStamp verifies the logical unit first, because a target can revert or remap it without ending a session.
@@ -76,6 +88,15 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	}
 	defer l.reuseLog.end()
 	stamp := metadata.UnitStamp{Sequence: unit.ZeroingCount, Counter: unit.Stamp.Counter + 1}
+	var mark base.Mark
+	if l.usesThirdPartyMarks() {
+		mark, err = l.selectNextMark(*l.swaps.verifiedMark.Load())
+		if err != nil {
+			return err
+		}
+	}
+	block := encodeStamp(unit, stamp)
+	l.addMark(block, unit, mark)
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
 		session, err := sessions(ctx, unit.ID)
 		if err == nil {
@@ -85,9 +106,9 @@ func (l *link) advanceStamp(ctx context.Context) error {
 			return err
 		}
 		var list extentio.CommandList
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence), encodeStamp(unit, stamp))
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence), block)
 		if l.leader.GetClusterVersion() >= base.ClusterVersion4 {
-			list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence+1), encodeStamp(unit, stamp))
+			list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence+1), block)
 		}
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
@@ -97,6 +118,7 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	}
 	if err == nil {
 		l.isDiskTrusted.Store(false)
+		l.swaps.verifiedMark.Store(&mark)
 		_, err = metastore.Propose(l.leader, metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp})
 	}
 	return err

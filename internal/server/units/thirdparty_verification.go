@@ -29,10 +29,16 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 		return err
 	}
 	isTrusted := l.isDiskTrusted.Load()
-	err = verifyLogicalUnit(ctx, session, unit, isTrusted)
+	verifyDisk := func() error {
+		if err := verifyLogicalUnit(ctx, session, unit, isTrusted); err != nil {
+			return err
+		}
+		return l.checkStoredMark(ctx, session, unit)
+	}
+	err = verifyDisk()
 	if scsi.HasStatus(err, scsi.StatusReservationConflict) {
 		if err = session.Register(ctx, probeKey); err == nil {
-			err = errors.Join(verifyLogicalUnit(ctx, session, unit, isTrusted), session.Register(ctx, 0))
+			err = errors.Join(verifyDisk(), session.Register(ctx, 0))
 		}
 	}
 	if errors.Is(err, errWrongDisk) || errors.Is(err, errUnprovenDisk) {
