@@ -5,7 +5,7 @@ to host1.
 
 **Cause.** The command took the first attached host other than the source, which is that of the oldest destination.
 
-**Fix.** Among several it prefers the active hosts, and then those that `--to` names. If several remain, it leaves that image and names them.
+**Fix.** Among several it omits the silent hosts that `--to` does not name. If several remain, it leaves that image and names them.
 
 **Test.** `TestEvacuationIgnoresAFailedMigration`.
 

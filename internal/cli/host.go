@@ -8,12 +8,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const maxConcurrentMoves = 32
@@ -146,6 +148,9 @@ has migrated moves to the host that the guest runs on.`,
 	})
 }
 
+// livenessTimeout exceeds the default lease_time.
+const livenessTimeout = 12 * time.Second
+
 func evacuateHost(ctx context.Context, client *admin.Client, source string, destinations []string) ([]admin.MoveImageRequest, error) {
 	if len(destinations) == 0 || slices.Contains(destinations, source) {
 		return nil, fmt.Errorf("--to must name hosts other than %q", source)
@@ -153,18 +158,37 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 	if err := requireHosts(ctx, client, append(destinations, source)); err != nil {
 		return nil, err
 	}
-	images, err := admin.ListImages.Call(ctx, client, admin.Empty{})
+	// The dead destination of a failed migration counts as active until its lease expires.
+	deadline := time.Now().Add(livenessTimeout)
+	moves, refusals, err := planEvacuation(ctx, client, source, destinations)
+	for len(refusals) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, time.Second) {
+		moves, refusals, err = planEvacuation(ctx, client, source, destinations)
+	}
 	if err != nil {
 		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentMoves)
+	for _, move := range moves {
+		group.Go(func() error {
+			_, err := admin.MoveImage.Call(ctx, client, move)
+			return err
+		})
+	}
+	return moves, errors.Join(append(refusals, group.Wait())...)
+}
+
+// planEvacuation returns a move or a refusal for each image of source.
+func planEvacuation(ctx context.Context, client *admin.Client, source string, destinations []string) (moves []admin.MoveImageRequest, refusals []error, err error) {
+	images, err := admin.ListImages.Call(ctx, client, admin.Empty{})
+	if err != nil {
+		return nil, nil, err
 	}
 	hosts, err := admin.ListHosts.Call(ctx, client, admin.Empty{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var refusals []error
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentMoves)
-	moves := []admin.MoveImageRequest{}
+	moves = []admin.MoveImageRequest{}
 	for _, image := range images {
 		if image.Holder == source || image.IsPinned && image.Host == source {
 			move := admin.MoveImageRequest{Name: image.Name, Host: destinations[len(moves)%len(destinations)]}
@@ -177,29 +201,23 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 				move.Host = candidates[0]
 			}
 			moves = append(moves, move)
-			group.Go(func() error {
-				_, err := admin.MoveImage.Call(ctx, client, move)
-				return err
-			})
 		}
 	}
-	return moves, errors.Join(append(refusals, group.Wait())...)
+	return moves, refusals, nil
 }
 
-// listGuestHosts returns the hosts to which the guest of image may have migrated from source. A failed
-// migration leaves an attachment too, so it prefers the hosts that are active, and then those in destinations.
+// listGuestHosts returns the hosts to which the guest of image may have migrated from source. A failed migration
+// leaves an attachment too. Among several, it omits a host that is both silent and absent from destinations.
 func listGuestHosts(image admin.Image, source string, destinations []string, hosts []admin.Host) []string {
 	candidates := slices.DeleteFunc(slices.Clone(image.AttachedHosts), func(name string) bool { return name == source || image.IsPinned })
-	isSilent := func(name string) bool {
-		return !slices.ContainsFunc(hosts, func(host admin.Host) bool { return host.Name == name && host.State == admin.HostActive })
+	remaining := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
+		isActive := slices.ContainsFunc(hosts, func(host admin.Host) bool { return host.Name == name && host.State == admin.HostActive })
+		return !isActive && !slices.Contains(destinations, name)
+	})
+	if len(remaining) == 0 {
+		return candidates
 	}
-	isUnlisted := func(name string) bool { return !slices.Contains(destinations, name) }
-	for _, isUnlikely := range []func(string) bool{isSilent, isUnlisted} {
-		if remaining := slices.DeleteFunc(slices.Clone(candidates), isUnlikely); len(remaining) > 0 {
-			candidates = remaining
-		}
-	}
-	return candidates
+	return remaining
 }
 
 func requireHosts(ctx context.Context, client *admin.Client, names []string) error {

@@ -2,8 +2,10 @@ package agent_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -57,14 +59,28 @@ func TestEvacuationIgnoresAFailedMigration(t *testing.T) {
 	requireEvacuationToSurvivor(t, "host2", "host1")
 }
 
-func requireEvacuationToSurvivor(t *testing.T, failed, survivor string) {
+func TestEvacuationRefusesToChooseBetweenLiveDestinations(t *testing.T) {
+	t.Parallel()
+	cluster := startWithTwoDestinations(t)
+	if output := fmt.Sprint(cluster.TryCLI("host", "evacuate", "host0", "--to", "host1")); !strings.Contains(output, "is open on hosts") {
+		t.Errorf("the evacuation was not refused: %s", output)
+	}
+}
+
+// startWithTwoDestinations returns a cluster whose image has a guest on host0, and destinations on host1 and host2.
+func startWithTwoDestinations(t *testing.T) *testcluster.Cluster {
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, AgentCount: 3})
 	cluster.CreateImage(imageName, 8*config.MiB)
 	for index, tag := range []string{"//guest", "//incoming", "//incoming"} {
 		guest, err := dialSocket(t, cluster.Agents[index].NBDSocket, imageName+tag)
 		require.NoError(t, err)
-		defer func() { _ = guest.Close(t.Context()) }()
+		t.Cleanup(func() { _ = guest.Close(t.Context()) })
 	}
+	return cluster
+}
+
+func requireEvacuationToSurvivor(t *testing.T, failed, survivor string) {
+	cluster := startWithTwoDestinations(t)
 	cluster.FindNode(failed).Kill()
 	cluster.RunCLI("host", "evacuate", "host0", "--to", survivor)
 	if host := fetchImage(t, cluster, imageName).Host; host != survivor {
