@@ -194,20 +194,16 @@ func (n *inode) startRoleCheck(request *Request) (prerequisite step, isStarted b
 	}
 	file, e, reference := request.file, n.epoch, request.file.newReference(n.epoch)
 	var result companion.RoleResult
-	var err error
-	run := func() error {
-		if result, err = e.session.Companion.CheckAttachment(n.client.lifetime, reference, false); isTransient(err) {
-			return err
-		}
-		return nil
-	}
-	return n.blockOnCall(request, &call{run: run, apply: func() {
+	return n.blockOnAttempt(request, func() (err error) {
+		result, err = e.session.Companion.CheckAttachment(n.client.lifetime, reference, false)
+		return err
+	}, func(err error) {
 		if err == nil {
 			file.attachment.role, file.attachment.isCurrent = result.Role, n.isImageTaken()
 		} else {
 			request.hasCheckedRole = true
 		}
-	}})
+	})
 }
 
 // checkWritable is checkRole that fails unless the File holds the image or may take it.

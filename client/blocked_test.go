@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ func TestBlockedRequests(t *testing.T) {
 		"DeallocationWaitsForAReadOfItsBlocks":    testDeallocationWaitsForAReadOfItsBlocks,
 		"DeallocationFollowsTheWritesOfItsBlocks": testDeallocationFollowsTheWritesOfItsBlocks,
 		"OpenDelaysNoOtherFile":                   testOpenDelaysNoOtherFile,
+		"ReadPastTheEndDelaysNoOtherFile":         testReadPastTheEndDelaysNoOtherFile,
 		"PartialSyncPassesAFirstWrite":            testPartialSyncPassesAFirstWrite,
 		"RecallFreesDeferredDiscards":             testRecallFreesDeferredDiscards,
 	})
@@ -144,6 +146,19 @@ func testOpenDelaysNoOtherFile(t *testing.T, cluster *testcluster.Cluster) {
 		host.serverGate.Release()
 		require.NoError(t, <-result)
 	}
+}
+
+func testReadPastTheEndDelaysNoOtherFile(t *testing.T, cluster *testcluster.Cluster) {
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(client.CreateOptions{Size: blockSize}))
+	file.save(0, firstData)
+	reader := host.openReadOnly(file.Name())
+	host.serverGate.Hold()
+	waitForRead := reader.start(client.Request{Operation: client.OperationRead, Data: make([]byte, 2*blockSize)})
+	file.save(0, secondData)
+	file.requireData(0, secondData)
+	host.serverGate.Release()
+	require.ErrorIs(t, waitForRead(), io.EOF)
 }
 
 func testPartialSyncPassesAFirstWrite(t *testing.T, cluster *testcluster.Cluster) {

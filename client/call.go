@@ -50,6 +50,18 @@ func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isSta
 	return n.block(request)
 }
 
+// blockOnAttempt is blockOnCall for work that a step repeats unless it succeeds. apply gets any result that is not transient.
+func (n *inode) blockOnAttempt(request *Request, attempt func() error, apply func(error)) (prerequisite step, isStarted bool) {
+	var err error
+	run := func() error {
+		if err = attempt(); isTransient(err) {
+			return err
+		}
+		return nil
+	}
+	return n.blockOnCall(request, &call{run: run, apply: func() { apply(err) }})
+}
+
 func (n *inode) addCall(c *call) {
 	for _, other := range n.calls {
 		if !other.mutated.IsEmpty() {

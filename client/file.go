@@ -152,23 +152,18 @@ func (n *inode) startOpen(request *Request) (prerequisite step, isStarted bool) 
 		return (*inode).openFile, false
 	}
 	var stateID nfsclient.StateID
-	var err error
-	run := func() error {
+	return n.blockOnAttempt(request, func() (err error) {
 		if err = file.checkLossMarker(); err == nil {
 			stateID, err = session.Open(n.client.lifetime, n.id, file.owner, file.isReadOnly)
 		}
-		if isTransient(err) {
-			return err
-		}
-		return nil
-	}
-	return n.blockOnCall(request, &call{run: run, apply: func() {
+		return err
+	}, func(err error) {
 		if err == nil {
 			file.recordStateID(session, stateID)
 		} else {
 			request.hasOpenFailed = true
 		}
-	}})
+	})
 }
 
 // mayWriteOrdinaryFile is false if f is read-only, or the file is known to be an image.

@@ -91,6 +91,8 @@ type requestState struct {
 	isFinished        bool // Finished while waiting; err is its result.
 	err               error
 
+	fetchedSize *base.FileOffset // The result of startSizeCheck, or nil.
+
 	// Valid with isDeallocation.
 	unwidenedStart base.FileOffset
 	takeCount      uint64 // Of the File's attachment when the range was widened.

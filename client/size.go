@@ -10,7 +10,9 @@ import (
 // file. Another host may have extended it without a recall, so it asks first.
 func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStarted bool) {
 	switch {
-	case !request.isSizeCurrent:
+	case !request.isSizeCurrent && request.fetchedSize == nil && !request.isMutation():
+		return n.startSizeCheck(request)
+	case !request.isSizeCurrent && (request.fetchedSize == nil || *request.fetchedSize != n.committedSize):
 		return (*inode).fetchSize, false
 	case request.isMutation() && request.file.isImage():
 		request.finish(fmt.Errorf("range ends at %d, image size is %d: %w", request.remaining.End, n.size, ErrOutOfRange))
@@ -22,6 +24,19 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 		request.remaining = base.FileRange{Start: min(request.remaining.Start, n.size), End: n.size}
 	}
 	return n.startRequest(request)
+}
+
+// startSizeCheck uses a call, which does not stop other requests while no server answers.
+// Its reply is not ordered with those of other calls, so fetchSize follows unless it confirms the known size.
+func (n *inode) startSizeCheck(request *Request) (prerequisite step, isStarted bool) {
+	session, size := n.epoch.session, base.FileOffset(maxFileSize) // No file has this size.
+	return n.blockOnAttempt(request, func() error {
+		attributes, err := session.GetAttributes(n.client.lifetime, n.id)
+		if err == nil {
+			size = attributes.Size
+		}
+		return err
+	}, func(error) { request.fetchedSize = &size })
 }
 
 func (n *inode) fetchSize(request *Request) error {
