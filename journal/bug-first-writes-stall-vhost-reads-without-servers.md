@@ -20,5 +20,4 @@ Writes no longer count. They reach a unit through the retention log, which `MaxR
 
 ## Cost and what remains
 
-No cost. Reads that wait for a server still count, and so do the writes of a guest with huge pages, so 64 MiB of those still stop the device during an outage.
-Without the limit, those reads would all reach the unit at once after the answer, and the copies of those writes would have no bound.
+No cost. [Reads that wait for a server](bug-cache-misses-stall-vhost-guest-without-servers.md) were fixed later.

@@ -232,6 +232,7 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 		a.disk.stop.markComplete()
 		options.Bases = a.disk.stop.getRecord().Bases
 	}
+	options.GetBlockedReadBytes = b.file.BlockedReadBytes
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup

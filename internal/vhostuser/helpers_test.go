@@ -38,12 +38,13 @@ const (
 
 // testBackend passes each request to the test, which completes it.
 type testBackend struct {
-	size       atomic.Int64
-	isReadOnly bool
-	isInOrder  atomic.Bool
-	requests   chan *block.Request
-	faults     chan error
-	stops      chan StopKind
+	size             atomic.Int64
+	isReadOnly       bool
+	isInOrder        atomic.Bool
+	blockedReadBytes atomic.Int64
+	requests         chan *block.Request
+	faults           chan error
+	stops            chan StopKind
 	// complete, unless nil, replaces requests.
 	complete func(*block.Request)
 }
@@ -175,7 +176,7 @@ func startGuest(t testing.TB) *testGuest {
 }
 
 func (g *testGuest) connect() {
-	g.testConnection = connectSession(g.t, g.backend, Options{Serial: "disk"})
+	g.testConnection = connectSession(g.t, g.backend, Options{GetBlockedReadBytes: g.backend.blockedReadBytes.Load, Serial: "disk"})
 }
 
 func newFileMessage(request protocol.Request, files []int, parts ...any) protocol.Message {

@@ -88,6 +88,19 @@ func TestDeviceGetsABoundedNumberOfBytes(t *testing.T) {
 	g.waitForUsedIndex(4)
 }
 
+func TestReadPassesReadsThatWaitForAServer(t *testing.T) {
+	g := startGuestWithLargeWrites(t)
+	g.backend.blockedReadBytes.Store(maxActiveBytes)
+	for head := range uint16(3) {
+		g.storeRequest(head, virtio.BlockRead, uint64(head), newWritable(regionAddress, maxTransferBytes))
+	}
+	g.publishHeads(0, 1, 2)
+	for _, read := range g.receiveWrites(0, 1, 2) {
+		completeRequest(read)
+	}
+	g.waitForUsedIndex(3)
+}
+
 // A page without access rights stands in for a huge page that the host cannot supply.
 func TestUnavailablePageStopsOnlyItsQueue(t *testing.T) {
 	for name, address := range map[string]int{"data": dataAddress, "status": statusesAddress, "used ring": usedAddress, "header": headersAddress} {

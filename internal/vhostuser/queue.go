@@ -129,7 +129,7 @@ func (q *queue) serveRing() {
 	}
 	isIdle := q.requestKick()
 	if !isIdle {
-		q.budget.triggerWithCapacity(q.watch)
+		q.budget.triggerWithCapacity(q.watch, q.hasHugePages)
 	}
 }
 
@@ -180,7 +180,7 @@ func (q *queue) takeRequests() error {
 	for range maxBatchSize {
 		var next inflightRequest
 		switch {
-		case q.batchBytes >= maxBatchBytes, !q.budget.hasCapacity(q.batchTransferBytes):
+		case q.batchBytes >= maxBatchBytes, !q.budget.hasCapacity(q.batchTransferBytes, q.hasHugePages):
 			return nil
 		case len(q.retried) > 0:
 			q.addToBatch(q.retried[0])

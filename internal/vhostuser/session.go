@@ -70,6 +70,8 @@ type Options struct {
 	Channel *net.UnixConn
 	// Bases are those of a stop that the previous process may not have finished reporting on that connection.
 	Bases []uint16
+	// GetBlockedReadBytes, unless nil, returns the size of the submitted reads that wait for a server. It must not block.
+	GetBlockedReadBytes func() int64
 	// IsSizeUnknown leaves the front end with the size that it has read on an earlier connection. A new device is refused.
 	IsSizeUnknown bool
 }
@@ -120,7 +122,7 @@ type ring struct {
 // NewSession returns a session that Serve starts.
 func NewSession(connection *net.UnixConn, backend Backend, options Options) *Session {
 	return &Session{
-		connection: connection, backend: backend, options: options,
+		connection: connection, backend: backend, options: options, budget: transferBudget{getBlockedBytes: options.GetBlockedReadBytes},
 		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, isHeld: true, reportedSize: -1,
 	}
 }
