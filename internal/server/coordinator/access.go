@@ -27,7 +27,8 @@ import (
 // while the recall or fence runs, and later accesses to the range line up behind
 // it (safety rule 7). It has no hold during that time, so two kinds of access
 // can pass it: reads, and requests inside the sender's own layout, which the
-// sender may have to finish before it can return that layout.
+// sender may have to finish before it can return that layout. So can a stock
+// client's retransmission, to obtain its stored result.
 
 type accessKind uint8
 
@@ -97,6 +98,10 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 	ctx, w := c.addWaiter(ctx, a)
 	defer c.removeWaiter(w)
 	defer context.AfterFunc(c.Context(), func() { w.cancel(ErrTermEnded) })()
+	if sender, isStock := c.findStockSender(ctx); isStock {
+		c.stockWaiters.addWaiter(sender, w)
+		defer c.stockWaiters.removeWaiter(sender, w)
+	}
 
 	startTime := time.Now().Add(-a.waitTime)
 	if a.kind != accessRead && !c.isInsideOwnLayout(a) {
@@ -163,7 +168,7 @@ func (c *Coordinator) isBlocked(err error) bool {
 }
 
 func (c *Coordinator) mayPassQueue(a *access) bool {
-	return a.kind == accessRead || !c.hasContention(a.file) || c.isInsideOwnLayout(a)
+	return a.kind == accessRead || !c.hasContention(a.file) || c.isInsideOwnLayout(a) || c.isLoggedStockRequest(a.Request)
 }
 
 func (c *Coordinator) isInsideOwnLayout(a *access) bool {

@@ -87,6 +87,7 @@ type Coordinator struct {
 	// relocationSlots bounds the memory of concurrent copies.
 	relocationSlots *semaphore.Weighted
 
+	stockWaiters     waiterIndex
 	contentionShards [contentionShardCount]contentionShard
 }
 

@@ -25,11 +25,14 @@ type Recall struct {
 // ErrNoMatchingLayout is a client's answer that it holds nothing of a Recall.
 var ErrNoMatchingLayout = errors.New("the client holds no matching layout")
 
+// ErrNotDelivered means that a callback got no reply, or that its CB_SEQUENCE failed.
+var ErrNotDelivered = errors.New("the callback was not delivered")
+
 // Recaller calls clients.
 type Recaller interface {
 	// RecallLayout sends one CB_LAYOUTRECALL and waits for the answer. It returns
 	// nil if the client will return the layout, ErrNoMatchingLayout, or any other
-	// error to be called again.
+	// error, such as ErrNotDelivered, to be called again.
 	RecallLayout(ctx context.Context, recall Recall) error
 	// QueryUsage asks client, once, about the attachment of owner to file.
 	QueryUsage(ctx context.Context, client base.ClientID, file base.FileID, owner string) (Usage, error)
@@ -154,6 +157,9 @@ func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
 		// Only a stock client is believed, because the units enforce its return.
 		if errors.Is(err, ErrNoMatchingLayout) && r.isStock {
 			_, err = c.ReturnLayout(ctx, metadata.RequestID{}, metadata.ReturnLayout(r.Recall))
+		}
+		if errors.Is(err, ErrNotDelivered) && r.isStock && ctx.Err() == nil {
+			c.stockWaiters.cancelWaiters(r.Client)
 		}
 		interval := recallRepeatInterval
 		if err != nil {

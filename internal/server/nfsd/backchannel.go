@@ -3,6 +3,7 @@ package nfsd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,12 +15,13 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
 // callbackTimeout ends a callback on a silent connection, so that the next attempt can use another.
 const callbackTimeout = time.Second
 
-var errNoBackChannel = errors.New("client has no usable back channel")
+var errNoBackChannel = fmt.Errorf("%w: client has no usable back channel", coordinator.ErrNotDelivered)
 
 // backChannel sends the callbacks of one session (RFC 8881 §2.10.3.1).
 type backChannel struct {
@@ -129,10 +131,10 @@ func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.Referring
 		status, resultCount, err := b.send(ctx, sequence, callback)
 		if err != nil {
 			taken.isInDoubt = true
-			return err
+			return errors.Join(coordinator.ErrNotDelivered, err)
 		}
 		if resultCount < 2 && status != nfsv4.NFS4ERR_RETRY_UNCACHED_REP && status != nfsv4.NFS4ERR_SEQ_FALSE_RETRY {
-			return nfs.Error(status) // A failed CB_SEQUENCE does not advance the slot.
+			return errors.Join(coordinator.ErrNotDelivered, nfs.Error(status)) // A failed CB_SEQUENCE does not advance the slot.
 		}
 		taken.nextSequence++
 		if !taken.isInDoubt {

@@ -125,12 +125,7 @@ func TestLayoutReturnIsRetransmittedAfterAFailover(t *testing.T) {
 	_, grant := c.acquireLayout()
 	request := c.newRequest(newLookup("file"), newLayoutReturn(grant.LogrStateid))
 	c.send(nfsv4.NFS4_OK, request...)
-	cluster.GetLeader().Kill()
-	testcluster.WaitUntil(t, "a new leader answers", func() bool {
-		c.attach(dialFrom(t, "127.0.0.1", address))
-		_, err := c.trySend()
-		return err == nil
-	})
+	c.reconnectAfterFailover(t, cluster, address)
 	c.send(nfsv4.NFS4_OK, request...)
 }
 

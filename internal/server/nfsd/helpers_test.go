@@ -120,6 +120,10 @@ type testClient struct {
 	// Each CB_COMPOUND is copied to callbacks and answered with callbackStatus.
 	callbacks      chan nfsv4.CbCompound4args
 	callbackStatus atomic.Int32
+	// answerCallback, if set, replaces callbackStatus.
+	answerCallback atomic.Pointer[func(nfsv4.CbCompound4args) nfsv4.Nfsstat4]
+	// isDraining fails each CB_SEQUENCE with NFS4ERR_DELAY.
+	isDraining atomic.Bool
 }
 
 func newTestClient(t testing.TB, transport net.Conn) *testClient {
@@ -155,7 +159,15 @@ func (c *testClient) handleCallback(_ context.Context, request *oncrpc.Request) 
 	if err := nfs.Unmarshal(request.Arguments, &callback); err != nil {
 		return nil, err
 	}
+	if c.isDraining.Load() {
+		return nfs.Marshal(&nfsv4.CbCompound4res{Status: nfsv4.NFS4ERR_DELAY, Resarray: []nfsv4.NfsCbResop4{
+			&nfsv4.NfsCbResop4_OP_CB_SEQUENCE{Opcbsequence: &nfsv4.CbSequence4res_default{CsrStatus: nfsv4.NFS4ERR_DELAY}},
+		}})
+	}
 	status := nfsv4.Nfsstat4(c.callbackStatus.Load())
+	if answer := c.answerCallback.Load(); answer != nil {
+		status = (*answer)(callback)
+	}
 	c.callbacks <- callback
 	return nfs.Marshal(&nfsv4.CbCompound4res{Status: status, Resarray: []nfsv4.NfsCbResop4{
 		&nfsv4.NfsCbResop4_OP_CB_SEQUENCE{Opcbsequence: &nfsv4.CbSequence4res_NFS4_OK{}},

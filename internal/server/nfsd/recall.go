@@ -17,6 +17,9 @@ import (
 // returnPollInterval is how often a recall checks whether a stock client has returned its layout.
 const returnPollInterval = 2 * time.Millisecond
 
+// referringCallWait is a lower bound of the 500 ms for which Linux holds a callback that refers to a pending request.
+const referringCallWait = 400 * time.Millisecond
+
 // recallLayout delivers a recall, and repeats it to a stock client after each
 // return. coordinator.AcceptReturn gives the reason.
 func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) error {
@@ -30,7 +33,7 @@ func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) erro
 		// Linux accepts only the successor of the last sequence number that it saw. Logging
 		// the increment before the client has it would leave a gap after a failover.
 		recall.StateID.Sequence = layout.StateID.Sequence + 1
-		if err := t.sendRecall(ctx, recall); err != nil {
+		if err := t.sendStockRecall(ctx, recall); err != nil {
 			return err
 		}
 		recalled := layout.StateID
@@ -40,6 +43,34 @@ func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) erro
 		})
 	}
 	return waitContext.Err()
+}
+
+// sendStockRecall sends recall and, if the client is behind its sequence number, bisects the lower ones.
+// Linux discards the LAYOUTGET reply of a killed process. It answers NFS4ERR_DELAY above the number that it
+// expects, and NFS4ERR_OLD_STATEID below it.
+//
+// A lower number must not overtake a reply that the client will still use. Such a reply is a
+// referring call, so only an answer within referringCallWait proves that none is left.
+func (t *term) sendStockRecall(ctx context.Context, recall coordinator.Recall) error {
+	low, high := uint32(1), recall.StateID.Sequence // The expected number is above low, and at most high.
+	for {
+		startTime := time.Now()
+		err := t.sendRecall(ctx, recall)
+		switch {
+		case errors.Is(err, coordinator.ErrNotDelivered):
+			return err
+		case errors.Is(err, nfs.Error(nfsv4.NFS4ERR_DELAY)) && time.Since(startTime) < referringCallWait:
+			high = max(recall.StateID.Sequence, 1) - 1
+		case errors.Is(err, nfs.Error(nfsv4.NFS4ERR_OLD_STATEID)):
+			low = recall.StateID.Sequence
+		default:
+			return err
+		}
+		if low >= high {
+			return err
+		}
+		recall.StateID.Sequence = high - (high-low)/2
+	}
 }
 
 // findLayout returns the zero Layout if client holds none on file.

@@ -89,7 +89,7 @@ func (t *term) loadSession(record metadata.Session, isInherited bool) (*session,
 		id: record.ID, fore: parameters.Fore, isInherited: isInherited,
 		backChannel: newBackChannel(record.ID, parameters), slots: map[uint32]*slot{},
 	}
-	loaded.lifetime, loaded.cancel = context.WithCancelCause(t.coordinator.Context())
+	loaded.lifetime, loaded.cancel = context.WithCancelCause(coordinator.WithSender(t.coordinator.Context(), record.ID.Client()))
 	t.sessionsByID[record.ID] = loaded
 	return loaded, nil
 }
