@@ -88,6 +88,8 @@ func (s *State) MapOverwrites(command PrepareWrite, parts ...base.FileRange) ([]
 type FinishWrite struct {
 	File    base.FileID
 	MinSize uint64
+	// PageSize is set for the WRITE of a stock client.
+	PageSize uint64 `since:"4"`
 }
 
 func (c FinishWrite) apply(s *State) (WriteResult, error) {
@@ -99,6 +101,7 @@ func (c FinishWrite) apply(s *State) (WriteResult, error) {
 		return WriteResult{}, err
 	}
 	result := WriteResult{Size: max(file.Size, c.MinSize), SizeChanged: c.MinSize > file.Size}
+	s.trackAppends(file, c)
 	file.Size = result.Size
 	s.storeModified(&file)
 	return result, checkFileSize(c.MinSize)

@@ -31,6 +31,10 @@ type Open struct {
 	// IsBuffered is set by OpenFile.IsBuffered. IsMediated follows once the client also locks the file.
 	IsBuffered bool `since:"3"`
 	IsMediated bool `since:"3"`
+	// IsDirect means that an open with IsBuffered also stands for a descriptor with O_DIRECT.
+	IsDirect bool `since:"4"`
+	// Appends is set once the client's own WRITE has grown the file during this open.
+	Appends *Appends `since:"4"`
 }
 
 // ListOpens returns the opens of a file, oldest first.
@@ -108,6 +112,7 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 			return result, err
 		}
 	}
+	open.IsDirect = open.IsDirect || s.mixesCacheModes(open, c)
 	open.IsBuffered = open.IsBuffered || c.IsBuffered
 	result.StateID = s.advanceOpen(open)
 	return result, cmp.Or(checkOwnerLength(c.Owner), s.mediateBufferedWrites(c.Client, open.File))

@@ -71,7 +71,7 @@ func (s *State) checkDirectPages(c GetLayout, file File) error {
 func (s *State) getDirectBounds(c GetLayout, file File) base.FileRange {
 	bounds := base.FileRange{End: base.FileOffset(s.getMinCachedSize(c.Client, file))}
 	if c.Mode == base.IOModeReadWrite {
-		bounds = bounds.Intersect(s.findLockedBounds(c.Client, c.File, c.Required))
+		bounds = bounds.Intersect(s.findLockedBounds(c.Client, c.File, c.Required)).Intersect(s.findUnpaddedBounds(c))
 	}
 	return alignInward(bounds, c.PageSize)
 }

@@ -40,8 +40,8 @@ func (s *State) clearOutdatedSize(client base.ClientID, file base.FileID) {
 		return
 	}
 	for _, open := range s.opens.Values(file) {
-		if open.Client == client && open.OutdatedSize != nil {
-			open.OutdatedSize = nil
+		if open.Client == client && (open.OutdatedSize != nil || open.Appends != nil) {
+			open.OutdatedSize, open.Appends = nil, nil
 			s.opens.Set(file, open.StateID.Number, open)
 		}
 	}

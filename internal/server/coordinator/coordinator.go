@@ -66,6 +66,8 @@ type Requester struct {
 	Origin *Origin
 	// HasNoOpen is copied to metadata.SetAttributes.
 	HasNoOpen bool
+	// PageSize is copied to metadata.FinishWrite.
+	PageSize uint64
 }
 
 // Coordinator serves one term of leadership. Its methods are safe for concurrent use.

@@ -191,7 +191,7 @@ func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
 		return uint64(end) > file.Size || client.Stock || state.HasSeenStockClient() || c.Units.HasStockHosts(), err
 	})
 	if err == nil && needsEntry {
-		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end)})
+		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end), PageSize: a.PageSize})
 	}
 	return err
 }

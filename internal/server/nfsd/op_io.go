@@ -128,6 +128,9 @@ func (c *compound) writeFile() error {
 	if err != nil {
 		return err
 	}
+	if c.client.Stock && c.coordinator.GetClusterVersion() >= base.ClusterVersion4 {
+		requester.PageSize = c.getPageSize(metadata.GetLayout{Mode: base.IOModeRead})
+	}
 	if err := c.coordinator.WriteFile(c.session.lifetime, requester, c.current.file, segments); err != nil {
 		return err
 	}

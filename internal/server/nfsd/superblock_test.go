@@ -11,8 +11,16 @@ import (
 
 // openInSuperblock opens "file" with the open-owner that Linux sends for the superblock with deviceNumber.
 func (c *testClient) openInSuperblock(deviceNumber byte) nfsv4.Stateid4 {
+	return c.runOpen(newLinuxOpen(deviceNumber))
+}
+
+func newLinuxOpen(deviceNumber byte) *nfsv4.NfsArgop4_OP_OPEN {
 	request := newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}).(*nfsv4.NfsArgop4_OP_OPEN)
 	request.Opopen.Owner.Owner = append([]byte("open id:"), 0, 0, 0, deviceNumber)
+	return request
+}
+
+func (c *testClient) runOpen(request *nfsv4.NfsArgop4_OP_OPEN) nfsv4.Stateid4 {
 	return getLastResult[*nfsv4.NfsResop4_OP_OPEN](c.run(request)).Opopen.(*nfsv4.Open4res_NFS4_OK).Resok4.Stateid
 }
 
@@ -49,4 +57,25 @@ func TestTruncationByPathOutdatesTheSizeOfEveryOpen(t *testing.T) {
 	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
 	c.run(file, &nfsv4.NfsArgop4_OP_SETATTR{Opsetattr: nfsv4.Setattr4args{Stateid: open, ObjAttributes: newAttribute(nfsv4.FATTR4_SIZE, 0, 3*base.BlockSize)}})
 	c.run(file, newLayoutGet(open, nil))
+}
+
+func TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd(t *testing.T) {
+	for name, writes := range map[string][][2]int{
+		"InOrder":   {{0, 512}, {512, 3 * base.BlockSize}},
+		"Reordered": {{512, 3 * base.BlockSize}, {0, 512}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, address := startCluster(t)
+			c, file := mount(t, address), newLookup("file")
+			c.openInSuperblock(1)
+			request := newLinuxOpen(1)
+			request.Opopen.ShareAccess |= nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG
+			open := c.runOpen(request)
+			for _, write := range writes {
+				c.run(file, newWrite(open, uint64(write[0]), strings.Repeat("a", write[1]-write[0])))
+			}
+			c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+			c.run(file, newLayoutGet(open, func(arguments *nfsv4.Layoutget4args) { arguments.LogaOffset = base.BlockSize }))
+		})
+	}
 }

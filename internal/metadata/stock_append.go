@@ -1,0 +1,68 @@
+package metadata
+
+import "github.com/fencefs/fencefs/internal/base"
+
+// With O_DIRECT, Linux raises its cached size only when a WRITE completes, and replies can arrive in any order. Until then
+// it pads a write that ends at that size with the memory after its buffer. So a client gets no write layout of a page in which
+// its cached size may end, until it closes or truncates the file (safety rule 14). A buffered write raises the size at once.
+
+// Appends bounds the sizes that a stock client may have cached while its own WRITEs grow a file.
+type Appends struct {
+	MinSize uint64
+	// LastBytes contains the last byte of each such size that ends inside a page.
+	LastBytes base.FileRange
+}
+
+func (a *Appends) addSize(size, pageSize uint64) {
+	if size < a.MinSize || size%pageSize == 0 {
+		return
+	}
+	lastByte := base.NewRange(base.FileOffset(size-1), 1)
+	if a.LastBytes.IsEmpty() {
+		a.LastBytes = lastByte
+	}
+	a.LastBytes = a.LastBytes.Join(lastByte)
+}
+
+// trackAppends updates Open.Appends before write changes the size of file.
+func (s *State) trackAppends(file File, write FinishWrite) {
+	if write.PageSize == 0 {
+		return
+	}
+	for _, open := range s.opens.Values(file.ID) {
+		writesDirectly := open.Access&ShareWrite != 0 && IsLinuxOwner(open.Owner) && (open.IsDirect || !open.IsBuffered)
+		if open.Client != s.requestingClient || !writesDirectly || open.Appends == nil && write.MinSize <= file.Size {
+			continue
+		}
+		appends := Appends{MinSize: file.Size}
+		if open.Appends != nil {
+			appends = Appends{min(file.Size, open.Appends.MinSize), open.Appends.LastBytes}
+		}
+		appends.addSize(file.Size, write.PageSize)
+		appends.addSize(write.MinSize, write.PageSize)
+		open.Appends = &appends
+		s.opens.Set(file.ID, open.StateID.Number, open)
+	}
+}
+
+// findUnpaddedBounds returns the range around the start of c.Required in which no cached size of the client ends inside a page.
+func (s *State) findUnpaddedBounds(c GetLayout) base.FileRange {
+	bounds := base.WholeFile()
+	for _, open := range s.opens.Scan(c.File) {
+		switch {
+		case open.Client != c.Client || open.Appends == nil:
+		case c.Required.Start < open.Appends.LastBytes.Start:
+			bounds.End = min(bounds.End, open.Appends.LastBytes.Start)
+		default:
+			bounds.Start = max(bounds.Start, open.Appends.LastBytes.End)
+		}
+	}
+	return bounds
+}
+
+// mixesCacheModes reports whether c opens a file for writing with O_DIRECT and its owner already has without, or the reverse.
+func (s *State) mixesCacheModes(open Open, c OpenFile) bool {
+	earlier, _ := s.opens.Get(open.File, open.StateID.Number)
+	hasWritten := earlier.IsBuffered || earlier.Access&ShareWrite != 0
+	return hasWritten && c.Access&ShareWrite != 0 && earlier.IsBuffered != c.IsBuffered && s.GetClusterVersion() >= base.ClusterVersion4
+}
