@@ -62,6 +62,9 @@ func (u *unit) getDiskWarning(space store.Statistics) string {
 
 func (u *unit) getStatus() control.Status {
 	space := u.store.Statistics()
+	if space.AvailableBytes >= minAvailableBytes {
+		u.hasRefusedWrite.Store(false)
+	}
 	status := control.Status{
 		ProcessID:        u.processID,
 		SupportedVersion: base.NewestClusterVersion,
@@ -69,6 +72,7 @@ func (u *unit) getStatus() control.Status {
 		SizeBytes:        u.store.Size(),
 		AllocatedBytes:   space.UsedBytes,
 		DiskWarning:      u.getDiskWarning(space),
+		IsRefusingWrites: space.AvailableBytes < minAvailableBytes && u.hasRefusedWrite.Load(),
 		Mirror:           u.volume.GetStatus(),
 		IsDiskHung:       u.watchdog.IsHung(),
 		Counters:         u.statistics.getCounters(),

@@ -151,6 +151,7 @@ func (u *unit) convertStoreError(err error, mediumError scsi.Sense) error {
 	u.statistics[mediumErrorCount].Add(1)
 	u.errorLog.Do(func() { u.node.Logger.Error("medium access failed", "error", err) })
 	if errors.Is(err, store.ErrNoSpace) {
+		u.hasRefusedWrite.Store(true)
 		return scsi.SenseSpaceAllocationFailed.Err()
 	}
 	return mediumError.Err()

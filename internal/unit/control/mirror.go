@@ -95,7 +95,10 @@ func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status)
 	if primary.Mirror.Epoch != set.Epoch {
 		return set
 	}
-	if canPromote && (primary.Mirror.State == MirrorUnassigned || primary.IsDiskHung) &&
+	// A full secondary ends its stream, so either replica leaves the in-sync set rather than refuse a write.
+	isOnlyPrimaryFull := canPromote && primary.IsRefusingWrites && primary.Mirror.State == MirrorSynchronized &&
+		secondary.DiskWarning == "" && secondary.SupportedVersion >= base.ClusterVersion3
+	if canPromote && (primary.Mirror.State == MirrorUnassigned || primary.IsDiskHung || isOnlyPrimaryFull) &&
 		(secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
 		return promoted
 	}

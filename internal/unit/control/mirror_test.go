@@ -17,6 +17,10 @@ func TestPlanReplicaSet(t *testing.T) {
 	}
 	secondary := newStatus(MirrorSecondary, func(s *Status) { s.Mirror.IsProvenCurrent = true })
 	hangDisk := func(s *Status) { s.IsDiskHung, s.Mirror.IsProvenCurrent = true, true }
+	fullPrimary := newStatus(MirrorSynchronized, func(s *Status) { s.IsRefusingWrites = true })
+	newSecondary := func(diskWarning string) *Status {
+		return newStatus(MirrorSecondary, func(s *Status) { s.DiskWarning, s.SupportedVersion = diskWarning, base.ClusterVersion3 })
+	}
 	alone, inSync := base.ReplicaSet{Epoch: 5}, base.ReplicaSet{Epoch: 5, InSyncSecondaries: 1}
 	degraded, promoted := base.ReplicaSet{Epoch: 6}, base.ReplicaSet{Epoch: 6, PrimaryIndex: 1}
 
@@ -39,6 +43,8 @@ func TestPlanReplicaSet(t *testing.T) {
 		"RestartedPrimaryBehind": {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter-- }), secondary, promoted},
 		"RestartedPrimaryAhead":  {inSync, newStatus(MirrorUnassigned, func(s *Status) { s.Mirror.LocalFlushCounter++ }), newStatus(MirrorSecondary, nil), degraded},
 		"RebootedSecondaryWaits": {inSync, nil, newStatus(MirrorSecondary, nil), inSync},
+		"FullPrimary":            {inSync, fullPrimary, newSecondary(""), promoted},
+		"BothFull":               {inSync, fullPrimary, newSecondary("full"), inSync},
 		"HungPrimary":            {inSync, newStatus(MirrorSynchronized, hangDisk), secondary, promoted},
 		"HungBlockedPrimary":     {inSync, newStatus(MirrorBlocked, hangDisk), nil, inSync},
 		"HungSecondary":          {inSync, nil, newStatus(MirrorSecondary, hangDisk), inSync},
