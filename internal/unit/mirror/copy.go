@@ -21,7 +21,7 @@ type chunkContent struct {
 
 func (v *Volume) readChunk(extent base.DeviceRange, buffer []byte) (chunkContent, error) {
 	content := chunkContent{extent, buffer, v.issuedCounter.Load()}
-	return content, v.Read(buffer, extent.Start)
+	return content, v.readWithRepair(buffer, extent.Start, v.repairBlock)
 }
 
 // synchronizeChunk is copyChunkIfDifferent for a chunk that has yet to be read, and may have corrupt blocks.

@@ -320,3 +320,17 @@ func TestCoveringRangesOfABlockSetAreBounded(t *testing.T) {
 		t.Errorf("ranges %v do not cover the set, or exceed %d", ranges, maxCount)
 	}
 }
+
+func TestReadOfACorruptBlockWaitsForTheNextStream(t *testing.T) {
+	block := newBlockRange(0, 1)
+	primary, secondary := startSynchronizedPair(t, block)
+	secondary.volume.Resign()
+	testcluster.WaitUntil(t, "the primary is blocked", func() bool { return primary.volume.GetStatus().State == control.MirrorBlocked })
+	require.NoError(t, primary.InvalidateBlock(block.Start, store.UnknownChecksum))
+	result := make(chan error, 1)
+	go func() { result <- primary.volume.Read(make([]byte, base.BlockSize), block.Start) }()
+	testcluster.WaitUntil(t, "the read finds the block", func() bool { return primary.volume.Statistics.CorruptBlockCount.Load() > 0 })
+	startEpoch(2, primary, secondary)
+	require.NoError(t, <-result)
+	primary.requireValue(block, 1)
+}

@@ -31,11 +31,12 @@ var errEpochSuperseded = errors.New("mirror epoch superseded")
 // primary is the role of the primary in one epoch. Its state goes from MirrorAlone to
 // MirrorSynchronized to MirrorBlocked. It may skip the second, and never goes back.
 type primary struct {
-	volume     *Volume
-	assignment control.MirrorAssignment
-	state      atomic.Pointer[control.MirrorState]
-	cancel     context.CancelCauseFunc
-	workers    sync.WaitGroup
+	volume        *Volume
+	assignment    control.MirrorAssignment
+	state         atomic.Pointer[control.MirrorState]
+	streamEndTime atomic.Pointer[time.Time] // Or that of the epoch's start.
+	cancel        context.CancelCauseFunc
+	workers       sync.WaitGroup
 }
 
 func (p *primary) getState() control.MirrorState { return *p.state.Load() }
@@ -53,6 +54,7 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &primary{volume: v, assignment: assignment, cancel: cancel}
 	p.setState(control.MirrorAlone)
+	p.streamEndTime.Store(new(time.Now()))
 	v.replaceRole(p, errEpochSuperseded)
 	if v.requiredLink.Swap(nil) != nil {
 		v.changes.Load().trackChangedBlocks(v.getBounds())
@@ -122,6 +124,9 @@ func (p *primary) runStream(ctx context.Context) error {
 	defer func() {
 		closeSocket()
 		<-link.ended
+		if v.link.Load() != nil {
+			p.streamEndTime.Store(new(time.Now()))
+		}
 		v.link.Store(nil)
 	}()
 

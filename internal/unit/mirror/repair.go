@@ -4,12 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
+// maxStreamDelay is how long after the loss of a stream, or the start of an epoch, a repair waits for the next.
+const maxStreamDelay = 3 * time.Second
+
 var (
+	errNoStream     = errors.New("no mirror to repair it from")
 	errNoIntactCopy = errors.New("the mirror has no intact copy of its last version")
 	errUnprovenCopy = fmt.Errorf("%w, and may have another version", errNoIntactCopy)
 )
@@ -17,14 +23,18 @@ var (
 // Read fills buffer from the local store, and repairs corrupt blocks from the
 // secondary. The data may be used once a later Confirm has passed.
 func (v *Volume) Read(buffer []byte, offset base.DeviceOffset) error {
+	return v.readWithRepair(buffer, offset, v.repairBlockForHost)
+}
+
+func (v *Volume) readWithRepair(buffer []byte, offset base.DeviceOffset, repair func(base.DeviceOffset) error) error {
 	read := func() error { return v.store.Read(buffer, offset) }
-	return v.repairAndRetry(read(), len(buffer)/base.BlockSize+2, read)
+	return v.repairAndRetry(read(), len(buffer)/base.BlockSize+2, repair, read)
 }
 
 // recoverChange handles the failure of change with err. Changing part of a block fails if that block is corrupt.
 func (v *Volume) recoverChange(change record, err error) error {
 	const maxPartialBlockCount = 2
-	err = v.repairAndRetry(err, maxPartialBlockCount, func() error { return v.attemptChange(change) })
+	err = v.repairAndRetry(err, maxPartialBlockCount, v.repairBlockForHost, func() error { return v.attemptChange(change) })
 	link := v.link.Load()
 	if err == nil || link == nil {
 		return err
@@ -44,14 +54,14 @@ func (v *Volume) recoverChange(change record, err error) error {
 }
 
 // repairAndRetry repairs the block that err names and calls retry, at most maxRepairCount times.
-func (v *Volume) repairAndRetry(err error, maxRepairCount int, retry func() error) error {
+func (v *Volume) repairAndRetry(err error, maxRepairCount int, repair func(base.DeviceOffset) error, retry func() error) error {
 	for range maxRepairCount {
 		corruption, ok := errors.AsType[*store.ChecksumError](err)
 		if !ok {
 			break
 		}
 		v.Statistics.CorruptBlockCount.Add(1)
-		if repairErr := v.repairBlock(corruption.Offset); repairErr != nil {
+		if repairErr := repair(corruption.Offset); repairErr != nil {
 			return errors.Join(err, repairErr)
 		}
 		err = retry()
@@ -59,11 +69,32 @@ func (v *Volume) repairAndRetry(err error, maxRepairCount int, retry func() erro
 	return err
 }
 
+// repairBlockForHost is repairBlock that outlasts a short break of the stream. A stream's own goroutines must not wait for the next.
+func (v *Volume) repairBlockForHost(offset base.DeviceOffset) error {
+	for {
+		err := v.repairBlock(offset)
+		if !errors.Is(err, errNoStream) && !errors.Is(err, errLinkLost) || !v.expectsStream() {
+			return err
+		}
+		time.Sleep(reconnectInterval)
+		if v.store.Read(make([]byte, base.BlockSize), offset) == nil { // It was overwritten or repaired meanwhile.
+			return nil
+		}
+	}
+}
+
+func (v *Volume) expectsStream() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	p, isPrimary := v.role.(*primary)
+	return isPrimary && p.assignment.Peer.Name != "" && (p.getState() == control.MirrorBlocked || time.Since(*p.streamEndTime.Load()) < maxStreamDelay || v.link.Load() != nil)
+}
+
 func (v *Volume) repairBlock(offset base.DeviceOffset) error {
 	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
 	link := v.link.Load()
 	if link == nil {
-		return errors.New("no mirror to repair it from")
+		return errNoStream
 	}
 	return v.restoreBlock(link, offset)
 }
