@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +34,7 @@ func newDaemonCommand(command *cobra.Command, settings config.File, run func() e
 func runDaemon[Settings any](command *cobra.Command, role pki.Role, common config.Node, settings Settings,
 	run func(context.Context, Settings, *daemon.Node) error,
 ) error {
+	signal.Ignore(syscall.SIGPIPE) // A node outlasts the reader of its log.
 	node, err := daemon.Open(common, role, command.ErrOrStderr())
 	if err != nil {
 		return err
