@@ -89,12 +89,15 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 	term := l.leader.Term()
 	driver := fence.NewDriver(term, l.id, l.newFenceDevice(session), fenceLog{l.leader, l})
 	driver.RunPreempts = l.runPreempts
-	prober := rate.Sometimes{Interval: pollInterval}
+	prober, keyChecker := rate.Sometimes{Interval: pollInterval}, rate.Sometimes{Interval: requestTimeout}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
 		var task fence.Task
 		var found bool
 		if l.leader.View(func(state *metadata.State) { task, found = driver.Plan(state) }); !found {
 			prober.Do(func() { l.probePortal(ctx, session) })
+			keyChecker.Do(func() {
+				l.logFailure(ctx, "cannot remove the key of a deposed leader", l.removeDeposedKeys(ctx, session))
+			})
 			return
 		}
 		l.fenceRequestTime.CompareAndSwap(nil, new(time.Now()))

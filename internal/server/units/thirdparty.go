@@ -2,7 +2,10 @@ package units
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -45,4 +48,24 @@ func (d thirdPartyFenceDevice) PreemptAndAbort(ctx context.Context, victim base.
 		defer session.Close()
 	}
 	return d.fenceDevice.PreemptAndAbort(ctx, victim)
+}
+
+// removeDeposedKeys preempts the keys that a deposed leader has registered on a third-party unit
+// since the takeover. It never uses them. While there is a data session, this leader has no probeKey.
+func (l *link) removeDeposedKeys(ctx context.Context, session *initiator.Session) error {
+	if unit, _, _ := l.getUnit(l.id); !unit.ThirdParty || l.dataSession.Load() == nil {
+		return nil
+	}
+	l.fenceRequestTime.CompareAndSwap(nil, new(time.Now())) // The next probe clears it.
+	keys, err := session.ReadKeys(ctx)
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		if term, isLeader := key.LeaderTerm(); key != probeKey && (!isLeader || term >= l.leader.Term()) {
+			continue
+		}
+		if err := l.leader.ReadIndex(ctx); err != nil { // A probeKey could be the next leader's.
+			return err
+		}
+		err = errors.Join(err, session.PreemptAndAbort(ctx, base.LeaderKey(l.leader.Term()), key))
+	}
+	return err
 }
