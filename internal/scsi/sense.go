@@ -44,6 +44,7 @@ var (
 	SenseLogicalUnitReset                  = Sense{UnitAttention, 0x2903}
 	SenseReservationsPreempted             = Sense{UnitAttention, 0x2a03}
 	SenseReservationsReleased              = Sense{UnitAttention, 0x2a04}
+	SenseReportedLUNsChanged               = Sense{UnitAttention, 0x3f0e}
 	SenseRegistrationsPreempted            = Sense{UnitAttention, 0x2a05}
 	SenseProtocolServiceCRCError           = Sense{AbortedCommand, 0x4705}
 )

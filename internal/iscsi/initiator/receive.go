@@ -168,6 +168,10 @@ func (r *receiver) handleResponse() error {
 	if scsi.IsDeferredError(senseData) || sense.IsReset() && r.hasWritten {
 		return fmt.Errorf("the target may have lost writes that returned GOOD: %v", sense)
 	}
+	// Its users verify the logical unit after each login.
+	if sense == scsi.SenseReportedLUNsChanged && r.hasWritten {
+		return fmt.Errorf("the LUN may lead to another logical unit now: %v", sense)
+	}
 	return r.completeTask(sense)
 }
 

@@ -168,7 +168,7 @@ func TestMalformedReplyNeverCompletesAReadAsGood(t *testing.T) {
 func TestPossibleLossOfCachedWritesEndsTheSession(t *testing.T) {
 	powerOn, deferredError := scsi.Sense{Key: scsi.UnitAttention, Code: 0x2901}.AppendFixed(nil), scsi.SenseWriteError.AppendFixed(nil)
 	deferredError[0] |= 1
-	for name, senseData := range map[string][]byte{"power on": powerOn, "deferred error": deferredError} {
+	for name, senseData := range map[string][]byte{"power on": powerOn, "deferred error": deferredError, "remapped LUN": scsi.SenseReportedLUNsChanged.AppendFixed(nil)} {
 		t.Run(name, func(t *testing.T) {
 			session, target := startSession(t, 0)
 			target.maxCmdSN = 9
