@@ -188,6 +188,7 @@ func (b *batch) countCompletionAndUnlock() {
 func (n *inode) retireOldestBatch() {
 	b := n.flushingBatches[0]
 	n.flushingBatches = slices.Delete(n.flushingBatches, 0, 1)
+	n.recordSavedWrites(b.end)
 	n.log.Release(b.end)
 	n.completeAll(&b.syncs, nil)
 	b.commands.Reset()

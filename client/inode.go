@@ -60,6 +60,7 @@ type inode struct {
 	epoch         *epoch
 	extents       extentio.Map
 	links         []link
+	rollback      rollbackDetector
 	holder        *File // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
 	layoutStateID nfsclient.StateID
 	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
@@ -183,6 +184,7 @@ func (n *inode) isUsable() bool {
 // step. The step is nil if the request waits for a completion instead.
 func (n *inode) startWaitingRequests() (step, *Request) {
 	defer n.flushUnacknowledgedMutations()
+	n.reportRollback()
 	n.closeDrainedFiles()
 	if n.mustRetryBlocked {
 		n.requeueBlockedRequests()

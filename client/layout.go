@@ -72,9 +72,9 @@ func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted 
 }
 
 func (n *inode) newLoginCall(unit base.UnitID) *call {
-	e, added := n.epoch, link{unit: unit}
+	e, added := n.epoch, link{}
 	run := func() (err error) {
-		added.session, err = e.getUnitSession(unit)
+		added, err = n.openLink(e, unit)
 		return err
 	}
 	return &call{run: run, apply: func() {

@@ -20,6 +20,8 @@ type link struct {
 	needsFlush bool
 	needsSend  bool
 	unsentSize int // Bytes that the enqueued commands transfer.
+
+	isThirdParty bool
 }
 
 func (n *inode) findLink(unit base.UnitID) *link {
@@ -41,15 +43,25 @@ func (n *inode) appendUnlinkedUnits(units []base.UnitID, fileRange base.FileRang
 	return units
 }
 
+// openLink returns a link whose unit has been checked for a rollback. It is called without the mutex.
+func (n *inode) openLink(e *epoch, unit base.UnitID) (link, error) {
+	session, err := e.getUnitSession(unit)
+	if err != nil {
+		return link{}, err
+	}
+	opened := link{unit: unit, session: session, isThirdParty: n.client.getUnit(unit).isThirdParty.Load()}
+	return opened, n.verifySavedWrites(e.lifetime, opened)
+}
+
 // linkUnits adds a link for each of units. It is called by a step.
 func (n *inode) linkUnits(units []base.UnitID) error {
 	for _, unit := range units {
-		session, err := n.epoch.getUnitSession(unit)
+		added, err := n.openLink(n.epoch, unit)
 		if err != nil {
 			return err
 		}
 		n.mutex.Lock()
-		n.links = append(n.links, link{unit: unit, session: session})
+		n.links = append(n.links, added)
 		n.mutex.Unlock()
 	}
 	return nil

@@ -51,6 +51,7 @@ var errWrongUnit = errors.New("the login reached another logical unit")
 type unit struct {
 	lastSession   atomic.Pointer[initiator.Session]
 	isUnreachable atomic.Bool
+	isThirdParty  atomic.Bool
 }
 
 // getFlushReceipt returns the latest flush receipt, which proves a later rollback (safety rule 13).
@@ -229,6 +230,7 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 	leaderReceipt := base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}
 	if len(x.parameters.ChapSecret) == 0 { // Only the cluster's own units have a secret for each host.
 		ctx = pathmtu.WithoutProbe(ctx)
+		x.unit.isThirdParty.Store(true)
 	}
 	session, err := initiator.Login(ctx, initiator.Config{
 		InitiatorName:  x.parameters.InitiatorName,

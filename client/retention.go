@@ -120,6 +120,7 @@ func (n *inode) setWriters(writers []*File) error {
 // appendRecord appends a record of file, which is a writer.
 func (n *inode) appendRecord(file *File, record retention.Record) error {
 	record.Writer = uint16(slices.Index(n.writers, file) + 1)
+	n.rollback.forgetRange(record.Range)
 	return n.log.Append(record)
 }
 

@@ -177,6 +177,7 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 // handleTick sends the records that were already held at the previous tick, shrinks an idle log, and frees deferred discards.
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
+	n.startVerifyingSavedWrites()
 	if n.isLogMediated {
 		n.saveIfDue(now)
 	} else if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {

@@ -1,4 +1,4 @@
-# A third-party unit's rollback between two stamps goes unnoticed (open)
+# A third-party unit's rollback between two stamps went unnoticed
 
 A model tester of the fixes found it. The target returned on a copy taken after the latest stamp, and a guest read old data in place of a flushed
 write.
@@ -6,8 +6,14 @@ write.
 **Cause.** Only the leader advances [the stamp](bug-third-party-old-disk-serves-stale-data.md), once a second. A host's flush leaves no witness on a
 target that has no flush counter.
 
-**Tried.** The stamp narrowed the window from any age to a second, or to a server outage.
+**Fix.** For each file, a host keeps the checksums of its 64 latest saved writes on such a unit, at most 8 per flush. It drops one before anything may
+change its range. It reads them back before the file uses a new session, and in the background if the file is idle. A mismatch fails the file's handles for good.
 
-**Left to try.** After a new login, a host compares a checksum of its last flushed block.
+**Test.** `TestHostDetectsTheRollbackOfAThirdPartyUnit`, which also has files that were zeroed, truncated and recalled, and must not fail.
 
-**Test.** The script `third_party_rollback_between_stamps`, as an expected failure.
+**Cost.** Up to 8 checksums per flush, and 64 reads per file after a login.
+
+**Rejected.** Waiting for the newer disk: by then the leader has stamped the old one, and other hosts may have written to it.
+
+**Remaining.** A host that has died, closed the file or lost its layout knows nothing, and a later open reads the reverted data (the script's `--dead-host`).
+Closing that would make every flush wait for a server, against the promise that overwrites continue without one.

@@ -3,6 +3,7 @@
 
 Steps: copy the target's disk; a guest overwrites a block and flushes; the target restarts on the copy before the next stamp; the guest reads.
 Expected: the read waits or fails. --outage pauses the servers meanwhile, which widens the interval to 10 s. --control restarts on the current disk.
+--dead-host kills that host, and reads on another.
 """
 import signal
 import subprocess
@@ -52,9 +53,13 @@ def reproduce_fault(is_control):
         guest.flush()
         time.sleep(10 if paused_servers else 0)
         cluster.stop_node("target")
+        if "--dead-host" in sys.argv:
+            cluster.stop_node("host0")
         start_target(cluster, "current" if is_control else "old")
         for name in paused_servers:
             cluster.signal_node(name, signal.SIGCONT)
+        if "--dead-host" in sys.argv:
+            guest = cluster.connect_export("host1", "vm", 40)
         result, data = read_with_timeout(guest, len(expected_data), 0, 15)
         print("read after the restart:", describe_read(result, data, expected_data))
         return result == "ok" and data != expected_data

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/retention"
+	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/wait"
+)
+
+// A third-party unit issues no flush receipts, and the leader's stamp dates its disk only to the
+// second, or to the start of a server outage. So an inode keeps the checksums of its latest saved
+// writes there, and reads them back before it uses a new session (safety rule 13).
+
+const (
+	maxSavedWriteCount = 64
+	// maxSavedWritesPerBatch bounds the checksums that one flush computes.
+	maxSavedWritesPerBatch = 8
+)
+
+// savedWrite is a durable record. It is dropped before anything may change its range: a later
+// record, a change in the server, or the loss of the layout.
+type savedWrite struct {
+	extent   base.Extent
+	checksum uint32
+	// session is the latest on which the unit is known to have had it.
+	session *initiator.Session
+}
+
+// rollbackDetector is the part of an inode that this file maintains.
+type rollbackDetector struct {
+	writes      []savedWrite // Oldest first.
+	isVerifying bool         // In the background.
+	lossError   error        // Not passed to the Files yet.
+}
+
+func (d *rollbackDetector) forgetRange(fileRange base.FileRange) {
+	d.writes = slices.DeleteFunc(d.writes, func(saved savedWrite) bool { return saved.extent.Range.Overlaps(fileRange) })
+}
+
+// recordSavedWrites precedes the release of the durable records before end.
+func (n *inode) recordSavedWrites(end retention.Sequence) {
+	if !slices.ContainsFunc(n.links, func(l link) bool { return l.isThirdParty }) {
+		return
+	}
+	for sequence := max(n.log.Start(), end-min(end, maxSavedWritesPerBatch)); sequence < end; sequence++ {
+		record := n.log.Get(sequence)
+		if _, isOverwritten := n.log.FindOverlap(record.Range, sequence+1, n.log.End()); isOverwritten || record.Data == nil {
+			continue
+		}
+		for extent := range n.extents.Clip(record.Range) {
+			if l := n.findLink(extent.Unit); l != nil && l.isThirdParty && extent.Range == record.Range && extentio.HasData(extent) {
+				n.rollback.writes = append(n.rollback.writes, savedWrite{extent, crc32.ChecksumIEEE(record.Data), l.session})
+			}
+		}
+	}
+	n.rollback.writes = slices.Delete(n.rollback.writes, 0, max(len(n.rollback.writes)-maxSavedWriteCount, 0))
+}
+
+// verifySavedWrites reads back the writes that earlier sessions to the unit of l have saved. It is called without the mutex.
+func (n *inode) verifySavedWrites(ctx context.Context, l link) error {
+	n.mutex.Lock()
+	unverified := slices.DeleteFunc(slices.Clone(n.rollback.writes), func(saved savedWrite) bool { return saved.extent.Unit != l.unit || saved.session == l.session })
+	n.mutex.Unlock()
+	sessions := extentio.Sessions(func(context.Context, base.UnitID) (*initiator.Session, error) { return l.session, nil })
+	for _, saved := range unverified {
+		data := make([]byte, saved.extent.Range.Length())
+		err := sessions.Read(ctx, extentio.Map{saved.extent}, saved.extent.Range.Start, data)
+		if err != nil && !scsi.IsRejection(err) {
+			return fmt.Errorf("%w: verify unit %d: %w", errTransient, l.unit, err)
+		}
+		n.mutex.Lock()
+		switch index := slices.Index(n.rollback.writes, saved); {
+		case index < 0: // Its range may have changed during the read.
+		case err == nil && crc32.ChecksumIEEE(data) != saved.checksum:
+			n.rollback.writes = nil
+			n.rollback.lossError = fmt.Errorf("%w: unit %d has returned without the saved write at offset %d, so its disk is old", ErrDataLost, l.unit, saved.extent.Range.Start)
+		default:
+			n.rollback.writes[index].session = l.session
+		}
+		n.mutex.Unlock()
+	}
+	return nil
+}
+
+// startVerifyingSavedWrites lets an idle file learn of a rollback before a sync or a close that needs no session.
+func (n *inode) startVerifyingSavedWrites() {
+	index := slices.IndexFunc(n.rollback.writes, func(saved savedWrite) bool { return saved.session.Err() != nil })
+	if index < 0 || n.rollback.isVerifying || n.epoch.lifetime.Err() != nil {
+		return
+	}
+	n.rollback.isVerifying = true
+	go func(e *epoch, unit base.UnitID) {
+		if _, err := n.openLink(e, unit); err != nil {
+			wait.Sleep(e.lifetime, reachabilityProbeInterval)
+		}
+		n.mutex.Lock()
+		n.rollback.isVerifying = false
+		n.advanceAndUnlock()
+	}(n.epoch, n.rollback.writes[index].extent.Unit)
+}
+
+// reportRollback permanently fails the open Files after a mismatch. Their retained writes are still saved.
+func (n *inode) reportRollback() {
+	cause := n.rollback.lossError
+	if cause == nil {
+		return
+	}
+	n.rollback.lossError = nil
+	for _, file := range n.files {
+		var markerError error
+		if file.lossError = cause; !file.isReadOnly && !file.isClosed {
+			markerError = file.createLossMarker()
+		}
+		n.client.config.Logger.Error("saved writes are lost", "file", file.name, "cause", cause, "marker_error", markerError)
+	}
+}
