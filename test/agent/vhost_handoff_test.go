@@ -288,7 +288,7 @@ func TestRefusedVhostUserDestinationTakesNoOtherDisk(t *testing.T) {
 	refused.execute("cont", nil)
 	refused.serial.requireError(t)
 	for range 2 {
-		refused.executeMonitorCommand(`qemu-io disk "write 1M 4k"`)
+		refused.executeMonitorCommand(`qemu-io -d /machine/peripheral-anon/device[0]/virtio-backend "write 1M 4k"`)
 		source.serial.requireProgress(t)
 		s.restartAgent(1)
 	}
