@@ -74,6 +74,15 @@ func (n *inode) saveIfDue(now time.Time) {
 
 // saveMediatedLog is the step that makes the records durable. It leaves the loss of the file to a recovery.
 func (n *inode) saveMediatedLog(request *Request) (err error) {
+	if n.mustRegrant && request == nil && n.hasRecall() { // The server would delay the regrant until the layout is returned.
+		return n.resolveRejection(nil)
+	}
+	if n.mustRegrant {
+		if err = n.retryRegrant(); errors.Is(err, ErrWriteRejected) {
+			return n.resolveRejection(request)
+		}
+		return err
+	}
 	file := n.writers[0]
 	if file.isImage() && n.holder != file && file.hasUserEnded() { // A WRITE would take the image from a live candidate.
 		err = n.retakeImage(file)

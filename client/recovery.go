@@ -224,16 +224,46 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	if file.isImage() {
 		return n.retakeImage(file)
 	}
+	if err := n.regrantRuns(file); err != nil {
+		return err
+	}
+	return n.regrantRecords(file)
+}
+
+// errRegrantRejected keeps records like rejected ones. A grant past the size first zeroes what lies there, which a unit can reject.
+var errRegrantRejected = fmt.Errorf("%w: their range cannot be granted again", ErrWriteRejected)
+
+// regrantRuns asks for each run of adjacent records, and skips those that another writer has touched.
+func (n *inode) regrantRuns(file *File) error {
 	var ranges extentio.Map
 	for record := range n.log.All() {
 		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
 	}
 	for _, extent := range ranges {
-		if err := n.regrantBlocks(file, extent.Range); err != nil && !errors.Is(err, companion.ERR_RANGE_LOST) {
+		switch err := n.regrantBlocks(file, extent.Range); {
+		case errors.Is(err, companion.ERR_NO_SPACE):
+			return fmt.Errorf("%w: %w", errRegrantRejected, ErrNoSpace)
+		case errors.Is(err, companion.ERR_INVALID):
+			return errRegrantRejected
+		case err != nil && !errors.Is(err, companion.ERR_RANGE_LOST):
 			return err
 		}
 	}
-	return n.regrantRecords(file)
+	return nil
+}
+
+// retryRegrant replaces any use of the records after errRegrantRejected, since another
+// host may have overwritten them. Unless it fails, a recovery follows, which decides that.
+func (n *inode) retryRegrant() error {
+	err := n.regrantRuns(n.writers[0])
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if errors.Is(err, errRegrantRejected) {
+		n.recordRejection(err)
+	} else if !isTransient(err) {
+		n.mustRecover, err = true, nil
+	}
+	return err
 }
 
 // regrantRecords asks for each record of the runs that another writer has touched, and drops those that are refused.

@@ -63,7 +63,7 @@ func (n *inode) keepRejectedRecords(cause error) {
 	defer n.mutex.Unlock()
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
-	n.mustRecover, n.mustRegrant = false, false
+	n.mustRecover, n.mustRegrant = false, errors.Is(cause, errRegrantRejected)
 	n.extendSizeToRecords() // After a restart, nothing else knows how far they extend the file.
 	n.recordRejection(cause)
 }
@@ -167,7 +167,7 @@ func (n *inode) mutateImmediately(request *Request) error {
 		return errors.Join(n.rejection, err)
 	}
 	if n.log.IsEmpty() {
-		n.rejection, n.isLogMediated = nil, false
+		n.rejection, n.isLogMediated, n.mustRegrant = nil, false, false
 	}
 	return nil
 }
@@ -206,6 +206,8 @@ func (n *inode) ignoresRejectedRecords(file *File) bool {
 func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 	if requested := request.remaining; request.Operation == operationListRegions {
 		request.regions = []Region{{Offset: int64(requested.Start), Length: int64(requested.Length())}}
+	} else if n.mustRegrant && n.overlapsLog(requested) {
+		return n.retryRegrant()
 	} else if err := n.overlayRecords(request); err != nil {
 		return err
 	}

@@ -230,3 +230,26 @@ func requireAllocatedBytes(t *testing.T, cluster *testcluster.Cluster, name stri
 		return testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name}).AllocatedBytes == expected
 	})
 }
+
+func TestRejectedRegrantFailsOnlySyncsAndOverwritesNobody(t *testing.T) {
+	cluster := startOneUnit(t)
+	host, other := startHost(t, cluster, client.Config{HoldTimeout: time.Hour}), startHost(t, cluster, client.Config{})
+	kept, overwritten := host.openFile(host.createFile(client.CreateOptions{Shared: true})), host.openFile(host.createFile(client.CreateOptions{Shared: true}))
+	for _, file := range []testFile{kept, overwritten} {
+		file.save(0, firstData[:1000])
+		file.write(blockSize, secondData)
+	}
+	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
+	host.fence()
+	for _, file := range []testFile{kept, overwritten} {
+		require.ErrorIs(t, file.Sync(newContext(t)), client.ErrNoSpace)
+	}
+	kept.requireData(0, firstData[:1000])
+	setUnitFaults(t, cluster, control.Faults{})
+	successor := other.openFile(overwritten.Name())
+	successor.save(blockSize, thirdData)
+	require.ErrorIs(t, overwritten.Sync(newContext(t)), client.ErrDataLost)
+	successor.requireData(blockSize, thirdData)
+	kept.sync()
+	other.openFile(kept.Name()).requireData(blockSize, secondData)
+}
