@@ -119,3 +119,21 @@ func TestCorruptManifestIsRebuilt(t *testing.T) {
 		}
 	})
 }
+
+func TestNeighboringEntriesAreCorrectedOnlyIfEachHasOneFlippedBit(t *testing.T) {
+	t.Parallel()
+	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+	contents, path := writeVersions(t, options), filepath.Join(options.Directory, indexFileName)
+	withStore(t, options, func(store Store) {
+		testcluster.FlipBit(t, path, 8*blockSize+64)
+		testcluster.FlipBit(t, path, 8*blockSize+2*64+40)
+		if count := requireIntactOrRepairable(t, store, contents, "two flipped entries"); count != 2 {
+			t.Errorf("%d blocks are corrupt, expected 2", count)
+		}
+		testcluster.FlipBit(t, path, 8*blockSize+3*64)
+		overwriteFile(t, options, indexFileName, make([]byte, tableEntrySize), blockSize+4*tableEntrySize)
+		if isMatch, err := store.MatchesChecksum(sliceBlock(contents, 3), 3*blockSize); isMatch || err != nil {
+			t.Errorf("beside a zeroed entry, a flipped one matches: %t, with error %v", isMatch, err)
+		}
+	})
+}

@@ -74,13 +74,17 @@ func (x *logIndex) isEntryIntact(number blockNumber) bool {
 }
 
 // listPossibleLocations returns an intact entry, or those that one flipped bit would have damaged in this way.
-// It returns none if a neighbor is damaged too, as after a lost write of their page.
-func (x *logIndex) listPossibleLocations(number blockNumber) (candidates []location) {
+// It returns none if a neighbor has other damage than that, as after a lost write of their page.
+func (x *logIndex) listPossibleLocations(number blockNumber) []location {
 	for neighbor := blockNumber(number.region()) * blocksPerRegion; neighbor.region() == number.region(); neighbor++ {
-		if neighbor != number && !x.isEntryIntact(neighbor) && !x.isEntryIntact(number) {
+		if !x.isEntryIntact(number) && !x.isEntryIntact(neighbor) && len(x.listCorrections(neighbor)) == 0 {
 			return nil
 		}
 	}
+	return x.listCorrections(number)
+}
+
+func (x *logIndex) listCorrections(number blockNumber) (candidates []location) {
 	stored, storedTag := x.locations.entries[number], x.tags[number]
 	if bits.OnesCount16(uint16(stored.computeTag()^storedTag)) <= 1 {
 		candidates = append(candidates, stored)
