@@ -17,6 +17,9 @@ but the server has none once the slot has been reused.
 After DELAY, the server bisects the lower numbers. OLD_STATEID means too low. It does so only after an answer within 400 ms: Linux holds a
 callback for 500 ms while a referring call is pending, so a faster answer proves that no grant is in transit.
 
+The first version also tried the server's current number. After a failover, the return that answers it would have looked voluntary, and released
+extents that Linux keeps. The server now advances its own number first in that case.
+
 ## Test
 
 `TestRecallReachesAClientThatDiscardedGrants` and `TestRecallDoesNotOvertakeAPendingGrant` in `internal/server/nfsd`. The original case passes on Linux 6.1 and 6.12.

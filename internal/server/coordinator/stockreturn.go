@@ -59,7 +59,7 @@ func (c *Coordinator) StartLayoutRecall(layout metadata.Layout) bool {
 	return true
 }
 
-// deferReturn advances the stateid of layout past the returned one. It also stops
+// deferReturn advances the stateid of layout, at least past the returned one. It also stops
 // the client's writes, which may be repeated through the server next (safety rule 6).
 func (c *Coordinator) deferReturn(request metadata.RequestID, command metadata.ReturnLayout, layout metadata.Layout) (result metadata.ReturnResult, err error) {
 	if command.StateID.Sequence > layout.StateID.Sequence+1 {
@@ -73,7 +73,7 @@ func (c *Coordinator) deferReturn(request metadata.RequestID, command metadata.R
 		err = c.Units.WithdrawRanges(layout.Key, extents)
 	}
 	result = metadata.ReturnResult{StateID: layout.StateID, IsPresent: true}
-	for err == nil && result.StateID.Sequence <= command.StateID.Sequence {
+	for err == nil && result.StateID.Sequence <= max(command.StateID.Sequence, layout.StateID.Sequence) {
 		result.StateID, err = Propose(c, request, metadata.RecallLayout{Client: command.Client, File: command.File})
 	}
 	return result, err

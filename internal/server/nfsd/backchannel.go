@@ -21,6 +21,13 @@ import (
 // callbackTimeout ends a callback on a silent connection, so that the next attempt can use another.
 const callbackTimeout = time.Second
 
+// referringCallWait is a lower bound of the 500 ms for which Linux holds a callback that refers to a pending request.
+const referringCallWait = 400 * time.Millisecond
+
+// errMayPrecedeReply accompanies the error status of a callback with referring calls that took referringCallWait.
+// After its wait, Linux runs the callback although a reply is still missing.
+var errMayPrecedeReply = errors.New("client may not have the reply to a referring call")
+
 var errNoBackChannel = fmt.Errorf("%w: client has no usable back channel", coordinator.ErrNotDelivered)
 
 // backChannel sends the callbacks of one session (RFC 8881 §2.10.3.1).
@@ -128,6 +135,7 @@ func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.Referring
 			CsaSessionid: b.sessionID, CsaSequenceid: taken.nextSequence, CsaSlotid: taken.index,
 			CsaHighestSlotid: uint32(cap(b.freeSlots) - 1), CsaReferringCallLists: referringCalls,
 		}}
+		startTime := time.Now()
 		status, resultCount, err := b.send(ctx, sequence, callback)
 		if err != nil {
 			taken.isInDoubt = true
@@ -137,10 +145,14 @@ func (b *backChannel) call(ctx context.Context, referringCalls []nfsv4.Referring
 			return errors.Join(coordinator.ErrNotDelivered, nfs.Error(status)) // A failed CB_SEQUENCE does not advance the slot.
 		}
 		taken.nextSequence++
-		if !taken.isInDoubt {
+		switch {
+		case taken.isInDoubt:
+			taken.isInDoubt = false
+		case status != nfsv4.NFS4_OK && len(referringCalls) > 0 && time.Since(startTime) >= referringCallWait:
+			return errors.Join(errMayPrecedeReply, nfs.Error(status))
+		default:
 			return nfs.CheckStatus(status)
 		}
-		taken.isInDoubt = false
 	}
 }
 

@@ -17,9 +17,6 @@ import (
 // returnPollInterval is how often a recall checks whether a stock client has returned its layout.
 const returnPollInterval = 2 * time.Millisecond
 
-// referringCallWait is a lower bound of the 500 ms for which Linux holds a callback that refers to a pending request.
-const referringCallWait = 400 * time.Millisecond
-
 // recallLayout delivers a recall, and repeats it to a stock client after each
 // return. coordinator.AcceptReturn gives the reason.
 func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) error {
@@ -30,10 +27,7 @@ func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) erro
 	waitContext, cancel := context.WithTimeout(ctx, callbackTimeout)
 	defer cancel()
 	for waitContext.Err() == nil {
-		// Linux accepts only the successor of the last sequence number that it saw. Logging
-		// the increment before the client has it would leave a gap after a failover.
-		recall.StateID.Sequence = layout.StateID.Sequence + 1
-		if err := t.sendStockRecall(ctx, recall); err != nil {
+		if err := t.sendStockRecall(ctx, recall, layout.StateID); err != nil {
 			return err
 		}
 		recalled := layout.StateID
@@ -49,28 +43,42 @@ func (t *term) recallLayout(ctx context.Context, recall coordinator.Recall) erro
 // Linux discards the LAYOUTGET reply of a killed process. It answers NFS4ERR_DELAY above the number that it
 // expects, and NFS4ERR_OLD_STATEID below it.
 //
-// A lower number must not overtake a reply that the client will still use. Such a reply is a
-// referring call, so only an answer within referringCallWait proves that none is left.
-func (t *term) sendStockRecall(ctx context.Context, recall coordinator.Recall) error {
-	low, high := uint32(1), recall.StateID.Sequence // The expected number is above low, and at most high.
+// An answer that may precede the reply with a grant neither releases the layout nor lowers the number.
+func (t *term) sendStockRecall(ctx context.Context, recall coordinator.Recall, current metadata.StateID) error {
+	// Linux accepts only the successor of the last sequence number that it saw.
+	recall.StateID.Sequence = current.Sequence + 1
+	// The candidates are above low, and at most high. They exclude the current number,
+	// because the next leader would take a return with it for a voluntary one.
+	low, high := uint32(0), current.Sequence-1
 	for {
-		startTime := time.Now()
 		err := t.sendRecall(ctx, recall)
 		switch {
-		case errors.Is(err, coordinator.ErrNotDelivered):
+		case errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)): // With errMayPrecedeReply. The client may have adopted the number.
+			return errors.Join(err, t.advanceLayoutStateID(recall, current))
+		case errors.Is(err, coordinator.ErrNotDelivered), errors.Is(err, errMayPrecedeReply):
 			return err
-		case errors.Is(err, nfs.Error(nfsv4.NFS4ERR_DELAY)) && time.Since(startTime) < referringCallWait:
-			high = max(recall.StateID.Sequence, 1) - 1
-		case errors.Is(err, nfs.Error(nfsv4.NFS4ERR_OLD_STATEID)):
-			low = recall.StateID.Sequence
+		case errors.Is(err, nfs.Error(nfsv4.NFS4ERR_DELAY)):
+			high = min(high, recall.StateID.Sequence-1)
+		case !errors.Is(err, nfs.Error(nfsv4.NFS4ERR_OLD_STATEID)):
+			return err
+		case recall.StateID.Sequence == current.Sequence-1: // The client expects the current number.
+			return errors.Join(err, t.advanceLayoutStateID(recall, current))
 		default:
-			return err
+			low = recall.StateID.Sequence
 		}
 		if low >= high {
 			return err
 		}
 		recall.StateID.Sequence = high - (high-low)/2
 	}
+}
+
+// advanceLayoutStateID logs the next sequence number of the recalled layout, if that still has the stateid current.
+func (t *term) advanceLayoutStateID(recall coordinator.Recall, current metadata.StateID) (err error) {
+	if t.findLayout(recall.Client, recall.File).StateID == current {
+		_, err = coordinator.Propose(t.coordinator, metadata.RequestID{}, metadata.RecallLayout{Client: recall.Client, File: recall.File})
+	}
+	return err
 }
 
 // findLayout returns the zero Layout if client holds none on file.
@@ -93,7 +101,7 @@ func (t *term) sendRecall(ctx context.Context, recall coordinator.Recall) error 
 		}
 	}
 	err := carrier.backChannel.call(ctx, referringCalls, newLayoutRecall(recall, t.getClientFilehandle(recall.Client, recall.File)))
-	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) {
+	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) && !errors.Is(err, errMayPrecedeReply) {
 		return coordinator.ErrNoMatchingLayout
 	}
 	return err

@@ -2,6 +2,7 @@ package nfsd
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,8 +32,14 @@ func TestRecallReachesAClientThatDiscardedGrants(t *testing.T) {
 				expected = getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4.LogrStateid.Seqid + 1
 			}
 		}
+		var highest atomic.Uint32 // One above the server's number.
 		holder.answerCallback.Store(new(func(callback nfsv4.CbCompound4args) nfsv4.Nfsstat4 {
-			switch sequence := getRecallSequence(callback); {
+			sequence := getRecallSequence(callback)
+			highest.Store(max(highest.Load(), sequence))
+			if sequence == highest.Load()-1 {
+				t.Errorf("a recall has the layout's current sequence number %d", sequence)
+			}
+			switch {
 			case sequence > expected:
 				return nfsv4.NFS4ERR_DELAY
 			case sequence < expected:
@@ -57,6 +64,28 @@ func TestRecallDoesNotOvertakeAPendingGrant(t *testing.T) {
 	outcome := writer.startWrite("new")
 	for range 3 {
 		expectEqual(t, "sequence number of the recall", getRecallSequence(<-holder.callbacks), grant.LogrStateid.Seqid+2)
+	}
+	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	holder.answerCallback.Store(nil)
+	require.NoError(t, <-outcome)
+}
+
+func TestAnswerThatMayPrecedeAGrantReleasesNothing(t *testing.T) {
+	_, address := startCluster(t)
+	holder, writer := mount(t, address), mount(t, address)
+	_, grant := holder.acquireLayout()
+	holder.answerCallback.Store(new(func(nfsv4.CbCompound4args) nfsv4.Nfsstat4 {
+		time.Sleep(500 * time.Millisecond) // Linux stops waiting for the referring call.
+		return nfsv4.NFS4ERR_NOMATCHING_LAYOUT
+	}))
+	outcome := writer.startWrite("new")
+	for sequence := uint32(0); sequence < grant.LogrStateid.Seqid+3; {
+		select {
+		case callback := <-holder.callbacks:
+			sequence = getRecallSequence(callback)
+		case err := <-outcome:
+			t.Fatalf("the conflicting write ended with error %v while the grant was in transit", err)
+		}
 	}
 	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
 	holder.answerCallback.Store(nil)
