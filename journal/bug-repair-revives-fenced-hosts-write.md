@@ -19,5 +19,5 @@ the primary, that holds for every block if the secondary has a later flush.
 
 **Rejected, and what remains.** Refusing every block of a restarted former primary would bring back the loss of intact copies. The flush counters of the
 replayed records cannot narrow the record, because a write can reach the log before a flush and the stream after it. So blocks of the last seconds
-before a crash give an error if their `index` sector is lost too. Two windows remain for a write that the primary loses in a crash while the
+before a crash give an error if their `index` sector is lost too (`crash_leaves_recent_blocks_unproven.py`). Two windows remain for a write that the primary loses in a crash while the
 secondary keeps it: during a resynchronization, and between the start of a flush and its record in the stream.

@@ -14,3 +14,5 @@ than a lost write of one.
 **Test.** `TestNeighboringEntriesAreCorrectedOnlyIfEachHasOneFlippedBit`.
 
 **Cost.** None.
+
+**What remains.** Ten more minutes gave no guest error. The primary logged one lost block just after a reset. It may have been written while the stream was down, but that is unconfirmed.

@@ -270,3 +270,20 @@ func TestRepairNeitherAddsNorRemovesAnUnflushedWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestScatteredChangesStayExactAcrossARestart(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	registerKey(t, u, 1).saveBlocks(0, 4, 1)
+	u.Processes[1].Stop()
+	u.Converge()
+	host := logIn(t, u, 1)
+	for index := range 5000 {
+		require.NoError(t, host.runCommand(newWrite(4*index, 1, 2)))
+	}
+	u.Processes[0].Stop()
+	zeroSector(t, u.Processes[0], "index", base.BlockSize)
+	u.Processes[0].Start()
+	u.Processes[1].Start()
+	u.Converge()
+	logIn(t, u, 1).requireBlocks(1, 3, 1)
+}

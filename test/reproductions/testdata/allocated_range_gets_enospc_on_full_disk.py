@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""P19, P67: a write to a range that was zeroed with NO_HOLE gets ENOSPC if the file system under its unit is full.
+"""A write to a range that was zeroed with NO_HOLE gets ENOSPC if the file system under its unit is full.
 
 Steps: a guest zeroes 64 MiB with NO_HOLE. Another program fills the unit's file system. The guest writes that range and flushes.
 Expected: no error. --control leaves the file system alone.

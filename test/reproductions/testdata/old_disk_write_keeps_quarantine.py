@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""P59: an old disk that saves a write before a host exposes it keeps the unit quarantined on its right disk.
+"""An old disk that saves a write before a host exposes it keeps the unit quarantined on its right disk.
 
 Steps: the servers are down, and a guest continues to overwrite and flush. The unit's disk is copied, and the guest saves one more write. The unit
 reboots on the copy and the servers return, while the guest's host is paused. A guest of another host saves a write on the copy. The first host
