@@ -2,6 +2,7 @@ package vhostuser
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -122,9 +123,10 @@ type testGuest struct {
 
 // testConnection is a running Session.
 type testConnection struct {
-	session *Session
-	send    func(protocol.Message) (protocol.Message, error)
-	result  chan error
+	session  *Session
+	frontend *net.UnixConn
+	send     func(protocol.Message) (protocol.Message, error)
+	result   chan error
 	// kill ends the session without waiting for its requests.
 	kill func()
 }
@@ -142,7 +144,7 @@ func connectSession(t testing.TB, backend Backend, options Options) *testConnect
 	serverEnd, err := protocol.NewConnection(descriptors[1])
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
-	c, ended := &testConnection{session: NewSession(serverEnd, backend, options), result: make(chan error, 1)}, make(chan struct{})
+	c, ended := &testConnection{session: NewSession(serverEnd, backend, options), frontend: frontend, result: make(chan error, 1)}, make(chan struct{})
 	go func() {
 		defer close(ended)
 		c.result <- c.session.Serve(ctx)

@@ -160,6 +160,7 @@ func (s *Session) close(ctx context.Context) {
 		s.backend.HandleStop(StopDisconnected, state)
 	}
 	if err != nil {
+		s.holdConnectionUntilDrained()
 		return // A read may still fill the guest's memory, so that stays mapped until the process exits.
 	}
 	for _, r := range s.rings {
@@ -173,6 +174,27 @@ func (s *Session) close(ctx context.Context) {
 	s.log.unmap()
 	s.inflight.unmap()
 	s.inflight = inflightBuffer{}
+}
+
+// holdConnectionUntilDrained keeps the front end from completing a reset, after which the guest reuses the buffers of active requests.
+func (s *Session) holdConnectionUntilDrained() {
+	duplicate, err := s.connection.File()
+	if err != nil {
+		s.backend.ReportFault(err)
+		return
+	}
+	var queues []*queue
+	for _, r := range s.rings {
+		if r.queue != nil {
+			queues = append(queues, r.queue)
+		}
+	}
+	go func() {
+		defer func() { _ = duplicate.Close() }()
+		for _, q := range queues {
+			<-q.drained
+		}
+	}()
 }
 
 func (s *Session) getRing(index uint32) (*ring, error) {
