@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -67,6 +68,11 @@ func (m *Manager) checkMovedReplica(ctx context.Context, configured metadata.Rep
 	status, err := m.inspectNewReplica(ctx, configured, unit.UnitSpec)
 	if err != nil {
 		return err
+	}
+	// The recorded id may be that of an empty start at the old address. A removed replica has an earlier epoch.
+	set, identity := getAssignedSet(unit), control.Identity{Designator: control.Designator(unit.Designator), MinimumFlushCounter: unit.FlushCounter}
+	if status.Mirror.Epoch == set.Epoch && control.HasCurrentData(set, identity, &status) {
+		return nil
 	}
 	for _, disk := range m.leader.Clone().ListDisks() {
 		if disk.Node == configured.Name && disk.ID != status.DiskID {
