@@ -60,6 +60,7 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 func forgetAfterRepair(network, address string) {
 	defer limitedPaths.Delete(address)
 	for {
+		go sendReport(network, address)
 		time.Sleep(recheckInterval)
 		ctx, cancel := context.WithTimeout(context.Background(), maxProbeDuration)
 		conn, limit, err := dialAndProbe(ctx, network, address)

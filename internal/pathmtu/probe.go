@@ -1,6 +1,7 @@
 package pathmtu
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -25,7 +26,12 @@ var fallbackSegmentSizes = []int{1200, 512}
 func ServeProbe(conn net.Conn) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(maxProbeDuration))
-	_, _ = io.CopyN(conn, conn, 1+maxProbeBytes) // The prober judges the outcome.
+	var prefix bytes.Buffer
+	_, _ = io.CopyN(conn, io.TeeReader(conn, &prefix), 2) // The prober judges the outcome.
+	if bytes.Equal(prefix.Bytes(), []byte{ProbeMarker, reportByte}) {
+		recordReport(conn.RemoteAddr())
+	}
+	_, _ = io.CopyN(conn, conn, maxProbeBytes-1)
 }
 
 // findSegmentLimit returns the segment size that reaches address if full-size segments do not, ErrBlackHole if

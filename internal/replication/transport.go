@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -46,6 +48,7 @@ type transport struct {
 	snapshots  snapshotStore
 	receiver   messageReceiver
 	goroutines sync.WaitGroup
+	warnings   atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	peers map[MemberID]*peer
@@ -140,8 +143,8 @@ func (t *transport) streamMessages(ctx context.Context, message Message, queue c
 	greeting := t.newGreeting(message, 0)
 	return t.withConnection(ctx, message.To, greeting, func(ctx context.Context, writer *bufio.Writer) (err error) {
 		for {
-			if message.History.ID != greeting.History.ID {
-				greeting.History = message.History
+			if message.History.ID != greeting.History.ID || !slices.Equal(greeting.Warnings, t.getWarnings()) {
+				greeting = t.newGreeting(message, 0)
 				err = writeFrame(writer, frameHello, greeting)
 			}
 			if err == nil {
@@ -207,7 +210,7 @@ func (t *transport) findMember(id MemberID) Member {
 func (t *transport) newGreeting(first Message, snapshotSize int64) hello {
 	return hello{
 		Version: wireVersion, RaftAddress: t.self.RaftAddress, SupportedVersion: base.NewestClusterVersion,
-		History: first.History, DiskID: t.diskID, SnapshotSize: snapshotSize,
+		History: first.History, DiskID: t.diskID, Warnings: t.getWarnings(), SnapshotSize: snapshotSize,
 	}
 }
 

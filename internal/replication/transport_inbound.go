@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/pki"
@@ -86,7 +87,13 @@ func (t *transport) receiveMessages(reader io.Reader, sender Member, greeting he
 	t.mutex.Unlock()
 	senderID, recipientID := sender.id(), t.self.id()
 	for {
+		previousWarnings := greeting.Warnings
 		message, err := readMessage(reader, &greeting, senderID, recipientID)
+		if !slices.Equal(greeting.Warnings, previousWarnings) {
+			t.mutex.Lock()
+			source.greeting.Warnings = greeting.Warnings
+			t.mutex.Unlock()
+		}
 		source.inboundMutex.Lock()
 		source.inboundNumber = max(source.inboundNumber, number)
 		switch {

@@ -44,6 +44,8 @@ type hello struct {
 	// History is the Message.History of the messages that follow.
 	History base.History `json:"history,omitzero"`
 	DiskID  base.DiskID  `json:"disk_id,omitempty"`
+	// Warnings are those of Node.SetWarnings.
+	Warnings []string `json:"warnings,omitempty"`
 	// SnapshotSize, if not 0, announces one snapshot message followed by its file.
 	SnapshotSize int64 `json:"snapshot_size,omitempty"`
 }

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // newUnitDialer returns a dialer that reaches a unit through another server if this one cannot.
@@ -28,6 +30,16 @@ func (s *server) listRelays(string) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// publishPathWarnings gives the leader the damaged paths that this server knows, until ctx ends.
+func (s *server) publishPathWarnings(ctx context.Context, relay *tunnel.Relay) error {
+	for wait.Sleep(ctx, time.Second) {
+		if s.store.GetClusterVersion() >= base.ClusterVersion4 {
+			s.raft.SetWarnings(append(relay.ListWarnings(), pathmtu.ListWarnings()...))
+		}
+	}
+	return nil
 }
 
 // dialForPeer connects a host only to the leader, and a server only to a unit.

@@ -117,10 +117,11 @@ func (s *server) openReplica(listener net.Listener) error {
 }
 
 func (s *server) serve(stop context.Context, nfsListener, adminListener net.Listener) error {
+	relay := &tunnel.Relay{DialDestination: s.dialForPeer, Logger: s.node.Logger}
 	s.nfs = nfsd.New(nfsd.Config{
 		ClusterID: s.deriveClusterID(), Credentials: s.node.Credentials, Store: s.store,
 		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.gate.DialContext,
-		Relay:        &tunnel.Relay{DialDestination: s.dialForPeer, Logger: s.node.Logger},
+		Relay:        relay,
 		NewCompanion: func(peer nfsd.Peer) oncrpc.Program { return companiond.NewProgram(s, peer.Host) },
 		Logger:       s.node.Logger, Registerer: s.node.Registry,
 	})
@@ -148,6 +149,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	group.Go(func() error { return s.raft.Run(ctx) })
 	group.Go(func() error { return s.resolveConflicts(ctx) })
 	group.Go(func() error { return s.protectBackups(ctx) })
+	group.Go(func() error { return s.publishPathWarnings(ctx, relay) })
 	group.Go(func() error { return s.nfs.Serve(ctx, nfsListener) })
 	group.Go(func() error { return s.node.RunHTTPServer(ctx, adminListener, adminapi.NewHandler(adminConfig)) })
 	if s.restoredTerm != 0 {

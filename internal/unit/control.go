@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -73,6 +74,7 @@ func (u *unit) getStatus() control.Status {
 		AllocatedBytes:   space.UsedBytes,
 		DiskWarning:      u.getDiskWarning(space),
 		IsRefusingWrites: space.AvailableBytes < minAvailableBytes && u.hasRefusedWrite.Load(),
+		PathWarnings:     pathmtu.ListWarnings(),
 		Mirror:           u.volume.GetStatus(),
 		IsDiskHung:       u.watchdog.IsHung(),
 		Counters:         u.statistics.getCounters(),

@@ -1,12 +1,15 @@
 package network_test
 
 import (
+	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -56,6 +59,38 @@ func TestGuestsContinueThroughAPartialPartition(t *testing.T) {
 				n.heal()
 				n.verifyGuests(running, n.startGuest())
 				n.requireNoFence()
+			})
+		})
+	}
+}
+
+func TestStatusNamesADamagedPathUntilItIsRepaired(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ node, condition, expectedWarning string }{
+		"Relayed":                 {"leader", allPackets, "it relays for host0"},
+		"LargePacketsToTheLeader": {"leader", largePackets, "drops large packets"},
+		"LargePacketsToAUnit":     {"primary", largePackets, "drops large packets"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInNamespace(t, func() {
+				n := openNetwork(t)
+				hasWarning := func() bool {
+					return strings.Contains(strings.Join(testcluster.CallAdmin(n.Cluster, admin.GetStatus, admin.Empty{}).Warnings, "\n"), test.expectedWarning)
+				}
+				n.dropPackets(nil, nil, test.condition)
+				n.startWithGroupIDs()
+				n.dropPackets(n.selectNodes(test.node)[0], n.selectNodes("host"), test.condition)
+				n.Agents[0].Kill() // Only a dial probes the path.
+				require.NoError(t, n.Agents[0].Start())
+				testcluster.WaitUntil(t, "the agent has a socket", func() bool {
+					conn, err := new(net.Dialer).DialContext(t.Context(), "unix", n.Agents[0].NBDSocket)
+					return err == nil && conn.Close() == nil
+				})
+				guest := n.startGuest()
+				testcluster.WaitUntil(t, "status has the warning", hasWarning)
+				n.heal()
+				testcluster.WaitUntil(t, "the warning has ended", func() bool { return !hasWarning() })
+				n.verifyGuests(guest)
 			})
 		})
 	}

@@ -6,7 +6,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/oncrpc"
@@ -21,6 +23,18 @@ type Relay struct {
 	// DialDestination fails unless peer may reach destination through this server.
 	DialDestination func(ctx context.Context, peer pki.Identity, destination string) (net.Conn, error)
 	Logger          *slog.Logger
+
+	// warningsByStream describes each open tunnel.
+	warningsByStream sync.Map
+}
+
+// ListWarnings describes the paths that r relays.
+func (r *Relay) ListWarnings() (warnings []string) {
+	for _, warning := range r.warningsByStream.Range {
+		warnings = append(warnings, warning.(string))
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
 }
 
 // Serve relays stream, on which peer has authenticated, until either end closes or ctx ends. The caller then closes stream.
@@ -31,6 +45,8 @@ func (r *Relay) Serve(ctx context.Context, stream net.Conn, peer pki.Identity) e
 	}
 	defer conn.Close()
 	r.Logger.Warn("relaying for a node that cannot reach its destination", "peer", peer.Name, "destination", destination)
+	r.warningsByStream.Store(stream, fmt.Sprintf("it relays for %s, which cannot reach %s", peer.Name, destination))
+	defer r.warningsByStream.Delete(stream)
 
 	// The ends recover from any failure by dialing again.
 	ctx, endTunnel := context.WithCancelCause(ctx)

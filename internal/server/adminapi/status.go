@@ -58,10 +58,33 @@ func (l leader) summarizeCluster() admin.Status {
 	}
 	status.Warnings = append(status.Warnings, l.listUsageWarnings()...)
 	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
+	status.Warnings = append(status.Warnings, l.listPathWarnings()...)
 	if status.UsedPercent() >= poolWarningPercent {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}
 	return status
+}
+
+// listPathWarnings describes the network paths that are relayed or drop large packets.
+func (l leader) listPathWarnings() (warnings []string) {
+	addWarnings := func(node string, details []string) {
+		for _, detail := range details {
+			warnings = append(warnings, joinDetail(node, detail))
+		}
+	}
+	for _, member := range l.raft.Status().Members {
+		if member.IsCaughtUp {
+			addWarnings("server "+member.Name, l.raft.GetWarnings(member.Member))
+		}
+	}
+	for _, unit := range l.state.ListUnits() {
+		for _, replica := range unit.Replicas {
+			if status := l.Units.GetReplicaStatus(unit.ID, replica.Name); status != nil {
+				addWarnings("replica "+replica.Name, status.PathWarnings)
+			}
+		}
+	}
+	return warnings
 }
 
 func listHealthProblems(status admin.Status) []string {

@@ -83,6 +83,8 @@ type Status struct {
 	IsRefusingWrites bool `json:"is_refusing_writes,omitempty"`
 	// IsIntactOldCopy reports that the only cause of a quarantine is a missing flush, and that the data is unchanged since.
 	IsIntactOldCopy bool `json:"is_intact_old_copy,omitempty"`
+	// PathWarnings describe the network paths to this replica that drop large packets.
+	PathWarnings []string `json:"path_warnings,omitempty"`
 	// QuarantineReason is set if the data is known to be old or not this unit's (safety rule 13).
 	QuarantineReason string       `json:"quarantine_reason,omitempty"`
 	Mirror           MirrorStatus `json:"mirror"`
