@@ -11,7 +11,7 @@ the end of a WRITE which another has overtaken. Write layouts exclude the pages 
 
 **Test.** `TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd`.
 
-**Cost.** Writes to those pages go through the server until the file is closed or truncated. Appends of whole pages and buffered appends exclude nothing.
+**Cost.** Writes to those pages go through the server until the file is closed. Appends of whole pages and buffered appends exclude nothing.
 
 **Rejected.** Withholding the page until the WRITE's slot is used again: Linux frees the slot before it raises the size, and a new leader would not know.
 

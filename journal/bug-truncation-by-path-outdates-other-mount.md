@@ -10,7 +10,7 @@ superblock with an open for the one that had learned the size.
 
 **Test.** `TestTruncationByPathOutdatesTheSizeOfEveryOpen`.
 
-**Cost.** A host that grows a file by path while it has it open sends I/O beyond the previous size through the server, until it closes the file or calls
-`ftruncate`. That includes a host with one mount. `truncate(1)` and `fallocate` use a descriptor, and are not affected.
+**Cost.** A host that grows a file by path while it has it open sends I/O beyond the previous size through the server, until it closes the file.
+That includes a host with one mount. `truncate(1)` and `fallocate` use a descriptor, and are not affected.
 
 **Rejected.** Counting a client's mounts by its PUTROOTFH requests: they are not logged, so a new leader would not know the count.

@@ -153,6 +153,8 @@ type SetAttributes struct {
 	// HasNoOpen means that a stock client sets the size with a special stateid, as for truncate(2).
 	// That names no superblock, so none of its opens is known to learn the size.
 	HasNoOpen bool `since:"4"`
+	// PageSize is that of a stock client that sets the size.
+	PageSize uint64 `since:"4"`
 }
 
 func (c SetAttributes) apply(s *State) (File, error) {
@@ -172,15 +174,15 @@ func (c SetAttributes) apply(s *State) (File, error) {
 		} else if err := s.checkTail(file, base.FileOffset(*size)); err != nil {
 			return file, err
 		}
+		s.trackAppends(file, *size, c.PageSize)
 		file.ModifyTime = s.now
 	}
 	err = c.Attributes.applyTo(&file)
-	mayBeOtherSuperblock := c.HasNoOpen && s.hasLinuxOpen(c.Client, c.File)
-	if mayBeOtherSuperblock {
+	if c.HasNoOpen && s.hasLinuxOpen(c.Client, c.File) {
 		s.trackCachedSizes(file, 0)
 	}
 	s.storeChanged(&file)
-	if c.Attributes.Size != nil && !mayBeOtherSuperblock {
+	if c.Attributes.Size != nil {
 		s.clearOutdatedSize(c.Client, c.File)
 	}
 	return file, err

@@ -101,7 +101,7 @@ func (c FinishWrite) apply(s *State) (WriteResult, error) {
 		return WriteResult{}, err
 	}
 	result := WriteResult{Size: max(file.Size, c.MinSize), SizeChanged: c.MinSize > file.Size}
-	s.trackAppends(file, c)
+	s.trackAppends(file, c.MinSize, c.PageSize)
 	file.Size = result.Size
 	s.storeModified(&file)
 	return result, checkFileSize(c.MinSize)

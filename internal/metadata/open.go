@@ -33,7 +33,7 @@ type Open struct {
 	IsMediated bool `since:"3"`
 	// IsDirect means that an open with IsBuffered also stands for a descriptor with O_DIRECT.
 	IsDirect bool `since:"4"`
-	// Appends is set once the client's own WRITE has grown the file during this open.
+	// Appends is set once the client's own request has grown the file during this open.
 	Appends *Appends `since:"4"`
 }
 

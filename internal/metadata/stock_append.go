@@ -2,11 +2,11 @@ package metadata
 
 import "github.com/fencefs/fencefs/internal/base"
 
-// With O_DIRECT, Linux raises its cached size only when a WRITE completes, and replies can arrive in any order. Until then
-// it pads a write that ends at that size with the memory after its buffer. So a client gets no write layout of a page in which
-// its cached size may end, until it closes or truncates the file (safety rule 14). A buffered write raises the size at once.
+// With O_DIRECT, Linux raises its cached size only from a reply, which can be reordered, or discarded by a killed caller.
+// It pads a write that ends at that size with the memory after its buffer. So a client gets no write layout of a page in which
+// its cached size may end, until it closes the file (safety rule 14). A buffered write raises the size at once.
 
-// Appends bounds the sizes that a stock client may have cached while its own WRITEs grow a file.
+// Appends bounds the sizes that a stock client may have cached while its own requests grow a file.
 type Appends struct {
 	MinSize uint64
 	// LastBytes contains the last byte of each such size that ends inside a page.
@@ -24,22 +24,22 @@ func (a *Appends) addSize(size, pageSize uint64) {
 	a.LastBytes = a.LastBytes.Join(lastByte)
 }
 
-// trackAppends updates Open.Appends before write changes the size of file.
-func (s *State) trackAppends(file File, write FinishWrite) {
-	if write.PageSize == 0 {
+// trackAppends updates Open.Appends before a request that ends at end changes the size of file.
+func (s *State) trackAppends(file File, end, pageSize uint64) {
+	if pageSize == 0 {
 		return
 	}
 	for _, open := range s.opens.Values(file.ID) {
 		writesDirectly := open.Access&ShareWrite != 0 && IsLinuxOwner(open.Owner) && (open.IsDirect || !open.IsBuffered)
-		if open.Client != s.requestingClient || !writesDirectly || open.Appends == nil && write.MinSize <= file.Size {
+		if open.Client != s.requestingClient || !writesDirectly || open.Appends == nil && end <= file.Size {
 			continue
 		}
 		appends := Appends{MinSize: file.Size}
 		if open.Appends != nil {
 			appends = Appends{min(file.Size, open.Appends.MinSize), open.Appends.LastBytes}
 		}
-		appends.addSize(file.Size, write.PageSize)
-		appends.addSize(write.MinSize, write.PageSize)
+		appends.addSize(file.Size, pageSize)
+		appends.addSize(end, pageSize)
 		open.Appends = &appends
 		s.opens.Set(file.ID, open.StateID.Number, open)
 	}

@@ -11,7 +11,7 @@ import (
 // that reaches that size to a whole page. Neither a lock nor a layout refreshes the size.
 // GETATTR does, but a page that was padded before it can be written back after it. So once
 // another has grown a file, a stock client gets no layout from the previous size onward until
-// it closes or truncates the file. Linux writes back its pages before both (safety rule 14).
+// it closes the file. Linux writes back its pages before that (safety rule 14).
 
 // trackCachedSizes updates Open.OutdatedSize before next replaces the stored file. Only requester learns the new size.
 func (s *State) trackCachedSizes(next File, requester base.ClientID) {
@@ -36,12 +36,13 @@ func (s *State) trackCachedSizes(next File, requester base.ClientID) {
 
 // clearOutdatedSize follows a SETATTR in which client has chosen the size of file.
 func (s *State) clearOutdatedSize(client base.ClientID, file base.FileID) {
-	if s.hasMultipleSuperblocks(client, file) {
+	mayDiscardReply := s.GetClusterVersion() >= base.ClusterVersion4 && s.hasLinuxOpen(client, file) // If the caller is killed.
+	if mayDiscardReply || s.hasMultipleSuperblocks(client, file) {
 		return
 	}
 	for _, open := range s.opens.Values(file) {
-		if open.Client == client && (open.OutdatedSize != nil || open.Appends != nil) {
-			open.OutdatedSize, open.Appends = nil, nil
+		if open.Client == client && open.OutdatedSize != nil {
+			open.OutdatedSize = nil
 			s.opens.Set(file, open.StateID.Number, open)
 		}
 	}

@@ -66,7 +66,7 @@ type Requester struct {
 	Origin *Origin
 	// HasNoOpen is copied to metadata.SetAttributes.
 	HasNoOpen bool
-	// PageSize is copied to metadata.FinishWrite.
+	// PageSize is copied to metadata.FinishWrite and metadata.SetAttributes.
 	PageSize uint64
 }
 

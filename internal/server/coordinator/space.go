@@ -66,7 +66,7 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 
 // SetAttributes is SETATTR. Reducing the size first recalls the layouts beyond it (RFC 8154 §2.4.8).
 func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id base.FileID, attributes metadata.Attributes) (file metadata.File, err error) {
-	command := metadata.SetAttributes{Requester: requester.Requester, File: id, Attributes: attributes, HasNoOpen: requester.HasNoOpen}
+	command := metadata.SetAttributes{Requester: requester.Requester, File: id, Attributes: attributes, HasNoOpen: requester.HasNoOpen, PageSize: requester.PageSize}
 	if attributes.Size == nil {
 		return c.setAttributesWithoutSize(ctx, requester, command)
 	}

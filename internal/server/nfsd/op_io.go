@@ -37,7 +37,11 @@ func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode
 	if err == nil && access == metadata.ShareWrite {
 		err = c.clearPrivilegeBits()
 	}
-	return c.newRequester(attachment), err
+	requester := c.newRequester(attachment)
+	if c.client.Stock && c.coordinator.GetClusterVersion() >= base.ClusterVersion4 {
+		requester.PageSize = c.getPageSize(metadata.GetLayout{Mode: base.IOModeRead})
+	}
+	return requester, err
 }
 
 // isSpecialStateID reports whether stateID permits I/O without an open (RFC 8881 §8.2.3).
@@ -127,9 +131,6 @@ func (c *compound) writeFile() error {
 	requester, err := c.authorizeIO(stateID, metadata.ShareWrite)
 	if err != nil {
 		return err
-	}
-	if c.client.Stock && c.coordinator.GetClusterVersion() >= base.ClusterVersion4 {
-		requester.PageSize = c.getPageSize(metadata.GetLayout{Mode: base.IOModeRead})
 	}
 	if err := c.coordinator.WriteFile(c.session.lifetime, requester, c.current.file, segments); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package nfsd
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -55,8 +56,26 @@ func TestTruncationByPathOutdatesTheSizeOfEveryOpen(t *testing.T) {
 	open := c.openInSuperblock(1)
 	c.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 2*base.BlockSize))
 	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
-	c.run(file, &nfsv4.NfsArgop4_OP_SETATTR{Opsetattr: nfsv4.Setattr4args{Stateid: open, ObjAttributes: newAttribute(nfsv4.FATTR4_SIZE, 0, 3*base.BlockSize)}})
-	c.run(file, newLayoutGet(open, nil))
+	c.run(file, newClose(open))
+	c.run(file, newLayoutGet(c.openInSuperblock(1), nil))
+}
+
+func TestTruncationMayLeaveTheCachedSizeUnchanged(t *testing.T) {
+	for _, isGrownByAnother := range []bool{false, true} {
+		t.Run(fmt.Sprint("isGrownByAnother=", isGrownByAnother), func(t *testing.T) {
+			_, address := startCluster(t)
+			c, file, request := mount(t, address), newLookup("file"), newLinuxOpen(1)
+			request.Opopen.ShareAccess |= nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG
+			other := mount(t, address)
+			other.run(file, newWrite(other.openFile(0), 0, "a"))
+			open := c.runOpen(request)
+			if isGrownByAnother {
+				other.run(file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 2*base.BlockSize))
+			}
+			c.run(file, &nfsv4.NfsArgop4_OP_SETATTR{Opsetattr: nfsv4.Setattr4args{Stateid: open, ObjAttributes: newAttribute(nfsv4.FATTR4_SIZE, 0, 3*base.BlockSize)}})
+			c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+		})
+	}
 }
 
 func TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd(t *testing.T) {
