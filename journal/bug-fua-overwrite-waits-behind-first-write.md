@@ -12,3 +12,4 @@ A model tester of the core saw it once, during a server outage.
 
 **What remains.** It waits for the commit of a first write that completed just before the outage. Passing that would complete syncs out of the log's
 order, on which their durability rests, and was not tried.
+The script `uncommitted_write_stalls_fua_without_servers` shows it, as an expected failure.

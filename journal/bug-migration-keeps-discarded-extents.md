@@ -12,3 +12,4 @@ The documents admitted it: up to 256 MiB for each image.
 
 **What remains.** After a fence or a restart they stay until the next discard. The list is then gone, or nothing proves that no other writer has used
 the ranges, and freeing them [could erase a saved write](bug-discard-after-image-move-erases-saved-write.md).
+The script `fence_keeps_discarded_extents` shows it, as an expected failure.
