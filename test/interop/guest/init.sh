@@ -20,9 +20,13 @@ ip address add 10.0.2.15/24 dev eth0
 exec 3<> "$script_port" # From the kernel's command line.
 stty raw -echo <&3
 echo ready >&3
-while read -r script <&3; do
-	# A background process of an earlier script keeps writing to the unlinked file.
-	rm -f /run/output
-	sh -e -c "$(echo "$script" | base64 -d)" < /dev/null > /run/output 2>&1 3>&-
-	echo "$? $(base64 -w 0 /run/output)" >&3
-done
+# BusyBox's read drops a partial line at SIGCHLD, which process 1 gets for every orphan. A subshell gets none.
+(
+	while read -r script <&3; do
+		# A background process of an earlier script keeps writing to the unlinked file.
+		rm -f /run/output
+		sh -e -c "$(echo "$script" | base64 -d)" < /dev/null > /run/output 2>&1 3>&-
+		echo "$? $(base64 -w 0 /run/output)" >&3
+	done
+)
+exit

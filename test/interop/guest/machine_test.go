@@ -1,8 +1,10 @@
 package guest
 
 import (
+	"encoding/base64"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/require"
 )
@@ -23,5 +25,16 @@ func TestMachineRunsScriptsAndMonitorCommands(t *testing.T) {
 	require.NoError(t, machine.Execute("query-status", nil, &state))
 	if state.Status != "paused" {
 		t.Errorf("status = %q, expected paused", state.Status)
+	}
+}
+
+func TestScriptArrivesWholeWhileOrphansExit(t *testing.T) {
+	machine := Start(t, BuildImage(t, Linux612, Contents{}), Options{})
+	machine.Runf("while sleep 0.1; do (sleep 0.1 &); done > /dev/null 2>&1 &")
+	_, err := machine.serial.conn.Write(base64.StdEncoding.AppendEncode(nil, []byte("echo a"))) // 6 bytes need no padding.
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	if output := machine.Runf("b"); output != "ab" {
+		t.Errorf("output = %q, expected ab", output)
 	}
 }
