@@ -1,10 +1,13 @@
 package migration_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -46,6 +49,20 @@ func (s *scenario) checkVhostFileSystem() {
 	s.checkFileSystem()
 }
 
+func (s *scenario) listAttachments() []admin.Attachment {
+	return testcluster.CallAdmin(s.cluster, admin.GetImage, admin.NameRequest{Name: "disk"}).Attachments
+}
+
+// requireOnlyDestinationBarred checks that the newest attachment of before, and no other, has become barred.
+func (s *scenario) requireOnlyDestinationBarred(before []admin.Attachment) {
+	destination := slices.MaxFunc(before, func(a, b admin.Attachment) int { return cmp.Compare(a.ID, b.ID) })
+	expected := []admin.Attachment{{ID: destination.ID, Host: s.cluster.Agents[s.agentIndex].Name, State: "barred"}}
+	actual := slices.DeleteFunc(s.listAttachments(), func(a admin.Attachment) bool { return a.State != "barred" || slices.Contains(before, a) })
+	if !slices.Equal(actual, expected) {
+		s.t.Fatalf("newly barred attachments are %+v, expected %+v; attachments before: %+v", actual, expected, before)
+	}
+}
+
 func TestVhostUserLiveMigration(t *testing.T) {
 	s := bootVhostScenario(t)
 	s.migrateAndAbort()
@@ -66,12 +83,11 @@ func TestVhostUserMigrationSurvivesFaults(t *testing.T) {
 	for range *roundTripCount {
 		t.Log("complete the migration while the source's agent is dead: the destination is revoked, and the source resumes")
 		destination := s.startMigration()
+		before := s.listAttachments()
 		s.cluster.Agents[s.agentIndex].Kill()
 		source := s.finishMigration(destination)
 		s.execute(destination, "cont", nil, nil)
-		if info := s.cluster.RunCLI("image", "info", "disk"); !strings.Contains(info, "barred") {
-			t.Fatalf("the destination is not revoked:\n%s", info)
-		}
+		s.requireOnlyDestinationBarred(before)
 		destination.Kill()
 		s.cluster.StartAll()
 		s.machine, s.agentIndex = source, 1-s.agentIndex

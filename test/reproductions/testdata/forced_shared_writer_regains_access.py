@@ -13,6 +13,17 @@ from cluster import MIB, Cluster, flush_with_timeout, write_with_timeout
 from go_client import run_main
 
 
+def save_block(handle, block):
+    return (write_with_timeout(handle, block, 0), flush_with_timeout(handle)) == ("ok", "ok")
+
+
+def is_writable_after_reconnection(cluster, block):
+    try:
+        return save_block(cluster.connect_export("host0", "vm"), block)
+    except nbd.Error:
+        return False
+
+
 def main(is_control):
     with Cluster("--units=1", "--unit-size=1GiB") as cluster:
         cluster.run_command("image", "create", "vm", "--size=8MiB", "--shared")
@@ -35,7 +46,7 @@ def main(is_control):
             except nbd.Error as error:
                 print(f"revoked guest: {error}")
                 successor = cluster.connect_export("host0", "vm//guest")
-                return (write_with_timeout(successor, block, 0), flush_with_timeout(successor)) != ("ok", "ok")
+                return not save_block(successor, block) or is_writable_after_reconnection(cluster, block)
         time.sleep(3)
         is_other_host = is_control or {"--fence", "--restart"} & set(sys.argv)
         successor = cluster.connect_export("host1" if is_other_host else "host0", "vm//guest")
