@@ -33,6 +33,8 @@ type connection struct {
 	opened *attachment
 	// hasSibling means that the attachment has another connection, or has had one since the client closed this one.
 	hasSibling atomic.Bool
+	// isSuperseded means that the client has opened another connection after it closed or half-closed this one.
+	isSuperseded atomic.Bool
 	// isAdopted means that the keeper has held this vhost-user connection since the previous agent.
 	isAdopted bool
 }
@@ -146,6 +148,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)
 	}
+	c.opened.supersedeHalfClosedConnections(ctx, c)
 	return nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}, nil
 }
 

@@ -41,6 +41,14 @@ func (e rawExport) readReply(t *testing.T, dataLength int) []byte {
 }
 
 func TestClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
+	testAbandonedConnection(t, false)
+}
+
+func TestHalfClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
+	testAbandonedConnection(t, true)
+}
+
+func testAbandonedConnection(t *testing.T, isHalfClosed bool) {
 	const readCount, readSize, sectorSize = 64, 1 << 20, 512 // The reads reach the limit of a connection.
 	cluster, agent := startTenantCluster(t)
 	runTool(t, "qemu-io", "-f", "raw", "-c", "write -P 1 0 2M", formatURL(agent, imageName))
@@ -53,9 +61,15 @@ func TestClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
 	testcluster.WaitUntil(t, "the agent has taken the reads", func() bool {
 		return readMetric(t, agent, "fencefs_agent_request_memory_bytes") >= readCount*readSize
 	})
+	if isHalfClosed {
+		require.NoError(t, first.Conn.(*net.UnixConn).CloseWrite())
+		go func() { _, _ = io.Copy(io.Discard, first) }()
+	}
 	second, err := openExport(t, agent.NBDSocket, imageName+"//guest")
 	require.NoError(t, err)
-	require.NoError(t, first.Close())
+	if !isHalfClosed {
+		require.NoError(t, first.Close())
+	}
 
 	require.NoError(t, cluster.Units[0].Resume())
 	testcluster.WaitUntil(t, "the first connection has ended", func() bool { return readMetric(t, agent, "fencefs_agent_connections") == 1 })
