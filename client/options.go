@@ -51,8 +51,9 @@ type OpenOptions struct {
 	// RequireHandoff is for a guest that continues from migrated or saved memory, over an interface that sends no flush
 	// first. It fails with ErrNoHandoff unless the guest's previous attachment is ready, or ended with RecordHandoff.
 	RequireHandoff bool
-	// SaveTime, if not zero, is when the memory that the guest may continue from was saved. Unless the File is a destination, Open
-	// fails with ErrNoHandoff if a successor of a guest has begun to write the image since. It is ignored before cluster version 4.
+	// SaveTime, if not zero, is when the memory that the guest may continue from was saved. Unless a member is live, Open
+	// fails with ErrNoHandoff if the image was created since, or a successor of a guest has begun to write it. A time before 1970 means
+	// unknown: any such writer then refuses a File that is no destination. It is ignored before cluster version 4.
 	SaveTime time.Time
 }
 

@@ -12,8 +12,8 @@ import (
 // NBD shows neither that a guest is saved nor which save is restored. The only evidence
 // that a restored guest's view is current is the modification time of its file (safety rule 8).
 
-// unknownSaveTime precedes every write.
-var unknownSaveTime = time.Unix(0, 0)
+// unknownSaveTime precedes 1970 on every clock; see client.OpenOptions.SaveTime.
+var unknownSaveTime = time.Date(1900, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // findSaveTime returns client.OpenOptions.SaveTime for a QEMU with -incoming that opens key through the socket at socketPath.
 func (g *guestTable) findSaveTime(p peer, key attachmentKey, socketPath string) (time.Time, error) {
@@ -64,5 +64,6 @@ func explainRefusedRestore(image string, saveTime time.Time) error {
 		return fmt.Errorf("image %q has had several runs, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated; "+
 			"boot the guest afresh or, if nothing has written the image since the save, use the export name %q", image, image+tagSeparator+string(RoleIncoming))
 	}
-	return fmt.Errorf("image %q has been used since this guest's memory was saved; boot the guest afresh", image)
+	return fmt.Errorf("image %q has been used since this guest's memory was saved; boot the guest afresh. "+
+		"If a clock step has misdated a current save (modified %s), touch its file", image, saveTime.Format(time.RFC3339))
 }

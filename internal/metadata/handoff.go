@@ -66,9 +66,27 @@ func (s *State) recordFirstWrite(file *File, writer base.AttachmentID) {
 	}
 }
 
-// invalidateSaves treats an image that takes the name of replaced as a write to it.
+func (s *State) recordNaming(image *Image) {
+	if !image.mayHaveSavedGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
+		image.NamingTime = s.now
+	}
+}
+
+// UnknownSaveTime is the Intent.SaveTime of a guest that continues from an unknown save, or by a live migration.
+const UnknownSaveTime Timestamp = 1
+
+// isKnownToBeOutdated reports whether memory that was saved at saveTime lacks a write to the image, or has the view of another one.
+func (i *Image) isKnownToBeOutdated(saveTime Timestamp) bool {
+	return saveTime > UnknownSaveTime && saveTime < max(i.FirstWriteTime, i.NamingTime)
+}
+
+// invalidateSaves follows a rename of file. It treats taking the name of replaced, which may be zero, as a write to that image.
 func (s *State) invalidateSaves(file *File, replaced File) {
-	if file.IsImage && replaced.Image.mayHaveSavedGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
+	if !file.IsImage {
+		return
+	}
+	s.recordNaming(&file.Image)
+	if replaced.Image.mayHaveSavedGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
 		file.Image.HasHadGuest, file.Image.FirstWriteTime = true, s.now
 	}
 }

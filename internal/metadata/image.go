@@ -35,6 +35,8 @@ type Image struct {
 	// at FirstWriteTime, so memory that was saved earlier has an outdated view. Both may be 0.
 	LastWriter     base.AttachmentID `since:"4"`
 	FirstWriteTime Timestamp         `since:"4"`
+	// NamingTime is when the image was created, or last renamed before its first guest. No earlier save has a view of it.
+	NamingTime Timestamp `since:"4"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.
@@ -90,6 +92,7 @@ func (c CreateImage) apply(s *State) (File, error) {
 	file.Placement, file.CreateVerifier = c.Placement, c.Verifier
 	if !c.Shared {
 		file.IsImage, file.Image = true, Image{Name: c.Name, Pinned: c.Pinned}
+		s.recordNaming(&file.Image)
 	}
 	// Without a usable unit, the first layout or write assigns the home unit.
 	if unit, err := s.selectHomeUnit(); err == nil {

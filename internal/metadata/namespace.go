@@ -175,8 +175,8 @@ func (c Rename) moveEntry(s *State) error {
 		if c.InheritsSettings {
 			file.inheritSettings(target)
 		}
-		s.invalidateSaves(&file, target)
 	}
+	s.invalidateSaves(&file, target)
 	if file.Type == TypeDirectory {
 		file.Parent = c.TargetDirectory
 	}

@@ -208,14 +208,16 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		return refusal
 	case intent.IsExclusive && len(members) > 0:
 		return o.newLiveMemberError(members[0])
+	case refusal == nil && o.isKnownToBeOutdated(intent.SaveTime):
+		return fmt.Errorf("%w: image %q has been written or replaced since the guest's memory was saved", ErrNoHandoff, o.Name)
 	case isDestination(intent, members):
 		opener.Role = RoleDestination
 	case intent.RequireHandoff && refusal == nil && (len(members) > 0 || !o.HasHandoffFor(intent.GuestID)):
 		return fmt.Errorf("%w: the last holder of image %q was another user, or did not end in order", ErrNoHandoff, o.Name)
 	case intent.MayBeIncoming && refusal == nil && intent.GuestID != "" && intent.GuestID == o.OutdatedGuestID:
 		return fmt.Errorf("%w: another user has taken image %q since this guest had it", ErrNoHandoff, o.Name)
-	case refusal == nil && intent.SaveTime != 0 && intent.SaveTime < o.FirstWriteTime:
-		return fmt.Errorf("%w: image %q has been written since the guest's memory was saved", ErrNoHandoff, o.Name)
+	case refusal == nil && intent.SaveTime == UnknownSaveTime && o.FirstWriteTime != 0:
+		return fmt.Errorf("%w: image %q may have been written since the guest's memory was saved", ErrNoHandoff, o.Name)
 	case refusal != nil && intent.RequireWritable:
 		return refusal
 	case refusal != nil:

@@ -37,6 +37,31 @@ func TestNBDRestoreIsRefusedOnAReplacedImage(t *testing.T) {
 	launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
 }
 
+func TestNBDRestoreIsRefusedOnAnotherImageOfTheSameName(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	s.RunCLI("image", "import", writeBootDisk(t, "raw"), "spare")
+	restoreArguments := s.bootAndSaveGuest()
+	s.RunCLI("image", "rename", imageName, "original", "--force")
+	for _, command := range [][]string{{"image", "create", imageName, "--size=64MiB"}, {"image", "rename", "spare", imageName}} {
+		s.RunCLI(command...)
+		launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+		s.RunCLI("image", "delete", imageName)
+	}
+	s.RunCLI("image", "rename", "original", imageName)
+	guest := startMachine(t, s.describeMachine(1, restoreArguments...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}
+
+func TestOutdatedNBDRestoreJoinsNoSilentMember(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	restoreArguments := s.bootAndSaveGuest()
+	guest := s.bootGuest(0)
+	s.Agents[0].Kill()
+	guest.kill()
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+}
+
 func TestLibvirtRestoresOnlyTheLastRun(t *testing.T) {
 	s := startLibvirtScenario(t)
 	s.first.runVirsh("define", s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID)))

@@ -53,5 +53,5 @@ func (s *service) CompanionV1GetFingerprint(ctx context.Context, reference *comp
 // CompanionV1OpenForRestore gets an age, so that the clocks of the host and the leader need not agree.
 func (s *service) CompanionV1OpenForRestore(ctx context.Context, arguments *companion.RestoreArguments) (*companion.RoleResult, error) {
 	saveTime := metadata.NewTimestamp(time.Now()) - metadata.Timestamp(max(arguments.SaveAge, 0))
-	return s.openAttachment(ctx, &arguments.Open, max(saveTime, 1))
+	return s.openAttachment(ctx, &arguments.Open, max(saveTime, metadata.UnknownSaveTime))
 }
