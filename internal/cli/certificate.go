@@ -80,7 +80,10 @@ the next stage, and no connection fails.`,
 		if err := s.directory.EnterAuthorityStage(deployment.AuthorityStage(s.arguments[0])); err != nil {
 			return err
 		}
-		return s.reissueCredentials(nil, pki.DefaultLifetime)
+		if err := s.reissueCredentials(nil, pki.DefaultLifetime); err != nil {
+			return err
+		}
+		return s.directory.CompleteAuthorityStage()
 	})
 }
 

@@ -26,19 +26,25 @@ const (
 	authorityFileName         = "authority.pem"
 	nextAuthorityFileName     = "authority.next.pem"
 	previousAuthorityFileName = "authority.previous.pem"
+	// revokedAuthorityFileName exists from StageFinish until CompleteAuthorityStage.
+	revokedAuthorityFileName = "authority.revoked.pem"
 )
 
 // EnterAuthorityStage changes what IssueCredentials signs with and trusts. Repeating a stage has no effect.
+// The caller then issues all credentials, and calls CompleteAuthorityStage.
 func (d Directory) EnterAuthorityStage(stage AuthorityStage) error {
 	current, next, previous := d.joinPath(authorityFileName), d.joinPath(nextAuthorityFileName), d.joinPath(previousAuthorityFileName)
-	currentStage, nextStage := StageFinish, StagePrepare
+	revoked := d.joinPath(revokedAuthorityFileName)
+	currentStage, nextStage := AuthorityStage(""), StagePrepare
 	if isPresent(next) {
 		currentStage, nextStage = StagePrepare, StageSwitch
 	} else if isPresent(previous) {
 		currentStage, nextStage = StageSwitch, StageFinish
+	} else if isPresent(revoked) {
+		currentStage = StageFinish
 	}
 	switch {
-	case stage == currentStage:
+	case stage == currentStage && stage != "":
 		return nil
 	case stage != nextStage:
 		return fmt.Errorf("stage %q is out of order; the next stage is %q", stage, nextStage)
@@ -54,8 +60,13 @@ func (d Directory) EnterAuthorityStage(stage AuthorityStage) error {
 		}
 		return errors.Join(os.Rename(next, current), atomicfile.SyncDirectory(string(d)))
 	default:
-		return errors.Join(os.Remove(previous), atomicfile.SyncDirectory(string(d)))
+		return errors.Join(os.Rename(previous, revoked), atomicfile.SyncDirectory(string(d)))
 	}
+}
+
+// CompleteAuthorityStage ends the rotation after StageFinish, which is out of order from then on.
+func (d Directory) CompleteAuthorityStage() error {
+	return errors.Join(os.RemoveAll(d.joinPath(revokedAuthorityFileName)), atomicfile.SyncDirectory(string(d)))
 }
 
 func createAuthority(path string) error {

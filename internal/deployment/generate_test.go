@@ -142,8 +142,10 @@ func TestAuthorityRotationRevokesWithoutDowntime(t *testing.T) {
 	directory := Directory(t.TempDir())
 	require.NoError(t, directory.createSecrets())
 	var chains [][]*x509.Certificate // A leaf, then the trusted authorities.
-	for _, stage := range []AuthorityStage{StageFinish, StagePrepare, StageSwitch, StageSwitch, StageFinish} {
-		require.NoError(t, directory.EnterAuthorityStage(stage))
+	for _, stage := range []AuthorityStage{"", StagePrepare, StageSwitch, StageSwitch, StageFinish, StageFinish} {
+		if stage != "" {
+			require.NoError(t, directory.EnterAuthorityStage(stage))
+		}
 		require.NoError(t, directory.IssueCredentials(pki.AdminIdentity, time.Hour))
 		pair, err := tls.LoadX509KeyPair(directory.CredentialsPath("admin"), directory.CredentialsPath("admin"))
 		require.NoError(t, err)

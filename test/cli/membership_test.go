@@ -95,10 +95,12 @@ func TestRotateCertificatesAndRestartEveryNodeUnderLoad(t *testing.T) {
 	allocatingGuest := testcluster.StartGuest(t, cluster.Agents[0].NBDSocket, "vm2", 1)
 	requireFailure(t, cluster.CLI, "not in the cluster description", "certificate", "rotate", "missing")
 	requireFailure(t, cluster.CLI, `the next stage is "prepare"`, "certificate", "rotate-authority", "switch")
+	requireFailure(t, cluster.CLI, `the next stage is "prepare"`, "certificate", "rotate-authority", "finish")
 	for _, stage := range []string{"prepare", "switch", "finish"} {
 		cluster.RunCLI("certificate", "rotate-authority", stage)
 		cluster.RunCLI("status")
 	}
+	requireFailure(t, cluster.CLI, `the next stage is "prepare"`, "certificate", "rotate-authority", "finish")
 	cluster.RunCLI("certificate", "rotate", "--lifetime", "48h")
 	type certificate struct {
 		ExpiryTime time.Time `json:"expiry_time"`
