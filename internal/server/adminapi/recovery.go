@@ -111,6 +111,9 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Cause, finding.Remedy = fmt.Sprint(l.Units.GetDiskRejection(unit.ID)), "assert that the disk is current"
 		finding.Loss = "nothing, unless the disk is a copy or a snapshot: then the writes after it"
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
+	case units.WaitForCredentials:
+		finding.Cause = fmt.Sprintf("the target at %s refuses its CHAP user or secret", wait.Replica.Portal)
+		finding.Remedy, finding.Loss = fmt.Sprintf("repeat 'fencefs unit add %s --url URL' with the target's credentials", unit.Name), "nothing"
 	case units.WaitForPortal:
 		finding.Cause = fmt.Sprintf("the leader has not taken it over at %s", wait.Replica.Portal)
 		finding.Remedy, finding.Loss = fmt.Sprintf("let %s reach that address, and see its log", l.name), "nothing"

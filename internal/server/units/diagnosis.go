@@ -88,6 +88,8 @@ const (
 	WaitForLogicalUnit
 	// WaitForTrust is a third-party unit whose target cannot read the blocks that date its disk.
 	WaitForTrust
+	// WaitForCredentials is a third-party unit whose target refuses the stored CHAP user or secret.
+	WaitForCredentials
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -105,6 +107,8 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 		return Wait{WaitForRestore, primary}
 	case unit.HasUnverifiedReplicaSet() && m.diagnoseVerification(unit).Kind != WaitNone:
 		return m.diagnoseVerification(unit)
+	case found && unit.ThirdParty && l.hasAuthenticationFailed.Load():
+		return Wait{WaitForCredentials, primary}
 	case !state.IsUnitReady(unit) || !m.IsReachable(unit.ID):
 		return m.diagnoseOutage(unit)
 	case state.GetUnitSpace(unit.ID).Zeroed == 0 && isZeroingPaced(state, unit):

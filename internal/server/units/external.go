@@ -3,6 +3,7 @@ package units
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -37,7 +39,7 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 	defer context.AfterFunc(m.leader.Context(), cancel)()
 	session, err := m.config.logIn(ctx, m.leader.Term(), unit, fenceInitiatorName)
 	if err != nil {
-		return fmt.Errorf("the target must accept every initiator name that starts with %s: %w", initiatorPrefix, err)
+		return explainLoginFailure(err)
 	}
 	defer session.Close()
 	p := probe{
@@ -66,6 +68,13 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 	unit.Incarnation = p.identity.Incarnation
 	_, err = metastore.Propose(m.leader, metadata.AddUnit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas})
 	return err
+}
+
+func explainLoginFailure(err error) error {
+	if errors.Is(err, iscsi.LoginAuthenticationFailed) {
+		return fmt.Errorf("the CHAP user or secret in the URL is wrong or missing: %w", err)
+	}
+	return fmt.Errorf("the target must be reachable, and must accept every initiator name that starts with %s: %w", initiatorPrefix, err)
 }
 
 // findWithOtherCredentials returns the third-party unit that is the same as unit, except for its CHAP credentials.

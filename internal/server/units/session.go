@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pathmtu"
@@ -40,6 +41,7 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 	})
 	defer cancel()
 	session, err := l.config.logIn(ctx, l.leader.Term(), unit, initiatorName)
+	l.hasAuthenticationFailed.Store(errors.Is(err, iscsi.LoginAuthenticationFailed))
 	if fenceSession := l.fenceSession.Load(); fenceSession != nil && errors.Is(err, pathmtu.ErrBlackHole) {
 		fenceSession.Close() // Its small commands still succeed, which would keep the mirror from taking over.
 	}

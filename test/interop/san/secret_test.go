@@ -3,8 +3,10 @@ package san
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -61,8 +63,14 @@ func testRemovedHostHasNoSecret(t *testing.T, machine lioMachine) {
 		t.Error("the removed host logged in again")
 	}
 
+	outdatedURL := target.getURL()
 	target.chapSecret = "the-other-secret"
 	require.NoError(t, errors.Join(target.stop(), target.start()))
+	for _, arguments := range [][]string{{"recover"}, {"unit", "add", "san0", "--url", outdatedURL}} {
+		testcluster.WaitUntil(t, arguments[0]+" names the secret as the cause", func() bool {
+			return strings.Contains(fmt.Sprint(cluster.TryCLI(arguments...)), "CHAP user or secret")
+		})
+	}
 	cluster.RunCLI("unit", "add", "san0", "--url", target.getURL())
 	cluster.CreateImage("image", 4*config.MiB)
 	openAndWrite(t, startHost(t, cluster, "remaining").Client, "image")
