@@ -43,6 +43,26 @@ func (n *inode) appendUnlinkedUnits(units []base.UnitID, fileRange base.FileRang
 	return units
 }
 
+// selectKeyCheckUnit returns a unit that can prove the key live (safety rule 12), if possible one with a link.
+// The layout must name it: no takeover waits for the fence on a unit that the file has left. A unit with
+// storage of the file precedes the home unit of its holes, which an operator can remove without a fence.
+func (n *inode) selectKeyCheckUnit() (unit base.UnitID, isLinked bool) {
+	for _, isHole := range [...]bool{false, true} {
+		for _, extent := range n.extents {
+			if (extent.State == base.NoneData) != isHole {
+				continue
+			}
+			if unit = extent.Unit; n.findLink(unit) != nil {
+				return unit, true
+			}
+		}
+		if unit != 0 {
+			break
+		}
+	}
+	return unit, false
+}
+
 // openLink returns a link whose unit has been checked for a rollback. It is called without the mutex.
 func (n *inode) openLink(e *epoch, unit base.UnitID) (link, error) {
 	session, err := e.getUnitSession(unit)

@@ -68,8 +68,15 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 			read.finish()
 			return nil, true
 		}
-		extent, _ := n.extents.Find(required.Start)
-		read.commands.AddKeyCheck(extent.Unit)
+		unit, isLinked := n.selectKeyCheckUnit()
+		if !isLinked {
+			read.release()
+			if n.mustMediate(n.mediateReadsUntil) {
+				return n.startMediatedRead(request)
+			}
+			return n.blockOnCall(request, n.newLoginCall(unit))
+		}
+		read.commands.AddKeyCheck(unit)
 	}
 	read.pendingCount = n.enqueueCommands(read.commands.Commands(), read, hasOverlap)
 	return nil, true
@@ -142,9 +149,13 @@ func (r *directRead) finish() {
 	} else {
 		n.repeatRead(request)
 	}
+	r.release()
+}
+
+func (r *directRead) release() {
 	r.commands.Reset()
 	r.request, r.sectorBuffer, r.err = nil, nil, nil
-	n.freeReads = append(n.freeReads, r)
+	r.inode.freeReads = append(r.inode.freeReads, r)
 }
 
 // checkReadResult reports whether a read's result stands. If not, it is repeated after

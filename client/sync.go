@@ -35,18 +35,16 @@ func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted
 	return nil, true
 }
 
-// startKeyCheck asks a unit that the layout names. A takeover does not wait
-// for the fence on a unit that the image has left, whose link may remain.
+// startKeyCheck asks a unit, or else the server.
 func (n *inode) startKeyCheck(request *Request) (prerequisite step, isStarted bool) {
-	for _, extent := range n.extents {
-		if n.findLink(extent.Unit) != nil {
-			check := &keyCheck{inode: n, request: request, logEnd: n.log.End()}
-			check.commands.AddKeyCheck(extent.Unit)
-			n.enqueueCommands(check.commands.Commands(), check, false)
-			return nil, true
-		}
+	unit, isLinked := n.selectKeyCheckUnit()
+	if !isLinked {
+		return (*inode).confirmSync, false
 	}
-	return (*inode).confirmSync, false
+	check := &keyCheck{inode: n, request: request, logEnd: n.log.End()}
+	check.commands.AddKeyCheck(unit)
+	n.enqueueCommands(check.commands.Commands(), check, false)
+	return nil, true
 }
 
 // confirmSync is the step that gets the proof from the server.

@@ -114,15 +114,31 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 // leaveLostHomes gives another home to each of the files that waits for a unit without any of its data.
 func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...base.FileID) error {
 	for _, id := range ids {
-		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval}
-		if file, _ := l.state.GetFile(id); l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
+		file, _ := l.state.GetFile(id)
+		// No other unit can show the fence to the host of an image without storage (safety rule 12).
+		isEmptyImage := file.IsImage && file.LinkCount > 0 && len(l.state.ListFileUnits(file)) == 1
+		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval && !isEmptyImage}
+		if l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
 			_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "change of the home unit", id, command)
-			if err != nil {
+			if isEmptyImage && errors.Is(err, coordinator.ErrDelay) {
+				return l.explainUnfencedImage(id)
+			} else if err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (l leader) explainUnfencedImage(id base.FileID) error {
+	var imageName string
+	for name, file := range l.scanImages {
+		if file.ID == id {
+			imageName = name
+		}
+	}
+	const format = "image %q has no data, but its host may still read it through its home unit; start that unit, or delete the image with --force and create it again"
+	return newError(http.StatusConflict, format, imageName)
 }
 
 func (l leader) recheckUnit(_ context.Context, request admin.RecheckUnitRequest) error {
