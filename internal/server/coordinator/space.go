@@ -58,6 +58,9 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 	a.attempt = func() error {
 		command := metadata.Deallocate{Requester: requester.Requester, File: id}
 		c.View(func(state *metadata.State) { command.Range = state.FindFreeableRange(id, fileRange) })
+		if err := c.eraseBeforeFreeing(a, command); err != nil {
+			return err
+		}
 		_, err := proposeFree(c, a, fileRange, command.Range, command)
 		return err
 	}

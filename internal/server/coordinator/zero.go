@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -60,4 +62,30 @@ func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks ba
 	return blocks.End, c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
 		return zeroExtents(ctx, sessions, stored)
 	})
+}
+
+// eraseBeforeFreeing zeroes the whole blocks of command while a backup may map them. The reuse
+// log records freed blocks only later, and a restore until then would bring their data back.
+func (c *Coordinator) eraseBeforeFreeing(a *access, command metadata.Deallocate) error {
+	var blocks base.FileRange
+	file, err := Query(c, func(state *metadata.State) (metadata.File, error) {
+		file, _ := state.GetFile(a.file)
+		// Zeroing again for a repeated request could destroy what was written since.
+		if _, isApplied := metadata.FindResult(state, a.Request, command); isApplied || len(state.ListProtectedBackups(time.Now())) == 0 {
+			return file, nil
+		}
+		blocks = metadata.GetWholeBlocks(command.Range).Intersect(metadata.AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)}))
+		return file, state.CheckDeallocate(command)
+	})
+	for err == nil && !blocks.IsEmpty() {
+		command.Range.Start = blocks.Start
+		blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
+		if command.Range.End = blocks.Start; err == nil && !blocks.IsEmpty() {
+			_, err = proposeFor(c, a, metadata.DeallocateStep(command)) // A retry continues from here.
+		}
+	}
+	if errors.Is(err, metadata.ErrNoSpace) { // A thin third-party unit needs space for zeros, and a discard must work without.
+		return nil
+	}
+	return err
 }

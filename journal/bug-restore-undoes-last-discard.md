@@ -1,0 +1,27 @@
+# A restore undid the discards of the last second
+
+Found by a model developer of the restore.
+
+## How it showed
+
+All servers were lost just after a discard and a flush. The restored image showed its earlier data there.
+
+## Cause
+
+Only the reuse log showed a discard to a restore, and its record follows in a later, rate-limited batch.
+
+## Fix
+
+While a backup of the last day exists, DEALLOCATE zeroes the blocks in place before it frees them. That needs no record. Each 16 MiB is freed at once, so a retry continues.
+
+## Test
+
+`TestRestoreKeepsTheLastDiscard`.
+
+## Cost
+
+With such a backup, freed blocks are zeroed twice, and a discard waits for a flush and a log entry per 16 MiB of data. On a third-party unit it waits for the written zeros.
+
+## What remains or was rejected
+
+A thin third-party unit that has no space for the zeros is skipped, because a discard must work there. An older backup is outside the promised day.
