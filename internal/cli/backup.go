@@ -143,6 +143,9 @@ func printRestorePlan(output io.Writer, plan units.RestorePlan) {
 	for _, name := range plan.RemovedHosts {
 		fmt.Fprintf(output, "Host %s was removed after the backup, and stays removed.\n", name)
 	}
+	for _, name := range plan.MediatedHosts {
+		fmt.Fprintf(output, "Host %s may have cached layouts, so its I/O goes through the server until 'host remove', 'host add' and a new iSCSI login.\n", name)
+	}
 	for _, risk := range plan.Risks {
 		fmt.Fprintf(output, "Images %q may have lost data: %s.\n", risk.Paths, risk.Cause)
 	}

@@ -21,6 +21,9 @@ type Host struct {
 	ClientCount int
 	// InitiatorOwner is the stock client that last got a device.
 	InitiatorOwner ownerID `since:"3"`
+	// SecretHistory is an input to the CHAP secret of a host that was added to a restored cluster. The
+	// replaced history may have had that host too, whose iSCSI session and cached layouts must not revive.
+	SecretHistory base.HistoryID `since:"4"`
 }
 
 // IsOperatorDefined reports whether the operator added h, with its addresses or
@@ -55,6 +58,10 @@ type PutHost struct {
 
 func (c PutHost) apply(s *State) (Host, error) {
 	host, _ := s.hosts.Get(c.Name)
+	isNewLogin := c.InitiatorName != "" && (host.InitiatorName == "" || host.Removed)
+	if isNewLogin && len(s.last.History.Predecessors) > 0 && s.GetClusterVersion() >= base.ClusterVersion4 {
+		host.SecretHistory = s.last.History.ID
+	}
 	host.Name, host.Stock, host.Addresses, host.InitiatorName, host.Removed = c.Name, c.Stock, c.Addresses, c.InitiatorName, false
 	s.hosts.Set(c.Name, host)
 	return host, CheckName(c.Name)

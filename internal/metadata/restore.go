@@ -55,6 +55,8 @@ type RestoreReport struct {
 	MissingPaths map[base.UnitID][]string
 	// RemovedHosts were removed after the backup, and stay so.
 	RemovedHosts []string
+	// MediatedHosts get no layouts until they are removed and added again.
+	MediatedHosts []string
 }
 
 // PrepareRestore turns the unreplicated state of a backup into one that is safe
@@ -87,6 +89,7 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	s.advanceIdentifiers(input.HighestKey)
 	report := storage.buildReport()
 	report.RemovedHosts = s.repeatHostRemovals(input.HostRemovals)
+	report.MediatedHosts = s.blockInitiators()
 	return report, err
 }
 
@@ -162,6 +165,11 @@ func (s *State) advanceIdentifiers(highestKey base.Key) {
 	s.last.Attachment += restoreIdentifierGap
 }
 
+// PredatesRestore reports whether the file id was issued in a history that a restore has replaced.
+func (s *State) PredatesRestore(id base.FileID) bool {
+	return len(s.last.History.Predecessors) > 0 && s.last.File-id >= restoreIdentifierGap
+}
+
 func (r *storageRestore) buildReport() RestoreReport {
 	report := RestoreReport{MissingPaths: map[base.UnitID][]string{}}
 	r.walkFiles(RootID, "", func(filePath string, file File) {
@@ -198,6 +206,16 @@ func (r *storageRestore) hasUndatedBlocks(id base.FileID) bool {
 // ListZeroedRanges returns the allocatable space of unit.
 func (s *State) ListZeroedRanges(unit base.UnitID) []base.DeviceRange {
 	return slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
+}
+
+// SelectDirtyRanges returns the parts of ranges that are dirty space of unit.
+func (s *State) SelectDirtyRanges(unit base.UnitID, ranges []base.DeviceRange) (selected []base.DeviceRange) {
+	for _, r := range ranges {
+		for run := range s.dirty.scan(unit, r) {
+			selected = append(selected, run.Intersect(r))
+		}
+	}
+	return selected
 }
 
 // ListUnitPaths returns the paths of the files that have storage on unit. It scans all files.

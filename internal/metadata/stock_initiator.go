@@ -39,12 +39,12 @@ func (s *State) setInitiatorOwner(client Client) {
 	s.hosts.Set(host.Name, host)
 }
 
-// isInitiatorTaken reports whether another client of the same host has a registered key, or has kept layouts beyond a fence.
+// isInitiatorTaken reports whether another client of the same host has a registered key, or may have kept layouts beyond a fence.
 func (s *State) isInitiatorTaken(client Client) bool {
 	host, _ := s.hosts.Get(client.Host)
 	owner, _ := s.clientOwners.Get(host.InitiatorOwner)
 	holder, _ := s.clients.Get(owner.Confirmed)
-	return !s.HasReservedInitiator(client) && (holder.Key != 0 || owner.FencedVerifier != nil)
+	return !s.HasReservedInitiator(client) && (host.InitiatorOwner == unknownOwnerID || holder.Key != 0 || owner.FencedVerifier != nil)
 }
 
 // assignInitiatorOwners reserves the initiators that are in use at the upgrade to cluster version 3.
@@ -54,4 +54,21 @@ func (s *State) assignInitiatorOwners() {
 			s.setInitiatorOwner(client)
 		}
 	}
+}
+
+// unknownOwnerID is the InitiatorOwner of a host whose layouts a restore has forgotten. No client has it, and only RemoveHost clears it.
+const unknownOwnerID ownerID = "unknown"
+
+// blockInitiators follows the fences of a restore: any client may have got layouts after the backup. It skips
+// the initiators that a fenced client still holds, and returns the names of the other hosts.
+func (s *State) blockInitiators() (names []string) {
+	for _, host := range s.hosts.Values() {
+		owner, _ := s.clientOwners.Get(host.InitiatorOwner)
+		if s.GetClusterVersion() >= base.ClusterVersion4 && host.InitiatorName != "" && !host.Removed && owner.FencedVerifier == nil {
+			host.InitiatorOwner = unknownOwnerID
+			s.hosts.Set(host.Name, host)
+			names = append(names, host.Name)
+		}
+	}
+	return names
 }

@@ -75,6 +75,7 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, inp
 		plan, err = options.makePlan(ctx, survey)
 	}
 	if err == nil {
+		plan.Notes = append(plan.Notes, survey.DescribeLaterData(ctx, plan)...)
 		err = writeStateFile(s.getRestorePath(), restoreMagic, plan.State)
 	}
 	if err != nil {

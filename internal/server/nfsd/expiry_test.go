@@ -116,12 +116,18 @@ func TestClientWithoutHistoryCannotRejoinAfterARestore(t *testing.T) {
 	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
 	c.expect(nfsv4.NFS4ERR_BADSESSION)
 	c.startSession(nil)
+	c.openFile(0)
 
 	server.config.Store.View(func(state *metadata.State) { // No request is running.
+		state.SetHistory(base.NewSuccessorHistory(state.GetHistory()))
 		_, err := state.PrepareRestore(metadata.RestoreInput{Term: metadata.RestoreTermGap})
 		require.NoError(t, err)
 	})
 	c.expect(nfsv4.NFS4ERR_BADSESSION)
 	c.send(nfsv4.NFS4ERR_ACCESS, newExchangeID(c.getOwner(), 0))
-	dialNatively()
+	c = dialNatively() // Without its session, the same client looks like a new one.
+	c.expect(nfsv4.NFS4ERR_STALE, newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}))
+	for range 2 {
+		c.run(newOpen("later", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}))
+	}
 }

@@ -75,11 +75,17 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 // refuseOutdatedClient ends a native client of release 0.2.0 that has outlived its history.
 // It compares no history ids, and would continue its open files on other contents.
 func (c *compound) refuseOutdatedClient(identity metadata.ClientIdentity) error {
-	if _, isTagged := nfs.GetMachineTag(identity.Verifier); isTagged || identity.Stock || !c.peer.hasForeignSession.Load() {
+	if !ignoresHistory(identity) || !c.peer.hasForeignSession.Load() {
 		return nil
 	}
 	c.warn("refused a client of release 0.2.0 whose session predates a restore; restart or upgrade it", "host", identity.Host)
 	return nfs.Error(nfsv4.NFS4ERR_ACCESS)
+}
+
+// ignoresHistory reports whether identity is that of a native client of release 0.2.0.
+func ignoresHistory(identity metadata.ClientIdentity) bool {
+	_, isTagged := nfs.GetMachineTag(identity.Verifier)
+	return !isTagged && !identity.Stock
 }
 
 // expireLapsedOwner removes the confirmed client of owner if its lease has ended,

@@ -177,6 +177,11 @@ func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFi
 	if err != nil {
 		return err
 	}
+	if !file.IsImage && state.PredatesRestore(file.ID) && ignoresHistory(c.client.ClientIdentity) {
+		// refuseOutdatedClient misses a client that had lost its session. Only an image's attachments show it the restore.
+		c.warn("refused a client of release 0.2.0 a shared file that predates a restore; upgrade it", "host", c.client.Host)
+		return nfs.Error(nfsv4.NFS4ERR_STALE)
+	}
 	return c.user.checkDataAccess(file, command.Access)
 }
 

@@ -66,7 +66,11 @@ func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 	} else if config.IsReservedInitiatorName(name) {
 		name = "" // Release 0.2.0 accepted it.
 	}
-	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret("host", host.Name, host.SecretGeneration, host.Stock)}
+	role := "host"
+	if host.SecretHistory != base.NoHistoryID {
+		role += " of history " + host.SecretHistory.String()
+	}
+	return control.Initiator{Name: name, CHAPSecret: m.config.deriveSecret(role, host.Name, host.SecretGeneration, host.Stock)}
 }
 
 // GetUnitLogin returns the parameters with which host logs in to unit in order to use key.

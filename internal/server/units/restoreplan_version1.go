@@ -1,14 +1,12 @@
 package units
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // assessUnrecordedMoves names the files that a cluster of version 1, which recorded no relocation, may have moved.
@@ -46,22 +44,6 @@ func (p *planner) mayHoldLaterData(ctx context.Context, unit *surveyedUnit) bool
 		_, err := p.backup.LookupUnit(unit.Name)
 		return unit.ID != 0 || err != nil
 	}
-	ranges := p.backup.ListZeroedRanges(unit.ID)
-	for _, record := range unit.records {
-		ranges = append(ranges, record.Ranges...)
-	}
-	readSize := uint64(control.MaxReadSize)
-	if unit.ThirdParty {
-		readSize = maxReadSize
-	}
-	zeros := make([]byte, readSize)
-	for _, remaining := range ranges {
-		for ; !remaining.IsEmpty(); remaining.Start += base.DeviceOffset(readSize) {
-			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, readSize)))
-			if err != nil || !bytes.HasPrefix(zeros, data) {
-				return true
-			}
-		}
-	}
-	return false
+	hasData, err := unit.findData(ctx, p.listAllocatableRanges(unit))
+	return hasData || err != nil
 }

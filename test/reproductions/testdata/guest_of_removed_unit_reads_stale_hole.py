@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""P3, P30: after the removal of a home unit that runs behind a partition, the old guest reads zeros over its successor's saved data, and flushes.
+"""After the removal of a home unit that runs behind a partition, the old guest reads zeros over its successor's saved data, and flushes.
 
 1. A guest on host0 holds vm. Its data has spilled to unit1, because its home, unit0, is nearly full. It has read a hole.
 2. A partition separates host0 and unit0 from all other nodes, as the loss of a rack's uplink does.
