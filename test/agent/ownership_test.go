@@ -96,6 +96,7 @@ func TestGuestCanStartAsSoonAsItsPredecessorHasEnded(t *testing.T) {
 
 func TestStartThatHungOnACutOffHostCannotDisplaceTheGuest(t *testing.T) {
 	s := startGuestScenario(t, "qcow2")
+	testcluster.WaitUntil(t, "the set-up's tool has disconnected", func() bool { return readMetric(t, s.Agents[0], "fencefs_agent_connections") == 0 })
 	heal := s.CutFromServers(s.Agents[0])
 	hung := launchMachine(t, s.describeMachine(0))
 	testcluster.WaitUntil(t, "QEMU has connected", func() bool { return readMetric(t, s.Agents[0], "fencefs_agent_connections") == 1 })

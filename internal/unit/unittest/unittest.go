@@ -3,9 +3,11 @@ package unittest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -67,7 +69,13 @@ func StartStandalone(t testing.TB) *Process {
 // Start runs the daemon until Stop or the end of the test, and waits until it listens.
 func (p *Process) Start() {
 	p.t.Helper()
-	node, err := daemon.Open(p.Settings.Node, pki.RoleUnit, p.t.Output())
+	var node *daemon.Node
+	var err error
+	// The child of a parallel test holds the previous daemon's listeners from its fork until its exec.
+	testcluster.WaitUntil(p.t, "the unit's ports are free", func() bool {
+		node, err = daemon.Open(p.Settings.Node, pki.RoleUnit, p.t.Output())
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	if err != nil {
 		p.t.Fatal(err)
 	}
