@@ -57,6 +57,11 @@ func (d SocketDirectory) Contains(path string) bool {
 	return strings.HasPrefix(filepath.Clean(path), string(d)+"/")
 }
 
+// IsInDomainDirectory reports whether path lies in the directory of the domain with the given UUID.
+func (d SocketDirectory) IsInDomainDirectory(path, uuid string) bool {
+	return filepath.Dir(path) == d.getDomainDirectory(uuid)
+}
+
 func (d SocketDirectory) getDomainDirectory(uuid string) string {
 	return filepath.Join(string(d), domainDirectoryPrefix+uuid)
 }
@@ -111,7 +116,7 @@ func (d SocketDirectory) resolvePath(socket *Socket) error {
 		socket.Path = defaultPath
 	}
 	socket.Path = filepath.Clean(socket.Path)
-	isInDomainDirectory := filepath.Dir(socket.Path) == d.getDomainDirectory(socket.Domain) && strings.HasSuffix(socket.Path, socketSuffix)
+	isInDomainDirectory := d.IsInDomainDirectory(socket.Path, socket.Domain) && strings.HasSuffix(socket.Path, socketSuffix)
 	switch {
 	case socket.Protocol != ProtocolNBD && socket.Protocol != ProtocolVhostUser:
 		return fmt.Errorf("this agent does not know the protocol %q", socket.Protocol)

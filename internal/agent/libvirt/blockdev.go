@@ -20,12 +20,13 @@ var trueValues = []string{"on", "yes", "true", "y"}
 type blockOptions struct {
 	keys   []string // In order.
 	values map[string]string
+	isJSON bool
 }
 
 func parseOptions(argument string) blockOptions {
 	options := blockOptions{values: map[string]string{}}
 	var object map[string]any
-	if json.Unmarshal([]byte(argument), &object) == nil {
+	if options.isJSON = json.Unmarshal([]byte(argument), &object) == nil; options.isJSON {
 		options.addObject("", object)
 		return options
 	}
@@ -86,7 +87,7 @@ func listNodeExports(nodes []blockOptions) (exports []export) {
 	for _, node := range nodes {
 		for _, key := range node.keys {
 			if prefix, found := strings.CutSuffix(key, "server.path"); found {
-				exports = append(exports, export{node.values[prefix+"export"], node.values[key], node.isReadOnly(prefix, readOnlyNames)})
+				exports = append(exports, export{node.values[prefix+"export"], node.values[key], node.isReadOnly(prefix, readOnlyNames), node.isJSON})
 			}
 		}
 	}

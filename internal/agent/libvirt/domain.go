@@ -45,6 +45,7 @@ type securityLabel struct {
 type export struct {
 	name, socketPath string
 	isReadOnly       bool
+	isJSON           bool
 }
 
 func parseDomain(input io.Reader) (d domain, err error) {
@@ -61,7 +62,7 @@ func (d domain) listExports() (exports []export) {
 	for _, top := range d.Disks {
 		for layer := &top; layer != nil; layer = layer.BackingStore {
 			if layer.Source.Protocol == "nbd" && layer.Source.Host.Socket != "" {
-				exports = append(exports, export{layer.Source.Name, layer.Source.Host.Socket, top.ReadOnly != nil || layer != &top})
+				exports = append(exports, export{layer.Source.Name, layer.Source.Host.Socket, top.ReadOnly != nil || layer != &top, false})
 			}
 		}
 	}

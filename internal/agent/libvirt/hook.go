@@ -75,9 +75,10 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 	return err
 }
 
-// resolveRunLink replaces /var/run, a link to /run, in a path that leads into directory.
-func resolveRunLink(path string, directory agent.SocketDirectory) string {
-	if remainder, found := strings.CutPrefix(path, "/var/run/"); found && directory.Contains("/run/"+remainder) {
+// resolveRunLink replaces /var/run, a link to /run, in a path that leads into the directory of the domain with the given UUID.
+// With that spelling, or in JSON, other paths are sockets of 'agent attach', which several domains may share.
+func resolveRunLink(path, uuid string, directory agent.SocketDirectory) string {
+	if remainder, found := strings.CutPrefix(path, "/var/run/"); found && directory.IsInDomainDirectory("/run/"+remainder, uuid) {
 		return "/run/" + remainder
 	}
 	return path
@@ -86,7 +87,7 @@ func resolveRunLink(path string, directory agent.SocketDirectory) string {
 // listSockets returns the sockets in directory that d needs.
 func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Socket, err error) {
 	for _, path := range d.listVhostPaths() {
-		path = resolveRunLink(path, directory)
+		path = resolveRunLink(path, d.UUID, directory)
 		if !directory.Contains(path) {
 			continue
 		}
@@ -98,8 +99,8 @@ func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Soc
 		sockets = append(sockets, socket)
 	}
 	for _, e := range d.listExports() {
-		e.socketPath = resolveRunLink(e.socketPath, directory)
-		if !directory.Contains(e.socketPath) {
+		e.socketPath = resolveRunLink(e.socketPath, d.UUID, directory)
+		if !directory.Contains(e.socketPath) || e.isJSON && !directory.IsInDomainDirectory(e.socketPath, d.UUID) {
 			continue
 		}
 		socket := agent.NewSocket(e.name, e.isReadOnly)

@@ -31,7 +31,7 @@ func listDomainSockets(t *testing.T, text string) ([]agent.Socket, error) {
 func TestEveryUseOfTheAgentGetsASocket(t *testing.T) {
 	text := strings.Replace(formatDomain(
 		formatSource("root", "/run/nbd.d/a.sock"),
-		formatSource("iso", "/var/run/nbd.d/b.sock")+"<readonly/>",
+		formatSource("iso", "/run/nbd.d/b.sock")+"<readonly/>",
 		"<source file='/overlay'/><backingStore>"+formatSource("base", "/run/nbd.d/c.sock")+"<backingStore/></backingStore>",
 		formatSource("shared//readonly", "/run/nbd.d/d.sock"),
 		formatSource("foreign", "/run/other.sock"),
@@ -132,7 +132,7 @@ func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {
 		for argument := range strings.FieldsSeq(arguments) {
 			nodes = append(nodes, parseOptions(argument))
 		}
-		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0] != (export{"a", "/a.sock", expected}) {
+		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0] != (export{"a", "/a.sock", expected, nodes[0].isJSON}) {
 			t.Errorf("%s: the exports are %+v, expected one with isReadOnly %v", arguments, exports, expected)
 		}
 	}
@@ -143,6 +143,21 @@ func TestDomainUserMayBeANameOrANumber(t *testing.T) {
 		actual := domain{Labels: []securityLabel{{"dac", label}}}.getUserID()
 		if actual == nil || *actual != expected {
 			t.Errorf("label %q does not give uid %d", label, expected)
+		}
+	}
+}
+
+func TestJSONAndVarRunPathsClaimOnlyTheDomainsOwnSockets(t *testing.T) {
+	for _, argumentFormat := range []string{`{"export":"a","server":{"path":"%s"}}`, "export=a,server.path=/var%s"} {
+		for path, expectedCount := range map[string]int{"/run/nbd.d/a.sock": 0, "/run/nbd.d/libvirt-1/a.sock": 1} {
+			argument := fmt.Sprintf(argumentFormat, path)
+			d, err := parseDomain(strings.NewReader("<domain><uuid>1</uuid><commandline><arg value='" + argument + "'/></commandline></domain>"))
+			require.NoError(t, err)
+			sockets, err := listSockets(d, "/run/nbd.d")
+			require.NoError(t, err)
+			if len(sockets) != expectedCount {
+				t.Errorf("%s: the hook claims %d sockets, expected %d", argument, len(sockets), expectedCount)
+			}
 		}
 	}
 }
