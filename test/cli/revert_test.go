@@ -52,24 +52,36 @@ func revertServerBesideUnit(t *testing.T, expectedReason string, beginFault func
 	o := newOperator(t, testcluster.Options{UnitCount: 2})
 	o.RunCLI("image", "create", "vm1", "--size", "1MiB")
 	o.RunCLI("image", "relocate", "vm1", "--to", "unit0")
-	revertServerAfterFirstWrite(t, o, expectedReason, beginFault)
+	revertServerAfterFirstWrite(t, o, expectedReason, func() {}, beginFault)
 }
 
 func TestRevertedServerHealsWithOnlyAThirdPartyUnit(t *testing.T) {
+	revertServerOfThirdPartyCluster(t, func(operator) {})
+}
+
+func TestServerHealsAfterARevertToBeforeTheFirstOwnUnit(t *testing.T) {
+	revertServerOfThirdPartyCluster(t, func(o operator) {
+		startUnitReplica(t, o.Cluster, "unit1", "unit1")
+		o.RunCLI("unit", "add", "unit1")
+	})
+}
+
+func revertServerOfThirdPartyCluster(t *testing.T, changeCluster func(operator)) {
 	o := newOperator(t, testcluster.Options{UnitCount: 1})
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(unittest.StartStandalone(t)))
 	o.RunCLI("unit", "drain", "unit0")
 	o.RunCLI("unit", "remove", "unit0")
 	o.RunCLI("image", "create", "vm1", "--size", "1MiB")
-	revertServerAfterFirstWrite(t, o, "its log lacks committed entries", func(operator) func() { return func() {} })
+	revertServerAfterFirstWrite(t, o, "its log lacks committed entries", func() { changeCluster(o) }, func(operator) func() { return func() {} })
 }
 
-// revertServerAfterFirstWrite elects a server that lacks the first write of vm1, and requires that the servers heal and keep that write.
-func revertServerAfterFirstWrite(t *testing.T, o operator, expectedReason string, beginFault func(operator) (endFault func())) {
+// revertServerAfterFirstWrite elects a server that lacks changeCluster and the first write of vm1, and requires that the servers heal and keep that write.
+func revertServerAfterFirstWrite(t *testing.T, o operator, expectedReason string, changeCluster func(), beginFault func(operator) (endFault func())) {
 	data := generateData(1, mebibyte)
 	leader, reverted, lagging := o.listServers()
 	lagging.Kill()
 	require.NoError(t, reverted.TakeSnapshot(t.Context()))
+	changeCluster()
 	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1")
 	require.NoError(t, errors.Join(saveData(ctx, file, data, 0), file.Close(ctx)))
 

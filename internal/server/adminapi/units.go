@@ -84,6 +84,10 @@ func changeUnit[Result any](l leader, name string, newCommand func(base.UnitID) 
 }
 
 func (l leader) addUnit(ctx context.Context, request config.LogicalUnit) error {
+	// A log from before the addition cannot ask the new unit, so the others must be taking marks.
+	if err := l.Units.WaitForWitnesses(ctx); err != nil {
+		return err
+	}
 	return l.Units.AddUnit(ctx, request)
 }
 

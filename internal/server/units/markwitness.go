@@ -80,7 +80,7 @@ func (w *witnessSwaps) canWitness(id base.UnitID) bool {
 	l, found := w.links.find(id)
 	switch {
 	case err != nil || !found,
-		unit.ThirdParty && (!w.mayStamp || !l.canStamp() || !w.usesThirdPartyMarks()),
+		unit.ThirdParty && (!w.mayStamp || !l.canStamp() || !l.stampsMarks()),
 		!unit.ThirdParty && (!w.needsMark(unit) || l.findServingPrimary(unit) == nil):
 		return false
 	}

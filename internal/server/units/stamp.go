@@ -89,7 +89,7 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	defer l.reuseLog.end()
 	stamp := metadata.UnitStamp{Sequence: unit.ZeroingCount, Counter: unit.Stamp.Counter + 1}
 	var mark base.Mark
-	if l.usesThirdPartyMarks() {
+	if l.stampsMarks() {
 		mark, err = l.selectNextMark(*l.swaps.verifiedMark.Load())
 		if err != nil {
 			return err

@@ -58,10 +58,16 @@ func readStoredMark(unit metadata.Unit, history base.HistoryID, readBlocks block
 	return base.Mark{}, nil
 }
 
-// usesThirdPartyMarks reports whether third-party units take marks.
+// usesThirdPartyMarks reports whether all third-party units take marks.
 func (m *Manager) usesThirdPartyMarks() bool {
 	return m.leader.GetClusterVersion() >= base.ClusterVersion4 && m.leader.GetCommittedMark().Hash != 0 &&
 		!slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.ThirdParty })
+}
+
+// stampsMarks stays true once the unit has a mark, because a log from before the addition of another unit asks only this one.
+// Each stamp's own confirmation gives its entries to every server, or to the other units, first.
+func (l *link) stampsMarks() bool {
+	return l.swaps.verifiedMark.Load().Index != 0 || l.usesThirdPartyMarks()
 }
 
 // checkStoredMark fails, and ends the term, if the log lacks the mark of the third-party unit behind session.
