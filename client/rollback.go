@@ -24,24 +24,48 @@ const (
 	maxSavedWritesPerBatch = 8
 )
 
-// savedWrite is a durable record. It is dropped before anything may change its range: a later
+// savedWrite is a durable record. A sector is dropped before anything may change it: a later
 // record, a change in the server, or the loss of the layout.
 type savedWrite struct {
-	extent   base.Extent
-	checksum uint32
+	extent base.Extent
+	// checksums has one element per sector, which is 0 once that is dropped.
+	checksums []uint32
 	// session is the latest on which the unit is known to have had it.
 	session *initiator.Session
 }
 
+func computeSectorChecksums(data []byte) []uint32 {
+	checksums := make([]uint32, 0, len(data)/base.SectorSize)
+	for sector := range slices.Chunk(data, base.SectorSize) {
+		checksums = append(checksums, crc32.ChecksumIEEE(sector))
+	}
+	return checksums
+}
+
+// dropSectors drops the sectors that overlap fileRange, and reports whether those were the last.
+func (w *savedWrite) dropSectors(fileRange base.FileRange) (isEmpty bool) {
+	saved := w.extent.Range
+	if !saved.Overlaps(fileRange) {
+		return false
+	}
+	dropped := extentio.AlignOutward(fileRange.Intersect(saved), base.SectorSize)
+	clear(w.checksums[(dropped.Start-saved.Start)/base.SectorSize : (dropped.End-saved.Start)/base.SectorSize])
+	return slices.Max(w.checksums) == 0
+}
+
+func (w *savedWrite) matchesData(data []byte) bool {
+	return slices.EqualFunc(w.checksums, computeSectorChecksums(data), func(expected, actual uint32) bool { return expected == 0 || expected == actual })
+}
+
 // rollbackDetector is the part of an inode that this file maintains.
 type rollbackDetector struct {
-	writes      []savedWrite // Oldest first.
-	isVerifying bool         // In the background.
-	lossError   error        // Not passed to the Files yet.
+	writes      []*savedWrite // Oldest first.
+	isVerifying bool          // In the background.
+	lossError   error         // Not passed to the Files yet.
 }
 
 func (d *rollbackDetector) forgetRange(fileRange base.FileRange) {
-	d.writes = slices.DeleteFunc(d.writes, func(saved savedWrite) bool { return saved.extent.Range.Overlaps(fileRange) })
+	d.writes = slices.DeleteFunc(d.writes, func(saved *savedWrite) bool { return saved.dropSectors(fileRange) })
 }
 
 // recordSavedWrites precedes the release of the durable records before end.
@@ -51,22 +75,36 @@ func (n *inode) recordSavedWrites(end retention.Sequence) {
 	}
 	for sequence := max(n.log.Start(), end-min(end, maxSavedWritesPerBatch)); sequence < end; sequence++ {
 		record := n.log.Get(sequence)
-		if _, isOverwritten := n.log.FindOverlap(record.Range, sequence+1, n.log.End()); isOverwritten || record.Data == nil {
-			continue
-		}
-		for extent := range n.extents.Clip(record.Range) {
-			if l := n.findLink(extent.Unit); l != nil && l.isThirdParty && extent.Range == record.Range && extentio.HasData(extent) {
-				n.rollback.writes = append(n.rollback.writes, savedWrite{extent, crc32.ChecksumIEEE(record.Data), l.session})
+		sectors := record.Range.Intersect(base.NewRange(record.Range.Start, retention.MaxRecordSize)) // A zeroing can be longer.
+		for extent := range n.extents.Clip(sectors) {
+			l := n.findLink(extent.Unit)
+			if l == nil || !l.isThirdParty || extent.Range != sectors || !extentio.HasData(extent) {
+				continue
+			}
+			if record.Data == nil {
+				record.Data = make([]byte, sectors.Length())
+			}
+			if saved := (&savedWrite{extent, computeSectorChecksums(record.Data), l.session}); !n.dropOverwrittenSectors(saved, sequence+1) {
+				n.rollback.writes = append(n.rollback.writes, saved)
 			}
 		}
 	}
 	n.rollback.writes = slices.Delete(n.rollback.writes, 0, max(len(n.rollback.writes)-maxSavedWriteCount, 0))
 }
 
+// dropOverwrittenSectors is dropSectors for each record from start on.
+func (n *inode) dropOverwrittenSectors(saved *savedWrite, start retention.Sequence) (isEmpty bool) {
+	for end, found := n.log.End(), true; found && !isEmpty; {
+		end, found = n.log.FindOverlap(saved.extent.Range, start, end)
+		isEmpty = found && saved.dropSectors(n.log.Get(end).Range)
+	}
+	return isEmpty
+}
+
 // verifySavedWrites reads back the writes that earlier sessions to the unit of l have saved. It is called without the mutex.
 func (n *inode) verifySavedWrites(ctx context.Context, l link) error {
 	n.mutex.Lock()
-	unverified := slices.DeleteFunc(slices.Clone(n.rollback.writes), func(saved savedWrite) bool { return saved.extent.Unit != l.unit || saved.session == l.session })
+	unverified := slices.DeleteFunc(slices.Clone(n.rollback.writes), func(saved *savedWrite) bool { return saved.extent.Unit != l.unit || saved.session == l.session })
 	n.mutex.Unlock()
 	sessions := extentio.Sessions(func(context.Context, base.UnitID) (*initiator.Session, error) { return l.session, nil })
 	for _, saved := range unverified {
@@ -78,7 +116,7 @@ func (n *inode) verifySavedWrites(ctx context.Context, l link) error {
 		n.mutex.Lock()
 		switch index := slices.Index(n.rollback.writes, saved); {
 		case index < 0: // Its range may have changed during the read.
-		case err == nil && crc32.ChecksumIEEE(data) != saved.checksum:
+		case err == nil && !saved.matchesData(data):
 			n.rollback.writes = nil
 			n.rollback.lossError = fmt.Errorf("%w: unit %d has returned without the saved write at offset %d, so its disk is old", ErrDataLost, l.unit, saved.extent.Range.Start)
 		default:
@@ -91,7 +129,7 @@ func (n *inode) verifySavedWrites(ctx context.Context, l link) error {
 
 // startVerifyingSavedWrites lets an idle file learn of a rollback before a sync or a close that needs no session.
 func (n *inode) startVerifyingSavedWrites() {
-	index := slices.IndexFunc(n.rollback.writes, func(saved savedWrite) bool { return saved.session.Err() != nil })
+	index := slices.IndexFunc(n.rollback.writes, func(saved *savedWrite) bool { return saved.session.Err() != nil })
 	if index < 0 || n.rollback.isVerifying || n.epoch.lifetime.Err() != nil {
 		return
 	}

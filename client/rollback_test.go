@@ -32,16 +32,24 @@ func TestHostDetectsTheRollbackOfAThirdPartyUnit(t *testing.T) {
 	otherFile := otherHost.openFile(recalled.Name())
 	otherFile.save(0, newData)
 
+	laterZeroed, overlapped := createSavedFile(imageOptions), createSavedFile(imageOptions)
+
 	require.NoError(t, cluster.Servers[0].Pause()) // No stamp follows the copy.
 	testcluster.RunTool(t, exec.Command("cp", "-a", target.Settings.DataDirectory, oldDirectory))
 	reading.save(0, newData)
 	idle.save(0, newData)
+	require.NoError(t, laterZeroed.start(client.Request{Operation: client.OperationWriteZeroes, Length: 4096})())
+	laterZeroed.sync()
+	overlapped.save(0, newData)
+	overlapped.write(2048, oldData[:2048])
 	target.Stop()
 	target.Settings.DataDirectory = oldDirectory
 	target.Start()
 	require.NoError(t, cluster.Servers[0].Resume())
 
-	require.ErrorIs(t, reading.tryRead(), client.ErrDataLost)
+	for _, file := range []testFile{reading, laterZeroed, overlapped} {
+		require.ErrorIs(t, file.tryRead(), client.ErrDataLost)
+	}
 	testcluster.WaitUntil(t, "a sync of the idle file fails", func() bool { return errors.Is(idle.Sync(newContext(t)), client.ErrDataLost) })
 	unchanged.requireData(0, oldData)
 	zeroed.requireData(512, oldData[512:])
