@@ -36,6 +36,8 @@ type link struct {
 	reuseLog      reuseWriter
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
 	diskRejection atomic.Pointer[error]
+	// hasEndedHostSessions is set from endHostSessions until the disk is no longer rejected.
+	hasEndedHostSessions atomic.Bool
 	// hasAuthenticationFailed is set if the target refused the CHAP credentials of the latest login.
 	hasAuthenticationFailed atomic.Bool
 	// isDiskTrusted is set from TrustDisk until the next stamp.

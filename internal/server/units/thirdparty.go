@@ -31,23 +31,55 @@ type thirdPartyFenceDevice struct {
 }
 
 func (d thirdPartyFenceDevice) PreemptAndAbort(ctx context.Context, victim base.Key) error {
+	var pending metadata.Fence
+	d.link.leader.View(func(state *metadata.State) { pending, _ = state.FindFence(victim) })
+	closeSession, err := d.link.replaceHostSession(ctx, pending.Host, victim)
+	if err != nil {
+		return err
+	}
+	defer closeSession()
+	return d.fenceDevice.PreemptAndAbort(ctx, victim)
+}
+
+// replaceHostSession ends the session in which a host uses key, by logging in as that host.
+func (l *link) replaceHostSession(ctx context.Context, hostName string, key base.Key) (closeSession func(), err error) {
 	var host metadata.Host
 	var unit metadata.Unit
-	d.link.leader.View(func(state *metadata.State) {
-		pending, _ := state.FindFence(victim)
-		host, _ = state.GetHost(pending.Host)
-		unit, _ = state.GetUnit(d.link.id)
+	l.leader.View(func(state *metadata.State) {
+		host, _ = state.GetHost(hostName)
+		unit, _ = state.GetUnit(l.id)
 	})
-	if host.Name != "" && !host.IsOperatorDefined() { // A stock client gets no layouts here.
-		login := d.link.config.newLoginConfig(unit, d.link.GetHostLogin(host), victim)
-		login.Dial, login.SilenceTimeout = d.link.config.Dial, requestTimeout
-		session, err := initiator.Login(pathmtu.WithoutProbe(ctx), login)
-		if err != nil {
-			return fmt.Errorf("end the session of host %q: %w", host.Name, err)
-		}
-		defer session.Close()
+	if host.Name == "" || host.IsOperatorDefined() { // A stock client gets no layouts here.
+		return func() {}, nil
 	}
-	return d.fenceDevice.PreemptAndAbort(ctx, victim)
+	login := l.config.newLoginConfig(unit, l.GetHostLogin(host), key)
+	login.Dial, login.SilenceTimeout = l.config.Dial, requestTimeout
+	session, err := initiator.Login(pathmtu.WithoutProbe(ctx), login)
+	if err != nil {
+		return nil, fmt.Errorf("end the session of host %q: %w", host.Name, err)
+	}
+	return session.Close, nil
+}
+
+// endHostSessions follows a wrong disk, which a target can map without ending a session. A host verifies its next one.
+func (l *link) endHostSessions(ctx context.Context) error {
+	hostsByKey := map[base.Key]string{}
+	l.leader.View(func(state *metadata.State) {
+		for _, client := range state.ListKeyHolders() {
+			hostsByKey[client.Key] = client.Host
+		}
+		for _, pending := range state.ListFences() {
+			hostsByKey[pending.Key] = pending.Host
+		}
+	})
+	for key, hostName := range hostsByKey {
+		closeSession, err := l.replaceHostSession(ctx, hostName, key)
+		if err != nil {
+			return err
+		}
+		closeSession()
+	}
+	return nil
 }
 
 // removeDeposedKeys preempts the keys that a deposed leader has registered on a third-party unit

@@ -45,6 +45,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 		l.rejectDisk(ctx, err)
 	} else {
 		l.diskRejection.Store(nil)
+		l.hasEndedHostSessions.Store(false)
 	}
 	return err
 }
@@ -63,6 +64,12 @@ func (l *link) rejectDisk(ctx context.Context, cause error) {
 	if unit, _, _ := l.getUnit(l.id); unit.Status == metadata.UnitInService {
 		_, err := metastore.Propose(l.leader, metadata.SuspendUnit{Unit: l.id, Reason: cause.Error()})
 		l.logFailure(ctx, "cannot suspend the unit", err)
+	}
+	if errors.Is(cause, errWrongDisk) && !l.hasEndedHostSessions.Swap(true) {
+		if err := l.endHostSessions(ctx); err != nil {
+			l.hasEndedHostSessions.Store(false)
+			l.logFailure(ctx, "cannot end the sessions to the wrong disk", err)
+		}
 	}
 }
 
