@@ -119,6 +119,9 @@ func (n *inode) closeFile(request *Request) error {
 func (f *File) closeOnServer(e *epoch) error {
 	n := f.inode
 	if f.session == e.session {
+		if err := f.recordDeferredHandoff(e); err != nil {
+			return err
+		}
 		if err := e.session.Close(n.client.lifetime, n.id, f.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
 			return err
 		}

@@ -20,6 +20,7 @@ func (n *inode) startDrainingFile(request *Request, cause error) (isStarted bool
 		draining.isAnonymous, draining.isOnlyForReplay, draining.wasOpened = file.isAnonymous, file.isOnlyForReplay, file.wasOpened
 		draining.openCount, draining.isDraining = 0, true
 		draining.mustDetach, file.mustDetach = file.mustDetach, false
+		draining.deferredHandoff, file.deferredHandoff = file.deferredHandoff, nil
 		n.replaceWriter(file, draining)
 		request.finish(errors.Join(file.lossError, cause))
 	}

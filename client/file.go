@@ -44,6 +44,7 @@ type File struct {
 	mustDetach      bool       // Client.Detach was called while it was draining.
 	pendingCount    int        // Requests that have not completed.
 	observer        Observer
+	deferredHandoff *uint64 // The fingerprint of a RecordHandoff whose sync was rejected, or nil.
 	run             sequentialRun
 	isClosed        bool
 	lossError       error // Why completed writes were dropped.

@@ -158,15 +158,21 @@ func (f *File) HasDestination(ctx context.Context) (hasDestination bool, err err
 // RecordHandoff syncs a File whose guest has ended as Observer.PrepareHandoff requires. Until the image
 // is taken again, that guest can then open it with RequireHandoff. Only Close may follow.
 // It does nothing if a FingerprintObserver does not confirm the guest's stop.
+// After ErrWriteRejected, this Client records it once the File is closed and its writes are saved, unless the Owner opens the image first.
 func (f *File) RecordHandoff(ctx context.Context) error {
 	fingerprint, hasStopped := uint64(0), true
 	if observer, ok := f.getObserver().(FingerprintObserver); ok {
 		fingerprint, hasStopped = observer.GetFingerprint()
 	}
-	if !hasStopped || !f.isInRole(companion.ROLE_HOLDER) {
+	if !hasStopped || !f.mayRecordHandoff() {
 		return nil
 	}
 	err := f.Sync(ctx)
+	if errors.Is(err, ErrWriteRejected) {
+		f.inode.mutex.Lock()
+		f.deferredHandoff = &fingerprint
+		f.inode.mutex.Unlock()
+	}
 	if errors.Is(err, ErrOwnershipLost) { // A destination has taken the image.
 		return nil
 	}
@@ -176,6 +182,32 @@ func (f *File) RecordHandoff(ctx context.Context) error {
 	return newPathError("record handoff", f.name, f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) error {
 		return server.RecordHandoff(ctx, reference, fingerprint)
 	}))
+}
+
+// mayRecordHandoff reports whether f is the holder, or has been released with rejected records, whose replay takes the image again.
+func (f *File) mayRecordHandoff() bool {
+	n := f.inode
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return f.hasRole(companion.ROLE_HOLDER) || f.hasRole(companion.ROLE_CANDIDATE) && n.rejection != nil && n.writers[0] == f
+}
+
+// recordDeferredHandoff precedes the CLOSE of a File that has no records left. Its error is transient.
+func (f *File) recordDeferredHandoff(e *epoch) error {
+	f.inode.mutex.Lock()
+	fingerprint, reference := f.deferredHandoff, f.newReference(e)
+	if f.lossError != nil {
+		fingerprint = nil
+	}
+	f.inode.mutex.Unlock()
+	if fingerprint == nil {
+		return nil
+	}
+	// The server ignores or refuses it unless f is still the holder.
+	if err := e.session.Companion.RecordHandoff(f.inode.client.lifetime, reference, *fingerprint); isTransient(err) {
+		return err
+	}
+	return nil
 }
 
 // FetchSize asks the servers for the size of the file, without delaying its other requests.

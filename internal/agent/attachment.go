@@ -291,10 +291,11 @@ func (a *attachment) endLocked() {
 	if t.ctx.Err() != nil {
 		return // The record stays, so the next agent finishes this.
 	}
-	if !isDeferred { // Otherwise the client detaches it later, and the next agent does if this one ends first.
+	if !isDeferred { // Otherwise the client records the handoff and detaches it later, and the next agent does if this one ends first.
 		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
+		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getStopPath(a.key)))
 	}
-	a.logFailure("cannot remove the markers of an attachment", errors.Join(os.RemoveAll(t.records.getOrderMarkerPath(a.key)), os.RemoveAll(t.records.getStopPath(a.key))))
+	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getOrderMarkerPath(a.key)))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -129,17 +130,22 @@ func TestVhostUserGuestPausedWithARequestMigratesAndIsRestored(t *testing.T) {
 	}
 }
 
+func pauseGuestOnFullDisk(t *testing.T) (*guestScenario, *machine, control.FaultClient) {
+	s := &guestScenario{testcluster.Start(t, testcluster.Options{UnitCount: 1, AgentCount: 2}), t, "raw"}
+	s.CreateImage(imageName, 64*config.MiB)
+	copyToExport(t, writeBootDisk(t, "raw"), formatURL(s.Agents[0], imageName))
+	guest, faults := s.bootVhostGuest(), control.FaultClient{MetricsURL: s.Units[0].MetricsURL}
+	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
+	s.waitForLog(0, "request failed")
+	guest.execute("stop", nil)
+	return s, guest, faults
+}
+
 func TestVhostUserGuestPausedOnAFullDiskContinuesOnceItsWritesAreSaved(t *testing.T) {
 	for name, isMigration := range map[string]bool{"restore": false, "migration": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &guestScenario{testcluster.Start(t, testcluster.Options{UnitCount: 1, AgentCount: 2}), t, "raw"}
-			s.CreateImage(imageName, 64*config.MiB)
-			copyToExport(t, writeBootDisk(t, "raw"), formatURL(s.Agents[0], imageName))
-			guest, faults := s.bootVhostGuest(), control.FaultClient{MetricsURL: s.Units[0].MetricsURL}
-			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
-			s.waitForLog(0, "request failed")
-			guest.execute("stop", nil)
+			s, guest, faults := pauseGuestOnFullDisk(t)
 			launchMachine(t, s.describeVhostMachine(1, incomingArguments...)).requireFailedStart(vhostRefusalMessage)
 			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
 			if isMigration {
@@ -151,6 +157,28 @@ func TestVhostUserGuestPausedOnAFullDiskContinuesOnceItsWritesAreSaved(t *testin
 				guest.kill()
 				s.restoreVhostGuest(1, restoreArguments).resume()
 			}
+		})
+	}
+}
+
+func TestVhostUserGuestThatExitsOnAFullDiskIsRestoredOnceItsWritesAreSaved(t *testing.T) {
+	for name, restartsAgent := range map[string]bool{"same agent": false, "restarted agent": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, guest, faults := pauseGuestOnFullDisk(t)
+			restoreArguments := guest.saveMemory()
+			guest.kill()
+			s.waitForLog(0, "cannot detach an image")
+			if restartsAgent {
+				s.Agents[0].Kill()
+				s.StartNode(s.Agents[0])
+			}
+			launchMachine(t, s.describeVhostMachine(1, restoreArguments...)).requireFailedStart(vhostRefusalMessage)
+			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
+			testcluster.WaitUntil(t, "the attachment has ended", func() bool {
+				return len(testcluster.CallAdmin(s.Cluster, admin.GetImage, admin.NameRequest{Name: imageName}).Attachments) == 0
+			})
+			s.restoreVhostGuest(1, restoreArguments).resume()
 		})
 	}
 }
