@@ -3,11 +3,13 @@ package client_test
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -167,4 +169,40 @@ func TestReplayAfterARestartRevokesNoDetachedTool(t *testing.T) {
 	tool := host.openWithOptions(file.Name(), client.OpenOptions{Owner: "tool", Resume: true})
 	tool.save(blockSize, thirdData)
 	tool.requireData(0, firstData)
+}
+
+func TestReplayWaitsForAnExpiredToolUnlessItHasClosed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, ConfigureServer: func(server *config.Server) {
+		server.LeaseTime, server.IdleFenceTimeout = server.RecallTimeout, server.RecallTimeout
+	}})
+	agentConfig := newAgentConfig(t, nil)
+	agentConfig.IsOwnerLive = func(context.Context, uint64, string) bool { return false }
+	host, toolHost := startHost(t, cluster, agentConfig), startHost(t, cluster, client.Config{})
+	names := []string{host.createFile(imageOptions), host.createFile(imageOptions)}
+	for _, name := range names {
+		host.openFileAs(name, "vm").save(0, firstData)
+	}
+	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
+	for _, name := range names {
+		file := host.openFileAs(name, "vm")
+		file.write(0, secondData)
+		require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
+	}
+	host.crash()
+	setUnitFaults(t, cluster, control.Faults{})
+	live, closed := toolHost.openFileAs(names[0], "tool"), toolHost.openFileAs(names[1], "tool")
+	require.NoError(t, closed.Close(newContext(t)))
+	toolHost.isolate()
+	testcluster.WaitUntil(t, "the clients have expired", func() bool {
+		attachments := testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: live.Name()}).Attachments
+		return !slices.ContainsFunc(attachments, func(attachment admin.Attachment) bool { return attachment.State != "detached" })
+	})
+
+	host.connect() // Its opens queue behind the first attempt to replay.
+	host.openReadOnly(live.Name()).requireData(0, firstData)
+	host.openReadOnly(closed.Name()).requireData(0, secondData)
+	toolHost.reconnect()
+	live.save(blockSize, thirdData)
+	live.requireData(0, firstData)
 }

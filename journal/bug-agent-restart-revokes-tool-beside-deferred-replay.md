@@ -17,4 +17,4 @@ The server asks the host of each detached candidate, and defers the replay unles
 
 ## Cost
 
-One query per detached candidate and attempt. A tool whose agent stays down for `idle_fence_timeout` can still be revoked.
+One query per detached candidate and attempt. A tool whose agent stayed down for `idle_fence_timeout` was [still revoked](bug-agent-outage-lets-replay-revoke-remote-tool.md).

@@ -154,6 +154,9 @@ func (c ReleaseAttachment) apply(s *State) (None, error) {
 		return None{}, ownership.newInUseError(*member)
 	}
 	ownership.release(c.Attachment)
+	if member.Client == 0 && s.GetClusterVersion() >= base.ClusterVersion4 {
+		member.Instance = "" // Its user is known to have ended, until it opens the image again.
+	}
 	s.storeOwnership(c.File, ownership)
 	return None{}, s.checkNoWriteLayouts(c.File, func(layout Layout) bool { return layout.Attachment == c.Attachment })
 }
