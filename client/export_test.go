@@ -76,3 +76,5 @@ func StartOpenAfterLookup(f *File, options OpenOptions) <-chan error {
 	n.waiting.push(request)
 	return result
 }
+
+var ErrRegrantRejected = errRegrantRejected

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -252,4 +253,47 @@ func TestRejectedRegrantFailsOnlySyncsAndOverwritesNobody(t *testing.T) {
 	successor.requireData(blockSize, thirdData)
 	kept.sync()
 	other.openFile(kept.Name()).requireData(blockSize, secondData)
+}
+
+func TestRejectedRegrantSurvivesARecallAndARestart(t *testing.T) {
+	const tailOffset, appendOffset = 4 * blockSize, 6 * blockSize
+	for name, test := range map[string]struct{ isRecalled, isRestarted, isOverwritten bool }{
+		"recall":                {isRecalled: true},
+		"restart":               {isRestarted: true},
+		"restart and recall":    {isRestarted: true, isRecalled: true},
+		"overwrite":             {isOverwritten: true},
+		"restart and overwrite": {isRestarted: true, isOverwritten: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startOneUnit(t)
+			host := startHost(t, cluster, newAgentConfig(t, new(atomic.Bool)))
+			file := host.openFileAs(host.createFile(client.CreateOptions{Shared: true}), "vm")
+			other := startHost(t, cluster, client.Config{}).openFile(file.Name())
+			file.save(0, firstData)
+			file.save(tailOffset, firstData[:1000])
+			file.write(0, secondData) // Its regrant succeeds, so the client has a layout to recall.
+			file.write(appendOffset, thirdData)
+			setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
+			host.fence()
+			require.ErrorIs(t, file.Sync(newContext(t)), client.ErrRegrantRejected)
+			if test.isRestarted {
+				host.crash()
+				host.connect()
+				file = host.openWithOptions(file.Name(), resumeOptions)
+			}
+			if test.isRecalled {
+				other.requireData(0, firstData)
+			}
+			require.ErrorIs(t, file.Sync(newContext(t)), client.ErrRegrantRejected)
+			expectedData, expectedError := secondData, error(nil)
+			if test.isOverwritten {
+				require.NoError(t, other.Discard(newContext(t), 0, blockSize))
+				expectedData, expectedError = make([]byte, blockSize), client.ErrDataLost
+			}
+			setUnitFaults(t, cluster, control.Faults{})
+			require.ErrorIs(t, file.Sync(newContext(t)), expectedError)
+			other.requireData(0, expectedData)
+			other.requireData(appendOffset, thirdData)
+		})
+	}
 }

@@ -6,6 +6,6 @@ A model tester of the connectors found it with an injected full disk. A fenced h
 
 **Fix.** The records become rejected ones. They have no layout, so every later attempt to save or read them repeats the regrant first.
 
-**Test.** `TestRejectedRegrantFailsOnlySyncsAndOverwritesNobody`.
+**Test.** `TestRejectedRegrantFailsOnlySyncsAndOverwritesNobody` and `TestRejectedRegrantSurvivesARecallAndARestart`.
 
 **Cost.** Until the regrant succeeds, a read of those writes fails like a sync: another host may have overwritten them. Nothing else was tried.
