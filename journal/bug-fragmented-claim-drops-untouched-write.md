@@ -1,16 +1,22 @@
-# A fragmented claim drops an untouched write (open)
+# A fragmented claim dropped an untouched write
 
-The documents admitted it, and a script confirms it. While a host is fenced, others write more than 16,384 separate ranges inside its former layout of an
-ordinary file. Its unsynced writes in the lowest ranges are then dropped, although nobody has touched them. Its syncs fail, and no saved data is lost.
+The documents admitted it, and a developer's script confirmed it. While a host was fenced, others wrote more than 16,384 separate ranges inside its former
+layout of an ordinary file. Its unsynced writes in the lowest ranges were then dropped, although nobody had touched them, and its syncs failed.
 
-**Cause.** A claim has at most 16,384 ranges.
+**Cause.** A claim has at most 16,384 ranges, and a further split dropped the lowest.
 
-**Why it is open.** Only the silent host knows where its unsynced writes are. An exact answer therefore needs one range for each foreign write, without a
-bound. These designs were considered, and none was built:
+**Fix.** From cluster version 4, a claim that may not be split keeps its ranges, and a new table marks the touched blocks in bitmaps of 4 KiB per 128 MiB.
+The answer is exact for any number of writes.
+
+**Tests.** `TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks` in `internal/metadata` compares it with a list of blocks. The script
+`fragmented_claim_drops_untouched_write` passes.
+
+**Cost.** One more table in snapshots, and at most 64 MiB of bitmaps. That bound is now on area: the lowest range is still dropped once the cluster's
+bitmaps describe 2 TiB, or if one access of more than 32 GiB would split a full claim.
+
+**Rejected.** Only the silent host knows where its unsynced writes are, so no bounded state is exact for every size.
 
 - Making the other writers wait at the limit lets a dead host block them permanently.
-- Forgetting a foreign write in place of a claimed range lets the replay overwrite saved data.
-- More rows per claim only move the bound to the host's 1,048,576 ranges, and let the claim of one dead process use up those of its whole host.
-- A client that holds at most 128 MiB of write layouts per file could not reach the limit, but would need a LAYOUTGET for most random writes.
-
-**Test.** The script `fragmented_claim_drops_untouched_write`, as an expected failure.
+- Forgetting a foreign write lets the replay overwrite saved data.
+- More ranges per claim let the claim of one dead process use up those of its whole host.
+- A client with at most 128 MiB of write layouts per file would need a LAYOUTGET for most random writes.

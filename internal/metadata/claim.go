@@ -15,7 +15,7 @@ import (
 // claim covers the whole file, and is kept empty once broken in order to refuse
 // all of that incarnation's later writes (safety rule 14).
 type claim struct {
-	Ranges RangeSet
+	Ranges RangeSet // They may include broken blocks: see claim_bitmap.go.
 	Stock  bool
 }
 
@@ -31,6 +31,10 @@ func (s *State) addClaim(client Client, layout Layout) {
 		updated = claim{Ranges: RangeSet{allBlocks}, Stock: true}
 	} else {
 		s.abandonTail(file, layout.Write)
+		key := newClaimKey(file.ID, owner)
+		for _, blocks := range layout.Write {
+			s.clearBrokenBlocks(key, GetWholeBlocks(blocks))
+		}
 	}
 	s.claims.Set(file.ID, owner, updated)
 	s.claimsByOwner.Set(owner, file.ID, None{})
@@ -39,16 +43,21 @@ func (s *State) addClaim(client Client, layout Layout) {
 func (s *State) checkClaim(a access) error {
 	own, found := s.claims.Get(a.file.ID, a.client.getClaimOwnerID())
 	isReplay := found && own.Stock || a.Resume && !a.file.IsImage
-	if isReplay && !own.Ranges.Covers(a.blocks) && !s.canReplayOlderClaim(a) {
+	if isReplay && !s.isIntact(a.file.ID, a.client.getClaimOwnerID(), a.blocks) && !s.canReplayOlderClaim(a) {
 		return fmt.Errorf("%w: file %d, bytes %d to %d", ErrOwnershipLost, a.file.ID, a.blocks.Start, a.blocks.End)
 	}
 	return nil
 }
 
+// isIntact reports whether owner still claims all of r.
+func (s *State) isIntact(id base.FileID, owner ownerID, r base.FileRange) bool {
+	return r.IsEmpty() || s.findIntactRange(id, owner, r) == r
+}
+
 // findClaimOwners returns the owners other than writer that claim some of r.
 func (s *State) findClaimOwners(id base.FileID, r base.FileRange, writer ownerID) (owners []ownerID) {
-	for owner, other := range s.claims.Scan(id) {
-		if owner != writer && other.Ranges.Overlaps(r) {
+	for owner := range s.claims.Scan(id) {
+		if owner != writer && !s.findIntactRange(id, owner, r).IsEmpty() {
 			owners = append(owners, owner)
 		}
 	}
@@ -66,7 +75,9 @@ func (s *State) breakClaims(id base.FileID, r base.FileRange, writer ownerID) {
 		case broken.Stock:
 			s.claims.Set(id, owner, claim{Stock: true})
 		case len(remaining) > len(broken.Ranges) && !s.canSplitClaim(owner, broken):
-			s.claims.Set(id, owner, claim{Ranges: remaining[1:]}) // The owner can no longer replay there.
+			if !s.markBrokenBlocks(newClaimKey(id, owner), r) {
+				s.claims.Set(id, owner, claim{Ranges: remaining[1:]}) // The owner can no longer replay there.
+			}
 		case len(remaining) > 0:
 			s.claims.Set(id, owner, claim{Ranges: remaining})
 		default:
@@ -82,6 +93,7 @@ func (s *State) canSplitClaim(owner ownerID, claimed claim) bool {
 func (s *State) deleteClaim(id base.FileID, owner ownerID) {
 	s.claims.Delete(id, owner)
 	s.claimsByOwner.Delete(owner, id)
+	s.claimBitmaps.DeleteGroup(newClaimKey(id, owner))
 }
 
 // clipToClaims shrinks window so that a grant breaks no claim that a.blocks alone would leave intact.

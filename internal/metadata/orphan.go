@@ -27,8 +27,8 @@ func (s *State) leavesOrphans(layout Layout, r base.FileRange) bool {
 }
 
 func (s *State) isClaimed(id base.FileID, r base.FileRange) bool {
-	for _, other := range s.claims.Scan(id) {
-		if other.Ranges.Covers(r) {
+	for owner := range s.claims.Scan(id) {
+		if s.isIntact(id, owner, r) {
 			return true
 		}
 	}

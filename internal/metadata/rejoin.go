@@ -33,10 +33,10 @@ func (c Client) getClaimOwnerID() ownerID {
 // canReplayOlderClaim reports whether a replays under a claim that was made before its client had a
 // base.RetentionID. Its grant breaks that claim, so a repetition of the request finds the layout instead.
 func (s *State) canReplayOlderClaim(a access) bool {
-	older, _ := s.claims.Get(a.file.ID, a.client.getOwnerID())
-	own, _ := s.claims.Get(a.file.ID, a.client.getClaimOwnerID())
+	older := slices.Collect(s.scanIntactRanges(a.file.ID, a.client.getOwnerID(), a.blocks))
+	own := slices.Collect(s.scanIntactRanges(a.file.ID, a.client.getClaimOwnerID(), a.blocks))
 	layout, _ := s.layouts.Get(a.file.ID, a.client.Key)
-	return a.client.RetentionID != 0 && older.Ranges.Union(own.Ranges).Union(layout.Write).Covers(a.blocks)
+	return a.client.RetentionID != 0 && layout.Write.Union(older).Union(own).Covers(a.blocks)
 }
 
 // CheckRetentionID fails with ErrOwnershipLost if another process than that of client has opened a last.

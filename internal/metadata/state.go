@@ -88,7 +88,8 @@ type State struct {
 	events        table.Map[uint64, Event]
 	disks         table.Map[string, DiskRecord] // By node name.
 
-	expiredSessions table.Grouped[string, uint64, expiredSession] // By host and session number.
+	expiredSessions table.Grouped[string, uint64, expiredSession]         // By host and session number.
+	claimBitmaps    table.Grouped[claimKey, base.FileOffset, claimBitmap] // By the offset of their first block.
 
 	tallies tallies
 
@@ -139,6 +140,7 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.backups),
 		table.OfMap(&s.disks),
 		table.OfGrouped(&s.expiredSessions),
+		table.OfGrouped(&s.claimBitmaps),
 	}
 }
 

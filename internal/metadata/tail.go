@@ -1,6 +1,10 @@
 package metadata
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // Tail records why the committed bytes beyond a file's size may not be zeros. While
 // it is stale, the file neither grows nor gets a write layout there, so those bytes
@@ -108,9 +112,9 @@ func (s *State) FindAbandonedTail(id base.FileID, end base.FileOffset) (result A
 	file, _ := s.files.Get(id)
 	tail := base.FileRange{Start: base.FileOffset(file.Size), End: AlignToBlocks(base.FileRange{End: end}).End}
 	var abandoned RangeSet
-	for _, other := range s.claims.Scan(id) { // A fence before cluster version 3 has left only its claim.
+	for owner, other := range s.claims.Scan(id) { // A fence before cluster version 3 has left only its claim.
 		if !other.Stock { // It writes only below the size.
-			abandoned = abandoned.Union(other.Ranges.Intersect(tail))
+			abandoned = abandoned.Union(slices.Collect(s.scanIntactRanges(id, owner, tail)))
 		}
 	}
 	if !tail.IsEmpty() && s.HasStaleTail(file) {

@@ -117,6 +117,7 @@ func TestReturnsDoNotSplitALayoutPastItsLimit(t *testing.T) {
 
 func TestOtherWritersDoNotSplitAClaimPastItsLimit(t *testing.T) {
 	f := newFixture(t, 1)
+	f.last.ClusterVersion = base.ClusterVersion3 // It has no claim bitmaps.
 	fenced, writer, file := f.connectNative("host0"), f.connectNative("host1"), f.createSharedFile("file")
 	f.grantWithoutAllocation(fenced, file, 0, 8)
 	mustApply(f, BeginFence{Key: fenced.Key})

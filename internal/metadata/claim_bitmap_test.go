@@ -1,0 +1,72 @@
+package metadata
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+// claimBlocks leaves host0 a claim, and returns its next client.
+func (f *fixture) claimBlocks(file base.FileID, firstBlock, endBlock int) Client {
+	fenced := f.connectNative("host0")
+	f.grantWithoutAllocation(fenced, file, firstBlock, endBlock)
+	mustApply(f, BeginFence{Key: fenced.Key})
+	f.confirmFences()
+	return f.connectNative("host0")
+}
+
+func (f *fixture) canReplay(client Client, file base.FileID, blocks base.FileRange) bool {
+	return !errors.Is(f.checkClaim(access{Requester: Requester{Resume: true}, client: client, file: f.mustGetFile(file), blocks: blocks}), ErrOwnershipLost)
+}
+
+func TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks(t *testing.T) {
+	const blockCount, firstBlock = 600, claimBitmapSize*8 - 300 // They lie in two bitmaps.
+	f, random := newFixture(t, 1), rand.New(rand.NewPCG(1, 2))
+	writer, file := f.connectNative("host1"), f.createSharedFile("file")
+	owner := f.claimBlocks(file, firstBlock, firstBlock+blockCount)
+	isBroken := make([]bool, blockCount)
+	for round := range 60 {
+		first := random.IntN(blockCount)
+		end, isReclaimed := min(blockCount, first+1+random.IntN(20)), round%4 == 3
+		if isReclaimed {
+			f.setRemainingUsage(ResourceRanges, 8)
+			owner = f.claimBlocks(file, firstBlock+first, firstBlock+end)
+		} else {
+			f.setRemainingUsage(ResourceRanges, 0)
+			rangeCount := f.GetHostUsage("host0", ResourceRanges)
+			f.grantWithoutAllocation(writer, file, firstBlock+first, firstBlock+end)
+			requireEqual(f, "range limit is exceeded", f.GetHostUsage("host0", ResourceRanges) > rangeCount, false)
+			f.returnLayout(writer, file)
+		}
+		copy(isBroken[first:end], slices.Repeat([]bool{!isReclaimed}, end-first))
+		for start := range blockCount {
+			for _, length := range []int{1, min(11, blockCount-start)} {
+				blocks, expected := newBlockRange(firstBlock+start, firstBlock+start+length), isBroken[start:start+length]
+				requireEqual(f, "replay is admitted", f.canReplay(owner, file, blocks), !slices.Contains(expected, true))
+				requireEqual(f, "write breaks the claim", f.findClaimOwners(file, blocks, "") != nil, slices.Contains(expected, false))
+			}
+		}
+	}
+	restored, err := ReadSnapshot(bytes.NewReader(f.encodeSnapshot()))
+	require.NoError(t, err)
+	requireEqual(f, "bitmap count after a snapshot", restored.claimBitmaps.Len(), 2)
+	f.grantWithoutAllocation(writer, file, firstBlock, firstBlock+blockCount)
+	requireEqual(f, "bitmap count without a claim", f.claimBitmaps.Len(), 0)
+}
+
+func TestClaimWithoutRoomForBitmapsAdmitsNoReplayOverAnotherWriter(t *testing.T) {
+	const endBlock = (maxClaimBitmapsPerBreak + 1) * claimBitmapSize * 8
+	f := newFixture(t, 1)
+	file := f.createSharedFile("file")
+	owner := f.claimBlocks(file, 0, 8)
+	f.claims.Set(file, owner.getOwnerID(), claim{Ranges: RangeSet{newBlockRange(0, endBlock)}})
+	f.setRemainingUsage(ResourceRanges, 0)
+	f.breakClaims(file, newBlockRange(1, endBlock-1), "")
+	requireEqual(f, "bitmap count", f.claimBitmaps.Len(), 0)
+	requireEqual(f, "first intact range", f.findIntactRange(file, owner.getOwnerID(), allBlocks), newBlockRange(endBlock-1, endBlock))
+}
