@@ -18,7 +18,7 @@ For NBD, the image records the last guest from which another user took it, and r
 That missed a later run of the same domain, two other guests, a replaced image and guests without `-uuid`. So the image also records when its last writer began to write,
 and the leader refuses a save that is older. The hook finds the save among libvirt's open files, and the agent otherwise in the value of `-incoming`. An age is sent, not a time, so clocks need not agree.
 
-**Still open over NBD:** an outdated save with a new modification time, and a guest that has continued in the same QEMU after its save.
+**Still open over NBD:** [some copied saves and a continued guest](bug-copied-save-overwrites-later-files.md), and [clock steps](bug-current-save-is-refused.md).
 
 ## Test
 
@@ -33,5 +33,5 @@ A token in the domain's XML fails, because a hook may not call libvirt and canno
 Stamping the take instead of the first write would make a restore that fails early unrepeatable. Requiring that the save is no newer than the last run's end
 would refuse each save that `scp` has moved, and still admit a copy made during that run.
 
-The cost: a QEMU whose save the agent cannot find, as with `-incoming defer` outside libvirt, needs the `incoming` tag once the image has had a second writer.
+The cost: a QEMU whose save the agent cannot find, as with `-incoming defer` or libvirt without the hook, needs the `incoming` tag once the image has had a second writer.
 Four stored fields and one companion procedure are new, at cluster version 4.

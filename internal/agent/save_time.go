@@ -10,7 +10,7 @@ import (
 )
 
 // NBD shows neither that a guest is saved nor which save is restored. The only evidence
-// that a restored guest's view is current is the modification time of its file (safety rule 8).
+// that a restored guest's view is current is the time of its save (safety rule 8).
 
 // unknownSaveTime precedes 1970 on every clock; see client.OpenOptions.SaveTime.
 var unknownSaveTime = time.Date(1900, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -29,7 +29,7 @@ func (g *guestTable) findSaveTime(p peer, key attachmentKey, socketPath string) 
 	var saveTimes []time.Time
 	for _, path := range listIncomingPaths(p.PID, commandLine) {
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 == 0 {
-			saveTimes = append(saveTimes, info.ModTime())
+			saveTimes = append(saveTimes, ReadSaveTime(path, info))
 		}
 	}
 	if len(saveTimes) == 0 {
@@ -60,10 +60,10 @@ func listIncomingPaths(pid int, commandLine string) (paths []string) {
 }
 
 func explainRefusedRestore(image string, saveTime time.Time) error {
+	reason := "has been used since this guest's memory was saved, at " + saveTime.Format(time.RFC3339)
 	if saveTime.Equal(unknownSaveTime) {
-		return fmt.Errorf("image %q has had several runs, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated; "+
-			"boot the guest afresh or, if nothing has written the image since the save, use the export name %q", image, image+tagSeparator+string(RoleIncoming))
+		reason = "has had several runs, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated"
 	}
-	return fmt.Errorf("image %q has been used since this guest's memory was saved; boot the guest afresh. "+
-		"If a clock step has misdated a current save (modified %s), touch its file", image, saveTime.Format(time.RFC3339))
+	return fmt.Errorf("image %q %s; boot the guest afresh or, if nothing has written the image since the save, use the export name %q",
+		image, reason, image+tagSeparator+string(RoleIncoming))
 }

@@ -1,8 +1,14 @@
 package agent_test
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/agent"
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const outdatedSaveMessage = "has been used since this guest's memory was saved"
@@ -28,6 +34,45 @@ func TestNBDRestoreContinuesOnlyTheLastRun(t *testing.T) {
 	guest.resume()
 	guest.kill()
 	launchMachine(t, s.describeMachine(0, newer...)).requireFailedStart(outdatedSaveMessage)
+}
+
+// resetModificationTime makes the save at path look like a later copy.
+func resetModificationTime(t *testing.T, path string) {
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(time.Hour)))
+}
+
+func getSavePath(restoreArguments []string) string {
+	return strings.TrimPrefix(restoreArguments[1], "exec:cat ")
+}
+
+func TestCopiedNBDSaveIsDatedByItsContent(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	older := s.bootAndSaveGuest()
+	time.Sleep(time.Second) // The resolution of the saved clock.
+	newer := s.bootAndSaveGuest()
+	resetModificationTime(t, getSavePath(older))
+	resetModificationTime(t, getSavePath(newer))
+	launchMachine(t, s.describeMachine(1, older...)).requireFailedStart(outdatedSaveMessage)
+	guest := startMachine(t, s.describeMachine(1, newer...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}
+
+func TestSaveTimeIsIndependentOfTheGuestsClock(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	for option, hasHostClock := range map[string]bool{"base=utc": true, "base=1999-12-31T23:59:59": true, "base=2050-01-01": true, "clock=vm": false, "clock=rt": false} {
+		guest := startMachine(t, s.describeMachine(0, "-rtc", option))
+		startTime := time.Now()
+		path := getSavePath(guest.saveMemory())
+		guest.kill()
+		resetModificationTime(t, path)
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		saveTime := agent.ReadSaveTime(path, info)
+		if saveTime.Before(startTime) || hasHostClock != (time.Until(saveTime) <= time.Second) {
+			t.Errorf("with -rtc %s, a save that began at %v is dated %v", option, startTime, saveTime)
+		}
+	}
 }
 
 func TestNBDRestoreIsRefusedOnAReplacedImage(t *testing.T) {
@@ -71,7 +116,10 @@ func TestLibvirtRestoresOnlyTheLastRun(t *testing.T) {
 		s.first.runVirsh("start", "vm")
 		s.serial.requireProgress(t)
 		s.first.runVirsh("save", "vm", savePath)
+		time.Sleep(time.Second) // The resolution of the saved clock.
 	}
+	requireToolFailure(t, s.second.newVirshCommand("restore", older), outdatedSaveMessage)
+	resetModificationTime(t, older)
 	requireToolFailure(t, s.second.newVirshCommand("restore", older), outdatedSaveMessage)
 	s.first.runVirsh("restore", "--bypass-cache", newer)
 	s.serial.requireProgress(t)
@@ -79,4 +127,12 @@ func TestLibvirtRestoresOnlyTheLastRun(t *testing.T) {
 	requireToolFailure(t, s.second.newVirshCommand("restore", newer), outdatedSaveMessage)
 	s.first.runVirsh("start", "vm")
 	s.serial.requireProgress(t)
+
+	t.Log("the operator can override the refusal")
+	s.first.runVirsh("destroy", "vm")
+	output, err := s.first.newVirshCommand("save-image-dumpxml", newer).Output()
+	require.NoError(t, err)
+	definition := strings.Replace(string(output), "name='"+imageName+"'", "name='"+imageName+"//incoming'", 1)
+	require.NoError(t, os.WriteFile(newer+".xml", []byte(definition), 0o600))
+	s.first.runVirsh("restore", newer, "--xml", newer+".xml")
 }

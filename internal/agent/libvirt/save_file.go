@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/agent"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 	ioHelperName = "libvirt_iohelpe\n"
 )
 
-// findSaveTime returns the modification time of the file from which the domain is being restored, or zero.
+// findSaveTime returns the time of the save from which the domain is being restored, or zero.
 // libvirt does not pass the path to its hook, but has the file open meanwhile.
 func findSaveTime(uuid string) (oldest time.Time) {
 	processes := []string{fmt.Sprintf("/proc/%d", os.Getppid())}
@@ -33,8 +35,10 @@ func findSaveTime(uuid string) (oldest time.Time) {
 		paths, _ := filepath.Glob(process + "/fd/*")
 		for _, path := range paths {
 			info, err := os.Stat(path)
-			if err == nil && info.Mode().IsRegular() && info.Size() > saveHeaderSize && mayBeSaveOf(path, uuid) && (oldest.IsZero() || info.ModTime().Before(oldest)) {
-				oldest = info.ModTime()
+			if err == nil && info.Mode().IsRegular() && info.Size() > saveHeaderSize && mayBeSaveOf(path, uuid) {
+				if saveTime := agent.ReadSaveTime(path, info); oldest.IsZero() || saveTime.Before(oldest) {
+					oldest = saveTime
+				}
 			}
 		}
 	}

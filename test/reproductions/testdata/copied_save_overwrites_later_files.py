@@ -6,7 +6,7 @@
 3. The save is copied with cp, and the copy is restored. The guest writes a file and unmounts.
 
 Expected: the restore or its writes are refused. --control copies with cp -p.
-With --continued, the first QEMU resumes for step 2, and the copy keeps its time.
+With --continued, the first QEMU resumes for step 2, and the copy keeps its time. --compressed passes the save through gzip.
 """
 import sys
 
@@ -14,6 +14,7 @@ from cluster import wait_until
 from guests import IS_CONTROL, GuestCluster, Machine, format_nbd_disk, run_main, run_shell
 
 IS_CONTINUED = "--continued" in sys.argv
+ENCODER, DECODER = ("gzip -1", "zcat") if "--compressed" in sys.argv else ("cat", "cat")
 
 
 class RestoredMachine(Machine):
@@ -30,7 +31,7 @@ def is_reproduced():
         guest = Machine(cluster, disk)
         guest.run_script("mount /dev/vda /disk; echo first > /disk/first; sync")
         guest.set_bandwidth(8 << 30)
-        guest.execute_command("migrate", {"uri": f"exec:cat > {save_path}"})
+        guest.execute_command("migrate", {"uri": f"exec:{ENCODER} > {save_path}"})
         assert wait_until(lambda: guest.execute_command("query-migrate")["status"] == "completed", 60)
         if IS_CONTINUED:
             guest.execute_command("cont")
@@ -42,7 +43,7 @@ def is_reproduced():
         guest.kill()
         run_shell(f"cp {'-p' if IS_CONTROL or IS_CONTINUED else ''} {save_path} {save_path}.copy")
         try:
-            guest = RestoredMachine(cluster, [*disk, "-incoming", f"exec:cat {save_path}.copy"])
+            guest = RestoredMachine(cluster, [*disk, "-incoming", f"exec:{DECODER} {save_path}.copy"])
         except EOFError as error:
             assert "boot the guest afresh" in str(error), error
             return False

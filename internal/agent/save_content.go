@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+)
+
+const (
+	// deviceStateSize bounds the end of a save that is searched for rtcSectionName. Device state follows all memory.
+	deviceStateSize = 16 << 20
+	// rtcSectionName is the length and the name of the section of an x86 guest's real-time clock.
+	rtcSectionName = "\x0bmc146818rtc"
+	rtcVersion     = 3
+	// rtcModeMask selects the SET, binary and 24-hour bits of CMOS register B. A running clock in BCD has rtcDefaultMode.
+	rtcRegisterB, rtcModeMask, rtcDefaultMode = 0x0b, 0x86, 0x02
+	// minWallClockYear excludes the monotonic clocks of '-rtc clock=vm' and 'clock=rt'.
+	minWallClockYear = 2020
+)
+
+// rtcSection follows rtcSectionName (vmstate_rtc in QEMU's hw/rtc/mc146818rtc.c). QEMU sets the date
+// in CMOS as it saves, to BaseSeconds + OffsetNanoseconds + the host's time since UpdateNanoseconds.
+type rtcSection struct {
+	InstanceID, Version uint32
+	CMOS                [128]byte
+	_                   [77]byte
+
+	BaseSeconds, UpdateNanoseconds, OffsetNanoseconds int64
+}
+
+// ReadSaveTime returns the latest time at which the save at path, which has info, can have been
+// made. Copying a save can change its modification time, but not the clock that it contains.
+func ReadSaveTime(path string, info fs.FileInfo) time.Time {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return info.ModTime()
+	}
+	defer func() { _ = file.Close() }()
+	state := make([]byte, min(info.Size(), deviceStateSize))
+	byteCount, _ := file.ReadAt(state, info.Size()-int64(len(state)))
+	if saveTime, isKnown := decodeSaveTime(state[:byteCount]); isKnown && saveTime.Before(info.ModTime()) {
+		return saveTime
+	}
+	return info.ModTime()
+}
+
+// decodeSaveTime returns a time of the saving host's clock that follows the save by at most a second.
+func decodeSaveTime(state []byte) (saveTime time.Time, isKnown bool) {
+	index := bytes.LastIndex(state, []byte(rtcSectionName))
+	if index < 0 {
+		return time.Time{}, false
+	}
+	var rtc rtcSection
+	_, err := binary.Decode(state[index+len(rtcSectionName):], binary.BigEndian, &rtc)
+	if err != nil || rtc.Version != rtcVersion || rtc.CMOS[rtcRegisterB]&rtcModeMask != rtcDefaultMode {
+		return time.Time{}, false
+	}
+	const century, year, month, day, hour, minute, second = 0x32, 9, 8, 7, 4, 2, 0
+	cmos := rtc.CMOS
+	guestTime, err := time.Parse("20060102150405", fmt.Sprintf("%x", []byte{cmos[century], cmos[year], cmos[month], cmos[day], cmos[hour], cmos[minute], cmos[second]}))
+	updateTime, elapsed := time.Unix(0, rtc.UpdateNanoseconds), guestTime.Add(time.Second).Sub(time.Unix(rtc.BaseSeconds, rtc.OffsetNanoseconds))
+	return updateTime.Add(elapsed), err == nil && elapsed > 0 && updateTime.Year() >= minWallClockYear
+}
