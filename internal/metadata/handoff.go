@@ -80,7 +80,7 @@ func (i *Image) isKnownToBeOutdated(saveTime Timestamp) bool {
 	return saveTime > UnknownSaveTime && saveTime < max(i.FirstWriteTime, i.NamingTime)
 }
 
-// invalidateSaves follows a rename of file. It treats taking the name of replaced, which may be zero, as a write to that image.
+// invalidateSaves treats file as a write to replaced: the target of its rename, which may be zero, or itself before a shrink.
 func (s *State) invalidateSaves(file *File, replaced File) {
 	if !file.IsImage {
 		return

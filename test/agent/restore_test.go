@@ -82,6 +82,13 @@ func TestNBDRestoreIsRefusedOnAReplacedImage(t *testing.T) {
 	launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
 }
 
+func TestNBDRestoreIsRefusedOnAShrunkImage(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	restoreArguments := s.bootAndSaveGuest()
+	s.RunCLI("image", "resize", imageName, "--size=1MiB", "--allow-shrink", "--force")
+	launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+}
+
 func TestNBDRestoreIsRefusedOnAnotherImageOfTheSameName(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	s.RunCLI("image", "import", writeBootDisk(t, "raw"), "spare")
