@@ -14,3 +14,11 @@ Model testers and the documents listed these. Each was reasoned through from the
 | The AppArmor rule is only compiled | It has still not been enforced in a test |
 
 The libvirt tests now run the agent with `CAP_KILL` alone and `no_new_privs`, as its service does, and pass. They still run it as uid 0 and without systemd's private mounts.
+
+## Later leads of a model tester of the connectors
+
+Both were examined by reading only.
+
+- **A failed read reports its whole buffer as used.** QEMU's own virtio-blk does the same, and the status byte, which reports the failure, is the last of that length. It is unchanged.
+- **A source agent of 0.3.0~pre1 counts as confirming its stop.** It keeps no record of a stop, so [its restart during a migration](bug-agent-restart-corrupts-migrating-guest.md) can corrupt
+  the guest's memory, as in that release. Refusing such sources would prevent migrating guests off a host before its upgrade.
