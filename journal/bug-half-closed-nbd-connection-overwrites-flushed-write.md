@@ -13,4 +13,4 @@ Waiting without a limit would hang a client that no longer reads the old connect
 **Test.** `TestHalfClosedConnectionSubmitsNothingAfterAReconnection` in `test/agent`.
 
 **Cost.** A client that half-closes a stalled connection, opens another, and still reads the first can get `EIO` there.
-A connection that is half-closed after the other one has opened is still served: its requests are in flight until they are answered.
+A connection that is half-closed after the other one has opened needed [another fix](bug-late-half-close-overwrites-flushed-write.md).

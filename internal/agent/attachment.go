@@ -49,6 +49,8 @@ type attachment struct {
 	hasUnreportedStop atomic.Bool
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
+	// connectionSnapshot is a copy of connections for the data path.
+	connectionSnapshot atomic.Pointer[[]*connection]
 
 	// Changed under both mutex and table.mutex.
 	phase       attachmentPhase

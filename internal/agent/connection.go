@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
@@ -35,6 +36,8 @@ type connection struct {
 	hasSibling atomic.Bool
 	// isSuperseded means that the client has opened another connection after it closed or half-closed this one.
 	isSuperseded atomic.Bool
+	// overwrittenRanges were modified by siblings since the client half-closed this connection. It is guarded by attachment.submitMutex.
+	overwrittenRanges []base.FileRange
 	// isAdopted means that the keeper has held this vhost-user connection since the previous agent.
 	isAdopted bool
 }

@@ -6,12 +6,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // halfCloseTimeout bounds a handshake's wait for half-closed connections, whose client may never read their replies.
 const halfCloseTimeout = 2 * time.Second
+
+// maxOverwrittenRangeCount bounds connection.overwrittenRanges. Beyond it the connection is superseded.
+const maxOverwrittenRangeCount = 4096
 
 // nbdDevice is the device of one NBD connection.
 //
@@ -30,11 +34,49 @@ func (d nbdDevice) GetProperties() block.Properties { return d.properties }
 func (d nbdDevice) Submit(requests []*block.Request) {
 	d.attachment.submitMutex.Lock()
 	defer d.attachment.submitMutex.Unlock()
-	if c := d.connection; !c.isSuperseded.Load() && (!c.hasSibling.Load() || c.canReceiveReplies()) {
-		d.device.Submit(requests)
-	} else {
+	switch c := d.connection; {
+	case c.isSuperseded.Load(), c.hasSibling.Load() && !c.canReceiveReplies():
 		failRequests(requests)
+	case c.hasSibling.Load():
+		for _, sibling := range *d.attachment.connectionSnapshot.Load() {
+			if sibling != c && slices.ContainsFunc(requests, isModifying) && !sibling.isOpen() {
+				sibling.recordOverwrites(requests)
+			}
+		}
+		fallthrough
+	default:
+		d.device.Submit(c.failOverwrittenRequests(requests))
 	}
+}
+
+func getRequestRange(request *block.Request) base.FileRange {
+	return base.FileRange{Start: base.FileOffset(request.Offset), End: base.FileOffset(request.Offset + request.Length)}
+}
+
+// recordOverwrites notes the requests that a sibling submits after the client has half-closed c.
+func (c *connection) recordOverwrites(requests []*block.Request) {
+	for _, request := range requests {
+		if len(c.overwrittenRanges) == maxOverwrittenRangeCount {
+			c.isSuperseded.Store(true)
+		} else if isModifying(request) {
+			c.overwrittenRanges = append(c.overwrittenRanges, getRequestRange(request))
+		}
+	}
+}
+
+// failOverwrittenRequests returns the requests that modify none of c.overwrittenRanges.
+func (c *connection) failOverwrittenRequests(requests []*block.Request) (remaining []*block.Request) {
+	if len(c.overwrittenRanges) == 0 {
+		return requests
+	}
+	for _, request := range requests {
+		if isModifying(request) && slices.ContainsFunc(c.overwrittenRanges, getRequestRange(request).Overlaps) {
+			request.Completer.Complete(syscall.EIO)
+		} else {
+			remaining = append(remaining, request)
+		}
+	}
+	return remaining
 }
 
 func failRequests(requests []*block.Request) {
@@ -45,6 +87,7 @@ func failRequests(requests []*block.Request) {
 
 // updateSiblingsLocked follows each change of a.connections.
 func (a *attachment) updateSiblingsLocked() {
+	a.connectionSnapshot.Store(new(slices.Clone(a.connections)))
 	hasSiblings := len(a.connections) > 1
 	for _, c := range a.connections {
 		if hasSiblings || c.canReceiveReplies() {
@@ -57,9 +100,8 @@ func (a *attachment) updateSiblingsLocked() {
 func (a *attachment) supersedeHalfClosedConnections(ctx context.Context, successor *connection) {
 	ctx, cancel := context.WithTimeout(ctx, halfCloseTimeout)
 	defer cancel()
-	a.table.mutex.Lock()
-	predecessors := slices.Clone(a.connections[:slices.Index(a.connections, successor)])
-	a.table.mutex.Unlock()
+	connections := *a.connectionSnapshot.Load()
+	predecessors := slices.Clone(connections[:slices.Index(connections, successor)])
 	for _, c := range slices.DeleteFunc(predecessors, (*connection).isOpen) {
 		for c.canReceiveReplies() && ctx.Err() == nil {
 			wait.Sleep(ctx, hangUpPollInterval)

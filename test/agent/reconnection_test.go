@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -48,7 +49,8 @@ func TestHalfClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
 	testAbandonedConnection(t, true)
 }
 
-func testAbandonedConnection(t *testing.T, isHalfClosed bool) {
+// stallWrites pauses the unit, and leaves writes of pattern 2 to sectors 0 and 1 in the buffer of a connection.
+func stallWrites(t *testing.T) (*testcluster.Cluster, *localcluster.Node, rawExport) {
 	const readCount, readSize, sectorSize = 64, 1 << 20, 512 // The reads reach the limit of a connection.
 	cluster, agent := startTenantCluster(t)
 	runTool(t, "qemu-io", "-f", "raw", "-c", "write -P 1 0 2M", formatURL(agent, imageName))
@@ -56,11 +58,33 @@ func testAbandonedConnection(t *testing.T, isHalfClosed bool) {
 	require.NoError(t, err)
 	require.NoError(t, cluster.Units[0].Pause())
 	reads := bytes.Repeat(encodeNBDRequest(nbd.CommandRead, readSize, readSize), readCount)
-	_, err = first.Write(slices.Concat(reads, encodeNBDRequest(nbd.CommandWrite, 0, sectorSize, bytes.Repeat([]byte{2}, sectorSize)...)))
+	data := bytes.Repeat([]byte{2}, sectorSize)
+	_, err = first.Write(slices.Concat(reads, encodeNBDRequest(nbd.CommandWrite, 0, sectorSize, data...), encodeNBDRequest(nbd.CommandWrite, sectorSize, sectorSize, data...)))
 	require.NoError(t, err)
 	testcluster.WaitUntil(t, "the agent has taken the reads", func() bool {
 		return readMetric(t, agent, "fencefs_agent_request_memory_bytes") >= readCount*readSize
 	})
+	return cluster, agent, first
+}
+
+func TestLateHalfCloseFailsOnlyOverwrittenWrites(t *testing.T) {
+	const sectorSize = 512
+	cluster, agent, first := stallWrites(t)
+	second, err := openExport(t, agent.NBDSocket, imageName+"//guest")
+	require.NoError(t, err)
+	require.NoError(t, first.Conn.(*net.UnixConn).CloseWrite())
+	require.NoError(t, cluster.Units[0].Resume()) // The first connection stays stalled until its replies are read.
+	second.exchangeRequest(t, encodeNBDRequest(nbd.CommandWrite, 0, sectorSize, bytes.Repeat([]byte{3}, sectorSize)...), 0)
+	_, err = io.Copy(io.Discard, first)
+	require.NoError(t, err)
+	if data := second.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, 2*sectorSize), 2*sectorSize); data[0] != 3 || data[sectorSize] != 2 {
+		t.Errorf("sectors 0 and 1 have patterns %d and %d, expected 3 and 2", data[0], data[sectorSize])
+	}
+}
+
+func testAbandonedConnection(t *testing.T, isHalfClosed bool) {
+	const sectorSize = 512
+	cluster, agent, first := stallWrites(t)
 	if isHalfClosed {
 		require.NoError(t, first.Conn.(*net.UnixConn).CloseWrite())
 		go func() { _, _ = io.Copy(io.Discard, first) }()
