@@ -10,8 +10,7 @@ unreplicated writes, but only from memory. Three more cases had no check: such a
 that the crashed primary lost, on a secondary that is promoted or that returns.
 
 **Fix.** In sync, both replicas store the regions written since their last flush at each checkpoint, and replay adds the later blocks. A replica without
-that record vouches for no block. Inside it, the peer's copy is accepted only if it also matches the checksum of the damaged entry. After a crash of
-the primary, that holds for every block if the secondary has a later flush.
+that record vouches for no block. Inside it, the peer's copy is accepted only if it also matches the checksum of the damaged entry.
 
 **Test.** `TestRepairNeitherAddsNorRemovesAnUnflushedWrite`.
 
@@ -20,4 +19,4 @@ the primary, that holds for every block if the secondary has a later flush.
 **Rejected, and what remains.** Refusing every block of a restarted former primary would bring back the loss of intact copies. The flush counters of the
 replayed records cannot narrow the record, because a write can reach the log before a flush and the stream after it. So blocks of the last seconds
 before a crash give an error if their `index` sector is lost too (`crash_leaves_recent_blocks_unproven.py`). Two windows remain for a write that the primary loses in a crash while the
-secondary keeps it: during a resynchronization, and between the start of a flush and its record in the stream.
+secondary keeps it: during a resynchronization, and in a flush that only the secondary completes, if that then makes a checkpoint.

@@ -22,5 +22,5 @@ func TestNodeOutlastsTheReaderOfItsLog(t *testing.T) {
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	require.NoError(t, writer.Close())
-	startGuestOnNewImage(t, cluster, 1).Stop()
+	startGuestOnNewImage(t, cluster, 2).Stop()
 }

@@ -75,9 +75,11 @@ func (a *applier) applyRecord(message *record) error {
 	case recordState:
 		a.hasCaughtUp = true // A primary of release 0.3.0~pre1 ignores every report.
 		if !a.isTracked {
-			if err := a.volume.trackUnflushedChanges(a.changes); err != nil {
-				return err
-			}
+			a.volume.deposedChanges.Store(nil)
+			a.comparisons.Go(func() error { // Its syncs must not delay the reply.
+				a.volume.logTrackingError(a.volume.trackUnflushedChanges(a.changes))
+				return nil
+			})
 			a.isTracked = true
 		}
 		return a.volume.options.Owner.AdoptState(message.payload)

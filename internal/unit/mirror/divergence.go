@@ -30,7 +30,7 @@ type PreviousRole struct {
 
 // GetDivergence returns the next PreviousRole.Divergence, or nil if it is unknown. It follows Resign and all changes.
 func (v *Volume) GetDivergence() *Divergence {
-	changes := v.changes.Load()
+	changes := cmp.Or(v.changes.Load(), v.deposedChanges.Load())
 	if changes == nil {
 		return nil
 	}
@@ -61,7 +61,10 @@ func (v *Volume) StartChangeTracking(peerName string, previous PreviousRole) {
 		if !previous.WasSecondary {
 			changes.crashCounter.Store(counter)
 		}
-		counter = min(counter, cmp.Or(uint64(previous.AcknowledgedCounter), counter))
+		// The leader may not have seen the last flushes, so unflushedBlocks must cover all that the peer lacks.
+		if tracked != nil && tracked.PeerName == "" && previous.AcknowledgedCounter != 0 {
+			counter = min(counter, uint64(max(previous.AcknowledgedCounter, tracked.PeerFlushCounter)))
+		}
 	}
 	changes.advanceCheckpoint(checkpoint{peerName, counter})
 	changes.changedBlocks.Store(changed)
@@ -94,7 +97,6 @@ func (m *changeMap) forgetDivergence() {
 	m.changedBlocks.Store(nil)
 	m.unflushedBlocks.clearBlocks()
 	m.crashCounter.Store(0)
-	m.isPeerAhead.Store(false)
 }
 
 func (m *changeMap) listDivergentBlocks() *roaring64.Bitmap {

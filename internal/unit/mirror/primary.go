@@ -56,6 +56,7 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 	p.setState(control.MirrorAlone)
 	p.streamEndTime.Store(new(time.Now()))
 	v.replaceRole(p, errEpochSuperseded)
+	v.deposedChanges.Store(nil)
 	if v.requiredLink.Swap(nil) != nil {
 		v.changes.Load().trackChangedBlocks(v.getBounds())
 	}

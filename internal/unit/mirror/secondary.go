@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,8 @@ func (s *secondary) releaseStream() {
 // other. The caller has drained all calls of Write and Deallocate.
 func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment, previous PreviousRole) {
 	v.Resign()
-	formerChanges := v.changes.Swap(nil)
+	formerChanges := cmp.Or(v.changes.Swap(nil), v.deposedChanges.Load())
+	v.deposedChanges.Store(formerChanges)
 	if formerChanges == nil {
 		formerChanges = v.loadFormerChanges(previous.Divergence)
 	}

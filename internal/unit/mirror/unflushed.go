@@ -12,12 +12,19 @@ import (
 // replica stores where it may have such writes, as a store.ChangeSet without a peer's name.
 
 // trackUnflushedChanges makes the store keep the regions that the checkpoint of changes does not cover.
+// A peer has the other regions only if it has the set's PeerFlushCounter.
 func (v *Volume) trackUnflushedChanges(changes *changeMap) error {
-	return v.store.TrackChanges(&store.ChangeSet{ListBlocks: func() *roaring64.Bitmap {
+	set := new(store.ChangeSet)
+	set.ListBlocks = func() *roaring64.Bitmap {
 		var unflushed blockSet
-		unflushed.addRanges(changes.listChangedRanges(v.getBounds(), changes.getCheckpoint().flushCounter)...)
+		flushed := changes.getCheckpoint()
+		unflushed.addRanges(changes.listChangedRanges(v.getBounds(), flushed.flushCounter)...)
+		if set.PeerFlushCounter = base.FlushCounter(flushed.flushCounter); flushed.peerName == "" { // A secondary only counts its flushes.
+			set.PeerFlushCounter = v.store.FlushCounter()
+		}
 		return &unflushed.blocks
-	}})
+	}
+	return v.store.TrackChanges(set)
 }
 
 // loadFormerChanges returns where a replica that has not served in this process may have changes that its peer lacks.
@@ -53,5 +60,5 @@ func (a *applier) describeCopy(offset base.DeviceOffset) uint64 {
 // mayDifferInUnflushedWrites takes the peer's result of describeCopy.
 func (m *changeMap) mayDifferInUnflushedWrites(offset base.DeviceOffset, description uint64) bool {
 	return description == unreplicatedCopy || description == unflushedCopy && m.crashCounter.Load() != 0 ||
-		m.isPeerAhead.Load() || m.unflushedBlocks.containsOffset(offset)
+		m.unflushedBlocks.containsOffset(offset)
 }

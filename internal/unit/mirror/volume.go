@@ -89,9 +89,11 @@ type Volume struct {
 	// requiredLink is the link that barriers wait for, once the secondary has caught up.
 	requiredLink atomic.Pointer[link]
 	// changes is nil until this primary has had a peer. It is set under all range locks.
-	changes      atomic.Pointer[changeMap]
-	resyncOffset atomic.Uint64
-	copiedBytes  atomic.Uint64
+	changes atomic.Pointer[changeMap]
+	// deposedChanges are those of a former primary, until it is in sync again.
+	deposedChanges atomic.Pointer[changeMap]
+	resyncOffset   atomic.Uint64
+	copiedBytes    atomic.Uint64
 	// unreadableBlocks gave a read error, which may be transient, when the secondary needed them.
 	unreadableBlocks blockSet
 	readErrorLog     rate.Sometimes
