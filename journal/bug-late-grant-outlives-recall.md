@@ -25,7 +25,7 @@ client may have adopted, and repeats the recall.
 ## Cost
 
 The conflicting request waits for the late reply. A host is fenced if that takes `lease_time`, or if all of its answers in that time take 400 ms
-and it does not reuse the slot of its last layout request.
+and it neither [returns the layout](bug-slow-link-fences-healthy-host.md) nor reuses the slot of its last layout request.
 
 ## What failed or was rejected
 

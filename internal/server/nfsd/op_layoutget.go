@@ -105,6 +105,9 @@ func (c *compound) grantLayout(arguments *nfsv4.Layoutget4args) error {
 		// without adopting the new stateid, and no recall could then remove them.
 		return metadata.ErrBadStateID
 	}
+	if c.client.Stock {
+		c.session.addGrant(c.slot, grant.StateID)
+	}
 	c.results.PutBool(false) // The layout outlives CLOSE.
 	c.returnStateID(grant.StateID)
 	c.results.PutUint32(1) // Layout count.

@@ -91,6 +91,9 @@ func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.
 	}
 	c.noteLayoutRequest()
 	result, err := c.coordinator.AcceptReturn(c.session.lifetime, c.getRequestID(), command)
+	if err == nil && c.client.Stock {
+		c.session.acknowledgeGrants(command.StateID)
+	}
 	c.results.PutBool(result.IsPresent)
 	if result.IsPresent {
 		c.returnStateID(result.StateID)

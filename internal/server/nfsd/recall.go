@@ -95,13 +95,15 @@ func (t *term) sendRecall(ctx context.Context, recall coordinator.Recall) error 
 		return errNoBackChannel
 	}
 	var referringCalls []nfsv4.ReferringCallList4
+	layout, mayPrecedeGrant := t.findLayout(recall.Client, recall.File), false
 	for _, loaded := range sessions {
 		if list := loaded.listReferringCalls(recall.File); list.RclReferringCalls != nil {
 			referringCalls = append(referringCalls, list)
+			mayPrecedeGrant = mayPrecedeGrant || loaded.mayHaveGrantInTransit(layout)
 		}
 	}
 	err := carrier.backChannel.call(ctx, referringCalls, newLayoutRecall(recall, t.getClientFilehandle(recall.Client, recall.File)))
-	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) && !errors.Is(err, errMayPrecedeReply) {
+	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) && (!mayPrecedeGrant || !errors.Is(err, errMayPrecedeReply)) {
 		return coordinator.ErrNoMatchingLayout
 	}
 	return err

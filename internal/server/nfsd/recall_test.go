@@ -92,6 +92,41 @@ func TestAnswerThatMayPrecedeAGrantReleasesNothing(t *testing.T) {
 	require.NoError(t, <-outcome)
 }
 
+func TestSlowAnswerReleasesOnlyAcknowledgedGrants(t *testing.T) {
+	_, address := startCluster(t)
+	holder, writer := mount(t, address), mount(t, address)
+	_, grant := holder.acquireLayout()
+	firstSlot := holder.sequence
+	holder.sequence.SaSlotid, holder.sequence.SaSequenceid = 1, 0 // This slot is not reused.
+	holder.run(newLookup("file"), newLayoutGet(grant.LogrStateid, nil))
+	holder.sequence = firstSlot
+	holder.answerCallback.Store(new(func(nfsv4.CbCompound4args) nfsv4.Nfsstat4 {
+		time.Sleep(referringCallWait)
+		return nfsv4.NFS4ERR_NOMATCHING_LAYOUT
+	}))
+	holder.run(newLookup("file"), newLayoutReturn(grant.LogrStateid)) // Its sequence number precedes the second grant.
+	outcome := writer.startWrite("new")
+	recalled := grant.LogrStateid
+	for range 3 {
+		select {
+		case callback := <-holder.callbacks:
+			recalled.Seqid = getRecallSequence(callback)
+		case err := <-outcome:
+			t.Fatalf("the conflicting write ended with error %v while the second grant was in transit", err)
+		}
+	}
+	holder.run(newLookup("file"), newLayoutReturn(recalled))
+	for range 5 {
+		select {
+		case <-holder.callbacks:
+		case err := <-outcome:
+			require.NoError(t, err)
+			return
+		}
+	}
+	t.Fatal("the recall is still repeated after a return that acknowledges every grant")
+}
+
 // expectEarlyDelay requires that a request ends with NFS4ERR_DELAY before its time in the queue is over.
 func expectEarlyDelay(t *testing.T, outcome <-chan error) {
 	t.Helper()

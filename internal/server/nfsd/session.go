@@ -51,6 +51,8 @@ type slot struct {
 	reply []byte
 	// layoutFiles lists the files whose layouts the request may change.
 	layoutFiles []base.FileID
+	// grants has the stateids of the layouts in the reply, until the client acknowledges them.
+	grants []metadata.StateID
 }
 
 // acquireSlot starts request on the slot with the given index. For a
@@ -144,4 +146,36 @@ func (s *session) listReferringCalls(file base.FileID) nfsv4.ReferringCallList4 
 		}
 	}
 	return list
+}
+
+// addGrant records that the reply on running grants a layout with stateID.
+func (s *session) addGrant(running *slot, stateID metadata.StateID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	running.grants = append(running.grants, stateID)
+}
+
+// acknowledgeGrants follows a LAYOUTRETURN with the stateid returned. Linux has either received
+// each grant up to that sequence number, or will discard it because of its barrier (plh_barrier).
+func (s *session) acknowledgeGrants(returned metadata.StateID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, latest := range s.slots {
+		latest.grants = slices.DeleteFunc(latest.grants, func(grant metadata.StateID) bool {
+			return grant.Number == returned.Number && grant.Sequence <= returned.Sequence
+		})
+	}
+}
+
+// mayHaveGrantInTransit reports whether the client may yet receive and use a grant of layout.
+func (s *session) mayHaveGrantInTransit(layout metadata.Layout) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isOfLayout := func(grant metadata.StateID) bool { return grant.Number == layout.StateID.Number }
+	for _, latest := range s.slots {
+		if latest.reply == nil && slices.Contains(latest.layoutFiles, layout.File) || slices.ContainsFunc(latest.grants, isOfLayout) {
+			return true
+		}
+	}
+	return false
 }
