@@ -228,6 +228,16 @@ func (s *State) ListUnitPaths(unit base.UnitID) (paths []string) {
 	return paths
 }
 
+// FindPath returns one path of the non-directory file id, or "" if it has none. It scans all files.
+func (s *State) FindPath(id base.FileID) (foundPath string) {
+	s.walkFiles(RootID, "", func(filePath string, file File) {
+		if file.ID == id {
+			foundPath = filePath
+		}
+	})
+	return foundPath
+}
+
 // walkFiles visits the files below directory, whose path is prefix.
 func (s *State) walkFiles(directory base.FileID, prefix string, visit func(filePath string, file File)) {
 	for entry, file := range s.ReadDirectory(directory, 0) {

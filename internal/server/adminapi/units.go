@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
@@ -119,12 +120,12 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...base.FileID) error {
 	for _, id := range ids {
 		file, _ := l.state.GetFile(id)
-		// No other unit can show the fence to the host of an image without storage (safety rule 12).
-		isEmptyImage := file.IsImage && file.LinkCount > 0 && len(l.state.ListFileUnits(file)) == 1
-		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval && !isEmptyImage}
+		// No other unit can show the fence to the host of a file without storage (safety rule 12).
+		hasNoStorage := file.LinkCount > 0 && len(l.state.ListFileUnits(file)) == 1
+		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval && !hasNoStorage}
 		if l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
 			_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "change of the home unit", id, command)
-			if isEmptyImage && errors.Is(err, coordinator.ErrDelay) {
+			if hasNoStorage && errors.Is(err, coordinator.ErrDelay) {
 				return l.explainUnfencedImage(id)
 			} else if err != nil {
 				return err
@@ -135,14 +136,13 @@ func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...b
 }
 
 func (l leader) explainUnfencedImage(id base.FileID) error {
-	var imageName string
-	for name, file := range l.scanImages {
-		if file.ID == id {
-			imageName = name
-		}
+	filePath := l.state.FindPath(id)
+	if strings.Contains(filePath, "/") { // The image commands reach only the root directory.
+		const format = "file %q has no data, but a host may still read it through its home unit; start that unit, or close and delete the file over NFS"
+		return newError(http.StatusConflict, format, filePath)
 	}
 	const format = "image %q has no data, but its host may still read it through its home unit; start that unit, or delete the image with --force and create it again"
-	return newError(http.StatusConflict, format, imageName)
+	return newError(http.StatusConflict, format, filePath)
 }
 
 func (l leader) recheckUnit(_ context.Context, request admin.RecheckUnitRequest) error {
