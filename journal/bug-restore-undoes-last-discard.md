@@ -12,7 +12,7 @@ Only the reuse log showed a discard to a restore, and its record follows in a la
 
 ## Fix
 
-While a backup of the last day exists, DEALLOCATE zeroes the blocks in place before it frees them. That needs no record. Each 16 MiB is freed at once, so a retry continues.
+While a backup of the last day exists, DEALLOCATE zeroes the blocks in place before it frees them. That needs no record.
 
 ## Test
 
@@ -20,8 +20,9 @@ While a backup of the last day exists, DEALLOCATE zeroes the blocks in place bef
 
 ## Cost
 
-With such a backup, freed blocks are zeroed twice, and a discard waits for a flush and a log entry per 16 MiB of data. On a third-party unit it waits for the written zeros.
+With such a backup, freed blocks are zeroed twice, and a discard waits for a flush per 16 MiB of data. On a third-party unit it waits for the written zeros.
 
 ## What remains or was rejected
 
 A thin third-party unit that has no space for the zeros is skipped, because a discard must work there. An older backup is outside the promised day.
+The zeroing ends after about a second, because [it stalled takeovers](bug-long-discard-stalls-flushes.md). The rest of a longer discard still has this bug.

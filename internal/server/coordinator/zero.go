@@ -14,6 +14,13 @@ import (
 // maxZeroingStepSize bounds the data, and so the extents, that one step of ZeroRange covers.
 const maxZeroingStepSize = 16 << 20
 
+// eraseBeforeFreeing blocks takeovers and its host's flushes. It therefore ends once it
+// has both run minErasureStepCount steps and taken erasureTimeout.
+const (
+	minErasureStepCount = 4
+	erasureTimeout      = time.Second
+)
+
 // ZeroRange durably zeroes the part of fileRange below the size, and returns its
 // length. Unlike DeallocateRange it frees nothing, so the range stays writable in a full pool.
 func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) (byteCount uint64, err error) {
@@ -66,6 +73,7 @@ func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks ba
 
 // eraseBeforeFreeing zeroes the whole blocks of command while a backup may map them. The reuse
 // log records freed blocks only later, and a restore until then would bring their data back.
+// The blocks that remain at erasureTimeout depend on the reuse log alone.
 func (c *Coordinator) eraseBeforeFreeing(a *access, command metadata.Deallocate) error {
 	var blocks base.FileRange
 	file, err := Query(c, func(state *metadata.State) (metadata.File, error) {
@@ -77,12 +85,12 @@ func (c *Coordinator) eraseBeforeFreeing(a *access, command metadata.Deallocate)
 		blocks = metadata.GetWholeBlocks(command.Range).Intersect(metadata.AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)}))
 		return file, state.CheckDeallocate(command)
 	})
-	for err == nil && !blocks.IsEmpty() {
-		command.Range.Start = blocks.Start
-		blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
-		if command.Range.End = blocks.Start; err == nil && !blocks.IsEmpty() {
-			_, err = proposeFor(c, a, metadata.DeallocateStep(command)) // A retry continues from here.
+	startTime := time.Now()
+	for stepCount := 0; err == nil && !blocks.IsEmpty(); stepCount++ {
+		if stepCount >= minErasureStepCount && time.Since(startTime) > erasureTimeout {
+			break
 		}
+		blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
 	}
 	if errors.Is(err, metadata.ErrNoSpace) { // A thin third-party unit needs space for zeros, and a discard must work without.
 		return nil
