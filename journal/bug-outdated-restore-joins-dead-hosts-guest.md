@@ -11,4 +11,4 @@ Beside a live member nothing is checked, because the `exec:` command of a live m
 
 **Test.** `TestOutdatedNBDRestoreJoinsNoSilentMember` and `TestNBDRestoreIsRefusedOnAnotherImageOfTheSameName` in `test/agent`.
 
-**Cost.** One stored field at cluster version 4. A save whose disk was imported afterwards needs a `touch`, or the `incoming` tag.
+**Cost.** One stored field at cluster version 4. A save whose disk was imported afterwards needs the `incoming` tag.

@@ -6,12 +6,23 @@ import (
 	"github.com/fencefs/fencefs/internal/bench"
 )
 
+func migrateOnFullDisks(t *testing.T, settings ...string) *bench.Result {
+	w := loadSmallWorkload(t, "smoke", append(settings, "duration_s=5", "image_zipf=0", "migrations_per_hour=18000",
+		`events=[{"at_s": 0.5, "action": "fill_unit_disk", "count": 2, "duration_s": 4}]`)...)
+	return runLoadedWorkload(t, bench.Options{UseAgents: true, UseVhostUser: true}, w)
+}
+
+// A queue depth of 1 keeps the rings in order, so that a refusal is immediate.
 func TestRefusedMigrationLeavesTheGuestOnItsSource(t *testing.T) {
-	w := loadSmallWorkload(t, "smoke", "duration_s=5", "image_zipf=0", "migrations_per_hour=18000",
-		`events=[{"at_s": 0.5, "action": "fill_unit_disk", "count": 2, "duration_s": 4}]`)
-	result := runLoadedWorkload(t, bench.Options{UseAgents: true, UseVhostUser: true}, w)
-	if result.RefusedMigrationCount == 0 {
+	if migrateOnFullDisks(t, "queue_depth_per_host=1").RefusedMigrationCount == 0 {
 		t.Fatal("no migration was refused, although no source could sync")
+	}
+}
+
+// If a read has passed a write that waits for space, the destination waits too, and may outlast the fault.
+func TestUnorderedRingsMigrateSafelyOnFullDisks(t *testing.T) {
+	if migrateOnFullDisks(t).Latency.Handoff.Count == 0 {
+		t.Fatal("no guest has migrated")
 	}
 }
 

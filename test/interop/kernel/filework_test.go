@@ -121,8 +121,14 @@ func testTruncateAndPunchHole(h *linuxHost) {
 	h.expectSavedData("sparse", 0, expected)
 
 	// The freed ranges get other blocks, so a cached extent would misdirect this write.
+	// Only the page in which the file ended goes through the server, until the close.
+	const cutPageStart, cutPageEnd = cutSize / blockSize * blockSize, (cutSize/blockSize + 1) * blockSize
 	expected = generateData(2, mebibyte)
-	h.expectDirectIO(mebibyte, func() { file.write(0, expected) })
+	h.expectDirectIO(mebibyte-blockSize, func() {
+		file.write(0, expected[:cutPageStart])
+		file.write(cutPageEnd, expected[cutPageEnd:])
+	})
+	file.write(cutPageStart, expected[cutPageStart:cutPageEnd])
 	h.expectSavedData("sparse", 0, expected)
 }
 
