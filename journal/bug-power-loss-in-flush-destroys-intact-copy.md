@@ -4,7 +4,7 @@ A model tester of the fixes found it. It was never released.
 
 **Cause.** [An earlier fix](bug-repair-revives-fenced-hosts-write.md) distrusted every block of a secondary that was one flush ahead of its crashed primary. One lost `index` sector then invalidated 64 old blocks on both.
 
-**Fix.** That rule is removed. The secondary's own record of recent writes decides, block by block.
+**Fix.** That rule [applies only to an entry with a checksum](bug-half-completed-flush-misleads-repair.md). The secondary's own record of recent writes decides, block by block.
 
 **Test.** The script `power_loss_in_flush_destroys_intact_copy`.
 

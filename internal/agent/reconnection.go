@@ -38,12 +38,13 @@ func (d nbdDevice) Submit(requests []*block.Request) {
 	case c.isSuperseded.Load(), c.hasSibling.Load() && !c.canReceiveReplies():
 		failRequests(requests)
 	case c.hasSibling.Load():
+		requests = c.failOverwrittenRequests(requests) // A failed request overwrites nothing.
 		for _, sibling := range *d.attachment.connectionSnapshot.Load() {
 			if sibling != c && slices.ContainsFunc(requests, isModifying) && !sibling.isOpen() {
 				sibling.recordOverwrites(requests)
 			}
 		}
-		fallthrough
+		d.device.Submit(requests)
 	default:
 		d.device.Submit(c.failOverwrittenRequests(requests))
 	}

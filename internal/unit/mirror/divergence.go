@@ -97,6 +97,7 @@ func (m *changeMap) forgetDivergence() {
 	m.changedBlocks.Store(nil)
 	m.unflushedBlocks.clearBlocks()
 	m.crashCounter.Store(0)
+	m.isPeerAhead.Store(false)
 }
 
 func (m *changeMap) listDivergentBlocks() *roaring64.Bitmap {

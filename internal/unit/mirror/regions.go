@@ -54,8 +54,9 @@ type changeMap struct {
 	changedBlocks atomic.Pointer[blockSet]
 	// unflushedBlocks may have had a change that the peer lacks when this replica began to serve.
 	unflushedBlocks blockSet
-	// crashCounter is store.ChangeSet.CrashFlushCounter.
+	// crashCounter is store.ChangeSet.CrashFlushCounter. isPeerAhead is set once the peer has shown a higher one.
 	crashCounter atomic.Uint64
+	isPeerAhead  atomic.Bool
 
 	mutex      sync.Mutex
 	checkpoint checkpoint
@@ -146,6 +147,9 @@ func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 func (m *changeMap) markStaleRanges(bounds base.DeviceRange, peer checkpoint, counter uint64) []base.DeviceRange {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if crashCounter := m.crashCounter.Load(); crashCounter != 0 && peer.flushCounter > crashCounter {
+		m.isPeerAhead.Store(true)
+	}
 	if peer.peerName != m.checkpoint.peerName || peer.flushCounter < m.checkpoint.flushCounter {
 		m.changedBlocks.Store(nil)
 		m.markRange(bounds, counter)

@@ -134,10 +134,15 @@ func (v *Volume) checkVersion(fetched record, offset base.DeviceOffset) error {
 	case err != nil:
 		return err
 	case sum != store.UnknownChecksum || changes == nil || !changes.isBlockShared(offset):
-	case !changes.mayDifferInUnflushedWrites(offset, fetched.value):
-		return nil
-	case len(fetched.payload) == base.BlockSize:
-		if isMatch, err := v.store.MatchesDamagedEntry(fetched.payload, offset); isMatch || err != nil {
+	case len(fetched.payload) != base.BlockSize:
+		if !changes.mayDifferInUnflushedWrites(offset, fetched.value) {
+			return nil
+		}
+	default:
+		isMatch, hasChecksum, err := v.store.MatchesDamagedEntry(fetched.payload, offset)
+		// A peer that is a flush ahead may have forgotten which blocks that covered.
+		isContradicted := hasChecksum && changes.isPeerAhead.Load()
+		if isMatch || err != nil || !isContradicted && !changes.mayDifferInUnflushedWrites(offset, fetched.value) {
 			return err
 		}
 	}

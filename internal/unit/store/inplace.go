@@ -278,8 +278,8 @@ func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset)
 	return checksum(sum) == computeChecksum(content), err
 }
 
-func (s *inPlaceStore) MatchesDamagedEntry([]byte, base.DeviceOffset) (bool, error) {
-	return false, nil
+func (s *inPlaceStore) MatchesDamagedEntry([]byte, base.DeviceOffset) (isMatch, hasChecksum bool, err error) {
+	return false, false, nil
 }
 
 func (s *inPlaceStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {

@@ -116,14 +116,15 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (is
 	return isMatch, err
 }
 
-func (s *logStore) MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (isMatch bool, err error) {
+func (s *logStore) MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (isMatch, hasChecksum bool, err error) {
 	number := blockAt(offset)
 	err = s.accessIndex(func() error {
 		stored := s.index.locations.entries[number]
-		isMatch = stored != holeLocation && stored != invalidLocation && storedBlock{number, stored, content}.isIntact()
+		hasChecksum = stored != holeLocation && stored != invalidLocation
+		isMatch = hasChecksum && storedBlock{number, stored, content}.isIntact()
 		return nil
 	})
-	return isMatch, err
+	return isMatch, hasChecksum, err
 }
 
 func (s *logStore) GetChecksum(offset base.DeviceOffset) (sum uint32, err error) {

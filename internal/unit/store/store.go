@@ -50,7 +50,8 @@ type Store interface {
 	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
 	// MatchesDamagedEntry reports whether the unverified table entry of the corrupt block at
 	// offset has the checksum of content. After a lost write, that is of an earlier version.
-	MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (bool, error)
+	// A zeroed entry has no checksum.
+	MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (isMatch, hasChecksum bool, err error)
 	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
