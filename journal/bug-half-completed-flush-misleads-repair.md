@@ -13,3 +13,6 @@ The secondary should keep a flush's regions until it learns that the primary has
 **Test.** The script `half_completed_flush_misleads_repair`, and with `--promotion` as an expected failure.
 
 **Cost.** After such a crash, an `index` sector with random content is not repaired.
+
+**Leads of a model reviewer, not reproduced.** An interrupted resynchronization raises the peer's counter, so that peer then counts as ahead too.
+A hole has no checksum either, so a fenced host's write into one may still appear.

@@ -21,3 +21,8 @@ The other changes add cases, or follow signatures, options and version numbers.
 One of three runs of `TestVhostUserMigrationSurvivesFaults` failed with `sh: nt: not found`: the guest had lost the start of a script.
 BusyBox's `read` drops a partial line at `SIGCHLD`, and the guest's script loop was process 1, which gets that signal for every orphan.
 The loop now runs in a subshell. `TestScriptArrivesWholeWhileOrphansExit` fails without that. The product was not involved.
+
+Other model reviewers read the later changes. `TestAuthorityRotationRevokesWithoutDowntime`, `TestOtherWritersDoNotSplitAClaimPastItsLimit` and
+`TestEveryUseOfTheAgentGetsASocket` are as strict as before. `testTruncateAndPunchHole` exempts only the page that is now written through the server.
+`TestLibvirtRestoresOnlyTheLastRun` no longer covers a run that starts within a second of the save. `TestUnorderedRingsMigrateSafelyOnFullDisks` requires no refusal,
+so no test shows the destination's wait of 10 s.
