@@ -170,11 +170,13 @@ func TestTsharkDecodesAMigration(t *testing.T) {
 	r := &recorder{t: t, cluster: testcluster.Start(t, testcluster.Options{UnitCount: 1})}
 	r.runMigration()
 	capture := r.writeCapture()
+	// Without it, tshark skips an NFS call that follows a companion call in one segment.
+	const rpcPreference = "rpc.dissect_unknown_programs:TRUE"
 
-	if faulty := runTool(t, "", "tshark", "-n", "-r", capture, "-V", "-Y", "_ws.malformed || _ws.expert.severity == error"); faulty != "" {
+	if faulty := runTool(t, "", "tshark", "-n", "-o", rpcPreference, "-r", capture, "-V", "-Y", "_ws.malformed || _ws.expert.severity == error"); faulty != "" {
 		t.Errorf("tshark found malformed packets:\n%s", faulty)
 	}
-	decoded := runTool(t, "", "tshark", "-n", "-r", capture, "-V")
+	decoded := runTool(t, "", "tshark", "-n", "-o", rpcPreference, "-r", capture, "-V")
 	for _, expected := range []string{
 		"Opcode: EXCHANGE_ID", "Opcode: CREATE_SESSION", "Opcode: OPEN", "Opcode: READ ", "Opcode: READDIR", "Opcode: DEALLOCATE",
 		"Opcode: GETDEVINFO", "Opcode: LAYOUTGET", "Opcode: LAYOUTCOMMIT", "Opcode: CB_LAYOUTRECALL", "Opcode: LAYOUTRETURN", "LAYOUT4_SCSI", "INVALID_DATA",
