@@ -13,8 +13,10 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is that of release 0.3.0~pre3.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 is that of release 0.3.0~pre4.
+	ClusterVersion5 ClusterVersion = 5
 	// NewestClusterVersion is the highest version that this release supports.
-	NewestClusterVersion = ClusterVersion4
+	NewestClusterVersion = ClusterVersion5
 )
 
 // OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.
