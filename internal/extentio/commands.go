@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxTransferSize lets a write travel as one PDU with immediate data.
-	maxTransferSize = 256 << 10
+	// MaxTransferSize lets a write travel as one PDU with immediate data.
+	MaxTransferSize = 256 << 10
 	// MaxZeroingSize is the 4,096 sectors to which Linux LIO limits WRITE SAME on a file.
 	MaxZeroingSize = 2 << 20
 )
@@ -71,7 +71,7 @@ func (l *CommandList) AddRead(extents Map, offset base.FileOffset, data []byte) 
 			continue
 		}
 		for !extent.Range.IsEmpty() {
-			command, part := l.addPrefix(&extent, maxTransferSize, scsi.NewRead)
+			command, part := l.addPrefix(&extent, MaxTransferSize, scsi.NewRead)
 			command.Input = data[part.Start-offset : part.End-offset]
 		}
 	}
@@ -83,7 +83,7 @@ func (l *CommandList) AddWrite(extents Map, offset base.FileOffset, data []byte)
 	first := l.count
 	for extent := range extents.Clip(base.NewRange(offset, uint64(len(data)))) {
 		for !extent.Range.IsEmpty() {
-			command, part := l.addPrefix(&extent, maxTransferSize, scsi.NewWrite)
+			command, part := l.addPrefix(&extent, MaxTransferSize, scsi.NewWrite)
 			command.Output = data[part.Start-offset : part.End-offset]
 		}
 	}

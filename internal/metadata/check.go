@@ -96,6 +96,9 @@ func (c *checker) checkClients() {
 	for row := range c.locks.All() {
 		c.checkReferences("lock", row.Value.Client, row.Group)
 	}
+	for row := range c.pendingWrites.All() {
+		c.checkReferences("pending write", row.Value.Request.Session.Client(), row.Group)
+	}
 	for row := range c.attachedClients.All() {
 		c.checkReferences("attachment", row.Group, row.Value)
 	}

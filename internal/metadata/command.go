@@ -19,7 +19,7 @@ type Command[R any] interface {
 type None struct{}
 
 // These return None only because Command requires a result.
-var _ = []Command[None]{CompleteBootstrap{}, CompleteReclaim{}, RecordBackup{}, RecordFlushCounters{}, UpdateSession{}}
+var _ = []Command[None]{BeginWrite{}, CompleteBootstrap{}, CompleteReclaim{}, RecordBackup{}, RecordFlushCounters{}, ResolveWrite{}, UpdateSession{}}
 
 // Header carries the inputs of a command that only its proposer knows.
 type Header struct {
@@ -94,6 +94,8 @@ var commandTypes = [...]commandType{
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 
 	210: describe[RevokeFileState]().since(base.ClusterVersion3), 211: describe[ReserveInitiator]().since(base.ClusterVersion3),
+
+	212: describe[BeginWrite]().withoutReplay().since(base.ClusterVersion5), 213: describe[ResolveWrite]().since(base.ClusterVersion5),
 
 	243: describe[SetRetentionID]().since(base.ClusterVersion3),
 
@@ -186,7 +188,7 @@ func (s *State) Apply(entry []byte) (any, error) {
 // it would otherwise stop every server, and again at each replay of the log.
 func (s *State) executeContained(request RequestID, code opcode, body []byte) (result any, err error) {
 	defer func() {
-		s.requestingHost, s.requestingClient = "", 0
+		s.requestingHost, s.requestingClient, s.request = "", 0, RequestID{}
 		if cause := recover(); cause != nil {
 			result, err = nil, fmt.Errorf("%w %s: %v\n%s", ErrInternal, commandTypes[code].goType.Name(), cause, debug.Stack())
 		}

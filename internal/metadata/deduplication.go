@@ -102,7 +102,7 @@ func (s *State) executeOnce(request RequestID, code opcode, body []byte) (any, e
 	if err != nil {
 		return nil, err
 	}
-	s.requestingClient = request.Session.Client()
+	s.requestingClient, s.request = request.Session.Client(), request
 	if s.enforcesLimits() {
 		s.requestingHost = s.getClientHost(request.Session.Client())
 		current.Host = s.requestingHost
@@ -116,6 +116,9 @@ func (s *State) executeOnce(request RequestID, code opcode, body []byte) (any, e
 	}
 	if description.decodeResult != nil {
 		current.Results = append(slices.Clip(current.Results), storedResult{request.OperationIndex, code, codec.Append(nil, &result)})
+	}
+	if _, isPending := s.FindPendingWrite(request); !isPending || description.decodeResult != nil {
+		s.deletePendingWrite(request.Session, request.Slot)
 	}
 	if _, err := s.GetSession(request.Session); err == nil { // The command may have destroyed it.
 		s.slots.Set(request.Session.getNumber(), request.Slot, current)

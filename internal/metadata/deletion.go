@@ -17,6 +17,9 @@ func (s *State) deleteIfUnreferenced(id base.FileID) {
 	for _, owner := range s.claims.Keys(id) {
 		s.deleteClaim(id, owner)
 	}
+	for _, write := range s.pendingWrites.Values(id) {
+		s.deletePendingWrite(write.Request.Session, write.Request.Slot)
+	}
 	if file.HomeUnit != 0 {
 		s.deletedFiles.Set(id, file)
 	}

@@ -147,7 +147,10 @@ func (c Deallocate) apply(s *State) (None, error) {
 // it, so that no single command stalls the log. FindDeallocateStep builds it.
 type DeallocateStep Deallocate
 
-func (c DeallocateStep) apply(s *State) (None, error) { return Deallocate(c).apply(s) }
+func (c DeallocateStep) apply(s *State) (None, error) {
+	s.recordProgress(GetWholeBlocks(c.Range))
+	return Deallocate(c).apply(s)
+}
 
 // FindDeallocateStep returns a step to apply while command has too many extents to free at once.
 func (s *State) FindDeallocateStep(command Deallocate) (step DeallocateStep, found bool) {

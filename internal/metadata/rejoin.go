@@ -66,7 +66,8 @@ func (s *State) recordExpiredSession(client Client, id SessionID) {
 	}
 	var expired expiredSession
 	for index, stored := range s.slots.Scan(id.getNumber()) {
-		if slices.ContainsFunc(stored.Results, func(result storedResult) bool { return result.OperationIndex > 0 }) {
+		write, isPending := s.findSlotWrite(id, index)
+		if isPending && len(write.Remaining) == 0 || slices.ContainsFunc(stored.Results, func(result storedResult) bool { return result.OperationIndex > 0 }) {
 			expired.Requests = append(expired.Requests, appliedRequest{index, stored.Sequence})
 		}
 	}

@@ -117,4 +117,7 @@ func (c DestroySession) apply(s *State) (None, error) {
 func (s *State) deleteSession(id SessionID) {
 	s.sessions.Delete(id.Client(), id.getNumber())
 	s.slots.DeleteGroup(id.getNumber())
+	for _, slotIndex := range s.pendingWritesBySlot.Keys(id.getNumber()) {
+		s.deletePendingWrite(id, slotIndex)
+	}
 }

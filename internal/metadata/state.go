@@ -48,6 +48,7 @@ type counters struct {
 	Relocation         uint64 `since:"2"`
 	// LastUnboundFile is the newest file whose handle names no history, because a mount may have it from before an upgrade.
 	LastUnboundFile base.FileID `since:"3"`
+	Write           uint64      `since:"5"`
 }
 
 // State is the whole metadata of a cluster.
@@ -91,11 +92,15 @@ type State struct {
 	expiredSessions table.Grouped[string, uint64, expiredSession]         // By host and session number.
 	claimBitmaps    table.Grouped[claimKey, base.FileOffset, claimBitmap] // By the offset of their first block.
 
+	pendingWrites       table.Grouped[base.FileID, uint64, PendingWrite] // By WriteID.
+	pendingWritesBySlot table.Grouped[uint64, uint32, WriteID]           // By session number and slot index.
+
 	tallies tallies
 
 	// Valid during Apply only.
 	requestingHost   string        // Empty for the operator and the server, and at cluster version 1.
 	requestingClient base.ClientID // 0 outside an NFS session.
+	request          RequestID     // Zero outside an NFS session.
 	undo             table.UndoLog
 	now              Timestamp
 	waited           time.Duration
@@ -141,6 +146,8 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.disks),
 		table.OfGrouped(&s.expiredSessions),
 		table.OfGrouped(&s.claimBitmaps),
+		table.OfGrouped(&s.pendingWrites),
+		table.OfGrouped(&s.pendingWritesBySlot),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/rangelock"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Every request that grants, reads, writes or frees file data is an access, and
@@ -28,7 +29,7 @@ import (
 // it (safety rule 7). It has no hold during that time, so two kinds of access
 // can pass it: reads, and requests inside the sender's own layout, which the
 // sender may have to finish before it can return that layout. So can a stock
-// client's retransmission, to obtain its stored result.
+// client's retransmission, to obtain its stored result, and a pending write.
 
 type accessKind uint8
 
@@ -46,10 +47,12 @@ type access struct {
 	file      base.FileID
 	required  base.FileRange // What it queues for.
 	held      base.FileRange // What an attempt holds: all that it may grant or touch.
-	// mayGrowFile makes each attempt start with zeroAbandonedTail.
+	// mayGrowFile makes each attempt start with zeroAbandonedTail and resolveWrites.
 	mayGrowFile bool
 	// tailError is the errUnreadableTail of the current attempt, which then holds the whole file.
 	tailError error
+	// remaining has the bytes that a write, a zeroing or a deallocation has yet to change.
+	remaining metadata.RangeSet
 	// attempt returns a *metadata.ConflictError or a temporary error to be called again.
 	attempt func() error
 
@@ -76,6 +79,13 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 // runAccess is queueAccess that first takes the image for a candidate whose write needs that.
 func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 	err := c.queueAccess(ctx, a)
+	// After a delay status, the client would repeat all of a pending write as a new request.
+	for isDelay(err) && c.hasPendingWrite(a) {
+		if wait.Sleep(ctx, retryInterval); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err = c.queueAccess(ctx, a)
+	}
 	if !errors.Is(err, metadata.ErrMembersUnknown) || a.Attachment == 0 {
 		return err
 	}
@@ -84,6 +94,10 @@ func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 		return err
 	}
 	return c.queueAccess(ctx, a)
+}
+
+func isDelay(err error) bool {
+	return errors.Is(err, ErrDelay) || errors.Is(err, ErrRecallConflict) || errors.Is(err, ErrOverloaded) || errors.Is(err, metadata.ErrQuarantined)
 }
 
 // queueAccess attempts a until nothing blocks it, or until Config.MaxWait has passed.
@@ -104,7 +118,7 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 	}
 
 	startTime := time.Now().Add(-a.waitTime)
-	if a.kind != accessRead && !c.isInsideOwnLayout(a) {
+	if a.kind != accessRead && !c.isInsideOwnLayout(a) && !c.hasPendingWrite(a) {
 		position := rangelock.Lock[string]{File: a.file, Range: a.required, IsExclusive: a.kind != accessReadLayout}
 		if err := c.queue.Acquire(ctx, &position); err != nil {
 			return err
@@ -158,6 +172,11 @@ func (c *Coordinator) attemptWithHold(ctx context.Context, a *access, held base.
 		return err
 	}
 	defer c.holds.Release(&hold)
+	if a.mayGrowFile {
+		if err := c.resolveWrites(a.file, held); err != nil {
+			return err
+		}
+	}
 	return a.attempt()
 }
 

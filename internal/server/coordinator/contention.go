@@ -75,7 +75,7 @@ func (c *Coordinator) hasWaiters(id base.FileID) (hasWaiters bool) {
 func (c *Coordinator) addWaiter(ctx context.Context, a *access) (context.Context, *waiter) {
 	client, _ := c.GetClient(a.Client)
 	isLayoutRequest := a.kind == accessReadLayout || a.kind == accessWriteLayout
-	w := &waiter{access: a, wake: make(chan struct{}, 1), yieldsToRecall: isLayoutRequest || !client.Stock}
+	w := &waiter{access: a, wake: make(chan struct{}, 1), yieldsToRecall: isLayoutRequest || !client.Stock && !c.hasPendingWrite(a)}
 	ctx, w.cancel = context.WithCancelCause(ctx)
 	c.updateContention(a.file, func(file *contention) {
 		file.waiters = append(file.waiters, w)

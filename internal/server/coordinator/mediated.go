@@ -20,14 +20,8 @@ func (c *Coordinator) ReadFile(ctx context.Context, id base.FileID, offset base.
 	}
 	requested := base.NewRange(offset, uint64(len(buffer)))
 	a := c.newAccess(Requester{}, accessRead, "mediated read", id, requested)
-	a.attempt = func() (err error) {
-		var file metadata.File
-		var extents extentio.Map
-		c.View(func(state *metadata.State) {
-			if file, _, err = state.MapRead(id, requested); err == nil {
-				extents = state.MapExtents(file, a.held, 0) // The last sector may extend beyond the size.
-			}
-		})
+	a.attempt = func() error {
+		file, extents, err := c.mapRead(id, requested)
 		if err != nil {
 			return err
 		}
@@ -44,6 +38,16 @@ func (c *Coordinator) ReadFile(ctx context.Context, id base.FileID, offset base.
 	return byteCount, isAtEnd, nil
 }
 
+// mapRead returns the extents of the blocks that cover requested, also beyond the size.
+func (c *Coordinator) mapRead(id base.FileID, requested base.FileRange) (file metadata.File, extents extentio.Map, err error) {
+	c.View(func(state *metadata.State) {
+		if file, _, err = state.MapRead(id, requested); err == nil {
+			extents = state.MapExtents(file, metadata.AlignToBlocks(requested), 0)
+		}
+	})
+	return file, extents, err
+}
+
 // Segment is the data of one write.
 type Segment struct {
 	Offset base.FileOffset
@@ -51,6 +55,12 @@ type Segment struct {
 }
 
 func (s Segment) getRange() base.FileRange { return base.NewRange(s.Offset, uint64(len(s.Data))) }
+
+// clip returns the part of s in fileRange, which must overlap it.
+func (s Segment) clip(fileRange base.FileRange) Segment {
+	part := s.getRange().Intersect(fileRange)
+	return Segment{part.Start, s.Data[part.Start-s.Offset : part.End-s.Offset]}
+}
 
 func (s Segment) getSectors() base.FileRange {
 	return extentio.AlignOutward(s.getRange(), base.SectorSize)
@@ -67,50 +77,72 @@ func (c *Coordinator) WriteFile(ctx context.Context, requester Requester, id bas
 	if len(segments) == 0 {
 		return nil
 	}
-	ranges, span, byteCount := make([]base.FileRange, len(segments)), segments[0].getRange(), 0
-	for index, segment := range segments {
-		ranges[index], span, byteCount = segment.getRange(), span.Join(segment.getRange()), byteCount+len(segment.Data)
-	}
+	_, span, byteCount := measureSegments(segments)
 	if err := checkFileEnd(span.End); err != nil {
 		return err
 	}
 	a := c.newAccess(requester, accessModify, "mediated write", id, span)
-	a.attempt = func() error {
-		var isApplied bool
-		var extents [][]base.Extent
-		c.View(func(state *metadata.State) {
-			// Writing again for a repeated request could destroy what was written since.
-			_, isApplied = metadata.FindResult(state, a.Request, metadata.FinishWrite{})
-			// One check covers a batch of overwrites. Its error may concern only the gaps between them.
-			extents, _ = state.MapOverwrites(metadata.PrepareWrite{Requester: requester.Requester, File: id, Range: span}, ranges...)
-		})
-		if isApplied {
-			return nil
-		}
-		for _, unmapped := range ranges[len(extents):] {
-			prepared, err := c.prepareWrite(a, unmapped, false)
-			if err != nil {
-				return err
-			}
-			extents = append(extents, prepared)
-		}
-		if a.tailError != nil {
-			if err := c.overwriteUnreadableTail(a, segments, extents); err != nil {
-				return err
-			}
-		}
-		return c.runAppend(id, span.End, func() error {
-			if err := c.writeSegments(a, segments, extents); err != nil {
-				return err
-			}
-			return c.finishWrite(a, span.End)
-		})
-	}
+	a.attempt = func() error { return c.attemptWrite(a, segments) }
 	if err := c.runAccess(ctx, a); err != nil {
 		return err
 	}
 	c.config.Metrics.mediatedWriteBytes.Add(float64(byteCount))
 	return nil
+}
+
+// measureSegments needs at least one segment.
+func measureSegments(segments []Segment) (ranges []base.FileRange, span base.FileRange, byteCount int) {
+	ranges, span = make([]base.FileRange, len(segments)), segments[0].getRange()
+	for index, segment := range segments {
+		ranges[index], span, byteCount = segment.getRange(), span.Join(segment.getRange()), byteCount+len(segment.Data)
+	}
+	return ranges, span, byteCount
+}
+
+// isFinished reports whether a has a stored metadata.FinishWrite. Repeating its I/O could destroy what was written since.
+func (c *Coordinator) isFinished(a *access) (isFinished bool) {
+	c.View(func(state *metadata.State) {
+		_, isFinished = metadata.FindResult(state, a.Request, metadata.FinishWrite{})
+	})
+	return isFinished
+}
+
+func (c *Coordinator) attemptWrite(a *access, segments []Segment) error {
+	if c.isFinished(a) {
+		return nil
+	}
+	ranges, span, _ := measureSegments(segments)
+	if c.logsTransfers(a) {
+		c.loadRemainingRanges(a, metadata.RangeSet{}.Union(ranges))
+		if segments = clipSegments(segments, a.remaining); len(segments) == 0 {
+			return c.finishWrite(a, 0)
+		}
+		ranges, span, _ = measureSegments(segments)
+	}
+	var extents [][]base.Extent
+	c.View(func(state *metadata.State) {
+		// One check covers a batch of overwrites. Its error may concern only the gaps between them.
+		extents, _ = state.MapOverwrites(metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: span}, ranges...)
+	})
+	for _, unmapped := range ranges[len(extents):] {
+		prepared, err := c.prepareWrite(a, unmapped, false)
+		if err != nil {
+			return err
+		}
+		extents = append(extents, prepared)
+	}
+	if a.tailError != nil {
+		if err := c.overwriteUnreadableTail(a, segments, extents); err != nil {
+			return err
+		}
+	}
+	return c.runAppend(a.file, span.End, func() error {
+		if err := c.writeSegmentsOnce(a, segments, extents); err != nil {
+			_ = c.resolveWrites(a.file, span) // That drops its checksums. After a failure, the next writer resolves it.
+			return err
+		}
+		return c.finishWrite(a, span.End)
+	})
 }
 
 func checkFileEnd(end base.FileOffset) error {
@@ -181,7 +213,7 @@ func executeDurably(ctx context.Context, sessions extentio.Sessions, list *exten
 	return sessions.Execute(ctx, list.Commands())
 }
 
-// finishWrite records a write that ended at end. An overwrite needs a log entry
+// finishWrite records a write that ended at end. An overwrite that is not pending needs a log entry
 // only for stock clients: they validate a cache or a backup by the attributes, and
 // their delayed requests can reach a later term through a follower.
 func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
@@ -190,7 +222,7 @@ func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
 		file, err := state.GetFile(a.file)
 		return uint64(end) > file.Size || client.Stock || state.HasSeenStockClient() || c.Units.HasStockHosts(), err
 	})
-	if err == nil && needsEntry {
+	if err == nil && (needsEntry || c.hasPendingWrite(a)) {
 		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end), PageSize: a.PageSize})
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/server/units"
 )
 
-// An overwrite by a fencefs client has no log entry. A leader that is reverted to a time when it
+// A fencefs client's overwrite of an image has no log entry. A leader that is reverted to a time when it
 // held such a request would perform it again, over later writes, and every server would confirm it.
 //
 // The revert breaks both the unit session that carried the write and the connection that carried

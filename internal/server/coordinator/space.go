@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -56,15 +55,38 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
 	a := c.newAccess(requester, accessModify, "deallocation", id, fileRange)
 	a.attempt = func() error {
-		command := metadata.Deallocate{Requester: requester.Requester, File: id}
-		c.View(func(state *metadata.State) { command.Range = state.FindFreeableRange(id, fileRange) })
-		if err := c.eraseBeforeFreeing(a, command); err != nil {
-			return err
+		command := metadata.Deallocate{Requester: requester.Requester, File: id, Range: fileRange}
+		ranges, err := c.listDeallocatedRanges(a, command)
+		for index := 0; err == nil && index < len(ranges); index++ {
+			c.View(func(state *metadata.State) { command.Range = state.FindFreeableRange(id, ranges[index]) })
+			switch err = c.eraseBeforeFreeing(a, command); {
+			case err != nil:
+			case index < len(ranges)-1:
+				_, err = proposeFree(c, a, ranges[index], command.Range, metadata.DeallocateStep(command))
+				a.remaining = a.remaining.Subtract(ranges[index])
+			default:
+				_, err = proposeFree(c, a, ranges[index], command.Range, command)
+			}
 		}
-		_, err := proposeFree(c, a, fileRange, command.Range, command)
 		return err
 	}
 	return c.runAccess(ctx, a)
+}
+
+// listDeallocatedRanges returns what an attempt at command has to zero and free.
+func (c *Coordinator) listDeallocatedRanges(a *access, command metadata.Deallocate) (metadata.RangeSet, error) {
+	requested := metadata.RangeSet{command.Range}
+	if c.loadRemainingRanges(a, requested); !c.hasPendingWrite(a) {
+		return requested, nil
+	}
+	_, err := Query(c, func(state *metadata.State) (metadata.None, error) {
+		return metadata.None{}, state.CheckDeallocate(command)
+	})
+	if err != nil {
+		return nil, err
+	}
+	zeroed, err := c.findZeroedBlocks(a.file, requested.Difference(a.remaining)) // Freeing them changes no byte.
+	return a.remaining.Union(zeroed), err
 }
 
 // SetAttributes is SETATTR. Reducing the size first recalls the layouts beyond it (RFC 8154 §2.4.8).
@@ -126,6 +148,12 @@ func proposeFree[R any](c *Coordinator, a *access, fileRange, freed base.FileRan
 		if c.View(func(state *metadata.State) { step, needsStep = state.FindDeallocateStep(deallocation) }); !needsStep {
 			return proposeFor(c, a, command)
 		}
+		if c.logsTransfers(a) && !c.hasPendingWrite(a) {
+			if err := c.beginWrite(a, nil, nil); err != nil {
+				return result, err
+			}
+		}
+		a.remaining = a.remaining.Subtract(step.Range)
 		if _, err := proposeFor(c, a, step); err != nil {
 			return result, err
 		}
@@ -149,24 +177,15 @@ func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) err
 			segmentExtents = append(segmentExtents, extents)
 		}
 	}
-	return c.writeSegments(a, segments, segmentExtents)
+	return c.writeSegmentsOnce(a, segments, segmentExtents)
 }
 
 // zeroKeptBlocks zeroes the whole blocks of fileRange that lie outside freed.
 func (c *Coordinator) zeroKeptBlocks(a *access, fileRange, freed base.FileRange) error {
-	var kept []base.Extent
 	for _, blocks := range (metadata.RangeSet{}).Add(metadata.GetWholeBlocks(fileRange)).Subtract(freed) {
-		extents, err := c.prepareWrite(a, blocks, true)
-		if err != nil {
+		if err := c.zeroBlocksOnce(a, blocks); err != nil {
 			return err
 		}
-		kept = append(kept, extents...)
 	}
-	kept = slices.DeleteFunc(kept, func(extent base.Extent) bool { return !extentio.HasData(extent) })
-	if len(kept) == 0 {
-		return nil
-	}
-	return c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
-		return zeroExtents(ctx, sessions, kept)
-	})
+	return nil
 }

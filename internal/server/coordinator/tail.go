@@ -34,6 +34,9 @@ var errUnreadableTail = errors.New("the file cannot grow until its unreadable la
 
 // cleanTail is zeroAbandonedTail for a caller that holds the whole file.
 func (c *Coordinator) cleanTail(id base.FileID, end base.FileOffset) error {
+	if err := c.resolveWrites(id, base.WholeFile()); err != nil {
+		return err
+	}
 	tail, err := c.findAbandonedTail(id, end)
 	if err == nil {
 		err = c.zeroBeyondSize(tail.Extents)

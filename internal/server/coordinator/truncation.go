@@ -2,13 +2,11 @@ package coordinator
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
-	"github.com/fencefs/fencefs/internal/server/jobs"
 )
 
 // proposeSize replicates a command that sets a file's size. a holds tail, which starts at that size.
@@ -55,11 +53,7 @@ func (c *Coordinator) finishTruncation(id base.FileID) error {
 }
 
 func (c *Coordinator) addTruncationJob(id base.FileID) {
-	// It does not queue, because the requests in the queue wait for it.
 	a := &access{kind: accessModify, operation: "truncation", file: id, held: base.WholeFile()}
 	a.attempt = func() error { return c.finishTruncation(id) }
-	c.Units.Jobs.Add(reclaimJob, fmt.Sprint("the end of file ", id), func(ctx context.Context) (jobs.Progress, error) {
-		err := c.attemptAccess(ctx, a)
-		return jobs.Progress{IsDone: err == nil}, err
-	})
+	c.addAccessJob(fmt.Sprint("the end of file ", id), a)
 }

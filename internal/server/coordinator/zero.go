@@ -3,11 +3,9 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
@@ -32,19 +30,10 @@ func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id bas
 			return err
 		}
 		byteCount = zeroed.Length()
-		var isApplied bool
-		// Zeroing again for a repeated request could destroy what was written since.
-		c.View(func(state *metadata.State) {
-			_, isApplied = metadata.FindResult(state, a.Request, metadata.FinishWrite{})
-		})
-		if isApplied {
+		if c.isFinished(a) {
 			return nil
 		}
-		err = c.zeroPartialBlocks(a, zeroed)
-		for blocks := metadata.GetWholeBlocks(zeroed); err == nil && !blocks.IsEmpty(); {
-			blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
-		}
-		if err != nil {
+		if err := c.zeroRemainingRanges(a, file, zeroed); err != nil {
 			return err
 		}
 		if !file.IsImage { // The stored result keeps a client from repeating it over another host's write.
@@ -57,18 +46,29 @@ func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id bas
 	return byteCount, err
 }
 
+func (c *Coordinator) zeroRemainingRanges(a *access, file metadata.File, requested base.FileRange) (err error) {
+	if c.loadRemainingRanges(a, metadata.RangeSet{requested}); len(a.remaining) > 0 {
+		// All recalls precede the first step, because a pending write does not yield to one.
+		c.View(func(state *metadata.State) {
+			_, err = state.MapOverwrites(metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: requested})
+		})
+	}
+	for _, zeroed := range a.remaining {
+		if err == nil {
+			err = c.zeroPartialBlocks(a, zeroed)
+		}
+		for blocks := metadata.GetWholeBlocks(zeroed); err == nil && !blocks.IsEmpty(); {
+			blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
+		}
+	}
+	return err
+}
+
 // zeroLeadingBlocks zeroes the hole at the start of blocks and one step of data after it, and returns where it ended.
 func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks base.FileRange) (end base.FileOffset, err error) {
 	c.View(func(state *metadata.State) { end, _ = state.Seek(file, blocks.Start, true) })
 	blocks = metadata.GetWholeBlocks(blocks.Intersect(base.FileRange{End: end + maxZeroingStepSize}))
-	extents, err := c.prepareWrite(a, blocks, true)
-	if err != nil {
-		return 0, err
-	}
-	stored := slices.DeleteFunc(slices.Collect(extents.Clip(blocks)), func(extent base.Extent) bool { return !extentio.HasData(extent) })
-	return blocks.End, c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
-		return zeroExtents(ctx, sessions, stored)
-	})
+	return blocks.End, c.zeroBlocksOnce(a, blocks)
 }
 
 // eraseBeforeFreeing zeroes the whole blocks of command while a backup may map them. The reuse

@@ -1,0 +1,186 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// pendingWriteFixture has an ordinary file of two blocks of ones.
+type pendingWriteFixture struct {
+	*fixture
+	file          base.FileID
+	writer, other *host
+	requester     Requester // The writer's, for one request and its retransmission.
+}
+
+func newPendingWriteFixture(t *testing.T) pendingWriteFixture {
+	f := pendingWriteFixture{fixture: newDefaultFixture(t)}
+	f.file, f.writer, f.other = f.createOrdinaryFile(), f.addHost("writer"), f.addHost("other")
+	f.requester = Requester{Requester: f.writer.Requester, Request: metadata.RequestID{Session: f.writer.session, Sequence: 1, OperationIndex: 2}}
+	f.check(f.writer.writeMediated(f.file, Segment{0, newBlocks(1, 1)}))
+	return f
+}
+
+func newBlocks(values ...byte) (data []byte) {
+	for _, value := range values {
+		data = append(data, newBlock(value)...)
+	}
+	return data
+}
+
+func (f pendingWriteFixture) newWrite(segments ...Segment) func() error {
+	return func() error { return f.WriteFile(f.Context(), f.requester, f.file, segments) }
+}
+
+// interruptAtUnit ends the term while the unit holds the first commands of request.
+func (f pendingWriteFixture) interruptAtUnit(request func() error, doCommandsRun bool) {
+	var result <-chan error
+	release := f.holdQueue(func() { result = startAsync(request) })
+	f.log.isPartitioned.Store(true)
+	if doCommandsRun {
+		release()
+		testcluster.WaitUntil(f.t, "the unit has the data", func() bool {
+			for _, write := range f.Clone().ListUnresolvedWrites(f.file, base.WholeFile()) {
+				for _, transfer := range write.Transfers {
+					if saved, _ := f.findSavedRanges(f.file, transfer); len(saved) == 0 {
+						return false
+					}
+				}
+			}
+			return true
+		})
+	}
+	f.endTerm()
+	if <-result == nil {
+		f.t.Fatal("the request succeeded without a quorum")
+	}
+	if !doCommandsRun {
+		f.failOver()
+		f.waitUntil("the takeover has aborted the commands", func(state *metadata.State) bool { return state.IsUnitReady(state.ListUnits()[0]) })
+		release()
+	}
+}
+
+func TestInterruptedRequestTakesEffectOnce(t *testing.T) {
+	twoBlocks := base.FileRange{End: 2 * base.BlockSize}
+	for name, test := range map[string]struct {
+		run      func(pendingWriteFixture) error
+		expected []byte
+	}{
+		"write": {func(f pendingWriteFixture) error { return f.newWrite(Segment{0, newBlocks(2, 2)})() }, newBlocks(2, 2)},
+		"overlapping writes": {func(f pendingWriteFixture) error {
+			return f.newWrite(Segment{0, newBlocks(2, 2)}, Segment{base.BlockSize, newBlock(3)})()
+		}, newBlocks(2, 3)},
+		"write across the end": {func(f pendingWriteFixture) error { return f.newWrite(Segment{0, newBlocks(2, 2, 2)})() }, newBlocks(2, 2, 2)},
+		"zeroing": {func(f pendingWriteFixture) error {
+			_, err := f.ZeroRange(f.Context(), f.requester, f.file, twoBlocks)
+			return err
+		}, newBlocks(0, 0)},
+		"unaligned deallocation": {func(f pendingWriteFixture) error {
+			return f.DeallocateRange(f.Context(), f.requester, f.file, base.FileRange{Start: 1, End: twoBlocks.End})
+		}, slices.Concat([]byte{1}, newBlocks(0, 0)[1:])},
+	} {
+		for path, overwrite := range map[string]func(pendingWriteFixture) error{
+			"mediated": func(f pendingWriteFixture) error { return f.other.writeMediated(f.file, Segment{0, newBlock(9)}) },
+			"direct": func(f pendingWriteFixture) error {
+				f.check(f.other.register(f.other.getWriteLayout(f.file, firstBlock))(9))
+				return f.ReturnAllLayouts(f.Context(), f.other.Client, base.IOModeAny)
+			},
+		} {
+			t.Run(name+"/"+path, func(t *testing.T) {
+				f := newPendingWriteFixture(t)
+				f.interruptAtUnit(func() error { return test.run(f) }, true)
+				f.failOver()
+				f.requireContents(f.file, 0, test.expected[:base.BlockSize])
+				f.check(overwrite(f))
+				f.check(test.run(f))
+				f.requireContents(f.file, 0, slices.Concat(newBlock(9), test.expected[base.BlockSize:]))
+				if _, found := f.Clone().FindPendingWrite(f.requester.Request); found {
+					t.Error("the finished request is still pending")
+				}
+			})
+		}
+	}
+}
+
+func TestInterruptedDeallocationFreesWhatItHasZeroed(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	apply(f.fixture, metadata.RecordBackup{})
+	deallocate := func() error {
+		return f.DeallocateRange(f.Context(), f.requester, f.file, base.FileRange{End: 2 * base.BlockSize})
+	}
+	f.interruptAtUnit(deallocate, true)
+	f.failOver()
+	f.check(f.other.writeMediated(f.file, Segment{0, newBlock(9)}))
+	f.check(deallocate())
+	f.requireContents(f.file, 0, newBlocks(9, 0))
+	if _, extents, err := f.mapRead(f.file, base.NewRange[base.FileOffset](base.BlockSize, 1)); err != nil || extents[0].State != base.NoneData {
+		t.Errorf("the second block has extents %v and error %v, expected a hole", extents, err)
+	}
+}
+
+func TestAbortedWriteIsRepeatedWhole(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	write := f.newWrite(Segment{0, newBlocks(2, 1)}) // The file has its second block already.
+	f.interruptAtUnit(write, false)
+	f.requireContents(f.file, 0, newBlocks(1, 1))
+	f.check(f.other.writeMediated(f.file, Segment{0, newBlocks(9, 9)}))
+	f.check(write())
+	f.requireContents(f.file, 0, newBlocks(2, 1))
+}
+
+func TestTornWriteIsRepeatedOnlyWhereItWasLost(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	const size = 256 << 10
+	f.check(f.writer.writeMediated(f.file, Segment{0, bytes.Repeat([]byte{1}, size)}))
+	restoreFirstBlock := f.writer.register(f.writer.getWriteLayout(f.file, firstBlock))
+	f.check(f.ReturnAllLayouts(t.Context(), f.writer.Client, base.IOModeAny))
+	write := f.newWrite(Segment{0, bytes.Repeat([]byte{2}, size)})
+	f.interruptAtUnit(write, true)
+	f.check(restoreFirstBlock(1)) // As a power loss can.
+	f.cluster.Units[0].Stop()
+
+	// The retransmission outlasts MaxWait, because a new request would not find its record.
+	f.config.MaxWait = shortTimeout
+	f.failOver()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*shortTimeout)
+	defer cancel()
+	f.requireError(f.WriteFile(ctx, f.requester, f.file, []Segment{{0, bytes.Repeat([]byte{2}, size)}}), context.DeadlineExceeded)
+
+	f.endTerm()
+	f.config.MaxWait = testcluster.Timeout
+	f.check(f.cluster.Units[0].Start())
+	f.failOver()
+	f.requireContents(f.file, 0, newBlocks(1, 2))
+	f.check(f.other.writeMediated(f.file, Segment{base.BlockSize, newBlock(9)}))
+	f.check(write())
+	f.requireContents(f.file, 0, newBlocks(2, 9, 2))
+}
+
+func TestResolvedWriteSurvivesPowerLossAndExpiry(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	node := f.cluster.Units[0]
+	faults := control.FaultClient{MetricsURL: node.MetricsURL}
+	f.check(faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: true}))
+	transfer := metadata.Transfer{Range: firstBlock, Checksums: computeChecksums(Segment{0, newBlock(2)})}
+	f.check(f.writer.register(f.writer.getWriteLayout(f.file, firstBlock))(2)) // It is not flushed.
+	_, err := Propose(f.Coordinator, f.requester.Request, metadata.BeginWrite{File: f.file, Remaining: metadata.RangeSet{firstBlock}, Transfers: []metadata.Transfer{transfer}})
+	f.check(err)
+	f.check(f.resolveWrites(f.file, firstBlock))
+	f.check(faults.CutPower(t.Context(), 1))
+	node.Kill()
+	f.check(node.Start())
+
+	apply(f.fixture, metadata.ExpireClient{Client: f.writer.Client})
+	if isApplied, err := f.Clone().GetOutcome(f.writer.name, f.requester.Request); !isApplied {
+		t.Errorf("the outcome is not applied, with error %v", err)
+	}
+	f.requireContents(f.file, 0, newBlock(2))
+}
