@@ -4,16 +4,20 @@ Found by a model tester of the server's and the restore's fixes. Open.
 
 ## How it showed
 
-With a backup of the last day, a large discard and the next flush waited until the unit returned. The previous release completes them at once.
+After a backup, a large discard and the next flush waited until the unit returned. Release 0.3.0~pre2 completes them at once.
 
 ## Cause
 
-[The fix for the last discard](bug-restore-undoes-last-discard.md) zeroes the blocks on the unit before it frees them.
+A discard or truncation [is answered once its unit has a record of it](bug-restore-undoes-last-truncation.md).
 
 ## Fix
 
-None: it is a cost of that fix, and the fault model promises progress only with the file's units. A stopped unit takes no reuse record either,
-so without the wait a restore would undo every discard of the outage.
+None is possible without a wrong answer. The script has one unit. If the flush completed while that is stopped, and the servers were then lost,
+the backup and the unit's disk would be the same bytes as without the discard. The restore must keep the data in that case, so it would undo a saved discard.
+Answering the discard and delaying only the flush would pass the script, but the guest would stall all the same, and the flush would need a server.
+A write or a small discard waits for its unit too.
+
+The wait now follows the free and holds no range. So the unit can be removed without deleting the image, which ends the wait.
 
 ## Test
 

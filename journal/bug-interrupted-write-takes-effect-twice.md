@@ -19,7 +19,7 @@ request was outstanding. The record is found by session, slot and sequence numbe
 | Count every matching sector | A write that never landed matches where it changes nothing, and would then be mixed with the other host's. So a partial match of a command counts only after the unit's restart |
 
 **Test.** `TestInterruptedRequestTakesEffectOnce`, `TestAbortedWriteIsRepeatedWhole`, `TestTornWriteIsRepeatedOnlyWhereItWasLost`,
-`TestInterruptedDeallocationFreesWhatItHasZeroed`, `TestResolvedWriteSurvivesPowerLossAndExpiry`, and the script `interrupted_write_takes_effect_twice`.
+`TestInterruptedDeallocationFreesItsBlocksOnce`, `TestResolvedWriteSurvivesPowerLossAndExpiry`, and the script `interrupted_write_takes_effect_twice`.
 
 **Cost.** A mediated write to an ordinary file or a shared image takes two log entries, instead of one or none, and 1.9% of its size in the log. Cluster version 5 adds
 two commands and two tables. If the leader and a unit fail together, a retransmission to that unit waits for it. Linux drains its session after a failover, so that mount's other files wait too.

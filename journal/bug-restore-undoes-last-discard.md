@@ -25,4 +25,5 @@ With such a backup, freed blocks are zeroed twice, and a discard waits for a flu
 ## What remains or was rejected
 
 A thin third-party unit that has no space for the zeros is skipped, because a discard must work there. An older backup is outside the promised day.
-The zeroing ends after about a second, because [it stalled takeovers](bug-long-discard-stalls-flushes.md). The rest of a longer discard still has this bug.
+The zeroing ends after about a second, because [it stalled takeovers](bug-long-discard-stalls-flushes.md). The rest of a longer discard still had this bug.
+From cluster version 5 on, [a record before the reply](bug-restore-undoes-last-truncation.md) replaces the zeroing, and covers these cases.

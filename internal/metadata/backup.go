@@ -86,6 +86,9 @@ func (s *State) ListProtectedBackups(now time.Time) []Backup {
 	return slices.DeleteFunc(s.backups.Values(), func(backup Backup) bool { return backup.GetAge(now) >= BackupProtectionTime })
 }
 
+// HasHadBackup reports whether a backup was ever recorded. The newest Backup outlasts its protection.
+func (s *State) HasHadBackup() bool { return s.backups.Len() > 0 }
+
 // RecordBackup precedes a backup. It closes the open records of cluster version 2, which would make a
 // restore take blocks for reused that were zeroed only before the backup.
 type RecordBackup struct{}

@@ -84,7 +84,7 @@ var commandTypes = [...]commandType{
 	230: describe[PrepareUnitRemoval]().since(base.ClusterVersion3), 231: describe[LeaveLostHome]().since(base.ClusterVersion3),
 	232: describe[AgeBackups]().since(base.ClusterVersion3),
 	233: describe[MarkReplicaSetsUnverified]().since(base.ClusterVersion3), 234: describe[VerifyReplicaSet]().since(base.ClusterVersion3),
-	235: describe[ConfirmRemovalRecord]().since(base.ClusterVersion4),
+	235: describe[ConfirmRemovalRecord]().since(base.ClusterVersion4), 236: describe[ConfirmFrees]().since(base.ClusterVersion5),
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
 

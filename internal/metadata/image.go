@@ -143,7 +143,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		s.invalidateSaves(&file, file)
 		tail := s.findFreeStep(c.File, GetWholeBlocks(rangeFrom(base.FileOffset(c.Size))))
 		s.breakClaims(c.File, tail, "")
-		s.freeExtents(c.File, tail)
+		s.discardExtents(c.File, tail)
 		c.Size = min(file.Size, uint64(tail.Start))
 	} else if err := s.checkTail(file, base.FileOffset(c.Size)); err != nil {
 		return file, err

@@ -138,7 +138,7 @@ func (c Deallocate) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	s.recordWriter(&a, a.blocks)
-	s.freeExtents(c.File, GetWholeBlocks(c.Range))
+	s.discardExtents(c.File, GetWholeBlocks(c.Range))
 	s.storeModified(&a.file)
 	return None{}, nil
 }

@@ -196,6 +196,7 @@ func (r *storageRestore) markFreeSpaceDirty() {
 			unit.FreedEnd = max(unit.FreedEnd, end)
 		}
 		r.zeroed.removeUnit(unit.ID)
+		r.pendingFrees.DeleteGroup(unit.ID) // A later move can have those blocks.
 		for _, end := range r.reused.runs.Scan(unit.ID) {
 			unit.FreedEnd = max(unit.FreedEnd, end)
 		}

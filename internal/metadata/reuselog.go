@@ -111,6 +111,8 @@ const (
 	RecordOpen
 	// RecordExisting is one of the open records.
 	RecordExisting
+	// RecordNone leaves the position in the log unchanged. It needs cluster version 5.
+	RecordNone
 )
 
 // MarkZeroed makes dirty ranges allocatable, once they durably read as zeros, and
@@ -138,10 +140,10 @@ func (c MarkZeroed) apply(s *State) (None, error) {
 		case RecordOpen:
 			unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, unit.OpenRecordCount+1
 		}
-		if c.Record != RecordExisting {
+		if c.Record == RecordClosed || c.Record == RecordOpen {
 			unit.OpenBatchCount = 0
 		}
-		if c.Record != RecordClosed && s.GetClusterVersion() >= base.ClusterVersion3 {
+		if (c.Record == RecordOpen || c.Record == RecordExisting) && s.GetClusterVersion() >= base.ClusterVersion3 {
 			unit.OpenBatchCount++
 		}
 		var unrecorded []RelocationID

@@ -49,6 +49,7 @@ type counters struct {
 	// LastUnboundFile is the newest file whose handle names no history, because a mount may have it from before an upgrade.
 	LastUnboundFile base.FileID `since:"3"`
 	Write           uint64      `since:"5"`
+	Free            FreeNumber  `since:"5"`
 }
 
 // State is the whole metadata of a cluster.
@@ -91,6 +92,7 @@ type State struct {
 
 	expiredSessions table.Grouped[string, uint64, expiredSession]         // By host and session number.
 	claimBitmaps    table.Grouped[claimKey, base.FileOffset, claimBitmap] // By the offset of their first block.
+	pendingFrees    table.Grouped[base.UnitID, FreeNumber, PendingFree]
 
 	pendingWrites       table.Grouped[base.FileID, uint64, PendingWrite] // By WriteID.
 	pendingWritesBySlot table.Grouped[uint64, uint32, WriteID]           // By session number and slot index.
@@ -148,6 +150,7 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.claimBitmaps),
 		table.OfGrouped(&s.pendingWrites),
 		table.OfGrouped(&s.pendingWritesBySlot),
+		table.OfGrouped(&s.pendingFrees),
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *State) listBlockRemainder(file File) []base.Extent {
 func (s *State) freeTruncatedStep(file File) (isDone bool) {
 	blocks := GetWholeBlocks(rangeFrom(base.FileOffset(file.Size)))
 	step := s.findFreeStep(file.ID, blocks)
-	s.freeExtents(file.ID, step)
+	s.discardExtents(file.ID, step)
 	return step == blocks
 }
 

@@ -304,6 +304,7 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	}
 	s.zeroed.removeUnit(c.Unit)
 	s.dirty.removeUnit(c.Unit)
+	s.pendingFrees.DeleteGroup(c.Unit)
 	s.units.Delete(c.Unit)
 	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "removed"})
 	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)

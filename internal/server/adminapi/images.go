@@ -147,7 +147,6 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	command := metadata.ResizeImage{
 		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force && l.state.GetClusterVersion() >= base.ClusterVersion2,
 	}
-	defer l.ReportResize(file.ID)
 	resize := func() error {
 		for { // One command frees a bounded number of extents.
 			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)
@@ -160,9 +159,18 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 		}
 	}
 	if request.SizeBytes >= file.Size || request.SizeBytes%base.BlockSize != 0 {
-		return resize()
+		err = resize()
+	} else {
+		err = l.changeUnusedImage(ctx, request.Name, force, resize)
 	}
-	return l.changeUnusedImage(ctx, request.Name, force, resize)
+	l.ReportResize(file.ID)
+	if err != nil {
+		return err
+	}
+	if err := l.WaitForFrees(ctx, file.ID); err != nil {
+		return fmt.Errorf("image %q has its new size, but a unit has yet to record its freed blocks, so a restore would bring their data back: %w", request.Name, err)
+	}
+	return nil
 }
 
 func (l leader) renameImage(ctx context.Context, request admin.RenameImageRequest) error {

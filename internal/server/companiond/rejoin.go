@@ -58,7 +58,7 @@ func (s *service) CompanionV1CheckRejoin(_ context.Context, arguments *companion
 	return &companion.StatusResult{Status: status}, nil
 }
 
-func (s *service) CompanionV1GetOutcome(_ context.Context, arguments *companion.OutcomeArguments) (*companion.OutcomeResult, error) {
+func (s *service) CompanionV1GetOutcome(ctx context.Context, arguments *companion.OutcomeArguments) (*companion.OutcomeResult, error) {
 	result := &companion.OutcomeResult{}
 	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) (err error) {
 		if c.GetClusterVersion() < base.ClusterVersion3 {
@@ -72,6 +72,9 @@ func (s *service) CompanionV1GetOutcome(_ context.Context, arguments *companion.
 				result.IsApplied, err = state.GetOutcome(s.host, request)
 			}
 		})
+		if err == nil && result.IsApplied { // This answer replaces the reply to a discard or truncation.
+			err = c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.Client == request.Session.Client() })
+		}
 		return err
 	})
 	return result, nil

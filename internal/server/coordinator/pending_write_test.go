@@ -110,7 +110,7 @@ func TestInterruptedRequestTakesEffectOnce(t *testing.T) {
 	}
 }
 
-func TestInterruptedDeallocationFreesWhatItHasZeroed(t *testing.T) {
+func TestInterruptedDeallocationFreesItsBlocksOnce(t *testing.T) {
 	f := newPendingWriteFixture(t)
 	apply(f.fixture, metadata.RecordBackup{})
 	deallocate := func() error {
@@ -118,12 +118,13 @@ func TestInterruptedDeallocationFreesWhatItHasZeroed(t *testing.T) {
 	}
 	f.interruptAtUnit(deallocate, true)
 	f.failOver()
-	f.check(f.other.writeMediated(f.file, Segment{0, newBlock(9)}))
-	f.check(deallocate())
-	f.requireContents(f.file, 0, newBlocks(9, 0))
+	f.requireContents(f.file, 0, newBlocks(0, 0))
 	if _, extents, err := f.mapRead(f.file, base.NewRange[base.FileOffset](base.BlockSize, 1)); err != nil || extents[0].State != base.NoneData {
 		t.Errorf("the second block has extents %v and error %v, expected a hole", extents, err)
 	}
+	f.check(f.other.writeMediated(f.file, Segment{0, newBlock(9)}))
+	f.check(deallocate())
+	f.requireContents(f.file, 0, newBlocks(9, 0))
 }
 
 func TestAbortedWriteIsRepeatedWhole(t *testing.T) {

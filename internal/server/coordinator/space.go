@@ -70,7 +70,19 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 		}
 		return err
 	}
-	return c.runAccess(ctx, a)
+	if err := c.runAccess(ctx, a); err != nil {
+		return err
+	}
+	return c.WaitForFrees(ctx, id)
+}
+
+// WaitForFrees precedes the reply to a discard or a change of size, and needs no range lock. It covers every
+// pending free of the file, because an earlier request or leader may have freed the blocks that the reply concerns.
+func (c *Coordinator) WaitForFrees(ctx context.Context, id base.FileID) error {
+	if err := c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id }); err != nil {
+		return errors.Join(ErrTermEnded, err) // The request has taken effect, so no status may deny that.
+	}
+	return nil
 }
 
 // listDeallocatedRanges returns what an attempt at command has to zero and free.
@@ -101,8 +113,10 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 		file, err = c.proposeSize(a, tail, command)
 		return err
 	}
-	err = c.runAccess(ctx, a)
-	return file, err
+	if err = c.runAccess(ctx, a); err != nil {
+		return file, err
+	}
+	return file, c.WaitForFrees(ctx, id)
 }
 
 // setAttributesWithoutSize queues only if a new privilege bit or a modification time needs a recall.

@@ -71,10 +71,13 @@ func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks ba
 	return blocks.End, c.zeroBlocksOnce(a, blocks)
 }
 
-// eraseBeforeFreeing zeroes the whole blocks of command while a backup may map them. The reuse
+// eraseBeforeFreeing zeroes the whole blocks of command while a backup may map them. Before cluster version 5, the reuse
 // log records freed blocks only later, and a restore until then would bring their data back.
 // The blocks that remain at erasureTimeout depend on the reuse log alone.
 func (c *Coordinator) eraseBeforeFreeing(a *access, command metadata.Deallocate) error {
+	if c.isEnabled(metadata.ConfirmFrees{}) {
+		return nil
+	}
 	var blocks base.FileRange
 	file, err := Query(c, func(state *metadata.State) (metadata.File, error) {
 		file, _ := state.GetFile(a.file)

@@ -34,6 +34,9 @@ type link struct {
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
 	reuseLog      reuseWriter
+	frees         *freeQueue
+	// zeroingLock is held during a zeroing batch. It precedes the lock of reuseLog.
+	zeroingLock *semaphore.Weighted
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
 	diskRejection atomic.Pointer[error]
 	// hasEndedHostSessions is set from endHostSessions until the disk is no longer rejected.
@@ -61,6 +64,8 @@ func (m *Manager) newLink(id base.UnitID) *link {
 	return &link{
 		Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
 		swaps:         newSwapQueue(),
+		frees:         newFreeQueue(),
+		zeroingLock:   semaphore.NewWeighted(1),
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
 		reuseLog:      reuseWriter{Manager: m, id: id, lock: semaphore.NewWeighted(1)},
 	}
@@ -68,7 +73,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.zeroFreeSpace, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.zeroFreeSpace, l.confirmFrees, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

@@ -109,16 +109,19 @@ func (l *link) recordLateCommits(ctx context.Context) {
 	var previous []metadata.RelocationID
 	for wait.Sleep(ctx, pollInterval) {
 		unit, _, _ := l.getUnit(l.id)
-		var commits []storedMove
-		for _, id := range unit.UnrecordedCommits {
-			if slices.Contains(previous, id) { // A newer one is left to RecordCommit.
-				commits = append(commits, storedMove{Relocation: id})
-			}
-		}
+		isNew := func(id metadata.RelocationID) bool { return !slices.Contains(previous, id) } // It is left to RecordCommit.
+		l.recordCommits(ctx, slices.DeleteFunc(slices.Clone(unit.UnrecordedCommits), isNew))
 		previous = unit.UnrecordedCommits
-		if len(commits) > 0 && l.dataSession.Load() != nil {
-			l.logFailure(ctx, "cannot record the commit of a relocation", l.appendToUnits(ctx, map[base.UnitID][]storedMove{l.id: commits}))
-		}
+	}
+}
+
+func (l *link) recordCommits(ctx context.Context, ids []metadata.RelocationID) {
+	var commits []storedMove
+	for _, id := range ids {
+		commits = append(commits, storedMove{Relocation: id})
+	}
+	if len(commits) > 0 && l.dataSession.Load() != nil {
+		l.logFailure(ctx, "cannot record the commit of a relocation", l.appendToUnits(ctx, map[base.UnitID][]storedMove{l.id: commits}))
 	}
 }
 

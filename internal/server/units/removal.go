@@ -21,9 +21,14 @@ func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
 		ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 		defer cancel()
 		run := func(operation Operation) error { return m.RunUnsettled(ctx, operation) }
-		unit, err := l.reuseLog.begin(ctx, run)
+		var unit metadata.Unit
+		err := l.zeroingLock.Acquire(ctx, 1)
 		if err == nil {
-			defer l.reuseLog.end() // No zeroing may follow the record.
+			defer l.zeroingLock.Release(1) // No zeroing may follow the record.
+			unit, err = l.reuseLog.begin(ctx, run)
+		}
+		if err == nil {
+			defer l.reuseLog.end()
 			_, err = metastore.Propose(m.leader, metadata.PrepareUnitRemoval{Unit: unit.ID})
 			if err != nil {
 				return err

@@ -3,6 +3,7 @@ package units
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	closedRecordShare burstShare = 2.0 / 16
 	openRecordShare   burstShare = 6.0 / 16
 	moveRecordShare   burstShare = 7.0 / 16
+	// freeRecordShare is below openRecordShare, because a pending free needs no record, and an allocation does.
+	freeRecordShare burstShare = 5.5 / 16
 	// overdueRecordShare bounds the records of isRecordOverdue, each term's first of which does not wait.
 	overdueRecordShare burstShare = 7.5 / 16
 	// restoredRecordShare is below openRecordShare, because a restore makes all free space dirty.
@@ -149,7 +152,7 @@ func (w *reuseWriter) write(unit metadata.Unit, record reuseRecord, run runner) 
 	})
 }
 
-func (w *reuseWriter) commit(command metadata.MarkZeroed) error {
+func (w *reuseWriter) commit(command metadata.Command[metadata.None]) error {
 	_, err := metastore.Propose(w.leader, command)
 	w.isEndKnown = err == nil
 	return err
@@ -168,6 +171,35 @@ func (w *reuseWriter) selectOpenRanges(unit metadata.Unit, ranges []base.DeviceR
 		_, selected = w.openRecord.addBatch(ranges, unit.OpenBatchCount)
 	}
 	return selected
+}
+
+// writeSpare precedes recordBatch. It adds the spare of a new open record to unit, or on a full disk makes the record closed.
+func (w *reuseWriter) writeSpare(unit *metadata.Unit, batch *metadata.MarkZeroed) error {
+	if batch.Record != metadata.RecordOpen {
+		return nil
+	}
+	switch err := w.writeAndCount(*unit, reuseRecord{}, w.RunWrite); {
+	case err == nil:
+		unit.ZeroingCount++
+	case errors.Is(err, metadata.ErrNoSpace):
+		batch.Record = metadata.RecordClosed
+	default:
+		return err
+	}
+	return nil
+}
+
+// recordBatch makes the record of batch durable.
+func (w *reuseWriter) recordBatch(unit metadata.Unit, batch metadata.MarkZeroed) error {
+	if batch.Record == metadata.RecordExisting {
+		w.openRecord, _ = w.openRecord.addBatch(batch.Ranges, unit.OpenBatchCount)
+		return w.rewriteOpenRecord(unit)
+	}
+	if batch.Record == metadata.RecordOpen {
+		w.openRecord, _ = reuseRecord{Sequence: unit.ZeroingCount}.addBatch(batch.Ranges, 0)
+		return w.write(unit, w.openRecord, w.RunWrite)
+	}
+	return w.write(unit, reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}, w.RunWrite)
 }
 
 // rewriteOpenRecord durably stores openRecord in its spare, and then in its own slot.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/jobs"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	contiguousReserve = 256 << 20
 	// maxZeroingBytes bounds one batch, so that mediated I/O never queues behind much of it.
 	maxZeroingBytes = 1 << 30
+	// thirdPartyZeroingDepth bounds the commands, of 2 MiB of written zeros each, behind which the record of a discard queues.
+	thirdPartyZeroingDepth = 64
 	// releaseInterval is how long freed space collects into a batch while the reserve is full.
 	releaseInterval = time.Second
 	// busyPollInterval replaces pollInterval after a batch. An allocation is not a change
@@ -97,14 +102,14 @@ func sumLengths(ranges []base.DeviceRange) (byteCount uint64) {
 
 // planBatch returns the batch that the reuse log permits in place of ranges. It may be empty.
 //
-// Once a guest has used many records since a backup, new ones stay open. Blocks that
-// no longer fit into the open record wait for the next.
+// A batch that fits into the open record takes no other. Once a guest has used many records
+// since a backup, new ones stay open, and blocks that no longer fit wait for the next.
 func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []base.DeviceRange) metadata.MarkZeroed {
 	batch, now := metadata.MarkZeroed{Unit: unit.ID, Ranges: ranges}, time.Now()
-	if hasRecordBudget(state, unit, closedRecordShare, now) || z.isRecordOverdue(state, unit, now) {
+	covered := z.reuseLog.selectOpenRanges(unit, ranges)
+	if len(covered) < len(ranges) && (hasRecordBudget(state, unit, closedRecordShare, now) || z.isRecordOverdue(state, unit, now)) {
 		return batch
 	}
-	covered := z.reuseLog.selectOpenRanges(unit, ranges)
 	if len(covered) == len(ranges) || now.Sub(z.recordTime) < releaseInterval || !hasRecordBudget(state, unit, openRecordShare, now) {
 		batch.Ranges, batch.Record = covered, metadata.RecordExisting
 	} else if len(ranges) <= maxRangesPerOpenRecord && state.GetClusterVersion() >= base.ClusterVersion3 {
@@ -125,59 +130,65 @@ func (z *zeroer) isRecordOverdue(state *metadata.State, unit metadata.Unit, now 
 
 // zeroBatch needs no range hold: no file owns dirty space, and only this loop ends that state.
 func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error {
+	// A pending free must never name allocatable blocks, since its confirmation erases them.
+	err := z.waitForUnitFrees(ctx, z.id, z.leader.Clone().GetLastFreeNumber(), true)
+	if err == nil {
+		err = z.zeroingLock.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return err
+	}
+	defer z.zeroingLock.Release(1)
 	unit, err := z.reuseLog.begin(ctx, z.RunWrite)
 	if err != nil {
 		return err
 	}
-	defer z.reuseLog.end()
+	unlockLog := sync.OnceFunc(z.reuseLog.end)
+	defer unlockLog()
 	z.hasCheckedLog = true
 	batch := z.planBatch(z.leader.Clone(), unit, ranges)
 	if len(batch.Ranges) == 0 {
 		return nil
 	}
 	z.batchTime = time.Now()
-	if batch.Record == metadata.RecordOpen {
-		switch err := z.reuseLog.writeAndCount(unit, reuseRecord{}, z.RunWrite); { // Its spare.
-		case err == nil:
-			unit.ZeroingCount++
-		case errors.Is(err, metadata.ErrNoSpace):
-			batch.Record = metadata.RecordClosed
-		default:
-			return err
-		}
+	if err := z.reuseLog.writeSpare(&unit, &batch); err != nil {
+		return err
 	}
-	err = z.recordAndZero(unit, batch)
+	if batch.Record != metadata.RecordExisting {
+		z.recordTime = z.batchTime
+	}
+	return z.recordAndZero(unit, batch, unlockLog)
+}
+
+// recordAndZero makes the record durable first, or a restore could take the zeroed
+// source of a move for the file's data. On a full disk, only the zeroing makes room for it.
+func (z *zeroer) recordAndZero(unit metadata.Unit, batch metadata.MarkZeroed, unlockLog func()) error {
+	recordErr := z.reuseLog.recordBatch(unit, batch)
+	if recordErr == nil && z.leader.GetClusterVersion() >= base.ClusterVersion5 {
+		return z.countAndZero(unit, batch, unlockLog)
+	}
+	if recordErr != nil && !errors.Is(recordErr, metadata.ErrNoSpace) {
+		return recordErr
+	}
+	err := z.zeroRanges(unit, batch.Ranges)
+	if err == nil && recordErr != nil {
+		err = z.reuseLog.recordBatch(unit, batch)
+	}
 	if err != nil {
 		return err
 	}
 	return z.reuseLog.commit(batch)
 }
 
-// recordBatch makes the record of batch durable.
-func (z *zeroer) recordBatch(unit metadata.Unit, batch metadata.MarkZeroed) error {
-	log := &z.reuseLog
-	if batch.Record == metadata.RecordExisting {
-		log.openRecord, _ = log.openRecord.addBatch(batch.Ranges, unit.OpenBatchCount)
-		return log.rewriteOpenRecord(unit)
+// countAndZero unlocks the log before it zeroes. That can take seconds, and discards wait for the log.
+func (z *zeroer) countAndZero(unit metadata.Unit, batch metadata.MarkZeroed, unlockLog func()) error {
+	err := z.reuseLog.commit(metadata.MarkZeroed{Unit: unit.ID, Record: batch.Record})
+	unlockLog()
+	if err == nil {
+		err = z.zeroRanges(unit, batch.Ranges)
 	}
-	z.recordTime = z.batchTime
-	if batch.Record == metadata.RecordOpen {
-		log.openRecord, _ = reuseRecord{Sequence: unit.ZeroingCount}.addBatch(batch.Ranges, 0)
-		return log.write(unit, log.openRecord, z.RunWrite)
-	}
-	return log.write(unit, reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}, z.RunWrite)
-}
-
-// recordAndZero makes the record durable first, or a restore could take the zeroed
-// source of a move for the file's data. On a full disk, only the zeroing makes room for it.
-func (z *zeroer) recordAndZero(unit metadata.Unit, batch metadata.MarkZeroed) error {
-	recordErr := z.recordBatch(unit, batch)
-	if recordErr != nil && !errors.Is(recordErr, metadata.ErrNoSpace) {
-		return recordErr
-	}
-	err := z.zeroRanges(unit, batch.Ranges)
-	if err == nil && recordErr != nil {
-		err = z.recordBatch(unit, batch)
+	if err == nil {
+		_, err = metastore.Propose(z.leader, metadata.MarkZeroed{Unit: unit.ID, Ranges: batch.Ranges, Record: metadata.RecordNone})
 	}
 	return err
 }
@@ -194,7 +205,15 @@ func (l *link) zeroRanges(unit metadata.Unit, ranges []base.DeviceRange) error {
 			}
 		}
 		list.AddFlush(unit.ID)
-		return sessions.Execute(ctx, list.Commands())
+		if !unit.ThirdParty {
+			return sessions.Execute(ctx, list.Commands())
+		}
+		for commands := range slices.Chunk(list.Commands(), thirdPartyZeroingDepth) {
+			if err := sessions.Execute(ctx, commands); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

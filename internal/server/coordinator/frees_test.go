@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// newFixtureWithFullReserve has units whose zeroing collects freed blocks for a second before it records them.
+func newFixtureWithFullReserve(t *testing.T, unitCount int) *fixture {
+	f := newFixture(t, testcluster.Options{UnitCount: unitCount, UnitSize: 5 << 30}, nil)
+	f.waitUntil("the reserves are full", func(state *metadata.State) bool { return state.GetPoolSpace().Zeroed >= uint64(unitCount)<<32 })
+	return f
+}
+
+func (f *fixture) takeBackup() *metadata.State {
+	apply(f, metadata.RecordBackup{})
+	return f.Clone()
+}
+
+// readRestoredBlocks returns the first byte of each of the first blockCount blocks of a file, as a restore of backup would map them.
+func (f *fixture) readRestoredBlocks(backup *metadata.State, id base.FileID, blockCount int) (values []byte) {
+	state, data := f.planRestore(backup).State, make([]byte, blockCount*base.BlockSize)
+	file, err := state.GetFile(id)
+	f.check(err)
+	f.check(f.Units.RunRead(func(ctx context.Context, sessions extentio.Sessions) error {
+		return sessions.Read(ctx, state.MapExtents(file, base.FileRange{End: base.FileOffset(len(data))}, 0), 0, data)
+	}))
+	for index := range blockCount {
+		values = append(values, data[index*base.BlockSize])
+	}
+	return values
+}
+
+// After each request, every backup restores the current data of the blocks that it maps and that were never freed, and zeros elsewhere.
+func TestRestoreKeepsEveryDiscardAndTruncation(t *testing.T) {
+	const blockCount, stepCount = 32, 120
+	type backupModel struct {
+		state    *metadata.State
+		isMapped [blockCount]bool
+	}
+	f, random := newFixtureWithFullReserve(t, 2), rand.New(rand.NewPCG(1, 1))
+	id, writer := f.createOrdinaryFile(), f.addHost("writer")
+	requester := Requester{Requester: writer.Requester}
+	var values [blockCount]byte
+	var backups []*backupModel
+	isMapped := func(index int) bool {
+		file, _ := f.getFile(id)
+		return extentio.HasData(f.Clone().MapExtents(file, base.NewRange(base.FileOffset(index*base.BlockSize), base.BlockSize), 1)[0])
+	}
+	for step := range stepCount {
+		first := random.IntN(blockCount)
+		offset, count := base.FileOffset(first*base.BlockSize), 1+random.IntN(min(4, blockCount-first))
+		switch random.IntN(9) {
+		case 0:
+			backup := &backupModel{state: f.takeBackup()}
+			for index := range blockCount {
+				backup.isMapped[index] = values[index] != 0
+			}
+			backups = append(backups[max(0, len(backups)-2):], backup)
+		case 1, 2:
+			f.check(f.DeallocateRange(t.Context(), requester, id, base.NewRange(offset, uint64(count*base.BlockSize))))
+			clear(values[first:][:count])
+		case 3:
+			_, err := f.SetAttributes(t.Context(), requester, id, metadata.Attributes{Size: new(uint64(offset))})
+			f.check(err)
+			clear(values[first:])
+		case 4:
+			destination, _ := f.getOtherUnit(id)
+			f.check(<-f.startRelocation(id, destination.ID))
+		default:
+			for index := first; index < first+count; index++ {
+				values[index] = byte(step + 1)
+				f.check(writer.writeMediated(id, Segment{base.FileOffset(index * base.BlockSize), newBlock(values[index])}))
+			}
+		}
+		for _, backup := range backups {
+			for index, value := range f.readRestoredBlocks(backup.state, id, blockCount) {
+				backup.isMapped[index] = backup.isMapped[index] && isMapped(index)
+				if value != values[index] && (value != 0 || backup.isMapped[index]) {
+					t.Fatalf("step %d: block %d is restored with value %d, but has %d", step, index, value, values[index])
+				}
+			}
+		}
+	}
+}
+
+func TestRestoreKeepsADiscardWithoutARecord(t *testing.T) {
+	for _, isDiskFull := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDiskFull=", isDiskFull), func(t *testing.T) {
+			f := newFixtureWithFullReserve(t, 1)
+			id, writer := f.createFile("file"), f.addHost("writer")
+			f.check(writer.writeMediated(id, Segment{0, newBlock(1)}, Segment{base.BlockSize, newBlock(2)}))
+			f.waitForZeroing()
+			backup := f.takeBackup()
+			if isDiskFull {
+				f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
+			} else {
+				relocation := metadata.Relocation{Moves: []metadata.Move{{Target: base.Extent{Unit: f.getHomeUnit(id).ID}}}}
+				for err := error(nil); err == nil; { // It exhausts the budget of the ring.
+					err = f.Units.RecordCommit(t.Context(), metadata.RelocationID{}, relocation)
+				}
+			}
+			f.check(f.DeallocateRange(t.Context(), Requester{Requester: writer.Requester}, id, firstBlock))
+			if values := f.readRestoredBlocks(backup, id, 2); values[0] != 0 || values[1] != 2 {
+				t.Fatalf("the restored blocks have the values %v, expected [0 2]", values)
+			}
+		})
+	}
+}
+
+// The repeated request frees nothing itself.
+func TestRepeatedDiscardWaitsForTheFreeOfAnEarlierLeader(t *testing.T) {
+	f := newFixtureWithFullReserve(t, 1)
+	id, writer := f.createFile("file"), f.addHost("writer")
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
+	backup, node := f.takeBackup(), f.getPrimaryNode(id)
+	discardBlock := func() error {
+		return f.DeallocateRange(t.Context(), Requester{Requester: writer.Requester}, id, firstBlock)
+	}
+	node.Kill()
+	interrupted := startAsync(discardBlock)
+	f.waitUntil("the block is freed", func(state *metadata.State) bool { return state.HasPendingFree(f.getHomeUnit(id).ID, math.MaxUint64) })
+	f.endTerm()
+	f.requireError(<-interrupted, ErrTermEnded)
+
+	f.failOver()
+	repeated := startAsync(discardBlock)
+	f.check(node.Start())
+	f.check(<-repeated)
+	if values := f.readRestoredBlocks(backup, id, 1); values[0] != 0 {
+		t.Fatalf("the discarded block is restored with value %d", values[0])
+	}
+}

@@ -1,0 +1,156 @@
+package units
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
+// Only a cluster that has had a backup waits for a unit that is down or fails.
+func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
+	state := m.leader.Clone()
+	for id, last := range state.FindLastFrees(isSelected) {
+		if err := m.waitForUnitFrees(ctx, id, last, state.HasHadBackup()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForUnitFrees waits until unit id has no pending free up to last, or without awaitsOutage until it cannot confirm them.
+func (m *Manager) waitForUnitFrees(ctx context.Context, id base.UnitID, last metadata.FreeNumber, awaitsOutage bool) error {
+	for m.hasPendingFree(id, last) {
+		attempt := &freeAttempt{}
+		if l, found := m.links.find(id); found {
+			attempt = l.frees.requestAttempt()
+		}
+		if !m.hasPendingFree(id, last) || !awaitsOutage && !m.IsReachable(id) {
+			return nil
+		}
+		select {
+		case <-attempt.done:
+			if attempt.err != nil && !awaitsOutage && m.leader.Context().Err() == nil {
+				return nil
+			}
+		case <-time.After(pollInterval):
+		case <-m.leader.Context().Done():
+			return metastore.ErrTermEnded
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (m *Manager) hasPendingFree(id base.UnitID, last metadata.FreeNumber) (isPending bool) {
+	m.leader.View(func(state *metadata.State) { isPending = state.HasPendingFree(id, last) })
+	return isPending
+}
+
+// freeAttempt is one call of confirmFreeBatch. err is valid once done is closed.
+type freeAttempt struct {
+	done chan struct{}
+	err  error
+}
+
+// freeQueue connects the waiters of one unit with its confirmFrees loop.
+type freeQueue struct {
+	wake    chan struct{}
+	mutex   sync.Mutex
+	current *freeAttempt
+}
+
+func newFreeQueue() *freeQueue {
+	return &freeQueue{wake: make(chan struct{}, 1), current: &freeAttempt{done: make(chan struct{})}}
+}
+
+// requestAttempt wakes the loop, and returns the attempt that ends next.
+func (q *freeQueue) requestAttempt() *freeAttempt {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+	return q.current
+}
+
+func (q *freeQueue) finishAttempt(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.current.err = err
+	close(q.current.done)
+	q.current = &freeAttempt{done: make(chan struct{})}
+}
+
+// confirmFrees ends the pending frees of the unit, oldest first, until ctx ends.
+func (l *link) confirmFrees(ctx context.Context) {
+	for ctx.Err() == nil {
+		wake := l.frees.wake
+		if unit, isReady, _ := l.getUnit(l.id); isReady && l.dataSession.Load() != nil && l.hasPendingFree(l.id, math.MaxUint64) {
+			l.recordCommits(ctx, unit.UnrecordedCommits) // Without them, a restore replaces a freed target by its source.
+			err := l.confirmFreeBatch(ctx)
+			l.frees.finishAttempt(err)
+			if err == nil {
+				continue
+			}
+			l.logFailure(ctx, "cannot record a discard or truncation on the unit", err)
+			wake = nil
+		}
+		select {
+		case <-wake:
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// confirmFreeBatch records the oldest pending frees. If the ring or the disk
+// takes no record, it zeroes their blocks, which a restore then maps without their data.
+func (l *link) confirmFreeBatch(ctx context.Context) error {
+	unit, err := l.reuseLog.begin(ctx, l.RunWrite)
+	if err != nil {
+		return err
+	}
+	defer l.reuseLog.end()
+	state := l.leader.Clone()
+	ranges, last := state.ListPendingFrees(l.id, maxRangesPerRecord, math.MaxUint64)
+	var recordErr error
+	if batch := (metadata.MarkZeroed{Ranges: ranges, Record: l.selectFreeRecord(state, unit, ranges)}); batch.Record != metadata.RecordNone {
+		if recordErr = l.reuseLog.writeSpare(&unit, &batch); recordErr == nil {
+			recordErr = l.reuseLog.recordBatch(unit, batch)
+		}
+		if recordErr == nil {
+			return l.reuseLog.commit(metadata.ConfirmFrees{Unit: l.id, Last: last, Record: batch.Record})
+		}
+	}
+	ranges, last = state.ListPendingFrees(l.id, maxRangesPerRecord, maxZeroingBytes)
+	if err := l.zeroRanges(unit, ranges); err != nil {
+		return errors.Join(recordErr, err)
+	}
+	_, err = metastore.Propose(l.leader, metadata.ConfirmFrees{Unit: l.id, Last: last, Record: metadata.RecordNone})
+	return err
+}
+
+// selectFreeRecord prefers an open record, so that the ring advances with the count of ranges, and not of requests.
+func (l *link) selectFreeRecord(state *metadata.State, unit metadata.Unit, ranges []base.DeviceRange) metadata.RecordKind {
+	switch {
+	case len(ranges) == 0:
+		return metadata.RecordNone
+	case len(l.reuseLog.selectOpenRanges(unit, ranges)) == len(ranges):
+		return metadata.RecordExisting
+	case !hasRecordBudget(state, unit, freeRecordShare, time.Now()):
+		return metadata.RecordNone
+	case len(ranges) > maxRangesPerOpenRecord/2:
+		return metadata.RecordClosed
+	default:
+		return metadata.RecordOpen
+	}
+}
