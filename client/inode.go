@@ -260,6 +260,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 // complete queues the callback of a request that is in no queue.
 func (n *inode) complete(request *Request, err error) {
 	if err != nil {
+		n.markFailedRecords(request)
 		request.file.run = sequentialRun{} // A later discard must not be widened to a failed one.
 		err = newPathError(request.Operation.String(), request.file.name, request.file.detectBarring(err))
 	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {

@@ -133,7 +133,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 	}
 	err := n.writeRecordsThroughServer(file, n.log.All())
 	if isRejection(err) { // A later record may replace the block that failed.
-		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file)))
+		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file, false)))
 	}
 	if isRejection(err) {
 		return fmt.Errorf("%w: %w", ErrWriteRejected, err)

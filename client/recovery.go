@@ -224,10 +224,68 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	if file.isImage() {
 		return n.retakeImage(file)
 	}
-	if err := n.regrantRuns(file); err != nil {
+	err = n.dropLostBlocks()
+	isExact := err == nil
+	if isExact || errors.Is(err, companion.ERR_UNSUPPORTED) {
+		err = n.regrantRuns(file)
+	}
+	if err != nil {
 		return err
 	}
-	return n.regrantRecords(file)
+	return n.regrantRecords(file, isExact)
+}
+
+// listRecordRuns returns the runs of adjacent blocks that have records inside bounds.
+func (n *inode) listRecordRuns(bounds base.FileRange) (runs extentio.Map) {
+	for record := range n.log.All() {
+		if record.Range.Overlaps(bounds) {
+			runs.Insert(base.Extent{Range: extentio.AlignOutward(record.Range.Intersect(bounds), base.BlockSize), State: base.NoneData})
+		}
+	}
+	return runs
+}
+
+// listLostBlocks returns those of listRecordRuns that another writer has touched since the fence.
+func (n *inode) listLostBlocks(bounds base.FileRange) (lost extentio.Map, _ error) {
+	session, runs := n.epoch.session, n.listRecordRuns(bounds)
+	var claimed base.FileRange // The first that ends after the blocks that have been examined.
+	for _, run := range runs {
+		for blocks, end := run.Range, runs[len(runs)-1].Range.End; !blocks.IsEmpty(); blocks.Start = min(claimed.End, blocks.End) {
+			if claimed.End <= blocks.Start {
+				var err error
+				claimed, err = session.Companion.FindClaim(n.client.lifetime, session.ClientID, n.epoch.key, n.id, base.FileRange{Start: blocks.Start, End: end})
+				if err != nil {
+					return nil, err
+				} else if claimed.IsEmpty() {
+					claimed = base.FileRange{Start: end, End: end}
+				}
+			}
+			if blocks.Start < claimed.Start {
+				lost.Insert(base.Extent{Range: base.FileRange{Start: blocks.Start, End: min(claimed.Start, blocks.End)}, State: base.NoneData})
+			}
+		}
+	}
+	return lost, nil
+}
+
+// dropLostBlocks removes those blocks from the records. A full log cannot split a record, and drops all of it.
+func (n *inode) dropLostBlocks() error {
+	lost, err := n.listLostBlocks(base.WholeFile())
+	if len(lost) == 0 {
+		return err
+	}
+	var kept, dropped []retention.Record
+	spareCount := retention.MaxRecordCount - int(n.log.End()-n.log.Start())
+	for record := range n.log.All() {
+		parts := appendRemainder(nil, record, lost)
+		if len(parts) != 1 || parts[0].Range != record.Range {
+			dropped = append(dropped, record)
+		}
+		if spareCount++; len(parts) <= spareCount {
+			kept, spareCount = append(kept, parts...), spareCount-len(parts)
+		}
+	}
+	return n.dropRecords(dropped, kept, fmt.Errorf("bytes %d to %d: %w", lost[0].Range.Start, lost[0].Range.End, companion.ERR_RANGE_LOST))
 }
 
 // errRegrantRejected keeps records like rejected ones. A grant past the size first zeroes what lies there, which a unit can reject.
@@ -235,11 +293,7 @@ var errRegrantRejected = fmt.Errorf("%w: their range cannot be granted again", E
 
 // regrantRuns asks for each run of adjacent records, and skips those that another writer has touched.
 func (n *inode) regrantRuns(file *File) error {
-	var ranges extentio.Map
-	for record := range n.log.All() {
-		ranges.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
-	}
-	for _, extent := range ranges {
+	for _, extent := range n.listRecordRuns(base.WholeFile()) {
 		switch err := n.regrantBlocks(file, extent.Range); {
 		case errors.Is(err, companion.ERR_NO_SPACE):
 			return fmt.Errorf("%w: %w", errRegrantRejected, ErrNoSpace)
@@ -267,13 +321,16 @@ func (n *inode) retryRegrant() error {
 }
 
 // regrantRecords asks for each record of the runs that another writer has touched, and drops those that are refused.
-func (n *inode) regrantRecords(file *File) error {
+// With isExact, it leaves that to dropLostBlocks in the next attempt.
+func (n *inode) regrantRecords(file *File, isExact bool) error {
 	var kept, dropped []retention.Record
 	var cause error
 	for record := range n.log.All() {
 		switch err := n.regrantBlocks(file, extentio.AlignOutward(record.Range, base.BlockSize)); {
 		case err == nil:
 			kept = append(kept, record)
+		case errors.Is(err, companion.ERR_RANGE_LOST) && isExact:
+			return errTransient
 		case errors.Is(err, companion.ERR_RANGE_LOST):
 			dropped, cause = append(dropped, record), err
 		default:
@@ -340,7 +397,10 @@ func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) error
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for index, file := range n.writers {
-		if !slices.ContainsFunc(dropped, func(record retention.Record) bool { return record.Writer == 0 || int(record.Writer) == index+1 }) {
+		isLoss := func(record retention.Record) bool {
+			return !record.IsFailed && (record.Writer == 0 || int(record.Writer) == index+1)
+		}
+		if !slices.ContainsFunc(dropped, isLoss) {
 			continue
 		}
 		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)

@@ -158,7 +158,7 @@ func (n *inode) mutateImmediately(request *Request) error {
 	var superseded extentio.Map
 	superseded.Insert(base.Extent{Range: request.remaining, State: base.NoneData})
 	var records []retention.Record
-	for _, record := range n.listLiveRecords(request.file) {
+	for _, record := range n.listLiveRecords(request.file, true) {
 		records = appendRemainder(records, record, superseded)
 	}
 	err = n.rewriteLog(records)
@@ -173,13 +173,20 @@ func (n *inode) mutateImmediately(request *Request) error {
 }
 
 // listLiveRecords returns the records in order, without the whole blocks that later ones replace.
-func (n *inode) listLiveRecords(file *File) (records []retention.Record) {
-	var superseded extentio.Map
+// With isForRewrite, only a record whose loss would be reported to the same File replaces another.
+func (n *inode) listLiveRecords(file *File, isForRewrite bool) (records []retention.Record) {
+	supersededByWriter := map[uint16]extentio.Map{}
 	for _, record := range slices.Backward(slices.Collect(n.log.All())) {
+		var writer uint16
+		if isForRewrite {
+			writer = record.Writer
+		}
+		superseded := supersededByWriter[writer]
 		records = appendRemainder(records, record, superseded)
 		blocks := extentio.AlignInward(record.Range, base.BlockSize)
-		if !blocks.IsEmpty() && canSupersede(file, record.Data == nil) {
+		if !blocks.IsEmpty() && (!isForRewrite || !record.IsFailed) && canSupersede(file, record.Data == nil) {
 			superseded.Insert(base.Extent{Range: blocks, State: base.NoneData})
+			supersededByWriter[writer] = superseded
 		}
 	}
 	slices.Reverse(records)
@@ -206,9 +213,9 @@ func (n *inode) ignoresRejectedRecords(file *File) bool {
 func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 	if requested := request.remaining; request.Operation == operationListRegions {
 		request.regions = []Region{{Offset: int64(requested.Start), Length: int64(requested.Length())}}
-	} else if n.mustRegrant && n.overlapsLog(requested) {
-		return n.retryRegrant()
 	} else if err := n.overlayRecords(request); err != nil {
+		return err
+	} else if isIntact, err := n.checkClaim(requested); !isIntact {
 		return err
 	}
 
@@ -229,6 +236,26 @@ func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 		request.finish(nil)
 	}
 	return err
+}
+
+// checkClaim reports whether the records in fileRange can still be saved. If not, it fails, or starts the recovery that drops them.
+func (n *inode) checkClaim(fileRange base.FileRange) (isIntact bool, _ error) {
+	if !n.mustRegrant {
+		return true, nil
+	}
+	lost, err := n.listLostBlocks(fileRange)
+	switch {
+	case errors.Is(err, companion.ERR_UNSUPPORTED):
+		return false, n.retryRegrant()
+	case err != nil && mayReplaySucceedLater(err):
+		return false, err
+	case err == nil && len(lost) == 0:
+		return true, nil
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.mustRecover = true
+	return false, nil
 }
 
 // overlayRecords fills a read from the records. Only the rest is read through the server, since the blocks under them may be corrupt.

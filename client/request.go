@@ -83,7 +83,7 @@ type requestState struct {
 	hasListedExtents  bool // A layout was requested for it, although it goes through the server.
 	hasCheckedRole    bool // A call has asked for the role of its File.
 	hasOpenFailed     bool // A call has failed to open its File.
-	hasRecords        bool // It is a mutation of which a part has been retained.
+	recordCount       int  // Of the part of a mutation that has been retained.
 	isDeallocation    bool // It is a discard that goes to the server, and its range may have been widened.
 	isIsolated        bool // It must not share a compound with other writes.
 	isConfirmed       bool // It is a sync that needs no further proof of its attachment.

@@ -124,6 +124,18 @@ func (n *inode) appendRecord(file *File, record retention.Record) error {
 	return n.log.Append(record)
 }
 
+// markFailedRecords follows the failure of a request. Its records may have reached a unit, so they are saved
+// like any other, but dropping them loses nothing. In an ordinary file no mutation passes another, so those
+// that remain are the last of the log. An image drops records only together with the File's right to write.
+func (n *inode) markFailedRecords(request *Request) {
+	if request.recordCount == 0 || request.file.isImage() || request.file.lossError != nil {
+		return
+	}
+	for index := range min(retention.Sequence(request.recordCount), n.log.End()-n.log.Start()) {
+		n.log.MarkFailed(n.log.End() - 1 - index)
+	}
+}
+
 // rewriteLog replaces the records of a log that has no command in flight.
 func (n *inode) rewriteLog(records []retention.Record) error {
 	if err := n.log.Rewrite(records); err != nil {

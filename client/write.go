@@ -66,7 +66,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 			n.complete(request, err)
 			return nil, true
 		}
-		request.remaining.Start, request.hasRecords = sectors.End, true
+		request.remaining.Start, request.recordCount = sectors.End, request.recordCount+1
 	}
 	if request.Operation == OperationDiscard {
 		n.deferDeallocation(request.file)
@@ -153,7 +153,7 @@ func (n *inode) patchSector(request *Request) error {
 	} else if err != nil {
 		return err
 	}
-	request.remaining.Start, request.hasRecords = patch.End, true
+	request.remaining.Start, request.recordCount = patch.End, request.recordCount+1
 	return nil
 }
 

@@ -16,13 +16,13 @@ const destinationCheckInterval = time.Second
 // mustSaveRetainedPart reports whether a write-through mutation may have records that no flush will save.
 // It can neither continue nor complete before the server has saved them.
 func (n *inode) mustSaveRetainedPart(request *Request) bool {
-	return request.hasRecords && n.isLogMediated && request.file.attachment.isWriteThrough
+	return request.recordCount > 0 && n.isLogMediated && request.file.attachment.isWriteThrough
 }
 
 // acknowledgeMutation completes a mutation that is wholly in the log, or makes it wait for the next flush.
 func (n *inode) acknowledgeMutation(request *Request) {
 	switch {
-	case !request.file.attachment.isWriteThrough || n.log.IsEmpty() || !request.hasRecords:
+	case !request.file.attachment.isWriteThrough || n.log.IsEmpty() || request.recordCount == 0:
 		n.complete(request, nil)
 	case n.flushedEnd == n.log.End():
 		n.startSync(request)

@@ -1,9 +1,15 @@
-# A failed write drops another host's rejected write (open)
+# A failed write dropped another host's rejected write
 
-A model tester of the fixes found it.
+A model tester of the fixes found it on a full disk. One host's write failed, or it only allocated, and another host's completed write there was lost.
 
-**Cause.** A grant or a `PrepareWrite` breaks other hosts' claims before any data is written.
+**Cause.** `PrepareWrite` breaks other hosts' claims before any data is written.
 
-**Why it stays.** No fix was attempted. An allocation need not break a claim. For a write, the outcome is unknown at that point.
+**Fix.** From cluster version 5, an allocation breaks no claim. If a mediated write, zeroing or discard fails, the leader applies `RestoreClaims` before it
+releases its hold. That covers the blocks that it has not sent and, after a unit's rejection, those that read the same as before.
 
-**Test.** The script `failed_write_drops_other_hosts_write`, as an expected failure.
+**Tests.** `TestMutationWithoutEffectDropsNoWriteOfAnotherHost`, `TestRejectedWriteBreaksClaimsOnlyWhereItIsApplied`, `TestRestoreClaimsUndoesOnlyItsOwnWrite`.
+
+**Cost.** A mediated write first reads the claimed blocks that it covers. A write layout still takes its range, whatever its holder then writes. So does a write whose
+leader fails, and a rejected zeroing of whole blocks.
+
+**Rejected.** Breaking the claim after the write needs no undo. But after a leader's crash in between, a replay could overwrite data that others have read.

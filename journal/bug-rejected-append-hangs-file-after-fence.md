@@ -8,4 +8,4 @@ A model tester of the connectors found it with an injected full disk. A fenced h
 
 **Test.** `TestRejectedRegrantFailsOnlySyncsAndOverwritesNobody` and `TestRejectedRegrantSurvivesARecallAndARestart`.
 
-**Cost.** Until the regrant succeeds, a read of those writes fails like a sync: another host may have overwritten them. Nothing else was tried.
+**Cost.** A read of those writes failed like a sync, until [a later fix](bug-rejected-append-is-unreadable-after-fence.md).

@@ -1,9 +1,12 @@
-# A rejected append is unreadable after a fence (open)
+# A rejected append was unreadable after a fence
 
-A model tester of the fixes found it.
+A model tester of the fixes found it. The read of a completed append failed with `ErrNoSpace` until the disk had space.
 
-**Cause.** A read of rejected records first proves that the claim is intact. That request zeroes the file's tail, which the full disk refuses.
+**Cause.** A read of rejected records first proves that the claim is intact. It did so with a regrant, which zeroes the file's tail, and the full disk refused that.
 
-**Why it stays.** No fix was attempted. The proof needs a request that changes nothing.
+**Fix.** From cluster version 5, the companion procedure `FIND_CLAIM` returns the intact ranges and changes nothing. A recovery uses it too, and so drops only the
+blocks that another host has written, where it used to drop each record of up to 256 KiB that had such a block.
 
-**Test.** The script `rejected_append_is_unreadable_after_fence`, as an expected failure.
+**Tests.** `TestRejectedAppendStaysReadableAfterAFence`, `TestReplayDropsOnlyOverwrittenBlocks`.
+
+**Cost.** One more call for such a read, and for the replay of an ordinary file.

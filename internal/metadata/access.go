@@ -48,6 +48,8 @@ type access struct {
 	isTake bool
 	// isLayoutExclusive means that a native client's write layout serves only the attachment that it was granted to.
 	isLayoutExclusive bool
+	// keepsClaims means that the access changes no data.
+	keepsClaims bool
 }
 
 type accessKind uint8
@@ -168,7 +170,9 @@ func (s *State) checkUnitsReady(file File) error {
 
 // recordWriter makes the requester of a checked access the last writer of blocks.
 func (s *State) recordWriter(a *access, blocks base.FileRange) {
-	s.breakClaims(a.file.ID, blocks, a.client.getClaimOwnerID())
+	if !a.keepsClaims {
+		s.breakClaims(a.file.ID, blocks, a.client.getClaimOwnerID())
+	}
 	if a.file.IsWatched {
 		a.file.IsWatched = false
 		s.storeChanged(&a.file)

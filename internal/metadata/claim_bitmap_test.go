@@ -70,3 +70,24 @@ func TestClaimWithoutRoomForBitmapsAdmitsNoReplayOverAnotherWriter(t *testing.T)
 	requireEqual(f, "bitmap count", f.claimBitmaps.Len(), 0)
 	requireEqual(f, "first intact range", f.findIntactRange(file, owner.getOwnerID(), allBlocks), newBlockRange(endBlock-1, endBlock))
 }
+
+func TestRestoreClaimsUndoesOnlyItsOwnWrite(t *testing.T) {
+	for _, remainingRangeCount := range []int64{0, 100} {
+		f := newFixture(t, 1)
+		writer, file := f.connectNative("host1"), f.createSharedFile("file")
+		owner := f.claimBlocks(file, 0, 8)
+		f.setRemainingUsage(ResourceRanges, remainingRangeCount)
+		mustApply(f, newMediatedWrite(Requester{Client: writer.ID}, file, 3, 4))
+		failed := newMediatedWrite(Requester{Client: writer.ID}, file, 2, 6)
+		undo := f.AppendBrokenClaims(RestoreClaims{}, failed)
+		mustApply(f, failed)
+		requireEqual(f, "replay is admitted during the write", f.canReplay(owner, file, newBlockRange(2, 3)), false)
+		mustApply(f, undo)
+		for block := range 9 {
+			requireEqual(f, "replay is admitted", f.canReplay(owner, file, newBlockRange(block, block+1)), block != 3 && block != 8)
+		}
+		f.startGeneration(f.mustGetFile(file))
+		_, err := undo.apply(f.State)
+		require.ErrorIs(t, err, ErrOwnershipLost)
+	}
+}

@@ -97,7 +97,7 @@ var commandTypes = [...]commandType{
 
 	212: describe[BeginWrite]().withoutReplay().since(base.ClusterVersion5), 213: describe[ResolveWrite]().since(base.ClusterVersion5),
 
-	243: describe[SetRetentionID]().since(base.ClusterVersion3),
+	243: describe[SetRetentionID]().since(base.ClusterVersion3), 244: describe[RestoreClaims]().since(base.ClusterVersion5),
 
 	226: describe[BeginAppend]().since(base.ClusterVersion3), 227: describe[AbandonAppend]().since(base.ClusterVersion3),
 	228: describe[CleanTail]().since(base.ClusterVersion3), 229: describe[FinishTruncation]().since(base.ClusterVersion3),

@@ -20,6 +20,8 @@ type PrepareWrite struct {
 	Range base.FileRange
 	// SkipAllocation returns holes as NoneData. It suits a write of zeros.
 	SkipAllocation bool
+	// IsAllocation means that no data will be written, so that the claims of an ordinary file stay intact.
+	IsAllocation bool `since:"5"`
 }
 
 func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
@@ -29,6 +31,7 @@ func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
 	}
 	abandoned := s.resolveOrphans(a, a.blocks)
 	defer s.releaseStorage(c.File, abandoned)
+	a.keepsClaims = c.IsAllocation && !a.file.IsImage
 	s.recordWriter(&a, a.blocks)
 	s.commitExtents(c.File, a.blocks)
 	if !c.SkipAllocation {

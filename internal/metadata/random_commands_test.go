@@ -156,6 +156,7 @@ func (g *commandGenerator) listFileCommands(client Client, file File) []weighted
 		weighCommand(g, 20, CommitLayout{Client: client.ID, File: file.ID, Ranges: layout.Write.Intersect(g.drawRange())}),
 		weighCommand(g, 90, ReturnLayout{Client: client.ID, File: file.ID, Range: g.drawRangeOrWholeFile(), Mode: drawElement(g, base.IOModeAny, base.IOModeAny, base.IOModeReadWrite)}),
 		weighCommand(g, 40, PrepareWrite{Requester: requester, File: file.ID, Range: g.drawRange(), SkipAllocation: g.isDrawn(5)}),
+		weighCommand(g, 10, PrepareWrite{Requester: requester, File: file.ID, Range: grant.Required, IsAllocation: true}),
 		weighCommand(g, 20, Deallocate{Requester: requester, File: file.ID, Range: g.drawRange()}),
 		weighCommand(g, 5, SetAttributes{Requester: requester, File: file.ID, Attributes: Attributes{Size: &size}}),
 		weighCommand(g, 5, SetAttributes{Requester: requester, File: file.ID, Attributes: Attributes{ModifyTime: new(Timestamp(1))}}),

@@ -39,6 +39,24 @@ func (s *State) canReplayOlderClaim(a access) bool {
 	return a.client.RetentionID != 0 && layout.Write.Union(older).Union(own).Covers(a.blocks)
 }
 
+// FindReplayableRange returns the first part of r that checkClaim lets client replay in an ordinary file, or an empty range.
+func (s *State) FindReplayableRange(client Client, id base.FileID, r base.FileRange) (first base.FileRange, err error) {
+	if _, err := s.getRegularFile(id); err != nil {
+		return first, err
+	}
+	parts := []base.FileRange{s.findIntactRange(id, client.getClaimOwnerID(), r)}
+	if client.RetentionID != 0 {
+		layout, _ := s.layouts.Get(id, client.Key)
+		parts = append(append(parts, s.findIntactRange(id, client.getOwnerID(), r)), layout.Write.Intersect(r)...)
+	}
+	for _, part := range parts {
+		if !part.IsEmpty() && (first.IsEmpty() || part.Start < first.Start) {
+			first = part
+		}
+	}
+	return first, nil
+}
+
 // CheckRetentionID fails with ErrOwnershipLost if another process than that of client has opened a last.
 func (a Attachment) CheckRetentionID(client Client) error {
 	if a.RetentionID != 0 && a.RetentionID != client.RetentionID {

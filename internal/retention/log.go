@@ -16,6 +16,7 @@ package retention
 import (
 	"errors"
 	"iter"
+	"math"
 	"os"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -38,13 +39,15 @@ type Record struct {
 	// PaddingSize counts the bytes at the end of Data that only fill the last
 	// sector. They must not extend the file.
 	PaddingSize uint32
-	// Writer tells the log's user whose record it is. It is 0 in a log before version 3.
+	// Writer tells the log's user whose record it is. It is at most math.MaxInt16, and 0 in a log before version 3.
 	Writer uint16
+	// IsFailed means that the record is a part of a request that has failed.
+	IsFailed bool
 }
 
 // Clip returns the part of r inside bounds, which must overlap it.
 func (r Record) Clip(bounds base.FileRange) Record {
-	part := Record{Range: r.Range.Intersect(bounds), Writer: r.Writer}
+	part := Record{Range: r.Range.Intersect(bounds), Writer: r.Writer, IsFailed: r.IsFailed}
 	if r.Data != nil {
 		part.Data = r.Data[part.Range.Start-r.Range.Start:][:part.Range.Length()]
 	}
@@ -102,12 +105,20 @@ func (l *Log) Append(record Record) error {
 	}
 	l.descriptors[l.end%descriptorCount] = l.newDescriptor(l.end, record, position)
 	l.extensions.writers[l.end%descriptorCount] = record.Writer
+	if record.IsFailed {
+		l.MarkFailed(l.end)
+	}
 	if l.file != nil {
 		l.extensions.checksums[l.end%descriptorCount] = l.computeRecordChecksum(l.end)
 	}
 	l.end++
 	l.header.end.Store(l.encodeSequence(l.end))
 	return nil
+}
+
+// MarkFailed sets IsFailed of a record that lacks it, with a single store.
+func (l *Log) MarkFailed(sequence Sequence) {
+	l.extensions.writers[sequence%descriptorCount] ^= math.MaxUint16
 }
 
 // openSegment points position and limit at an empty segment.
@@ -135,6 +146,9 @@ func (l *Log) openSegment() error {
 func (l *Log) Get(sequence Sequence) Record {
 	entry := &l.descriptors[sequence%descriptorCount]
 	record := Record{Range: entry.fileRange, PaddingSize: entry.getPaddingSize(), Writer: l.extensions.writers[sequence%descriptorCount]}
+	if record.Writer > math.MaxInt16 {
+		record.Writer, record.IsFailed = ^record.Writer, true
+	}
 	if entry.position != noData {
 		record.Data = l.data[entry.position:][:entry.fileRange.Length()]
 	}

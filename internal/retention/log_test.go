@@ -207,7 +207,8 @@ func createLogWithOneRecord(t *testing.T) (log Log, directory string) {
 }
 
 func TestRecoverNoticesDamagedData(t *testing.T) {
-	for _, damage := range []func(*Log){func(log *Log) { log.data[100] ^= 1 }, func(log *Log) { log.extensions.writers[0] ^= 2 }} {
+	for _, damage := range []func(*Log){func(log *Log) { log.data[100] ^= 1 }, func(log *Log) { log.extensions.writers[0] ^= 2 },
+		func(log *Log) { log.extensions.writers[0] ^= 1 << 15 }} {
 		log, directory := createLogWithOneRecord(t)
 		damage(&log)
 		require.NoError(t, log.Close())

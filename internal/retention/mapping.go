@@ -19,7 +19,7 @@ import (
 // The format is in the byte order of the machine, which a log never leaves.
 const (
 	formatMagic     = 0x4e544552 // "RETN"
-	formatVersion   = 3
+	formatVersion   = 4
 	headerSize      = 8 << 10
 	descriptorCount = 4096
 	segmentSize     = 256 << 10
@@ -57,7 +57,8 @@ var getBootDigest = sync.OnceValues(func() (bootDigest, error) {
 // descriptorExtensions follows the descriptors since version 3, and has the same indexes.
 type descriptorExtensions struct {
 	checksums [descriptorCount]uint32
-	writers   [descriptorCount]uint16
+	// Since version 4, that of a failed record is complemented. Its checksum then still holds, and detects a flipped bit.
+	writers [descriptorCount]uint16
 }
 
 type descriptor struct {

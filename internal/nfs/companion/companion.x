@@ -353,6 +353,12 @@ struct generation_result {
     unsigned hyper generation;
 };
 
+struct range_result {
+    status status;
+    unsigned hyper offset;
+    unsigned hyper length;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -383,5 +389,6 @@ program COMPANION_PROGRAM {
         status_result CHECK_REJOIN(rejoin_arguments) = 62;
         outcome_result GET_OUTCOME(outcome_arguments) = 63;
         generation_result GET_GENERATION(attach_arguments) = 64;
+        range_result FIND_CLAIM(regrant_arguments) = 65;
     } = 1;
 } = 543581542;

@@ -3569,6 +3569,82 @@ done:
 
 const GenerationResultEncodedSizeBytes = 12
 
+// Type definition "range_result".
+
+type RangeResult struct {
+	Status Status
+	Offset uint64
+	Length uint64
+}
+
+func (m *RangeResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Offset
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Length
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *RangeResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Offset
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Length
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const RangeResultEncodedSizeBytes = 20
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -3600,6 +3676,7 @@ type CompanionProgram interface {
 	CompanionV1CheckRejoin(context.Context, *RejoinArguments) (*StatusResult, error)
 	CompanionV1GetOutcome(context.Context, *OutcomeArguments) (*OutcomeResult, error)
 	CompanionV1GetGeneration(context.Context, *AttachArguments) (*GenerationResult, error)
+	CompanionV1FindClaim(context.Context, *RegrantArguments) (*RangeResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -4325,6 +4402,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					return nil, errProc
 				}
 				w := newReturnValue(12)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 65:
+				var a0 RegrantArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1FindClaim(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(20)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

@@ -15,6 +15,7 @@ const (
 	procedureCheckRejoin
 	procedureGetOutcome
 	procedureGetGeneration
+	procedureFindClaim
 )
 
 // detectUnsupported returns ERR_UNSUPPORTED for a server that lacks the procedure.
@@ -53,4 +54,12 @@ func (c Client) GetGeneration(ctx context.Context, client base.ClientID, file ba
 	var result GenerationResult
 	err := c.call(ctx, procedureGetGeneration, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status)
 	return result.Generation, detectUnsupported(err)
+}
+
+// FindClaim returns the first part of fileRange that RegrantRange would not refuse with ERR_RANGE_LOST, or an empty range.
+func (c Client) FindClaim(ctx context.Context, client base.ClientID, key base.Key, file base.FileID, fileRange base.FileRange) (base.FileRange, error) {
+	var result RangeResult
+	arguments := RegrantArguments{uint64(client), uint64(key), uint64(file), uint64(fileRange.Start), fileRange.Length()}
+	err := c.call(ctx, procedureFindClaim, &arguments, &result, &result.Status)
+	return base.NewRange(base.FileOffset(result.Offset), result.Length), detectUnsupported(err)
 }

@@ -79,3 +79,21 @@ func (s *service) CompanionV1GetOutcome(ctx context.Context, arguments *companio
 	})
 	return result, nil
 }
+
+func (s *service) CompanionV1FindClaim(ctx context.Context, arguments *companion.RegrantArguments) (*companion.RangeResult, error) {
+	var claimed base.FileRange
+	file, fileRange := base.FileID(arguments.File), base.NewRange(base.FileOffset(arguments.Offset), arguments.Length)
+	status := s.serve(arguments.Client, func(c caller) (err error) {
+		switch {
+		case c.GetClusterVersion() < base.ClusterVersion5:
+			return companion.ERR_UNSUPPORTED
+		case fileRange.IsEmpty() || fileRange.End > metadata.MaxFileSize:
+			return companion.ERR_INVALID
+		}
+		if err = c.checkKey(arguments.Key); err == nil {
+			claimed, err = c.FindReplayableRange(ctx, c.client, file, fileRange)
+		}
+		return err
+	}, file)
+	return &companion.RangeResult{Status: status, Offset: uint64(claimed.Start), Length: claimed.Length()}, nil
+}

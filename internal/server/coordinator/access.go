@@ -55,6 +55,8 @@ type access struct {
 	remaining metadata.RangeSet
 	// attempt returns a *metadata.ConflictError or a temporary error to be called again.
 	attempt func() error
+	// restorableClaims belongs to the current attempt: see claims.go.
+	restorableClaims metadata.RestoreClaims
 
 	waitTime time.Duration // How long it has been blocked.
 }
@@ -165,7 +167,7 @@ func (c *Coordinator) attemptAccess(ctx context.Context, a *access) error {
 
 func (c *Coordinator) attemptWithHold(ctx context.Context, a *access, held base.FileRange) error {
 	if mutation.IsDisabled(mutation.HoldMediatedRange) {
-		return a.attempt()
+		return c.runAttempt(a)
 	}
 	hold := rangelock.Lock[string]{File: a.file, Range: held, IsExclusive: a.kind == accessModify, Description: a.operation}
 	if err := c.holds.Acquire(ctx, &hold); err != nil {
@@ -177,7 +179,7 @@ func (c *Coordinator) attemptWithHold(ctx context.Context, a *access, held base.
 			return err
 		}
 	}
-	return a.attempt()
+	return c.runAttempt(a)
 }
 
 // isBlocked reports whether an attempt that returned err can succeed later.

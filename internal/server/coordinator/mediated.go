@@ -167,20 +167,30 @@ func (c *Coordinator) TakeImage(ctx context.Context, requester metadata.Requeste
 // may then write. Overwriting committed extents needs no log entry.
 func (c *Coordinator) prepareWrite(a *access, fileRange base.FileRange, skipAllocation bool) (extentio.Map, error) {
 	command := metadata.PrepareWrite{Requester: a.Requester.Requester, File: a.file, Range: metadata.AlignToBlocks(fileRange), SkipAllocation: skipAllocation}
-	extents, err := Query(c, func(state *metadata.State) ([][]base.Extent, error) { return state.MapOverwrites(command, fileRange) })
-	switch {
-	case err != nil:
+	return c.proposeWriteIfNeeded(a, command)
+}
+
+func (c *Coordinator) proposeWriteIfNeeded(a *access, command metadata.PrepareWrite) (extentio.Map, error) {
+	var restorable metadata.RestoreClaims
+	extents, err := Query(c, func(state *metadata.State) ([][]base.Extent, error) {
+		restorable = state.AppendBrokenClaims(a.restorableClaims, command)
+		return state.MapOverwrites(command, command.Range)
+	})
+	if err != nil {
 		return nil, err
-	case extents == nil:
-		return proposeFor(c, a, command)
-	default:
+	} else if extents != nil {
 		return extents[0], nil
 	}
+	prepared, err := proposeFor(c, a, command)
+	if err == nil && !command.IsAllocation {
+		a.restorableClaims = restorable
+	}
+	return prepared, err
 }
 
 // writeSegments durably writes each segment to the extents with the same index.
 func (c *Coordinator) writeSegments(a *access, segments []Segment, extents [][]base.Extent) error {
-	return c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
+	operation := func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		batchStart := 0
 		for index, segment := range segments {
@@ -197,7 +207,8 @@ func (c *Coordinator) writeSegments(a *access, segments []Segment, extents [][]b
 			}
 		}
 		return executeDurably(ctx, sessions, &list)
-	})
+	}
+	return c.writeOverClaims(a, func() error { return c.runWrite(a, operation) })
 }
 
 // executeDurably runs list followed by a flush of each of its units, and empties it.

@@ -78,6 +78,7 @@ func (p *sessionPing) waitForAnswer() error {
 
 // runWrite is units.Manager.RunWrite on behalf of a.
 func (c *Coordinator) runWrite(a *access, operation units.Operation) error {
+	a.restorableClaims.Ranges = nil
 	if a.Origin == nil {
 		return c.Units.RunWrite(operation)
 	}

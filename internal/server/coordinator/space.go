@@ -29,6 +29,7 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 	}
 	a := c.newAccess(requester, accessModify, "allocation", id, fileRange)
 	remaining, stepSize := fileRange, uint64(maxAllocationSize)
+	command := metadata.PrepareWrite{Requester: requester.Requester, File: id, IsAllocation: c.GetClusterVersion() >= base.ClusterVersion5}
 	a.attempt = func() error {
 		var err error
 		if c.View(func(state *metadata.State) { err = state.CheckCapacity(id, fileRange.Length()) }); err != nil {
@@ -36,7 +37,8 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 		}
 		for !remaining.IsEmpty() {
 			part := remaining.Intersect(base.NewRange(remaining.Start, stepSize))
-			_, err := c.prepareWrite(a, part, false)
+			command.Range = metadata.AlignToBlocks(part)
+			_, err := c.proposeWriteIfNeeded(a, command)
 			switch {
 			case err == nil:
 				remaining.Start = part.End

@@ -143,7 +143,7 @@ func isClusterChange(command any) bool {
 	switch command.(type) {
 	case metadata.GetLayout, metadata.CommitLayout, metadata.ReturnLayout, metadata.RecallLayout,
 		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
-		metadata.BeginAppend, metadata.AbandonAppend, metadata.CleanTail, metadata.FinishTruncation,
+		metadata.BeginAppend, metadata.AbandonAppend, metadata.CleanTail, metadata.FinishTruncation, metadata.RestoreClaims,
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
 		metadata.CreateImage, metadata.CreateImageForHost, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters,
