@@ -27,6 +27,8 @@ type batch struct {
 	end          retention.Sequence
 	update       layoutUpdate
 	syncs        requestQueue
+	// changesStorage means that a record lies in an extent, so that the flush goes to a unit with storage of the file.
+	changesStorage bool
 }
 
 // batchFailure is the worst result in a batch.
@@ -192,6 +194,7 @@ func (n *inode) retireOldestBatch() {
 	n.log.Release(b.end)
 	n.completeAll(&b.syncs, nil)
 	b.commands.Reset()
+	b.changesStorage = false
 	n.freeBatches = append(n.freeBatches, b)
 }
 

@@ -46,8 +46,12 @@ func (n *inode) appendUnlinkedUnits(units []base.UnitID, fileRange base.FileRang
 // selectKeyCheckUnit returns a unit that can prove the key live (safety rule 12), if possible one with a link.
 // The layout must name it: no takeover waits for the fence on a unit that the file has left. A unit with
 // storage of the file precedes the home unit of its holes, which an operator can remove without a fence.
-func (n *inode) selectKeyCheckUnit() (unit base.UnitID, isLinked bool) {
+// It returns 0 if only the server can give the proof.
+func (n *inode) selectKeyCheckUnit(file *File) (unit base.UnitID, isLinked bool) {
 	for _, isHole := range [...]bool{false, true} {
+		if isHole && !n.isEmptyImage(file) {
+			break
+		}
 		for _, extent := range n.extents {
 			if (extent.State == base.NoneData) != isHole {
 				continue
@@ -61,6 +65,12 @@ func (n *inode) selectKeyCheckUnit() (unit base.UnitID, isLinked bool) {
 		}
 	}
 	return unit, false
+}
+
+// isEmptyImage reports whether a cache of only holes proves that file has no data. The removal of its home unit then waits for the fence.
+func (n *inode) isEmptyImage(file *File) bool {
+	_, hasGap := n.extents.FindGap(base.FileRange{End: n.size})
+	return file.isImage() && !hasGap && !n.isDeallocating()
 }
 
 // openLink returns a link whose unit has been checked for a rollback. It is called without the mutex.

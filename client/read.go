@@ -64,15 +64,18 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 		request.regions = listRegions(n.extents, request.remaining)
 	}
 	if len(read.commands.Commands()) == 0 {
-		if mutation.IsDisabled(mutation.ConfirmLocalReads) {
+		if request.isConfirmed || mutation.IsDisabled(mutation.ConfirmLocalReads) {
 			read.finish()
 			return nil, true
 		}
-		unit, isLinked := n.selectKeyCheckUnit()
+		unit, isLinked := n.selectKeyCheckUnit(request.file)
 		if !isLinked {
 			read.release()
 			if n.mustMediate(n.mediateReadsUntil) {
 				return n.startMediatedRead(request)
+			}
+			if unit == 0 {
+				return n.startKeyConfirmation(request)
 			}
 			return n.blockOnCall(request, n.newLoginCall(unit))
 		}
@@ -80,6 +83,18 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	}
 	read.pendingCount = n.enqueueCommands(read.commands.Commands(), read, hasOverlap)
 	return nil, true
+}
+
+// startKeyConfirmation asks the server whether the key is live. In an image it also completes the cache, for later reads.
+func (n *inode) startKeyConfirmation(request *Request) (prerequisite step, isStarted bool) {
+	e := n.epoch
+	if request.file.isImage() {
+		n.prefetch.file, n.prefetch.nextOffset = request.file, 0
+	}
+	return n.blockOnCall(request, &call{
+		run:   func() error { return e.session.Companion.ConfirmKey(n.client.lifetime, e.session.ClientID, e.key) },
+		apply: func() { request.isConfirmed = true },
+	})
 }
 
 // getRequiredRange returns the part of a request whose extents must be cached before it can start.

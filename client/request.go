@@ -86,7 +86,7 @@ type requestState struct {
 	recordCount       int  // Of the part of a mutation that has been retained.
 	isDeallocation    bool // It is a discard that goes to the server, and its range may have been widened.
 	isIsolated        bool // It must not share a compound with other writes.
-	isConfirmed       bool // It is a sync that needs no further proof of its attachment.
+	isConfirmed       bool // It is a sync, or a read of holes, that needs no further proof (safety rule 12).
 	isBackgroundClose bool // It is a close that other Files' requests may pass.
 	isFinished        bool // Finished while waiting; err is its result.
 	err               error

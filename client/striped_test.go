@@ -7,6 +7,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -60,4 +61,34 @@ func TestWriteThroughFailsIfAPartIsRejected(t *testing.T) {
 	host.serverGate.Release()
 	require.ErrorIs(t, waitForOtherWrite(), client.ErrWriteRejected)
 	require.ErrorIs(t, waitForWrite(), client.ErrWriteRejected)
+}
+
+// An operator can remove a home unit without storage of the file while it still serves a fenced host.
+func TestHomeUnitAloneConfirmsNoHoleOfAFileWithData(t *testing.T) {
+	cluster := startOneUnit(t)
+	host, tap := startTappedHost(t, cluster, client.Config{})
+	name := host.createFile(sharedOptions)
+	writer := startHost(t, cluster, client.Config{}).openFile(name)
+	writer.save(0, firstData)
+	require.NoError(t, writer.Close(newContext(t)))
+	file := host.openFile(name)
+	file.requireData(32*mebibyte, make([]byte, blockSize))
+	if count := len(tap.listCommands(scsi.OpRead16)); count != 0 {
+		t.Errorf("the read of a hole sent %d commands to the home unit, expected a call to the server", count)
+	}
+	file.requireData(0, firstData)
+	host.serverGate.Hold()
+	file.requireData(32*mebibyte, make([]byte, blockSize))
+}
+
+func TestSyncOfAZeroedHoleIsConfirmedByAUnitWithStorage(t *testing.T) {
+	_, tap, file := openStripedImage(t)
+	file.save(stripeSize, firstData)
+	require.NoError(t, file.Discard(newContext(t), 0, stripeSize))
+	require.NoError(t, file.WriteZeroes(newContext(t), 8*stripeSize, blockSize))
+	readCount := len(tap.listCommands(scsi.OpRead16))
+	file.sync()
+	if len(tap.listCommands(scsi.OpRead16)) == readCount {
+		t.Error("the sync only flushed the home unit, expected a key check")
+	}
 }

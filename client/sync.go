@@ -11,13 +11,13 @@ import (
 
 // A migration's last flush is what stops a revoked guest from continuing on another host.
 // So every sync of an attachment needs proof that it was not revoked when the sync began
-// (safety rule 12). Saving its own writes is that proof. A sync that has none asks a unit
-// whether the key is live, if the role is current, and otherwise asks the server.
+// (safety rule 12). Saving its own writes is that proof. A sync that has none, or only zeroings of holes,
+// asks a unit whether the key is live, if the role is current, and otherwise asks the server.
 
 // startSyncRequest starts an OperationSync.
 func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted bool) {
 	file := request.file
-	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.isLogMediated || n.flushedEnd != n.log.End()) {
+	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.isLogMediated || n.openBatch.changesStorage) {
 		request.isConfirmed = true
 	}
 	switch {
@@ -37,7 +37,7 @@ func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted
 
 // startKeyCheck asks a unit, or else the server.
 func (n *inode) startKeyCheck(request *Request) (prerequisite step, isStarted bool) {
-	unit, isLinked := n.selectKeyCheckUnit()
+	unit, isLinked := n.selectKeyCheckUnit(request.file)
 	if !isLinked {
 		return (*inode).confirmSync, false
 	}

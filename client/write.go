@@ -103,6 +103,7 @@ func (n *inode) retain(file *File, record retention.Record, extent base.Extent) 
 		n.flush()
 		return err
 	}
+	n.openBatch.changesStorage = n.openBatch.changesStorage || extent.State != base.NoneData
 	if record.Data != nil {
 		if extent.State == base.InvalidData {
 			// The extent was zeroed before its grant, so all of it is valid from its first write.

@@ -25,4 +25,4 @@ The first read of a hole may need a login to another unit. An empty image that w
 
 ## What remains or was rejected
 
-A client of an earlier release, or one that has cached only holes of the file, still asks the home unit.
+A client of an earlier release still asks the home unit. So did [one that had cached only holes](bug-host-with-only-holes-reads-stale-hole.md).

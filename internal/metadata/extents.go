@@ -68,6 +68,9 @@ func (s *State) Seek(file File, start base.FileOffset, findData bool) (offset ba
 	return size, true
 }
 
+// HasCommittedExtents reports whether a file has storage that every layout lists.
+func (s *State) HasCommittedExtents(id base.FileID) bool { return s.committed.rows.HasGroup(id) }
+
 // GetAllocatedBytes returns the storage that a file owns.
 func (s *State) GetAllocatedBytes(id base.FileID) (total uint64) {
 	for _, byteCount := range s.usage.Scan(id) {

@@ -121,7 +121,7 @@ func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...b
 	for _, id := range ids {
 		file, _ := l.state.GetFile(id)
 		// No other unit can show the fence to the host of a file without storage (safety rule 12).
-		hasNoStorage := file.LinkCount > 0 && len(l.state.ListFileUnits(file)) == 1
+		hasNoStorage := file.LinkCount > 0 && !l.state.HasCommittedExtents(id)
 		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval && !hasNoStorage}
 		if l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
 			_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "change of the home unit", id, command)
