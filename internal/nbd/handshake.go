@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -48,7 +49,8 @@ func (h *handshake) negotiate(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := h.handleOption(ctx, data); err != nil {
+		// An option that the end of ctx has interrupted gets no reply, which would say that the export is unknown.
+		if err := cmp.Or(h.handleOption(ctx, data), context.Cause(ctx)); err != nil {
 			return err
 		}
 		if err := h.flushOutput(); err != nil {

@@ -321,3 +321,30 @@ func FuzzServe(f *testing.F) {
 		t.Log("connection ended:", <-p.result) // The device panics on a request outside its size.
 	})
 }
+
+// stoppingExports ends the server's context during an open.
+type stoppingExports struct {
+	*memoryDevice
+	cancel context.CancelFunc
+}
+
+func (e stoppingExports) OpenDevice(ctx context.Context, _ string) (Device, error) {
+	e.cancel()
+	return nil, ctx.Err()
+}
+
+func TestStoppingServerDoesNotCallAnExportUnknown(t *testing.T) {
+	local, remote := net.Pipe()
+	defer local.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	p := &rawPeer{t: t, conn: local, result: make(chan error, 1)}
+	go func() {
+		p.result <- Serve(ctx, remote, stoppingExports{newMemoryDevice(), cancel}, NewMemoryBudget(2*maxPendingLength, MinReserveSize))
+	}()
+	p.expectBytes(encodeFields("NBDMAGIC", "IHAVEOPT", uint16(3)))
+	p.sendBytes(testClientFlags, goOption)
+	reply, _ := io.ReadAll(local)
+	if err := <-p.result; len(reply) > 0 || !errors.Is(err, context.Canceled) {
+		t.Errorf("received %q, and Serve returned %v; expected no attempt to reply", reply, err)
+	}
+}
