@@ -111,7 +111,7 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 
 // callAttach resumes or creates the attachment of f, by the rule of the cluster's version.
 func (f *File) callAttach(ctx context.Context, session *nfsclient.Session, options OpenOptions) (companion.RoleResult, error) {
-	result, err := session.Companion.OpenForRestore(ctx, session.ClientID, f.inode.id, []byte(f.owner), options.newIntent(), options.SaveTime)
+	result, err := f.callOpenAttachment(ctx, session, options)
 	if !errors.Is(err, companion.ERR_UNSUPPORTED) {
 		return result, err
 	}

@@ -10,8 +10,23 @@ That gives the host's time of the save to within a second, whatever the guest's 
 
 **Cost.** A restore reads the last 16 MiB of its save. A save from a host whose clock lags by more than the length of the guest's run needs the `incoming` tag on another host.
 
-## Still open
+## Compressed copies and continued guests
 
-- `--compressed`: a copy that is compressed, unreadable to the agent, or has no such clock. Decompressing all memory before each restore was not built. libvirt's header and XML have no date or run ID.
-- `--continued`: the guest resumed in the QEMU that saved it, which NBD does not show. The last write's time would tell, but in a busy guest's current save it precedes
-  the file's by only milliseconds. That is within the error of every clock involved, so it would refuse current saves. It was not built.
+That left a copy without a readable clock (`--compressed`), and a guest that resumed in the QEMU that had saved it (`--continued`).
+
+**No exact evidence exists.** QEMU's NBD client sends at most a flush when the guest stops, which a guest's own flush resembles, and nothing when the disk is inactivated or the guest continues.
+It saves nothing of the connection. So "write, write, save" and "write, save, write" are the same to the agent, and only the save's time orders it among the writes.
+libvirt's hook cannot put a token into the XML of a domain that boots.
+
+**Fix.** The log tells exactly which attachment wrote last. Its agent reports when that QEMU started, last wrote and ended (`RecordRun`), and a save must lie between the last two.
+The times are monotonic, and converted at the end with the wall clock that has just stamped the save. An earlier attempt feared the few milliseconds between a busy guest's last write and its save.
+But on one clock the order is certain: QEMU drains and inactivates its disks before it ends the file, and the kernel's file clock lags by one tick at most.
+The times are in a mapped file, so they survive a crash of the agent. A guest that is still attached is asked for them (`QUERY_RUN`).
+
+**Test.** `TestSaveOfAContinuedNBDGuestIsRefused`, `TestNBDSaveWithoutAClockNeedsItsModificationTime` and `TestCurrentNBDSaveIsRestoredAfterItsAgentHasCrashed` in `test/agent`;
+`TestRunIncludesOnlySavesBetweenItsLastWriteAndItsEnd`.
+
+**Cost.** Where a current and an outdated save look alike, both are refused: a copy without a clock or its modification time, a save that the agent cannot find, and one whose host died before it reported.
+Decompressing five formats, and all memory, before each restore was rejected. Each QEMU's disk takes a page of the runtime directory, and a log entry at its end. It needs cluster version 5.
+
+**What remains.** A copy that is stamped between the last write and the guest's end, and has no clock of an earlier run; a copy whose guest wrote only in the second of its save; a save without a clock beside its live guest.

@@ -1,16 +1,15 @@
-# The check of an NBD restore can be wrong in both directions
+# A current NBD save was refused (partly open)
 
-Found by a model tester of the fixes. It is **still open**. [The check](bug-restored-guest-overwrites-later-saved-files.md) compares wall clocks, and refuses when in doubt.
+Found by a model tester of the fixes. [The check](bug-restored-guest-overwrites-later-saved-files.md) refuses when in doubt.
 
-| Script | Trigger | Effect |
+| `current_save_is_refused` | Trigger | State |
 |---|---|---|
-| `clock_step_admits_outdated_save` | The leader's clock is slow during a later run | An outdated save is restored, as every one was before the check |
-| `current_save_is_refused --clock`, `--host-clock` | A step of the leader's or the host's clock | A current save is refused |
-| `--no-hook`, `--bypass-cache` | The save is not found: libvirt lacks the hook, or the save is below 1 MiB | The same |
-| `--bitmap` | A restore that never ran has marked a qcow2 bitmap as in use | The same |
+| `--clock`, `--host-clock` | A step of the leader's or the host's clock | Fixed: [no two clocks are compared](bug-copied-save-overwrites-later-files.md) |
+| `--no-hook`, `--bypass-cache` | The save is not found: libvirt lacks the hook, or the save is below 1 MiB | Open |
+| `--bitmap` | A restore that never ran has marked a qcow2 bitmap as in use | Open |
 
-The refusals are new with the check. They lose nothing: each message now names the `incoming` tag, and `TestLibvirtRestoresOnlyTheLastRun` restores with it.
-Admitting those saves would bring back the loss of synced files, which is worse.
+**Why the others stay.** libvirt starts QEMU with `-incoming defer`, and passes it the save's descriptor after the disks are open. The unprivileged agent can see the descriptors of neither.
+So restoring the older and the newer of two saves gives it the same command line and the same handshake, and it must answer both alike. With a bitmap, QEMU has written the image,
+and NBD does not tell its writes from the guest's. Admitting either would bring back the loss of synced files.
 
-**Why no counter replaces the clocks.** It would have to be inside the save. QEMU saves nothing of an NBD connection, and a hook cannot change the XML at a start.
-A monotonic clock does not span reboots or hosts, which saves do. No fix was built.
+The refusals lose nothing: each message names the `incoming` tag, and `TestLibvirtRestoresOnlyTheLastRun` restores with it.

@@ -18,7 +18,7 @@ For NBD, the image records the last guest from which another user took it, and r
 That missed a later run of the same domain, two other guests, a replaced image and guests without `-uuid`. So the image also records when its last writer began to write,
 and the leader refuses a save that is older. The hook finds the save among libvirt's open files, and the agent otherwise in the value of `-incoming`. An age is sent, not a time, so clocks need not agree.
 
-**Still open over NBD:** [some copied saves and a continued guest](bug-copied-save-overwrites-later-files.md), and [clock steps](bug-current-save-is-refused.md).
+**Fixed later:** [some copied saves and a continued guest](bug-copied-save-overwrites-later-files.md), and [clock steps](bug-current-save-is-refused.md).
 
 ## Test
 

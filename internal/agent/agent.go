@@ -54,7 +54,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	isSocketShared := host.isSocketShared(settings.NBDSocketAccess)
 	sockets, err := server.listen(settings, node, isSocketShared)
 	if err == nil {
-		clientConfig.IsOwnerLive = attachments.isOwnerLive
+		clientConfig.IsOwnerLive, clientConfig.GetOwnerRun = attachments.isOwnerLive, attachments.getOwnerRun
 		err = joinCluster(ctx, clientConfig, attachments)
 	}
 	if err == nil {

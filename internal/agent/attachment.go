@@ -47,6 +47,9 @@ type attachment struct {
 	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.
 	// If the leader learned of the guest's exit meanwhile, it would refuse the guest's destination or restore.
 	hasUnreportedStop atomic.Bool
+	// hasUnreportedRun means that the guest ended before this agent started. Its restore is refused until the servers have its run.
+	hasUnreportedRun atomic.Bool
+	runClock         runClock
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
 	// connectionSnapshot is a copy of connections for the data path.
@@ -68,6 +71,10 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 	if record.IsEnding {
 		a.phase = phaseEnding
 	}
+	if record.ReportsRun && isCurrentBoot(a.key.Peer.BootID) {
+		a.openRunClock()
+	}
+	a.hasUnreportedRun.Store(record.ReportsRun && (record.IsEnding || a.key.Peer.hasExited()))
 	if a.key.Protocol == ProtocolVhostUser {
 		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
 		if stop := a.disk.stop.getRecord(); record.ExpectedFingerprint != 0 && !stop.IsComplete && stop.Bases == nil {
@@ -98,6 +105,7 @@ func (a *attachment) isLive(ctx context.Context) bool {
 			if time.Now().After(deadline) || ctx.Err() != nil {
 				return true
 			}
+		case a.hasUnreportedRun.Load() && time.Now().Before(deadline) && ctx.Err() == nil:
 		case phase != phaseActive:
 			return false
 		case slices.ContainsFunc(connections, (*connection).isOpen):
@@ -115,6 +123,10 @@ func (a *attachment) isLive(ctx context.Context) bool {
 func (a *attachment) resumeAndUnlock() {
 	defer a.mutex.Unlock()
 	t := a.table
+	if a.hasUnreportedRun.Load() {
+		a.recordRunLocked()
+		a.hasUnreportedRun.Store(false)
+	}
 	if a.imageID != 0 {
 		// The open waits for the replay of retained writes, which must precede a detach.
 		err := a.reopenLocked()
@@ -169,7 +181,10 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	}
 	opened := a.record
 	opened.ImageID, opened.IsReadOnly, opened.HasRetentionProof = a.imageID, a.file.Load().IsReadOnly(), true
-	opened.Generation = new(a.file.Load().Generation())
+	opened.Generation, opened.ReportsRun = new(a.file.Load().Generation()), request.options.ReportsRun && a.file.Load().HasAttachment()
+	if opened.ReportsRun {
+		a.openRunClock()
+	}
 	err = a.table.records.save(opened)
 	if err != nil {
 		return err
@@ -283,6 +298,8 @@ func (a *attachment) endLocked() {
 	if a.stopWatching != nil {
 		a.stopWatching()
 	}
+	a.recordRunLocked()
+	a.runClock.close()
 	if file := a.file.Load(); file != nil {
 		if a.disk != nil && isCurrentBoot(a.key.Peer.BootID) {
 			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
@@ -297,6 +314,7 @@ func (a *attachment) endLocked() {
 		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
 		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getStopPath(a.key)))
 	}
+	a.logFailure("cannot remove the times of a run", os.RemoveAll(t.records.getRunPath(a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getOrderMarkerPath(a.key)))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }

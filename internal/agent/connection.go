@@ -138,15 +138,17 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	}
 	guests := c.server.guests
 	options := guests.chooseOpenOptions(c.peer, key.Tag)
+	options.ReportsRun = c.peer.isSystemQEMU && !options.ReadOnly
 	if options.MayBeIncoming {
-		options.SaveTime, err = guests.findSaveTime(c.peer, key, c.conn.LocalAddr().String())
+		save, err := guests.findSaveTimes(c.peer, key, c.conn.LocalAddr().String())
 		if err != nil {
 			return nil, err
 		}
+		options.SaveTime, options.SaveClockTime = save.SaveTime, save.SaveClockTime
 	}
 	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, options})
 	if errors.Is(err, client.ErrNoHandoff) {
-		return nil, explainRefusedRestore(key.Image, options.SaveTime)
+		return nil, explainRefusedRestore(key.Image, SaveTimes{options.SaveTime, options.SaveClockTime})
 	}
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)

@@ -33,8 +33,8 @@ type DomainReport struct {
 	Event DomainEvent
 	// Sockets are created by DomainStarting, and last until DomainReleased.
 	Sockets []Socket
-	// SaveTime is when the memory of DomainRestoring was saved, or zero if that is unknown.
-	SaveTime time.Time
+	// SaveTime and SaveClockTime are the SaveTimes of DomainRestoring, or zero if those are unknown.
+	SaveTime, SaveClockTime time.Time
 }
 
 // DetachRequest selects sockets of Image. An empty Role or Domain matches every one.
@@ -73,7 +73,7 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 	if !uuidPattern.MatchString(report.UUID) {
 		return fmt.Errorf("domain UUID %q is invalid", report.UUID)
 	}
-	err := s.guests.applyDomainEvent(report.UUID, report.Event, report.SaveTime)
+	err := s.guests.applyDomainEvent(report.UUID, report.Event, SaveTimes{report.SaveTime, report.SaveClockTime})
 	if err != nil || report.Event != DomainStarting && report.Event != DomainReleased {
 		return err
 	}

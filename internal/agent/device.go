@@ -111,10 +111,13 @@ func (d *device) Submit(requests []*block.Request) {
 		failRequests(requests)
 		return
 	}
-	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
-		d.observeWrite()
-	}
 	batch, now := make([]*client.Request, 0, batchCapacity), time.Now()
+	if slices.ContainsFunc(requests, isModifying) {
+		d.attachment.runClock.recordWrite(now)
+		if d.observeWrite != nil {
+			d.observeWrite()
+		}
+	}
 	for _, source := range requests {
 		// Zeroing a part of a sector reads and rewrites it, exactly as a write does.
 		if source.Flags&block.FastOnly != 0 && source.Length < base.SectorSize {

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/daemon"
@@ -20,8 +19,8 @@ type domainRecord struct {
 	IsMigrationAnnounced bool `json:"is_migration_announced,omitempty"`
 	// IsMigration means that the latest start was.
 	IsMigration bool `json:"is_migration,omitempty"`
-	// SaveTime is that of the latest DomainRestoring.
-	SaveTime time.Time `json:"save_time,omitzero"`
+	// SaveTimes are those of the latest DomainRestoring.
+	SaveTimes
 }
 
 func (r domainRecord) getStoreKey() string { return r.UUID }
@@ -110,7 +109,7 @@ func (g *guestTable) removeExitedWriters() {
 }
 
 // applyDomainEvent updates the record of the domain with the given UUID.
-func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent, saveTime time.Time) error {
+func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent, save SaveTimes) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if event == DomainReleased {
@@ -125,7 +124,7 @@ func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent, saveTime t
 		domain.IsMigration = domain.IsMigrationAnnounced
 	}
 	if event == DomainRestoring {
-		domain.SaveTime = saveTime
+		domain.SaveTimes = save
 	}
 	domain.IsMigrationAnnounced = event == DomainMigrating
 	return g.domains.save(domain)

@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
@@ -63,7 +62,7 @@ func TestOnlyAStartThatLibvirtReportsAsAMigrationMayJoinAGuest(t *testing.T) {
 	} {
 		guests := newTestGuestTable(t)
 		for event := range strings.FieldsSeq(events) {
-			require.NoError(t, guests.applyDomainEvent(testUUID, DomainEvent(event), time.Time{}))
+			require.NoError(t, guests.applyDomainEvent(testUUID, DomainEvent(event), SaveTimes{}))
 		}
 		if options := guests.chooseOpenOptions(destination, ""); !options.MayBeIncoming || options.Exclusive == isMigration {
 			t.Errorf("after %q the options are %+v", events, options)

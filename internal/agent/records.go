@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/retention"
 )
@@ -62,6 +63,9 @@ type attachmentRecord struct {
 	IsRefused bool `json:"is_refused,omitempty"`
 	// ExpectedFingerprint, unless it is 0, is that of the only restored rings that may start. It is 0 once rings have started.
 	ExpectedFingerprint uint64 `json:"expected_fingerprint,omitempty"`
+	// ReportsRun is that of the first open's options. EndedRun is set with IsEnding, unless the run is unknown.
+	ReportsRun bool            `json:"reports_run,omitempty"`
+	EndedRun   client.GuestRun `json:"ended_run,omitzero"`
 }
 
 // attachmentRecords holds one file for each attachment that the servers may know,
@@ -88,6 +92,11 @@ func (r attachmentRecords) getOrderMarkerPath(key attachmentKey) string {
 // getStopPath returns the path of a stopFile, which is in memory too.
 func (r attachmentRecords) getStopPath(key attachmentKey) string {
 	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("stopped-%x", sha256.Sum256([]byte(key.getStoreKey()))))
+}
+
+// getRunPath returns the path of the file of a runClock.
+func (r attachmentRecords) getRunPath(key attachmentKey) string {
+	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("run-%x", sha256.Sum256([]byte(key.getStoreKey()))))
 }
 
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.

@@ -32,20 +32,37 @@ type rtcSection struct {
 	BaseSeconds, UpdateNanoseconds, OffsetNanoseconds int64
 }
 
-// ReadSaveTime returns the latest time at which the save at path, which has info, can have been
-// made. Copying a save can change its modification time, but not the clock that it contains.
-func ReadSaveTime(path string, info fs.FileInfo) time.Time {
+// SaveTimes has the fields of client.OpenOptions that date a save.
+type SaveTimes struct {
+	SaveTime      time.Time `json:"save_time,omitzero"`
+	SaveClockTime time.Time `json:"save_clock_time,omitzero"`
+}
+
+// getBestTime prefers the clock in the save, which a copy does not change.
+func (s SaveTimes) getBestTime() time.Time {
+	if s.SaveClockTime.IsZero() {
+		return s.SaveTime
+	}
+	return s.SaveClockTime
+}
+
+// Compare orders saves from the oldest.
+func (s SaveTimes) Compare(other SaveTimes) int { return s.getBestTime().Compare(other.getBestTime()) }
+
+// ReadSaveTimes dates the save at path, which has info.
+func ReadSaveTimes(path string, info fs.FileInfo) SaveTimes {
+	times := SaveTimes{SaveTime: info.ModTime()}
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return info.ModTime()
+		return times
 	}
 	defer func() { _ = file.Close() }()
 	state := make([]byte, min(info.Size(), deviceStateSize))
 	byteCount, _ := file.ReadAt(state, info.Size()-int64(len(state)))
-	if saveTime, isKnown := decodeSaveTime(state[:byteCount]); isKnown && saveTime.Before(info.ModTime()) {
-		return saveTime
+	if clockTime, isKnown := decodeSaveTime(state[:byteCount]); isKnown {
+		times.SaveClockTime = clockTime
 	}
-	return info.ModTime()
+	return times
 }
 
 // decodeSaveTime returns a time of the saving host's clock that follows the save by at most a second.

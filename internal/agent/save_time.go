@@ -15,27 +15,27 @@ import (
 // unknownSaveTime precedes 1970 on every clock; see client.OpenOptions.SaveTime.
 var unknownSaveTime = time.Date(1900, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// findSaveTime returns client.OpenOptions.SaveTime for a QEMU with -incoming that opens key through the socket at socketPath.
-func (g *guestTable) findSaveTime(p peer, key attachmentKey, socketPath string) (time.Time, error) {
+// findSaveTimes dates the save of a QEMU with -incoming that opens key through the socket at socketPath.
+func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string) (SaveTimes, error) {
 	commandLine, err := readCommandLine(p.PID)
 	// Saved memory has no view of a disk that is plugged in later.
 	isColdPlugged := strings.Contains(commandLine, filepath.Base(socketPath)) && (key.SocketPath != "" || strings.Contains(commandLine, key.Image))
 	if err != nil || !isColdPlugged || g.isStartedByMigration(p.uuid) {
-		return time.Time{}, err
+		return SaveTimes{}, err
 	}
 	if domain, err := g.domains.load(p.uuid); err == nil && isCurrentBoot(domain.BootID) && !domain.SaveTime.IsZero() {
-		return domain.SaveTime, nil
+		return domain.SaveTimes, nil
 	}
-	var saveTimes []time.Time
+	var saveTimes []SaveTimes
 	for _, path := range listIncomingPaths(p.PID, commandLine) {
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 == 0 {
-			saveTimes = append(saveTimes, ReadSaveTime(path, info))
+			saveTimes = append(saveTimes, ReadSaveTimes(path, info))
 		}
 	}
 	if len(saveTimes) == 0 {
-		return unknownSaveTime, nil
+		return SaveTimes{SaveTime: unknownSaveTime}, nil
 	}
-	return slices.MinFunc(saveTimes, time.Time.Compare), nil
+	return slices.MinFunc(saveTimes, SaveTimes.Compare), nil
 }
 
 // listIncomingPaths returns the paths that the value of -incoming may refer to.
@@ -59,10 +59,13 @@ func listIncomingPaths(pid int, commandLine string) (paths []string) {
 	return paths
 }
 
-func explainRefusedRestore(image string, saveTime time.Time) error {
-	reason := "has been used since this guest's memory was saved, at " + saveTime.Format(time.RFC3339)
-	if saveTime.Equal(unknownSaveTime) {
-		reason = "has had several runs, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated"
+func explainRefusedRestore(image string, save SaveTimes) error {
+	reason := fmt.Sprintf("has been used since this guest's memory was saved, at %s, or no host has reported a run at that time",
+		save.getBestTime().Format(time.RFC3339))
+	if save.SaveTime.Equal(unknownSaveTime) {
+		reason = "has had a guest, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated"
+	} else if save.SaveClockTime.IsZero() {
+		reason += " (copy a save with 'cp -p')"
 	}
 	return fmt.Errorf("image %q %s; boot the guest afresh or, if nothing has written the image since the save, use the export name %q",
 		image, reason, image+tagSeparator+string(RoleIncoming))

@@ -184,6 +184,7 @@ func (s *State) recordWriter(a *access, blocks base.FileRange) {
 		a.file, _ = s.files.Get(a.file.ID)
 	}
 	s.recordFirstWrite(&a.file, a.Attachment)
+	s.beginRun(&a.file, a.Attachment)
 }
 
 func checkFileRange(r base.FileRange) error {

@@ -32,6 +32,8 @@ type Attachment struct {
 	WasFenced bool `since:"2"`
 	// RetentionID is that of the client that has opened it last.
 	RetentionID base.RetentionID `since:"3"`
+	// ReportsRun means that a RecordRun follows the end of its user.
+	ReportsRun bool `since:"5"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.

@@ -72,7 +72,7 @@ var commandTypes = [...]commandType{
 	102: describe[ReleaseAttachment]().since(base.ClusterVersion2), 103: describe[RevokeExpiredDestinations]().since(base.ClusterVersion2),
 	104: describe[RevokeAttachments]().since(base.ClusterVersion2),
 	105: describe[RecordHandoff]().since(base.ClusterVersion2), 106: describe[RefuseDestination]().since(base.ClusterVersion2),
-	107: describe[StartDestination]().since(base.ClusterVersion2),
+	107: describe[StartDestination]().since(base.ClusterVersion2), 250: describe[RecordRun]().since(base.ClusterVersion5),
 
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 

@@ -75,9 +75,12 @@ func (s *State) recordNaming(image *Image) {
 // UnknownSaveTime is the Intent.SaveTime of a guest that continues from an unknown save, or by a live migration.
 const UnknownSaveTime Timestamp = 1
 
-// isKnownToBeOutdated reports whether memory that was saved at saveTime lacks a write to the image, or has the view of another one.
-func (i *Image) isKnownToBeOutdated(saveTime Timestamp) bool {
-	return saveTime > UnknownSaveTime && saveTime < max(i.FirstWriteTime, i.NamingTime)
+// isKnownToBeOutdated reports whether the saved memory of intent may lack a write to the image, or has the view of another one.
+func (i *Image) isKnownToBeOutdated(intent Intent) bool {
+	if i.HasReportedRuns && intent.Save.FileTime != 0 {
+		return !i.LastRun.Includes(intent.Save)
+	}
+	return intent.SaveTime > UnknownSaveTime && intent.SaveTime < max(i.FirstWriteTime, i.NamingTime)
 }
 
 // invalidateSaves treats file as a write to replaced: the target of its rename, which may be zero, or itself before a shrink.
@@ -88,6 +91,7 @@ func (s *State) invalidateSaves(file *File, replaced File) {
 	s.recordNaming(&file.Image)
 	if replaced.Image.mayHaveSavedGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
 		file.Image.HasHadGuest, file.Image.FirstWriteTime = true, s.now
+		file.Image.RunWriter, file.Image.LastRun, file.Image.HasReportedRuns = 0, GuestRun{}, s.GetClusterVersion() >= base.ClusterVersion5
 	}
 }
 

@@ -37,6 +37,12 @@ type Image struct {
 	FirstWriteTime Timestamp         `since:"4"`
 	// NamingTime is when the image was created, or last renamed before its first guest. No earlier save has a view of it.
 	NamingTime Timestamp `since:"4"`
+	// RunWriter is the last attachment that has written since the first guest. LastRun covers
+	// its run, if it has reported one, and those of the guests that have not written since.
+	RunWriter base.AttachmentID `since:"5"`
+	LastRun   GuestRun          `since:"5"`
+	// HasReportedRuns means that all those guests report their runs, so LastRun replaces FirstWriteTime and NamingTime.
+	HasReportedRuns bool `since:"5"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.

@@ -67,6 +67,8 @@ type Intent struct {
 	IsExclusive     bool
 	RequireHandoff  bool
 	SaveTime        Timestamp `since:"4"`
+	ReportsRun      bool      `since:"5"`
+	Save            GuestSave `since:"5"`
 }
 
 // Answers is what the leader learned when it asked the members of an image.
@@ -208,7 +210,7 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		return refusal
 	case intent.IsExclusive && len(members) > 0:
 		return o.newLiveMemberError(members[0])
-	case refusal == nil && o.isKnownToBeOutdated(intent.SaveTime):
+	case refusal == nil && o.isKnownToBeOutdated(intent):
 		return fmt.Errorf("%w: image %q has been written or replaced since the guest's memory was saved", ErrNoHandoff, o.Name)
 	case isDestination(intent, members):
 		opener.Role = RoleDestination
@@ -216,7 +218,7 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		return fmt.Errorf("%w: the last holder of image %q was another user, or did not end in order", ErrNoHandoff, o.Name)
 	case intent.MayBeIncoming && refusal == nil && intent.GuestID != "" && intent.GuestID == o.OutdatedGuestID:
 		return fmt.Errorf("%w: another user has taken image %q since this guest had it", ErrNoHandoff, o.Name)
-	case refusal == nil && intent.SaveTime == UnknownSaveTime && o.FirstWriteTime != 0:
+	case refusal == nil && intent.SaveTime == UnknownSaveTime && (o.FirstWriteTime != 0 || o.HasReportedRuns):
 		return fmt.Errorf("%w: image %q may have been written since the guest's memory was saved", ErrNoHandoff, o.Name)
 	case refusal != nil && intent.RequireWritable:
 		return refusal

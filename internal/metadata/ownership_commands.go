@@ -75,11 +75,12 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 		return ownership, *opener, nil
 	}
 
-	opener.Kind, opener.GuestID = UserTool, c.Intent.GuestID
+	opener.Kind, opener.GuestID, opener.ReportsRun = UserTool, c.Intent.GuestID, c.Intent.ReportsRun
 	if c.Intent.IsGuest {
 		opener.Kind = UserGuest
 	}
 	err = ownership.admit(opener, c.Intent, s.dropUnfenced(c.File, c.Answers))
+	ownership.HasReportedRuns = ownership.HasReportedRuns && !opener.mayHaveUnreportedSave()
 	switch {
 	case err != nil:
 	case opener.Role == RoleHolder:

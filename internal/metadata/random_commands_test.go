@@ -180,6 +180,7 @@ func (g *commandGenerator) listImageCommands(client Client, file File) []weighte
 		weighCommand(g, 5, RevokeExpiredDestinations{File: file.ID, Holder: file.Image.Writer}),
 		weighCommand(g, 2, RevokeAttachments{File: file.ID}),
 		weighCommand(g, 5, RecordHandoff{File: file.ID, Attachment: attachment.ID}),
+		weighCommand(g, 3, RecordRun{Client: client.ID, File: file.ID, Owner: owner, Run: GuestRun{1, 2, 3}}),
 		weighCommand(g, 10, StartDestination{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RefuseDestination{File: file.ID, Attachment: attachment.ID}),
 	}

@@ -45,15 +45,86 @@ func getSavePath(restoreArguments []string) string {
 	return strings.TrimPrefix(restoreArguments[1], "exec:cat ")
 }
 
+func readSaveTimes(t *testing.T, path string) agent.SaveTimes {
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	return agent.ReadSaveTimes(path, info)
+}
+
+// requireWriteAfterSave waits for a write that follows the latest time that the clock in the save at path allows.
+func (l serialLog) requireWriteAfterSave(t *testing.T, path string) {
+	t.Helper()
+	for clockTime := readSaveTimes(t, path).SaveClockTime; time.Now().Before(clockTime); {
+		l.requireProgress(t)
+	}
+	l.requireProgress(t)
+}
+
+func TestSaveOfAContinuedNBDGuestIsRefused(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	restoreArguments := guest.saveMemory()
+	guest.resume()
+	t.Log("beside the guest")
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+	guest.serial.requireProgress(t)
+	t.Log("after its host has failed")
+	s.Agents[0].Kill()
+	guest.kill()
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+	t.Log("after its run has been reported")
+	s.restartAgent(0)
+	launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+	launchMachine(t, s.describeMachine(0, "-incoming", "defer")).requireFailedStart("cannot find the file")
+}
+
+func TestCurrentNBDSaveIsRestoredAfterItsAgentHasCrashed(t *testing.T) {
+	s := startGuestScenario(t, "qcow2")
+	guest := s.bootGuest(0)
+	restoreArguments := guest.saveMemory()
+	t.Log("beside its source")
+	startMachine(t, s.describeMachine(1, restoreArguments...)).kill()
+	s.Agents[0].Kill()
+	guest.kill()
+	s.restartAgent(0)
+	guest = startMachine(t, s.describeMachine(0, restoreArguments...))
+	guest.waitForStatus("query-status", "paused")
+
+	t.Log("a run without a write can be saved too")
+	restoreArguments = guest.saveMemory()
+	guest.kill()
+	guest = startMachine(t, s.describeMachine(1, restoreArguments...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}
+
+func TestNBDSaveWithoutAClockNeedsItsModificationTime(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := startMachine(t, s.describeMachine(0, "-rtc", "clock=vm"))
+	guest.serial.requireProgress(t)
+	restoreArguments := append(guest.saveMemory(), "-rtc", "clock=vm")
+	guest.kill()
+	path := getSavePath(restoreArguments)
+	modificationTime := readSaveTimes(t, path).SaveTime
+	resetModificationTime(t, path)
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart("cp -p")
+	require.NoError(t, os.Chtimes(path, time.Time{}, modificationTime.Truncate(time.Second)))
+	guest = startMachine(t, s.describeMachine(1, restoreArguments...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}
+
 func TestCopiedNBDSaveIsDatedByItsContent(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	older := s.bootAndSaveGuest()
-	time.Sleep(time.Second) // The resolution of the saved clock.
-	newer := s.bootAndSaveGuest()
+	guest := s.bootGuest(0)
+	guest.serial.requireWriteAfterSave(t, getSavePath(older))
+	newer := guest.saveMemory()
+	guest.kill()
 	resetModificationTime(t, getSavePath(older))
 	resetModificationTime(t, getSavePath(newer))
 	launchMachine(t, s.describeMachine(1, older...)).requireFailedStart(outdatedSaveMessage)
-	guest := startMachine(t, s.describeMachine(1, newer...))
+	guest = startMachine(t, s.describeMachine(1, newer...))
 	guest.waitForStatus("query-status", "paused")
 	guest.resume()
 }
@@ -66,10 +137,8 @@ func TestSaveTimeIsIndependentOfTheGuestsClock(t *testing.T) {
 		path := getSavePath(guest.saveMemory())
 		guest.kill()
 		resetModificationTime(t, path)
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		saveTime := agent.ReadSaveTime(path, info)
-		if saveTime.Before(startTime) || hasHostClock != (time.Until(saveTime) <= time.Second) {
+		saveTime := readSaveTimes(t, path).SaveClockTime
+		if hasHostClock == saveTime.IsZero() || hasHostClock && (saveTime.Before(startTime) || time.Until(saveTime) > time.Second) {
 			t.Errorf("with -rtc %s, a save that began at %v is dated %v", option, startTime, saveTime)
 		}
 	}
@@ -119,12 +188,12 @@ func TestLibvirtRestoresOnlyTheLastRun(t *testing.T) {
 	s.first.runVirsh("define", s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID)))
 	s.first.runVirsh("setmaxmem", "vm", "2G", "--config") // A save of a few pages would fit into the pipe of libvirt's I/O helper.
 	older, newer := filepath.Join(s.directory, "older"), filepath.Join(s.directory, "newer")
-	for _, savePath := range []string{older, newer} {
-		s.first.runVirsh("start", "vm")
-		s.serial.requireProgress(t)
-		s.first.runVirsh("save", "vm", savePath)
-		time.Sleep(time.Second) // The resolution of the saved clock.
-	}
+	s.first.runVirsh("start", "vm")
+	s.serial.requireProgress(t)
+	s.first.runVirsh("save", "vm", older)
+	s.first.runVirsh("start", "vm")
+	s.serial.requireWriteAfterSave(t, older)
+	s.first.runVirsh("save", "vm", newer)
 	requireToolFailure(t, s.second.newVirshCommand("restore", older), outdatedSaveMessage)
 	resetModificationTime(t, older)
 	requireToolFailure(t, s.second.newVirshCommand("restore", older), outdatedSaveMessage)

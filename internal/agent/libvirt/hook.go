@@ -60,7 +60,8 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 		return err
 	}
 	if event == agent.DomainRestoring {
-		report.SaveTime = findSaveTime(d.UUID)
+		save := findSaveTimes(d.UUID)
+		report.SaveTime, report.SaveClockTime = save.SaveTime, save.SaveClockTime
 	}
 	if event == agent.DomainStarting {
 		report.Sockets, err = listSockets(d, directory)

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/agent"
 )
@@ -21,9 +20,9 @@ const (
 	ioHelperName = "libvirt_iohelpe\n"
 )
 
-// findSaveTime returns the time of the save from which the domain is being restored, or zero.
+// findSaveTimes returns the times of the save from which the domain is being restored, or zero.
 // libvirt does not pass the path to its hook, but has the file open meanwhile.
-func findSaveTime(uuid string) (oldest time.Time) {
+func findSaveTimes(uuid string) (oldest agent.SaveTimes) {
 	processes := []string{fmt.Sprintf("/proc/%d", os.Getppid())}
 	namePaths, _ := filepath.Glob("/proc/[0-9]*/comm") // The patterns are valid.
 	for _, path := range namePaths {
@@ -36,8 +35,8 @@ func findSaveTime(uuid string) (oldest time.Time) {
 		for _, path := range paths {
 			info, err := os.Stat(path)
 			if err == nil && info.Mode().IsRegular() && info.Size() > saveHeaderSize && mayBeSaveOf(path, uuid) {
-				if saveTime := agent.ReadSaveTime(path, info); oldest.IsZero() || saveTime.Before(oldest) {
-					oldest = saveTime
+				if save := agent.ReadSaveTimes(path, info); oldest.SaveTime.IsZero() || save.Compare(oldest) < 0 {
+					oldest = save
 				}
 			}
 		}

@@ -180,6 +180,29 @@ struct restore_arguments {
     hyper save_age;
 };
 
+/* The times of saves and runs are nanoseconds since 1970, on the clock of the guest's host. */
+struct open_run_arguments {
+    restore_arguments restore;
+    /* 0 without saved memory, and negative if its file is unknown. */
+    hyper file_time;
+    /* 0 if the saved memory has no clock. */
+    hyper clock_time;
+};
+
+struct guest_run {
+    hyper start_time;
+    hyper last_write_time;
+    /* 0 if the run is unknown. */
+    hyper end_time;
+};
+
+struct record_run_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    opaque owner<MAX_OWNER_LENGTH>;
+    guest_run run;
+};
+
 struct attachment_reference {
     unsigned hyper client;
     unsigned hyper key;
@@ -382,6 +405,8 @@ program COMPANION_PROGRAM {
         fingerprint_result GET_FINGERPRINT(attachment_reference) = 26;
         role_result RECORD_FINGERPRINT(fingerprint_arguments) = 27;
         role_result OPEN_FOR_RESTORE(restore_arguments) = 28;
+        role_result OPEN_FOR_RUN(open_run_arguments) = 29;
+        status_result RECORD_RUN(record_run_arguments) = 30;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         status_result SET_RETENTION(retention_arguments) = 60;

@@ -1889,6 +1889,266 @@ func (m *RestoreArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "open_run_arguments".
+
+type OpenRunArguments struct {
+	Restore   RestoreArguments
+	FileTime  int64
+	ClockTime int64
+}
+
+func (m *OpenRunArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Restore
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		mSave := &m.FileTime
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ClockTime
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *OpenRunArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Restore
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.FileTime
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.ClockTime
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *OpenRunArguments) GetEncodedSizeBytes() (nTotal int) {
+	{
+		m := &m.Restore
+		nTotal += m.GetEncodedSizeBytes()
+	}
+	nTotal += 8
+	nTotal += 8
+	return
+}
+
+// Type definition "guest_run".
+
+type GuestRun struct {
+	StartTime     int64
+	LastWriteTime int64
+	EndTime       int64
+}
+
+func (m *GuestRun) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.StartTime
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.LastWriteTime
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.EndTime
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *GuestRun) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.StartTime
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.LastWriteTime
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.EndTime
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const GuestRunEncodedSizeBytes = 24
+
+// Type definition "record_run_arguments".
+
+type RecordRunArguments struct {
+	Client uint64
+	File   uint64
+	Owner  []byte
+	Run    GuestRun
+}
+
+func (m *RecordRunArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		m := &m.Run
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *RecordRunArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := &m.Run
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *RecordRunArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 24
+	return
+}
+
 // Type definition "attachment_reference".
 
 type AttachmentReference struct {
@@ -3669,6 +3929,8 @@ type CompanionProgram interface {
 	CompanionV1GetFingerprint(context.Context, *AttachmentReference) (*FingerprintResult, error)
 	CompanionV1RecordFingerprint(context.Context, *FingerprintArguments) (*RoleResult, error)
 	CompanionV1OpenForRestore(context.Context, *RestoreArguments) (*RoleResult, error)
+	CompanionV1OpenForRun(context.Context, *OpenRunArguments) (*RoleResult, error)
+	CompanionV1RecordRun(context.Context, *RecordRunArguments) (*StatusResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1SetRetention(context.Context, *RetentionArguments) (*StatusResult, error)
@@ -4214,6 +4476,60 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				var nTotal int
 				nTotal += m.GetEncodedSizeBytes()
 				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 29:
+				var a0 OpenRunArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1OpenForRun(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 30:
+				var a0 RecordRunArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1RecordRun(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

@@ -59,6 +59,9 @@
 // From cluster version 4, OPEN_FOR_RESTORE is OPEN_ATTACHMENT for a guest that may continue from saved memory. Unless it
 // joins members, it fails with ERR_NO_HANDOFF if a successor of a guest has begun to write the image within save_age.
 //
+// From cluster version 5, a guest that opens with OPEN_FOR_RUN sends RECORD_RUN when it has ended, and answers QUERY_RUN until then.
+// If all guests since the image's last write do, OPEN_FOR_RUN compares the times of a save with their runs instead.
+//
 // # First write
 //
 // On an image, TAKE_ATTACHMENT recalls or fences every other client's layout, revokes

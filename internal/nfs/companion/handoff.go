@@ -16,6 +16,8 @@ const (
 	procedureGetFingerprint
 	procedureRecordFingerprint
 	procedureOpenForRestore
+	procedureOpenForRun
+	procedureRecordRun
 )
 
 // The calls that the leader sends on a client's back channel, besides GetUsageProcedure.
@@ -26,6 +28,8 @@ var (
 	ReportResizeProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 3}
 	// QueryFingerprintProcedure takes the UsageArguments of a holder, and returns a FingerprintAnswer.
 	QueryFingerprintProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 4}
+	// QueryRunProcedure takes the UsageArguments of a member, and returns its GuestRun up to the present.
+	QueryRunProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 5}
 )
 
 // CheckHandoff revokes a destination, with ERR_NO_HANDOFF, unless the older members are ready for stage.
@@ -61,4 +65,18 @@ func (c Client) OpenForRestore(ctx context.Context, client base.ClientID, file b
 		}
 	}
 	return c.OpenAttachment(ctx, client, file, owner, intent)
+}
+
+// OpenForRun is OpenForRestore for a guest that reports its run. It fails with ERR_UNSUPPORTED before cluster version 5.
+func (c Client) OpenForRun(ctx context.Context, arguments OpenRunArguments) (RoleResult, error) {
+	return c.callForRole(ctx, procedureOpenForRun, &arguments)
+}
+
+// RecordRun reports the run of an owner that has ended. It does nothing before cluster version 5.
+func (c Client) RecordRun(ctx context.Context, client base.ClientID, file base.FileID, owner []byte, run GuestRun) error {
+	err := c.callForStatus(ctx, procedureRecordRun, &RecordRunArguments{uint64(client), uint64(file), owner, run})
+	if errors.Is(err, ERR_UNSUPPORTED) || errors.Is(err, oncrpc.ErrProcedureUnavailable) {
+		return nil
+	}
+	return err
 }

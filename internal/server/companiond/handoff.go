@@ -52,6 +52,33 @@ func (s *service) CompanionV1GetFingerprint(ctx context.Context, reference *comp
 
 // CompanionV1OpenForRestore gets an age, so that the clocks of the host and the leader need not agree.
 func (s *service) CompanionV1OpenForRestore(ctx context.Context, arguments *companion.RestoreArguments) (*companion.RoleResult, error) {
-	saveTime := metadata.NewTimestamp(time.Now()) - metadata.Timestamp(max(arguments.SaveAge, 0))
-	return s.openAttachment(ctx, &arguments.Open, max(saveTime, metadata.UnknownSaveTime))
+	return s.openAttachment(ctx, &arguments.Open, base.ClusterVersion4, metadata.Intent{SaveTime: convertSaveAge(arguments.SaveAge)})
+}
+
+func convertSaveAge(saveAge int64) metadata.Timestamp {
+	return max(metadata.NewTimestamp(time.Now())-metadata.Timestamp(max(saveAge, 0)), metadata.UnknownSaveTime)
+}
+
+func (s *service) CompanionV1OpenForRun(ctx context.Context, arguments *companion.OpenRunArguments) (*companion.RoleResult, error) {
+	intent := metadata.Intent{ReportsRun: true}
+	if arguments.FileTime != 0 {
+		intent.SaveTime = convertSaveAge(arguments.Restore.SaveAge)
+	}
+	if arguments.FileTime > 0 {
+		intent.Save = metadata.GuestSave{FileTime: metadata.Timestamp(arguments.FileTime), ClockTime: metadata.Timestamp(arguments.ClockTime)}
+	}
+	return s.openAttachment(ctx, &arguments.Restore.Open, base.ClusterVersion5, intent)
+}
+
+func (s *service) CompanionV1RecordRun(_ context.Context, arguments *companion.RecordRunArguments) (*companion.StatusResult, error) {
+	file, run := base.FileID(arguments.File), arguments.Run
+	return &companion.StatusResult{Status: s.serve(arguments.Client, func(c caller) error {
+		if c.GetClusterVersion() < base.ClusterVersion5 {
+			return companion.ERR_UNSUPPORTED
+		}
+		_, err := metastore.Propose(c.Leader, metadata.RecordRun{
+			Client: c.client.ID, File: file, Owner: string(arguments.Owner), Run: metadata.NewGuestRun(run.StartTime, run.LastWriteTime, run.EndTime),
+		})
+		return err
+	}, file)}, nil
 }

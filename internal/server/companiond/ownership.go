@@ -82,26 +82,30 @@ func (s *service) serveAttachment(
 }
 
 func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *companion.OpenArguments) (*companion.RoleResult, error) {
-	return s.openAttachment(ctx, arguments, 0)
+	return s.openAttachment(ctx, arguments, base.ClusterVersion2, metadata.Intent{})
 }
 
-func (s *service) openAttachment(ctx context.Context, arguments *companion.OpenArguments, saveTime metadata.Timestamp) (*companion.RoleResult, error) {
-	file, owner, intent := base.FileID(arguments.File), string(arguments.Owner), arguments.Intent
+// openAttachment adds arguments to intent, which has the fields that need minVersion.
+func (s *service) openAttachment(
+	ctx context.Context, arguments *companion.OpenArguments, minVersion base.ClusterVersion, intent metadata.Intent,
+) (*companion.RoleResult, error) {
+	file, owner, requested := base.FileID(arguments.File), string(arguments.Owner), arguments.Intent
+	intent.IsGuest, intent.GuestID = requested.IsGuest, string(requested.GuestId)
+	intent.IsIncoming, intent.MayBeIncoming, intent.RequireHandoff = requested.IsIncoming, requested.MayBeIncoming, requested.RequireHandoff
+	intent.RequireWritable, intent.IsExclusive = requested.RequireWritable, requested.IsExclusive
 	return s.serveRole(arguments.Client, file, func(c caller) (base.AttachmentID, error) {
-		if saveTime != 0 && c.GetClusterVersion() < base.ClusterVersion4 {
+		if c.GetClusterVersion() < minVersion {
 			return 0, companion.ERR_UNSUPPORTED
 		}
 		open, err := c.findOpenForWriting(file, owner)
+		if err == nil && !intent.IsExclusive && intent.Save.ClockTime != 0 { // A file without a clock may be an argument of a live migration's command.
+			err = c.CheckSave(ctx, file, intent.Save)
+		}
 		if err != nil {
 			return 0, err
 		}
 		attachment, err := c.OpenAttachment(ctx, metadata.OpenAttachment{
-			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: intent.MustResume,
-			Intent: metadata.Intent{
-				IsGuest: intent.IsGuest, GuestID: string(intent.GuestId), IsIncoming: intent.IsIncoming,
-				MayBeIncoming: intent.MayBeIncoming, RequireWritable: intent.RequireWritable, IsExclusive: intent.IsExclusive,
-				RequireHandoff: intent.RequireHandoff, SaveTime: saveTime,
-			},
+			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: requested.MustResume, Intent: intent,
 		})
 		return attachment.ID, err
 	})

@@ -95,6 +95,37 @@ func (c *Coordinator) GetFingerprint(ctx context.Context, file base.FileID, id b
 	return 0, c.refuseDestination(file, id)
 }
 
+// CheckSave fails with metadata.ErrNoHandoff if the runs of an image's live members show that save
+// is outdated. metadata.OpenAttachment checks it if no member is live, from the recorded runs.
+func (c *Coordinator) CheckSave(ctx context.Context, file base.FileID, save metadata.GuestSave) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	members := c.GetOwnership(file).ListAttachments(metadata.Role.IsMember)
+	runs := make([]metadata.GuestRun, len(members))
+	for index, member := range members {
+		_, err := repeatQuery(ctx, c, HandoffPending, func() (HandoffAnswer, error) {
+			return c.queryMemberClient(ctx, member, c.config.RecallTimeout, func(ctx context.Context, client base.ClientID) (_ HandoffAnswer, err error) {
+				runs[index], err = c.config.Recaller.QueryRun(ctx, client, file, member.Owner)
+				return HandoffReady, err
+			}), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	ownership, hasLiveRun := c.GetOwnership(file), false // It has the runs of the members that have ended meanwhile.
+	for index, run := range runs {
+		if run.EndTime != 0 {
+			ownership.MergeRun(members[index].ID, run)
+			hasLiveRun = true
+		}
+	}
+	if hasLiveRun && ownership.HasReportedRuns && !ownership.LastRun.Includes(save) {
+		return fmt.Errorf("%w: image %q has been written since the guest's memory was saved", metadata.ErrNoHandoff, ownership.Name)
+	}
+	return nil
+}
+
 func hasRecordedHandoff(ownership *metadata.Ownership, id base.AttachmentID) bool {
 	return slices.ContainsFunc(ownership.Attachments, func(attachment metadata.Attachment) bool {
 		return attachment.ID == id && ownership.HasHandoffFor(attachment.GuestID)

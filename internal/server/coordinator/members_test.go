@@ -108,6 +108,10 @@ func (f *fixture) QueryFingerprint(context.Context, base.ClientID, base.FileID, 
 	return 0, 0, ErrCannotAnswer
 }
 
+func (f *fixture) QueryRun(context.Context, base.ClientID, base.FileID, string) (metadata.GuestRun, error) {
+	return metadata.GuestRun{}, ErrCannotAnswer
+}
+
 func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
 	return ErrCannotAnswer
 }
