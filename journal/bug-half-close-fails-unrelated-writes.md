@@ -1,4 +1,4 @@
-# A half-closed NBD connection failed writes needlessly (partly open)
+# A half-closed NBD connection failed writes needlessly
 
 A model tester of the fixes found it. It was never released.
 
@@ -6,8 +6,9 @@ A model tester of the fixes found it. It was never released.
 
 **Fix.** Only submitted writes count.
 
-**Open.** After 4,096 writes of a sibling, all of a half-closed connection's queued requests fail. That bounds the record; merging its ranges was not attempted.
+**Second cause.** After 4,096 writes of a sibling, all of a half-closed connection's queued requests failed, to bound the record of overwrites.
+Now the sibling's first request [drains that connection](bug-disconnect-in-outage-fails-writes.md), and nothing is recorded afterwards. Merging the ranges would only have moved the bound.
 
-**Test.** The script `half_close_fails_unrelated_writes --mutual`, and without that flag as an expected failure.
+**Test.** The script `half_close_fails_unrelated_writes`, also with `--mutual`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ which a buffered write of the old connection then replaced.
 **Fix.** A handshake waits up to 2 s for the attachment's half-closed connections to end. They submit nothing afterwards.
 Waiting without a limit would hang a client that no longer reads the old connection.
 
-**Test.** `TestHalfClosedConnectionSubmitsNothingAfterAReconnection` in `test/agent`.
+**Test.** `TestHalfClosedConnectionsWritesPrecedeAReconnection` in `test/agent`, since [a drain replaced the timeout](bug-disconnect-in-outage-fails-writes.md).
 
 **Cost.** A client that half-closes a stalled connection, opens another, and still reads the first can get `EIO` there.
 A connection that is half-closed after the other one has opened needed [another fix](bug-late-half-close-overwrites-flushed-write.md).

@@ -34,9 +34,8 @@ type connection struct {
 	opened *attachment
 	// hasSibling means that the attachment has another connection, or has had one since the client closed this one.
 	hasSibling atomic.Bool
-	// isSuperseded means that the client has opened another connection after it closed or half-closed this one.
-	isSuperseded atomic.Bool
-	// overwrittenRanges were modified by siblings since the client half-closed this connection. It is guarded by attachment.submitMutex.
+	drainState
+	// overwrittenRanges were modified by siblings during the drain. It is guarded by attachment.submitMutex.
 	overwrittenRanges []base.FileRange
 	// isAdopted means that the keeper has held this vhost-user connection since the previous agent.
 	isAdopted bool
@@ -45,7 +44,7 @@ type connection struct {
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.
 // After a success the caller must call releaseSlots.
 func (s *server) admitConnection(conn *net.UnixConn, socket *imageSocket) (c *connection, err error) {
-	c = &connection{server: s, conn: rawsocket.New(conn), socket: socket}
+	c = &connection{server: s, conn: rawsocket.New(conn), socket: socket, drainState: newDrainState()}
 	err = takeSlot(&s.connectionCount, s.limits.connectionCount, "the agent")
 	if err == nil {
 		c.peer, err = identifyPeer(conn)
@@ -153,7 +152,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	if err != nil {
 		return nil, explainMissingImage(key.Image, err)
 	}
-	c.opened.supersedeHalfClosedConnections(ctx, c)
+	c.opened.drainHalfClosedConnections(c)
 	return nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}, nil
 }
 

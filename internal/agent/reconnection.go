@@ -3,26 +3,21 @@ package agent
 import (
 	"context"
 	"slices"
+	"sync"
 	"syscall"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
-// halfCloseTimeout bounds a handshake's wait for half-closed connections, whose client may never read their replies.
-const halfCloseTimeout = 2 * time.Second
-
-// maxOverwrittenRangeCount bounds connection.overwrittenRanges. Beyond it the connection is superseded.
-const maxOverwrittenRangeCount = 4096
-
-// nbdDevice is the device of one NBD connection.
+// nbdDevice is the device of one NBD connection. It implements nbd.Drainer.
 //
 // A client that closes a connection repeats its unanswered requests on the next one, while the agent may still
 // have the originals in a buffer. So a closed connection submits nothing beside another one of its attachment.
 // What it has submitted before takes effect first, because both use one client.File.
-// A half-closed connection is served until it is superseded: its client may still wait for the requests that precede NBD_CMD_DISC.
+//
+// The client of a half-closed connection may still wait for its replies. So that is drained instead, by a sibling's handshake
+// or request. A request cannot wait for the drain, so the remaining modifications that it overlaps fail.
 type nbdDevice struct {
 	*device
 	connection *connection
@@ -31,16 +26,21 @@ type nbdDevice struct {
 
 func (d nbdDevice) GetProperties() block.Properties { return d.properties }
 
+func (d nbdDevice) GetDrainContext() context.Context { return d.connection.drainContext }
+
+func (d nbdDevice) HandleDrained() { d.connection.finishDrain() }
+
 func (d nbdDevice) Submit(requests []*block.Request) {
 	d.attachment.submitMutex.Lock()
 	defer d.attachment.submitMutex.Unlock()
 	switch c := d.connection; {
-	case c.isSuperseded.Load(), c.hasSibling.Load() && !c.canReceiveReplies():
+	case c.hasSibling.Load() && !c.canReceiveReplies():
 		failRequests(requests)
 	case c.hasSibling.Load():
 		requests = c.failOverwrittenRequests(requests) // A failed request overwrites nothing.
 		for _, sibling := range *d.attachment.connectionSnapshot.Load() {
-			if sibling != c && slices.ContainsFunc(requests, isModifying) && !sibling.isOpen() {
+			if sibling != c && !sibling.isDrained() && !sibling.isOpen() {
+				sibling.startDrain()
 				sibling.recordOverwrites(requests)
 			}
 		}
@@ -57,9 +57,7 @@ func getRequestRange(request *block.Request) base.FileRange {
 // recordOverwrites notes the requests that a sibling submits after the client has half-closed c.
 func (c *connection) recordOverwrites(requests []*block.Request) {
 	for _, request := range requests {
-		if len(c.overwrittenRanges) == maxOverwrittenRangeCount {
-			c.isSuperseded.Store(true)
-		} else if isModifying(request) {
+		if isModifying(request) {
 			c.overwrittenRanges = append(c.overwrittenRanges, getRequestRange(request))
 		}
 	}
@@ -97,16 +95,35 @@ func (a *attachment) updateSiblingsLocked() {
 	}
 }
 
-// supersedeHalfClosedConnections precedes the first request of successor, which may repeat their unanswered ones.
-func (a *attachment) supersedeHalfClosedConnections(ctx context.Context, successor *connection) {
-	ctx, cancel := context.WithTimeout(ctx, halfCloseTimeout)
-	defer cancel()
+// drainHalfClosedConnections precedes the first request of successor, which may repeat their unanswered ones.
+func (a *attachment) drainHalfClosedConnections(successor *connection) {
 	connections := *a.connectionSnapshot.Load()
-	predecessors := slices.Clone(connections[:slices.Index(connections, successor)])
-	for _, c := range slices.DeleteFunc(predecessors, (*connection).isOpen) {
-		for c.canReceiveReplies() && ctx.Err() == nil {
-			wait.Sleep(ctx, hangUpPollInterval)
+	for _, c := range connections[:slices.Index(connections, successor)] {
+		if !c.isOpen() {
+			c.startDrain()
+			<-c.drained
 		}
-		c.isSuperseded.Store(true)
+	}
+}
+
+// drainState follows the drain of one connection.
+type drainState struct {
+	drainContext            context.Context
+	drained                 chan struct{} // Closed once the connection can submit no modification.
+	startDrain, finishDrain func()
+}
+
+func newDrainState() drainState {
+	ctx, cancel := context.WithCancel(context.Background())
+	drained := make(chan struct{})
+	return drainState{ctx, drained, cancel, sync.OnceFunc(func() { close(drained) })}
+}
+
+func (s drainState) isDrained() bool {
+	select {
+	case <-s.drained:
+		return true
+	default:
+		return false
 	}
 }

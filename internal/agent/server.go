@@ -146,6 +146,7 @@ func (s *server) serveConnection(conn *net.UnixConn, socket *imageSocket) {
 	}
 	defer c.releaseSlots()
 	err = nbd.Serve(s.ctx, c.conn, c, s.memory)
+	c.finishDrain() // Its handshake may have failed.
 	if s.ctx.Err() != nil {
 		return
 	}

@@ -16,7 +16,7 @@ type replyQueue struct {
 	send         func() // Bound once, so that deferring it does not allocate.
 
 	mutex         sync.Mutex
-	released      sync.Cond // Signalled when requests are recycled, and on cancel.
+	released      sync.Cond // Signalled when requests are recycled, and by wakeWaiter.
 	pendingCount  int       // Requests whose reply is not yet written.
 	pendingLength int       // The sum of their len(Data).
 	memory        memoryAccount
@@ -26,7 +26,6 @@ type replyQueue struct {
 	buffers       [][]byte
 	isCorked      bool // The reader is submitting, and will send afterwards.
 	isSending     bool
-	isCancelled   bool
 }
 
 func newReplyQueue(socket *rawsocket.Conn, isStructured bool, budget *MemoryBudget) *replyQueue {
@@ -58,25 +57,32 @@ func (q *replyQueue) fitsAllowance(dataLength int) bool {
 		q.pendingCount+1 < maxPendingCount && q.pendingLength+dataLength < maxPendingLength
 }
 
-// waitForNewRequest is tryNewRequest that waits for memory. Every pending request must have been submitted.
-func (q *replyQueue) waitForNewRequest(ctx context.Context, dataLength int) (r *request, isFull bool, err error) {
+// waitForNewRequest is tryNewRequest that waits for memory until ctx ends. Every pending request must have been submitted.
+func (q *replyQueue) waitForNewRequest(ctx context.Context, dataLength int) (r *request, isFull bool) {
 	q.memory.budget.waitCount.Add(1)
 	var memory charge
 	size, isCharged := computeChargeSize(dataLength), false
-	q.waitUntil(func(q *replyQueue) bool {
+	q.waitUntil(ctx, func(q *replyQueue) bool {
 		memory, isCharged = q.memory.tryCharge(size)
 		return isCharged || q.isEmpty()
 	})
 	if !isCharged {
+		var err error
 		memory, err = q.memory.budget.chargeReserve(ctx, size)
 		if err != nil {
-			return nil, false, err
+			return nil, false
 		}
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	r, isFull = q.newRequestLocked(dataLength, memory)
-	return r, isFull, nil
+	return q.newRequestLocked(dataLength, memory)
+}
+
+// newUnchargedRequest ignores all limits.
+func (q *replyQueue) newUnchargedRequest(dataLength int) (r *request, isFull bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.newRequestLocked(dataLength, charge{})
 }
 
 func (q *replyQueue) newRequestLocked(dataLength int, memory charge) (r *request, isFull bool) {
@@ -91,25 +97,37 @@ func (q *replyQueue) newRequestLocked(dataLength int, memory charge) (r *request
 	return r, !q.hasCapacity()
 }
 
+// dropPayload frees the buffer of a truncated write, which the socket's buffer does not bound.
+func (q *replyQueue) dropPayload(r *request) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pendingLength -= len(r.data[0])
+	r.releaseData()
+}
+
 func (q *replyQueue) hasCapacity() bool {
 	return q.pendingCount < maxPendingCount && q.pendingLength < maxPendingLength
 }
 
 func (q *replyQueue) isEmpty() bool { return q.pendingCount == 0 }
 
-// waitUntil blocks until condition, which runs under the mutex, holds or the queue is cancelled.
-func (q *replyQueue) waitUntil(condition func(*replyQueue) bool) {
+// waitUntil blocks until condition, which runs under the mutex, holds or ctx ends. It reports whether it holds.
+// wakeWaiter must follow the end of ctx.
+func (q *replyQueue) waitUntil(ctx context.Context, condition func(*replyQueue) bool) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for !q.isCancelled && !condition(q) {
+	for !condition(q) {
+		if ctx.Err() != nil {
+			return false
+		}
 		q.released.Wait()
 	}
+	return true
 }
 
-func (q *replyQueue) cancel() {
+func (q *replyQueue) wakeWaiter() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isCancelled = true
 	q.released.Signal()
 }
 

@@ -52,6 +52,15 @@ type Device interface {
 	ListRegions(ctx context.Context, offset, length int64) ([]Region, Errno)
 }
 
+// Drainer is a Device that can need the remaining requests of a client that sends no more.
+type Drainer interface {
+	// GetDrainContext returns a context that may end only after the client has shut down its side of the socket. The server then
+	// submits each remaining modification and flush without waiting for the device or the client. The socket's buffer bounds their memory.
+	GetDrainContext() context.Context
+	// HandleDrained follows the submission of the connection's last modification or flush.
+	HandleDrained()
+}
+
 // Region is a run of data, or a hole that reads as zeros.
 type Region struct {
 	Length int64

@@ -14,6 +14,10 @@ type transmission struct {
 	replies *replyQueue
 	header  [requestHeaderSize]byte
 	batch   []*block.Request // Read, not yet submitted.
+	// isFull means that the connection was at a limit when it was last checked.
+	isFull bool
+	// deferredHeaders are those of the reads and block status requests that did not fit during a drain.
+	deferredHeaders [][requestHeaderSize]byte
 }
 
 func newTransmission(h *handshake, budget *MemoryBudget) *transmission {
@@ -21,16 +25,32 @@ func newTransmission(h *handshake, budget *MemoryBudget) *transmission {
 }
 
 func (t *transmission) serveRequests(ctx context.Context) error {
-	defer context.AfterFunc(ctx, t.replies.cancel)()
+	defer context.AfterFunc(ctx, t.replies.wakeWaiter)()
+	err := t.readRequests(ctx)
+	for _, t.header = range t.deferredHeaders {
+		_ = t.serveRequest(ctx, ctx) // It is valid, and has no payload.
+	}
+	t.submitBatch()
+	t.replies.waitUntil(ctx, (*replyQueue).isEmpty)
+	return err
+}
+
+func (t *transmission) readRequests(ctx context.Context) error {
+	waitContext, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	context.AfterFunc(waitContext, t.replies.wakeWaiter)
+	if drainer, ok := t.device.(Drainer); ok {
+		defer context.AfterFunc(drainer.GetDrainContext(), stopWaiting)()
+		defer drainer.HandleDrained()
+	}
+	defer t.submitBatch()
 	receiveOnLoop := t.socket.NewLoopReceiver(t.reader, func() bool { return t.serveBufferedRequests(ctx) })
 	for {
 		if t.reader.Buffered() == 0 {
 			t.submitBatch()
 			receiveOnLoop()
 		}
-		if err := t.readRequest(ctx); err != nil {
-			t.submitBatch()
-			t.replies.waitUntil((*replyQueue).isEmpty)
+		if err := t.readRequest(ctx, waitContext); err != nil {
 			return err
 		}
 	}
@@ -58,7 +78,7 @@ func (t *transmission) serveBufferedRequests(ctx context.Context) bool {
 		if t.reader.Buffered() < messageSize {
 			break
 		}
-		err := t.readRequest(ctx)
+		err := t.readRequest(ctx, ctx)
 		if err != nil {
 			panic(fmt.Sprint("a valid, buffered NBD request failed: ", err))
 		}
@@ -84,20 +104,31 @@ func (t *transmission) readFull(buffer []byte) error {
 	return err
 }
 
-// newRequest submits the batch first if it has to wait for memory.
-func (t *transmission) newRequest(ctx context.Context, dataLength int) (r *request, isFull bool, err error) {
-	r, isFull = t.replies.tryNewRequest(dataLength)
-	if r != nil {
-		return r, isFull, nil
+// newRequest submits the batch first if it has to wait for capacity or memory. It returns nil if waitContext ends that wait.
+func (t *transmission) newRequest(waitContext context.Context, dataLength int) (r *request) {
+	if t.isFull {
+		t.submitBatch()
+		if !t.replies.waitUntil(waitContext, (*replyQueue).hasCapacity) {
+			return nil
+		}
 	}
-	t.submitBatch()
-	return t.replies.waitForNewRequest(ctx, dataLength)
+	r, t.isFull = t.replies.tryNewRequest(dataLength)
+	if r == nil {
+		t.submitBatch()
+		r, t.isFull = t.replies.waitForNewRequest(waitContext, dataLength)
+	}
+	return r
 }
 
-func (t *transmission) readRequest(ctx context.Context) error {
+func (t *transmission) readRequest(ctx, waitContext context.Context) error {
 	if err := t.readFull(t.header[:]); err != nil {
 		return err
 	}
+	return t.serveRequest(ctx, waitContext)
+}
+
+// serveRequest handles t.header. waitContext ends with ctx, or at the start of a drain.
+func (t *transmission) serveRequest(ctx, waitContext context.Context) error {
 	flags, command := bigEndian.Uint16(t.header[4:]), Command(bigEndian.Uint16(t.header[6:]))
 	offset, length := int64(bigEndian.Uint64(t.header[16:])), int64(bigEndian.Uint32(t.header[24:]))
 	switch magic := bigEndian.Uint32(t.header[:]); {
@@ -114,9 +145,16 @@ func (t *transmission) readRequest(ctx context.Context) error {
 	if command == CommandWrite || command == CommandRead && errno == Success {
 		dataLength = int(length)
 	}
-	r, isFull, err := t.newRequest(ctx, dataLength)
-	if err != nil {
-		return err
+	r := t.newRequest(waitContext, dataLength)
+	switch {
+	case r != nil:
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case command == CommandRead, command == commandBlockStatus:
+		t.deferredHeaders = append(t.deferredHeaders, t.header)
+		return nil
+	default:
+		r, t.isFull = t.replies.newUnchargedRequest(dataLength)
 	}
 	r.command, r.Offset, r.Length = command, offset, length
 	r.flags, r.cookie = flags, bigEndian.Uint64(t.header[8:])
@@ -126,6 +164,7 @@ func (t *transmission) readRequest(ctx context.Context) error {
 	if command == CommandWrite {
 		err := t.readFull(r.data[0])
 		if err != nil {
+			t.replies.dropPayload(r)
 			r.reply(EINVAL)
 			return err
 		}
@@ -138,10 +177,6 @@ func (t *transmission) readRequest(ctx context.Context) error {
 		go t.serveBlockStatus(ctx, r)
 	default:
 		t.batch = append(t.batch, r.translate())
-	}
-	if isFull {
-		t.submitBatch()
-		t.replies.waitUntil((*replyQueue).hasCapacity)
 	}
 	return nil
 }

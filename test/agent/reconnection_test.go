@@ -41,14 +41,6 @@ func (e rawExport) readReply(t *testing.T, dataLength int) []byte {
 	return reply[headerSize:]
 }
 
-func TestClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
-	testAbandonedConnection(t, false)
-}
-
-func TestHalfClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
-	testAbandonedConnection(t, true)
-}
-
 // stallWrites pauses the unit, and leaves writes of pattern 2 to sectors 0 and 1 in the buffer of a connection.
 func stallWrites(t *testing.T) (*testcluster.Cluster, *localcluster.Node, rawExport) {
 	const readCount, readSize, sectorSize = 64, 1 << 20, 512 // The reads reach the limit of a connection.
@@ -82,18 +74,35 @@ func TestLateHalfCloseFailsOnlyOverwrittenWrites(t *testing.T) {
 	}
 }
 
-func testAbandonedConnection(t *testing.T, isHalfClosed bool) {
-	const sectorSize = 512
+func TestHalfClosedConnectionsWritesPrecedeAReconnection(t *testing.T) {
+	const sectorSize, replyHeaderSize = 512, 16
 	cluster, agent, first := stallWrites(t)
-	if isHalfClosed {
-		require.NoError(t, first.Conn.(*net.UnixConn).CloseWrite())
-		go func() { _, _ = io.Copy(io.Discard, first) }()
-	}
+	_, err := first.Write(encodeNBDRequest(nbd.CommandRead, 1<<20, sectorSize))
+	require.NoError(t, err)
+	require.NoError(t, first.Conn.(*net.UnixConn).CloseWrite())
 	second, err := openExport(t, agent.NBDSocket, imageName+"//guest")
 	require.NoError(t, err)
-	if !isHalfClosed {
-		require.NoError(t, first.Close())
+	require.NoError(t, cluster.Units[0].Resume()) // The first connection stays at its limit until its replies are read.
+	if data := second.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, 2*sectorSize), 2*sectorSize); data[0] != 2 || data[sectorSize] != 2 {
+		t.Errorf("sectors 0 and 1 have patterns %d and %d, expected 2", data[0], data[sectorSize])
 	}
+	second.exchangeRequest(t, encodeNBDRequest(nbd.CommandWrite, 0, sectorSize, bytes.Repeat([]byte{3}, sectorSize)...), 0)
+	byteCount, err := io.Copy(io.Discard, first)
+	require.NoError(t, err)
+	if expected := int64(64<<20 + sectorSize + 67*replyHeaderSize); byteCount != expected {
+		t.Errorf("the replies have %d bytes, expected %d", byteCount, expected)
+	}
+	if data := second.exchangeRequest(t, encodeNBDRequest(nbd.CommandRead, 0, sectorSize), sectorSize); data[0] != 3 {
+		t.Errorf("sector 0 has pattern %d, expected 3: the half-closed connection has overwritten it", data[0])
+	}
+}
+
+func TestClosedConnectionSubmitsNothingAfterAReconnection(t *testing.T) {
+	const sectorSize = 512
+	cluster, agent, first := stallWrites(t)
+	second, err := openExport(t, agent.NBDSocket, imageName+"//guest")
+	require.NoError(t, err)
+	require.NoError(t, first.Close())
 
 	require.NoError(t, cluster.Units[0].Resume())
 	testcluster.WaitUntil(t, "the first connection has ended", func() bool { return readMetric(t, agent, "fencefs_agent_connections") == 1 })
