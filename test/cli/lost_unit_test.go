@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/config"
@@ -40,4 +41,25 @@ func testUnitIsGivenUp(t *testing.T, loseUnit func(*testcluster.Cluster)) {
 		t.Error("a sync of the deleted image succeeded")
 	}
 	requireText(t, cluster.RunCLI("check"), "are consistent")
+}
+
+func TestLostUnitIsGivenUpWhileAServerIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 3, UnitCount: 2, ConfigureServer: func(server *config.Server) {
+		server.LeaseTime = server.RecallTimeout
+	}})
+	for _, name := range []string{"held", "empty"} {
+		cluster.CreateImage(name, config.GiB)
+		cluster.RunCLI("image", "relocate", name, "--to", "unit0")
+	}
+	require.NoError(t, saveData(t.Context(), attachImage(t, cluster, "alpha", "held"), generateData(1, 4096), 0))
+	leader := cluster.GetLeader()
+	cluster.Servers[(slices.Index(cluster.Servers, leader)+1)%len(cluster.Servers)].Kill()
+	cluster.Units[0].Kill()
+	cluster.WaitForWarning("out of service")
+
+	cluster.RunCLI("image", "delete", "held", "--force")
+	cluster.RunCLI("unit", "remove", "unit0")
+	data := generateData(2, 4096)
+	require.NoError(t, saveData(newTimeoutContext(t), attachImage(t, cluster, "beta", "empty"), data, 0))
 }

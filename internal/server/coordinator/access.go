@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -214,15 +215,16 @@ func proposeFor[R any](c *Coordinator, a *access, command metadata.Command[R]) (
 }
 
 // awaitsUnit reports whether a unit of the file is not ready.
-func (c *Coordinator) awaitsUnit(id base.FileID) (isWaiting bool) {
+func (c *Coordinator) awaitsUnit(id base.FileID) bool {
+	return slices.ContainsFunc(c.listUnitsOfFiles(id), c.isUnitUnavailable)
+}
+
+func (c *Coordinator) isUnitUnavailable(id base.UnitID) (isUnavailable bool) {
 	c.View(func(state *metadata.State) {
-		file, _ := state.GetFile(id)
-		for _, unitID := range state.ListFileUnits(file) {
-			unit, _ := state.GetUnit(unitID)
-			isWaiting = isWaiting || !state.IsUnitReady(unit)
-		}
+		unit, _ := state.GetUnit(id)
+		isUnavailable = !state.IsUnitReady(unit)
 	})
-	return isWaiting
+	return isUnavailable
 }
 
 // ProposeExclusive replicates an operator's command that changes the ownership or
@@ -241,9 +243,13 @@ func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation stri
 		return err
 	}
 	start, units := c.BeginRead(), c.listUnitsOfFiles(file) // The command may free all of the file's storage.
-	err = c.runAccess(ctx, a)
-	if err == nil {
-		err = c.Units.ConfirmUnits(ctx, start, units)
+	if err = c.runAccess(ctx, a); err != nil {
+		return result, err
 	}
-	return result, err
+	switch any(command).(type) {
+	case metadata.RevokeAttachments, metadata.LeaveLostHome:
+		// These precede the removal of a lost unit and grant nothing, so witnesses take its mark, as for that removal.
+		units = slices.DeleteFunc(c.listUnitsOfFiles(file), c.isUnitUnavailable)
+	}
+	return result, c.Units.ConfirmUnits(ctx, start, units)
 }
