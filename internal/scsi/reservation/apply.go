@@ -15,6 +15,8 @@ type Command struct {
 	Key       base.Key // The sender's current key.
 	ActionKey base.Key // The key to register or to preempt.
 	APTPL     bool
+	// UsesReserve lets a registration exceed MaxRegistrationCount.
+	UsesReserve bool
 }
 
 // Attention is a unit attention condition to establish for one nexus.
@@ -81,7 +83,7 @@ func (s *State) register(command Command) (effects Effects, err error) {
 		effects = s.removeRegistrations(func(r Registration) bool { return r.Nexus == command.Nexus })
 	case index >= 0:
 		s.Registrations[index].Key = command.ActionKey
-	case len(s.Registrations) == MaxRegistrationCount:
+	case len(s.Registrations) >= MaxRegistrationCount && !command.UsesReserve, len(s.Registrations) >= MaxRegistrationCount+reserveRegistrationCount:
 		return effects, scsi.SenseInsufficientRegistrationResources.Err()
 	default:
 		s.Registrations = append(s.Registrations, Registration{command.Nexus, command.ActionKey})

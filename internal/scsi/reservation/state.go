@@ -11,9 +11,12 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 )
 
-// MaxRegistrationCount bounds the registrations of one logical unit. Their
-// keys fit the largest allocation length of READ KEYS.
-const MaxRegistrationCount = 8000
+const (
+	// MaxRegistrationCount bounds the registrations of one logical unit.
+	MaxRegistrationCount = 8000
+	// reserveRegistrationCount more are left for Command.UsesReserve. All their keys fit the largest allocation length of READ KEYS.
+	reserveRegistrationCount = 128
+)
 
 // Nexus identifies an I_T nexus. A unit has one target port, so the initiator
 // port suffices (RFC 7143 §4.4.2).

@@ -22,7 +22,7 @@ import (
 )
 
 // These limits keep one host, however many keys it has, from using up the
-// registrations that other hosts and the next leader need.
+// registrations that other hosts need.
 const (
 	maxNexusCountPerKey       = 64
 	maxNexusCountPerInitiator = 2048
@@ -109,7 +109,8 @@ func (s *State) Reconcile(grants []Grant, highestKey base.Key) reservation.Effec
 // preempt of an unregistered key ends with RESERVATION CONFLICT as SPC-4
 // requires, but still retires the key, so the caller stores s after an error too.
 func (s *State) Apply(command reservation.Command, isServer bool) (reservation.Effects, error) {
-	command.APTPL = true // No host may turn persistence off.
+	command.APTPL = true           // No host may turn persistence off.
+	command.UsesReserve = isServer // A leader registers before it can preempt anything.
 	switch command.Action {
 	case scsi.Register, scsi.RegisterAndIgnoreExistingKey:
 		if !s.mayRegister(command.Nexus, command.ActionKey, isServer) {

@@ -67,6 +67,22 @@ func TestOneHostCannotUseUpTheRegistrations(t *testing.T) {
 	}
 }
 
+func TestLeaderRegistersInAFullTable(t *testing.T) {
+	state := &State{Term: 1}
+	for key := base.Key(1); key <= reservation.MaxRegistrationCount; key++ {
+		registration := reservation.Registration{Nexus: reservation.Nexus{InitiatorName: key.String()}, Key: key}
+		state.Reservations.Registrations = append(state.Reservations.Registrations, registration)
+	}
+	if !registerKey(state, base.LeaderKey(1), true) {
+		t.Error("the leader cannot register")
+	}
+	key := base.Key(reservation.MaxRegistrationCount + 1)
+	state.Admit([]Grant{{Key: key, InitiatorName: key.String()}})
+	if registerKey(state, key, false) {
+		t.Error("a host has registered beyond the limit")
+	}
+}
+
 func TestRetiredKeysDoNotAccumulate(t *testing.T) {
 	state, leaderKey := &State{Term: 1}, base.LeaderKey(1)
 	registerKey(state, leaderKey, true)
