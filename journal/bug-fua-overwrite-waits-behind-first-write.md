@@ -11,5 +11,5 @@ A model tester of the core saw it once, during a server outage.
 **Cost.** None.
 
 **What remains.** It waits for the commit of a first write that completed just before the outage. Passing that would complete syncs out of the log's
-order, on which their durability rests, and was not tried.
+order. Two such writes of one block would then both stay in the log, and a host that dies between their replays would revert the second, which was saved.
 The script `uncommitted_write_stalls_fua_without_servers` shows it, as an expected failure.

@@ -12,4 +12,5 @@ The documents admitted it: up to 256 MiB for each image.
 
 **What remains.** After a fence or a restart they stay until the next discard. The list is then gone, or nothing proves that no other writer has used
 the ranges, and freeing them [could erase a saved write](bug-discard-after-image-move-erases-saved-write.md).
+Freeing at once would end the leak, at [a tenth of the rate](request-shapes.md) for such guests.
 The script `fence_keeps_discarded_extents` shows it, as an expected failure.

@@ -91,3 +91,22 @@ func TestRestoreClaimsUndoesOnlyItsOwnWrite(t *testing.T) {
 		require.ErrorIs(t, err, ErrOwnershipLost)
 	}
 }
+
+func TestClaimAtTheBitmapLimitDropsOnlyItsLowestRange(t *testing.T) {
+	const blocksPerBitmap, endBlock = claimBitmapSize * 8, (maxClaimBitmaps + 1) * claimBitmapSize * 8
+	f := newFixture(t, 1)
+	file := f.createSharedFile("file")
+	owner := f.claimBlocks(file, 0, 8)
+	f.claims.Set(file, owner.getOwnerID(), claim{Ranges: RangeSet{newBlockRange(0, 1), newBlockRange(2, endBlock)}})
+	f.setRemainingUsage(ResourceRanges, 0)
+	for block := 4; block < endBlock; block += blocksPerBitmap {
+		requireEqual(f, "the lowest range is intact below the limit", f.canReplay(owner, file, newBlockRange(0, 1)), true)
+		f.breakClaims(file, newBlockRange(block, block+1), "")
+	}
+	requireEqual(f, "bitmap count", f.claimBitmaps.Len(), maxClaimBitmaps)
+	requireEqual(f, "the lowest range is intact", f.canReplay(owner, file, newBlockRange(0, 1)), false)
+	for block := 4; block < endBlock; block += blocksPerBitmap {
+		requireEqual(f, "a replay over another writer is admitted", f.canReplay(owner, file, newBlockRange(block, block+1)), false)
+		requireEqual(f, "a replay beside it is admitted", f.canReplay(owner, file, newBlockRange(block+1, block+2)), true)
+	}
+}
