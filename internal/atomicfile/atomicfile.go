@@ -3,7 +3,9 @@
 package atomicfile
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,7 +14,17 @@ import (
 
 const temporarySuffix = ".tmp"
 
-func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+// maxPrefixNameLength leaves space in a name of 255 bytes for two dots, a 32-bit number and temporarySuffix.
+const maxPrefixNameLength = 255 - 2 - 10 - len(temporarySuffix)
+
+// getTemporaryPrefix hashes a long name. Truncated names could be equal, and RemoveAbandoned would then remove another path's file.
+func getTemporaryPrefix(path string) string {
+	name := filepath.Base(path)
+	if len(name) > maxPrefixNameLength {
+		name = fmt.Sprintf("%x", sha256.Sum256([]byte(name)))
+	}
+	return "." + name + "."
+}
 
 // File is a temporary file that replaces its destination on Commit.
 type File struct {

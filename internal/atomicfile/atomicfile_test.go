@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -58,5 +59,11 @@ func TestContentsThatCannotBeSyncedAreNotCommitted(t *testing.T) {
 	commitErr := file.Commit()
 	if _, err := os.Stat(path); !errors.Is(commitErr, unix.EINVAL) || err == nil {
 		t.Errorf("Commit returned %v and the destination gives %v, expected a failed sync and no destination", commitErr, err)
+	}
+}
+
+func TestLongestNameIsWritten(t *testing.T) {
+	for _, length := range []int{maxPrefixNameLength, 255} {
+		require.NoError(t, Write(filepath.Join(t.TempDir(), strings.Repeat("a", length)), nil, 0o600))
 	}
 }
