@@ -7,6 +7,6 @@ exceeded its budget, and nothing was zeroed. A restore makes all free space dirt
 
 **Fix.** The restore raises that bound to the age at which the used records leave a sixteenth of each ring. The clock still bounds the age of a backup that a leader has recorded, so that one keeps its day.
 
-**Test.** `TestRestoreOfAnOldBackupLeavesAZeroingBudget`.
+**Test.** `TestRestoreOfAnOldBackupLeavesAZeroingBudget`. At first it applied the fix itself. It now makes a restore plan, and fails if that omits the step.
 
 **Cost.** A `backup --server` that no leader has recorded has no known age, and is protected for less than a day after such a restore.

@@ -40,12 +40,13 @@ func TestRestoreOfAnOldBackupLeavesAZeroingBudget(t *testing.T) {
 			_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now.Add(-20 * time.Hour))}, metadata.RecordBackup{})
 			require.NoError(t, err)
 		}
-		_, err = metadata.Execute(state, newHeader(), metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
+		device := memoryDevice{data: make([]byte, getSlotRange(unit, 1000).End)} // Only the pages of the log are touched.
+		for sequence := range uint64(600) {
+			copy(device.data[getRecordOffset(unit, sequence):], reuseRecord{Sequence: sequence}.encode())
+		}
+		plan, err := (&Survey{backup: state, units: []*surveyedUnit{{Unit: unit, device: device}}}).Plan(t.Context())
 		require.NoError(t, err)
-		restored := metadata.RestoredUnit{Records: make([]metadata.ReuseRecord, 600), Replicas: unit.Replicas}
-		_, err = state.PrepareRestore(metadata.RestoreInput{Term: 1, Units: map[base.UnitID]metadata.RestoredUnit{unit.ID: restored}})
-		require.NoError(t, err)
-		state.AgeRestoredBackups(getMinBackupAge)
+		state = plan.State
 		if !hasRecordBudget(state, state.ListUnits()[0], openRecordShare, now) {
 			t.Errorf("wasRecorded=%t: no budget for zeroing", wasRecorded)
 		}
