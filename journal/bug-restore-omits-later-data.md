@@ -17,12 +17,17 @@ Nothing is erased until the servers start.
 
 ## Test
 
-`TestRestoreNamesTheUnitsWithLaterData`.
+`TestRestoreNamesTheUnitsWithLaterData`, `TestRestoreSearchesAllOfALargeUnit`.
 
 ## Cost
 
-Up to 3 s per restore. A unit that is not read by then is named as uncertain.
+The first version read for 3 s, which no large unit fits. It then said that the unit "may have" such data, whether it had or not.
+A unit now reports its holes, so the search is complete. Only a third-party unit or one of an earlier release is still read for 3 s, and its note says so.
 
 ## What remains or was rejected
 
 It needs no flag. Nearly every restore would, so the documented procedure would fail, and the flag would also accept the losses that an operator can avoid.
+
+A flag for every loss and the documented restore cannot both hold. Say that a guest saves a block in a new extent after
+the backup. The procedure has to restore that backup without a flag. That block could only be kept if a unit knew its file and offset. No unit does: histories that differ only
+in that offset leave the same bytes on the unit. Recording every allocation, commit and name on the units would make them a second metadata log.

@@ -10,32 +10,59 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-// serveBlocks implements control.Client.ReadBlocks.
-func (u *unit) serveBlocks(writer http.ResponseWriter, httpRequest *http.Request) {
-	var request control.ReadRequest
-	var data []byte
-	err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, control.MaxMessageSize)).Decode(&request)
-	if err == nil {
-		data, err = u.readBlocks(request)
+// newQueryHandler serves a call that changes nothing, and so is valid in any role and history.
+func newQueryHandler[Request, Response any](query func(Request) (Response, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var request Request
+		var response Response
+		err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, control.MaxMessageSize)).Decode(&request)
+		if err == nil {
+			response, err = query(request)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), control.GetHTTPStatus(err))
+			return
+		}
+		writeJSON(writer, response)
 	}
-	if err != nil {
-		http.Error(writer, err.Error(), control.GetHTTPStatus(err))
-		return
+}
+
+func (u *unit) checkReadable(processID uint64, blocks base.DeviceRange) error {
+	switch {
+	case processID != u.processID:
+		return fmt.Errorf("%w: the unit has restarted", control.ErrOutOfOrder)
+	case blocks.IsEmpty() || (blocks.Start|blocks.End)%base.BlockSize != 0 || blocks.Length() > control.MaxReadSize || uint64(blocks.End) > u.store.Size():
+		return fmt.Errorf("bytes %d to %d are not whole blocks, at most %d bytes, below size %d", blocks.Start, blocks.End, control.MaxReadSize, u.store.Size())
+	default:
+		return nil
 	}
+}
+
+// readBlocks implements control.Client.ReadBlocks.
+func (u *unit) readBlocks(request control.ReadRequest) ([]byte, error) {
+	if err := u.checkReadable(request.ProcessID, request.Range); err != nil {
+		return nil, err
+	}
+	data := make([]byte, request.Range.Length())
+	err := u.store.Read(data, request.Range.Start)
 	if request.OmitsZeros && bytes.Count(data, []byte{0}) == len(data) {
 		data = nil
 	}
-	writeJSON(writer, data)
+	return data, err
 }
 
-func (u *unit) readBlocks(request control.ReadRequest) ([]byte, error) {
-	blocks := request.Range
-	switch {
-	case request.ProcessID != u.processID:
-		return nil, fmt.Errorf("%w: the unit has restarted", control.ErrOutOfOrder)
-	case blocks.IsEmpty() || (blocks.Start|blocks.End)%base.BlockSize != 0 || blocks.Length() > control.MaxReadSize || uint64(blocks.End) > u.store.Size():
-		return nil, fmt.Errorf("bytes %d to %d are not whole blocks, at most %d bytes, below size %d", blocks.Start, blocks.End, control.MaxReadSize, u.store.Size())
+// seekData implements control.Client.SeekData.
+func (u *unit) seekData(request control.SeekRequest) (base.DeviceOffset, error) {
+	if err := u.checkReadable(request.ProcessID, base.NewRange(request.Offset, base.BlockSize)); err != nil {
+		return 0, err
 	}
-	data := make([]byte, blocks.Length())
-	return data, u.store.Read(data, blocks.Start)
+	remaining := base.DeviceRange{Start: request.Offset, End: base.DeviceOffset(u.store.Size())}
+	for !remaining.IsEmpty() {
+		run, err := u.store.AllocationStatus(remaining)
+		if err != nil || run.IsAllocated {
+			return remaining.Start, err
+		}
+		remaining.Start += base.DeviceOffset(run.Length)
+	}
+	return remaining.Start, nil
 }

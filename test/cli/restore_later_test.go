@@ -55,3 +55,26 @@ func TestRestoreDistrustsTheSessionsOfLinuxHosts(t *testing.T) {
 		t.Errorf("the host of the backup kept its secret: %v, the later host: %v; expected true and false", isEarlierKept, isLaterKept)
 	}
 }
+
+func TestRestoreSearchesAllOfALargeUnit(t *testing.T) {
+	const lastOffset = 63 << 30
+	t.Parallel()
+	o := operator{testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, UnitSize: 128 * config.GiB}), t, t.TempDir()}
+	o.takeBackup()
+	ctx := newTimeoutContext(t)
+	for _, unitName := range []string{"unit0", "unit1"} {
+		o.RunCLI("image", "create", unitName, "--size", "64GiB")
+		o.RunCLI("image", "relocate", unitName, "--to", unitName)
+		file := attachImage(t, o.Cluster, "host-"+unitName, unitName)
+		require.NoError(t, file.Allocate(ctx, 0, lastOffset))
+		if unitName == "unit0" {
+			require.NoError(t, saveData(ctx, file, []byte{1}, lastOffset))
+		}
+	}
+
+	output := o.restoreBackup()
+	requireText(t, output, "Unit unit0 has data in images or extents from after the backup")
+	if strings.Contains(output, "Unit unit1") {
+		t.Errorf("the restore names a unit without data:\n%s", output)
+	}
+}

@@ -2,6 +2,7 @@ package units
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,26 +13,30 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-// laterDataTimeout bounds the delay that DescribeLaterData adds to a restore.
+// laterDataTimeout bounds the search of a unit that does not report its holes, and so has to be read block by block.
 const laterDataTimeout = 3 * time.Second
 
-// DescribeLaterData returns a note for each unit of plan that has, or may have, data in extents from after
-// the backup. Only the lost metadata named their files. It is the last use of s before Close.
+// DescribeLaterData returns a note for each unit of plan that has data in extents from after the backup, or
+// cannot be searched. Only the lost metadata named their files. It is the last use of s before Close.
 func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []string {
-	ctx, cancel := context.WithTimeout(ctx, laterDataTimeout)
+	boundedContext, cancel := context.WithTimeout(ctx, laterDataTimeout)
 	defer cancel()
 	notes := make([]string, len(plan.keptUnits))
 	var group sync.WaitGroup
 	for index, unit := range plan.keptUnits {
 		restored, _ := plan.State.LookupUnit(unit.Name)
 		unmapped := plan.State.SelectDirtyRanges(restored.ID, s.listAllocatableRanges(unit))
-		paths := plan.State.ListUnitPaths(restored.ID)
+		paths, searchContext := plan.State.ListUnitPaths(restored.ID), boundedContext
+		if unit.findHoleReporter() != nil {
+			searchContext = ctx
+		}
 		group.Go(func() {
-			const format = "Unit %s %s data in images or extents from after the backup, which is lost once the servers start. Check all images, first %q."
-			if hasData, err := unit.findData(ctx, unmapped); hasData {
-				notes[index] = fmt.Sprintf(format, unit.Name, "has", paths)
+			if hasData, err := unit.findData(searchContext, unmapped); hasData {
+				const format = "Unit %s has data in images or extents from after the backup, which is lost once the servers start. Check all images, first %q."
+				notes[index] = fmt.Sprintf(format, unit.Name, paths)
 			} else if err != nil {
-				notes[index] = fmt.Sprintf(format, unit.Name, "was not read completely, and may have", paths)
+				const format = "Unit %s was searched only in part, and showed no images or extents from after the backup (%v). Any in the rest are lost once the servers start."
+				notes[index] = fmt.Sprintf(format, unit.Name, err)
 			}
 		})
 	}
@@ -39,27 +44,53 @@ func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []stri
 	return slices.DeleteFunc(notes, func(note string) bool { return note == "" })
 }
 
-// listAllocatableRanges returns the blocks of unit that have been allocatable at some time since the backup.
-func (s *Survey) listAllocatableRanges(unit *surveyedUnit) []base.DeviceRange {
+// listAllocatableRanges returns the blocks of unit that have been allocatable at some time since the backup, sorted and disjoint.
+func (s *Survey) listAllocatableRanges(unit *surveyedUnit) (merged []base.DeviceRange) {
 	ranges := s.backup.ListZeroedRanges(unit.ID)
+	if s.backup.GetClusterVersion() >= base.ClusterVersion5 { // The backup counts the record of the batch that was running.
+		ranges = append(ranges, listNextBatch(s.backup, unit.Unit, true)...)
+	}
 	for _, record := range unit.records {
 		ranges = append(ranges, record.Ranges...)
 	}
-	return ranges
+	slices.SortFunc(ranges, func(a, b base.DeviceRange) int { return cmp.Compare(a.Start, b.Start) })
+	for _, r := range ranges {
+		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
+			merged[last] = merged[last].Join(r)
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	return merged
 }
 
-// findData reports whether a byte of ranges is not zero.
+// findHoleReporter returns the replica that the restore uses, if it has control.Client.SeekData.
+func (u *surveyedUnit) findHoleReporter() *surveyedReplica {
+	if replicated, isOwn := u.device.(*replicatedDevice); isOwn && replicated.newest.status.SupportedVersion >= base.ClusterVersion5 {
+		return replicated.newest
+	}
+	return nil
+}
+
+// findData reports whether a byte of the sorted ranges is not zero.
 func (u *surveyedUnit) findData(ctx context.Context, ranges []base.DeviceRange) (bool, error) {
 	readSize := uint64(control.MaxReadSize)
 	if u.ThirdParty {
 		readSize = maxReadSize
 	}
-	zeros := make([]byte, readSize)
-	for _, remaining := range ranges {
-		for ; !remaining.IsEmpty(); remaining.Start += base.DeviceOffset(readSize) {
-			data, err := u.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, readSize)))
+	zeros, reporter := make([]byte, readSize), u.findHoleReporter()
+	var offset base.DeviceOffset
+	for _, r := range ranges {
+		for offset = max(offset, r.Start); offset < r.End; {
+			blocks := r.Intersect(base.NewRange(offset, readSize))
+			data, err := u.readBlocks(ctx, blocks)
 			if err != nil || !bytes.HasPrefix(zeros, data) {
 				return err == nil, err
+			}
+			if offset = blocks.End; reporter != nil {
+				if offset, err = reporter.client.SeekData(ctx, control.SeekRequest{ProcessID: reporter.status.ProcessID, Offset: offset}); err != nil {
+					return false, err
+				}
 			}
 		}
 	}

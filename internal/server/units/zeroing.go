@@ -72,16 +72,23 @@ type zeroer struct {
 	hasCheckedLog bool
 }
 
-// listRangesToZero returns the next batch, which is empty if the reserve is full and no release is due.
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
 	z.leader.View(func(state *metadata.State) {
-		if state.GetUnitSpace(z.id).Zeroed < ZeroedReserve || !state.HasZeroedRun(z.id, contiguousReserve) {
-			ranges = state.ListDirtyRanges(z.id, maxRangesPerRecord, maxZeroingBytes)
-		} else if time.Since(z.batchTime) > releaseInterval {
-			ranges = listFreedRanges(state, unit)
-		}
+		ranges = listNextBatch(state, unit, time.Since(z.batchTime) > releaseInterval)
 	})
 	return ranges
+}
+
+// listNextBatch returns no range if the reserve is full and no release is due.
+func listNextBatch(state *metadata.State, unit metadata.Unit, isReleaseDue bool) []base.DeviceRange {
+	switch {
+	case state.GetUnitSpace(unit.ID).Zeroed < ZeroedReserve || !state.HasZeroedRun(unit.ID, contiguousReserve):
+		return state.ListDirtyRanges(unit.ID, maxRangesPerRecord, maxZeroingBytes)
+	case isReleaseDue:
+		return listFreedRanges(state, unit)
+	default:
+		return nil
+	}
 }
 
 // listFreedRanges returns a batch of dirty ranges, without the never-used end of unit.

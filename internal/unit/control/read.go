@@ -31,3 +31,19 @@ func (c Client) ReadBlocks(ctx context.Context, request ReadRequest) (data []byt
 	}
 	return data, err
 }
+
+// SeekPath is the URL path of Client.SeekData.
+const SeekPath = "/v1/seek"
+
+// SeekRequest selects a block of one replica's own store. ProcessID is as in ReadRequest.
+type SeekRequest struct {
+	ProcessID uint64            `json:"process_id"`
+	Offset    base.DeviceOffset `json:"offset"`
+}
+
+// SeekData returns the end of the hole that starts at request.Offset, which may be empty.
+// It is valid whenever ReadBlocks is, on a replica that supports cluster version 5.
+func (c Client) SeekData(ctx context.Context, request SeekRequest) (offset base.DeviceOffset, err error) {
+	err = callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(SeekPath), request, &offset)
+	return offset, err
+}
