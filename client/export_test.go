@@ -19,7 +19,7 @@ func IsDeallocating(file *File) bool {
 func NewKeyEstablisher(c *Client, unit base.UnitID) func(*initiator.Session) error {
 	current := c.getEpoch()
 	detached := &epoch{client: c, session: current.session, key: current.key, lifetime: c.lifetime}
-	return (&nexus{epoch: detached, id: unit}).establishKey
+	return (&nexus{epoch: detached, id: unit, unit: detached.client.getUnit(unit)}).establishKey
 }
 
 // SimulateDeallocation makes file behave as if a deallocation were in flight until done is closed.

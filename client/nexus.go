@@ -323,6 +323,9 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 	}) {
 		err = fmt.Errorf("%w: LUN %d at %s does not have designator %x", errWrongUnit, x.parameters.Lun, session.Portal(), volume.Designator)
 	}
+	if err == nil && x.unit.isThirdParty.Load() {
+		session.RequireDesignator(volume.Designator)
+	}
 	return err
 }
 

@@ -9,4 +9,4 @@ read and overwrote another volume long after the leader had suspended the unit.
 
 **Test.** `TestPossibleLossOfCachedWritesEndsTheSession`, and the script `kernel/remapped_lio_lun_loses_flushed_write`.
 
-**Cost, and remaining.** Any change of a target's LUNs costs a new login. No initiator can stop the commands that were already in flight. A remapping that the target does not report goes unnoticed until the next stamp: a second, or longer without a leader.
+**Cost, and remaining.** Any change of a target's LUNs costs a new login. No initiator can stop the commands that were already in flight. A remapping that the target does not report has [its own entry](bug-unreported-remapping-reaches-other-volume.md).

@@ -19,3 +19,7 @@ A second tester showed that this missed a zeroing, and a write that a later one 
 
 **Remaining.** A host that has died, closed the file or lost its layout knows nothing, and a later open reads the reverted data (the script's `--dead-host`).
 Closing that would make every flush wait for a server, against the promise that overwrites continue without one.
+
+A second review confirmed that. With the servers paused, only the host and the target see the flush. After the script's faults, every surviving node has the state that it
+would have if the guest had never written, and the target had merely restarted. The read must succeed in that case, so it does in this one. A mark that the host writes to the
+target reverts with it. A mark on another unit would make a silent unit delay files that are not on it, and a cluster may have no other unit.

@@ -38,6 +38,8 @@ type RestoredUnit struct {
 	IsRemoved bool
 	// IsOld reports that the unit need not have the flushes that the backup has seen.
 	IsOld bool
+	// LastChecksum is that of the RestoredLog.
+	LastChecksum uint32
 }
 
 // RestoreReport lists the paths of the files that a restore affects.
@@ -127,6 +129,9 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 			unit.Replicas, unit.Mirror, unit.InterruptedMoves = restored.Replicas, restored.Mirror, nil
 			if restored.IsOld {
 				unit.FlushCounter = 0
+			}
+			if unit.ThirdParty && s.GetClusterVersion() >= base.ClusterVersion5 {
+				unit.RestoredLog = RestoredLog{unit.ZeroingCount, restored.LastChecksum}
 			}
 			unit.HasUnconfirmedAllocations = false
 			s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")

@@ -40,6 +40,13 @@ type UnitStamp struct {
 	Counter  uint64
 }
 
+// RestoredLog identifies the copy of a third-party unit's disk that the last restore used. Every later record is of the restored history.
+type RestoredLog struct {
+	RecordCount uint64
+	// LastChecksum is that of the last record, which may have taken more batches on another copy. It is 0 if that record was damaged.
+	LastChecksum uint32
+}
+
 // RecordUnitStamp records a stamp that is durable on a third-party unit.
 type RecordUnitStamp struct {
 	Unit  base.UnitID

@@ -77,7 +77,8 @@ type Unit struct {
 	// UnrecordedRemovals are the latest removals of hosts that its reuse log lacks.
 	UnrecordedRemovals []HostRemoval `since:"4"`
 	// HasUnconfirmedAllocations is set only in a backup: see ApplyUnconfirmed.
-	HasUnconfirmedAllocations bool `since:"4"`
+	HasUnconfirmedAllocations bool        `since:"4"`
+	RestoredLog               RestoredLog `since:"5"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

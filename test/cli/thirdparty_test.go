@@ -39,12 +39,10 @@ func restartTarget(target *unittest.Process, dataDirectory string) {
 func TestThirdPartyUnitWaitsForItsCurrentDisk(t *testing.T) {
 	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	target := unittest.StartStandalone(t)
-	currentDirectory, oldDirectory := target.Settings.DataDirectory, filepath.Join(t.TempDir(), "old")
+	currentDirectory := target.Settings.DataDirectory
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
 	o.importImage("vm1", "san0", generateData(2, mebibyte))
-	target.Stop()
-	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", currentDirectory, oldDirectory).Run())
-	target.Start()
+	oldDirectory := copyTargetDisk(t, target)
 	o.importImage("vm2", "unit0", data)
 	file := attachImage(t, o.Cluster, "alpha", "vm1")
 	require.NoError(t, saveData(newTimeoutContext(t), file, data, 0))
@@ -105,9 +103,9 @@ func corruptBlocks(t *testing.T, target *unittest.Process, magic string, maxCoun
 	target.Start()
 }
 
-func (o operator) waitForNewStamp(unitName string) {
+func (o operator) waitForNewStamp() {
 	getCounter := func() uint64 {
-		unit, err := o.readState().LookupUnit(unitName)
+		unit, err := o.readState().LookupUnit("san0")
 		require.NoError(o.t, err)
 		return unit.Stamp.Counter
 	}
@@ -132,7 +130,7 @@ func TestThirdPartyUnitSurvivesUnreadableBlocksInItsReuseLog(t *testing.T) {
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
 	o.importImage("vm1", "san0", data)
 	restartWithDamage := func(magic string, maxCount int) {
-		o.waitForNewStamp("san0")
+		o.waitForNewStamp()
 		o.Servers[0].Kill()
 		corruptBlocks(t, target, magic, maxCount)
 		o.startNodes(o.Servers[0])
@@ -145,7 +143,7 @@ func TestThirdPartyUnitSurvivesUnreadableBlocksInItsReuseLog(t *testing.T) {
 	o.RunCLI("unit", "recheck", "--trust-disk", "san0")
 	requireImageContents(t, o.CLI, "vm1", data)
 
-	o.waitForNewStamp("san0")
+	o.waitForNewStamp()
 	o.takeBackup()
 	o.eraseNodes(o.Servers[0])
 	corruptBlocks(t, target, stampMagic, 1)
@@ -153,5 +151,43 @@ func TestThirdPartyUnitSurvivesUnreadableBlocksInItsReuseLog(t *testing.T) {
 	o.StartAll()
 
 	restartWithDamage(recordMagic, 1)
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func copyTargetDisk(t *testing.T, target *unittest.Process) (directory string) {
+	directory = filepath.Join(t.TempDir(), "copy")
+	target.Stop()
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", target.Settings.DataDirectory, directory).Run())
+	target.Start()
+	return directory
+}
+
+func TestRestoreUsesOneCurrentCopyOfAThirdPartyDisk(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	target := unittest.StartStandalone(t)
+	newestDirectory := target.Settings.DataDirectory
+	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
+	o.importImage("vm1", "san0", data)
+	testcluster.WaitUntil(t, "the zeroing has ended", func() bool { return o.readState().GetPoolSpace().Dirty == 0 })
+	earlierDirectory := copyTargetDisk(t, target)
+	o.waitForNewStamp()
+	o.waitForNewStamp() // The copy may have had the first one before it was counted.
+	o.takeBackup()
+	laterDirectory := copyTargetDisk(t, target)
+	o.importImage("later", "san0", generateData(2, mebibyte))
+	for range 3 { // These make the newest reuse log longer than the restored one.
+		o.RunCLI("image", "relocate", "later", "--to", "unit0")
+		o.RunCLI("image", "relocate", "later", "--to", "san0")
+	}
+	o.eraseNodes(o.Servers[0])
+
+	restartTarget(target, earlierDirectory)
+	requireFailure(t, o.CLI, "older than the metadata", o.newRestoreCommand()...)
+	restartTarget(target, laterDirectory)
+	o.RunCLI(o.newRestoreCommand()...)
+	o.StartAll()
+	restartTarget(target, newestDirectory)
+	o.waitForStatusText("not the copy that the restore used")
+	restartTarget(target, laterDirectory)
 	requireImageContents(t, o.CLI, "vm1", data)
 }

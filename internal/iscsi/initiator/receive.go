@@ -195,7 +195,7 @@ func (r *receiver) completeTask(sense scsi.Sense) error {
 	} else if command.isWrite() {
 		r.hasWritten = true
 	}
-	command.Completer.Complete(command, result)
+	r.completeCommand(command, result)
 	return err
 }
 

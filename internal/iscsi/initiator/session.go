@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -71,7 +72,8 @@ type Session struct {
 	silenceTimeout time.Duration
 	done           chan struct{}
 
-	batch batch // Owned by the goroutine that set isSending.
+	guard atomic.Pointer[identityGuard] // Set by RequireDesignator.
+	batch batch                         // Owned by the goroutine that set isSending.
 
 	mutex        sync.Mutex
 	senderIdle   sync.Cond
@@ -218,6 +220,10 @@ func (s *Session) end(cause error) {
 	s.tasks, s.freeTags, s.waiting, s.sequencer, s.hasEnded = nil, nil, commandQueue{}, sequencer{}, true
 	s.mutex.Unlock()
 
+	if guard := s.guard.Load(); guard != nil {
+		guard.covered.completeAll(err)
+		guard.uncovered.completeAll(err)
+	}
 	sent.completeAll(err)
 	unsent.completeAll(err)
 	deferred.completeAll(err)

@@ -97,6 +97,9 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 			readLog = readOldReuseLog
 		}
 		unit.records, unit.logFailure = readLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
+		if device, isThirdParty := unit.device.(*thirdPartyDevice); isThirdParty && unit.logFailure == nil {
+			unit.lastChecksum, unit.logFailure = device.identifyCopy(ctx, unit, p.backup.GetHistory().ID)
+		}
 	}
 	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
 	for _, record := range records {
@@ -163,7 +166,7 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	ids := p.mapUnitTags()
 	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
-		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld}
+		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld, LastChecksum: unit.lastChecksum}
 		for _, record := range unit.records {
 			resolved := record.resolveUnits(ids)
 			resolved.IsUndated = record.Sequence < unit.ZeroingCount && !record.isOpen()

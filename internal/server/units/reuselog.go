@@ -64,7 +64,7 @@ type reuseRecord struct {
 
 // recordExtension is the part of an extended record that has a fixed size.
 type recordExtension struct {
-	// Incarnation is that of the unit. History is the writer's, if Incarnation is not 0.
+	// Incarnation is that of the unit. History is the writer's, if Incarnation is not 0 or the unit has a RestoredLog.
 	Incarnation uint64
 	History     base.HistoryID
 	// SecretGeneration is that of the removed host.
@@ -147,6 +147,10 @@ func (r reuseRecord) encode() []byte {
 	}
 	block = block[:recordSize-recordChecksumSize]
 	return binary.BigEndian.AppendUint32(block, crc32.ChecksumIEEE(block))
+}
+
+func (r reuseRecord) computeChecksum() uint32 {
+	return binary.BigEndian.Uint32(r.encode()[recordSize-recordChecksumSize:])
 }
 
 func decodeReuseRecord(block []byte) (record reuseRecord, isValid bool) {

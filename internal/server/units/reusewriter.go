@@ -159,7 +159,7 @@ func (w *reuseWriter) commit(command metadata.Command[metadata.None]) error {
 }
 
 func (w *reuseWriter) encodeRecord(unit metadata.Unit, record reuseRecord) []byte {
-	if unit.Incarnation != 0 {
+	if unit.Incarnation != 0 || unit.RestoredLog.RecordCount > 0 {
 		record.Extension.Incarnation, record.Extension.History = unit.Incarnation, w.leader.GetHistory().ID
 	}
 	return record.encode()

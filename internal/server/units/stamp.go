@@ -100,7 +100,7 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
 		session, err := sessions(ctx, unit.ID)
 		if err == nil {
-			err = verifyLogicalUnit(ctx, session, unit, true)
+			err = verifyLogicalUnit(ctx, session, unit, l.leader.GetHistory().ID, true)
 		}
 		if err != nil {
 			return err

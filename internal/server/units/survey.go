@@ -32,9 +32,10 @@ type surveyedUnit struct {
 	// failure says why the unit cannot be read.
 	failure error
 	found   inspection
-	// records and logFailure are the outcome of the latest read of the reuse log.
-	records    []reuseRecord
-	logFailure error
+	// records, lastChecksum and logFailure are the outcome of the latest read of the reuse log.
+	records      []reuseRecord
+	lastChecksum uint32
+	logFailure   error
 	// hasLaterData caches planner.mayHoldLaterData, which reads gigabytes.
 	hasLaterData *bool
 	// isLeftOut is set if TakeOver has not taken the unit. Later plans must not use it either, so they do not read it again.

@@ -127,6 +127,22 @@ func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.
 	return nil, errNoReuseLog
 }
 
+// identifyCopy follows a read of the reuse log. It returns the checksum of the newest record,
+// or 0 if that is damaged. It fails if the backup, which is of history, has seen a newer disk.
+func (d *thirdPartyDevice) identifyCopy(ctx context.Context, unit *surveyedUnit, history base.HistoryID) (uint32, error) {
+	if unit.ZeroingCount > 0 {
+		if err := d.checkLog(ctx, unit.Unit, history, unit.ZeroingCount); err != nil && !errors.Is(err, errUnprovenDisk) {
+			return 0, err
+		}
+	}
+	reader := slotReader{readBlocks: func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }}
+	record, isValid, err := readRecord(unit.Unit, unit.GetReuseLogStart()+uint64(len(unit.records))-1, reader.readSlot)
+	if !isValid {
+		return 0, err
+	}
+	return record.computeChecksum(), nil
+}
+
 func (d *thirdPartyDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
 	size := int(blocks.Length())
 	return d.session.Query(ctx, scsi.NewRead(blocks.Start.LBA(), uint32(size/base.SectorSize)), size, size)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -30,7 +31,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 	}
 	isTrusted := l.isDiskTrusted.Load()
 	verifyDisk := func() error {
-		if err := verifyLogicalUnit(ctx, session, unit, isTrusted); err != nil {
+		if err := verifyLogicalUnit(ctx, session, unit, l.leader.GetHistory().ID, isTrusted); err != nil {
 			return err
 		}
 		return l.checkStoredMark(ctx, session, unit)
@@ -47,6 +48,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 		l.diskRejection.Store(nil)
 		l.hasEndedHostSessions.Store(false)
 	}
+	session.RequireDesignator(unit.Designator)
 	return err
 }
 
@@ -116,7 +118,7 @@ func (l *link) hasLiveSession(ctx context.Context) bool {
 
 // verifyLogicalUnit only reads. It fails with errWrongDisk unless session leads to the current disk of unit.
 // If unreadable blocks leave that undecided, it fails with errUnprovenDisk unless isTrusted is set.
-func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit metadata.Unit, isTrusted bool) error {
+func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit metadata.Unit, history base.HistoryID, isTrusted bool) error {
 	designators, err := listDesignators(ctx, session)
 	switch {
 	case err != nil:
@@ -132,12 +134,38 @@ func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit met
 		return fmt.Errorf("%w: %w", errWrongDisk, err)
 	}
 	if unit.ZeroingCount > 0 && (err == nil || errors.Is(err, errUnprovenDisk)) { // The newest blocks name the incarnation too.
-		err = checkLogIsCurrent(unit, func(blocks base.DeviceRange) ([]byte, error) { return device.readBlocks(ctx, blocks) })
+		err = device.checkLog(ctx, unit, history, math.MaxUint64)
 	}
 	if isTrusted && errors.Is(err, errUnprovenDisk) {
 		return nil
 	}
 	return err
+}
+
+// checkLog fails unless the reuse log has all that unit has counted, and history has written its records between the last restore and end.
+func (d *thirdPartyDevice) checkLog(ctx context.Context, unit metadata.Unit, history base.HistoryID, end uint64) error {
+	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }
+	if err := checkLogWasRestored(unit, history, end, readBlocks); err != nil {
+		return err
+	}
+	return checkLogIsCurrent(unit, readBlocks)
+}
+
+// checkLogWasRestored rejects a copy of the disk on which another history has reused blocks that the last restore has mapped.
+func checkLogWasRestored(unit metadata.Unit, history base.HistoryID, end uint64, readBlocks blockReader) error {
+	restored, reader := unit.RestoredLog, slotReader{readBlocks: readBlocks}
+	for sequence := unit.ZeroingCount - 1; restored.RecordCount > 0 && sequence <= unit.ZeroingCount; sequence++ {
+		record, isValid, err := readRecord(unit, sequence, reader.readSlot)
+		if err != nil {
+			return err
+		}
+		isRewritten := record.Sequence == restored.RecordCount-1 && restored.LastChecksum != 0 && record.computeChecksum() != restored.LastChecksum
+		isForeign := record.Sequence >= restored.RecordCount && record.Sequence < end && record.Extension.History != history
+		if isValid && (isRewritten || isForeign) {
+			return fmt.Errorf("%w: it is not the copy that the restore used, and has another record %d in the reuse log", errWrongDisk, record.Sequence)
+		}
+	}
+	return nil
 }
 
 // checkLogIsCurrent requires the newest record, zeroing batch and stamp that the metadata has counted. Each was flushed before that.
