@@ -1,12 +1,9 @@
-# After a crash, recently saved blocks cannot be repaired (open)
+# A crash left the blocks of its last seconds unrepairable
 
-**Found by** the developer of [the fix that caused it](bug-repair-revives-fenced-hosts-write.md).
+**Found by** the model that fixed `bug-repair-revives-fenced-hosts-write.md`. One replica crashed, the other lost an `index` sector, and 64 saved blocks gave `EIO` on both.
 
-**Symptom.** The primary crashes just after a flush, and the promoted replica loses an `index` sector of those blocks before the pair is in sync. They give `EIO` on both.
+**Cause.** Every replayed block counted as possibly unflushed, and the checksum that could have cleared it was in the lost sector.
 
-**Cause.** Replay marks every block since the last checkpoint as possibly unreplicated. No checksum remains to prove the copy, so the resynchronization invalidates it.
+**Fix.** [That of the stream reset](bug-stream-reset-destroys-intact-copy.md). It also closes the windows in which a repair revived a fenced write: a crash during a flush or a resynchronization.
 
-**No fix was attempted.** The earlier fix stays: both bugs need a crash and table damage at recently written blocks, but the old one replaced saved data with no error.
-This one gives an error, although for more blocks. An untested approach is to recover the entry from a record header in the log whose location matches the intact tag.
-
-**Test.** The script `crash_leaves_recent_blocks_unproven`, an expected failure.
+**Test.** `TestPairMatchesItsModel`, `TestRepairNeitherAddsNorRemovesAnUnflushedWrite`, and the script `crash_leaves_recent_blocks_unproven`.

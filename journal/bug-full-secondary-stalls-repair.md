@@ -1,10 +1,11 @@
-# Repairs from a full secondary take a second per block (open)
+# A full secondary repaired one block per second
 
-A model tester of the fixes found it. A read of 64 damaged blocks had repaired 29 after 30 s.
+**Found by** a model tester of the fixes. A read of 64 corrupt blocks took over a minute.
 
-**Cause.** A full secondary ends each stream within a millisecond, and a repair polls for the next one every 100 ms.
+**Cause.** The secondary ended each stream at the resynchronization's first refused write, so a fetch succeeded only if it came before that write.
 
-**Why it stays.** Before repairs waited for a stream, this read gave `EIO` although an intact copy existed, which is worse. No fix was attempted.
-A secondary that keeps answering fetches after it has refused a write would end the wait.
+**Fix.** A secondary that has not caught up and refuses a change keeps the stream for 2 s, and answers only fetches. The primary verifies those by checksum, and never gets a flush reply.
 
-**Test.** The script `full_secondary_stalls_repair`, as an expected failure.
+**Test.** `TestFullSecondaryAnswersFetchesButNoFlush`, and the script `full_secondary_stalls_repair`.
+
+**Cost.** Once it has space, the secondary rejoins up to 2 s later.

@@ -1,18 +1,12 @@
-# A flush that only the secondary completed misled a repair (partly open)
+# A flush that only the secondary completed misled a repair
 
-A model tester of the fixes found both cases. 0.3.0~pre2 has them too.
+**Found by** a model tester of the fixes. After one damaged `tags` sector, a repair revived a fenced host's write. With `--promotion`, it invalidated 256 saved blocks.
 
-**Cause.** A secondary drops a flush's regions from its record once it has completed that flush itself, although the primary may not have.
+**Cause.** The repair relied on flush counters and on records of unflushed blocks. After such a flush, the secondary's record lacked the write, and the former primary counted as an old disk.
 
-**Fix.** If the restarted primary finds its peer a flush ahead, it refuses a copy that contradicts the checksum in its damaged entry.
-[Refusing a copy for a zeroed entry too](bug-power-loss-in-flush-destroys-intact-copy.md) had destroyed saved data, so with a lost `index` sector the write can still appear.
+**Fix.** [That of the stream reset](bug-stream-reset-destroys-intact-copy.md). It also ends two unreproduced leads, since their code is gone: a false "peer is ahead" after an interrupted
+resynchronization, and a fenced write into a hole.
 
-**Open.** With `--promotion`, the former primary lacks that flush and counts as an old disk, so 256 saved blocks are invalidated. No fix was attempted.
-The secondary should keep a flush's regions until it learns that the primary has completed it.
+**Test.** `TestPairMatchesItsModel`, and the script `half_completed_flush_misleads_repair` with and without `--promotion`.
 
-**Test.** The script `half_completed_flush_misleads_repair`, and with `--promotion` as an expected failure.
-
-**Cost.** After such a crash, an `index` sector with random content is not repaired.
-
-**Leads of a model reviewer, not reproduced.** An interrupted resynchronization raises the peer's counter, so that peer then counts as ahead too.
-A hole has no checksum either, so a fenced host's write into one may still appear.
+**What failed.** Distrusting a peer that is a flush ahead [destroyed saved data](bug-power-loss-in-flush-destroys-intact-copy.md). Doing so only for entries with a checksum let the write appear.

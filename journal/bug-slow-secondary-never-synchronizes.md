@@ -1,13 +1,11 @@
-# A slow secondary never came back in sync (partly open)
+# A slow secondary never came back in sync
 
 A model tester of the fixes found it.
 
 **Cause.** The secondary saved its record of unflushed blocks before it answered the first state. With 3 s per sync, that exceeded the reply timeout of 15 s.
 
-**Fix.** It saves the record in the background, as the primary does. The earlier record stays true meanwhile.
+**Fix.** The record [is gone](bug-stream-reset-destroys-intact-copy.md), and a checkpoint syncs its tables in parallel. With 4 s per sync, the script takes 75 s.
 
-**Open.** With 4 s per sync, three of four runs are still not in sync after 120 s; 0.3.0~pre2 needs 68 s. The record's two syncs in each checkpoint are the probable cause.
+**What failed.** Saving the record in the background sufficed for 3 s per sync, but not for 4 s.
 
-**Test.** The script `slow_secondary_never_synchronizes --delay=3`. Without that flag it only has to run.
-
-**Cost.** A promotion on such a disk still takes about twice as long as in 0.3.0~pre2, because of the record's syncs.
+**Test.** The script `slow_secondary_never_synchronizes`, also with `--delay=3`.

@@ -1,9 +1,12 @@
-# A killed replica of an earlier release is no source of repairs (open)
+# A killed replica of an earlier release was no source of repairs
 
-A model tester of the fixes found it. It is new in 0.3.0~pre3: a killed replica of 0.3.0~pre2 started with the new binary, its peer had a damaged `index` sector, and 64 saved blocks gave `EIO`.
+**Found by** a model tester of the fixes. A killed replica of 0.3.0~pre2 started with a newer binary, its peer had a damaged `index` sector, and 64 saved blocks gave `EIO`.
 
-**Cause.** Since [an earlier fix](bug-repair-revives-fenced-hosts-write.md), a replica without a record of its unflushed blocks vouches for none. Earlier releases keep no such record.
+**Cause.** A replica without a record of its unflushed blocks vouched for none, and 0.3.0~pre2 keeps no such record.
 
-**Why it stays.** No fix was attempted. The earlier fix stays because its bug returned wrong bytes with no error. The state could say whether a release keeps the record; if not, only the replayed blocks would count.
+**Fix.** [That of the stream reset](bug-stream-reset-destroys-intact-copy.md), which needs no record. Its table is built at the first start, not at cluster version 5, because this loss occurs in between.
+Earlier releases ignore the file. If the damaged primary still runs an earlier release, the upgraded secondary refuses to invalidate intact data for it. Once upgraded, that primary proves the copy from its record headers.
 
-**Test.** The script `upgrade_destroys_intact_copy --kill`, as an expected failure.
+**Test.** `TestEntryWithoutACopyStillIdentifiesItsLastVersion`, `TestEarlierPrimaryCannotInvalidateAnIntactBlockWithoutAChecksum`, and the script `upgrade_destroys_intact_copy --kill`.
+
+**Cost.** In that second case, the pair stays out of sync, and the damaged blocks give `EIO`, until the primary is upgraded.

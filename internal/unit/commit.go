@@ -120,9 +120,7 @@ func (u *unit) commitVersion(minimumVersion uint64) error {
 
 // ResendState implements mirror.Owner.
 func (u *unit) ResendState() error {
-	epoch := u.volume.GetStatus().Epoch // That of the caller; u.state may have the next one.
 	u.mutex.Lock()
-	u.state.SynchronizedEpoch = epoch
 	u.version++
 	u.mutex.Unlock()
 	return u.commitState()
@@ -141,8 +139,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 			u.faults.landings.recordPreempt(reservation.Registration{Nexus: reservation.Nexus{InitiatorName: grant.InitiatorName}, Key: key})
 		}
 	}
-	u.state.IsResynchronizing, u.state.SynchronizedEpoch = false, u.state.Epoch
-	u.state.WasPrimary, u.state.Divergence = false, nil
+	u.state.IsResynchronizing, u.state.WasPrimary, u.state.Divergence = false, false, nil
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
 	u.witness.designator = shared.Designator

@@ -31,6 +31,16 @@ func zeroSector(t *testing.T, process *unittest.Process, fileName string, offset
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
+// zeroUncopiedSector damages a table as if before an upgrade, so that only the peer can repair it.
+func zeroUncopiedSector(t *testing.T, process *unittest.Process, fileName string, offset int64) {
+	skipWithoutLogEngine(t, process)
+	copies, err := os.OpenFile(filepath.Join(process.Settings.DataDirectory, "store", "copies.v1"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = copies.Write(make([]byte, 1<<17))
+	require.NoError(t, errors.Join(err, copies.Close()))
+	zeroSector(t, process, fileName, offset)
+}
+
 func TestReplicaWithACorruptLogIsResynchronized(t *testing.T) {
 	for damagedIndex := range 2 {
 		u := unittest.StartUnit(t, 2)
@@ -60,7 +70,7 @@ func TestDamagedTableOfAPromotedReplicaIsRepaired(t *testing.T) {
 		registerKey(t, u, 1).saveBlocks(0, 300, 1)
 		failOver(u)
 		logIn(t, u, 1).saveBlocks(299, 1, 2)
-		zeroSector(t, u.Processes[1], fileName, base.BlockSize)
+		zeroUncopiedSector(t, u.Processes[1], fileName, base.BlockSize)
 		u.Processes[0].Start()
 		failOver(u)
 		reader := logIn(t, u, 1)
@@ -74,7 +84,7 @@ func TestDamagedTableOfAReturningSecondaryIsRepaired(t *testing.T) {
 	registerKey(t, u, 1).saveBlocks(0, 300, 1)
 	u.Processes[1].Stop()
 	u.Converge()
-	zeroSector(t, u.Processes[1], "index", base.BlockSize)
+	zeroUncopiedSector(t, u.Processes[1], "index", base.BlockSize)
 	u.Processes[1].Start()
 	failOver(u)
 	logIn(t, u, 1).requireBlocks(0, 300, 1)
@@ -100,7 +110,7 @@ func TestDamagedTableOfARestartedPrimaryIsRepaired(t *testing.T) {
 			require.NoError(t, u.Processes[0].Faults.CutPower(t.Context(), 1))
 		}
 		u.Processes[0].Stop()
-		zeroSector(t, u.Processes[0], "index", base.BlockSize)
+		zeroUncopiedSector(t, u.Processes[0], "index", base.BlockSize)
 		u.Processes[0].Start()
 		u.Processes[1].Start()
 		u.Converge()
@@ -158,7 +168,7 @@ func TestDamagedTableOfACrashedPrimaryIsRepaired(t *testing.T) {
 		crashProcess(t, primary)
 		primary.Start()
 	}
-	zeroSector(t, primary, "index", base.BlockSize)
+	zeroUncopiedSector(t, primary, "index", base.BlockSize)
 	u.Processes[1].Start()
 	failOver(u)
 	reader := logIn(t, u, 1)
@@ -193,7 +203,7 @@ func TestPeerThatLacksAFlushIsUsedForRepairsUnlessItIsOld(t *testing.T) {
 				u.Request.Identity.MinimumFlushCounter = u.GetStatus(0).FlushCounter
 			}
 			crashProcess(t, primary)
-			zeroSector(t, primary, "index", base.BlockSize)
+			zeroUncopiedSector(t, primary, "index", base.BlockSize)
 			secondary.Stop()
 			primary.Start()
 			u.Converge()
@@ -224,7 +234,7 @@ func TestPartlyResynchronizedEmptyPeerIsNotUsedForRepairs(t *testing.T) {
 	require.NoError(t, u.Reconcile(1))
 	testcluster.WaitUntil(t, "the secondary has a flush counter", func() bool { return u.GetStatus(1).Mirror.LocalFlushCounter > 0 })
 	crashProcess(t, primary)
-	zeroSector(t, primary, "index", base.BlockSize+8*blockCount-base.SectorSize)
+	zeroUncopiedSector(t, primary, "index", base.BlockSize+8*blockCount-base.SectorSize)
 	primary.Settings.ResyncRate = defaultRate
 	primary.Start()
 	u.Converge()
@@ -257,15 +267,13 @@ func TestRepairNeitherAddsNorRemovesAnUnflushedWrite(t *testing.T) {
 				reader := logIn(t, u, 1)
 				require.NoError(t, reader.runCommand(newRead(0, 1)))
 
-				zeroSector(t, survivor, fileName, base.BlockSize)
-				zeroSector(t, survivor, fileName, base.BlockSize+256*entrySize)
+				zeroUncopiedSector(t, survivor, fileName, base.BlockSize)
+				zeroUncopiedSector(t, survivor, fileName, base.BlockSize+256*entrySize)
 				u.Processes[1-test.survivorIndex].Start()
 				u.Converge()
 				requireError(t, reader.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
 				reader.requireBlocks(256, 1, 1)
-				if fileName == "tags" {
-					reader.requireBlocks(1, 255, 1)
-				}
+				reader.requireBlocks(1, 255, 1)
 			})
 		}
 	}
@@ -281,7 +289,7 @@ func TestScatteredChangesStayExactAcrossARestart(t *testing.T) {
 		require.NoError(t, host.runCommand(newWrite(4*index, 1, 2)))
 	}
 	u.Processes[0].Stop()
-	zeroSector(t, u.Processes[0], "index", base.BlockSize)
+	zeroUncopiedSector(t, u.Processes[0], "index", base.BlockSize)
 	u.Processes[0].Start()
 	u.Processes[1].Start()
 	u.Converge()

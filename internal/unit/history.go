@@ -63,7 +63,6 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 	if request.AcceptedProcessID == u.processID && u.isIntactOldCopyLocked() {
 		u.state.RollbackEvidence, u.state.MissingCounter = "", 0
 	}
-	u.state.SynchronizedEpoch = 0 // The new history has lost the witnesses of the last flushes.
 	u.initiators, u.writableRanges, u.identityError = nil, nil, ""
 	u.mutex.Unlock()
 	return u.saveState()

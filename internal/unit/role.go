@@ -51,9 +51,6 @@ func (u *unit) prepareForStream() error {
 	if err := u.saveState(); err != nil || !discardsLog {
 		return err
 	}
-	if err := u.store.TrackChanges(nil); err != nil {
-		return err
-	}
 	return u.store.DiscardCorruptLog()
 }
 
@@ -64,9 +61,7 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 	next := request.Mirror
 	u.mutex.Lock()
 	isServing, isSameEpoch := u.isServing, next.Epoch == u.state.Epoch
-	wasSecondary, divergence := u.state.IsSecondary, u.state.Divergence
-	wasInSync := !wasSecondary || !u.state.IsResynchronizing && next.Epoch == u.state.Epoch+1
-	wasPeerInSync := u.state.Epoch > 0 && u.state.SynchronizedEpoch == u.state.Epoch && next.Epoch == u.state.Epoch+1
+	wasSecondary := u.state.IsSecondary
 	u.mutex.Unlock()
 	switch {
 	case isServing && isSameEpoch:
@@ -76,24 +71,12 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 		return fmt.Errorf("%w: the primary of epoch %d has restarted", control.ErrEpochEnded, next.Epoch)
 	case !isServing:
 		u.resign()
-		if wasInSync && next.Peer.Name != "" {
-			previous := mirror.PreviousRole{WasSecondary: wasSecondary, Divergence: divergence}
-			if wasPeerInSync {
-				previous.AcknowledgedCounter = request.Identity.MinimumFlushCounter
-			}
-			u.volume.StartChangeTracking(next.Peer.Name, previous)
-		}
 		if err := u.skipCounters(wasSecondary); err != nil {
 			u.failStorage(err)
 			return err
 		}
 	}
 	u.setAssignment(next)
-	if wasPeerInSync { // The stored state must stop saying so before a flush passes without the peer.
-		if err := u.saveState(); err != nil {
-			return err
-		}
-	}
 	u.faults.landings.recordRole(control.LandingPromotion, next.Epoch)
 	u.volume.BecomePrimary(next)
 	return nil

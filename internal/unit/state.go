@@ -67,14 +67,12 @@ type durableState struct {
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
 	// WasPrimary is set while IsResynchronizing, if the replica was the primary before.
 	WasPrimary bool `json:"was_primary,omitempty"`
-	// SynchronizedEpoch is the latest in which both replicas had every acknowledged flush, or 0.
-	SynchronizedEpoch control.Epoch `json:"synchronized_epoch,omitempty"`
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while
 	// the store is unchanged since. A store that contains it lifts the verdict.
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
-	// Divergence is that of a primary at its orderly stop. It is removed once the replica serves or is in sync again.
+	// Divergence is written only by earlier releases. It is removed once the replica serves or is in sync again.
 	Divergence *mirror.Divergence `json:"divergence,omitempty"`
 	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
 	ScrubTime   time.Time         `json:"scrub_time,omitzero"`

@@ -148,17 +148,11 @@ func (u *unit) shutDown() {
 }
 
 // closeStorage releases the data directory, once every session and stream has ended.
-func (u *unit) closeStorage() (err error) {
-	if divergence := u.volume.GetDivergence(); divergence != nil && !u.faults.isPowerCut.Load() {
-		u.mutex.Lock()
-		u.state.Divergence = divergence
-		u.mutex.Unlock()
-		err = u.saveState()
-	}
+func (u *unit) closeStorage() error {
 	u.fileMutex.Lock()
 	defer u.fileMutex.Unlock()
 	u.isFileClosed = true
-	return errors.Join(err, u.store.Close())
+	return u.store.Close()
 }
 
 // failStorage drops all sessions and stops the process, because acknowledged

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,10 +21,6 @@ type applier struct {
 	outbox      *outbox
 	comparisons errgroup.Group
 	role        *secondary
-	// changes are those of the stream, with flushCount in place of a flush counter. The store keeps them once isTracked.
-	changes    *changeMap
-	flushCount uint64
-	isTracked  bool
 	// damagedBlocks are reported in the reply to the next flush.
 	damagedBlocks blockSet
 	// hasCaughtUp is set at the last flush of a resynchronization, after which the primary may ignore those reports.
@@ -47,8 +44,26 @@ func (a *applier) run() error {
 			a.prefetchWrites()
 			err = a.applyRecord(&message)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			continue
+		}
+		if !a.hasCaughtUp && (errors.Is(err, store.ErrNoSpace) || errors.Is(err, errUnprovenInvalidation)) {
+			a.answerOnlyFetches()
+		}
+		return err
+	}
+}
+
+// fetchOnlyDuration is the time between attempts at a resynchronization that cannot continue. It is below replyTimeout.
+const fetchOnlyDuration = 2 * time.Second
+
+// answerOnlyFetches keeps a secondary that has refused a change available for repairs. That is
+// safe because the primary verifies every copy until a flush is answered, and none will be.
+func (a *applier) answerOnlyFetches() {
+	for deadline := time.Now().Add(fetchOnlyDuration); time.Now().Before(deadline); {
+		message, err := a.outbox.reader.readRecord()
+		if err != nil || message.recordType == recordFetch && a.applyRecord(&message) != nil {
+			return
 		}
 	}
 }
@@ -68,20 +83,11 @@ func (a *applier) applyRecord(message *record) error {
 	switch message.recordType {
 	case recordHeartbeat:
 	case recordWrite, recordDeallocate:
-		a.markChange(message)
 		return a.applyChange(message)
 	case recordInvalidate:
 		return a.invalidateBlock(message)
 	case recordState:
 		a.hasCaughtUp = true // A primary of release 0.3.0~pre1 ignores every report.
-		if !a.isTracked {
-			a.volume.deposedChanges.Store(nil)
-			a.comparisons.Go(func() error { // Its syncs must not delay the reply.
-				a.volume.logTrackingError(a.volume.trackUnflushedChanges(a.changes))
-				return nil
-			})
-			a.isTracked = true
-		}
 		return a.volume.options.Owner.AdoptState(message.payload)
 	case recordFlush:
 		a.startFlush(message.id, base.FlushCounter(message.value))
@@ -92,28 +98,11 @@ func (a *applier) applyRecord(message *record) error {
 	case recordFetch:
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		a.sendReply(record{id: message.id, value: a.describeCopy(message.offset), payload: a.readRange(message.getRange(), buffer)})
+		a.sendReply(record{id: message.id, value: a.describeCopy(message.getRange()), payload: a.readRange(message.getRange(), buffer)})
 	default:
 		return fmt.Errorf("unknown mirror record type %d", message.recordType)
 	}
 	return nil
-}
-
-// markChange ignores the deallocation of a hole, which every scrub sends.
-func (a *applier) markChange(change *record) {
-	extent := change.getRange().Intersect(a.volume.getBounds())
-	if change.recordType == recordDeallocate {
-		for !extent.IsEmpty() {
-			run, err := a.volume.store.AllocationStatus(extent)
-			if err != nil || run.IsAllocated {
-				break
-			}
-			extent.Start += base.DeviceOffset(run.Length)
-		}
-	}
-	if !extent.IsEmpty() {
-		a.changes.markRange(extent, a.flushCount)
-	}
 }
 
 // applyChange leaves a corrupt block, of which change covers only a part, to the resynchronization in progress.
@@ -143,6 +132,11 @@ func (a *applier) invalidateBlock(message *record) error {
 	var expected uint32 = store.UnknownChecksum
 	if len(message.payload) == crc32.Size {
 		expected = binary.BigEndian.Uint32(message.payload)
+		if expected == store.UnknownChecksum {
+			if err := a.checkUnprovenInvalidation(message.getRange()); err != nil {
+				return err
+			}
+		}
 	}
 	if uint64(message.offset) < a.volume.store.Size() && expected != store.UnknownChecksum {
 		if actual, err := a.volume.store.GetChecksum(message.offset); err != nil || actual == expected {
@@ -170,8 +164,6 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 	damaged := encodeRanges(a.damagedBlocks.takeRanges())
 	a.hasCaughtUp = a.hasCaughtUp || minimumCounter == 0 && len(damaged) == 0
-	a.flushCount++
-	flushed := checkpoint{flushCounter: a.flushCount}
 	acknowledge := func(_ base.FlushCounter, err error) {
 		if err != nil {
 			a.volume.options.Logger.Error("cannot flush the primary's writes", "error", err)
@@ -179,7 +171,6 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 			a.volume.options.Owner.FailStorage(err)
 			return
 		}
-		a.changes.advanceCheckpoint(flushed)
 		a.volume.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
 		a.sendReply(record{id: id, payload: damaged})
 	}

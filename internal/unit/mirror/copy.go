@@ -99,7 +99,9 @@ func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, may
 	sum, err := v.store.GetChecksum(block.Start)
 	if err == nil {
 		invalidation := newRangeRecord(recordInvalidate, block)
-		invalidation.payload = binary.BigEndian.AppendUint32(nil, sum)
+		if sum != store.UnknownChecksum {
+			invalidation.payload = binary.BigEndian.AppendUint32(nil, sum)
+		}
 		link.enqueue(invalidation)
 	}
 	return err

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -77,6 +78,17 @@ func (r *testReplica) requireValue(extent base.DeviceRange, expected byte) {
 	}
 }
 
+func (r *testReplica) corruptBlock(block base.DeviceRange) {
+	require.NoError(r.t, store.NewFaultInjector(r.Store).CorruptBlock(block.Start))
+}
+
+func (r *testReplica) hasCheckpointPassed(extent base.DeviceRange) bool {
+	changes := r.volume.changes.Load()
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	return !changes.hasChangedSince(extent, changes.checkpoint.flushCounter)
+}
+
 func (r *testReplica) waitUntilSynchronized() {
 	r.t.Helper()
 	testcluster.WaitUntil(r.t, "the pair is synchronized", func() bool { return r.volume.GetStatus().State == control.MirrorSynchronized })
@@ -119,7 +131,6 @@ func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
 		PreviousRole{WasSecondary: secondary.volume.GetStatus().WasSecondary})
 	if primary.volume.GetStatus().WasSecondary {
 		primary.volume.Resign()
-		primary.volume.StartChangeTracking(secondary.address.Name, PreviousRole{WasSecondary: true})
 	}
 	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: epoch, Peer: secondary.address})
 }
@@ -164,16 +175,15 @@ func TestBlockThatStayedUnreadableSurvivesAPromotion(t *testing.T) {
 	second.requireValue(newBlockRange(0, 8), 1)
 }
 
-func TestBlockWithoutAChecksumIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing.T) {
+func TestCorruptBlockIsRepairedOnlyIfNeitherReplicaChangedIt(t *testing.T) {
 	unchanged, changedByNew, changedByDeposed := newBlockRange(0, 1), newBlockRange(1, 1), newBlockRange(300, 1)
 	first, second := startSynchronizedPair(t, newBlockRange(0, 301))
 	second.volume.Resign()
-	second.volume.StartChangeTracking(first.address.Name, PreviousRole{WasSecondary: true})
 	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
 	second.saveRange(changedByNew, 2)
 	require.NoError(t, first.volume.Write(make([]byte, base.BlockSize), changedByDeposed.Start))
 	for _, block := range []base.DeviceRange{unchanged, changedByNew, changedByDeposed} {
-		require.NoError(t, second.InvalidateBlock(block.Start, store.UnknownChecksum))
+		second.corruptBlock(block)
 	}
 	startEpoch(3, second, first)
 	second.waitUntilSynchronized()
@@ -259,7 +269,7 @@ func TestInterruptedResynchronizationContinuesOnlyOnTheSameDisk(t *testing.T) {
 				if isInterrupted.Load() && extent.Start == 0 {
 					hasRestarted.Store(true)
 				}
-				if primary.volume.GetStatus().Epoch == 1 && primary.volume.changes.Load().isBlockShared(0) {
+				if primary.volume.GetStatus().Epoch == 1 && primary.hasCheckpointPassed(newBlockRange(0, 1)) {
 					isInterrupted.Store(true)
 					return syscall.ECANCELED
 				}
@@ -305,20 +315,43 @@ func TestUnreadableBlockIsRetriedByTheNextStream(t *testing.T) {
 	secondary.requireValue(written, 1)
 }
 
-func TestCoveringRangesOfABlockSetAreBounded(t *testing.T) {
-	const maxCount = 8
-	var set, covering blockSet
-	added := []base.DeviceRange{{Start: 1 << 45, End: 1<<45 + 1<<36}}
-	for index := range 100 {
-		added = append(added, newBlockRange(index*index, 1))
+func TestFullSecondaryAnswersFetchesButNoFlush(t *testing.T) {
+	block := newBlockRange(0, 1)
+	primary, secondary := startSynchronizedPair(t, block)
+	secondary.beforeWrite.Store(new(func(base.DeviceRange) error { return store.ErrNoSpace }))
+	link := primary.holdNextStream(secondary)
+	link.enqueue(newWriteRecord(make([]byte, base.BlockSize), block.End))
+	reply, err := link.call(newRangeRecord(recordFetch, block))
+	if err != nil || len(reply.payload) != base.BlockSize {
+		t.Errorf("fetch returned %d bytes and error %v, expected a block", len(reply.payload), err)
 	}
-	set.addRanges(added...)
-	ranges := set.listCoveringRanges(maxCount)
-	covering.addRanges(ranges...)
-	blockCount := covering.countBlocks()
-	if covering.addRanges(added...); len(ranges) > maxCount || covering.countBlocks() != blockCount {
-		t.Errorf("ranges %v do not cover the set, or exceed %d", ranges, maxCount)
-	}
+	_, err = link.call(record{recordType: recordFlush})
+	require.ErrorIs(t, err, errLinkLost)
+}
+
+func TestEarlierPrimaryCannotInvalidateAnIntactBlockWithoutAChecksum(t *testing.T) {
+	block := newBlockRange(0, 1)
+	primary, secondary := startSynchronizedPair(t, block)
+	link := primary.holdNextStream(secondary)
+	link.enqueue(record{recordType: recordInvalidate, value: base.BlockSize, payload: make([]byte, crc32.Size)})
+	_, err := link.call(record{recordType: recordFlush})
+	require.ErrorIs(t, err, errLinkLost)
+	secondary.requireValue(block, 1)
+}
+
+// holdNextStream starts epoch 3, whose resynchronization waits at its first read until the test ends.
+func (r *testReplica) holdNextStream(secondary *testReplica) *link {
+	r.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
+	r.saveRange(newBlockRange(1000, 1), 2)
+	var heldLink atomic.Pointer[link]
+	r.beforeRead.Store(new(func(base.DeviceRange) error {
+		heldLink.Store(r.volume.link.Load())
+		<-r.t.Context().Done()
+		return syscall.ECANCELED
+	}))
+	startEpoch(3, r, secondary)
+	testcluster.WaitUntil(r.t, "the resynchronization reads", func() bool { return heldLink.Load() != nil })
+	return heldLink.Load()
 }
 
 func TestReadOfACorruptBlockWaitsForTheNextStream(t *testing.T) {
@@ -326,7 +359,7 @@ func TestReadOfACorruptBlockWaitsForTheNextStream(t *testing.T) {
 	primary, secondary := startSynchronizedPair(t, block)
 	secondary.volume.Resign()
 	testcluster.WaitUntil(t, "the primary is blocked", func() bool { return primary.volume.GetStatus().State == control.MirrorBlocked })
-	require.NoError(t, primary.InvalidateBlock(block.Start, store.UnknownChecksum))
+	primary.corruptBlock(block)
 	result := make(chan error, 1)
 	go func() { result <- primary.volume.Read(make([]byte, base.BlockSize), block.Start) }()
 	testcluster.WaitUntil(t, "the read finds the block", func() bool { return primary.volume.Statistics.CorruptBlockCount.Load() > 0 })

@@ -56,13 +56,7 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 	p.setState(control.MirrorAlone)
 	p.streamEndTime.Store(new(time.Now()))
 	v.replaceRole(p, errEpochSuperseded)
-	v.deposedChanges.Store(nil)
-	if v.requiredLink.Swap(nil) != nil {
-		v.changes.Load().trackChangedBlocks(v.getBounds())
-	}
-	if assignment.Epoch > 0 {
-		v.logTrackingError(v.saveChangedBlocks())
-	}
+	v.requiredLink.Store(nil)
 	v.resyncOffset.Store(0)
 	base.RaiseCounter(&v.issuedCounter, uint64(v.store.FlushCounter()))
 
@@ -144,10 +138,7 @@ func (p *primary) runStream(ctx context.Context) error {
 	}
 	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.peerName,
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
-	changes := v.changes.Load()
-	changes.forgetDivergence()
 	p.setState(control.MirrorSynchronized)
-	p.workers.Go(func() { v.logTrackingError(v.trackUnflushedChanges(changes)) })
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
 	<-link.ended
 	return link.err

@@ -35,16 +35,9 @@ const (
 	recordConfirm
 	// recordCompare has the SHA-256 digest of a range as payload. The reply's value is 1 if it matches.
 	recordCompare
-	// recordFetch asks for the data of a range. The reply is empty if that is unreadable.
+	// recordFetch asks for the data of a range. The reply is empty if that is unreadable. For its value, see describeCopy.
 	recordFetch
 )
-
-// unreplicatedCopy is the value of the reply to a recordFetch if the secondary, as the
-// primary of an earlier epoch, may have applied a write there that its peer never received, or if its disk is old.
-const unreplicatedCopy = 1
-
-// unflushedCopy is that value if it may have received a write there after its last flush. Releases up to 0.3.0~pre2 ignore it.
-const unflushedCopy = 2
 
 const encodedRangeSize = 16
 

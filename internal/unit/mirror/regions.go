@@ -48,15 +48,6 @@ type changeMap struct {
 	regionSize base.DeviceOffset
 	// counters holds, per region, the issued flush counter just after its latest change, or when it was last known to be stale.
 	counters []atomic.Uint64
-	// pendingCounts holds, per region, the changes that may be in the store but not yet in counters.
-	pendingCounts []atomic.Int32
-	// changedBlocks covers every change since the secondary was last in sync. It is nil while that is, or if it never was.
-	changedBlocks atomic.Pointer[blockSet]
-	// unflushedBlocks may have had a change that the peer lacks when this replica began to serve.
-	unflushedBlocks blockSet
-	// crashCounter is store.ChangeSet.CrashFlushCounter. isPeerAhead is set once the peer has shown a higher one.
-	crashCounter atomic.Uint64
-	isPeerAhead  atomic.Bool
 
 	mutex      sync.Mutex
 	checkpoint checkpoint
@@ -75,18 +66,12 @@ func newChangeMap(size uint64) *changeMap {
 		regionSize *= 2
 	}
 	count := size/regionSize + 1
-	return &changeMap{regionSize: base.DeviceOffset(regionSize), counters: make([]atomic.Uint64, count), pendingCounts: make([]atomic.Int32, count)}
+	return &changeMap{regionSize: base.DeviceOffset(regionSize), counters: make([]atomic.Uint64, count)}
 }
 
 func (m *changeMap) markRange(extent base.DeviceRange, counter uint64) {
 	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
 		base.RaiseCounter(&m.counters[index], counter)
-	}
-}
-
-func (m *changeMap) addPendingChanges(extent base.DeviceRange, count int32) {
-	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
-		m.pendingCounts[index].Add(count)
 	}
 }
 
@@ -96,44 +81,14 @@ func (m *changeMap) markRanges(ranges []base.DeviceRange, counter uint64) {
 	}
 }
 
-func (m *changeMap) recordChange(extent base.DeviceRange, counter uint64) {
-	m.markRange(extent, counter)
-	if changed := m.changedBlocks.Load(); changed != nil {
-		changed.addRanges(extent)
-	}
-}
-
-// trackChangedBlocks starts changedBlocks, with the regions that the checkpoint does not cover.
-func (m *changeMap) trackChangedBlocks(bounds base.DeviceRange) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if changed := new(blockSet); m.changedBlocks.CompareAndSwap(nil, changed) {
-		changed.addRanges(m.listChangedRanges(bounds, m.checkpoint.flushCounter)...)
-	}
-}
-
-// isBlockShared reports whether the block at offset has not changed since the secondary was known to have it.
-func (m *changeMap) isBlockShared(offset base.DeviceOffset) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	changed := m.changedBlocks.Load()
-	return changed != nil && !changed.containsOffset(offset) || !m.hasChangedSince(base.NewRange(offset, base.BlockSize), m.checkpoint.flushCounter)
-}
-
-// hasChangedSince reports whether a change to extent is in progress, or may have returned since the issued flush counter was counter.
+// hasChangedSince reports whether a change to extent may have returned since the issued flush counter was counter.
 func (m *changeMap) hasChangedSince(extent base.DeviceRange, counter uint64) bool {
 	for index := extent.Start / m.regionSize; index*m.regionSize < extent.End; index++ {
-		if m.pendingCounts[index].Load() > 0 || m.counters[index].Load() >= counter {
+		if m.counters[index].Load() >= counter {
 			return true
 		}
 	}
 	return false
-}
-
-func (m *changeMap) getCheckpoint() checkpoint {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.checkpoint
 }
 
 func (m *changeMap) advanceCheckpoint(latest checkpoint) {
@@ -147,11 +102,7 @@ func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 func (m *changeMap) markStaleRanges(bounds base.DeviceRange, peer checkpoint, counter uint64) []base.DeviceRange {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if crashCounter := m.crashCounter.Load(); crashCounter != 0 && peer.flushCounter > crashCounter {
-		m.isPeerAhead.Store(true)
-	}
 	if peer.peerName != m.checkpoint.peerName || peer.flushCounter < m.checkpoint.flushCounter {
-		m.changedBlocks.Store(nil)
 		m.markRange(bounds, counter)
 	}
 	return m.listChangedRanges(bounds, m.checkpoint.flushCounter)

@@ -104,7 +104,7 @@ func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
 	isInSync := link == v.requiredLink.Load()
 	reply, err := link.call(newRangeRecord(recordFetch, base.NewRange(offset, base.BlockSize)))
 	if err == nil && !isInSync {
-		err = v.checkVersion(reply, offset)
+		err = v.checkVersion(reply.payload, offset)
 	}
 	if err != nil {
 		return err
@@ -120,29 +120,13 @@ func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
 	return err
 }
 
-// checkVersion fails unless a secondary that is not in sync has the last version of the block at offset.
-// The stored checksum decides. Without one, neither replica may have changed the block since they were in sync.
-func (v *Volume) checkVersion(fetched record, offset base.DeviceOffset) error {
-	if len(fetched.payload) == base.BlockSize {
-		if isMatch, err := v.store.MatchesChecksum(fetched.payload, offset); isMatch || err != nil {
-			return err
-		}
-	}
-	sum, err := v.store.GetChecksum(offset)
-	changes := v.changes.Load() // nil if this replica has become the secondary meanwhile.
-	switch {
-	case err != nil:
-		return err
-	case sum != store.UnknownChecksum || changes == nil || !changes.isBlockShared(offset):
-	case len(fetched.payload) != base.BlockSize:
-		if !changes.mayDifferInUnflushedWrites(offset, fetched.value) {
-			return nil
-		}
-	default:
-		isMatch, hasChecksum, err := v.store.MatchesDamagedEntry(fetched.payload, offset)
-		// A peer that is a flush ahead may have forgotten which blocks that covered.
-		isContradicted := hasChecksum && changes.isPeerAhead.Load()
-		if isMatch || err != nil || !isContradicted && !changes.mayDifferInUnflushedWrites(offset, fetched.value) {
+// checkVersion fails unless the local store identifies content as the last version of the block at offset.
+//
+// Invariant: a repair never changes what a block holds. A secondary that is not in sync may lack a saved write or have
+// an unflushed one of a fenced host, so its copy is judged by its content alone, never by the history of the pair.
+func (v *Volume) checkVersion(content []byte, offset base.DeviceOffset) error {
+	if len(content) == base.BlockSize {
+		if isMatch, err := v.store.MatchesChecksum(content, offset); isMatch || err != nil {
 			return err
 		}
 	}

@@ -49,11 +49,6 @@ func (v *Volume) resynchronize(ctx context.Context, link *link, peerCounter uint
 	v.changes.Store(changes)
 	v.link.Store(link)
 	unlock()
-	if changes.changedBlocks.Load() == nil { // The counter of an old or empty peer will rise before it has the data.
-		if err := v.saveChangedBlocks(); err != nil {
-			return err
-		}
-	}
 
 	for _, extent := range stale { // The secondary may need the space of its stale data.
 		if err := v.sendHoles(ctx, link, extent); err != nil {

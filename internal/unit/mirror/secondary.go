@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,9 +33,7 @@ const (
 type secondary struct {
 	assignment control.MirrorAssignment
 	streams    sync.WaitGroup
-	// formerChanges are those that the primary may lack. wasSecondary is that of PreviousRole.
-	formerChanges *changeMap
-	wasSecondary  bool
+	previous   PreviousRole
 
 	mutex  sync.Mutex
 	state  secondaryState
@@ -84,16 +81,12 @@ func (s *secondary) releaseStream() {
 // other. The caller has drained all calls of Write and Deallocate.
 func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment, previous PreviousRole) {
 	v.Resign()
-	formerChanges := cmp.Or(v.changes.Swap(nil), v.deposedChanges.Load())
-	v.deposedChanges.Store(formerChanges)
-	if formerChanges == nil {
-		formerChanges = v.loadFormerChanges(previous.Divergence)
-	}
+	v.changes.Store(nil)
 	v.requiredLink.Store(nil)
 	v.locks.excludeChanges(v.getBounds())() // Waits for any repair in progress.
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.role, v.assignment = &secondary{assignment: assignment, formerChanges: formerChanges, wasSecondary: previous.WasSecondary}, assignment
+	v.role, v.assignment = &secondary{assignment: assignment, previous: previous}, assignment
 }
 
 // Serve accepts streams until ctx ends. It returns once they have ended too, which Resign forces.
@@ -148,7 +141,7 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *m
 	}
 	defer s.releaseStream()
 
-	applier := applier{volume: v, outbox: newOutbox(transport), role: s, changes: newChangeMap(v.store.Size())}
+	applier := applier{volume: v, outbox: newOutbox(transport), role: s}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
 	go applier.outbox.runSender(func() {})
 	applier.sendReply(record{id: hello.id, value: uint64(v.store.FlushCounter())})

@@ -64,7 +64,6 @@ func TestSecondaryAnnouncesEachWriteAfterTheFirstOnce(t *testing.T) {
 	reader := &recordReader{unparsed: encoded, readChunk: func() ([]byte, error) { return nil, io.EOF }}
 	recorder := new(prefetchRecorder)
 	a := applier{volume: NewVolume(Options{Store: recorder}), outbox: newOutbox(transport{socket: newMonitoredSocket(conn, nil), reader: reader})}
-	a.changes = newChangeMap(testStoreSize)
 	if err := a.run(); len(recorder.announced) != writeCount-1 || recorder.unannouncedCount != 1 {
 		t.Errorf("%d writes were announced and %d were not, until %v; expected %d and 1", len(recorder.announced), recorder.unannouncedCount, err, writeCount-1)
 	}

@@ -89,11 +89,9 @@ type Volume struct {
 	// requiredLink is the link that barriers wait for, once the secondary has caught up.
 	requiredLink atomic.Pointer[link]
 	// changes is nil until this primary has had a peer. It is set under all range locks.
-	changes atomic.Pointer[changeMap]
-	// deposedChanges are those of a former primary, until it is in sync again.
-	deposedChanges atomic.Pointer[changeMap]
-	resyncOffset   atomic.Uint64
-	copiedBytes    atomic.Uint64
+	changes      atomic.Pointer[changeMap]
+	resyncOffset atomic.Uint64
+	copiedBytes  atomic.Uint64
 	// unreadableBlocks gave a read error, which may be transient, when the secondary needed them.
 	unreadableBlocks blockSet
 	readErrorLog     rate.Sometimes
@@ -174,17 +172,12 @@ func (v *Volume) attemptChange(change record) error {
 	extent := change.getRange()
 	v.locks.forEach(extent, (*sync.RWMutex).RLock)
 	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
-	changes := v.changes.Load()
-	if changes != nil {
-		changes.addPendingChanges(extent, 1)
-		defer changes.addPendingChanges(extent, -1)
-	}
 	err := change.applyTo(v.store)
 	if link := v.link.Load(); link != nil && err == nil {
 		link.enqueue(change)
 	}
-	if changes != nil {
-		changes.recordChange(extent, v.issuedCounter.Load())
+	if changes := v.changes.Load(); changes != nil {
+		changes.markRange(extent, v.issuedCounter.Load())
 	}
 	return err
 }

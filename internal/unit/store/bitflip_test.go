@@ -60,6 +60,7 @@ func TestFlippedBitInATableLeavesItsBlockRepairable(t *testing.T) {
 			for bit := range 2 * entryBitCount { // Of the hole, and of block 1.
 				require.NoError(t, store.Deallocate(base.NewRange[base.DeviceOffset](0, blockSize)))
 				syncStore(t, store)
+				eraseCopies(t, options)
 				testcluster.FlipBit(t, filepath.Join(options.Directory, name), 8*blockSize+bit)
 				if description := fmt.Sprint("bit ", bit, " of ", name); requireIntactOrRepairable(t, store, contents, description) != 1 {
 					t.Errorf("%s: the flip was not detected", description)
@@ -116,24 +117,6 @@ func TestCorruptManifestIsRebuilt(t *testing.T) {
 			if rebuilt, _ := os.ReadFile(path); !bytes.Equal(rebuilt, intact) {
 				t.Errorf("manifest %q became %q, expected %q", corrupt, rebuilt, intact)
 			}
-		}
-	})
-}
-
-func TestNeighboringEntriesAreCorrectedOnlyIfEachHasOneFlippedBit(t *testing.T) {
-	t.Parallel()
-	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
-	contents, path := writeVersions(t, options), filepath.Join(options.Directory, indexFileName)
-	withStore(t, options, func(store Store) {
-		testcluster.FlipBit(t, path, 8*blockSize+64)
-		testcluster.FlipBit(t, path, 8*blockSize+2*64+40)
-		if count := requireIntactOrRepairable(t, store, contents, "two flipped entries"); count != 2 {
-			t.Errorf("%d blocks are corrupt, expected 2", count)
-		}
-		testcluster.FlipBit(t, path, 8*blockSize+3*64)
-		overwriteFile(t, options, indexFileName, make([]byte, tableEntrySize), blockSize+4*tableEntrySize)
-		if isMatch, err := store.MatchesChecksum(sliceBlock(contents, 3), 3*blockSize); isMatch || err != nil {
-			t.Errorf("beside a zeroed entry, a flipped one matches: %t, with error %v", isMatch, err)
 		}
 	})
 }

@@ -94,10 +94,6 @@ func (s *inPlaceStore) RetryLogRecovery() error { return errors.ErrUnsupported }
 
 func (s *inPlaceStore) DiscardCorruptLog() error { return errors.ErrUnsupported }
 
-func (s *inPlaceStore) TrackChanges(*ChangeSet) error { return nil }
-
-func (s *inPlaceStore) GetChanges() *ChangeSet { return nil }
-
 func (s *inPlaceStore) Size() uint64 { return s.size }
 
 func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {
@@ -273,13 +269,20 @@ func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset, sum uint32) err
 	})
 }
 
+// MatchesChecksum needs only one of the entry and the data to be intact.
 func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
-	sum, err := s.GetChecksum(offset)
-	return checksum(sum) == computeChecksum(content), err
-}
-
-func (s *inPlaceStore) MatchesDamagedEntry([]byte, base.DeviceOffset) (isMatch, hasChecksum bool, err error) {
-	return false, false, nil
+	defer s.lockRegion(offset).Unlock()
+	var pairs [1]checksumPair
+	stored := make([]byte, blockSize)
+	if err := errors.Join(s.checksums.readEntries(pairs[:], blockAt(offset)), s.data.readAt(stored, int64(offset))); err != nil {
+		return false, err
+	}
+	pair, isStored := pairs[0], bytes.Equal(content, stored)
+	if !pair.isSettled() {
+		return isStored, nil
+	}
+	// Under a settled entry, zeros are what InvalidateBlock or the loss of the data leaves.
+	return pair.current() == computeChecksum(content) || isStored && !bytes.Equal(stored, zeroBlock[:]), nil
 }
 
 func (s *inPlaceStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -42,7 +43,8 @@ type logStore struct {
 	partialBlocks [len(regionLocks{})]partialBlock // Each is guarded by the lock with its index.
 	diskReads     chan struct{}                    // A semaphore.
 	cleaner       cleaner                          // Used only by runMaintenance.
-	changes       changeTracker
+	search        headerSearch
+	repairLog     rate.Sometimes
 
 	// stopMaintenance returns once runMaintenance has.
 	stopMaintenance     func()
@@ -99,7 +101,7 @@ func openLogStore(options Options, previousSize uint64, disk fileOperations) (St
 	}
 	s := &logStore{options: options, log: log, cachedLog: cachedLog, index: index, disk: disk, maintenanceRequests: make(chan struct{}, 1)}
 	s.commitNeeded.L, s.spaceChanged.L = &s.mutex, &s.mutex
-	s.changes.errorLog.Interval = time.Minute
+	s.repairLog.Interval, s.search.resultsByBlock = time.Minute, map[blockNumber]*searchResult{}
 	s.cachedBlocks, s.cachedDeallocations = map[blockNumber]cachedBlock{}, map[uint32][]change{}
 	s.diskReads, s.indexPageRequests = make(chan struct{}, maxDiskReads), make(chan indexPageRequest)
 	err = index.accessTables(func() error { return s.recoverState(previousSize) })
@@ -139,7 +141,7 @@ func (s *logStore) FlushCounter() base.FlushCounter {
 }
 
 func (s *logStore) Statistics() Statistics {
-	statistics := measureSpace(s.log, s.index.locations.file, s.index.tagTable.file)
+	statistics := measureSpace(append(s.index.listFiles(), s.log)...)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics.SyncCount, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.RelocatedBytes

@@ -148,10 +148,12 @@ func (c *cleaner) finishRound() {
 
 // loadVictim finds and reads the live blocks of v.
 func (s *logStore) loadVictim(v *victim) error {
-	candidates, err := s.readWrittenBlocks(v)
-	if err != nil {
+	candidates := make([]blockNumber, 0, slotsPerSegment)
+	if err := s.visitLoggedWrites(v, func(c change) { candidates = append(candidates, c.block) }); err != nil {
 		return err
 	}
+	slices.Sort(candidates)
+	candidates = slices.Compact(candidates)
 	s.index.loadEntries(candidates...)
 	if err := s.accessIndex(func() error { s.findLiveBlocks(v, candidates); return nil }); err != nil {
 		return err
@@ -191,9 +193,9 @@ func (s *logStore) releaseUnreadableSegments() {
 	}
 }
 
-// readWrittenBlocks returns the blocks that the records of v wrote, up to the first invalid header.
-func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err error) {
-	v.loadedIndex, written = slotsPerSegment, make([]blockNumber, 0, slotsPerSegment)
+// visitLoggedWrites calls visit for the writes in the records of v, up to the first invalid header.
+func (s *logStore) visitLoggedWrites(v *victim, visit func(change)) error {
+	v.loadedIndex = slotsPerSegment
 	for index, headerCount := 0, 0; index < slotsPerSegment; headerCount++ {
 		position := v.number.firstSlot() + slot(index)
 		if index < v.loadedIndex {
@@ -202,7 +204,7 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 				buffer, v.loadedIndex = v.content[index*blockSize:], index
 			}
 			if err := s.readInChunks(buffer, position.offset()); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		encoded := v.content[:blockSize]
@@ -216,12 +218,12 @@ func (s *logStore) readWrittenBlocks(v *victim) (written []blockNumber, err erro
 		index++
 		for _, c := range header.changes {
 			if c.kind == changeWrite {
-				written, index = append(written, c.block), index+1
+				visit(c)
+				index++
 			}
 		}
 	}
-	slices.Sort(written)
-	return slices.Compact(written), nil
+	return nil
 }
 
 // readInChunks lets the committer's writes pass between the parts of a long read.

@@ -105,9 +105,6 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		if err := validateRange(base.NewRange(c.block.offset(), uint64(c.blockCount)*blockSize), s.options.Size); err != nil {
 			return err
 		}
-		if unsaved := s.changes.unsaved; unsaved != nil && c.kind != changeRelocate {
-			unsaved.AddRange(uint64(c.block), uint64(c.block)+uint64(c.blockCount))
-		}
 		for number := c.block; number < c.block+blockNumber(c.blockCount); number++ {
 			previous := s.index.getLocation(number)
 			s.index.setLocation(number, c.location)

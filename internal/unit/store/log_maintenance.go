@@ -53,6 +53,7 @@ func (s *logStore) runMaintenance(stop <-chan struct{}) {
 		case <-ticker.C:
 			isIdle, hasRequests = !hasRequests, false
 			s.index.recent.reset()
+			_ = s.copyMissingRegions(maxCopiedRegionCount) // The next tick retries.
 		}
 		s.publishResults(s.growForFirstWrites(), s.maintainSpace(isIdle))
 	}
@@ -255,11 +256,10 @@ func (s *logStore) checkpointAll() error {
 	return nil
 }
 
-// writeCheckpoint makes the index and the change set durable, and then stores checkpoint as the record in slot 0.
+// writeCheckpoint makes the index durable, and then stores checkpoint as the record in slot 0.
 func (s *logStore) writeCheckpoint(checkpoint recordHeader) error {
-	if err := errors.Join(s.disk.sync(s.index.locations.file), s.disk.sync(s.index.tagTable.file)); err != nil {
+	if err := s.index.syncTables(s.disk); err != nil {
 		return err
 	}
-	s.saveChanges()
 	return s.persistRecords([]*record{{recordHeader: checkpoint, content: newAlignedBuffer(blockSize)}}, checkpoint.sequence)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -87,7 +86,7 @@ func (s *logStore) findBlock(number blockNumber) (*[blockSize]byte, location) {
 			return nil, deallocation.location
 		}
 	}
-	return nil, s.index.getLocation(number)
+	return nil, s.repairLocation(number)
 }
 
 func (s *logStore) unpinBlocks(blocks []storedBlock) {
@@ -96,35 +95,6 @@ func (s *logStore) unpinBlocks(blocks []storedBlock) {
 	for _, block := range blocks {
 		s.segments.addPins(block.source.slot().segment(), -1)
 	}
-}
-
-func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (isMatch bool, err error) {
-	_, err = Sync(s) // The index then has the block's last change.
-	if err != nil {
-		return false, err
-	}
-	number := blockAt(offset)
-	err = s.accessIndex(func() error {
-		isMatch = slices.ContainsFunc(s.index.listPossibleLocations(number), func(stored location) bool {
-			if stored == holeLocation {
-				return bytes.Equal(content, zeroBlock[:])
-			}
-			return stored != invalidLocation && storedBlock{number, stored, content}.isIntact()
-		})
-		return nil
-	})
-	return isMatch, err
-}
-
-func (s *logStore) MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (isMatch, hasChecksum bool, err error) {
-	number := blockAt(offset)
-	err = s.accessIndex(func() error {
-		stored := s.index.locations.entries[number]
-		hasChecksum = stored != holeLocation && stored != invalidLocation
-		isMatch = hasChecksum && storedBlock{number, stored, content}.isIntact()
-		return nil
-	})
-	return isMatch, hasChecksum, err
 }
 
 func (s *logStore) GetChecksum(offset base.DeviceOffset) (sum uint32, err error) {

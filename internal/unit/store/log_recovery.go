@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -49,7 +50,13 @@ func (s *logStore) startLog() error {
 	if err := s.writeCheckpoint(s.durable); err != nil {
 		return err
 	}
-	return s.restoreReserve() // The log may grow only now that no durable entry points beyond its end.
+	if err := s.restoreReserve(); err != nil { // The log may grow only now that no durable entry points beyond its end.
+		return err
+	}
+	if err := s.copyMissingRegions(math.MaxInt); err != nil {
+		s.options.Logger.Warn("cannot complete the copy of the index; retrying", "error", err)
+	}
+	return nil
 }
 
 func (s *logStore) replayLog() error {
@@ -64,12 +71,14 @@ func (s *logStore) replayLog() error {
 	if len(headers) == 0 {
 		return fmt.Errorf("%w: it has no valid checkpoint", errLogCorrupt)
 	}
+	if err := s.discardOutdatedCopies(headers[0].sequence); err != nil {
+		return err
+	}
 	last := headers[len(headers)-1]
 	durableSequence := max(last.durableSequence, s.index.getDurableSequence())
 	if last.sequence < durableSequence {
 		return newMissingRecordError(last.sequence, durableSequence)
 	}
-	s.loadChanges(headers)
 	for _, header := range headers {
 		for _, c := range header.changes {
 			s.index.prefetchEntry(c.block)
@@ -203,7 +212,7 @@ func (s *logStore) scanIndex() error {
 	for region := range s.index.locations.scanPages(s.indexedRegions.ToArray()) {
 		for index := range blockNumber(blocksPerRegion) {
 			block := blockNumber(region)*blocksPerRegion + index
-			stored := s.index.getLocation(block)
+			stored := s.repairLocation(block)
 			switch number := stored.slot().segment(); {
 			case stored == holeLocation:
 			case number == 0:

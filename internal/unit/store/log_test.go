@@ -31,6 +31,7 @@ type crashingDisk struct {
 	operationCount int // Until the power loss.
 	syncedIndex    []byte
 	syncedTags     []byte
+	syncedCopies   []byte
 	overwritten    []undoRecord // Of the log file, since its last sync.
 }
 
@@ -62,6 +63,8 @@ func (d *crashingDisk) sync(target file) error {
 			d.syncedIndex, err = os.ReadFile(target.path)
 		case "tags":
 			d.syncedTags, err = os.ReadFile(target.path)
+		case copiesFileName:
+			d.syncedCopies, err = os.ReadFile(target.path)
 		default:
 			d.overwritten = nil
 		}
@@ -70,7 +73,9 @@ func (d *crashingDisk) sync(target file) error {
 }
 
 func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
-	for name, records := range map[string][]undoRecord{"log": d.overwritten, "index": {{data: d.syncedIndex}}, "tags": {{data: d.syncedTags}}} {
+	for name, records := range map[string][]undoRecord{
+		"log": d.overwritten, "index": {{data: d.syncedIndex}}, "tags": {{data: d.syncedTags}}, copiesFileName: {{data: d.syncedCopies}},
+	} {
 		target, err := openFile(filepath.Join(directory, name), 0)
 		require.NoError(d.t, err)
 		for _, record := range slices.Backward(records) {

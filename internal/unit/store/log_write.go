@@ -100,6 +100,7 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 	})
 	if err == nil {
 		s.indexedRegions.Add(number.region())
+		_ = s.copyRegion(number.region()) // Maintenance retries.
 	}
 	return err
 }

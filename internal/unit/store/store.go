@@ -11,8 +11,6 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -45,13 +43,9 @@ type Store interface {
 	InvalidateBlock(offset base.DeviceOffset, sum uint32) error
 	// GetChecksum returns the checksum of the last version of the corrupt block at offset, or UnknownChecksum.
 	GetChecksum(offset base.DeviceOffset) (uint32, error)
-	// MatchesChecksum reports whether the stored checksum of the corrupt block at offset
-	// identifies content as that block's last version. The caller excludes changes to it.
+	// MatchesChecksum reports whether what remains of the corrupt block at offset and of its table
+	// entry identifies content as that block's last version. The caller excludes changes to it.
 	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
-	// MatchesDamagedEntry reports whether the unverified table entry of the corrupt block at
-	// offset has the checksum of content. After a lost write, that is of an earlier version.
-	// A zeroed entry has no checksum.
-	MatchesDamagedEntry(content []byte, offset base.DeviceOffset) (isMatch, hasChecksum bool, err error)
 	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
@@ -74,29 +68,13 @@ type Store interface {
 	RetryLogRecovery() error
 	// DiscardCorruptLog gives up those changes. Any block may then be old, so the flush counter becomes 0.
 	DiscardCorruptLog() error
-	// TrackChanges takes ownership of initial, and adds each later change to it, across restarts.
-	// Nil ends the tracking. Once it has succeeded, no crash brings back an earlier set.
-	TrackChanges(initial *ChangeSet) error
-	// GetChanges returns a copy of that set with every durable change, or nil. The in-place engine keeps none.
-	GetChanges() *ChangeSet
 	// Statistics returns the current space and I/O counters.
 	Statistics() Statistics
 	// Close flushes and releases the store. No other call may be in progress or follow.
 	Close() error
 }
 
-// ChangeSet has the blocks in which a store may differ from a peer whose flush counter is at least PeerFlushCounter.
-type ChangeSet struct {
-	PeerName         string
-	PeerFlushCounter base.FlushCounter
-	// CrashFlushCounter, unless 0, is the store's own after a crash that may have lost changes which the peer has.
-	CrashFlushCounter base.FlushCounter
-	Blocks            *roaring64.Bitmap
-	// ListBlocks, which is optional, replaces Blocks at each checkpoint until the store is closed. It must not wait for the store.
-	ListBlocks func() *roaring64.Bitmap
-}
-
-// UnknownChecksum is that of a block whose table entry is damaged.
+// UnknownChecksum is that of a block whose table entry is damaged beyond repair.
 const UnknownChecksum = 0
 
 // FlushWaiter receives the result of a Flush that needed I/O.

@@ -35,14 +35,17 @@ func (x *logIndex) accessTables(access func() error) error {
 		if faultCounts[page]++; faultCounts[page] > maxFaultsPerPage {
 			return err
 		}
-		if recoveryErr := errors.Join(x.locations.recoverPage(page), x.tagTable.recoverPage(page)); recoveryErr != nil {
+		if recoveryErr := errors.Join(x.locations.recoverPage(page), x.tagTable.recoverPage(page), x.copies.Load().recoverPage(page)); recoveryErr != nil {
 			return errors.Join(err, recoveryErr)
 		}
 	}
 }
 
-// recoverPage removes the cause of a fault at address, if that is the start of a page of t.
+// recoverPage removes the cause of a fault at address, if that is the start of a page of t. It accepts a nil receiver.
 func (t *blockTable[Entry]) recoverPage(address uintptr) (err error) {
+	if t == nil {
+		return nil
+	}
 	offset := int64(address) - int64(uintptr(unsafe.Pointer(&t.mapping[0])))
 	if offset < 0 || offset >= int64(len(t.mapping)) {
 		return nil
@@ -66,7 +69,7 @@ func (t *blockTable[Entry]) recoverPage(address uintptr) (err error) {
 }
 
 // replaceUnreadableSectors zeroes the sectors of the page at offset that stay unreadable while the disk
-// reads others. Their entries then differ from the other table's, unless they are holes, and count as corrupt.
+// reads others. The other two tables then restore their entries.
 func replaceUnreadableSectors(disk fileOperations, table file, offset int64) error {
 	page := newAlignedBuffer(blockSize)
 	var isRead [blockSize / base.SectorSize]bool

@@ -39,6 +39,7 @@ func TestCorruptTableEntryGivesChecksumError(t *testing.T) {
 					require.NoError(t, errors.Join(store.Write(zeroBlock[:], 0), store.Write(expected, offset)))
 				})
 				withStore(t, options, func(store Store) {
+					eraseCopies(t, options)
 					table, err := openFile(filepath.Join(options.Directory, tableName), 0)
 					require.NoError(t, errors.Join(err, corruptTable(table), table.close()))
 					checkBlockIsCorrupt(t, store, offset)
@@ -70,6 +71,7 @@ func TestLostWriteOfAnIndexPageGivesChecksumError(t *testing.T) {
 			require.NoError(t, errors.Join(store.Write(fillSectors(block, 0, 2), 0), store.Deallocate(base.NewRange[base.DeviceOffset](blockSize, blockSize))))
 		})
 		require.NoError(t, os.WriteFile(path, oldContent, 0o600))
+		eraseCopies(t, options)
 		withStore(t, options, func(store Store) {
 			checkBlockIsCorrupt(t, store, 0)
 			checkBlockIsCorrupt(t, store, blockSize)

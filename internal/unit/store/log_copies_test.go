@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+func readStoreFile(t *testing.T, options Options, name string) []byte {
+	content, err := os.ReadFile(filepath.Join(options.Directory, name))
+	require.NoError(t, err)
+	return content
+}
+
+// eraseCopies leaves the tables of an earlier release, until an access restores the copies.
+func eraseCopies(t *testing.T, options Options) {
+	if options.Engine == EngineLog {
+		overwriteFile(t, options, copiesFileName, make([]byte, len(readStoreFile(t, options, copiesFileName))), 0)
+	}
+}
+
+// listSectorDamages returns contents for the first sector of entries.
+func listSectorDamages() map[string][]byte {
+	scrambled := make([]byte, base.SectorSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(scrambled)
+	return map[string][]byte{"zeros": make([]byte, base.SectorSize), "ones": bytes.Repeat([]byte{0xff}, base.SectorSize), "random": scrambled}
+}
+
+func TestDamagedSectorOfEachTableInTurnLosesNothing(t *testing.T) {
+	t.Parallel()
+	options, extent := createLogStore(t, regionSize), base.DeviceRange{End: 256 * blockSize}
+	for index, name := range []string{indexFileName, "tags", copiesFileName, indexFileName} {
+		for _, offset := range []int64{0, blockSize} {
+			damages, version := listSectorDamages(), uint32(1+int64(index)+offset)
+			damages["lost write"] = readStoreFile(t, options, name)[offset:][:base.SectorSize]
+			withStore(t, options, func(store Store) { saveVersion(t, store, extent, version) })
+			for _, sector := range damages {
+				overwriteFile(t, options, name, sector, offset)
+				withStore(t, options, func(store Store) {
+					requireVersion(t, store, extent, version)
+					overwriteFile(t, options, name, sector, blockSize)
+					requireVersion(t, store, extent, version)
+				})
+			}
+		}
+	}
+}
+
+func TestEntryWithoutACopyStillIdentifiesItsLastVersion(t *testing.T) {
+	t.Parallel()
+	for name, engine := range map[string]Engine{indexFileName: EngineLog, "tags": EngineLog, checksumsFileName: EngineInPlace} {
+		for damage, sector := range listSectorDamages() {
+			options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: engine}
+			contents := writeVersions(t, options)
+			withStore(t, options, func(store Store) { require.NoError(t, store.Write(fillSectors(contents[:blockSize], 0, 2), 0)) })
+			require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, copiesFileName)))
+			overwriteFile(t, options, name, sector, blockSize)
+			withStore(t, options, func(store Store) {
+				if count := requireIntactOrRepairable(t, store, contents, damage+" in "+name); count != flipTestBlockCount {
+					t.Errorf("%s in %s: %d blocks are corrupt, expected %d", damage, name, count, flipTestBlockCount)
+				}
+			})
+		}
+	}
+}
+
+func TestLostWriteWithoutACopyIdentifiesNoOldVersion(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{indexFileName, "tags"} {
+		options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}
+		withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
+		oldTable := readStoreFile(t, options, name)
+		withStore(t, options, func(store Store) {
+			saveVersion(t, store, block, 2)
+			eraseCopies(t, options)
+			overwriteFile(t, options, name, oldTable, 0)
+			for version := range uint32(2) {
+				if isMatch, err := store.MatchesChecksum(fillSectors(make([]byte, blockSize), 0, version), 0); isMatch || err != nil {
+					t.Errorf("after a lost write of %s, version %d matches: %t, with error %v", name, version, isMatch, err)
+				}
+			}
+		})
+	}
+}
+
+func TestTwoZeroedTablesDoNotPassForHoles(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{indexFileName, "tags"}, {indexFileName, copiesFileName}, {"tags", copiesFileName}} {
+		options := createLogStore(t, regionSize)
+		contents := writeVersions(t, options)
+		for _, name := range names {
+			overwriteFile(t, options, name, zeroBlock[:], blockSize)
+		}
+		withStore(t, options, func(store Store) {
+			checkBlockIsCorrupt(t, store, blockSize)
+			if names[1] == copiesFileName {
+				requireIntactOrRepairable(t, store, contents, fmt.Sprint(names))
+			} else if isMatch, err := store.MatchesChecksum(zeroBlock[:], blockSize); isMatch || err != nil {
+				t.Errorf("zeros match a block whose copy names data: %t, with error %v", isMatch, err)
+			}
+		})
+	}
+}
+
+func TestCopiesThatAnEarlierReleaseLeftBehindAreRebuilt(t *testing.T) {
+	t.Parallel()
+	options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}
+	withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
+	oldCopies := readStoreFile(t, options, copiesFileName)
+	withStore(t, options, func(store Store) { require.NoError(t, store.Deallocate(block)) })
+	overwriteFile(t, options, copiesFileName, oldCopies, 0)
+	withStore(t, options, func(store Store) { requireVersion(t, store, block, 0) })
+}
+
+func TestStoreWithoutCopiesOpensOnAFullFileSystem(t *testing.T) {
+	t.Parallel()
+	for _, mkfsCommand := range []string{"mkfs.xfs -q", "mkfs.ext4 -q -m0 -b4096"} {
+		options, extent := mountFileSystem(t, mkfsCommand), base.DeviceRange{End: 2 * segmentSize}
+		withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
+		require.NoError(t, os.Rename(filepath.Join(options.Directory, copiesFileName), options.Directory+".copies"))
+		fillFileSystem(t, options)
+		withStore(t, options, func(store Store) {
+			saveVersion(t, store, extent, 2)
+			require.NoError(t, os.Remove(options.Directory+".filler"))
+			testcluster.WaitUntil(t, "every region has its copies", func() (isComplete bool) {
+				s := store.(*logStore)
+				require.NoError(t, s.accessIndex(func() error { isComplete = s.index.copiedRegions.Equals(&s.indexedRegions); return nil }))
+				return isComplete
+			})
+		})
+		overwriteFile(t, options, indexFileName, zeroBlock[:], blockSize)
+		withStore(t, options, func(store Store) { requireVersion(t, store, extent, 2) })
+	}
+}
+
+// Power fails after any number of operations, also while the copies are built.
+func TestPowerLossAndADamagedSectorLoseNothing(t *testing.T) {
+	t.Parallel()
+	const size = 4 * regionSize
+	options, m, random := createLogStore(t, size), newModel(t, 1, base.DeviceRange{End: size}), rand.New(rand.NewPCG(1, 2))
+	for round := range 120 {
+		isUpgrade := round%4 == 3
+		if isUpgrade {
+			require.NoError(t, os.Remove(filepath.Join(options.Directory, copiesFileName)))
+		}
+		disk := &crashingDisk{t: t, operationCount: round / 3}
+		if isUpgrade {
+			disk.syncedCopies = make([]byte, computeEntryOffset(size/blockSize))
+		}
+		store, err := openLogStore(options, size, fileOperations{readAt: file.readAt, writeAt: disk.writeAt, allocate: disk.allocate, sync: disk.sync})
+		if err == nil {
+			for err == nil {
+				if err = m.applyChange(store); err == nil && random.IntN(3) == 0 {
+					if _, err = Sync(store); err == nil {
+						m.markDurable()
+					}
+				}
+			}
+			_ = store.Close() // It reports the power loss.
+		} else if !errors.Is(err, errSimulatedCrash) {
+			t.Fatal(err)
+		}
+		disk.revertUnsynced(options.Directory, random)
+		if !isUpgrade {
+			name := []string{indexFileName, "tags", copiesFileName}[random.IntN(3)]
+			overwriteFile(t, options, name, zeroBlock[:base.SectorSize], blockSize+base.SectorSize*random.Int64N(8))
+		}
+		withStore(t, options, func(store Store) { m.verifyAfterCrash(store) })
+	}
+}

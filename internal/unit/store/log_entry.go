@@ -1,0 +1,50 @@
+package store
+
+// tag is a hash of a location. Only that of a hole is 0.
+type tag uint16
+
+const tagsPerWord = tableEntrySize / 2
+
+func (l location) computeTag() tag {
+	if l == holeLocation {
+		return 0
+	}
+	return max(1, tag(uint64(l)*goldenRatio>>48))
+}
+
+// locationCopy is a location XOR copyMask, so that a zeroed sector does not pass for holes.
+type locationCopy uint64
+
+const (
+	copyMask                 = goldenRatio
+	missingCopy locationCopy = 0
+)
+
+func (c locationCopy) decodeLocation() location { return location(c ^ copyMask) }
+
+// indexEntry is what the three tables of a logIndex hold for one block.
+type indexEntry struct {
+	location location
+	copied   locationCopy
+	tag      tag
+}
+
+func newIndexEntry(stored location) indexEntry {
+	return indexEntry{stored, locationCopy(stored) ^ copyMask, stored.computeTag()}
+}
+
+// resolveLocation returns the only location on which two tables agree, or else invalidLocation and false.
+func (e indexEntry) resolveLocation() (_ location, isResolved bool) {
+	copied, hasCopy := e.copied.decodeLocation(), e.copied != missingCopy
+	if hasCopy && copied == e.location {
+		return copied, true
+	}
+	switch isLocationTagged, isCopyTagged := e.location.computeTag() == e.tag, hasCopy && copied.computeTag() == e.tag; {
+	case isLocationTagged == isCopyTagged:
+	case isCopyTagged:
+		return copied, true
+	case e.location != holeLocation || !hasCopy: // Two zeroed sectors agree too, so they do not outvote a copy.
+		return e.location, true
+	}
+	return invalidLocation, false
+}
