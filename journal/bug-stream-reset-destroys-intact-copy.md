@@ -15,7 +15,9 @@ engine compares the peer's block with its own data.
 **Test.** `TestPairMatchesItsModel` (all 8 seeds failed before; 120 pass now), `TestDamagedSectorOfEachTableInTurnLosesNothing`, `TestPowerLossAndADamagedSectorLoseNothing`,
 `TestStoreWithoutCopiesOpensOnAFullFileSystem`, and the script `stream_reset_destroys_intact_copy`.
 
-**Cost.** 2 GiB more disk and page cache per TiB, and a third table page per cold access. The first start builds the table. In return, a mirrored write updates no bitmap, and a checkpoint waits for two syncs in a row instead of five.
+**Cost.** 2 GiB more disk and page cache per TiB, and a third table page per cold access.
+With tables for 100 GiB on a virtual disk, a cold start takes 0.9 s instead of 0.2 s, and the first, which builds the table, 2.3 s. Before the new table was prefetched too, a start took 8 s.
+In return, a mirrored write updates no bitmap, and a checkpoint waits for two syncs in a row instead of five.
 
 **Rejected.** Parity of a sector depends on several blocks, so replay could not repair it after a power loss. With a plain copy, two zeroed sectors would agree on a hole; hence the mask. The header
 search alone needs no new file, but reads up to the whole log, and cannot tell a zeroed tag from a lost write of a deallocation.

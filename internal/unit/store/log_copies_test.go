@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -175,4 +177,20 @@ func TestPowerLossAndADamagedSectorLoseNothing(t *testing.T) {
 		}
 		withStore(t, options, func(store Store) { m.verifyAfterCrash(store) })
 	}
+}
+
+// A fault on that page would hold the store's mutex for a disk read.
+func TestLoadingAnEntryReadsItsCopy(t *testing.T) {
+	t.Parallel()
+	options := mountFileSystem(t, "mkfs.ext4 -q -m0 -b4096")
+	withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: blockSize}, 1) })
+	index, err := openLogIndex(options, options.Size)
+	require.NoError(t, err)
+	copies := index.copies.Load().file
+	require.NoError(t, unix.Fadvise(copies.descriptor, 0, 0, unix.FADV_DONTNEED))
+	index.loadEntries(0)
+	if !copies.tryReadAt(make([]byte, tableEntrySize), computeEntryOffset(0)) {
+		t.Error("the page of copies is not in the page cache")
+	}
+	require.NoError(t, index.close())
 }

@@ -148,7 +148,7 @@ func (x *logIndex) collectRegions(regions *roaring.Bitmap) error {
 	if err := errors.Join(x.locations.collectStoredPages(regions), x.tagTable.collectStoredPages(&pages)); err != nil {
 		return err
 	}
-	for page, words := range x.tagTable.scanPages(pages.ToArray()) {
+	for page, words := range x.tagTable.scanPages(pages.ToArray(), nil) {
 		region := page * tagsPerWord
 		for regionWords := range slices.Chunk(words, blocksPerRegion/tagsPerWord) {
 			if slices.Max(regionWords) != 0 {

@@ -36,6 +36,7 @@ func (x *logIndex) prefetchEntry(number blockNumber) (hasStarted bool) {
 	}
 	x.locations.prefetchRegions([]uint32{region})
 	x.tagTable.prefetchRegions([]uint32{region / tagsPerWord})
+	x.copies.Load().prefetchRegions([]uint32{region})
 	x.recent.add(region)
 	return true
 }
@@ -52,5 +53,8 @@ func (x *logIndex) loadEntries(numbers ...blockNumber) {
 	for _, number := range requested {
 		_ = x.locations.readEntries(make([]location, 1), number)
 		_ = x.tagTable.readEntries(make([]uint64, 1), number/tagsPerWord)
+		if copies := x.copies.Load(); copies != nil {
+			_ = copies.readEntries(make([]locationCopy, 1), number)
+		}
 	}
 }

@@ -209,7 +209,7 @@ func (s *logStore) scanIndex() error {
 		return err
 	}
 	t := &s.segments
-	for region := range s.index.locations.scanPages(s.indexedRegions.ToArray()) {
+	for region := range s.index.locations.scanPages(s.indexedRegions.ToArray(), s.index.copies.Load()) {
 		for index := range blockNumber(blocksPerRegion) {
 			block := blockNumber(region)*blocksPerRegion + index
 			stored := s.repairLocation(block)

@@ -96,13 +96,15 @@ func (t *blockTable[Entry]) collectStoredPages(regions *roaring.Bitmap) error {
 	return nil
 }
 
-// scanPages yields each of regions, which are sorted, with the entries of its page.
-func (t *blockTable[Entry]) scanPages(regions []uint32) iter.Seq2[uint32, []Entry] {
+// scanPages yields each of regions, which are sorted, with the entries of its page. It also prefetches from copies, unless that is nil.
+func (t *blockTable[Entry]) scanPages(regions []uint32, copies *blockTable[locationCopy]) iter.Seq2[uint32, []Entry] {
 	const prefetchDistance = 1024
 	return func(yield func(uint32, []Entry) bool) {
 		for index, region := range regions {
 			if index%prefetchDistance == 0 {
-				t.prefetchRegions(regions[index:min(index+prefetchDistance, len(regions))])
+				next := regions[index:min(index+prefetchDistance, len(regions))]
+				t.prefetchRegions(next)
+				copies.prefetchRegions(next)
 			}
 			if !yield(region, t.entries[blockNumber(region)*blocksPerRegion:][:blocksPerRegion]) {
 				return
@@ -111,9 +113,9 @@ func (t *blockTable[Entry]) scanPages(regions []uint32) iter.Seq2[uint32, []Entr
 	}
 }
 
-// prefetchRegions starts reading the pages of regions, which are sorted.
+// prefetchRegions starts reading the pages of regions, which are sorted. It accepts a nil receiver.
 func (t *blockTable[Entry]) prefetchRegions(regions []uint32) {
-	for len(regions) > 0 {
+	for t != nil && len(regions) > 0 {
 		count := 1
 		for count < min(len(regions), 32) && regions[count] == regions[0]+uint32(count) {
 			count++
