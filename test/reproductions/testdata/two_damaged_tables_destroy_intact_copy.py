@@ -1,0 +1,39 @@
+#!/usr/bin/python3
+"""Zeroed sectors of both 'index' and 'tags', for the same blocks, destroy the intact copies of a secondary that is not in sync.
+
+Steps: a guest saves 8 MiB, and the secondary stops. One sector of each of those tables is zeroed on the primary. The secondary starts.
+Expected: every block is read. --control damages only 'index'.
+"""
+import os
+import signal
+import time
+
+import nbd
+from cluster import MIB, Cluster, read_with_timeout
+from go_client import run_main
+
+DATA_SIZE = 8 * MIB
+
+
+def main(is_control):
+    with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
+        cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
+        guest, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
+        guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
+        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.stop_node("unit0b", signal.SIGTERM)
+        directory = cluster.nodes["unit0a"]["data_directory"] + "/store"
+        with open(f"{directory}/index", "r+b") as index, open(f"{directory}/tags", "r+b") as tags:
+            content = index.read()
+            offsets = [offset for offset in range(4096, len(content), 2048) if content[offset:offset + 512].count(0) < 256]
+            offset = offsets[len(offsets) // 2]
+            os.pwrite(index.fileno(), bytes(512), offset)
+            if not is_control:
+                os.pwrite(tags.fileno(), bytes(512), 4096 + (offset - 4096) // 4)
+        cluster.start_node("unit0b")
+        time.sleep(2)
+        assert cluster.wait_for_health()
+        return read_with_timeout(guest, DATA_SIZE, 0, 30) != ("ok", data)
+
+
+run_main(main)
