@@ -22,6 +22,7 @@ const orderPollInterval = time.Millisecond
 type ringOrder struct {
 	markerPath string
 	stop       *stopFile
+	hadMarker  bool // The previous agent has left the marker.
 	// isRequired makes requests complete in order. It is true while hasMarker is, and changes under mutex.
 	isRequired atomic.Bool
 	// checkRequests asks the session's watcher to call relax.
@@ -41,7 +42,7 @@ type ringOrder struct {
 
 func newRingOrder(markerPath string, stop *stopFile) *ringOrder {
 	_, err := os.Stat(markerPath)
-	o := &ringOrder{markerPath: markerPath, stop: stop, hasMarker: err == nil, checkRequests: make(chan struct{}, 1)}
+	o := &ringOrder{markerPath: markerPath, stop: stop, hadMarker: err == nil, hasMarker: err == nil, checkRequests: make(chan struct{}, 1)}
 	o.isRequired.Store(o.hasMarker)
 	return o
 }

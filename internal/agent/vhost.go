@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser"
+	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 )
 
 const (
@@ -140,12 +141,12 @@ func (b *vhostBackend) updateSize(ctx context.Context) {
 // serveVhostSocket serves vhost-user-blk until listener is closed. It accepts before the agent is ready, so that the keeper gets the connections.
 func (s *server) serveVhostSocket(listener *net.UnixListener, socket *imageSocket) {
 	s.goroutines.Go(func() {
-		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, socket, false) })
+		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, nil, socket, false) })
 	})
 }
 
-// serveVhostConnection closes conn and channel. For an adopted connection, socket is nil if it has been detached.
-func (s *server) serveVhostConnection(conn, channel *net.UnixConn, socket *imageSocket, isAdopted bool) {
+// serveVhostConnection closes conn, channel and the files of settings. For an adopted connection, socket is nil if it has been detached.
+func (s *server) serveVhostConnection(conn, channel *net.UnixConn, settings []protocol.Message, socket *imageSocket, isAdopted bool) {
 	kept := keptConnection{s, conn}
 	defer func() {
 		if s.ctx.Err() == nil {
@@ -155,16 +156,19 @@ func (s *server) serveVhostConnection(conn, channel *net.UnixConn, socket *image
 		if channel != nil {
 			_ = channel.Close()
 		}
+		for index := range settings {
+			settings[index].CloseFiles()
+		}
 	}()
 	if socket == nil {
 		return
 	}
 	c, err := s.admitConnection(conn, socket)
 	if err == nil {
-		options := vhostuser.Options{Serial: socket.Image, Channel: channel}
+		options := vhostuser.Options{Serial: socket.Image, Channel: channel, Settings: settings}
 		if c.peer.isSystemQEMU {
 			options.Keeper = kept
-			kept.Hold(channel)
+			kept.Hold(channel, settings)
 		}
 		c.isAdopted = isAdopted
 		err = c.serveVhostUser(conn, options)
@@ -228,7 +232,8 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 		conn: conn, peer: c.peer, guests: c.server.guests, hasAttachment: a.file.Load().HasAttachment(),
 		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
 	}
-	if c.isAdopted {
+	options.WereRingsOrdered = a.disk.hadMarker
+	if c.isAdopted && options.Settings == nil {
 		a.disk.stop.markComplete()
 		options.Bases = a.disk.stop.getRecord().Bases
 	}

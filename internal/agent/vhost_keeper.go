@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/internal/agent/keeper"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 )
@@ -36,17 +38,29 @@ func getDescriptor(conn *net.UnixConn) (descriptor int) {
 	return descriptor
 }
 
-func (k keptConnection) Hold(channel *net.UnixConn) {
+func (k keptConnection) Hold(channel *net.UnixConn, settings []protocol.Message) {
+	if err := k.holdFiles(channel, settings); err != nil {
+		k.server.refusalLog.Do(func() {
+			k.server.logger.Error("a restart of the agent would hang the disks of paused guests, or fail a migration", "error", err)
+		})
+	}
+}
+
+func (k keptConnection) holdFiles(channel *net.UnixConn, settings []protocol.Message) error {
 	files := []int{getDescriptor(k.conn)}
 	if channel != nil {
 		files = append(files, getDescriptor(channel))
 	}
-	err := k.server.keeper.Hold(files)
-	if err != nil {
-		k.server.refusalLog.Do(func() {
-			k.server.logger.Error("a restart of the agent would hang the disks of paused guests", "error", err)
-		})
+	if settings != nil {
+		packed, err := keeper.PackMessages(settings)
+		if err != nil {
+			k.Release() // The next agent must not continue from older settings.
+			return err
+		}
+		defer func() { _ = unix.Close(packed) }()
+		files = append(files, packed)
 	}
+	return k.server.keeper.Hold(files)
 }
 
 func (k keptConnection) Release() { k.server.keeper.Release(getDescriptor(k.conn)) }
@@ -55,7 +69,12 @@ func (k keptConnection) Release() { k.server.keeper.Release(getDescriptor(k.conn
 func (s *server) adoptConnections(held [][]int, sockets *socketTable) {
 	for _, files := range held {
 		var connections [2]*net.UnixConn // The front end's, and its back-end channel if it has one.
-		var err error
+		var settings []protocol.Message
+		var settingsError, err error
+		if last := len(files) - 1; keeper.HasPackedMessages(files[last]) {
+			settings, settingsError = keeper.UnpackMessages(files[last])
+			files = files[:last]
+		}
 		for index, file := range files[:min(len(files), len(connections))] {
 			var fileError error
 			connections[index], fileError = protocol.NewConnection(file)
@@ -66,6 +85,10 @@ func (s *server) adoptConnections(held [][]int, sockets *socketTable) {
 			continue
 		}
 		socket := sockets.findSocket(connections[0].LocalAddr().String())
-		s.goroutines.Go(func() { s.serveVhostConnection(connections[0], connections[1], socket, true) })
+		if settingsError != nil {
+			s.reportRefusal(settingsError)
+			socket = nil // QEMU reconnects.
+		}
+		s.goroutines.Go(func() { s.serveVhostConnection(connections[0], connections[1], settings, socket, true) })
 	}
 }

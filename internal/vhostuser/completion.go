@@ -137,5 +137,6 @@ func (q *queue) isOrdered() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.accessMemory(q.publish)
-	return len(q.recovered) == 0 && (q.pending.newer == &q.pending || q.pending.newer.sequence > q.highestUsed)
+	return (len(q.recovered) == 0 || q.recovered[0].sequence > q.highestUsed) &&
+		(q.pending.newer == &q.pending || q.pending.newer.sequence > q.highestUsed)
 }

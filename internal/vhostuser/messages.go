@@ -14,12 +14,17 @@ func (s *Session) serveMessage(ctx context.Context, message *protocol.Message, i
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setHeld(isPeeked)
+	hasHeldSettings := s.mustKeepRings()
 	reply, err := s.applyMessage(ctx, message)
 	defer reply.CloseFiles()
 	if err == nil {
+		s.retainMapping(message)
 		err = s.synchronizeQueues(ctx)
 	}
 	if err == nil && isPeeked {
+		if hasHeldSettings {
+			s.updateHeldSettings()
+		}
 		err = protocol.ConsumePeekedMessage(s.connection)
 	}
 	if err != nil {
@@ -32,11 +37,11 @@ func (s *Session) serveMessage(ctx context.Context, message *protocol.Message, i
 		err = sendMessage(s.connection, reply)
 	}
 	s.announceSize()
-	if err == nil && s.isIdle {
+	if err == nil && (s.isIdle || s.mustKeepRings()) {
 		s.setHeld(true)
-		if message.Request == protocol.GetRingBase {
-			s.backend.HandleIdle()
-		}
+	}
+	if err == nil && s.isIdle && message.Request == protocol.GetRingBase {
+		s.backend.HandleIdle()
 	}
 	return err
 }

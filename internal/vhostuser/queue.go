@@ -40,6 +40,7 @@ type queue struct {
 	budget       *transferBudget
 	hasHugePages bool
 	isUntracked  bool // inflight is private, so only in-order completion survives a reconnection.
+	wasOrdered   bool // No request that follows a recovered one has completed before the start.
 	reportFault  func(error)
 	// hasNewRequest is set once the available index differs from initialAvailableEnd, its value at the start.
 	hasNewRequest        *atomic.Bool
@@ -98,6 +99,8 @@ func (q *queue) start(kick eventFile) error {
 	q.recovered, q.publishedIndex, q.availableIndex = recovered, q.usedIndex, q.usedIndex+uint16(len(recovered))
 	if len(recovered) > 0 {
 		q.lastSequence = recovered[len(recovered)-1].sequence
+	}
+	if !q.wasOrdered {
 		q.highestUsed = q.lastSequence // Later requests may have completed before the restart.
 	}
 	q.pending.older, q.pending.newer, q.isPending = &q.pending, &q.pending, make([]bool, q.ring.Size)

@@ -69,12 +69,20 @@ func (s *Session) encodeUsedRing(r *ring) []byte {
 
 func (s *Session) isLogging() bool { return s.features&protocol.FeatureLogAll != 0 }
 
-// markAllMemory precedes the first start of a connection. QEMU discards the unread part
-// of the dirty log when a connection ends, so any page may have lost its mark.
-func (s *Session) markAllMemory() {
+// markLostPages precedes the first start of a session. QEMU discards the unread part of the dirty log when a connection ends,
+// so any page may have lost its mark. If the connection was held, the previous process can only have omitted that of a used ring.
+func (s *Session) markLostPages() {
 	s.hasLogGap = true
-	for _, r := range s.memory {
-		getDirtyLog(s.log).markRange(guestRange{r.GuestAddress, r.Size})
+	log := getDirtyLog(s.log)
+	if s.options.Settings == nil {
+		for _, r := range s.memory {
+			log.markRange(guestRange{r.GuestAddress, r.Size})
+		}
+	}
+	for _, r := range s.rings {
+		if r.addresses != nil {
+			log.markRange(guestRange{r.addresses.UsedGuestAddress, virtio.RingHeaderSize + virtio.UsedElementSize*uint64(r.size) + virtio.EventIndexSize})
+		}
 	}
 }
 
@@ -88,7 +96,7 @@ type Activity struct {
 	HasInheritedRequests bool
 	// IsDrained means that every request has completed.
 	IsDrained bool
-	// IsLogging means that a migration or a save has begun, and HasLogGap that it began before this connection.
+	// IsLogging means that a migration or a save has begun, and HasLogGap that it began before this session.
 	IsLogging, HasLogGap bool
 }
 

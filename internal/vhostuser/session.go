@@ -68,6 +68,10 @@ type Options struct {
 	Keeper Keeper
 	// Channel is the back-end channel of a connection that a Keeper has held, or nil.
 	Channel *net.UnixConn
+	// Settings are those with which a Keeper has held that connection. The caller closes the files that remain in them.
+	Settings []protocol.Message
+	// WereRingsOrdered means that the rings of Settings have completed their requests in order.
+	WereRingsOrdered bool
 	// Bases are those of a stop that the previous process may not have finished reporting on that connection.
 	Bases []uint16
 	// GetBlockedReadBytes, unless nil, returns the size of the submitted reads that wait for a server. It must not block.
@@ -99,6 +103,8 @@ type Session struct {
 	isHeld     bool // By Options.Keeper.
 	wasStarted bool // isStarted has been true.
 	hasLogGap  bool // See Activity.
+	// mappingMessages has the last message of each of mappingRequests, with its files.
+	mappingMessages [len(mappingRequests)]protocol.Message
 	// reportedSize is the size that the front end has read, or has been told to read, on this connection.
 	reportedSize int64
 }
@@ -132,6 +138,9 @@ func NewSession(connection *net.UnixConn, backend Backend, options Options) *Ses
 func (s *Session) Serve(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { _ = s.connection.SetReadDeadline(time.Now()) })() // A shutdown would reach the Keeper too.
 	defer s.close(ctx)
+	if err := s.applySettings(ctx); err != nil {
+		return err
+	}
 	for {
 		message, isPeeked, err := s.receiveMessage()
 		if err != nil {
@@ -152,6 +161,9 @@ func (s *Session) close(ctx context.Context) {
 		if r.queue != nil {
 			r.queue.beginStop(false) // The front end reads the used index as soon as it sees the connection end.
 		}
+	}
+	for index := range s.mappingMessages {
+		s.mappingMessages[index].CloseFiles()
 	}
 	state := RingState{Fingerprint: s.getUnchangedFingerprintLocked()}
 	err := s.stopQueues(ctx)
@@ -283,7 +295,7 @@ func (s *Session) runQueue(r *ring) error {
 			return err
 		}
 		if s.isLogging() && !s.wasStarted {
-			s.markAllMemory()
+			s.markLostPages()
 		}
 		s.isStarted, s.wasStarted = true, true
 	}
@@ -295,6 +307,7 @@ func (s *Session) runQueue(r *ring) error {
 	q := &queue{
 		backend: s.backend, memory: s.memory, hasHugePages: s.memory.hasHugePages(), budget: &s.budget,
 		reportFault: reportFault, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r),
+		wasOrdered: s.options.Settings != nil && s.options.WereRingsOrdered,
 	}
 	if r.index < s.inflight.queueCount {
 		q.inflight = s.inflight.getTable(r.index)

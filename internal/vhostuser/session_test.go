@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	agentkeeper "github.com/fencefs/fencefs/internal/agent/keeper"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
@@ -349,11 +350,26 @@ func TestResizeReachesTheFrontEnd(t *testing.T) {
 	}
 }
 
-// testKeeper records whether the connection is held.
-type testKeeper struct{ isHeld atomic.Bool }
+// testKeeper records whether the connection is held, and keeps its last settings as the agent does.
+type testKeeper struct {
+	isHeld         atomic.Bool
+	packedSettings protocol.Message
+}
 
-func (k *testKeeper) Hold(*net.UnixConn) { k.isHeld.Store(true) }
-func (k *testKeeper) Release()           { k.isHeld.Store(false) }
+func (k *testKeeper) Hold(_ *net.UnixConn, settings []protocol.Message) {
+	k.packedSettings.CloseFiles()
+	packed, err := agentkeeper.PackMessages(settings)
+	k.packedSettings.Files = []int{packed}
+	k.isHeld.Store(err == nil)
+}
+
+func (k *testKeeper) Release() { k.isHeld.Store(false) }
+
+func (g *testGuest) sendChannel() {
+	descriptors := newSocketPair(g.t)
+	g.t.Cleanup((&protocol.Message{Files: descriptors[:]}).CloseFiles)
+	g.callBackend(protocol.SetBackendChannel, descriptors[1:])
+}
 
 func TestConnectionIsKeptOnlyWhileAnotherSessionCouldContinueIt(t *testing.T) {
 	g, keeper := newGuest(t), new(testKeeper)
@@ -362,7 +378,10 @@ func TestConnectionIsKeptOnlyWhileAnotherSessionCouldContinueIt(t *testing.T) {
 		run    func()
 		isHeld bool
 	}{
+		{g.startRing, true}, // Without a handshake.
+		{func() { g.stopRing() }, true},
 		{func() { g.callBackend(protocol.GetFeatures, nil) }, true},
+		{g.sendChannel, true},
 		{func() { g.callBackend(protocol.SetFeatures, nil, g.features) }, false},
 		{g.startRing, false},
 		{func() { g.callBackend(protocol.SetRingEnable, nil, protocol.RingState{}) }, true},
@@ -374,6 +393,51 @@ func TestConnectionIsKeptOnlyWhileAnotherSessionCouldContinueIt(t *testing.T) {
 		if keeper.isHeld.Load() != step.isHeld {
 			t.Errorf("after step %d, the connection is held: %v", index, !step.isHeld)
 		}
+	}
+}
+
+func TestNextSessionContinuesMigratingRings(t *testing.T) {
+	g, keeper := newGuest(t), new(testKeeper)
+	g.backend.isInOrder.Store(true)
+	g.testConnection = connectSession(t, g.backend, Options{Keeper: keeper})
+	g.sendChannel()
+	g.startRing()
+	for index := uint64(1); index < maxQueueCount; index++ {
+		g.callBackend(protocol.SetRingCall, []int{int(g.call)}, index)
+		g.callBackend(protocol.SetRingError, []int{int(g.call)}, index)
+	}
+	logFile, log := createMemoryFile(t, 4096, true)
+	g.callBackend(protocol.SetLogBase, []int{logFile}, protocol.LogArea{Size: 8})
+	g.callBackend(protocol.SetFeatures, nil, g.features|protocol.FeatureLogAll)
+	requests := g.submitWrites(0, 1, 2)
+	for head := range uint16(2) { // Both sessions start from the same packets.
+		completeRequest(requests[0])
+		g.waitForUsedIndex(head + 1)
+		g.kill()
+		receive(t, g.backend.stops)
+		if !keeper.isHeld.Load() {
+			t.Fatal("the connection of a migrating guest is not held")
+		}
+		packed, err := unix.Dup(keeper.packedSettings.Files[0])
+		require.NoError(t, err)
+		settings, err := agentkeeper.UnpackMessages(packed)
+		require.NoError(t, err)
+		clear(log)
+		g.testConnection = connectSession(t, g.backend, Options{Settings: settings, WereRingsOrdered: true})
+		requests = g.receiveWrites([]uint16{1, 2}[head:]...)
+	}
+	requests[0].Completer.Complete(syscall.ENOSPC)
+	go func() {
+		for retried := range g.backend.requests {
+			retried.Completer.Complete(syscall.ENOSPC)
+		}
+	}()
+	defer close(g.backend.requests)
+	if base, kind := g.stopRing(), receive(t, g.backend.stops); base != 2 || kind != StopOrdered {
+		t.Errorf("the ring has stopped at %d with kind %d, expected 2 and StopOrdered", base, kind)
+	}
+	if actual, expected := binary.LittleEndian.Uint64(log), uint64(1<<(usedAddress/protocol.LogPageSize)); actual != expected {
+		t.Errorf("the log is %#x, expected %#x", actual, expected)
 	}
 }
 

@@ -47,7 +47,9 @@ exec 3<&0
 while :; do
 	setpriv --bounding-set=-all,+kill --inh-caps=-all --no-new-privs "$BINARY" agent --config "/etc/fencefs/$NAME/config.toml" &
 	read -r request <&3 || exit
-	kill -KILL $!
+	keeper=
+	[ "$request" != stop ] || { kill -STOP $!; keeper=$(cat /proc/$!/task/*/children); }
+	kill -KILL $keeper $!
 	[ "$request" != stop ] || read -r _ <&3 || exit
 done &
 wait $! # As process 1, it also reaps QEMU.`
@@ -87,7 +89,7 @@ const sharedMemoryXML = `<memoryBacking><source type='memfd'/><access mode='shar
 type hypervisor struct {
 	t         *testing.T
 	directory string
-	// restartRequests kills and restarts the agent for each line. After "stop", the restart waits for the next line.
+	// restartRequests kills and restarts the agent for each line. "stop" also kills the keeper that it has started, and the restart waits for the next line.
 	restartRequests *os.File
 }
 

@@ -3,11 +3,17 @@ package migration_test
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -23,6 +29,9 @@ const backgroundScript = `for worker in 1 2 3; do
 		touch /expected/finished$worker
 	) > /dev/null 2>&1 &
 done`
+
+// switchoverTime is usually enough for a migration at full bandwidth to reach its switchover. QEMU's monitor is blocked from then on.
+const switchoverTime = 2 * time.Second
 
 func formatVhostArguments(socketPath string) []string {
 	return []string{
@@ -63,6 +72,27 @@ func (s *scenario) requireOnlyDestinationBarred(before []admin.Attachment) {
 	}
 }
 
+// killAgentAndKeeper requires that the keeper holds a connection. Its first message identifies it.
+func killAgentAndKeeper(t *testing.T, agent *localcluster.Node) {
+	agent.Kill()
+	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { _ = unix.Close(socket) }()
+	require.NoError(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PASSCRED, 1))
+	require.NoError(t, unix.Connect(socket, &unix.SockaddrUnix{Name: filepath.Join(agent.RuntimeDirectory, "keeper.sock")}))
+	control := make([]byte, unix.CmsgSpace(unix.SizeofUcred))
+	_, _, _, _, err = unix.Recvmsg(socket, make([]byte, 1), control, 0)
+	require.NoError(t, err)
+	messages, err := unix.ParseSocketControlMessage(control)
+	require.NoError(t, err)
+	sender, err := unix.ParseUnixCredentials(&messages[0])
+	require.NoError(t, err)
+	if sender.Pid <= 1 {
+		t.Fatalf("the keeper has pid %d", sender.Pid)
+	}
+	require.NoError(t, unix.Kill(int(sender.Pid), unix.SIGKILL))
+}
+
 func TestVhostUserLiveMigration(t *testing.T) {
 	s := bootVhostScenario(t)
 	s.migrateAndAbort()
@@ -81,10 +111,21 @@ func TestVhostUserMigrationSurvivesFaults(t *testing.T) {
 	s.cluster.StartAll()
 
 	for range *roundTripCount {
-		t.Log("complete the migration while the source's agent is dead: the destination is revoked, and the source resumes")
+		t.Log("the switchover waits for the source's agent")
+		s.migrate(func() {
+			agent := s.cluster.Agents[s.agentIndex]
+			s.verifyProgress()
+			agent.Kill()
+			s.setBandwidth(8 << 30)
+			time.Sleep(switchoverTime)
+			s.cluster.StartNode(agent)
+		})
+
+		t.Log("complete the migration while the source's agent and its keeper are dead: the destination is revoked, and the source resumes")
 		destination := s.startMigration()
 		before := s.listAttachments()
-		s.cluster.Agents[s.agentIndex].Kill()
+		s.verifyProgress()
+		killAgentAndKeeper(t, s.cluster.Agents[s.agentIndex])
 		source := s.finishMigration(destination)
 		s.execute(destination, "cont", nil, nil)
 		s.requireOnlyDestinationBarred(before)

@@ -93,16 +93,9 @@ func ReadMessage(connection *net.UnixConn) (message Message, err error) {
 	if err != nil {
 		return message, err
 	}
-	controlMessages, err := unix.ParseSocketControlMessage(rights[:rightsBytes])
+	message.Files, err = ParseFiles(rights[:rightsBytes], flags)
 	if err != nil {
 		return message, err
-	}
-	for _, controlMessage := range controlMessages {
-		files, _ := unix.ParseUnixRights(&controlMessage)
-		message.Files = append(message.Files, files...)
-	}
-	if flags&unix.MSG_CTRUNC != 0 {
-		return message, fmt.Errorf("a message has more than %d file descriptors, or the process has too many open files", MaxFileCount)
 	}
 	_, err = io.ReadFull(connection, header[headerBytes:])
 	if err != nil {
@@ -115,6 +108,19 @@ func ReadMessage(connection *net.UnixConn) (message Message, err error) {
 	message.Payload = make([]byte, payloadSize)
 	_, err = io.ReadFull(connection, message.Payload)
 	return message, err
+}
+
+// ParseFiles returns the descriptors in the control data of a recvmsg with the given result flags, even with an error.
+func ParseFiles(rights []byte, flags int) (files []int, err error) {
+	controlMessages, err := unix.ParseSocketControlMessage(rights)
+	for _, controlMessage := range controlMessages {
+		parsed, _ := unix.ParseUnixRights(&controlMessage)
+		files = append(files, parsed...)
+	}
+	if flags&unix.MSG_CTRUNC != 0 {
+		err = fmt.Errorf("a message has more than %d file descriptors, or the process has too many open files", MaxFileCount)
+	}
+	return files, err
 }
 
 // ringStateMessageSize is the size of a message whose payload is a RingState.

@@ -4,7 +4,7 @@
 1. The guest is paused. Both processes are killed, and the agent is started.
 2. The guest resumes and writes. The agent is restarted again, and the guest writes.
 
-Expected: both writes complete. --control kills only the agent.
+Expected: both writes complete. --control kills only the agent. With --twice, step 2 kills both processes too.
 """
 import glob
 import os
@@ -46,7 +46,11 @@ def is_reproduced():
         try:
             guest.run_script(write_script, 30)
             print("the write after the first restart completed")
-            cluster.restart_node("host0", signal.SIGTERM)
+            keeper_ids = list_keeper_ids(cluster.nodes["host0"]["pid"]) if "--twice" in sys.argv and not IS_CONTROL else []
+            cluster.stop_node("host0", signal.SIGTERM)
+            for keeper_id in keeper_ids:
+                os.kill(keeper_id, signal.SIGKILL)
+            cluster.start_node("host0")
             guest.run_script(write_script, 40)
         except TimeoutError:
             print("the write hangs; cluster healthy:", cluster.wait_for_health(5))

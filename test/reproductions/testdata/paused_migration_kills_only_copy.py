@@ -1,9 +1,11 @@
 #!/usr/bin/python3
 """After an agent restart during the libvirt migration of a paused vhost-user guest, 'virsh resume' makes the agent kill its only copy.
 
-Steps: start 'virsh migrate --live --suspend'. The source's agent is killed during the transfer, and starts again after the switchover. Resume the domain.
+Steps: start 'virsh migrate --live --suspend'. The source's agent is killed during the transfer, and starts again after the switchover, or after 20 s if that waits. Resume the domain.
 Expected: "The migration is refused, and the source resumes", or the destination runs. --control leaves out the restart; --running leaves out --suspend.
+--keeper also kills the source's 'keep-connections'.
 """
+import glob
 from concurrent.futures import ThreadPoolExecutor
 
 from hypervisors import *
@@ -31,8 +33,12 @@ def main():
         assert wait_until(lambda: "Data processed" in source.run_virsh("domjobinfo", "vm")[1], 30)
         time.sleep(1)
         if not IS_CONTROL:
+            keeper_ids = [int(child) for path in glob.glob(f"/proc/{source.agent.pid}/task/*/children") for child in open(path).read().split()]
             source.stop_agent(signal.SIGKILL)
-            assert wait_until(lambda: source.run_virsh("domstate", "vm")[1] != "running", 60)
+            if "--keeper" in sys.argv:
+                (keeper_id,) = keeper_ids
+                os.kill(keeper_id, signal.SIGKILL)
+            wait_until(migration.done, 60 if "--keeper" in sys.argv else 20)
             source.start_agent()
         print("virsh migrate:", migration.result())
         print("virsh resume:", destination.run_virsh("resume", "vm"))
