@@ -43,6 +43,13 @@ type FingerprintObserver interface {
 	GetFingerprint() (fingerprint uint64, hasStopped bool)
 }
 
+// SpaceObserver is an Observer whose guest's requests can wait for space.
+type SpaceObserver interface {
+	Observer
+	// IsWaitingForSpace makes a destination fail at once if PrepareHandoff returns false.
+	IsWaitingForSpace() bool
+}
+
 // getFingerprint is FingerprintObserver.GetFingerprint for any Observer, or none.
 func (f *File) getFingerprint() (fingerprint uint64, hasStopped bool) {
 	observer := f.getObserver()
@@ -289,6 +296,9 @@ func (f *File) prepareHandoff(ctx context.Context) companion.HandoffAnswer {
 	defer cancel()
 	observer := f.getObserver()
 	if observer != nil && !observer.PrepareHandoff(ctx) {
+		if extended, ok := observer.(SpaceObserver); ok && extended.IsWaitingForSpace() {
+			return f.refuseHandoff(ErrNoSpace)
+		}
 		return companion.HANDOFF_PENDING
 	}
 	err := f.Sync(ctx)
@@ -298,7 +308,11 @@ func (f *File) prepareHandoff(ctx context.Context) companion.HandoffAnswer {
 	case err != nil && ctx.Err() != nil:
 		return companion.HANDOFF_PENDING
 	default:
-		f.inode.client.config.Logger.Warn("refusing a migration's destination", "file", f.name, "error", err)
-		return companion.HANDOFF_REFUSED
+		return f.refuseHandoff(err)
 	}
+}
+
+func (f *File) refuseHandoff(cause error) companion.HandoffAnswer {
+	f.inode.client.config.Logger.Warn("refusing a migration's destination", "file", f.name, "error", cause)
+	return companion.HANDOFF_REFUSED
 }

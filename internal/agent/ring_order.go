@@ -114,12 +114,18 @@ func (o *ringOrder) createMarkerLocked() {
 func (o *ringOrder) PrepareHandoff(ctx context.Context) bool {
 	for ctx.Err() == nil {
 		isOrdered := o.requireOrder()
-		if isOrdered {
-			return true
+		if isOrdered || o.IsWaitingForSpace() {
+			return isOrdered
 		}
 		wait.Sleep(ctx, orderPollInterval)
 	}
 	return false
+}
+
+// IsWaitingForSpace implements client.SpaceObserver.
+func (o *ringOrder) IsWaitingForSpace() bool {
+	session := o.getRunningSession()
+	return session != nil && session.HasDelayedRequest()
 }
 
 func (o *ringOrder) requireOrder() (isOrdered bool) {

@@ -1,6 +1,7 @@
 package vhostuser
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -54,6 +55,21 @@ func (q *queue) delayRequest(r *request) {
 	if len(q.delayed) == 1 {
 		time.AfterFunc(noSpaceRetryInterval, q.retryDelayedRequests)
 	}
+}
+
+// HasDelayedRequest reports whether a request waits for its next attempt. It does not wait for the handling of a message.
+func (s *Session) HasDelayedRequest() bool {
+	if !s.mutex.TryLock() {
+		return false
+	}
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.rings, func(r *ring) bool { return r.queue != nil && r.queue.hasDelayedRequest() })
+}
+
+func (q *queue) hasDelayedRequest() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.delayed) > 0
 }
 
 func (q *queue) retryDelayedRequests() {

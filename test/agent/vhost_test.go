@@ -191,6 +191,12 @@ func TestVhostUserWritesWaitInAFullPool(t *testing.T) {
 	cluster.RunCLI("agent", "detach", imageName, "--incoming", "--config", agent.ConfigPath)
 	require.NoError(t, <-overwrite)
 	require.NoError(t, <-submitVhostRequest(device, virtio.BlockFlush, 0, nil))
+
+	t.Log("once one has, the source refuses a destination before its timeout")
+	_, err := frontend.Dial(t.Context(), frontend.Config{SocketPath: attachVhostSocket(cluster, agent, "--incoming")})
+	if err == nil || !bytes.Contains(agent.ReadLogTail(1<<20), []byte("refusing a migration's destination")) {
+		t.Fatalf("the source has not refused the destination, whose open has returned %v", err)
+	}
 	agent.Kill()
 	cluster.StartNode(agent)
 	requireVhostData(t, device, 0, slices.Concat(data, data))

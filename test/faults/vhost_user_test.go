@@ -7,22 +7,22 @@ import (
 )
 
 func migrateOnFullDisks(t *testing.T, settings ...string) *bench.Result {
-	w := loadSmallWorkload(t, "smoke", append(settings, "duration_s=5", "image_zipf=0", "migrations_per_hour=18000",
+	w := loadSmallWorkload(t, "smoke", append(settings, "image_zipf=0", "migrations_per_hour=18000",
 		`events=[{"at_s": 0.5, "action": "fill_unit_disk", "count": 2, "duration_s": 4}]`)...)
 	return runLoadedWorkload(t, bench.Options{UseAgents: true, UseVhostUser: true}, w)
 }
 
-// A queue depth of 1 keeps the rings in order, so that a refusal is immediate.
+// A queue depth of 1 keeps the rings in order, so the source's sync causes the refusal.
 func TestRefusedMigrationLeavesTheGuestOnItsSource(t *testing.T) {
-	if migrateOnFullDisks(t, "queue_depth_per_host=1").RefusedMigrationCount == 0 {
+	if migrateOnFullDisks(t, "duration_s=5", "queue_depth_per_host=1").RefusedMigrationCount == 0 {
 		t.Fatal("no migration was refused, although no source could sync")
 	}
 }
 
-// If a read has passed a write that waits for space, the destination waits too, and may outlast the fault.
+// With a deep queue, reads pass the writes that wait for space.
 func TestUnorderedRingsMigrateSafelyOnFullDisks(t *testing.T) {
-	if migrateOnFullDisks(t).Latency.Handoff.Count == 0 {
-		t.Fatal("no guest has migrated")
+	if result := migrateOnFullDisks(t, "duration_s=8"); result.Latency.Handoff.Count == 0 || result.RefusedMigrationCount == 0 {
+		t.Fatalf("%d guests have migrated and %d were refused, expected both", result.Latency.Handoff.Count, result.RefusedMigrationCount)
 	}
 }
 
