@@ -4,7 +4,7 @@ Model testers and the documents listed these. Each was reasoned through from the
 
 | Limit | Why it stays |
 |---|---|
-| The agent is killed in a message exchange, or together with `keep-connections` | QEMU 7.2 [drops its handlers](vhost-user-reconnection.md) when the connection of stopped rings closes, and ignores the back end from then on. No process can hold a socket past its own death, and reading a message and answering it cannot be one step |
+| The agent is killed in a message exchange, or [twice](bug-killed-agent-and-keeper-hang-paused-guest.md) together with `keep-connections` | QEMU 7.2 [drops its handlers](vhost-user-reconnection.md) when the connection of stopped rings closes, and ignores the back end from then on. No process can hold a socket past its own death, and reading a message and answering it cannot be one step |
 | A vhost-user request waits for space without a limit, and a guest with an overtaken one cannot migrate | virtio-blk has no status for it, and an I/O error makes the guest drop data. QEMU migrates one index for each ring, which [cannot describe a gap](vhost-user-handoff.md) |
 | A copied hypervisor that was admitted makes the original's guests wait | Both have one certificate and one client owner, so only one can run, and evicting a copy with guests stops those instead. Evicting an idle copy seems possible, and was not tried. `TestCopyThatBootsDuringAnOutageEndsNoGuest` shows the wait |
 | Two QEMUs without `-uuid` count as one guest | A migration's two command lines share nothing else that identifies the guest. Refusing them would end the migration of running guests that have none |
@@ -21,4 +21,4 @@ Both were examined by reading only.
 
 - **A failed read reports its whole buffer as used.** QEMU's own virtio-blk does the same, and the status byte, which reports the failure, is the last of that length. It is unchanged.
 - **A source agent of 0.3.0~pre1 counts as confirming its stop.** It keeps no record of a stop, so [its restart during a migration](bug-agent-restart-corrupts-migrating-guest.md) can corrupt
-  the guest's memory, as in that release. Refusing such sources would prevent migrating guests off a host before its upgrade.
+  the guest's memory, as in that release. That has since been fixed.

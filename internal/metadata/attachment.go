@@ -34,6 +34,8 @@ type Attachment struct {
 	RetentionID base.RetentionID `since:"3"`
 	// ReportsRun means that a RecordRun follows the end of its user.
 	ReportsRun bool `since:"5"`
+	// HasRestartedSource means that a holder's client from before cluster version 3 has restarted since this destination joined.
+	HasRestartedSource bool `since:"5"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.
@@ -133,6 +135,9 @@ func (c AttachImage) apply(s *State) (Attachment, error) {
 func (s *State) bindAttachment(attachment Attachment, client base.ClientID, openID StateID) (Attachment, error) {
 	s.attachedClients.Delete(attachment.Client, attachment.ID)
 	opener, _ := s.clients.Get(client)
+	if attachment.Client != client && opener.RetentionID == 0 {
+		s.recordSourceRestart(attachment)
+	}
 	attachment.Client, attachment.RetentionID = client, opener.RetentionID
 	s.storeAttachment(attachment)
 	s.attachedClients.Set(client, attachment.ID, attachment.File)

@@ -95,6 +95,20 @@ func (s *State) invalidateSaves(file *File, replaced File) {
 	}
 }
 
+// recordSourceRestart follows the resumption of source by a client that confirms every
+// stop, and does not make up for the dirty log that QEMU has discarded at its restart.
+func (s *State) recordSourceRestart(source Attachment) {
+	if source.Role != RoleHolder || s.GetClusterVersion() < base.ClusterVersion5 {
+		return
+	}
+	for _, attachment := range s.attachments.Values(source.File) {
+		if attachment.Role == RoleDestination {
+			attachment.HasRestartedSource = true
+			s.storeAttachment(attachment)
+		}
+	}
+}
+
 // RecordHandoff notes that the holder has ended ready for a handoff. It does nothing for another attachment.
 type RecordHandoff struct {
 	File       base.FileID

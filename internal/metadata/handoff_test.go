@@ -21,3 +21,20 @@ func TestGuestFromBeforeClusterVersion4CountsAsAFormerGuest(t *testing.T) {
 		requireEqual(f.fixture, "HasFormerGuest", f.GetOwnership(f.image).HasFormerGuest, true)
 	}
 }
+
+func TestRestartOfAnOldSourceMarksItsDestination(t *testing.T) {
+	for _, retentionID := range []base.RetentionID{0, 1} {
+		f := &imageFixture{fixture: newFixture(t, 1)}
+		f.last.ClusterVersion = base.ClusterVersion5
+		f.image, f.hosts = f.createImage("image"), [3]Client{f.connectNative("host0"), f.connectNative("host1")}
+		command := f.newOpen(0, guestIntent, Answers{})
+		destination := f.open(f.newOpen(1, incomingIntent, listLive(f.open(command, RoleHolder))), RoleDestination)
+		command.Client, command.MustResume = f.connectNative("host0").ID, true
+		if retentionID != 0 {
+			mustApply(f.fixture, SetRetentionID{command.Client, retentionID})
+		}
+		f.open(command, RoleHolder)
+		attachment, _ := f.FindAttachment(f.image, destination.Attachment)
+		requireEqual(f.fixture, "HasRestartedSource", attachment.HasRestartedSource, retentionID == 0)
+	}
+}

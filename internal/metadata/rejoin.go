@@ -13,7 +13,7 @@ type SetRetentionID struct {
 	ID     base.RetentionID
 }
 
-func (c SetRetentionID) apply(s *State) (None, error) { //nolint:unparam // Command requires this signature.
+func (c SetRetentionID) apply(s *State) (None, error) {
 	client, err := s.GetClient(c.Client)
 	if err == nil {
 		client.RetentionID = c.ID

@@ -73,6 +73,8 @@ func (c *Coordinator) GetFingerprint(ctx context.Context, file base.FileID, id b
 		switch role := ownership.GetRole(id); {
 		case !role.IsMember():
 			return HandoffRefused, fmt.Errorf("%w: attachment %d is %s", metadata.ErrOwnershipLost, id, role)
+		case role == metadata.RoleDestination && hasRestartedSource(ownership, id):
+			return HandoffRefused, nil
 		case role == metadata.RoleHolder, hasRecordedHandoff(ownership, id):
 			fingerprint = ownership.HandoffFingerprint
 			return HandoffReady, nil
@@ -124,6 +126,12 @@ func (c *Coordinator) CheckSave(ctx context.Context, file base.FileID, save meta
 		return fmt.Errorf("%w: image %q has been written since the guest's memory was saved", metadata.ErrNoHandoff, ownership.Name)
 	}
 	return nil
+}
+
+func hasRestartedSource(ownership *metadata.Ownership, id base.AttachmentID) bool {
+	return slices.ContainsFunc(ownership.Attachments, func(attachment metadata.Attachment) bool {
+		return attachment.ID == id && attachment.HasRestartedSource
+	})
 }
 
 func hasRecordedHandoff(ownership *metadata.Ownership, id base.AttachmentID) bool {
