@@ -19,6 +19,6 @@ does nothing if the device is stopped. QEMU then believes forever that it is con
 
 A connection is idle from its handshake until the first SET_FEATURES, and again after the last GET_VRING_BASE. QEMU sends all its settings
 before it starts a ring, so the next agent needs only the socket and the back-end channel. The agent takes a connection back before it reads a message,
-so a held connection never has an unanswered one. A running guest's connection is not held: there QEMU's own reconnection works.
+so a held connection never has an unanswered one. A running guest's connection is not held, [except in a migration](bug-paused-migration-kills-only-copy.md): there QEMU's own reconnection works.
 
 What remains is a kill during the few milliseconds of a handshake or a ring start.

@@ -9,6 +9,7 @@ Expected: both writes complete. --control kills only the agent. With --twice, st
 import glob
 import os
 import signal
+import sys
 import time
 
 from guests import IS_CONTROL, GuestCluster, Machine, format_vhost_disk, run_main
