@@ -194,6 +194,10 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	return nil
 }
 
+func (a *attachment) isOfOtherHistoryLocked() bool {
+	return a.record.History != nil && !a.table.cluster.IsInHistory(*a.record.History)
+}
+
 // reopenLocked resumes the attachment with its role. It never creates one, since the process's view may be outdated.
 func (a *attachment) reopenLocked() error {
 	if a.record.HasLostWrites {
@@ -203,7 +207,7 @@ func (a *attachment) reopenLocked() error {
 	switch {
 	case err != nil:
 		return err
-	case a.record.History != nil && !a.table.cluster.IsInHistory(*a.record.History):
+	case a.isOfOtherHistoryLocked():
 		return fmt.Errorf("the cluster was restored or replaced after pid %d opened image %q; restart that guest", a.key.Peer.PID, a.key.Image)
 	case imageID != a.imageID:
 		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)

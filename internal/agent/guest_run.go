@@ -95,7 +95,7 @@ func (a *attachment) openRunClock() {
 // record keeps the run meanwhile, because this machine may shut down after the servers.
 func (a *attachment) recordRunLocked() {
 	t := a.table
-	if !a.record.ReportsRun {
+	if !a.record.ReportsRun || a.isOfOtherHistoryLocked() { // A restored cluster may lack the guest's writes.
 		return
 	}
 	if a.record.EndedRun.EndTime.IsZero() {
