@@ -290,7 +290,7 @@ func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) 
 		return
 	}
 	if a.record.ImageID != 0 {
-		a.record.IsEnding = true
+		a.record.EndedRun, a.record.IsEnding = a.runClock.getRun(), true
 		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
 	}
 	a.endLocked()

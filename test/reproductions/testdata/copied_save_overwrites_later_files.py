@@ -7,6 +7,7 @@
 
 Expected: the restore or its writes are refused. --control copies with cp -p.
 With --continued, the first QEMU resumes for step 2, and the copy keeps its time. --compressed passes the save through gzip.
+With --early, the copy is made before the QEMU of step 2 exits.
 """
 import sys
 
@@ -20,6 +21,11 @@ ENCODER, DECODER = ("gzip -1", "zcat") if "--compressed" in sys.argv else ("cat"
 class RestoredMachine(Machine):
     def wait_for_boot(self, timeout_seconds=60):
         assert wait_until(lambda: self.execute_command("query-status")["status"] == "running", timeout_seconds)
+
+
+def end_guest(cluster, guest):
+    guest.kill()
+    assert wait_until(lambda: any("detached" in line and f"pid={guest.process.pid}" in line for line in cluster.read_log("host0", 100).splitlines()), 60)
 
 
 def is_reproduced():
@@ -40,8 +46,9 @@ def is_reproduced():
             guest = Machine(cluster, disk)
             guest.run_script("mount /dev/vda /disk")
         guest.run_script("echo synced-later > /disk/later; sync; umount /disk")
-        guest.kill()
-        run_shell(f"cp {'-p' if IS_CONTROL or IS_CONTINUED else ''} {save_path} {save_path}.copy")
+        steps = [lambda: end_guest(cluster, guest), lambda: run_shell(f"cp {'-p' if IS_CONTROL or IS_CONTINUED else ''} {save_path} {save_path}.copy")]
+        for run_step in reversed(steps) if "--early" in sys.argv else steps:
+            run_step()
         try:
             guest = RestoredMachine(cluster, [*disk, "-incoming", f"exec:{DECODER} {save_path}.copy"])
         except EOFError as error:
