@@ -101,6 +101,9 @@ func (n *inode) undoOutdatedWidening(request *Request) {
 	}
 }
 
+// isWidened reports whether r frees bytes that only the layout keeps other writers from.
+func (r *Request) isWidened() bool { return r.isDeallocation && r.remaining.Start < r.unwidenedStart }
+
 // hasBlockedUse reports whether a blocked request other than a discard uses a block of fileRange.
 func (n *inode) hasBlockedUse(fileRange base.FileRange) bool {
 	blocks := extentio.AlignOutward(fileRange, base.BlockSize)
@@ -135,7 +138,7 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 		blocks, stateID := extentio.AlignInward(deferred.Range, base.BlockSize), n.writers[0].stateID
 		if !blocks.IsEmpty() {
 			n.cacheHole(blocks)
-			group.Go(func() error { return e.session.Deallocate(n.client.lifetime, n.id, stateID, blocks) })
+			group.Go(func() error { return e.session.DeallocateUnderLayout(n.client.lifetime, n.id, stateID, blocks) })
 		}
 	}
 	n.discards.deferred, n.discards.isDue, n.deallocationDone = n.discards.deferred[count:], false, done

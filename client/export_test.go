@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"runtime"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -78,3 +79,20 @@ func StartOpenAfterLookup(f *File, options OpenOptions) <-chan error {
 }
 
 var ErrRegrantRejected = errRegrantRejected
+
+// FreeAsDeferredRange frees the first size bytes of an idle file as a deferred discard does.
+func FreeAsDeferredRange(file *File, size base.FileOffset) {
+	n, done := file.inode, make(chan struct{})
+	for isStarted := false; !isStarted; runtime.Gosched() {
+		n.mutex.Lock()
+		if isStarted = !n.isStepRunning; isStarted {
+			n.discards.deferred.Insert(base.Extent{Range: base.FileRange{End: size}, State: base.NoneData})
+			n.startStep(func(*inode, *Request) error {
+				defer close(done)
+				return n.freeDeferredRanges(nil)
+			}, nil)
+		}
+		n.mutex.Unlock()
+	}
+	<-done
+}

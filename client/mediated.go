@@ -27,7 +27,11 @@ func (n *inode) mutateThroughServer(head *Request) error {
 	case OperationWriteZeroes:
 		err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, head.file.stateID, head.remaining)
 	case OperationDiscard:
-		err = n.epoch.session.Deallocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
+		deallocate := n.epoch.session.Deallocate
+		if head.isWidened() {
+			deallocate = n.epoch.session.DeallocateUnderLayout
+		}
+		err = deallocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
 	default:
 		var writes []nfsclient.Write
 		for _, request := range requests {

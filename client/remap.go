@@ -27,6 +27,8 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 	remap := n.epoch.session.Deallocate
 	if request.Operation == OperationAllocate {
 		remap = n.epoch.session.Allocate
+	} else if request.isWidened() {
+		remap = n.epoch.session.DeallocateUnderLayout
 	}
 	return n.blockOnCall(request, &call{mutated: blocks, run: func() error {
 		waitUntilClosed(deallocationDone)

@@ -89,6 +89,7 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 // prepareTake keeps the extents of a read layout, which nothing can change before this
 // inode returns it. Only a former holder's take can: it commits orphans, which were listed as holes.
 func (n *inode) prepareTake(file *File) {
+	n.waitForDeallocation() // The new layout would satisfy its condition.
 	n.waitForCalls()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -93,6 +93,12 @@
 // LAYOUTGET(READ) of a range that has another writer fails with
 // NFS4ERR_BADLAYOUT and recalls nothing. The client reads through the server.
 //
+// # Freeing what was discarded earlier
+//
+// Such a range of an image reads as zeros only while the client holds its write layout. So a TEST_STATEID
+// without stateids precedes that DEALLOCATE, which then fails with NFS4ERR_DELAY once the layout is returned
+// or revoked. The client awaits the reply before its next take. An earlier server ignores the condition.
+//
 // # Recall
 //
 // The client answers every CB_LAYOUTRECALL with NFS4_OK, never with

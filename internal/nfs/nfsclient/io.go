@@ -107,6 +107,14 @@ func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID Stat
 	return s.executeOnce(ctx, "DEALLOCATE", newRangeCompound(nfsv4.OP_DEALLOCATE, file, stateID, fileRange))
 }
 
+// DeallocateUnderLayout is Deallocate that fails with NFS4ERR_DELAY unless the client holds a write layout of the image.
+func (s *Session) DeallocateUnderLayout(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
+	request := newFileCompound(file)
+	request.addOperation(nfsv4.OP_TEST_STATEID)
+	request.PutUint32(0)
+	return s.executeOnce(ctx, "DEALLOCATE", request.addRangeOperation(nfsv4.OP_DEALLOCATE, stateID, fileRange))
+}
+
 // WriteZeroes durably zeroes the part of fileRange below the size, and keeps its extents.
 // A server of release 0.2.0 cannot, and frees them.
 func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
@@ -134,12 +142,15 @@ func (s *Session) Allocate(ctx context.Context, file base.FileID, stateID StateI
 }
 
 func newRangeCompound(opcode nfsv4.NfsOpnum4, file base.FileID, stateID StateID, fileRange base.FileRange) *compound {
-	request := newFileCompound(file)
-	request.isCached = true
-	request.addOperation(opcode)
-	request.putStateID(stateID)
-	request.putRange(fileRange)
-	return request
+	return newFileCompound(file).addRangeOperation(opcode, stateID, fileRange)
+}
+
+func (c *compound) addRangeOperation(opcode nfsv4.NfsOpnum4, stateID StateID, fileRange base.FileRange) *compound {
+	c.isCached = true
+	c.addOperation(opcode)
+	c.putStateID(stateID)
+	c.putRange(fileRange)
+	return c
 }
 
 // Seek returns the first offset from start that has content. The end of the file counts as either.

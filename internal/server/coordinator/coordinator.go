@@ -68,6 +68,8 @@ type Requester struct {
 	HasNoOpen bool
 	// PageSize is copied to metadata.FinishWrite and metadata.SetAttributes.
 	PageSize uint64
+	// NeedsWriteLayout makes a deallocation fail with ErrDelay unless the client holds a write layout of the file.
+	NeedsWriteLayout bool
 }
 
 // Coordinator serves one term of leadership. Its methods are safe for concurrent use.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -57,6 +58,9 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
 	a := c.newAccess(requester, accessModify, "deallocation", id, fileRange)
 	a.attempt = func() error {
+		if layout, _ := c.findLayout(a.Client, id); a.NeedsWriteLayout && len(layout.Write) == 0 {
+			return fmt.Errorf("%w: the sender no longer has a write layout of file %d", ErrDelay, id)
+		}
 		command := metadata.Deallocate{Requester: requester.Requester, File: id, Range: fileRange}
 		ranges, err := c.listDeallocatedRanges(a, command)
 		for index := 0; err == nil && index < len(ranges); index++ {

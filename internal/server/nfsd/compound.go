@@ -59,6 +59,8 @@ type compound struct {
 	current, saved fileContext
 	// describedFiles lists the files whose extents or layouts the reply describes (safety rule 15).
 	describedFiles []base.FileID
+	// needsWriteLayout is set by a native client's empty TEST_STATEID: see package companion.
+	needsWriteLayout bool
 }
 
 // fileContext is a filehandle, 0 if unset, and the stateid that goes with it (RFC 8881 §16.2.3.1).

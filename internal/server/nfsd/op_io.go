@@ -185,6 +185,7 @@ func (c *compound) changeAllocation(
 	if err != nil {
 		return wrongTypeStatuses.translate(err)
 	}
+	requester.NeedsWriteLayout = c.needsWriteLayout && requester.Attachment != 0
 	return change(c.session.lifetime, requester, c.current.file, fileRange)
 }
 

@@ -89,6 +89,7 @@ func (c *compound) resolveStateID(state *metadata.State, wire nfsv4.Stateid4) (m
 
 // testStateIDs is TEST_STATEID (RFC 8881 §18.48).
 func (c *compound) testStateIDs(arguments *nfsv4.TestStateid4args) error {
+	c.needsWriteLayout = len(arguments.TsStateids) == 0 && !c.client.Stock
 	c.results.PutUint32(uint32(len(arguments.TsStateids)))
 	return c.view(func(state *metadata.State) error {
 		for _, wire := range arguments.TsStateids {
