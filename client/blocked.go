@@ -38,7 +38,23 @@ func (n *inode) mustFollowRead(request *Request) bool {
 	if request.Operation == operationTruncate {
 		return n.isReading(request, base.WholeFile())
 	}
-	return request.isMutation() && n.isReading(request, extentio.AlignOutward(request.remaining, base.BlockSize))
+	if !request.isMutation() {
+		return false
+	}
+	changed := extentio.AlignOutward(request.remaining, base.BlockSize)
+	if len(n.mediatedReads) > 0 && n.mayGrowFile(request) { // The server ends such a read at the size that it finds.
+		changed.Start = 0
+	}
+	return n.isReading(request, changed)
+}
+
+// mayGrowFile trusts the known size only under a layout, which a truncation recalls.
+func (n *inode) mayGrowFile(request *Request) bool {
+	if request.Operation != OperationWrite || request.file.isImage() || request.remaining.IsEmpty() {
+		return false
+	}
+	_, isCached := n.extents.Find(request.remaining.End - 1)
+	return !isCached || request.remaining.End > n.committedSize
 }
 
 // mayPassRead reports whether earlier, which waits for a server, is a read by another user of the image of r.

@@ -146,8 +146,16 @@ func (n *inode) seekThroughServer(session *nfsclient.Session, stateID nfsclient.
 	start := request.remaining.Start
 	end, err := session.Seek(n.client.lifetime, n.id, stateID, start, nfsv4.NFS4_CONTENT_DATA)
 	isHole := end > start
-	if err == nil && !isHole {
+	hasNoData := nfsclient.HasStatus(err, nfsv4.NFS4ERR_NXIO)
+	if hasNoData || err == nil && !isHole {
 		end, err = session.Seek(n.client.lifetime, n.id, stateID, start, nfsv4.NFS4_CONTENT_HOLE)
+	}
+	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_NXIO) { // Another host has truncated the file.
+		request.regions = nil
+		return nil
+	}
+	if hasNoData && err == nil && end == start { // Release 0.2.0 refuses a search for data in the last hole too.
+		isHole, end = true, extentio.AlignOutward(base.NewRange(start, 1), base.BlockSize).End
 	}
 	if err == nil && end <= start { // The file changed between the two calls.
 		err = errTransient

@@ -14,6 +14,9 @@ import (
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
+// maxLabelNameLength leaves room for the longest Owner. The name serves only for messages.
+const maxLabelNameLength = 1024
+
 // logLabel tells a restarted process whose records a log holds.
 type logLabel struct {
 	File   base.FileID `json:"file"`
@@ -90,16 +93,22 @@ func (n *inode) closeLog() error {
 	return n.log.Close()
 }
 
-// setWriters replaces the log, which must be empty, by one whose label names writers.
+// setWriters replaces the log, which must be empty, by one whose label names writers. The
+// first ones are left out if they do not fit, and are added again at their next write.
 func (n *inode) setWriters(writers []*File) error {
 	if err := errors.Join(n.closeLog(), n.client.restoreRetentionDirectory()); err != nil {
 		return err
 	}
-	label := logLabel{File: n.id, Name: writers[0].name, RetentionID: n.client.retentionID}
+	name := writers[0].name
+	label := logLabel{File: n.id, Name: name[:min(len(name), maxLabelNameLength)], RetentionID: n.client.retentionID}
 	for _, file := range writers {
 		label.Owners = append(label.Owners, []byte(file.owner))
 	}
 	encodedLabel, err := json.Marshal(label)
+	for len(encodedLabel) > retention.MaxLabelSize && len(writers) > 1 {
+		writers, label.Owners = writers[1:], label.Owners[1:]
+		encodedLabel, err = json.Marshal(label)
+	}
 	if err != nil {
 		return err
 	}

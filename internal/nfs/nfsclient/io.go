@@ -154,6 +154,7 @@ func (c *compound) addRangeOperation(opcode nfsv4.NfsOpnum4, stateID StateID, fi
 }
 
 // Seek returns the first offset from start that has content. The end of the file counts as either.
+// It fails with NFS4ERR_NXIO if start lies beyond the last byte.
 func (s *Session) Seek(ctx context.Context, file base.FileID, stateID StateID, start base.FileOffset, content nfsv4.DataContent4) (base.FileOffset, error) {
 	request := newFileCompound(file)
 	request.addOperation(nfsv4.OP_SEEK)
@@ -161,14 +162,11 @@ func (s *Session) Seek(ctx context.Context, file base.FileID, stateID StateID, s
 	request.PutUint64(uint64(start))
 	request.PutUint32(uint32(content))
 	reply, err := s.execute(ctx, request)
-	if HasStatus(err, nfsv4.NFS4ERR_NXIO) {
-		return base.WholeFile().End, nil
-	} else if err != nil {
+	if err != nil {
 		return 0, fmt.Errorf("SEEK: %w", err)
 	}
-	if reply.startResult(nfsv4.OP_SEEK); reply.Bool() && content == nfsv4.NFS4_CONTENT_HOLE {
-		return base.WholeFile().End, reply.Err()
-	}
+	reply.startResult(nfsv4.OP_SEEK)
+	reply.Bool() // sr_eof
 	return base.FileOffset(reply.Uint64()), reply.Err()
 }
 
