@@ -1,6 +1,6 @@
 # Two damaged tables destroy an intact copy (open)
 
-**Found by** the model that fixed `bug-stream-reset-destroys-intact-copy.md`. Sectors of `index` and `tags` are zeroed for the same blocks while the secondary is out of sync. Those blocks give `EIO` on both
+**Found by** the model that fixed `bug-stream-reset-destroys-intact-copy.md`. Sectors of `index` and `tags` are zeroed for the same blocks and a resynchronization compares them. Those blocks give `EIO` on both
 replicas. By the code, 0.3.0~pre3 takes them for holes.
 
 **Cause.** Two tables say "hole", and the copy names a real write. A discard whose write to `copies.v1` was lost leaves the same three values, and a secondary that missed it has the same block.
