@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Zeroed sectors of both 'index' and 'tags', for the same blocks, destroy the intact copies of a secondary that is not in sync.
 
-Steps: a guest saves 8 MiB, and the secondary stops. One sector of each of those tables is zeroed on the primary. The secondary starts.
+Steps: a guest saves 8 MiB, and the secondary stops, then the primary. One sector of each of those tables is zeroed on the primary. Both start.
 Expected: every block is read. --control damages only 'index'.
 """
 import os
@@ -22,6 +22,8 @@ def main(is_control):
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
         cluster.stop_node("unit0b", signal.SIGTERM)
+        guest.pwrite(data[:4096], 0, nbd.CMD_FLAG_FUA)
+        cluster.stop_node("unit0a", signal.SIGTERM)
         directory = cluster.nodes["unit0a"]["data_directory"] + "/store"
         with open(f"{directory}/index", "r+b") as index, open(f"{directory}/tags", "r+b") as tags:
             content = index.read()
@@ -30,6 +32,7 @@ def main(is_control):
             os.pwrite(index.fileno(), bytes(512), offset)
             if not is_control:
                 os.pwrite(tags.fileno(), bytes(512), 4096 + (offset - 4096) // 4)
+        cluster.start_node("unit0a")
         cluster.start_node("unit0b")
         time.sleep(2)
         assert cluster.wait_for_health()
