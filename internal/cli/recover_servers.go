@@ -17,8 +17,10 @@ type serverSurvey struct {
 	withLog, empty []admin.ServerReport
 	// absentNames do not answer, or have the disk of another history.
 	absentNames []string
-	quorumSize  int
-	cause       string
+	// foreignNames are the latter.
+	foreignNames []string
+	quorumSize   int
+	cause        string
 }
 
 // diagnoseServers returns why the servers of reports have no leader. It prefers
@@ -45,6 +47,9 @@ func diagnoseServers(reports []admin.ServerReport) admin.Finding {
 		return finding
 	case len(survey.withLog)+len(survey.empty) < survey.quorumSize:
 		finding.Remedy, finding.Loss = fmt.Sprintf("start %s, with an empty data directory if its disk is lost, and run this command again", absent), "nothing"
+		if len(survey.foreignNames) > 0 {
+			finding.Remedy = fmt.Sprintf("stop %s, and move its data and runtime directories aside. Then %s", strings.Join(survey.foreignNames, ", "), finding.Remedy)
+		}
 		return finding
 	default:
 		survey.planTrust(&finding, intact)
@@ -87,7 +92,7 @@ func surveyServers(reports []admin.ServerReport) (survey serverSurvey) {
 		case !report.HasState():
 			survey.empty, causes = append(survey.empty, report), append(causes, name+" has an empty disk")
 		case !report.History.IsSameAs(reference.History):
-			survey.absentNames = append(survey.absentNames, name)
+			survey.absentNames, survey.foreignNames = append(survey.absentNames, name), append(survey.foreignNames, name)
 			causes = append(causes, fmt.Sprintf("%s has a disk of history %v, not %v", name, report.History.ID, reference.History.ID))
 		default:
 			survey.withLog, causes = append(survey.withLog, report), append(causes, describeLog(report))

@@ -36,7 +36,7 @@ func TestDiagnoseServers(t *testing.T) {
 		{"diverged conflict voting", "backup --server s2", ""},
 		{"voting voting silent", "reach each other", ""},
 		{"restored empty silent", "continue from the disk of s0", "s0 s1"},
-		{"rebooted restored silent", "start s0, s2, with an empty", ""},
+		{"rebooted restored silent", "stop s0, and move its data and runtime directories aside. Then start s0, s2, with an empty", ""},
 	} {
 		states := strings.Fields(test.states)
 		var voterNames, trustedNames []string

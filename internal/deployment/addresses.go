@@ -52,13 +52,13 @@ type NodeSummary struct {
 	Address        string `json:"address"`
 	MetricsAddress string `json:"metrics_address"`
 
-	unit, dataDirectory string
+	unit, dataDirectory, runtimeDirectory string
 }
 
 // ListNodes returns the servers, the unit replicas and the hosts.
 func (d *Description) ListNodes() (nodes []NodeSummary) {
 	appendNode := func(node Node, role pki.Role, metrics service, unit string) {
-		nodes = append(nodes, NodeSummary{pki.Identity{Name: node.Name, Role: role}, node.Address, node.getDialAddress(metrics), unit, node.getDataDirectory()})
+		nodes = append(nodes, NodeSummary{pki.Identity{Name: node.Name, Role: role}, node.Address, node.getDialAddress(metrics), unit, node.getDataDirectory(), node.getRuntimeDirectory()})
 	}
 	for _, server := range d.Servers {
 		appendNode(server, pki.RoleServer, serverMetrics, "")

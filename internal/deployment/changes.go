@@ -34,6 +34,8 @@ func (d *Description) ListUnsupportedChanges(previous *Description) (changes []s
 			"%v had another address or first_port, which the servers use until they restart; install every new config.toml, restart this node, then each server", node.Identity)
 		reportIf(node.dataDirectory != old.dataDirectory,
 			"%v had its data in %s; move it to %s before the node restarts", node.Identity, old.dataDirectory, node.dataDirectory)
+		reportIf(node.runtimeDirectory != old.runtimeDirectory,
+			"%v had its runtime files in %s; stop the node, and move them to %s before it starts", node.Identity, old.runtimeDirectory, node.runtimeDirectory)
 	}
 	return changes
 }

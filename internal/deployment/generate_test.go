@@ -92,6 +92,7 @@ func TestUnsupportedChanges(t *testing.T) {
 		`"server0" had another address`:      func(d *Description) { d.Servers[0].Address = "192.0.2.13" },
 		`"unit1a" had another address`:       func(d *Description) { d.Units[1].Replicas[0].FirstPort++ },
 		"its data in /var/lib/fencefs/host0": func(d *Description) { d.Hosts[0].DataDirectory = "/srv/host0" },
+		"files in /run/fencefs/host0":        func(d *Description) { d.Hosts[0].RuntimeDirectory = "/run/host0" },
 	} {
 		previous, description := loadExample(t), loadExample(t)
 		change(&description)

@@ -95,6 +95,8 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		SpareRatio: settings.StoreSpareRatio,
 		Logger:     node.Logger,
 		Watchdog:   &u.watchdog,
+		// A restore derives the position of the reuse log from the size, if the backup lacks the unit.
+		IsSizeFixed: state.Shared.Keys.Term != 0,
 		// Only a mirror can replace the lost changes.
 		AllowsCorruptLog: state.Epoch > 0,
 	})

@@ -160,3 +160,19 @@ func TestServerRefusesTheDiskOfAnotherCluster(t *testing.T) {
 	_, err := cluster.TryCLI(cluster.Servers[0].Argv[1:]...)
 	requireText(t, fmt.Sprint(err), "belongs to a cluster with another secret_file")
 }
+
+func TestUnitRefusesToGrowInACluster(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	node, settings := cluster.Units[0], config.NewUnit()
+	node.Kill()
+	require.NoError(t, config.Load(node.ConfigPath, &settings))
+	settings.Size *= 2
+	require.NoError(t, config.Save(node.ConfigPath, &settings))
+	_, err := cluster.TryCLI(node.Argv[1:]...)
+	requireText(t, fmt.Sprint(err), "size cannot grow")
+
+	settings.Size /= 2
+	require.NoError(t, config.Save(node.ConfigPath, &settings))
+	cluster.StartNode(node)
+}

@@ -84,3 +84,15 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesAReplicaOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	earlier := testcluster.NewCLI(t, buildRelease(t, "0.3.0~pre3"))
+	c := startCluster(t, testcluster.BuildBinary(t), t.TempDir())
+	c.stopNode("unit0b")
+	c.wipeNode("unit0b")
+	c.startNode(earlier, "unit0b")
+	c.waitForStatus("it names the replica", func(status admin.Status) bool {
+		return strings.Contains(strings.Join(status.Warnings, "\n"), "replica unit0b runs a release from before")
+	})
+}

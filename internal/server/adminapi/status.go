@@ -56,6 +56,9 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
 			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))
 	}
+	for _, name := range upgrade.ListOutdatedReplicas(l.state, l.Units) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("replica %s runs a release from before cluster version %d; upgrade it", name, status.ClusterVersion))
+	}
 	status.Warnings = append(status.Warnings, l.listUsageWarnings()...)
 	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
 	status.Warnings = append(status.Warnings, l.listPathWarnings()...)

@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 const pollInterval = 200 * time.Millisecond
@@ -23,13 +24,23 @@ func ListPendingNodes(state *metadata.State, raft *replication.Node, manager *un
 			names = append(names, member.Name)
 		}
 	}
+	return append(names, listReplicas(state, manager, func(status *control.Status) bool {
+		return status == nil || status.SupportedVersion < base.NewestClusterVersion
+	})...)
+}
+
+// ListOutdatedReplicas names the replicas whose release lacks the cluster's version, and so its fixes.
+func ListOutdatedReplicas(state *metadata.State, manager *units.Manager) []string {
+	return listReplicas(state, manager, func(status *control.Status) bool {
+		return status != nil && status.SupportedVersion.OrFirst() < state.GetClusterVersion()
+	})
+}
+
+// listReplicas names the replicas of the cluster's own units that isSelected accepts. A silent one has a nil status.
+func listReplicas(state *metadata.State, manager *units.Manager, isSelected func(*control.Status) bool) (names []string) {
 	for _, unit := range state.ListUnits() {
-		if unit.ThirdParty {
-			continue
-		}
 		for _, replica := range unit.Replicas {
-			status := manager.GetReplicaStatus(unit.ID, replica.Name)
-			if status == nil || status.SupportedVersion < base.NewestClusterVersion {
+			if !unit.ThirdParty && isSelected(manager.GetReplicaStatus(unit.ID, replica.Name)) {
 				names = append(names, replica.Name)
 			}
 		}

@@ -46,6 +46,8 @@ func loadManifest(options Options) (existing manifest, isCurrent bool, err error
 		err = fmt.Errorf("engine cannot change from %q to %q", existing.Engine, options.Engine)
 	case options.Size < existing.Size:
 		err = fmt.Errorf("size cannot shrink from %d to %d bytes", existing.Size, options.Size)
+	case options.IsSizeFixed && existing.Size > 0 && options.Size > existing.Size:
+		err = fmt.Errorf("size cannot grow from %d to %d bytes in a cluster; change it back, and add a unit for more space", existing.Size, options.Size)
 	}
 	return existing, version == manifestVersion, err
 }

@@ -36,8 +36,10 @@ type Options struct {
 	Directory string
 	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
 	// from one Open to the next, but not shrink.
-	Size   uint64
-	Engine Engine
+	Size uint64
+	// IsSizeFixed makes Open refuse a Size above that of an existing store.
+	IsSizeFixed bool
+	Engine      Engine
 	// SpareRatio is the obsolete data that EngineLog may keep, as a multiple
 	// of the live data, while the file system has space. Less space means more
 	// cleaning. 0 selects DefaultSpareRatio.
