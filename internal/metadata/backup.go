@@ -31,14 +31,14 @@ type LogPosition struct {
 	Sequence uint64
 }
 
-// GetSequence returns the first record of unit that the backup needs. It needs all of a unit that was added later.
-func (b Backup) GetSequence(unit base.UnitID) uint64 {
+// CountLaterRecords returns how many records of unit the backup needs: all of a unit that was added later.
+func (b Backup) CountLaterRecords(unit Unit) uint64 {
 	for _, position := range b.Positions {
-		if position.Unit == unit {
-			return position.Sequence
+		if position.Unit == unit.ID { // The restore of an old disk by release 0.3.0~pre3 can have lowered ZeroingCount.
+			return unit.ZeroingCount - min(position.Sequence, unit.ZeroingCount)
 		}
 	}
-	return 0
+	return unit.ZeroingCount
 }
 
 // GetAge returns the time between the backup and now. A clock that was set back does not make it negative.

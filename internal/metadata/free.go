@@ -17,12 +17,14 @@ type PendingFree struct {
 // FreeNumber orders the pending frees. The first is 1.
 type FreeNumber uint64
 
-// discardExtents is freeExtents for data that no restore may bring back. A restore maps no provisional extent.
+// discardExtents is freeExtents for data that no restore may bring back.
 func (s *State) discardExtents(id base.FileID, blocks base.FileRange) {
 	if s.GetClusterVersion() >= base.ClusterVersion5 && !blocks.IsEmpty() {
-		for extent := range s.committed.scan(id, blocks) {
-			s.last.Free++
-			s.pendingFrees.Set(extent.Unit, s.last.Free, PendingFree{id, s.requestingClient, extent.Clip(blocks).StorageRange()})
+		for extent := range s.scanFile(File{ID: id}, blocks, true) {
+			if extent.State != base.NoneData {
+				s.last.Free++
+				s.pendingFrees.Set(extent.Unit, s.last.Free, PendingFree{id, s.requestingClient, extent.Clip(blocks).StorageRange()})
+			}
 		}
 	}
 	s.freeExtents(id, blocks)

@@ -24,6 +24,8 @@ type RestoreInput struct {
 	Units map[base.UnitID]RestoredUnit
 	// HostRemovals are those in every reuse log that was read, also of a unit that is left out.
 	HostRemovals []HostRemoval
+	// DropsProvisionalExtents is set for a backup that may have unconfirmed allocations without showing that.
+	DropsProvisionalExtents bool
 	// ComputeChecksum returns the RecordedMove.Checksum of what an extent on one of Units holds now.
 	ComputeChecksum func(base.Extent) (uint32, error)
 }
@@ -69,12 +71,18 @@ type RestoreReport struct {
 // error the state is unusable.
 func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
+	if !input.DropsProvisionalExtents {
+		s.keepProvisionalExtents(input.Units)
+	}
 	for _, id := range s.clients.Keys() {
 		s.deleteClient(id, "metadata restored")
 	}
 	for _, id := range s.files.Keys() {
 		s.revokeAllAttachments(id, CauseRestore)
 		s.breakClaims(id, allBlocks, "")
+		file, _ := s.files.Get(id)
+		s.invalidateSaves(&file, File{Image: Image{HasHadGuest: true}}) // Any image may have been saved, and then written, since the backup.
+		s.files.Set(id, file)
 	}
 	storage := s.newStorageRestore(input)
 	err := storage.run()
@@ -93,6 +101,19 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	report.RemovedHosts = s.repeatHostRemovals(input.HostRemovals)
 	report.MediatedHosts = s.blockInitiators()
 	return report, err
+}
+
+// keepProvisionalExtents commits those on units that lie below their file's size, because their writers may have saved data
+// in them since. They were zeroed before their allocation, and the reuse log names them before another file gets them.
+func (s *State) keepProvisionalExtents(units map[base.UnitID]RestoredUnit) {
+	for _, row := range slices.Collect(s.provisional.rows.All()) {
+		file, _ := s.files.Get(row.Group)
+		extent := row.Value.toExtent(row.Key)
+		kept := extent.Range.Intersect(AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)}))
+		if unit, isPresent := units[extent.Unit]; isPresent && !unit.IsOld && !kept.IsEmpty() {
+			s.committed.insertMerged(file.ID, s.provisional.remove(file.ID, kept)[0])
+		}
+	}
 }
 
 // repeatHostRemovals returns the names of the hosts that it has removed.
@@ -125,7 +146,7 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 	var absentIDs []base.UnitID
 	for _, unit := range s.units.Values() {
 		if restored, isPresent := present[unit.ID]; isPresent && !restored.IsRemoved {
-			unit.ZeroingCount, unit.OpenRecordCount = unit.GetReuseLogStart()+uint64(len(restored.Records)), 0
+			unit.ZeroingCount, unit.OpenRecordCount = max(unit.ZeroingCount, unit.GetReuseLogStart()+uint64(len(restored.Records))), 0
 			unit.Replicas, unit.Mirror, unit.InterruptedMoves = restored.Replicas, restored.Mirror, nil
 			if restored.IsOld {
 				unit.FlushCounter = 0
@@ -208,9 +229,15 @@ func (r *storageRestore) hasUndatedBlocks(id base.FileID) bool {
 	return false
 }
 
-// ListZeroedRanges returns the allocatable space of unit.
-func (s *State) ListZeroedRanges(unit base.UnitID) []base.DeviceRange {
-	return slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
+// ListUncommittedRanges returns the allocatable space of unit, and its provisional extents.
+func (s *State) ListUncommittedRanges(unit base.UnitID) []base.DeviceRange {
+	ranges := slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
+	for row := range s.provisional.rows.All() {
+		if extent := row.Value.toExtent(row.Key); extent.Unit == unit {
+			ranges = append(ranges, extent.StorageRange())
+		}
+	}
+	return ranges
 }
 
 // SelectDirtyRanges returns the parts of ranges that are dirty space of unit.

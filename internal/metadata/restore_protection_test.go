@@ -1,6 +1,11 @@
 package metadata
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
 
 func TestRestoreProtectsAnUnrecordedBackup(t *testing.T) {
 	f := newFixture(t, 1)
@@ -8,4 +13,42 @@ func TestRestoreProtectsAnUnrecordedBackup(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireEqual(f, "protected backup count", len(f.ListProtectedBackups(f.now.Time())), 1)
+}
+
+func TestRestoreKeepsProvisionalExtentsThatWereNotReused(t *testing.T) {
+	for isReused, expected := range map[bool]base.ExtentState{false: base.ReadWriteData, true: base.NoneData} {
+		f := newFixture(t, 1)
+		file := f.createImage("vm")
+		mustApply(f, newWriteLayout(f.attachImage(f.connectNative("host"), file, "guest"), file, 0, 1))
+		records, unit := map[base.UnitID][]ReuseRecord{}, f.ListUnits()[0]
+		if isReused {
+			records[unit.ID] = []ReuseRecord{{Ranges: []base.DeviceRange{{End: base.DeviceOffset(unit.Size)}}}}
+		}
+		_, err := f.PrepareRestore(f.newRestoreInput(records))
+		require.NoError(t, err)
+		f.requireConsistent()
+		requireEqual(f, "state of the block", f.getReadState(file, 0), expected)
+	}
+}
+
+func TestRestoreOutdatesEverySave(t *testing.T) {
+	f := newFixture(t, 1)
+	file := f.createImage("vm")
+	saveTime := f.now + oneSecond
+	f.now = saveTime + oneSecond
+	_, err := f.PrepareRestore(f.newRestoreInput(nil))
+	require.NoError(t, err)
+	image := f.mustGetFile(file).Image
+	for _, intent := range []Intent{{SaveTime: saveTime}, {SaveTime: saveTime, Save: GuestSave{FileTime: saveTime}}} {
+		requireEqual(f, "the save is outdated", image.isKnownToBeOutdated(intent), true)
+	}
+}
+
+func TestRestoreOfAnOldDiskKeepsThePositionInTheReuseLog(t *testing.T) {
+	f := newFixture(t, 1)
+	mustApply(f, MarkZeroed{Unit: f.ListUnits()[0].ID, Record: RecordOpen})
+	expected := f.ListUnits()[0].ZeroingCount
+	_, err := f.PrepareRestore(f.newRestoreInput(nil))
+	require.NoError(t, err)
+	requireEqual(f, "record count", f.ListUnits()[0].ZeroingCount, expected)
 }

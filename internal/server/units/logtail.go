@@ -41,7 +41,8 @@ func (c Config) ApplyLogTail(ctx context.Context, state *metadata.State, tail []
 	return nil
 }
 
-// mayHaveReplacedTail reports whether the backup allocates on unit in entries that a later leader of its own history may have replaced.
+// mayHaveReplacedTail reports whether the backup allocates on unit in entries that a later leader may have replaced.
+// A restore adds RestoreTermGap to the highest term, so the remainder still shows a leader before it.
 func (p *planner) mayHaveReplacedTail(unit *surveyedUnit) bool {
-	return unit.HasUnconfirmedAllocations && unit.found.term > p.backup.Term() && unit.found.term < p.backup.Term()+metadata.RestoreTermGap/2
+	return unit.HasUnconfirmedAllocations && unit.found.term > p.backup.Term() && (unit.found.term-p.backup.Term())%metadata.RestoreTermGap != 0
 }

@@ -91,7 +91,7 @@ func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
 	backup.ApplyUnconfirmed(metadata.Encode(metadata.Header{}, metadata.PrepareWrite{Requester: metadata.Requester{Client: client.ID}, File: file.ID, Range: base.FileRange{End: base.BlockSize}}))
 
 	device := memoryDevice{data: slices.Concat(make([]byte, unitSize), record.encode(), make([]byte, maxReadSize))}
-	for term, expectedCount := range map[base.Term]int{1: 0, 2: 1} {
+	for term, expectedCount := range map[base.Term]int{1: 0, 2: 1, metadata.RestoreTermGap + 1: 0, metadata.RestoreTermGap + 2: 1} {
 		unit := &surveyedUnit{Unit: backup.ListUnits()[0], device: device, found: inspection{term: term}}
 		plan, err := (&Survey{backup: backup, units: []*surveyedUnit{unit}}).Plan(t.Context())
 		require.NoError(t, err)

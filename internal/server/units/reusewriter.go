@@ -46,7 +46,7 @@ func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare
 	capacity := getRecordCapacity(unit.Size)
 	return capacity < minPacedCapacity || !slices.ContainsFunc(state.ListProtectedBackups(now), func(backup metadata.Backup) bool {
 		releasedShare := float64(backup.GetAge(now)) / float64(metadata.BackupProtectionTime) / 2
-		return float64(unit.ZeroingCount-backup.GetSequence(unit.ID)) >= float64(capacity)*(float64(share)+releasedShare)
+		return float64(backup.CountLaterRecords(unit)) >= float64(capacity)*(float64(share)+releasedShare)
 	})
 }
 
@@ -54,7 +54,7 @@ func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare
 func getMinBackupAge(state *metadata.State, backup metadata.Backup) (age time.Duration) {
 	for _, unit := range state.ListUnits() {
 		if capacity := getRecordCapacity(unit.Size); capacity >= minPacedCapacity {
-			usedShare := float64(unit.ZeroingCount-backup.GetSequence(unit.ID)) / float64(capacity)
+			usedShare := float64(backup.CountLaterRecords(unit)) / float64(capacity)
 			age = max(age, time.Duration((usedShare-float64(restoredRecordShare))*2*float64(metadata.BackupProtectionTime)))
 		}
 	}

@@ -46,7 +46,7 @@ func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []stri
 
 // listAllocatableRanges returns the blocks of unit that have been allocatable at some time since the backup, sorted and disjoint.
 func (s *Survey) listAllocatableRanges(unit *surveyedUnit) (merged []base.DeviceRange) {
-	ranges := s.backup.ListZeroedRanges(unit.ID)
+	ranges := s.backup.ListUncommittedRanges(unit.ID)
 	if s.backup.GetClusterVersion() >= base.ClusterVersion5 { // The backup counts the record of the batch that was running.
 		ranges = append(ranges, listNextBatch(s.backup, unit.Unit, true)...)
 	}

@@ -61,9 +61,6 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			continue
 		}
 		newestEpoch = max(newestEpoch, r.status.Mirror.Epoch)
-		if r.failure == nil {
-			found.versions = append(found.versions, r.status.SupportedVersion)
-		}
 		if r.failure == nil || r.hasUnitData {
 			found.histories = append(found.histories, r.status.History)
 			found.term, found.highestKey = max(found.term, r.status.NewestTerm), max(found.highestKey, r.status.HighestKey)
@@ -75,6 +72,11 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	d.newest = selectNewestReplica(d.replicas)
 	if d.newest == nil {
 		return found, errors.New(strings.Join(failures, ", "))
+	}
+	for _, r := range d.replicas {
+		if r.status != nil && r.failure == nil {
+			found.versions = append(found.versions, r.status.SupportedVersion)
+		}
 	}
 	found.omissions, found.isOld = d.newest.status.Omissions, d.newest.isOld
 	if unit.ID == 0 {

@@ -22,8 +22,8 @@ const (
 	contiguousReserve = 256 << 20
 	// maxZeroingBytes bounds one batch, so that mediated I/O never queues behind much of it.
 	maxZeroingBytes = 1 << 30
-	// thirdPartyZeroingDepth bounds the commands, of 2 MiB of written zeros each, behind which the record of a discard queues.
-	thirdPartyZeroingDepth = 64
+	// thirdPartyZeroingDepth bounds the commands, of 2 MiB of written zeros each, behind which the leader's other I/O queues.
+	thirdPartyZeroingDepth = 4
 	// releaseInterval is how long freed space collects into a batch while the reserve is full.
 	releaseInterval = time.Second
 	// busyPollInterval replaces pollInterval after a batch. An allocation is not a change
