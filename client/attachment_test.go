@@ -367,3 +367,16 @@ func TestHolderRevokesAnExpiredDestination(t *testing.T) {
 		return strings.Contains(string(metrics), `fencefs_server_revocations_total{cause="destination silent for idle_fence_timeout"} 1`)
 	})
 }
+
+// A client with Config.IsOwnerLive sends no release, like one whose release has failed.
+func TestRemoveReleasesAnEndedMember(t *testing.T) {
+	var isLive atomic.Bool
+	isLive.Store(true)
+	host := startHost(t, startOneUnit(t), client.Config{IsOwnerLive: func(context.Context, uint64, string) bool { return isLive.Load() }})
+	file := host.openFileAs(host.createFile(imageOptions), "vm")
+	file.save(0, firstData)
+	require.NoError(t, file.Close(newContext(t)))
+	require.ErrorIs(t, host.Remove(newContext(t), file.Name()), client.ErrInUse)
+	isLive.Store(false)
+	require.NoError(t, host.Remove(newContext(t), file.Name()))
+}

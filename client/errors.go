@@ -60,6 +60,7 @@ var publicErrors = []struct{ cause, public error }{
 	{nfs.Error(nfsv4.NFS4ERR_PERM), fs.ErrPermission},
 	{nfs.Error(nfsv4.NFS4ERR_NOSPC), ErrNoSpace},
 	{nfs.Error(nfsv4.NFS4ERR_FBIG), ErrOutOfRange},
+	{nfs.Error(nfsv4.NFS4ERR_FILE_OPEN), ErrInUse},
 	{companion.ERR_NOT_FOUND, fs.ErrNotExist},
 	{companion.ERR_EXISTS, fs.ErrExist},
 	{companion.ERR_INVALID, fs.ErrInvalid},

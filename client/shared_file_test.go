@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"testing"
 
@@ -60,5 +61,19 @@ func TestManyFilesWriteOneFile(t *testing.T) {
 	host.connect()
 	for index := range files {
 		host.openWithOptions(name, client.OpenOptions{Owner: fmt.Sprintf("%0250d", index), ResumeWrites: true}).requireData(0, expected)
+	}
+}
+
+func TestDiscardFreesAnAllocationPastTheEnd(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(client.CreateOptions{Shared: true}))
+	for _, length := range []int64{16 * mebibyte, math.MaxInt64 - 1000} {
+		file.write(0, firstData[:2000])
+		require.NoError(t, file.Allocate(newContext(t), 0, 16*mebibyte))
+		require.NoError(t, file.Discard(newContext(t), 1000, length))
+		requireAllocatedBytes(t, cluster, file.Name(), blockSize)
+		file.requireData(0, slices.Concat(firstData[:1000], make([]byte, 1000)))
+		require.ErrorIs(t, file.tryRead(), io.EOF)
 	}
 }

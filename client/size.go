@@ -20,6 +20,8 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 		return (*inode).checkAllocationPastEnd, false
 	case request.Operation == OperationAllocate && !request.remaining.IsEmpty():
 		return n.startAllocation(request)
+	case request.Operation == OperationDiscard && request.remaining.Length() >= minDeallocationSize && n.rejection == nil:
+		return n.startMutation(request) // It frees what an allocation has reserved there.
 	default:
 		request.remaining = base.FileRange{Start: min(request.remaining.Start, n.size), End: n.size}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
 )
@@ -67,9 +68,12 @@ func (c *compound) linkFile(arguments *nfsv4.Link4args) error {
 // removeName is REMOVE (RFC 8881 §18.25).
 func (c *compound) removeName(arguments *nfsv4.Remove4args) error {
 	command := metadata.Remove{Directory: c.current.file, Name: arguments.Target}
-	change, err := proposeChecked(c, &command, func(state *metadata.State) error {
-		return c.user.checkUnlink(state, command.Directory, command.Name)
-	})
+	check := func(state *metadata.State) error { return c.user.checkUnlink(state, command.Directory, command.Name) }
+	change, err := proposeChecked(c, &command, check)
+	if errors.Is(err, metadata.ErrInUse) {
+		c.releaseEndedMembers(command.Directory, command.Name)
+		change, err = proposeChecked(c, &command, check)
+	}
 	c.encodeChangeInfo(change)
 	return err
 }
@@ -80,15 +84,28 @@ func (c *compound) renameFile(arguments *nfsv4.Rename4args) error {
 		SourceDirectory: c.saved.file, SourceName: arguments.Oldname,
 		TargetDirectory: c.current.file, TargetName: arguments.Newname,
 	}
-	result, err := proposeChecked(c, &command, func(state *metadata.State) error {
+	check := func(state *metadata.State) error {
 		return cmp.Or(
 			c.user.checkUnlink(state, command.SourceDirectory, command.SourceName),
 			c.user.checkUnlink(state, command.TargetDirectory, command.TargetName),
 			c.user.checkParentChange(state, command))
-	})
+	}
+	result, err := proposeChecked(c, &command, check)
+	if errors.Is(err, metadata.ErrInUse) {
+		c.releaseEndedMembers(command.SourceDirectory, command.SourceName)
+		c.releaseEndedMembers(command.TargetDirectory, command.TargetName)
+		result, err = proposeChecked(c, &command, check)
+	}
 	c.encodeChangeInfo(result.Source)
 	c.encodeChangeInfo(result.Target)
 	return statusTable{{metadata.ErrNotEmpty, nfsv4.NFS4ERR_EXIST}}.translate(err)
+}
+
+// releaseEndedMembers frees an image of the members whose client has closed them without a release.
+func (c *compound) releaseEndedMembers(directory base.FileID, name string) {
+	var file metadata.File
+	c.coordinator.View(func(state *metadata.State) { file, _ = state.Lookup(directory, name) })
+	c.coordinator.ReleaseEndedMembers(c.session.lifetime, file.ID)
 }
 
 func (c *compound) encodeChangeInfo(change metadata.ChangeInfo) {
