@@ -224,15 +224,7 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	if file.isImage() {
 		return n.retakeImage(file)
 	}
-	err = n.dropLostBlocks()
-	isExact := err == nil
-	if isExact || errors.Is(err, companion.ERR_UNSUPPORTED) {
-		err = n.regrantRuns(file)
-	}
-	if err != nil {
-		return err
-	}
-	return n.regrantRecords(file, isExact)
+	return n.regrantRecords(file)
 }
 
 // listRecordRuns returns the runs of adjacent blocks that have records inside bounds.
@@ -320,17 +312,32 @@ func (n *inode) retryRegrant() error {
 	return err
 }
 
-// regrantRecords asks for each record of the runs that another writer has touched, and drops those that are refused.
-// With isExact, it leaves that to dropLostBlocks in the next attempt.
-func (n *inode) regrantRecords(file *File, isExact bool) error {
+// regrantRecords gets the ranges of all records again, after it has dropped what another writer has touched.
+func (n *inode) regrantRecords(file *File) error {
+	isRefused := func(run base.Extent) bool {
+		_, hasGap := n.regranted.FindGap(run.Range)
+		return hasGap
+	}
+	for {
+		if err := n.regrantRuns(file); err != nil || !slices.ContainsFunc(n.listRecordRuns(base.WholeFile()), isRefused) {
+			return err
+		}
+		if err := n.dropLostBlocks(); errors.Is(err, companion.ERR_UNSUPPORTED) {
+			return n.dropRefusedRecords(file)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// dropRefusedRecords asks for each record by itself, which works before cluster version 5.
+func (n *inode) dropRefusedRecords(file *File) error {
 	var kept, dropped []retention.Record
 	var cause error
 	for record := range n.log.All() {
 		switch err := n.regrantBlocks(file, extentio.AlignOutward(record.Range, base.BlockSize)); {
 		case err == nil:
 			kept = append(kept, record)
-		case errors.Is(err, companion.ERR_RANGE_LOST) && isExact:
-			return errTransient
 		case errors.Is(err, companion.ERR_RANGE_LOST):
 			dropped, cause = append(dropped, record), err
 		default:

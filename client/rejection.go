@@ -238,12 +238,15 @@ func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 	return err
 }
 
-// checkClaim reports whether the records in fileRange can still be saved. If not, it fails, or starts the recovery that drops them.
+// checkClaim reports whether the records in fileRange can still be saved. If not, it fails, or drops them and starts a recovery.
 func (n *inode) checkClaim(fileRange base.FileRange) (isIntact bool, _ error) {
 	if !n.mustRegrant {
 		return true, nil
 	}
 	lost, err := n.listLostBlocks(fileRange)
+	if len(lost) > 0 {
+		err = n.dropLostBlocks()
+	}
 	switch {
 	case errors.Is(err, companion.ERR_UNSUPPORTED):
 		return false, n.retryRegrant()

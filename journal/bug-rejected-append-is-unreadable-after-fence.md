@@ -9,4 +9,7 @@ blocks that another host has written, where it used to drop each record of up to
 
 **Tests.** `TestRejectedAppendStaysReadableAfterAFence`, `TestReplayDropsOnlyOverwrittenBlocks`.
 
-**Cost.** One more call for such a read, and for the replay of an ordinary file.
+**Cost.** One more call for such a read.
+
+**What failed.** A recovery first dropped those blocks before its regrant. On a full disk, the File then failed before its other writes were saved, and
+`TestRejectedRegrantSurvivesARecallAndARestart` failed now and then.

@@ -127,7 +127,7 @@
 //     the handle permanently. No LAYOUTGET or WRITE of the range may come first.
 //  5. LAYOUTGET to allocate, and replay of the retained writes.
 //
-// From cluster version 5, FIND_CLAIM precedes REGRANT. It tells which blocks are lost, and needs no unit.
+// From cluster version 5, FIND_CLAIM tells which blocks of a refused range are lost. It changes nothing.
 //
 // ERR_STALE_CLIENT means that the client has expired as well. Once CHECK_REJOIN shows
 // that no live client has replaced it, it starts from step 2 of start-up with the same
