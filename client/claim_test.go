@@ -16,17 +16,18 @@ func TestMutationWithoutEffectDropsNoWriteOfAnotherHost(t *testing.T) {
 		request  client.Request
 		expected error
 	}{
-		"write":      {client.Request{Operation: client.OperationWrite, Data: thirdData}, client.ErrNoSpace},
-		"zeroing":    {client.Request{Operation: client.OperationWriteZeroes, Length: 100}, client.ErrNoSpace},
-		"discard":    {client.Request{Operation: client.OperationDiscard, Length: 100}, client.ErrNoSpace},
-		"allocation": {client.Request{Operation: client.OperationAllocate, Length: mebibyte}, nil},
+		"write":            {client.Request{Operation: client.OperationWrite, Data: thirdData}, client.ErrNoSpace},
+		"zeroing":          {client.Request{Operation: client.OperationWriteZeroes, Length: 100}, client.ErrNoSpace},
+		"zeroing of zeros": {client.Request{Operation: client.OperationWriteZeroes, Offset: 2000, Length: 100}, client.ErrNoSpace},
+		"discard":          {client.Request{Operation: client.OperationDiscard, Length: 100}, client.ErrNoSpace},
+		"allocation":       {client.Request{Operation: client.OperationAllocate, Length: mebibyte}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startOneUnit(t)
 			host := startHost(t, cluster, client.Config{})
 			file := host.openFile(host.createFile(sharedOptions))
 			other := startHost(t, cluster, client.Config{DisableDirectIO: true}).openFile(file.Name())
-			file.save(0, firstData)
+			file.save(0, firstData[:1000])
 			setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
 			file.write(0, secondData)
 			require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)

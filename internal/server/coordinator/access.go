@@ -58,6 +58,8 @@ type access struct {
 	attempt func() error
 	// restorableClaims belongs to the current attempt: see claims.go.
 	restorableClaims metadata.RestoreClaims
+	// remainingBeforeBreak is remaining as it was when the first of them was broken.
+	remainingBeforeBreak metadata.RangeSet
 
 	waitTime time.Duration // How long it has been blocked.
 }

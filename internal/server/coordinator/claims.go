@@ -24,20 +24,24 @@ func (c *Coordinator) runAttempt(a *access) error {
 	return err
 }
 
-// restoreClaims leaves out the blocks that a retransmission of a would skip, since that may succeed.
+// restoreClaims first ensures that a retransmission of a does not skip those blocks, and so breaks the claims again.
 func (c *Coordinator) restoreClaims(a *access) error {
-	if err := c.resolveWrites(a.file, a.held); err != nil {
-		return err
-	}
-	c.loadRemainingRanges(a, metadata.RangeSet{a.held})
 	command := a.restorableClaims
 	command.Ranges = nil
 	for _, claimed := range a.restorableClaims.Ranges {
-		for _, part := range a.remaining.Intersect(claimed.Blocks) {
-			command.Ranges = appendClaimedRange(command.Ranges, metadata.ClaimedRange{Owner: claimed.Owner, Blocks: metadata.AlignToBlocks(part)})
-		}
+		command.Ranges = appendClaimedRange(command.Ranges, claimed)
 	}
-	_, err := Propose(c, metadata.RequestID{}, command)
+	err := c.resolveWrites(a.file, a.held)
+	if err == nil && c.hasPendingWrite(a) {
+		c.loadRemainingRanges(a, metadata.RangeSet{base.WholeFile()})
+		for _, claimed := range command.Ranges {
+			a.remaining = a.remaining.Union(a.remainingBeforeBreak.Intersect(claimed.Blocks))
+		}
+		err = c.beginWrite(a, nil, nil)
+	}
+	if err == nil {
+		_, err = Propose(c, metadata.RequestID{}, command)
+	}
 	return err
 }
 

@@ -18,7 +18,7 @@ func TestRejectedWriteBreaksClaimsOnlyWhereItIsApplied(t *testing.T) {
 	f.check(control.FaultClient{MetricsURL: f.getPrimaryNode(f.file).MetricsURL}.Corrupt(t.Context(), corruptRange))
 
 	// The second segment shares a sector with the first, which is therefore written before the last one
-	// fails. The third changes nothing, so a retransmission would skip it.
+	// fails. The third changes nothing, but a retransmission must not skip it.
 	part := newBlock(2)[:100]
 	write := f.newWrite(Segment{0, part}, Segment{100, part}, Segment{base.BlockSize, newBlock(1)}, Segment{2 * base.BlockSize, append(newBlock(3), part...)})
 	if err := write(); !isMediumError(err) {
@@ -28,7 +28,10 @@ func TestRejectedWriteBreaksClaimsOnlyWhereItIsApplied(t *testing.T) {
 	client, err := f.GetClient(fenced.Client)
 	f.check(err)
 	remaining, err := f.FindReplayableRange(t.Context(), client, f.file, claimed)
-	if expected := (base.FileRange{Start: 2 * base.BlockSize, End: claimed.End}); err != nil || remaining != expected {
+	if expected := (base.FileRange{Start: base.BlockSize, End: claimed.End}); err != nil || remaining != expected {
 		t.Errorf("the claim is %v, error %v; expected %v", remaining, err, expected)
+	}
+	if pending, _ := f.Clone().FindPendingWrite(f.requester.Request); !pending.Remaining.Covers(base.NewRange(remaining.Start, base.BlockSize)) {
+		t.Errorf("a retransmission would write only %v, and leave the claim on the second block", pending.Remaining)
 	}
 }

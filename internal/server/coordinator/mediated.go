@@ -183,6 +183,9 @@ func (c *Coordinator) proposeWriteIfNeeded(a *access, command metadata.PrepareWr
 	}
 	prepared, err := proposeFor(c, a, command)
 	if err == nil && !command.IsAllocation {
+		if len(a.restorableClaims.Ranges) == 0 {
+			a.remainingBeforeBreak = a.remaining
+		}
 		a.restorableClaims = restorable
 	}
 	return prepared, err
