@@ -52,6 +52,9 @@ func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isSta
 
 // blockOnAttempt is blockOnCall for work that a step repeats unless it succeeds. apply gets any result that is not transient.
 func (n *inode) blockOnAttempt(request *Request, attempt func() error, apply func(error)) (prerequisite step, isStarted bool) {
+	if len(n.recalls) > 0 { // A recall waits until no call runs.
+		return nil, false
+	}
 	var err error
 	run := func() error {
 		if err = attempt(); isTransient(err) {

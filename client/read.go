@@ -87,6 +87,9 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 
 // startKeyConfirmation asks the server whether the key is live. In an image it also completes the cache, for later reads.
 func (n *inode) startKeyConfirmation(request *Request) (prerequisite step, isStarted bool) {
+	if len(n.recalls) > 0 {
+		return nil, false
+	}
 	e := n.epoch
 	if request.file.isImage() {
 		n.prefetch.file, n.prefetch.nextOffset = request.file, 0

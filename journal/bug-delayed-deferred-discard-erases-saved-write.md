@@ -14,3 +14,5 @@ An empty TEST_STATEID carries the condition, because it needs the slot's protect
 **Cost.** A refused range stays allocated until the next discard. The protection needs an upgraded leader and client.
 
 **Rejected.** Awaiting the reply before the layout's return and the next key. A deallocation that waits for a dead unit would then stall the whole host.
+
+A delayed mediated write needs no condition, by a reading of the code. It has not completed and changes only its own bytes, like one that the holder submits after the move.
