@@ -30,4 +30,4 @@ The servers still stop if the unit and its witnesses are all silent at the elect
 No rule removes that. A new leader that hears neither one server nor some units has the same log and gets the same messages in two runs. In one, a machine
 with that server and those units has failed for good, and the other units' files must continue. In the other, its own log is reverted and the silent nodes have
 the only evidence, so anything that it commits forks the log. More witnesses only raise the number of units that must be silent. The servers then stop rather
-than discard either log.
+than discard either log. [A later fix](bug-reverted-server-and-silent-witnesses-leave-no-leader.md) lets a leader wait while most units are silent.

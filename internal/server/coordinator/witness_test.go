@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"net"
 	"sync"
@@ -110,6 +111,54 @@ func TestReplyWithoutUnitsGetsTwoWitnesses(t *testing.T) {
 	f.check(f.confirmFile(metadata.RootID, testcluster.Timeout))
 	f.requireCommittedMark(unit)
 	f.requireCommittedMark(otherUnit)
+}
+
+func TestReplyWaitsForOneMarkWhileAServerIsDown(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.cluster.Units[0].Kill()
+	testcluster.WaitUntil(t, "the unit is unreachable", func() bool { return !f.Units.IsReachable(1) })
+	f.witnesses.IsDegraded.Store(true)
+	f.witnesses.EntryCount.Add(1)
+	waiting := startAsync(func() error { return f.confirmFile(metadata.RootID, testcluster.Timeout) })
+	f.requireBlocked(waiting)
+	f.check(errors.Join(f.cluster.Units[0].Start(), <-waiting))
+	f.requireCommittedMark(1)
+}
+
+func TestMostUnitsWitnessAReply(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 4}, nil)
+	f.witnesses.IsDegraded.Store(true)
+	f.witnesses.EntryCount.Add(1)
+	f.check(f.confirmFile(metadata.RootID, testcluster.Timeout))
+	marks := f.readMarks()
+	if maps.DeleteFunc(marks, func(_ base.UnitID, mark base.Mark) bool { return mark != f.GetCommittedMark() }); len(marks) < 3 {
+		t.Fatalf("%d of 4 units have the mark, expected at least 3", len(marks))
+	}
+}
+
+// The silent units may be those that have the mark of a lost reply.
+func TestNewLeaderSwapsNoUnitBeforeHalfOfThemAnswer(t *testing.T) {
+	for name, endWait := range map[string]func(*fixture){
+		"a second unit": func(f *fixture) { f.check(f.cluster.Units[1].Resume()) },
+		"every server":  func(f *fixture) { f.witnesses.IsDegraded.Store(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testcluster.Options{UnitCount: 3}, nil)
+			f.endTerm()
+			f.witnesses.IsDegraded.Store(true)
+			f.witnesses.EntryCount.Add(1)
+			f.check(errors.Join(f.cluster.Units[1].Pause(), f.cluster.Units[2].Pause()))
+			f.failOver()
+			unit, err := f.Clone().LookupUnit(f.cluster.Units[0].Name)
+			f.check(err)
+			ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+			defer cancel()
+			waiting := startAsync(func() error { return f.Units.ConfirmUnits(ctx, f.BeginRead(), []base.UnitID{unit.ID}) })
+			f.requireBlocked(waiting)
+			endWait(f)
+			f.check(<-waiting)
+		})
+	}
 }
 
 func TestWaitForWitnessesSwapsAlthoughEveryServerConfirms(t *testing.T) {

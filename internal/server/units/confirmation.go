@@ -20,7 +20,7 @@ const unanimityTimeout = 5 * time.Millisecond
 // the storage of units (safety rule 15): every server has confirmed the log, or a majority has and each
 // unit has its mark, and the witnesses too. While all servers keep up, the Raft round of the request is enough.
 func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, ids []base.UnitID) error {
-	return m.waitForConfirmation(ctx, start, witnessSwaps{Manager: m, subjectIDs: ids, mayStamp: true})
+	return m.waitForConfirmation(ctx, start, witnessSwaps{Manager: m, subjectIDs: ids, mayStamp: true, isMarkRequired: true})
 }
 
 func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadMark, witnesses witnessSwaps) error {

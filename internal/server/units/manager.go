@@ -65,12 +65,15 @@ type Manager struct {
 	hostsVersion  atomic.Uint64
 	hasStockHosts atomic.Bool
 	links         workerSet[base.UnitID, *link]
+	// initialIndex is the committed index at the start of the term.
+	initialIndex  uint64
+	isLogVerified atomic.Bool // See maySwap.
 }
 
 // NewManager returns the manager for the term of leader.
 func NewManager(config Config, leader *metastore.Leader) *Manager {
 	config.GetHistory = leader.GetHistory
-	return &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader}
+	return &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader, initialIndex: leader.GetCommittedMark().Index}
 }
 
 // Run manages the units of the replicated state until the term ends.

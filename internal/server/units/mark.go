@@ -30,6 +30,8 @@ const (
 	initialSurveyTimeout = 300 * time.Millisecond
 )
 
+var errLogUnverified = errors.New("a server and most units are silent, so this leader's log may be outdated; start one of them, or run `fencefs server remove` for a lost server")
+
 // CheckMarks precedes all other work of a term (safety rule 15). A leader that lacks one unit's mark
 // must not give its own to the other units, since no server's log would then have them all.
 func (m *Manager) CheckMarks() error {
@@ -118,6 +120,12 @@ func (m *Manager) needsMark(unit metadata.Unit) bool {
 func (l *link) attemptSwap(ctx context.Context) bool {
 	unit, _, err := l.getUnit(l.id)
 	if err != nil {
+		return false
+	}
+	if !l.maySwap() {
+		if startTime := l.swaps.startTime.Load(); time.Since(*startTime) > failureTimeout {
+			l.logFailure(ctx, "cannot swap the unit's mark", errLogUnverified)
+		}
 		return false
 	}
 	if unit.ThirdParty {

@@ -88,9 +88,9 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	}
 	defer l.reuseLog.end()
 	stamp := metadata.UnitStamp{Sequence: unit.ZeroingCount, Counter: unit.Stamp.Counter + 1}
-	var mark base.Mark
-	if l.stampsMarks() {
-		mark, err = l.selectNextMark(*l.swaps.verifiedMark.Load())
+	mark := *l.swaps.verifiedMark.Load()
+	if l.stampsMarks() && l.maySwap() {
+		mark, err = l.selectNextMark(mark)
 		if err != nil {
 			return err
 		}

@@ -6,8 +6,10 @@
 3. The units resume, and the old leader starts. Every process now runs with an intact disk.
 
 Expected: "the servers heal by themselves", and both images have their saved blocks. --control pauses no unit.
+With --halves, unit2 and unit3 are down during step 1, and step 2 pauses only the other two.
 """
 import signal
+import sys
 import time
 
 from cluster import MIB, flush_with_timeout, read_with_timeout, write_with_timeout
@@ -31,14 +33,19 @@ def is_reproduced():
             handles[image] = cluster.connect_export(f"host{index}", image)
             assert save_blocks(handles[image], image, [0])
         time.sleep(2)
-        units = [cluster.find_primary(index) for index in range(3)]
+        primaries = [cluster.find_primary(index) for index in range(4)]
+        units, stopped_units = (primaries[:2], primaries[2:]) if "--halves" in sys.argv else (primaries[:3], [])
         leader, reverted, lagging = list_servers_by_role(cluster)
         cluster.stop_node(lagging)
         take_snapshot(cluster, reverted)
+        for unit in stopped_units:
+            cluster.stop_node(unit)
         assert save_blocks(handles["vm0"], "vm0", OFFSETS)
         cluster.stop_node(leader)
         cluster.stop_node(reverted)
         revert_snapshot(cluster, reverted, includes_memory=True)
+        for unit in stopped_units:
+            cluster.start_node(unit)
         for unit in [] if IS_CONTROL else units:
             cluster.signal_node(unit, signal.SIGSTOP)
         cluster.start_node(reverted)

@@ -3,7 +3,7 @@
 
 1. A follower stops, and the other is snapshotted with its memory. A host renames a file. With --third-party, a guest instead saves a
    block in a new extent of a third-party unit; with --no-own-unit, that is the only unit. With --image, an image is renamed.
-   With --no-witness, the unit is down during the rename.
+   With --no-witness, the unit is down during the rename, until that has had no reply for 5 s.
 2. The leader is killed and the snapshot is reverted. The two followers start, and 5 s later the old leader.
 
 Expected: the command has its effect. --control does not revert the snapshot.
@@ -11,6 +11,7 @@ Expected: the command has its effect. --control does not revert the snapshot.
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import nfs
 from cluster import BINARY, ENVIRONMENT, MIB, flush_with_timeout, read_with_timeout, write_with_timeout
@@ -63,7 +64,11 @@ def run_scenario(cluster):
         cluster.run_command("image", "rename", "vm0", "new")
     else:
         rename = nfs.pack_words(OP_RENAME) + nfs.pack_opaque(b"old") + nfs.pack_opaque(b"new")
-        assert run_on_root(session, nfs.pack_words(OP_SAVEFH), rename) == 0
+        with ThreadPoolExecutor() as executor:
+            reply = executor.submit(run_on_root, session, nfs.pack_words(OP_SAVEFH), rename)
+            while stopped_units and not wait([reply], timeout=5).done:
+                cluster.start_node(stopped_units.pop())
+            assert reply.result() == 0
     cluster.stop_node(leader)
     cluster.stop_node(reverted)
     if not IS_CONTROL:
