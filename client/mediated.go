@@ -41,7 +41,10 @@ func (n *inode) mutateThroughServer(head *Request) error {
 				offset += base.FileOffset(len(data))
 			}
 		}
-		err = n.writeThroughServer(head.file, writes)
+		var savedByteCount int
+		if savedByteCount, err = n.writeThroughServer(head.file, writes); err != nil {
+			n.skipSavedBytes(requests, savedByteCount)
+		}
 	}
 	if err != nil {
 		// The error may belong to any of the requests, so each is repeated by itself.
@@ -59,6 +62,25 @@ func (n *inode) mutateThroughServer(head *Request) error {
 		}
 	}
 	return nil
+}
+
+// skipSavedBytes keeps the next attempt from repeating the first byteCount bytes of requests.
+func (n *inode) skipSavedBytes(requests []*Request, byteCount int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for ; byteCount > 0; requests = requests[1:] {
+		request := requests[0]
+		saved := request.remaining.Intersect(base.NewRange(request.remaining.Start, uint64(byteCount)))
+		byteCount -= int(saved.Length())
+		if saved.End > n.size {
+			n.updateSize(saved.End, 0)
+		}
+		if saved == request.remaining {
+			request.finish(nil)
+		} else {
+			request.remaining.Start = saved.End
+		}
+	}
 }
 
 // collectMediatedRequests returns head and the writes that can go with it, and
@@ -87,7 +109,7 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	return requests
 }
 
-func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) error {
+func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) (savedByteCount int, err error) {
 	for _, write := range writes {
 		n.client.counters.mediatedWriteBytes.Add(uint64(len(write.Data)))
 	}

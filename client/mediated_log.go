@@ -149,7 +149,7 @@ func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention
 			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
 			continue
 		}
-		err := n.writeThroughServer(file, writes)
+		_, err := n.writeThroughServer(file, writes)
 		writes = nil
 		if err == nil {
 			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range)
@@ -158,5 +158,6 @@ func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention
 			return err
 		}
 	}
-	return n.writeThroughServer(file, writes)
+	_, err := n.writeThroughServer(file, writes)
+	return err
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"io/fs"
 	"net"
@@ -88,13 +89,7 @@ func (c replyDroppingConn) Read(data []byte) (int, error) {
 func TestRequestsRunOnceAcrossTheLossOfTheirSession(t *testing.T) {
 	cluster := startOneUnit(t)
 	host, other := startHost(t, cluster, client.Config{Instance: "service"}), startHost(t, cluster, client.Config{})
-	require.NoError(t, host.Close(newContext(t)))
-	var isDropping atomic.Bool
-	host.config.DialServer = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := host.dial(ctx, network, address)
-		return replyDroppingConn{conn, &isDropping}, err
-	}
-	host.connect()
+	isDropping := reconnectWithReplyFilter(t, host)
 	truncated, zeroed := other.openFile(other.createFile(sharedOptions)), other.openFile(other.createFile(sharedOptions))
 	zeroed.save(0, secondData)
 	truncator, zeroer := host.openFile(truncated.Name()), host.openFile(zeroed.Name())
@@ -179,4 +174,45 @@ func TestCancelledRemovePrecedesLaterCalls(t *testing.T) {
 		_, err := host.Stat(newContext(t), name)
 		require.NoError(t, err)
 	}
+}
+
+// reconnectWithReplyFilter makes host lose the servers' replies while the result is true.
+func reconnectWithReplyFilter(t *testing.T, host *testHost) *atomic.Bool {
+	require.NoError(t, host.Close(newContext(t)))
+	var isDropping atomic.Bool
+	host.config.DialServer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := host.dial(ctx, network, address)
+		return replyDroppingConn{conn, &isDropping}, err
+	}
+	host.connect()
+	return &isDropping
+}
+
+func TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect(t *testing.T) {
+	cluster := startOneUnit(t)
+	host, other := startHost(t, cluster, client.Config{Instance: "service", DisableDirectIO: true}), startHost(t, cluster, client.Config{DisableDirectIO: true})
+	isDropping := reconnectWithReplyFilter(t, host)
+	otherFile := other.openFile(other.createFile(sharedOptions))
+	otherFile.save(0, firstData)
+	file, data := host.openFile(otherFile.Name()), bytes.Repeat([]byte{0xa5}, 2<<20) // It takes two compounds.
+
+	isDropping.Store(true)
+	var write errgroup.Group
+	write.Go(func() error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+	testcluster.WaitUntil(t, "the first compound has taken effect", func() bool {
+		var prefix [8]byte
+		_, err := otherFile.ReadAt(prefix[:], 0)
+		return err == nil && bytes.HasPrefix(data, prefix[:])
+	})
+	otherFile.save(0, firstData)
+	require.NoError(t, host.startSuccessor().Close(newContext(t)))
+	isDropping.Store(false)
+	host.dropConnections()
+
+	require.NoError(t, write.Wait())
+	copy(data, firstData)
+	otherFile.requireData(0, data)
 }

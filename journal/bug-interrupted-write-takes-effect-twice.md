@@ -23,3 +23,6 @@ request was outstanding. The record is found by session, slot and sequence numbe
 
 **Cost.** A mediated write to an ordinary file or a shared image takes two log entries, instead of one or none, and 1.9% of its size in the log. Cluster version 5 adds
 two commands and two tables. If the leader and a unit fail together, a retransmission to that unit waits for it. Linux drains its session after a failover, so that mount's other files wait too.
+
+**The Go client** also repeated a write that had taken effect: after its session had expired, and after a later compound of the same call had failed. It now asks with GET_OUTCOME, and
+skips the saved bytes (`TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect`). From reading, a compound that has landed only in part is still repeated whole if its sender is fenced before the retransmission.

@@ -48,7 +48,8 @@ func (s *Session) Read(ctx context.Context, file base.FileID, stateID StateID, o
 }
 
 // WriteDurably applies writes in order. Each compound carries as many as fit, and a COMMIT.
-func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID StateID, writes []Write) error {
+// It returns the byte count of the writes that are saved. Repeating those could undo another host's write.
+func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID StateID, writes []Write) (byteCount int, err error) {
 	const otherOperationCount = 3 // SEQUENCE, PUTFH and COMMIT.
 	for len(writes) > 0 {
 		count, size := 1, len(writes[0].Data)
@@ -59,16 +60,28 @@ func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID St
 		request := newFileCompound(file)
 		request.Encoder = slices.Grow(request.Encoder, size+(count+1)*writeOverhead)
 		request.addWrites(stateID, writes[:count])
-		reply, err := s.execute(ctx, request)
-		if err == nil {
-			err = reply.checkWrites(writes[:count])
+		if err := s.executeWrites(ctx, request, writes[:count]); err != nil {
+			return byteCount, fmt.Errorf("WRITE: %w", err)
 		}
-		if err != nil {
-			return fmt.Errorf("WRITE: %w", err)
-		}
-		writes = writes[count:]
+		writes, byteCount = writes[count:], byteCount+size
 	}
-	return nil
+	return byteCount, nil
+}
+
+// executeWrites succeeds after an expiry of the session if request has taken effect.
+func (s *Session) executeWrites(ctx context.Context, request *compound, writes []Write) error {
+	slot, err := s.slots.acquire(ctx, request)
+	if err != nil {
+		return err
+	}
+	switch reply, err := s.executeOnSlot(ctx, slot, request); {
+	case err == nil:
+		return reply.checkWrites(writes)
+	case errors.Is(err, ErrSessionExpired) && s.fetchOutcome(ctx, slot) == nil:
+		return nil
+	default:
+		return err
+	}
 }
 
 func (c *compound) addWrites(stateID StateID, writes []Write) {

@@ -141,26 +141,6 @@ func (c *Coordinator) zeroBlocksOnce(a *access, blocks base.FileRange) error {
 	return err
 }
 
-// findZeroedBlocks returns the allocated blocks of ranges that hold only zeros.
-func (c *Coordinator) findZeroedBlocks(id base.FileID, ranges metadata.RangeSet) (zeroed metadata.RangeSet, err error) {
-	for _, fileRange := range ranges {
-		_, extents, err := c.mapRead(id, fileRange)
-		if err != nil {
-			return nil, err
-		}
-		for _, part := range listCommandParts(extents, metadata.GetWholeBlocks(fileRange), extentio.MaxZeroingSize) {
-			zeros, err := c.findSavedRanges(id, metadata.Transfer{Range: part.Range})
-			if err != nil {
-				return nil, err
-			}
-			for _, sectors := range zeros {
-				zeroed = zeroed.Add(metadata.GetWholeBlocks(sectors))
-			}
-		}
-	}
-	return zeroed, nil
-}
-
 // resolveWrites resolves the writes that overlap held. The caller holds that range, so none of them is in progress.
 func (c *Coordinator) resolveWrites(id base.FileID, held base.FileRange) error {
 	var writes []metadata.PendingWrite

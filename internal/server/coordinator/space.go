@@ -100,11 +100,7 @@ func (c *Coordinator) listDeallocatedRanges(a *access, command metadata.Dealloca
 	_, err := Query(c, func(state *metadata.State) (metadata.None, error) {
 		return metadata.None{}, state.CheckDeallocate(command)
 	})
-	if err != nil {
-		return nil, err
-	}
-	zeroed, err := c.findZeroedBlocks(a.file, requested.Difference(a.remaining)) // Freeing them changes no byte.
-	return a.remaining.Union(zeroed), err
+	return a.remaining, err
 }
 
 // SetAttributes is SETATTR. Reducing the size first recalls the layouts beyond it (RFC 8154 §2.4.8).
