@@ -11,8 +11,11 @@ the end of a WRITE which another has overtaken. Write layouts exclude the pages 
 
 **Test.** `TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd`.
 
-**Cost.** Writes to those pages go through the server until the file is closed. Appends of whole pages and buffered appends exclude nothing.
+**Cost.** Writes to those pages go through the server until the file is closed. Appends of whole pages exclude nothing.
 
 **Rejected.** Withholding the page until the WRITE's slot is used again: Linux frees the slot before it raises the size, and a new leader would not know.
 
-**Remaining**, from reading. The server cannot see an `O_DIRECT` that `fcntl` has set. Nor does it recall a layout that was granted between a WRITE and the one that it overtook.
+**Second fix.** Two cases remained. The server cannot see an `O_DIRECT` that `fcntl` has set, which the script's `--fcntl` reproduces, so from cluster
+version 5 every Linux open records its sizes. And a layout could be granted between a WRITE and the one that it overtook, so the overtaken one now recalls it.
+The tests are `TestAppendThroughABufferedOpenWithholdsItsPages` and `TestOvertakenAppendRecallsTheLayoutOfItsLastPage`. Buffered appends that end
+inside a page now have the cost above, and an unaligned write into appended pages can cost a recall.

@@ -4,7 +4,7 @@ import "github.com/fencefs/fencefs/internal/base"
 
 // With O_DIRECT, Linux raises its cached size only from a reply, which can be reordered, or discarded by a killed caller.
 // It pads a write that ends at that size with the memory after its buffer. So a client gets no write layout of a page in which
-// its cached size may end, until it closes the file (safety rule 14). A buffered write raises the size at once.
+// its cached size may end, until it closes the file (safety rule 14). Any open can gain O_DIRECT by fcntl(2), which sends no request.
 
 // Appends bounds the sizes that a stock client may have cached while its own requests grow a file.
 type Appends struct {
@@ -30,7 +30,7 @@ func (s *State) trackAppends(file File, end, pageSize uint64) {
 		return
 	}
 	for _, open := range s.opens.Values(file.ID) {
-		writesDirectly := open.Access&ShareWrite != 0 && IsLinuxOwner(open.Owner) && (open.IsDirect || !open.IsBuffered)
+		writesDirectly := open.Access&ShareWrite != 0 && IsLinuxOwner(open.Owner) && (open.IsDirect || !open.IsBuffered || s.GetClusterVersion() >= base.ClusterVersion5)
 		if open.Client != s.requestingClient || !writesDirectly || open.Appends == nil && end <= file.Size {
 			continue
 		}
@@ -43,6 +43,20 @@ func (s *State) trackAppends(file File, end, pageSize uint64) {
 		open.Appends = &appends
 		s.opens.Set(file.ID, open.StateID.Number, open)
 	}
+}
+
+// CheckWriteEnd returns a *ConflictError if a write can raise the cached size of client to end, inside a
+// page of its own write layout. That layout was granted after a later append had overtaken the write.
+func (s *State) CheckWriteEnd(client base.ClientID, file base.FileID, end base.FileOffset, pageSize uint64) error {
+	var lastBytes base.FileRange
+	for _, open := range s.opens.Scan(file) {
+		if open.Client == client && open.Appends != nil {
+			appends := Appends{open.Appends.MinSize, lastBytes}
+			appends.addSize(uint64(end), pageSize)
+			lastBytes = appends.LastBytes
+		}
+	}
+	return s.checkNoWriteLayouts(file, func(layout Layout) bool { return layout.Client == client && layout.Write.Overlaps(lastBytes) })
 }
 
 // findUnpaddedBounds returns the range around the start of c.Required in which no cached size of the client ends inside a page.

@@ -112,6 +112,12 @@ func (c *Coordinator) attemptWrite(a *access, segments []Segment) error {
 		return nil
 	}
 	ranges, span, _ := measureSegments(segments)
+	if a.PageSize != 0 && !c.hasPendingWrite(a) { // Linux answers no recall before the reply to a retransmission.
+		var err error
+		if c.View(func(state *metadata.State) { err = state.CheckWriteEnd(a.Client, a.file, span.End, a.PageSize) }); err != nil {
+			return err
+		}
+	}
 	if c.logsTransfers(a) {
 		c.loadRemainingRanges(a, metadata.RangeSet{}.Union(ranges))
 		if segments = clipSegments(segments, a.remaining); len(segments) == 0 {

@@ -98,3 +98,27 @@ func TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd(t *testing.T) {
 		})
 	}
 }
+
+// fcntl(2) can set O_DIRECT after the open.
+func TestAppendThroughABufferedOpenWithholdsItsPages(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	open := c.runOpen(newLinuxOpen(1))
+	c.run(file, newWrite(open, 0, strings.Repeat("a", 512)))
+	c.run(file, newWrite(open, 512, strings.Repeat("a", 2*base.BlockSize-512)))
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+}
+
+func TestOvertakenAppendRecallsTheLayoutOfItsLastPage(t *testing.T) {
+	_, address := startCluster(t)
+	c, file := mount(t, address), newLookup("file")
+	open := c.runOpen(newLinuxOpen(1))
+	c.run(file, newWrite(open, 512, strings.Repeat("a", 2*base.BlockSize-512)))
+	c.run(file, newLayoutGet(open, nil))
+	c.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
+	c.run(file, newWrite(open, 0, strings.Repeat("a", 512)))
+	if len(c.callbacks) == 0 {
+		t.Fatal("the WRITE was answered before a recall")
+	}
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+}
