@@ -123,7 +123,8 @@ type testClient struct {
 	// answerCallback, if set, replaces callbackStatus.
 	answerCallback atomic.Pointer[func(nfsv4.CbCompound4args) nfsv4.Nfsstat4]
 	// isDraining fails each CB_SEQUENCE with NFS4ERR_DELAY.
-	isDraining atomic.Bool
+	isDraining      atomic.Bool
+	slotRecallCount atomic.Int32
 }
 
 func newTestClient(t testing.TB, transport net.Conn) *testClient {
@@ -162,6 +163,12 @@ func (c *testClient) handleCallback(_ context.Context, request *oncrpc.Request) 
 	if c.isDraining.Load() {
 		return nfs.Marshal(&nfsv4.CbCompound4res{Status: nfsv4.NFS4ERR_DELAY, Resarray: []nfsv4.NfsCbResop4{
 			&nfsv4.NfsCbResop4_OP_CB_SEQUENCE{Opcbsequence: &nfsv4.CbSequence4res_default{CsrStatus: nfsv4.NFS4ERR_DELAY}},
+		}})
+	}
+	if _, isSlotRecall := callback.Argarray[1].(*nfsv4.NfsCbArgop4_OP_CB_RECALL_SLOT); isSlotRecall {
+		c.slotRecallCount.Add(1)
+		return nfs.Marshal(&nfsv4.CbCompound4res{Resarray: []nfsv4.NfsCbResop4{
+			&nfsv4.NfsCbResop4_OP_CB_SEQUENCE{Opcbsequence: &nfsv4.CbSequence4res_NFS4_OK{}}, &nfsv4.NfsCbResop4_OP_CB_RECALL_SLOT{},
 		}})
 	}
 	status := nfsv4.Nfsstat4(c.callbackStatus.Load())

@@ -102,7 +102,7 @@ func (c *compound) beginSequence(arguments *nfsv4.Sequence4args) (err error) {
 		return err
 	}
 	// A native client renews its lease by heartbeat. If it dies, its queued requests must not delay its fence.
-	request := slot{sequence: arguments.SaSequenceid, uid: c.user.uid, operationCount: c.operationCount, holdsLease: c.client.Stock}
+	request := slot{sequence: arguments.SaSequenceid, highestIndex: arguments.SaHighestSlotid, uid: c.user.uid, operationCount: c.operationCount, holdsLease: c.client.Stock}
 	if c.slot, c.cachedReply, err = c.session.acquireSlot(arguments.SaSlotid, request); err != nil {
 		return err
 	}

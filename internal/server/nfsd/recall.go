@@ -106,6 +106,12 @@ func (t *term) sendRecall(ctx context.Context, recall coordinator.Recall) error 
 	if errors.Is(err, nfs.Error(nfsv4.NFS4ERR_NOMATCHING_LAYOUT)) && (!mayPrecedeGrant || !errors.Is(err, errMayPrecedeReply)) {
 		return coordinator.ErrNoMatchingLayout
 	}
+	if layout.Stock && errors.Is(err, errMayPrecedeReply) {
+		// Linux follows CB_RECALL_SLOT with a SEQUENCE, which shows its slots in use. After a failure, the next recall asks again.
+		_ = carrier.backChannel.call(ctx, nil, &nfsv4.NfsCbArgop4_OP_CB_RECALL_SLOT{
+			OpcbrecallSlot: nfsv4.CbRecallSlot4args{RsaTargetHighestSlotid: carrier.fore.SlotCount - 1},
+		})
+	}
 	return err
 }
 

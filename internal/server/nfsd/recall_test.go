@@ -70,6 +70,29 @@ func TestRecallDoesNotOvertakeAPendingGrant(t *testing.T) {
 	require.NoError(t, <-outcome)
 }
 
+func TestSlowAnswerReleasesALayoutOnceTheSlotOfItsGrantIsUnused(t *testing.T) {
+	_, address := startCluster(t)
+	holder, writer := mount(t, address), mount(t, address)
+	_, grant := holder.acquireLayout()
+	firstSlot := holder.sequence
+	holder.sequence.SaSlotid, holder.sequence.SaSequenceid = 1, 0
+	holder.run(newLookup("file"), newLayoutGet(grant.LogrStateid, nil))
+	holder.sequence = firstSlot
+	holder.answerCallback.Store(new(func(nfsv4.CbCompound4args) nfsv4.Nfsstat4 {
+		time.Sleep(referringCallWait)
+		return nfsv4.NFS4ERR_NOMATCHING_LAYOUT
+	}))
+	outcome := writer.startWrite("new")
+	for count := range int32(4) {
+		testcluster.WaitUntil(t, "the server asks for a SEQUENCE", func() bool { return holder.slotRecallCount.Load() > count })
+		holder.sequence.SaHighestSlotid = uint32(min(1, 3-count)) // Only the last one shows that the grant has arrived.
+		holder.sequence.SaSequenceid++
+		holder.send(nfsv4.NFS4_OK, &nfsv4.NfsArgop4_OP_SEQUENCE{Opsequence: holder.sequence})
+	}
+	require.NoError(t, <-outcome)
+	holder.acquireLayout() // A fenced client would get none.
+}
+
 func TestAnswerThatMayPrecedeAGrantReleasesNothing(t *testing.T) {
 	_, address := startCluster(t)
 	holder, writer := mount(t, address), mount(t, address)

@@ -35,6 +35,8 @@ type session struct {
 
 	mutex sync.Mutex
 	slots map[uint32]*slot // The slots used in this term.
+	// requestCount numbers the requests in the order of their start.
+	requestCount uint64
 }
 
 // slot is the latest request on one slot. The session's mutex guards it.
@@ -42,6 +44,9 @@ type slot struct {
 	sequence uint32
 	// uid and operationCount distinguish a false retry from a retransmission (RFC 8881 §2.10.6.1.3.1).
 	uid, operationCount uint32
+	// startCount and finishCount are the session's requestCount at its start and its end.
+	startCount, finishCount uint64
+	highestIndex            uint32 // sa_highest_slotid
 	// holdsLease means that the client's lease must not expire while the request runs.
 	holdsLease bool
 	// finished is nil unless the request is running, and is closed when it ends.
@@ -76,9 +81,23 @@ func (s *session) acquireSlot(index uint32, request slot) (*slot, []byte, error)
 	case latest.reply != nil:
 		return nil, latest.reply, nil
 	}
-	request.finished = make(chan struct{})
+	if latest != nil && latest.operationCount == 1 && request.sequence != latest.sequence { // Linux always awaits the reply to a sole SEQUENCE.
+		s.forgetReceivedReplies(max(index, request.highestIndex), latest.finishCount)
+	}
+	s.requestCount++
+	request.finished, request.startCount = make(chan struct{}), s.requestCount
 	s.slots[index] = &request
 	return &request, nil, nil
+}
+
+// forgetReceivedReplies follows a request that the client sent after the first requestCount, and
+// with no slot above highestIndex in use (RFC 8881 §2.10.6.1). No recall has to refer to those any more.
+func (s *session) forgetReceivedReplies(highestIndex uint32, requestCount uint64) {
+	for index, latest := range s.slots {
+		if index > highestIndex && latest.startCount <= requestCount && latest.finished == nil {
+			latest.layoutFiles, latest.grants = nil, nil
+		}
+	}
 }
 
 // waitUntilFinished releases the mutex until the running request ends.
@@ -94,7 +113,7 @@ func (s *session) releaseSlot(running *slot, reply []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(running.finished)
-	running.finished, running.reply = nil, reply
+	running.finished, running.reply, running.finishCount = nil, reply, s.requestCount
 }
 
 // isHoldingLease reports whether a request with holdsLease is running.
