@@ -35,6 +35,7 @@ type compound struct {
 	isCached bool
 	// mayWait means that the server can queue the request behind a recall, a fence or a unit.
 	mayWait bool
+	file    base.FileID // Of the first PUTFH, or 0.
 }
 
 // newCompound returns a compound whose first operation is opcode.
@@ -59,6 +60,7 @@ func newSessionCompound(opcode nfsv4.NfsOpnum4) *compound {
 func newFileCompound(file base.FileID) *compound {
 	c := newSessionCompound(nfsv4.OP_PUTFH)
 	c.PutOpaque(nfs.EncodeFilehandle(file))
+	c.file = file
 	return c
 }
 

@@ -43,6 +43,7 @@ type Session struct {
 	id                []byte
 	maxOperationCount int
 	slots             *slotTable
+	delayed           delayedRequests
 	boundTransport    atomic.Pointer[oncrpc.Conn]
 	isExpired         atomic.Bool
 }
@@ -54,7 +55,7 @@ func (c *Connection) GetSession(ctx context.Context) (*Session, error) {
 	if current := c.session.Load(); current != nil && !current.IsExpired() {
 		return current, nil
 	}
-	s := &Session{connection: c, Companion: newCompanionClient(c.call)}
+	s := &Session{connection: c, Companion: newCompanionClient(c.call), delayed: delayedRequests{counts: map[base.FileID]int{}}}
 	sequence, err := s.exchangeID(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("EXCHANGE_ID: %w", err)
@@ -202,6 +203,9 @@ func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compoun
 			err = fmt.Errorf("%w: %w", ErrSessionExpired, err)
 		}
 		s.slots.release(slot)
+		if HasStatus(err, nfsv4.NFS4ERR_DELAY, nfsv4.NFS4ERR_LAYOUTTRYLATER) {
+			s.delayed.waitBeforeRetry(ctx, request.file)
+		}
 		return reply, err
 	}
 }

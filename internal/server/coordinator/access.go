@@ -109,6 +109,9 @@ func isDelay(err error) bool {
 func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
 	defer cancel()
+	if a.kind == accessRead && c.mustReleaseSlot(ctx, a) { // A write to that unit may hold its range.
+		return ErrDelay
+	}
 	if c.mayPassQueue(a) {
 		if err := c.attemptAccess(ctx, a); !c.isBlocked(err) {
 			return err
@@ -137,6 +140,9 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 		if !c.isBlocked(err) {
 			return err
 		}
+		if errors.Is(err, metadata.ErrUnitUnavailable) && c.mustReleaseSlot(ctx, a) {
+			return fmt.Errorf("%w: %w", ErrDelay, err)
+		}
 		c.recordBlocker(w, err)
 		select {
 		case <-w.wake:
@@ -146,6 +152,19 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// mustReleaseSlot reports whether a is an NFS request that needs a unit which is out of service.
+// Such waiters would take the slots and the reply memory that their sender needs for other files.
+func (c *Coordinator) mustReleaseSlot(ctx context.Context, a *access) bool {
+	sender, isStock := c.findStockSender(ctx)
+	if sender == 0 || isStock && c.stockWaiters.countWaiters(sender) <= maxStockUnitWaiters {
+		return false
+	}
+	return slices.ContainsFunc(c.listUnitsOfFiles(a.file), func(id base.UnitID) bool {
+		unit, err := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
+		return err == nil && unit.Status == metadata.UnitOutOfService
+	})
 }
 
 func (c *Coordinator) attemptAccess(ctx context.Context, a *access) error {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -34,4 +35,19 @@ func TestDrainWithoutADestinationDoesNotOccupyItsWorker(t *testing.T) {
 	apply(f, metadata.SuspendUnit{Unit: destination.ID})
 	apply(f, metadata.DrainUnit{Unit: f.getHomeUnit(file).ID, Draining: true})
 	testcluster.WaitUntil(t, "the step has ended", func() bool { return len(f.Units.Jobs.ListFailures()) > 0 })
+}
+
+func TestRequestsDoNotWaitInTheirSlotsForAUnitOutOfService(t *testing.T) {
+	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.MaxWait = time.Hour })
+	file, unit := f.createWrittenFile("file")
+	sender := f.addHost("sender")
+	f.cluster.Units[0].Kill()
+	apply(f, metadata.SuspendUnit{Unit: unit})
+	ctx, cancel := context.WithTimeout(WithSender(t.Context(), sender.Client), testcluster.Timeout)
+	defer cancel()
+	_, _, err := f.ReadFile(ctx, file, 0, newBlock(0))
+	f.requireError(err, ErrDelay)
+	_, err = f.GetLayout(ctx, metadata.RequestID{}, metadata.GetLayout{Requester: sender.Requester, File: file, Mode: base.IOModeReadWrite, Required: firstBlock})
+	f.requireError(err, ErrDelay)
+	f.requireError(f.WriteFile(ctx, Requester{Requester: sender.Requester}, file, []Segment{{0, newBlock(2)}}), ErrDelay)
 }

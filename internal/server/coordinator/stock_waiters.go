@@ -13,6 +13,9 @@ import (
 // callbacks until then. A queued request, on any file, may depend on a recall to its own sender.
 // So a recall that does not reach a stock client ends that client's queued requests with ErrDelay.
 
+// maxStockUnitWaiters of a stock client's requests may wait for a unit that is out of service. Linux repeats the others only after up to 15 s.
+const maxStockUnitWaiters = 16
+
 type senderContextKey struct{}
 
 // WithSender returns a context for the requests of client. Some, such as reads, have no Requester.
@@ -60,6 +63,12 @@ func (x *waiterIndex) removeWaiter(sender base.ClientID, w *waiter) {
 	if len(x.bySender[sender]) == 0 {
 		delete(x.bySender, sender)
 	}
+}
+
+func (x *waiterIndex) countWaiters(sender base.ClientID) int {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return len(x.bySender[sender])
 }
 
 func (x *waiterIndex) cancelWaiters(sender base.ClientID) {
