@@ -144,7 +144,7 @@ func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Emp
 		start := l.BeginRead()
 		err := execute(l, ctx, request)
 		if err == nil && endpoint.Path != admin.RemoveServer.Path { // That can end the term.
-			err = l.Units.ConfirmUnits(ctx, start, nil)
+			err = l.ConfirmChange(ctx, start, nil)
 		}
 		r.Logger.Info("admin request", "path", endpoint.Path, "request", request, "error", err)
 		return admin.Empty{}, err

@@ -270,7 +270,7 @@ func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation stri
 	switch any(command).(type) {
 	case metadata.RevokeAttachments, metadata.LeaveLostHome:
 		// These precede the removal of a lost unit and grant nothing, so witnesses take its mark, as for that removal.
-		units = slices.DeleteFunc(c.listUnitsOfFiles(file), c.isUnitUnavailable)
+		return result, c.ConfirmChange(ctx, start, slices.DeleteFunc(c.listUnitsOfFiles(file), c.isUnitUnavailable))
 	}
 	return result, c.Units.ConfirmUnits(ctx, start, units)
 }

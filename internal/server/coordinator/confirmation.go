@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -23,6 +24,16 @@ func (c *Coordinator) ConfirmWithinMaxWait(start metastore.ReadMark, files ...ba
 	ctx, cancel := context.WithTimeoutCause(c.Context(), c.config.MaxWait, ErrDelay)
 	defer cancel()
 	return c.ConfirmFiles(ctx, start, files...)
+}
+
+var errNoWitness = errors.New("the change is logged but not confirmed, because a server and the units are down; " +
+	"start one of them, or run `fencefs server remove` for a lost server")
+
+// ConfirmChange precedes the reply to an operator's change that needs no unit except units, which are available.
+func (c *Coordinator) ConfirmChange(ctx context.Context, start metastore.ReadMark, units []base.UnitID) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, errNoWitness)
+	defer cancel()
+	return c.Units.ConfirmUnits(ctx, start, units)
 }
 
 // listUnitsOfFiles returns the home and extent units of those files that exist.

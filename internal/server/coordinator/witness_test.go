@@ -125,6 +125,13 @@ func TestReplyWaitsForOneMarkWhileAServerIsDown(t *testing.T) {
 	f.requireCommittedMark(1)
 }
 
+func TestChangeWithoutAWitnessNamesItsCause(t *testing.T) {
+	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.MaxWait = shortTimeout })
+	f.cluster.Units[0].Kill()
+	f.witnesses.IsDegraded.Store(true)
+	f.requireError(f.ConfirmChange(t.Context(), f.BeginRead(), nil), errNoWitness)
+}
+
 func TestMostUnitsWitnessAReply(t *testing.T) {
 	f := newFixture(t, testcluster.Options{UnitCount: 4}, nil)
 	f.witnesses.IsDegraded.Store(true)
