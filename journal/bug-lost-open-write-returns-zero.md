@@ -22,8 +22,8 @@ This is read from the kernel's source, not traced.
 - A forged BADLAYOUT on the deleted session would send this write through the server, where its error is reported. A lease renewal can start the
   recovery too, and a write that begins during it sends nothing.
 
-Accepting the recovery and refusing each WRITE was not attempted. Linux shares one open among a user's descriptors of a file, so new descriptors
-would be refused too, and a mistake there overwrites the other host's data.
+Accepting the recovery and refusing each WRITE was tried. The script then gets EACCES. But a new open uses the same request and shares the recovered
+open, so its writes got EACCES too, where they now succeed. That false error is worse than one short write, and a deleted file would still return 0.
 
 ## Test
 
