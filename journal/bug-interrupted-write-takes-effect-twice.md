@@ -16,12 +16,12 @@ request was outstanding. The record is found by session, slot and sequence numbe
 | Log the data, and let the next leader finish the write | Correct, but all mediated data then passes through Raft |
 | Log the range, and record what others overwrite | A dead writer would keep layouts from that range, and a second interrupted write makes the record inexact |
 | Recognize a repeated WRITE by its data | Drops a new write of equal data, which is worse than the bug |
-| Count every matching sector | A write that never landed matches where it changes nothing, and would then be mixed with the other host's. So a partial match of a command counts only after the unit's restart |
+| Count every matching sector | A write that never landed matches where it changes nothing, and would then be mixed with the other host's. So [a changed sector](bug-interrupted-write-is-mixed-with-other-write.md) must match too |
 
 **Test.** `TestInterruptedRequestTakesEffectOnce`, `TestAbortedWriteIsRepeatedWhole`, `TestTornWriteIsRepeatedOnlyWhereItWasLost`,
 `TestInterruptedDeallocationFreesItsBlocksOnce`, `TestResolvedWriteSurvivesPowerLossAndExpiry`, and the script `interrupted_write_takes_effect_twice`.
 
-**Cost.** A mediated write to an ordinary file or a shared image takes two log entries, instead of one or none, and 1.9% of its size in the log. Cluster version 5 adds
+**Cost.** A mediated write to an ordinary file or a shared image takes a read and two log entries, instead of one or none, and 1.9% of its size in the log. Cluster version 5 adds
 two commands and two tables. If the leader and a unit fail together, a retransmission to that unit waits for it. Linux drains its session after a failover, so that mount's other files wait too.
 
 **The Go client** also repeated a write that had taken effect: after its session had expired, and after a later compound of the same call had failed. It now asks with GET_OUTCOME, and

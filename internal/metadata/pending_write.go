@@ -28,8 +28,8 @@ type Transfer struct {
 	Range base.FileRange
 	// Checksums has that of the part of Range in each sector. It is empty for a transfer of zeros.
 	Checksums []uint64
-	// UnitProcessID identifies the process that receives the command. It is 0 if that is unknown.
-	UnitProcessID uint64
+	// Unchanged has those parts of Range that had the same data before.
+	Unchanged RangeSet
 }
 
 // BeginWrite precedes the Transfers of a request, and replaces its PendingWrite.

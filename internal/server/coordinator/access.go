@@ -54,6 +54,8 @@ type access struct {
 	tailError error
 	// remaining has the bytes that a write, a zeroing or a deallocation has yet to change.
 	remaining metadata.RangeSet
+	// logsTransfers is set with remaining. It is false for an image, which refuses a retransmission after another host's write.
+	logsTransfers bool
 	// attempt returns a *metadata.ConflictError or a temporary error to be called again.
 	attempt func() error
 	// restorableClaims belongs to the current attempt: see claims.go.

@@ -109,6 +109,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, options testcluster.Options, configure func(*Config)) *fixture {
+	return newFixtureWithState(t, options, configure, metadata.NewState())
+}
+
+func newFixtureWithState(t *testing.T, options testcluster.Options, configure func(*Config), state *metadata.State) *fixture {
 	t.Parallel()
 	options.ServerCount, options.UnitCount, options.UnitSize = 1, max(options.UnitCount, 1), cmp.Or(options.UnitSize, unitSize)
 	options.ConfigureUnit = func(unit *config.Unit) { unit.FaultResidueSize = 16 << 20 }
@@ -132,7 +136,7 @@ func newFixture(t *testing.T, options testcluster.Options, configure func(*Confi
 	if configure != nil {
 		configure(&coordinatorConfig)
 	}
-	f.beginTerm(coordinatorConfig, metadata.NewState())
+	f.beginTerm(coordinatorConfig, state)
 	f.check(f.Units.AddInitialUnits(t.Context(), settings.Units))
 	for _, unit := range f.Clone().ListUnits() {
 		f.waitForUnitStatus(unit.ID, metadata.UnitInService)

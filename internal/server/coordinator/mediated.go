@@ -118,8 +118,7 @@ func (c *Coordinator) attemptWrite(a *access, segments []Segment) error {
 			return err
 		}
 	}
-	if c.logsTransfers(a) {
-		c.loadRemainingRanges(a, metadata.RangeSet{}.Union(ranges))
+	if c.loadRemainingRanges(a, metadata.RangeSet{}.Union(ranges)); a.logsTransfers {
 		if segments = clipSegments(segments, a.remaining); len(segments) == 0 {
 			return c.finishWrite(a, 0)
 		}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -28,18 +29,13 @@ func (c *Coordinator) hasPendingWrite(a *access) (found bool) {
 
 // loadRemainingRanges starts an attempt to change requested.
 func (c *Coordinator) loadRemainingRanges(a *access, requested metadata.RangeSet) {
-	a.remaining = requested
+	file, _ := c.getFile(a.file)
+	a.remaining, a.logsTransfers = requested, !file.IsImage && a.Request != metadata.RequestID{} && c.isEnabled(metadata.BeginWrite{})
 	c.View(func(state *metadata.State) {
 		if write, found := state.FindPendingWrite(a.Request); found {
 			a.remaining = requested.Difference(requested.Difference(write.Remaining))
 		}
 	})
-}
-
-// logsTransfers is false for an image, which refuses a retransmission after another host's write.
-func (c *Coordinator) logsTransfers(a *access) bool {
-	file, _ := c.getFile(a.file)
-	return !file.IsImage && a.Request != metadata.RequestID{} && c.isEnabled(metadata.BeginWrite{})
 }
 
 // clipSegments returns disjoint segments that have the effect of segments inside ranges.
@@ -62,11 +58,15 @@ func listSectorParts(fileRange base.FileRange) (parts []base.FileRange) {
 	return parts
 }
 
-// computeChecksums uses no CRC, which is equal for all sectors that contain their own.
+// computeChecksum uses no CRC, which is equal for all sectors that contain their own.
+func computeChecksum(data []byte) uint64 {
+	digest := sha256.Sum256(data)
+	return binary.BigEndian.Uint64(digest[:])
+}
+
 func computeChecksums(segment Segment) (checksums []uint64) {
 	for _, part := range listSectorParts(segment.getRange()) {
-		digest := sha256.Sum256(segment.clip(part).Data)
-		checksums = append(checksums, binary.BigEndian.Uint64(digest[:]))
+		checksums = append(checksums, computeChecksum(segment.clip(part).Data))
 	}
 	return checksums
 }
@@ -85,20 +85,23 @@ func listCommandParts(extents extentio.Map, fileRange base.FileRange, commandSiz
 func (c *Coordinator) beginWrite(a *access, parts []base.Extent, checksums [][]uint64) error {
 	command := metadata.BeginWrite{File: a.file, Remaining: a.remaining}
 	for index, part := range parts {
-		processID, err := c.Units.GetProcessID(part.Unit)
-		if err != nil {
-			return err
-		}
-		command.Transfers = append(command.Transfers, metadata.Transfer{Range: part.Range, Checksums: checksums[index], UnitProcessID: processID})
+		command.Transfers = append(command.Transfers, metadata.Transfer{Range: part.Range, Checksums: checksums[index]})
 	}
-	_, err := proposeFor(c, a, command)
+	matches, err := c.findMatchingRanges(a.file, command.Transfers, false)
+	if err != nil {
+		return err
+	}
+	for index, match := range matches {
+		command.Transfers[index].Unchanged = match
+	}
+	_, err = proposeFor(c, a, command)
 	a.Origin = nil // A reverted leader lacks the entry that follows the write.
 	return err
 }
 
 // writeSegmentsOnce is writeSegments for disjoint segments. It removes them from a.remaining.
 func (c *Coordinator) writeSegmentsOnce(a *access, segments []Segment, extents [][]base.Extent) error {
-	if len(segments) == 0 || !c.logsTransfers(a) {
+	if len(segments) == 0 || !a.logsTransfers {
 		return c.writeSegments(a, segments, extents)
 	}
 	var parts []base.Extent
@@ -127,7 +130,7 @@ func (c *Coordinator) zeroBlocksOnce(a *access, blocks base.FileRange) error {
 	if err != nil || len(parts) == 0 {
 		return err
 	}
-	if c.logsTransfers(a) {
+	if a.logsTransfers {
 		if err := c.beginWrite(a, parts, make([][]uint64, len(parts))); err != nil {
 			return err
 		}
@@ -146,53 +149,66 @@ func (c *Coordinator) resolveWrites(id base.FileID, held base.FileRange) error {
 	var writes []metadata.PendingWrite
 	c.View(func(state *metadata.State) { writes = state.ListUnresolvedWrites(id, held) })
 	for _, write := range writes {
-		command := metadata.ResolveWrite{ID: write.ID}
-		for _, transfer := range write.Transfers {
-			saved, err := c.findSavedRanges(id, transfer)
-			if err != nil {
-				return err
-			}
-			command.Saved = command.Saved.Union(saved)
+		saved, err := c.findSavedRanges(write)
+		if err != nil {
+			return err
 		}
-		if _, err := Propose(c, metadata.RequestID{}, command); err != nil {
+		if _, err := Propose(c, metadata.RequestID{}, metadata.ResolveWrite{ID: write.ID, Saved: saved}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// findSavedRanges returns the bytes at which transfer has taken effect, once they are durable.
-func (c *Coordinator) findSavedRanges(id base.FileID, transfer metadata.Transfer) (saved metadata.RangeSet, err error) {
-	sectors := extentio.AlignOutward(transfer.Range, base.SectorSize)
-	file, extents, err := c.mapRead(id, transfer.Range)
-	if err != nil {
+// findSavedRanges returns the bytes at which write has taken effect, once they are durable. If only unchanged
+// bytes match, it has had no effect, and omitting them would mix its retransmission with another host's write.
+func (c *Coordinator) findSavedRanges(write metadata.PendingWrite) (saved metadata.RangeSet, err error) {
+	matches, err := c.findMatchingRanges(write.ID.File, write.Transfers, true)
+	file, _ := c.getFile(write.ID.File)
+	hasEffect := false
+	for index, match := range matches {
+		match = match.Intersect(base.FileRange{End: base.FileOffset(file.Size)}) // zeroAbandonedTail erases the rest.
+		saved, hasEffect = saved.Union(match), hasEffect || len(match.Difference(write.Transfers[index].Unchanged)) > 0
+	}
+	if !hasEffect {
 		return nil, err
 	}
-	stored := Segment{sectors.Start, make([]byte, sectors.Length())}
-	err = c.Units.RunRead(func(ctx context.Context, sessions extentio.Sessions) error {
-		var list extentio.CommandList
-		list.AddRead(extents, stored.Offset, stored.Data)
-		return executeDurably(ctx, sessions, &list)
+	return saved, nil
+}
+
+// findMatchingRanges returns, for each of transfers, the bytes at which the file has its data. Nothing matches if the unit rejects a command.
+func (c *Coordinator) findMatchingRanges(id base.FileID, transfers []metadata.Transfer, mustFlush bool) ([]metadata.RangeSet, error) {
+	var list extentio.CommandList
+	stored, matches := make([]Segment, len(transfers)), make([]metadata.RangeSet, len(transfers))
+	for index, transfer := range transfers {
+		_, extents, err := c.mapRead(id, transfer.Range)
+		if err != nil {
+			return nil, err
+		}
+		sectors := extentio.AlignOutward(transfer.Range, base.SectorSize)
+		stored[index] = Segment{sectors.Start, make([]byte, sectors.Length())}
+		list.AddRead(extents, sectors.Start, stored[index].Data)
+	}
+	err := c.Units.RunRead(func(ctx context.Context, sessions extentio.Sessions) error {
+		if mustFlush {
+			return executeDurably(ctx, sessions, &list)
+		}
+		return sessions.Execute(ctx, list.Commands())
 	})
-	if scsi.IsRejection(err) { // What is unreadable is written again.
-		return nil, nil
+	if scsi.IsRejection(err) {
+		return matches, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if len(transfer.Checksums) == 0 {
-		transfer.Checksums = computeChecksums(Segment{transfer.Range.Start, make([]byte, transfer.Range.Length())})
-	}
-	checksums := computeChecksums(stored.clip(transfer.Range))
-	for index, part := range listSectorParts(transfer.Range) {
-		if checksums[index] == transfer.Checksums[index] {
-			saved = saved.Add(part)
+	for index, transfer := range transfers {
+		for sector, part := range listSectorParts(transfer.Range) {
+			data := stored[index].clip(part).Data
+			if len(transfer.Checksums) == 0 && bytes.Count(data, []byte{0}) == len(data) || len(transfer.Checksums) > 0 && computeChecksum(data) == transfer.Checksums[sector] {
+				matches[index] = matches[index].Add(part)
+			}
 		}
 	}
-	// Only a unit's crash tears a command. Without one, the sectors of a partial match had that data before.
-	if processID, _ := c.Units.GetProcessID(extents[0].Unit); processID != 0 && processID == transfer.UnitProcessID && !saved.Covers(transfer.Range) {
-		return nil, nil
-	}
-	return saved.Intersect(base.FileRange{End: base.FileOffset(file.Size)}), nil // zeroAbandonedTail erases the rest.
+	return matches, nil
 }
 
 // addResolutionJobs resolves the writes of earlier terms, so that their outcomes are known when their sessions expire.

@@ -39,32 +39,31 @@ func (f pendingWriteFixture) newWrite(segments ...Segment) func() error {
 	return func() error { return f.WriteFile(f.Context(), f.requester, f.file, segments) }
 }
 
-// interruptAtUnit ends the term while the unit holds the first commands of request.
+// interruptAtUnit ends the term before or after the first writes of request reach the unit.
 func (f pendingWriteFixture) interruptAtUnit(request func() error, doCommandsRun bool) {
-	var result <-chan error
-	release := f.holdQueue(func() { result = startAsync(request) })
-	f.log.isPartitioned.Store(true)
+	f.waitForZeroing()
+	faults := control.FaultClient{MetricsURL: f.cluster.Units[0].MetricsURL}
 	if doCommandsRun {
-		release()
-		testcluster.WaitUntil(f.t, "the unit has the data", func() bool {
-			for _, write := range f.Clone().ListUnresolvedWrites(f.file, base.WholeFile()) {
-				for _, transfer := range write.Transfers {
-					if saved, _ := f.findSavedRanges(f.file, transfer); len(saved) == 0 {
-						return false
-					}
-				}
-			}
-			return true
-		})
+		f.check(faults.SetFaults(f.t.Context(), control.Faults{AreWritesHeld: true}))
+	} else {
+		log := f.log
+		log.onApply.Store(new(func() { log.isPartitioned.Store(f.hasPendingWrite(&access{Requester: f.requester})) }))
 	}
+	result := startAsync(request)
+	testcluster.WaitUntil(f.t, "the request is logged", func() bool {
+		counters, _ := faults.GetCounters(f.t.Context())
+		return counters.HeldCommandCount > 0 || f.log.isPartitioned.Load()
+	})
+	f.log.isPartitioned.Store(true)
+	f.check(faults.SetFaults(f.t.Context(), control.Faults{}))
+	write, _ := f.Clone().FindPendingWrite(f.requester.Request)
+	testcluster.WaitUntil(f.t, "the unit has the data", func() bool {
+		matches, err := f.findMatchingRanges(f.file, write.Transfers, false)
+		return !doCommandsRun || err == nil && !slices.ContainsFunc(matches, func(match metadata.RangeSet) bool { return len(match) == 0 })
+	})
 	f.endTerm()
 	if <-result == nil {
 		f.t.Fatal("the request succeeded without a quorum")
-	}
-	if !doCommandsRun {
-		f.failOver()
-		f.waitUntil("the takeover has aborted the commands", func(state *metadata.State) bool { return state.IsUnitReady(state.ListUnits()[0]) })
-		release()
 	}
 }
 
@@ -131,6 +130,9 @@ func TestAbortedWriteIsRepeatedWhole(t *testing.T) {
 	f := newPendingWriteFixture(t)
 	write := f.newWrite(Segment{0, newBlocks(2, 1)}) // The file has its second block already.
 	f.interruptAtUnit(write, false)
+	f.cluster.Units[0].Kill()
+	f.check(f.cluster.Units[0].Start())
+	f.failOver()
 	f.requireContents(f.file, 0, newBlocks(1, 1))
 	f.check(f.other.writeMediated(f.file, Segment{0, newBlocks(9, 9)}))
 	f.check(write())
@@ -184,4 +186,28 @@ func TestResolvedWriteSurvivesPowerLossAndExpiry(t *testing.T) {
 		t.Errorf("the outcome is not applied, with error %v", err)
 	}
 	f.requireContents(f.file, 0, newBlock(2))
+}
+
+func TestWriteThatSpansTheRaiseToVersion5IsNotLost(t *testing.T) {
+	state := metadata.NewVersion1State()
+	_, err := metadata.Execute(state, metadata.Header{}, metadata.RaiseClusterVersion{Version: base.ClusterVersion4})
+	f := newFixtureWithState(t, testcluster.Options{}, nil, state)
+	f.check(err)
+	file, writer := f.createFile("file"), f.addHost("writer")
+	requester := Requester{Requester: writer.Requester, Request: metadata.RequestID{Session: writer.session, Sequence: 1}}
+	write := func() error { return f.WriteFile(f.Context(), requester, file, []Segment{{0, newBlock(1)}}) }
+	log := f.log
+	log.onApply.Store(new(func() {
+		if _, isAllocated := f.Clone().GetSlotSequence(writer.session, 0); isAllocated {
+			log.store.Apply(metadata.Encode(metadata.Header{}, metadata.RaiseClusterVersion{Version: base.ClusterVersion5}))
+		}
+		log.isPartitioned.Store(f.hasPendingWrite(&access{Requester: requester}))
+	}))
+	result := startAsync(write)
+	testcluster.WaitUntil(t, "the write has ended or is pending", func() bool { return len(result) > 0 || log.isPartitioned.Load() })
+	f.endTerm()
+	t.Logf("the first attempt returned %v", <-result)
+	f.failOver()
+	f.check(write())
+	f.requireContents(file, 0, newBlock(1))
 }

@@ -164,7 +164,7 @@ func proposeFree[R any](c *Coordinator, a *access, fileRange, freed base.FileRan
 		if c.View(func(state *metadata.State) { step, needsStep = state.FindDeallocateStep(deallocation) }); !needsStep {
 			return proposeFor(c, a, command)
 		}
-		if c.logsTransfers(a) && !c.hasPendingWrite(a) {
+		if a.logsTransfers && !c.hasPendingWrite(a) {
 			if err := c.beginWrite(a, nil, nil); err != nil {
 				return result, err
 			}

@@ -92,21 +92,6 @@ func (m *Manager) getDataSession(id base.UnitID) (*initiator.Session, error) {
 	return nil, fmt.Errorf("%w: no session to unit %d", metadata.ErrUnitUnavailable, id)
 }
 
-// GetProcessID identifies the process that serves the data session of a unit. It returns 0 for a third-party unit.
-func (m *Manager) GetProcessID(id base.UnitID) (uint64, error) {
-	if _, err := m.getDataSession(id); err != nil {
-		return 0, err
-	}
-	unit, _, err := m.getUnit(id)
-	if err != nil {
-		return 0, err
-	}
-	if status := m.GetReplicaStatus(id, unit.GetPrimary().Name); status != nil {
-		return status.ProcessID, nil
-	}
-	return 0, nil
-}
-
 // needsNewSession reports whether err is about the session or its registration, and not about the command.
 func needsNewSession(err error) bool {
 	_, hasStatus := errors.AsType[*scsi.StatusError](err)

@@ -12,6 +12,7 @@ import traceback
 
 import nfs
 from cluster import Cluster
+from unit_faults import set_writes_held
 
 IS_CONTROL = "--control" in sys.argv
 NFS4ERR_DELAY = 10008
@@ -35,17 +36,17 @@ def read_file(session, file_id, stateid):
 
 
 def main():
-    with Cluster("--units=1", "--unit-size=256MiB") as cluster:
+    with Cluster("--units=1", "--unit-size=256MiB", "--fault-injection") as cluster:
         writer = nfs.connect_host(cluster, "host0", is_native=False)
         file_id, stateid = writer.open_file(b"log")
         run_operation(writer, file_id, nfs.encode_write(stateid, 0, b"s" * 16384))
         leader = nfs.find_leader(cluster)["name"]
-        cluster.signal_node("unit0", signal.SIGSTOP)
+        set_writes_held(cluster, True)
         request = [writer.encode_sequence(), nfs.encode_putfh(file_id), nfs.encode_write(stateid, 0, b"A" * 4096)]
         writer.connection.send_compound(request)
         time.sleep(0.3)
         cluster.signal_node(leader, signal.SIGSTOP)
-        cluster.signal_node("unit0", signal.SIGCONT)
+        set_writes_held(cluster, False)
         time.sleep(0.2)
         cluster.stop_node(leader)
         writer.connection.socket.close()
