@@ -16,7 +16,7 @@ Only the reuse log shows a free to a restore, and its record followed in a later
 The invariant: no discard or change of size is answered while a restore would map data that the file has freed.
 
 From cluster version 5 on, the command that frees committed blocks also queues them in the metadata. A loop per unit names them in the reuse log and then
-confirms them, and the reply waits for every pending free of its file. The queue is replicated, so a request that is repeated at the next leader waits too,
+confirms them, and the reply waits for every pending free in its range. The queue is replicated, so a request that is repeated at the next leader waits too,
 as does GET_OUTCOME. The wait holds no range, so it delays no takeover.
 
 - The frees go to the open record, and the zeroing reuses that. A closed record per discard would wrap a ring in minutes of `fstrim`.

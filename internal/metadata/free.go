@@ -6,12 +6,13 @@ import "github.com/fencefs/fencefs/internal/base"
 // of that only from their unit. From cluster version 5 on, such a command therefore queues the
 // blocks, and its reply waits until the leader has named them in the reuse log, or zeroed them.
 
-// PendingFree is dirty storage that a restore would still map, with the data of File.
+// PendingFree is dirty storage that a restore would still map, with the data of Range in File.
 type PendingFree struct {
 	File base.FileID
 	// Client is the sender of the command, or 0.
 	Client  base.ClientID
 	Storage base.DeviceRange
+	Range   base.FileRange
 }
 
 // FreeNumber orders the pending frees. The first is 1.
@@ -22,8 +23,9 @@ func (s *State) discardExtents(id base.FileID, blocks base.FileRange) {
 	if s.GetClusterVersion() >= base.ClusterVersion5 && !blocks.IsEmpty() {
 		for extent := range s.scanFile(File{ID: id}, blocks, true) {
 			if extent.State != base.NoneData {
+				freed := extent.Clip(blocks)
 				s.last.Free++
-				s.pendingFrees.Set(extent.Unit, s.last.Free, PendingFree{id, s.requestingClient, extent.Clip(blocks).StorageRange()})
+				s.pendingFrees.Set(extent.Unit, s.last.Free, PendingFree{id, s.requestingClient, freed.StorageRange(), freed.Range})
 			}
 		}
 	}

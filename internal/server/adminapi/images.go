@@ -167,7 +167,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	if err != nil {
 		return err
 	}
-	if err := l.WaitForFrees(ctx, file.ID); err != nil {
+	if err := l.WaitForFrees(ctx, file.ID, base.FileRange{Start: base.FileOffset(min(file.Size, request.SizeBytes)), End: metadata.MaxFileSize}); err != nil {
 		return fmt.Errorf("image %q has its new size, but a unit has yet to record its freed blocks, so a restore would bring their data back: %w", request.Name, err)
 	}
 	return nil

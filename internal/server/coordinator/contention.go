@@ -143,5 +143,10 @@ func (c *Coordinator) ListWaitReasons(id base.FileID) (reasons []string) {
 	for _, operation := range c.holds.List(id) {
 		reasons = append(reasons, operation+" is in progress")
 	}
+	state := c.Clone()
+	for unitID := range state.FindLastFrees(func(free metadata.PendingFree) bool { return free.File == id }) {
+		unit, _ := state.GetUnit(unitID)
+		reasons = append(reasons, fmt.Sprintf("unit %s has not recorded a discard or truncation", unit.Name))
+	}
 	return reasons
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -139,4 +140,19 @@ func TestRepeatedDiscardWaitsForTheFreeOfAnEarlierLeader(t *testing.T) {
 	if values := f.readRestoredBlocks(backup, id, 1); values[0] != 0 {
 		t.Fatalf("the discarded block is restored with value %d", values[0])
 	}
+}
+
+func TestPendingFreeDelaysOnlyRequestsForItsRange(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	id, writer := f.createFile("file"), f.addHost("writer")
+	requester, unit := Requester{Requester: writer.Requester}, f.getHomeUnit(id)
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
+	f.takeBackup()
+	f.getPrimaryNode(id).Kill()
+	apply(f, metadata.Deallocate{Requester: writer.Requester, File: id, Range: firstBlock})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	f.check(f.DeallocateRange(ctx, requester, id, base.FileRange{Start: fileSize / 2, End: fileSize}))
+	f.waitForReason(id, "unit "+unit.Name+" has not recorded")
 }

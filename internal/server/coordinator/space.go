@@ -79,13 +79,13 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 	if err := c.runAccess(ctx, a); err != nil {
 		return err
 	}
-	return c.WaitForFrees(ctx, id)
+	return c.WaitForFrees(ctx, id, fileRange)
 }
 
 // WaitForFrees precedes the reply to a discard or a change of size, and needs no range lock. It covers every
-// pending free of the file, because an earlier request or leader may have freed the blocks that the reply concerns.
-func (c *Coordinator) WaitForFrees(ctx context.Context, id base.FileID) error {
-	if err := c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id }); err != nil {
+// pending free in fileRange, because an earlier request or leader may have freed the blocks that the reply concerns.
+func (c *Coordinator) WaitForFrees(ctx context.Context, id base.FileID, fileRange base.FileRange) error {
+	if err := c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id && free.Range.Overlaps(fileRange) }); err != nil {
 		return errors.Join(ErrTermEnded, err) // The request has taken effect, so no status may deny that.
 	}
 	return nil
@@ -115,10 +115,11 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 		file, err = c.proposeSize(a, tail, command)
 		return err
 	}
+	previous, _ := c.getFile(id)
 	if err = c.runAccess(ctx, a); err != nil {
 		return file, err
 	}
-	return file, c.WaitForFrees(ctx, id)
+	return file, c.WaitForFrees(ctx, id, base.FileRange{Start: min(tail.Start, base.FileOffset(previous.Size)), End: tail.End})
 }
 
 // setAttributesWithoutSize queues only if a new privilege bit or a modification time needs a recall.
