@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/pki"
@@ -31,6 +32,8 @@ type testReplica struct {
 	startReplacement func() *testReplica
 	// beforeRead and beforeWrite fail an access by returning an error.
 	beforeRead, beforeWrite atomic.Pointer[func(base.DeviceRange) error]
+	// beforeNextMatch runs once, in the next MatchesChecksum.
+	beforeNextMatch atomic.Pointer[func()]
 }
 
 func (r *testReplica) ResendState() error       { return WaitFor(r.volume.Confirm) }
@@ -55,6 +58,13 @@ func (r *testReplica) Read(buffer []byte, offset base.DeviceOffset) error {
 
 func (r *testReplica) Write(data []byte, offset base.DeviceOffset) error {
 	return runHook(r.beforeWrite.Load(), r.Store.Write, data, offset)
+}
+
+func (r *testReplica) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
+	if hook := r.beforeNextMatch.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	return r.Store.MatchesChecksum(content, offset)
 }
 
 func newBlockRange(index, count int) base.DeviceRange {
@@ -278,7 +288,6 @@ func TestInterruptedResynchronizationContinuesOnlyOnTheSameDisk(t *testing.T) {
 			startEpoch(1, primary, secondary)
 			testcluster.WaitUntil(t, "the resynchronization is interrupted", isInterrupted.Load)
 			secondary.volume.Resign()
-			primary.volume.Resign()
 			if !keepsDisk {
 				secondary = secondary.startReplacement()
 			}
@@ -364,6 +373,44 @@ func TestReadOfACorruptBlockWaitsForTheNextStream(t *testing.T) {
 	go func() { result <- primary.volume.Read(make([]byte, base.BlockSize), block.Start) }()
 	testcluster.WaitUntil(t, "the read finds the block", func() bool { return primary.volume.Statistics.CorruptBlockCount.Load() > 0 })
 	startEpoch(2, primary, secondary)
+	testcluster.WaitUntil(t, "the write during the check ends", func() bool { return len(result) > 0 })
+	require.NoError(t, <-result)
+	primary.requireValue(block, 1)
+}
+
+func TestResignedPrimaryComparesAllOfAPromotedPeer(t *testing.T) {
+	block := newBlockRange(0, 1)
+	first, second := startSynchronizedPair(t, block)
+	for !first.hasCheckpointPassed(block) {
+		first.saveRange(newBlockRange(1024, 1), 1)
+	}
+	first.volume.Resign()
+	second.volume.Resign()
+	second.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
+	second.saveRange(block, 2)
+	startEpoch(3, first, second)
+	first.waitUntilSynchronized()
+	second.requireValue(block, 1)
+}
+
+func TestSlowCheckOfACopyDelaysNoWrite(t *testing.T) {
+	block := newBlockRange(0, 1)
+	primary, secondary := startSynchronizedPair(t, block)
+	primary.volume.Resign()
+	primary.corruptBlock(block)
+	result := make(chan error, 1)
+	primary.beforeNextMatch.Store(new(func() {
+		go func() { result <- primary.volume.Write(make([]byte, base.BlockSize), base.BlockSize) }()
+		select {
+		case err := <-result:
+			result <- err
+		case <-time.After(10 * time.Second):
+			t.Error("a write waited for the check")
+		}
+	}))
+	startEpoch(2, primary, secondary)
+	primary.waitUntilSynchronized()
+	testcluster.WaitUntil(t, "the write during the check ends", func() bool { return len(result) > 0 })
 	require.NoError(t, <-result)
 	primary.requireValue(block, 1)
 }

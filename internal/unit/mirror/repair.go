@@ -91,6 +91,9 @@ func (v *Volume) expectsStream() bool {
 }
 
 func (v *Volume) repairBlock(offset base.DeviceOffset) error {
+	if link := v.link.Load(); link != nil && link != v.requiredLink.Load() {
+		_, _ = v.fetchLastVersion(link, offset) // The store's first check can read its whole log, which no change must wait for.
+	}
 	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
 	link := v.link.Load()
 	if link == nil {
@@ -99,20 +102,26 @@ func (v *Volume) repairBlock(offset base.DeviceOffset) error {
 	return v.restoreBlock(link, offset)
 }
 
-// restoreBlock overwrites a corrupt block with the secondary's copy. The caller excludes changes.
-func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
+// fetchLastVersion returns the secondary's copy of a corrupt block. It is valid only while changes are excluded.
+func (v *Volume) fetchLastVersion(link *link, offset base.DeviceOffset) ([]byte, error) {
 	isInSync := link == v.requiredLink.Load()
 	reply, err := link.call(newRangeRecord(recordFetch, base.NewRange(offset, base.BlockSize)))
 	if err == nil && !isInSync {
 		err = v.checkVersion(reply.payload, offset)
 	}
+	if err == nil && len(reply.payload) != base.BlockSize {
+		err = errNoIntactCopy
+	}
+	return reply.payload, err
+}
+
+// restoreBlock overwrites a corrupt block with the secondary's copy. The caller excludes changes.
+func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
+	content, err := v.fetchLastVersion(link, offset)
 	if err != nil {
 		return err
 	}
-	if len(reply.payload) != base.BlockSize {
-		return errNoIntactCopy
-	}
-	err = v.store.Write(reply.payload, offset)
+	err = v.store.Write(content, offset)
 	if err == nil {
 		v.Statistics.RepairedBlockCount.Add(1)
 		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", offset)

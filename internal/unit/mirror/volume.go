@@ -140,7 +140,10 @@ func (v *Volume) crossCounterGap() { base.RaiseCounter(&v.issuedCounter, v.skipp
 
 // Resign ends the current role. Outstanding barriers that need the secondary
 // fail, and a secondary applies nothing more once it returns.
-func (v *Volume) Resign() { v.replaceRole(unassigned{}, ErrNotPrimary) }
+func (v *Volume) Resign() {
+	v.replaceRole(unassigned{}, ErrNotPrimary)
+	v.changes.Store(nil) // The peer may become the primary, and then change any block.
+}
 
 func (v *Volume) replaceRole(next role, cause error) {
 	v.mutex.Lock()

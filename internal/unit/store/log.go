@@ -58,8 +58,10 @@ type logStore struct {
 	commitNeeded, spaceChanged sync.Cond
 	writeCache
 	segments segmentTable
-	// indexedRegions have a page in the index file. All others are holes.
+	// indexedRegions have a page in a table. All others are holes.
 	indexedRegions roaring.Bitmap
+	// copyOnlyRegions are those that may lack space in the other two tables, as after ENOSPC or a sparse copy.
+	copyOnlyRegions roaring.Bitmap
 	// damagedRegions had an entry at Open that is neither a hole nor points at data.
 	damagedRegions roaring.Bitmap
 	// durable describes the last record that the index reflects. It has no changes.

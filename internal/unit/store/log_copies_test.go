@@ -60,6 +60,9 @@ func TestEntryWithoutACopyStillIdentifiesItsLastVersion(t *testing.T) {
 	t.Parallel()
 	for name, engine := range map[string]Engine{indexFileName: EngineLog, "tags": EngineLog, checksumsFileName: EngineInPlace} {
 		for damage, sector := range listSectorDamages() {
+			if name == "tags" && damage != "zeros" { // See TestContradictingValueIdentifiesNoVersion.
+				continue
+			}
 			options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: engine}
 			contents := writeVersions(t, options)
 			withStore(t, options, func(store Store) { require.NoError(t, store.Write(fillSectors(contents[:blockSize], 0, 2), 0)) })
@@ -105,11 +108,66 @@ func TestTwoZeroedTablesDoNotPassForHoles(t *testing.T) {
 			checkBlockIsCorrupt(t, store, blockSize)
 			if names[1] == copiesFileName {
 				requireIntactOrRepairable(t, store, contents, fmt.Sprint(names))
-			} else if isMatch, err := store.MatchesChecksum(zeroBlock[:], blockSize); isMatch || err != nil {
-				t.Errorf("zeros match a block whose copy names data: %t, with error %v", isMatch, err)
 			}
 		})
 	}
+}
+
+func requireMatch(t *testing.T, store Store, content []byte, expected bool) {
+	t.Helper()
+	if isMatch, err := store.MatchesChecksum(content, 0); isMatch != expected || err != nil {
+		t.Errorf("the content matches: %t, with error %v; expected %t", isMatch, err, expected)
+	}
+}
+
+// The other value may be of a later write, whose segment has been reused.
+func TestContradictingValueIdentifiesNoVersion(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{indexFileName, "tags"} {
+		options := createLogStore(t, regionSize)
+		withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: blockSize}, 1) })
+		eraseCopies(t, options)
+		overwriteFile(t, options, name, []byte{^readStoreFile(t, options, name)[blockSize]}, blockSize)
+		withStore(t, options, func(store Store) { requireMatch(t, store, fillSectors(make([]byte, blockSize), 0, 1), false) })
+	}
+}
+
+func TestHoleSurvivesADamagedCopy(t *testing.T) {
+	t.Parallel()
+	options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}
+	withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
+	oldSector := readStoreFile(t, options, copiesFileName)[blockSize:][:base.SectorSize]
+	withStore(t, options, func(store Store) { require.NoError(t, store.Deallocate(block)) })
+	overwriteFile(t, options, copiesFileName, []byte{readStoreFile(t, options, copiesFileName)[blockSize] ^ 1}, blockSize)
+	withStore(t, options, func(store Store) { requireVersion(t, store, block, 0) })
+
+	overwriteFile(t, options, copiesFileName, oldSector, blockSize)
+	withStore(t, options, func(store Store) {
+		requireMatch(t, store, zeroBlock[:], true)
+		requireMatch(t, store, fillSectors(make([]byte, blockSize), 0, 1), false)
+	})
+}
+
+func TestRegionWithOnlyCopiesRefusesAWriteOnAFullFileSystem(t *testing.T) {
+	t.Parallel()
+	options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}
+	withStore(t, options, func(store Store) {
+		saveVersion(t, store, block, 1)
+		require.NoError(t, store.Deallocate(block))
+	})
+	index, err := openFile(filepath.Join(options.Directory, indexFileName), 0)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(index.punchHole(blockSize, blockSize), index.close()))
+	allocate := func(f file, mode uint32, offset, length int64) error {
+		if length == blockSize {
+			return ErrNoSpace
+		}
+		return f.allocate(mode, offset, length)
+	}
+	store, err := openLogStore(options, regionSize, fileOperations{readAt: file.readAt, writeAt: file.writeAt, allocate: allocate, sync: file.sync})
+	require.NoError(t, err)
+	require.ErrorIs(t, store.Write(fillSectors(make([]byte, blockSize), 0, 2), 0), ErrNoSpace)
+	require.NoError(t, store.Close())
 }
 
 func TestCopiesThatAnEarlierReleaseLeftBehindAreRebuilt(t *testing.T) {

@@ -1,5 +1,7 @@
 package store
 
+import "math/bits"
+
 // tag is a hash of a location. Only that of a hole is 0.
 type tag uint16
 
@@ -43,8 +45,19 @@ func (e indexEntry) resolveLocation() (_ location, isResolved bool) {
 	case isLocationTagged == isCopyTagged:
 	case isCopyTagged:
 		return copied, true
-	case e.location != holeLocation || !hasCopy: // Two zeroed sectors agree too, so they do not outvote a copy.
+	case e.location != holeLocation || !hasCopy || bits.OnesCount64(uint64(copied)) == 1:
+		// Two zeroed sectors agree too, so they outvote only the copy of a hole with a flipped bit.
 		return e.location, true
 	}
 	return invalidLocation, false
+}
+
+// admitsOnly reports whether each value of e is that of candidate within one bit, is zeroed, or is beyond
+// a log of segmentCount segments. Any other may describe a later version, if a table has lost a write.
+func (e indexEntry) admitsOnly(candidate location, segmentCount int) bool {
+	admits := func(stored location) bool {
+		return bits.OnesCount64(uint64(stored^candidate)) <= 1 || int(stored.slot().segment()) >= segmentCount
+	}
+	return (e.location == holeLocation || admits(e.location)) && (e.copied == missingCopy || admits(e.copied.decodeLocation())) &&
+		(e.tag == 0 || bits.OnesCount16(uint16(e.tag^candidate.computeTag())) <= 1)
 }

@@ -141,9 +141,8 @@ func (x *logIndex) allocatePages(disk fileOperations, number blockNumber) error 
 	return disk.allocate(x.locations.file, 0, computePageOffset(number), blockSize)
 }
 
-// collectRegions adds each region that has an entry in any table to regions.
+// collectRegions adds each region that has a location or a tag to regions.
 func (x *logIndex) collectRegions(regions *roaring.Bitmap) error {
-	regions.Or(&x.copiedRegions)
 	var pages roaring.Bitmap
 	if err := errors.Join(x.locations.collectStoredPages(regions), x.tagTable.collectStoredPages(&pages)); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -208,6 +209,8 @@ func (s *logStore) scanIndex() error {
 	if err := s.index.collectRegions(&s.indexedRegions); err != nil {
 		return err
 	}
+	s.copyOnlyRegions.Or(roaring.AndNot(&s.index.copiedRegions, &s.indexedRegions))
+	s.indexedRegions.Or(&s.copyOnlyRegions)
 	t := &s.segments
 	for region := range s.index.locations.scanPages(s.indexedRegions.ToArray(), s.index.copies.Load()) {
 		for index := range blockNumber(blocksPerRegion) {

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"maps"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -15,8 +14,8 @@ import (
 
 // headerSearch keeps the results of searches, because each reads every header.
 type headerSearch struct {
-	mutex          sync.Mutex // Precedes logStore.mutex.
-	resultsByBlock map[blockNumber]*searchResult
+	mutex          sync.Mutex                    // Held during a search. It precedes logStore.mutex.
+	resultsByBlock map[blockNumber]*searchResult // Guarded by logStore.mutex.
 }
 
 // searchResult has the logged writes of a block that agree with any value of entry.
@@ -31,34 +30,39 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bo
 	}
 	var entry indexEntry
 	number, isZero := blockAt(offset), bytes.Equal(content, zeroBlock[:])
-	if err := s.accessIndex(func() error { entry = s.index.loadEntry(number); return nil }); err != nil {
+	var segmentCount int
+	if err := s.accessIndex(func() error { entry, segmentCount = s.index.loadEntry(number), len(s.segments.states); return nil }); err != nil {
 		return false, err
 	}
 	hasContent := func(stored location) bool {
-		return stored != holeLocation && stored != invalidLocation && storedBlock{number, stored, content}.isIntact()
+		if stored == holeLocation {
+			return isZero
+		}
+		return stored != invalidLocation && storedBlock{number, stored, content}.isIntact()
 	}
 	if stored, isResolved := entry.resolveLocation(); isResolved {
-		return hasContent(stored) || stored == holeLocation && isZero, nil
+		return hasContent(stored), nil
 	}
-	holeDistance := bits.OnesCount64(uint64(entry.location)) + bits.OnesCount16(uint16(entry.tag))
-	switch writes, err := s.findLoggedWrites(number, entry); {
-	case err != nil:
-		return false, err
-	case holeDistance == 0: // The copy may have missed a deallocation.
-		return isZero && len(writes) == 0, nil
-	case len(writes) == 0: // The block is a hole, or the cleaner has dropped its record.
-		return isZero && holeDistance == 1 || hasContent(entry.location) || hasContent(entry.copied.decodeLocation()), nil
-	default: // After a lost write of a table, two versions are real, and neither is known to be the last.
-		return !slices.ContainsFunc(writes, func(stored location) bool { return !hasContent(stored) }), nil
+	if entry.location == holeLocation && entry.tag == 0 {
+		return isZero, nil // The copy and the peer may both have missed a deallocation.
 	}
+	isMatch := func(stored location) bool { return hasContent(stored) && entry.admitsOnly(stored, segmentCount) }
+	if slices.ContainsFunc([]location{holeLocation, entry.location, entry.copied.decodeLocation()}, isMatch) {
+		return true, nil
+	}
+	writes, err := s.findLoggedWrites(number, entry)
+	return slices.ContainsFunc(writes, isMatch) && !slices.ContainsFunc(writes, func(stored location) bool { return !hasContent(stored) }), err
 }
 
 // findLoggedWrites returns searchResult.writes. One search serves all unresolved entries of a region.
 func (s *logStore) findLoggedWrites(number blockNumber, entry indexEntry) ([]location, error) {
+	if writes, found := s.findSearchResult(number, entry); found {
+		return writes, nil
+	}
 	s.search.mutex.Lock()
 	defer s.search.mutex.Unlock()
-	if result := s.search.resultsByBlock[number]; result != nil && result.entry == entry {
-		return result.writes, nil
+	if writes, found := s.findSearchResult(number, entry); found {
+		return writes, nil
 	}
 	results, segmentCount := map[blockNumber]*searchResult{}, 0
 	err := s.accessIndex(func() error {
@@ -83,8 +87,19 @@ func (s *logStore) findLoggedWrites(number blockNumber, entry indexEntry) ([]loc
 			s.options.Logger.Warn("cannot search a segment for damaged table entries", "segment", segment.number, "error", err)
 		}
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	maps.Copy(s.search.resultsByBlock, results)
 	return results[number].writes, nil
+}
+
+func (s *logStore) findSearchResult(number blockNumber, entry indexEntry) (writes []location, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if result := s.search.resultsByBlock[number]; result != nil && result.entry == entry {
+		return result.writes, true
+	}
+	return nil, false
 }
 
 func (e indexEntry) hasAnyValueOf(other indexEntry) bool {

@@ -88,7 +88,7 @@ func (s *logStore) reserveSpace(number blockNumber) error {
 
 // allocateIndexPage makes a full disk fail a Write instead of its commit.
 func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
-	if s.indexedRegions.Contains(number.region()) {
+	if s.indexedRegions.Contains(number.region()) && !s.copyOnlyRegions.Contains(number.region()) {
 		return nil
 	}
 	runUnlocked(&s.mutex, func() {
@@ -100,6 +100,7 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 	})
 	if err == nil {
 		s.indexedRegions.Add(number.region())
+		s.copyOnlyRegions.Remove(number.region())
 		_ = s.copyRegion(number.region()) // Maintenance retries.
 	}
 	return err

@@ -44,7 +44,7 @@ type Store interface {
 	// GetChecksum returns the checksum of the last version of the corrupt block at offset, or UnknownChecksum.
 	GetChecksum(offset base.DeviceOffset) (uint32, error)
 	// MatchesChecksum reports whether what remains of the corrupt block at offset and of its table
-	// entry identifies content as that block's last version. The caller excludes changes to it.
+	// entry identifies content as that block's last version. The result is valid only if the caller excludes changes to it.
 	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
 	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange

@@ -1,0 +1,16 @@
+# One damaged table made holes unreadable on both replicas
+
+Found by a model tester of the third table. It was a regression of [that fix](bug-stream-reset-destroys-intact-copy.md), and in no release.
+
+**How it showed.** After a flipped bit or an outdated sector in `copies.v1`, or a scrambled `index` sector from before the upgrade, zeroed blocks gave `EIO`.
+
+**Cause.** Two zeroed sectors also look like a hole, so `index` and `tags` never outvoted a copy, not even together with the peer.
+
+**Fix.** They outvote a copy that is one bit from a hole. A peer's zeros are accepted if the tag says "hole", and the location does too or is beyond the log.
+
+**Cost.** If both tables are zeroed, and the peer has also missed the block's first write, the block reads as zeros. Earlier releases needed only the first of those faults.
+`TestTwoZeroedTablesDoNotPassForHoles` lost its check of that case, which has the same bytes as this bug.
+
+**Rejected.** A tag other than 0 for a deallocated block would separate the two, but changes the format of `tags`.
+
+**Test.** `TestHoleSurvivesADamagedCopy`.
