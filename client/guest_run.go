@@ -37,6 +37,14 @@ func (c *Client) RecordRun(ctx context.Context, imageID uint64, owner string, ru
 	})
 }
 
+// CheckNaming replaces OpenOptions.SaveTime for a File without an attachment. It fails with ErrNoHandoff
+// if the file has got its name or was shrunk after saveTime. It does nothing before cluster version 5.
+func (f *File) CheckNaming(ctx context.Context, saveTime time.Time) error {
+	return newPathError("check naming", f.name, f.inode.client.callServer(ctx, func(session *nfsclient.Session) error {
+		return session.Companion.CheckNaming(ctx, session.ClientID, f.inode.id, saveTime)
+	}))
+}
+
 func (s serverEvents) QueryRun(id base.FileID, owner string) companion.GuestRun {
 	if s.client.config.GetOwnerRun == nil {
 		return companion.GuestRun{}

@@ -41,5 +41,5 @@ and recorded the stop. An attachment with a recorded stop now counts as live unt
 
 Such an agent neither marks all memory nor records a stop, and was trusted so that guests could leave its host. With `--old-agent`, 23,827 blocks were still wrong.
 From cluster version 5, the servers mark the destinations of a holder that such a client resumes, and refuse their start (`TestRestartOfAnOldSourceMarksItsDestination`).
-A restart between the switchover and the start is refused too, since nothing tells it apart. So is that of an upgraded agent that has replayed the old one's writes at each start since,
-because it inherits the missing retention ID by which the servers recognize the old release. A destination agent of 0.3.0~pre1 does not ask, and stays unprotected.
+A restart between the switchover and the start is refused too, since nothing tells it apart.
+[Two](bug-late-restart-of-old-source-corrupts-guest.md) [later](bug-old-source-restart-kills-intact-guest.md) entries correct this check. A destination agent of 0.3.0~pre1 does not ask, and stays unprotected.

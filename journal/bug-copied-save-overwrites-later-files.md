@@ -27,6 +27,6 @@ The times are in a mapped file, so they survive a crash of the agent. A guest th
 `TestRunIncludesOnlySavesBetweenItsLastWriteAndItsEnd`.
 
 **Cost.** Where a current and an outdated save look alike, both are refused: a copy without a clock or its modification time, a save that the agent cannot find, and one whose host died before it reported.
-Decompressing five formats, and all memory, before each restore was rejected. Each QEMU's disk takes a page of the runtime directory, and a log entry at its end. It needs cluster version 5.
+Decompressing five formats, and all memory, before each restore was rejected [at first](bug-modification-time-refuses-current-save.md). Each QEMU's disk takes a page of the runtime directory, and a log entry at its end. It needs cluster version 5.
 
 **What remains.** A copy that is stamped between the last write and the guest's end, and has no clock of an earlier run (`--compressed --early`, an expected failure); a copy whose guest wrote only in the second of its save; a save without a clock beside its live guest.

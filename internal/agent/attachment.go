@@ -173,6 +173,9 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	if err == nil {
 		err = a.openFileLocked(request.options)
 	}
+	if err == nil && !a.file.Load().HasAttachment() {
+		err = a.checkUnattachedSave(request.connection)
+	}
 	if err == nil && a.disk != nil {
 		err = a.initializeDiskLocked(request)
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,8 +43,10 @@ type attachmentTable struct {
 // loadAttachmentTable reads the records, so that isOwnerLive can answer before the client has joined.
 func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits limits, logger *slog.Logger) (*attachmentTable, error) {
 	t := &attachmentTable{ctx: ctx, records: records, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
-	_, markerError := os.Stat(records.getSyncMarkerPath())
+	marker, markerError := os.ReadFile(records.getSyncMarkerPath())
 	t.wasSynced = markerError == nil
+	var suspendedRuns map[string]client.GuestRun
+	_ = json.Unmarshal(marker, &suspendedRuns) // A guest without a run only has its saves refused.
 	loaded, corruptions, err := records.list()
 	for _, corruption := range corruptions {
 		logger.Error("refusing the process of a corrupt attachment record; restart that guest, then delete the file", "error", corruption)
@@ -51,6 +54,10 @@ func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits 
 	for _, record := range loaded {
 		// A first open that did not finish was never reported to its client, which opens the image again.
 		record.IsEnding = record.IsEnding || record.ImageID == 0
+		if run, found := suspendedRuns[record.getStoreKey()]; found && record.EndedRun.EndTime.IsZero() && !isCurrentBoot(record.Peer.BootID) {
+			record.EndedRun = run
+			_ = records.save(record) // It matters only if this agent also ends before it has reported the run.
+		}
 		t.byKey[record.attachmentKey] = newAttachment(t, record, record.ImageID)
 	}
 	return t, err
@@ -208,13 +215,18 @@ func (t *attachmentTable) suspend() {
 		}
 	}
 	var syncs errgroup.Group
+	runs := map[string]client.GuestRun{}
 	for _, a := range attachments {
 		syncs.Go(func() error { return syncBeforeExit(ctx, a) })
+		if run := a.runClock.getRun(); !run.EndTime.IsZero() {
+			runs[a.key.getStoreKey()] = run
+		}
 	}
 	if syncs.Wait() != nil {
 		return
 	}
-	err := os.WriteFile(t.records.getSyncMarkerPath(), nil, 0o600)
+	marker, _ := json.Marshal(runs) // The type can be encoded.
+	err := os.WriteFile(t.records.getSyncMarkerPath(), marker, 0o600)
 	if err != nil {
 		t.logger.Warn("cannot record the final sync", "error", err)
 	}

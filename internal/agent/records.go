@@ -100,6 +100,7 @@ func (r attachmentRecords) getRunPath(key attachmentKey) string {
 }
 
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.
+// It has the runs of that agent's guests, which cannot have written since, because a reboot deletes each runClock.
 func (r attachmentRecords) getSyncMarkerPath() string { return filepath.Join(r.directory, "synced") }
 
 // markLostWrites finds the attachments whose completed writes may have vanished with

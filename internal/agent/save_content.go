@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -46,6 +48,11 @@ func (s SaveTimes) getBestTime() time.Time {
 	return s.SaveClockTime
 }
 
+// getLatestTime returns the closer of the two upper bounds.
+func (s SaveTimes) getLatestTime() time.Time {
+	return slices.MinFunc([]time.Time{s.SaveTime, s.getBestTime()}, time.Time.Compare)
+}
+
 // Compare orders saves from the oldest.
 func (s SaveTimes) Compare(other SaveTimes) int { return s.getBestTime().Compare(other.getBestTime()) }
 
@@ -63,6 +70,22 @@ func ReadSaveTimes(path string, info fs.FileInfo) SaveTimes {
 		times.SaveClockTime = clockTime
 	}
 	return times
+}
+
+// ReadClockTime returns the SaveClockTime of a save that cannot be read from its end, or zero.
+func ReadClockTime(save io.Reader) time.Time {
+	state := make([]byte, 2*deviceStateSize)
+	for {
+		byteCount, err := io.ReadFull(save, state[deviceStateSize:])
+		if err == nil {
+			copy(state, state[deviceStateSize:])
+			continue
+		}
+		if clockTime, isKnown := decodeSaveTime(state[:deviceStateSize+byteCount]); isKnown {
+			return clockTime
+		}
+		return time.Time{}
+	}
 }
 
 // decodeSaveTime returns a time of the saving host's clock that follows the save by at most a second.

@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fencefs/fencefs/client"
 )
 
 // NBD shows neither that a guest is saved nor which save is restored. The only evidence
@@ -36,6 +39,25 @@ func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string)
 		return SaveTimes{SaveTime: unknownSaveTime}, nil
 	}
 	return slices.MinFunc(saveTimes, SaveTimes.Compare), nil
+}
+
+// checkUnattachedSave refuses a shared or read-only disk to saved memory that has the view of another image.
+func (a *attachment) checkUnattachedSave(c *connection) error {
+	guests := c.server.guests
+	if !guests.mayBeIncoming(c.peer) || RoleIncoming.isDeclaredBy(strings.TrimPrefix(a.key.Tag, string(RoleReadOnly))) {
+		return nil
+	}
+	save, err := guests.findSaveTimes(c.peer, a.key, c.conn.LocalAddr().String())
+	if err != nil || save.SaveTime.IsZero() {
+		return err
+	}
+	err = a.file.Load().CheckNaming(a.table.ctx, save.getLatestTime())
+	if errors.Is(err, client.ErrNoHandoff) {
+		return fmt.Errorf("image %q has been replaced or shrunk since this guest's memory was saved, at %s; "+
+			"boot the guest afresh or, if the content is the same, use the export name %q",
+			a.key.Image, save.getBestTime().Format(time.RFC3339), a.key.Image+tagSeparator+a.key.Tag+string(RoleIncoming))
+	}
+	return err
 }
 
 // listIncomingPaths returns the paths that the value of -incoming may refer to.

@@ -242,6 +242,7 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { b.watchImage(watchContext) })
+	watcher.Go(func() { b.watchSource(watchContext) })
 	err = b.session.Serve(b.ctx)
 	stopWatching()
 	watcher.Wait()

@@ -1,15 +1,20 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/vhostuser"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // QEMU completes a migration or a save whether or not its agent runs, and loses the dirty log with the connection. So a guest
 // continues only if the previous agent confirms its stop, and only from the rings of that stop (safety rule 8).
+
+const sourcePollInterval = 250 * time.Millisecond
 
 // GetFingerprint implements client.FingerprintObserver.
 func (d *vhostDisk) GetFingerprint() (fingerprint uint64, hasStopped bool) {
@@ -105,8 +110,24 @@ func (b *vhostBackend) PrepareStart() error {
 		return b.disk.stop.removeRecord()
 	}
 	// No reply makes QEMU's 'cont' fail. libvirt resumes the source only if the destination exits instead of answering.
-	b.attachment.logFailure("cannot kill a refused destination; run 'virsh destroy' on this host, and libvirt resumes the source", b.peer.kill())
+	b.killDestination()
 	return b.peer.waitForExit(b.ctx)
+}
+
+func (b *vhostBackend) killDestination() {
+	b.attachment.logFailure("cannot kill a refused destination; run 'virsh destroy' on this host, and libvirt resumes the source", b.peer.kill())
+}
+
+// watchSource kills a destination as soon as PrepareStart is certain to. For a paused guest, that call follows the end of the source.
+func (b *vhostBackend) watchSource(ctx context.Context) {
+	for ctx.Err() == nil && b.file.IsDestination() && b.guests.mayBeIncoming(b.peer) && b.guests.isStartedByMigration(b.peer.uuid) {
+		if err := b.file.CheckSource(ctx); errors.Is(err, client.ErrNoHandoff) {
+			b.handleRefusal(err)
+			b.killDestination()
+			return
+		}
+		wait.Sleep(ctx, sourcePollInterval)
+	}
 }
 
 func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {

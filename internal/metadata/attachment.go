@@ -135,7 +135,7 @@ func (c AttachImage) apply(s *State) (Attachment, error) {
 func (s *State) bindAttachment(attachment Attachment, client base.ClientID, openID StateID) (Attachment, error) {
 	s.attachedClients.Delete(attachment.Client, attachment.ID)
 	opener, _ := s.clients.Get(client)
-	if attachment.Client != client && opener.RetentionID == 0 {
+	if s.IsSourceRestart(attachment, client) {
 		s.recordSourceRestart(attachment)
 	}
 	attachment.Client, attachment.RetentionID = client, opener.RetentionID

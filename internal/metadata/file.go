@@ -60,6 +60,7 @@ type File struct {
 	IsTruncating bool `since:"3"`
 	// Generation counts the revocations of an ordinary file's writers.
 	Generation uint64 `since:"4"`
+	Naming     Naming `since:"5"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

@@ -68,10 +68,15 @@ func (s *State) beginRun(file *File, writer base.AttachmentID) {
 
 // MergeRun adds the run of an attachment to LastRun, unless another has written the image since it was opened.
 func (o *Ownership) MergeRun(id base.AttachmentID, run GuestRun) {
-	switch last := &o.LastRun; {
-	case id == o.RunWriter:
+	last, role := &o.LastRun, o.GetRole(id)
+	// The writes that a barred guest has attempted during a successor's run have not landed.
+	isSuperseded := role.isBarred() && last.EndTime != 0 && run.LastWriteTime > max(last.StartTime, last.LastWriteTime)
+	// A holder without a write has taken the image at its open, after which no older attachment can write.
+	isUnwrittenSinceOpen := role == RoleYielded && id > o.RunWriter && run.LastWriteTime == run.StartTime
+	switch {
+	case id == o.RunWriter && !isSuperseded:
 		*last = GuestRun{run.StartTime, run.LastWriteTime, max(last.EndTime, run.EndTime)}
-	case o.GetRole(id).IsWritable():
+	case id == o.RunWriter, role.IsWritable(), isUnwrittenSinceOpen:
 		last.StartTime, last.EndTime = cmp.Or(last.StartTime, run.StartTime), max(last.EndTime, run.EndTime)
 	}
 }

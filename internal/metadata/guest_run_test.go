@@ -3,6 +3,8 @@ package metadata
 import (
 	"testing"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 func TestRunIncludesOnlySavesBetweenItsLastWriteAndItsEnd(t *testing.T) {
@@ -30,6 +32,24 @@ func TestRunIncludesOnlySavesBetweenItsLastWriteAndItsEnd(t *testing.T) {
 		save := GuestSave{testCase.fileTime * millisecond, testCase.clockTime * millisecond}
 		if run.Includes(save) != testCase.isCurrent || (GuestRun{}).Includes(save) {
 			t.Errorf("save %q: Includes returns %t, and %t for the zero run", name, run.Includes(save), GuestRun{}.Includes(save))
+		}
+	}
+}
+
+func TestBarredGuestOutdatesNoSaveOfAnUnwrittenImage(t *testing.T) {
+	newRun := func(start, lastWrite, end Timestamp) GuestRun {
+		return GuestRun{start * oneSecond, lastWrite * oneSecond, end * oneSecond}
+	}
+	runs := map[base.AttachmentID]GuestRun{1: newRun(2, 2, 5), 2: newRun(10, 40, 50), 3: newRun(20, 20, 30)}
+	for _, roles := range [][2]Role{{RoleRevoked, RoleHolder}, {RoleYielded, RoleYielded}} {
+		ownership := Ownership{Image: Image{RunWriter: 2}, Attachments: []Attachment{{ID: 1, Role: RoleYielded}, {ID: 2, Role: roles[0]}, {ID: 3, Role: roles[1]}}}
+		for _, id := range []base.AttachmentID{1, 3, 2, 2, 1} {
+			ownership.MergeRun(id, runs[id])
+		}
+		for saveTime, isCurrent := range map[Timestamp]bool{3: false, 15: false, 25: true} {
+			if ownership.LastRun.Includes(GuestSave{FileTime: saveTime * oneSecond}) != isCurrent {
+				t.Errorf("with roles %v, Includes returns %t for a save at %d s", roles, !isCurrent, saveTime)
+			}
 		}
 	}
 }

@@ -95,12 +95,14 @@ func (s *State) invalidateSaves(file *File, replaced File) {
 	}
 }
 
-// recordSourceRestart follows the resumption of source by a client that confirms every
-// stop, and does not make up for the dirty log that QEMU has discarded at its restart.
+// IsSourceRestart reports whether source has passed to a client that may confirm every
+// stop, and not make up for the dirty log that QEMU has discarded at its restart.
+func (s *State) IsSourceRestart(source Attachment, id base.ClientID) bool {
+	client, _ := s.clients.Get(id)
+	return source.Role == RoleHolder && source.Client != id && client.RetentionID == 0 && s.GetClusterVersion() >= base.ClusterVersion5
+}
+
 func (s *State) recordSourceRestart(source Attachment) {
-	if source.Role != RoleHolder || s.GetClusterVersion() < base.ClusterVersion5 {
-		return
-	}
 	for _, attachment := range s.attachments.Values(source.File) {
 		if attachment.Role == RoleDestination {
 			attachment.HasRestartedSource = true

@@ -147,6 +147,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		s.revokeAllAttachments(c.File, CauseShrink)
 		file, _ = s.files.Get(c.File)
 		s.invalidateSaves(&file, file)
+		s.setNaming(&file, Naming{Time: s.now})
 		tail := s.findFreeStep(c.File, GetWholeBlocks(rangeFrom(base.FileOffset(c.Size))))
 		s.breakClaims(c.File, tail, "")
 		s.discardExtents(c.File, tail)

@@ -177,6 +177,7 @@ func (c Rename) moveEntry(s *State) error {
 		}
 	}
 	s.invalidateSaves(&file, target)
+	s.recordRename(&file, c, targetExists)
 	if file.Type == TypeDirectory {
 		file.Parent = c.TargetDirectory
 	}

@@ -25,6 +25,9 @@ type Keeper interface {
 
 var mappingRequests = [...]protocol.Request{protocol.SetInflightFile, protocol.SetMemoryTable, protocol.SetLogBase}
 
+// setUnchangedFingerprint is a request that only settings contain. It has the result of Session.GetUnchangedFingerprint.
+const setUnchangedFingerprint protocol.Request = 1 << 31
+
 func (s *Session) setHeld(isHeld bool) {
 	switch {
 	case s.options.Keeper == nil, isHeld == s.isHeld:
@@ -66,6 +69,7 @@ func (s *Session) listSettings() (settings []protocol.Message) {
 		message.Files = files
 		settings = append(settings, message)
 	}
+	addMessage(setUnchangedFingerprint, s.getUnchangedFingerprintLocked())
 	addMessage(protocol.SetFeatures, s.features)
 	for _, message := range s.mappingMessages {
 		if message.Request != 0 {
@@ -98,7 +102,13 @@ func (s *Session) applySettings(ctx context.Context) error {
 	defer func() { s.options.Settings = nil }()
 	for index := range s.options.Settings {
 		message := &s.options.Settings[index]
-		if _, err := s.applyMessage(ctx, message); err != nil {
+		var err error
+		if message.Request == setUnchangedFingerprint {
+			err = message.Decode(&s.heldFingerprint)
+		} else {
+			_, err = s.applyMessage(ctx, message)
+		}
+		if err != nil {
 			return fmt.Errorf("vhost-user request %d of the previous process: %w", message.Request, err)
 		}
 		s.retainMapping(message)

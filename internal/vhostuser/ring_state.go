@@ -72,7 +72,7 @@ func (s *Session) isLogging() bool { return s.features&protocol.FeatureLogAll !=
 // markLostPages precedes the first start of a session. QEMU discards the unread part of the dirty log when a connection ends,
 // so any page may have lost its mark. If the connection was held, the previous process can only have omitted that of a used ring.
 func (s *Session) markLostPages() {
-	s.hasLogGap = true
+	s.hasLogGap = s.getRingState().Fingerprint != s.heldFingerprint
 	log := getDirtyLog(s.log)
 	if s.options.Settings == nil {
 		for _, r := range s.memory {
@@ -96,7 +96,8 @@ type Activity struct {
 	HasInheritedRequests bool
 	// IsDrained means that every request has completed.
 	IsDrained bool
-	// IsLogging means that a migration or a save has begun, and HasLogGap that it began before this session.
+	// IsLogging means that a migration or a save has begun, and HasLogGap that it began
+	// before this session, unless the rings have been held and unchanged since.
 	IsLogging, HasLogGap bool
 }
 

@@ -103,6 +103,8 @@ type Session struct {
 	isHeld     bool // By Options.Keeper.
 	wasStarted bool // isStarted has been true.
 	hasLogGap  bool // See Activity.
+	// heldFingerprint is that of setUnchangedFingerprint.
+	heldFingerprint Fingerprint
 	// mappingMessages has the last message of each of mappingRequests, with its files.
 	mappingMessages [len(mappingRequests)]protocol.Message
 	// reportedSize is the size that the front end has read, or has been told to read, on this connection.

@@ -441,6 +441,31 @@ func TestNextSessionContinuesMigratingRings(t *testing.T) {
 	}
 }
 
+func TestHeldRingsStayUnchangedOnlyWithoutALogGap(t *testing.T) {
+	for _, hasLogGap := range []bool{false, true} {
+		g, keeper := newGuest(t), new(testKeeper)
+		g.testConnection = connectSession(t, g.backend, Options{Keeper: keeper})
+		g.sendChannel()
+		expected := InitialFingerprint
+		if hasLogGap {
+			g.features, expected = g.features|protocol.FeatureLogAll, UnknownFingerprint
+		}
+		logFile, _ := createMemoryFile(t, 4096, true)
+		g.callBackend(protocol.SetLogBase, []int{logFile}, protocol.LogArea{Size: 4096})
+		g.startRing()
+		g.callBackend(protocol.SetFeatures, nil, g.features|protocol.FeatureLogAll)
+		g.kill()
+		receive(t, g.backend.stops)
+		settings, err := agentkeeper.UnpackMessages(keeper.packedSettings.Files[0])
+		require.NoError(t, err)
+		g.testConnection = connectSession(t, g.backend, Options{Settings: settings})
+		g.callBackend(protocol.GetFeatures, nil)
+		if actual := g.session.GetUnchangedFingerprint(); actual != expected {
+			t.Errorf("with hasLogGap %t, the fingerprint is %#x, expected %#x", hasLogGap, actual, expected)
+		}
+	}
+}
+
 func startBusyGuest(t testing.TB) (runBatch func()) {
 	g, heads := newGuest(t), []uint16{0, 1, 2, 3, 4, 5, 6, 7}
 	g.backend.complete = completeRequest

@@ -157,3 +157,14 @@ func TestHalfClosedConnectionIsServedBesideAnother(t *testing.T) {
 		t.Errorf("sector 0 has pattern %d, expected 2", data[0])
 	}
 }
+
+func TestRevokedNBDGuestGetsErrorsAfterARestart(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	revoked := s.bootGuest(0)
+	s.Agents[0].Kill()
+	successor := s.bootGuest(1)
+	s.StartNode(s.Agents[0])
+	s.waitForLog(0, "cannot resume an NBD disk") // The end of reconnect-delay gives an error too.
+	revoked.serial.requireError(t)
+	successor.serial.requireProgress(t)
+}

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -170,6 +171,55 @@ func TestNBDRestoreIsRefusedOnAnotherImageOfTheSameName(t *testing.T) {
 	}
 	s.RunCLI("image", "rename", "original", imageName)
 	guest := startMachine(t, s.describeMachine(1, restoreArguments...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}
+
+func TestRestoreIsRefusedOnAReplacedDiskWithoutAnAttachment(t *testing.T) {
+	for flag, tag := range map[string]string{"--shared": "", "--shared=false": "readonly"} {
+		t.Run(flag, func(t *testing.T) {
+			s := startGuestScenario(t, "raw")
+			describeMachine := func(tag string, arguments ...string) machineOptions {
+				disk := fmt.Sprintf("driver=nbd,node-name=data,auto-read-only=on,export=data//%s,server.type=unix,server.path=%s", tag, s.Agents[0].NBDSocket)
+				return s.describeMachine(0, append(arguments, "-blockdev", disk)...)
+			}
+			s.RunCLI("image", "create", "spare", "--size=8MiB", flag)
+			s.RunCLI("image", "create", "data", "--size=8MiB", flag)
+			guest := startMachine(t, describeMachine(tag))
+			restoreArguments := guest.saveMemory()
+			guest.kill()
+			requireRefusal := func() {
+				launchMachine(t, describeMachine(tag, restoreArguments...)).requireFailedStart("has been replaced or shrunk")
+			}
+
+			s.RunCLI("image", "rename", "data", "original", "--force")
+			for _, command := range [][]string{{"image", "create", "data", "--size=8MiB", flag}, {"image", "rename", "spare", "data"}} {
+				s.RunCLI(command...)
+				requireRefusal()
+				startMachine(t, describeMachine(tag+"incoming", restoreArguments...)).kill()
+				s.RunCLI("image", "delete", "data", "--force")
+			}
+			s.RunCLI("image", "rename", "original", "data")
+			startMachine(t, describeMachine(tag, restoreArguments...)).kill()
+			s.RunCLI("image", "resize", "data", "--size=1MiB", "--allow-shrink", "--force")
+			requireRefusal()
+		})
+	}
+}
+
+func TestCurrentNBDSaveIsRestoredAfterAnOrderlyReboot(t *testing.T) {
+	requireRoot(t)
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	restoreArguments := guest.saveMemory()
+	s.Agents[0].Stop()
+	guest.kill()
+	rebooted, options := bootCopy(t, s.Agents[0], ""), s.describeMachine(0, restoreArguments...)
+	if !rebooted.waitForVerdict(t) {
+		t.Fatal("the rebooted agent is refused")
+	}
+	options.socketPath = rebooted.socketPath
+	guest = startMachine(t, options)
 	guest.waitForStatus("query-status", "paused")
 	guest.resume()
 }

@@ -30,8 +30,8 @@ const backgroundScript = `for worker in 1 2 3; do
 	) > /dev/null 2>&1 &
 done`
 
-// switchoverTime is usually enough for a migration at full bandwidth to reach its switchover. QEMU's monitor is blocked from then on.
-const switchoverTime = 2 * time.Second
+// blockedMonitorTimeout is how long a query must stay unanswered to show that QEMU waits for its agent.
+const blockedMonitorTimeout = 2 * time.Second
 
 func formatVhostArguments(socketPath string) []string {
 	return []string{
@@ -93,6 +93,22 @@ func killAgentAndKeeper(t *testing.T, agent *localcluster.Node) {
 	require.NoError(t, unix.Kill(int(sender.Pid), unix.SIGKILL))
 }
 
+// waitForBlockedMonitor returns the result of the query that QEMU has not answered yet.
+func (s *scenario) waitForBlockedMonitor() <-chan error {
+	reply := make(chan error, 1)
+	testcluster.WaitUntil(s.t, "the switchover blocks QEMU's monitor", func() bool {
+		go func() { reply <- s.machine.Execute("query-status", nil, nil) }()
+		select {
+		case err := <-reply:
+			require.NoError(s.t, err)
+			return false
+		case <-time.After(blockedMonitorTimeout):
+			return true
+		}
+	})
+	return reply
+}
+
 func TestVhostUserLiveMigration(t *testing.T) {
 	s := bootVhostScenario(t)
 	s.migrateAndAbort()
@@ -106,6 +122,12 @@ func TestVhostUserMigrationSurvivesFaults(t *testing.T) {
 		s.restartNode(s.cluster.Agents[s.agentIndex])
 		s.verifyProgress()
 	})
+	s.migrate(func() { // QEMU discards its dirty log.
+		s.verifyProgress()
+		killAgentAndKeeper(t, s.cluster.Agents[s.agentIndex])
+		s.cluster.StartAll()
+		s.verifyProgress()
+	})
 	s.migrate(func() { s.restartNode(s.cluster.Agents[1-s.agentIndex]) })
 	s.migrate(s.cluster.GetLeader().Kill)
 	s.cluster.StartAll()
@@ -117,8 +139,9 @@ func TestVhostUserMigrationSurvivesFaults(t *testing.T) {
 			s.verifyProgress()
 			agent.Kill()
 			s.setBandwidth(8 << 30)
-			time.Sleep(switchoverTime)
+			reply := s.waitForBlockedMonitor()
 			s.cluster.StartNode(agent)
+			require.NoError(t, <-reply)
 		})
 
 		t.Log("complete the migration while the source's agent and its keeper are dead: the destination is revoked, and the source resumes")

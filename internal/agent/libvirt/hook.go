@@ -18,6 +18,9 @@ import (
 // releaseTimeout is short because the domain's next start, or a reboot, also removes the sockets of a missed release.
 const releaseTimeout = 3 * time.Second
 
+// restoreTimeout replaces the command's timeout, which the decompression of a save may exceed.
+const restoreTimeout = 30 * time.Second
+
 var reportedEvents = []agent.DomainEvent{agent.DomainMigrating, agent.DomainRestoring, agent.DomainStarting, agent.DomainReleased}
 
 // RunHook reports operation on the domain whose XML is input to each of agents
@@ -60,8 +63,12 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 		return err
 	}
 	if event == agent.DomainRestoring {
-		save := findSaveTimes(d.UUID)
+		ctx = context.WithoutCancel(ctx)
+		save := findSaveTimes(ctx, d.UUID)
 		report.SaveTime, report.SaveClockTime = save.SaveTime, save.SaveClockTime
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, restoreTimeout)
+		defer cancel()
 	}
 	if event == agent.DomainStarting {
 		report.Sockets, err = listSockets(d, directory)

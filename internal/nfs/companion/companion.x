@@ -203,6 +203,13 @@ struct record_run_arguments {
     guest_run run;
 };
 
+struct naming_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    /* That of restore_arguments. */
+    hyper save_age;
+};
+
 struct attachment_reference {
     unsigned hyper client;
     unsigned hyper key;
@@ -407,6 +414,8 @@ program COMPANION_PROGRAM {
         role_result OPEN_FOR_RESTORE(restore_arguments) = 28;
         role_result OPEN_FOR_RUN(open_run_arguments) = 29;
         status_result RECORD_RUN(record_run_arguments) = 30;
+        status_result CHECK_NAMING(naming_arguments) = 31;
+        role_result CHECK_SOURCE(attachment_reference) = 32;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         status_result SET_RETENTION(retention_arguments) = 60;

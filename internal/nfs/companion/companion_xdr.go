@@ -2149,6 +2149,82 @@ func (m *RecordRunArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "naming_arguments".
+
+type NamingArguments struct {
+	Client  uint64
+	File    uint64
+	SaveAge int64
+}
+
+func (m *NamingArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.SaveAge
+		var m int64
+		m, nField, err = runtime.ReadHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *NamingArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.SaveAge
+		nField, err = runtime.WriteHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const NamingArgumentsEncodedSizeBytes = 24
+
 // Type definition "attachment_reference".
 
 type AttachmentReference struct {
@@ -3931,6 +4007,8 @@ type CompanionProgram interface {
 	CompanionV1OpenForRestore(context.Context, *RestoreArguments) (*RoleResult, error)
 	CompanionV1OpenForRun(context.Context, *OpenRunArguments) (*RoleResult, error)
 	CompanionV1RecordRun(context.Context, *RecordRunArguments) (*StatusResult, error)
+	CompanionV1CheckNaming(context.Context, *NamingArguments) (*StatusResult, error)
+	CompanionV1CheckSource(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1SetRetention(context.Context, *RetentionArguments) (*StatusResult, error)
@@ -4530,6 +4608,60 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					return nil, errProc
 				}
 				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 31:
+				var a0 NamingArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1CheckNaming(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 32:
+				var a0 AttachmentReference
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1CheckSource(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

@@ -61,6 +61,8 @@
 //
 // From cluster version 5, a guest that opens with OPEN_FOR_RUN sends RECORD_RUN when it has ended, and answers QUERY_RUN until then.
 // If all guests since the image's last write do, OPEN_FOR_RUN compares the times of a save with their runs instead.
+// CHECK_NAMING, for a disk without an attachment, fails with ERR_NO_HANDOFF if the file has got its name or was shrunk within save_age.
+// CHECK_SOURCE revokes a destination, with ERR_NO_HANDOFF, if a restart of its source's client would make GET_FINGERPRINT do so.
 //
 // # First write
 //

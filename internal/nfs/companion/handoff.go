@@ -18,6 +18,8 @@ const (
 	procedureOpenForRestore
 	procedureOpenForRun
 	procedureRecordRun
+	procedureCheckNaming
+	procedureCheckSource
 )
 
 // The calls that the leader sends on a client's back channel, besides GetUsageProcedure.
@@ -74,7 +76,21 @@ func (c Client) OpenForRun(ctx context.Context, arguments OpenRunArguments) (Rol
 
 // RecordRun reports the run of an owner that has ended. It does nothing before cluster version 5.
 func (c Client) RecordRun(ctx context.Context, client base.ClientID, file base.FileID, owner []byte, run GuestRun) error {
-	err := c.callForStatus(ctx, procedureRecordRun, &RecordRunArguments{uint64(client), uint64(file), owner, run})
+	return ignoreUnsupported(c.callForStatus(ctx, procedureRecordRun, &RecordRunArguments{uint64(client), uint64(file), owner, run}))
+}
+
+// CheckNaming fails with ERR_NO_HANDOFF if file has got its name or was shrunk after saveTime. It does nothing before cluster version 5.
+func (c Client) CheckNaming(ctx context.Context, client base.ClientID, file base.FileID, saveTime time.Time) error {
+	return ignoreUnsupported(c.callForStatus(ctx, procedureCheckNaming, &NamingArguments{uint64(client), uint64(file), int64(time.Since(saveTime))}))
+}
+
+// CheckSource anticipates a refusal by GetFingerprint. It does nothing before cluster version 5.
+func (c Client) CheckSource(ctx context.Context, reference AttachmentReference) error {
+	_, err := c.callForRole(ctx, procedureCheckSource, &reference)
+	return ignoreUnsupported(err)
+}
+
+func ignoreUnsupported(err error) error {
 	if errors.Is(err, ERR_UNSUPPORTED) || errors.Is(err, oncrpc.ErrProcedureUnavailable) {
 		return nil
 	}

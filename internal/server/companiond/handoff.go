@@ -82,3 +82,18 @@ func (s *service) CompanionV1RecordRun(_ context.Context, arguments *companion.R
 		return err
 	}, file)}, nil
 }
+
+func (s *service) CompanionV1CheckNaming(_ context.Context, arguments *companion.NamingArguments) (*companion.StatusResult, error) {
+	file := base.FileID(arguments.File)
+	return &companion.StatusResult{Status: s.serve(arguments.Client, func(c caller) (err error) {
+		if c.GetClusterVersion() < base.ClusterVersion5 {
+			return companion.ERR_UNSUPPORTED
+		}
+		c.View(func(state *metadata.State) { err = state.CheckNaming(file, convertSaveAge(arguments.SaveAge)) })
+		return err
+	}, file)}, nil
+}
+
+func (s *service) CompanionV1CheckSource(ctx context.Context, reference *companion.AttachmentReference) (*companion.RoleResult, error) {
+	return s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) error { return c.CheckSource(ctx, file, id) })
+}

@@ -69,32 +69,62 @@ func (c *Coordinator) GetFingerprint(ctx context.Context, file base.FileID, id b
 	defer cancel()
 	answer, err := repeatQuery(ctx, c, HandoffPending, func() (HandoffAnswer, error) {
 		ownership := c.GetOwnership(file)
-		holders := ownership.ListAttachments(func(role metadata.Role) bool { return role == metadata.RoleHolder })
+		holders := listHolders(ownership)
 		switch role := ownership.GetRole(id); {
 		case !role.IsMember():
 			return HandoffRefused, fmt.Errorf("%w: attachment %d is %s", metadata.ErrOwnershipLost, id, role)
-		case role == metadata.RoleDestination && hasRestartedSource(ownership, id):
-			return HandoffRefused, nil
 		case role == metadata.RoleHolder, hasRecordedHandoff(ownership, id):
 			fingerprint = ownership.HandoffFingerprint
 			return HandoffReady, nil
 		case len(holders) == 0:
 			return HandoffRefused, nil
 		}
-		// The destination may be the guest's only copy, so an agent gets a lease to restart.
-		answer := c.queryMemberClient(ctx, holders[0], c.config.LeaseTime, func(ctx context.Context, client base.ClientID) (answer HandoffAnswer, err error) {
-			answer, fingerprint, err = c.config.Recaller.QueryFingerprint(ctx, client, file, holders[0].Owner)
-			return answer, err
-		})
+		var answer HandoffAnswer
+		answer, fingerprint = c.queryFingerprint(ctx, holders[0])
 		if answer != HandoffReady && hasRecordedHandoff(c.GetOwnership(file), id) {
 			answer = HandoffPending // The holder has ended meanwhile.
 		}
 		return answer, nil
 	})
-	if err != nil || answer == HandoffReady {
+	// A client from before cluster version 3 has no fingerprint, and also confirms a stop that it has not seen.
+	if err != nil || answer == HandoffReady && (fingerprint != 0 || !hasRestartedSource(c.GetOwnership(file), id)) {
 		return fingerprint, err
 	}
 	return 0, c.refuseDestination(file, id)
+}
+
+// queryFingerprint gives an agent a lease to restart, because the destination may be the guest's only copy.
+func (c *Coordinator) queryFingerprint(ctx context.Context, holder metadata.Attachment) (answer HandoffAnswer, fingerprint uint64) {
+	answer = c.queryMemberClient(ctx, holder, c.config.LeaseTime, func(ctx context.Context, client base.ClientID) (answer HandoffAnswer, err error) {
+		answer, fingerprint, err = c.config.Recaller.QueryFingerprint(ctx, client, holder.File, holder.Owner)
+		if answer == HandoffReady && fingerprint == 0 && c.isSourceRestart(holder, client) {
+			answer = HandoffRefused // HasRestartedSource is set only if that client resumes the holder.
+		}
+		return answer, err
+	})
+	return answer, fingerprint
+}
+
+// CheckSource anticipates the refusal of a restarted source by GetFingerprint, which a paused guest would reach only after that source's end.
+func (c *Coordinator) CheckSource(ctx context.Context, file base.FileID, id base.AttachmentID) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.MaxWait)
+	defer cancel()
+	ownership := c.GetOwnership(file)
+	if holders := listHolders(ownership); len(holders) > 0 && hasRestartedSource(ownership, id) {
+		if answer, fingerprint := c.queryFingerprint(ctx, holders[0]); answer == HandoffReady && fingerprint == 0 {
+			return c.refuseDestination(file, id)
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) isSourceRestart(holder metadata.Attachment, client base.ClientID) (isRestart bool) {
+	c.View(func(state *metadata.State) { isRestart = state.IsSourceRestart(holder, client) })
+	return isRestart
+}
+
+func listHolders(ownership *metadata.Ownership) []metadata.Attachment {
+	return ownership.ListAttachments(func(role metadata.Role) bool { return role == metadata.RoleHolder })
 }
 
 // CheckSave fails with metadata.ErrNoHandoff if the runs of an image's live members show that save
@@ -130,7 +160,7 @@ func (c *Coordinator) CheckSave(ctx context.Context, file base.FileID, save meta
 
 func hasRestartedSource(ownership *metadata.Ownership, id base.AttachmentID) bool {
 	return slices.ContainsFunc(ownership.Attachments, func(attachment metadata.Attachment) bool {
-		return attachment.ID == id && attachment.HasRestartedSource
+		return attachment.ID == id && attachment.Role != metadata.RoleHolder && attachment.HasRestartedSource
 	})
 }
 

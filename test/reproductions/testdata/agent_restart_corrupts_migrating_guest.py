@@ -4,7 +4,7 @@
 1. A guest on vhost-user runs 'dd iflag=direct bs=96M', which copies area 0 and then area 1 of its disk through one buffer into a pipe.
 2. A live migration starts, and sends most of the guest's memory while the buffer holds area 0.
 3. dd reads area 1 into the buffer. The agent completes the read, and marks the pages in the dirty log.
-4. The source's agent restarts (SIGTERM, as in an upgrade; SIGKILL with --kill; --dead leaves it and 'keep-connections' down). The guest's disk works again.
+4. The source's agent restarts (SIGTERM, as in an upgrade; SIGKILL with --kill; --keeper also kills 'keep-connections'; --dead leaves both down). The guest's disk works again.
 5. The migration completes. On the destination, the guest writes the content of the pipe to area 2 with fsync.
 
 Expected: area 2 equals area 1, or the migration is refused. --control leaves out step 4. With --old-agent, the source's agent is of 0.3.0~pre1.
@@ -16,7 +16,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 
 from cluster import MIB, wait_until
 from guests import IS_CONTROL, GuestCluster, Machine, format_vhost_disk, run_main
@@ -57,14 +56,16 @@ def is_reproduced():
         source.run_script(f"echo > /tmp/first; {wait_for_sectors % (AREA_MIB * 4096)}")
         if source.execute_command("query-migrate")["status"] != "active":
             raise RuntimeError("the migration has ended before step 4")
-        if "--dead" in sys.argv and not IS_CONTROL:
+        if {"--dead", "--keeper"} & set(sys.argv) and not IS_CONTROL:
             (keeper_id,) = [int(child) for path in glob.glob(f"/proc/{cluster.nodes['host0']['pid']}/task/*/children") for child in open(path).read().split()]
             cluster.stop_node("host0")
             with contextlib.suppress(ProcessLookupError):
                 os.kill(keeper_id, signal.SIGKILL)
-        else:
-            if not IS_CONTROL:
-                cluster.restart_node("host0", signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
+            if "--keeper" in sys.argv:
+                cluster.start_node("host0")
+        elif not IS_CONTROL:
+            cluster.restart_node("host0", signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
+        if "--dead" not in sys.argv:
             source.run_script("dd if=/dev/vda of=/dev/null iflag=direct bs=4k count=1")
         status = source.finish_migration(destination)
         print("migration:", status)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """After an agent restart during the libvirt migration of a paused vhost-user guest, 'virsh resume' makes the agent kill its only copy.
 
-Steps: start 'virsh migrate --live --suspend'. The source's agent is killed during the transfer, and starts again after the switchover, or after 20 s if that waits. Resume the domain.
+Steps: start 'virsh migrate --live --suspend'. The source's agent is killed during the transfer, and starts again after the switchover, or once that has waited for 10 s. Resume the domain.
 Expected: "The migration is refused, and the source resumes", or the destination runs. --control leaves out the restart; --running leaves out --suspend.
 --keeper also kills the source's 'keep-connections'.
 """
@@ -38,7 +38,9 @@ def main():
             if "--keeper" in sys.argv:
                 (keeper_id,) = keeper_ids
                 os.kill(keeper_id, signal.SIGKILL)
-            wait_until(migration.done, 60 if "--keeper" in sys.argv else 20)
+
+            def is_monitor_blocked(): return not wait_until(executor.submit(source.run_virsh, "domjobinfo", "vm").done, 10)
+            assert wait_until(lambda: migration.done() or is_monitor_blocked(), 60)
             source.start_agent()
         print("virsh migrate:", migration.result())
         print("virsh resume:", destination.run_virsh("resume", "vm"))
