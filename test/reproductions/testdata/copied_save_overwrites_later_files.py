@@ -25,7 +25,8 @@ class RestoredMachine(Machine):
 
 def end_guest(cluster, guest):
     guest.kill()
-    assert wait_until(lambda: any("detached" in line and f"pid={guest.process.pid}" in line for line in cluster.read_log("host0", 100).splitlines()), 60)
+    if "--compressed" in sys.argv:  # A copy before the agent has seen the exit is that of --early.
+        assert wait_until(lambda: any("detached" in line and f"pid={guest.process.pid}" in line for line in cluster.read_log("host0", 100).splitlines()), 60)
 
 
 def is_reproduced():
