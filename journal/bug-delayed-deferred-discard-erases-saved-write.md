@@ -9,7 +9,7 @@ to its run had the same fault across a fence.
 **Fix.** Both requests are conditional: the leader checks, under its hold, that the sender still has a write layout. The client takes none while one is unanswered.
 An empty TEST_STATEID carries the condition, because it needs the slot's protection against duplicates, and an earlier server must accept it.
 
-**Tests.** `TestDelayedDeallocationErasesNoLaterWrite`, and the script `delayed_deferred_discard_erases_saved_write`.
+**Tests.** `TestDelayedDeallocationErasesNoLaterWrite`, `TestNoImageIsTakenDuringADeallocation`, `TestWidenedDiscardFreesOnlyItsOwnRangeAfterAFence`, and the script `delayed_deferred_discard_erases_saved_write`.
 
 **Cost.** A refused range stays allocated until the next discard. The protection needs an upgraded leader and client.
 

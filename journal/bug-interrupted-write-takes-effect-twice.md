@@ -19,10 +19,10 @@ request was outstanding. The record is found by session, slot and sequence numbe
 | Count every matching sector | A write that never landed matches where it changes nothing, and would then be mixed with the other host's. So [a changed sector](bug-interrupted-write-is-mixed-with-other-write.md) must match too |
 
 **Test.** `TestInterruptedRequestTakesEffectOnce`, `TestAbortedWriteIsRepeatedWhole`, `TestTornWriteIsRepeatedOnlyWhereItWasLost`,
-`TestInterruptedDeallocationFreesItsBlocksOnce`, `TestResolvedWriteSurvivesPowerLossAndExpiry`, and the script `interrupted_write_takes_effect_twice`.
+`TestInterruptedDeallocationFreesItsBlocksOnce`, `TestInterruptedDeallocationRepeatsNoStep`, `TestResolvedWriteSurvivesPowerLossAndExpiry`, and the script `interrupted_write_takes_effect_twice`.
 
 **Cost.** A mediated write to an ordinary file or a shared image takes a read and two log entries, instead of one or none, and 1.9% of its size in the log. Cluster version 5 adds
 two commands and two tables. If the leader and a unit fail together, a retransmission to that unit waits for it. Linux drains its session after a failover, so that mount's other files wait too.
 
 **The Go client** also repeated a write that had taken effect: after its session had expired, and after a later compound of the same call had failed. It now asks with GET_OUTCOME, and
-skips the saved bytes (`TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect`). From reading, a compound that has landed only in part is still repeated whole if its sender is fenced before the retransmission.
+skips the saved bytes (`TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect`). A compound that has [landed in part](bug-partly-landed-write-repeats.md) has more cases.

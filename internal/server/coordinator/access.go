@@ -86,8 +86,12 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 // runAccess is queueAccess that first takes the image for a candidate whose write needs that.
 func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 	err := c.queueAccess(ctx, a)
-	// After a delay status, the client would repeat all of a pending write as a new request.
-	for isDelay(err) && c.hasPendingWrite(a) {
+	// After a delay status or a fence, the client would repeat all of a pending write as a new request.
+	// The wait for its next key is bounded, because a client of an earlier release requests none during a replay.
+	for keyWaitTime := time.Duration(0); (isDelay(err) || errors.Is(err, metadata.ErrFenced) && keyWaitTime < c.config.MaxWait) && c.hasPendingWrite(a); {
+		if !isDelay(err) {
+			keyWaitTime += retryInterval
+		}
 		if wait.Sleep(ctx, retryInterval); ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

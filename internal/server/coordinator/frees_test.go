@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -155,4 +156,26 @@ func TestPendingFreeDelaysOnlyRequestsForItsRange(t *testing.T) {
 	defer cancel()
 	f.check(f.DeallocateRange(ctx, requester, id, base.FileRange{Start: fileSize / 2, End: fileSize}))
 	f.waitForReason(id, "unit "+unit.Name+" has not recorded")
+}
+
+func TestDiscardFailsWhileItsUnitRejectsTheRecordAndTheZeros(t *testing.T) {
+	f := newFixtureWithFullReserve(t, 1)
+	id, writer := f.createFile("file"), f.addHost("writer")
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	backup, faults := f.takeBackup(), control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	discardBlock := func() error { return f.DeallocateRange(ctx, Requester{Requester: writer.Requester}, id, firstBlock) }
+
+	f.check(faults.SetFaults(ctx, control.Faults{HasIOErrors: true}))
+	for range 2 { // The repetition frees nothing, but a restore would still undo it.
+		f.requireError(discardBlock(), units.ErrFreeRejected)
+	}
+	f.check(faults.SetFaults(ctx, control.Faults{}))
+	f.waitUntil("the free is recorded", func(state *metadata.State) bool { return !state.HasPendingFree(f.getHomeUnit(id).ID, math.MaxUint64) })
+	f.check(discardBlock())
+	if values := f.readRestoredBlocks(backup, id, 1); values[0] != 0 {
+		t.Fatalf("the discarded block is restored with value %d", values[0])
+	}
 }

@@ -211,3 +211,49 @@ func TestWriteThatSpansTheRaiseToVersion5IsNotLost(t *testing.T) {
 	f.check(write())
 	f.requireContents(file, 0, newBlock(1))
 }
+
+func TestInterruptedDeallocationRepeatsNoStep(t *testing.T) {
+	const extentCount = 600 // The first step frees the last 512.
+	f := newPendingWriteFixture(t)
+	whole := base.FileRange{End: 2 * extentCount * base.BlockSize}
+	f.check(f.AllocateRange(t.Context(), Requester{Requester: f.writer.Requester}, f.file, whole))
+	for offset := base.FileOffset(base.BlockSize); offset < whole.End; offset += 2 * base.BlockSize {
+		apply(f.fixture, metadata.Deallocate{Requester: f.writer.Requester, File: f.file, Range: base.NewRange(offset, base.BlockSize)})
+	}
+	deallocate := func() error { return f.DeallocateRange(f.Context(), f.requester, f.file, whole) }
+	log, lastExtent := f.log, base.NewRange(whole.End-2*base.BlockSize, base.BlockSize)
+	log.onApply.Store(new(func() {
+		_, extents, err := f.mapRead(f.file, lastExtent)
+		log.isPartitioned.Store(err == nil && extents[0].State == base.NoneData)
+	}))
+	result := startAsync(deallocate)
+	testcluster.WaitUntil(t, "the first step is logged", log.isPartitioned.Load)
+	f.endTerm()
+	f.requireError(<-result, ErrTermEnded)
+
+	f.failOver()
+	if !f.hasPendingWrite(&access{Requester: f.requester}) {
+		t.Fatal("the deallocation is not pending")
+	}
+	f.check(f.other.writeMediated(f.file, Segment{lastExtent.Start, newBlock(9)}))
+	f.check(deallocate())
+	f.requireContents(f.file, 0, newBlock(0))
+	f.requireContents(f.file, lastExtent.Start, newBlock(9))
+}
+
+func TestPartlyLandedWriteWaitsForItsSendersNextKey(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	segments := []Segment{{0, newBlocks(2, 2, 2)}} // The part beyond the size does not count as landed.
+	write := f.newWrite(segments...)
+	f.interruptAtUnit(write, true)
+	f.failOver()
+	f.check(f.other.writeMediated(f.file, Segment{0, newBlock(9)}))
+	f.check(f.FenceKey(f.writer.key, "test"))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*retryInterval)
+	defer cancel()
+	f.requireError(f.WriteFile(ctx, f.requester, f.file, segments), context.DeadlineExceeded)
+	result := startAsync(write)
+	apply(f.fixture, metadata.RenewKey{Client: f.writer.Client, OldKey: f.writer.key})
+	f.check(<-result)
+	f.requireContents(f.file, 0, newBlocks(9, 2, 2))
+}

@@ -3,17 +3,22 @@ package units
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
+// ErrFreeRejected means that a unit takes neither the record of a pending free nor its zeros. The free stays pending.
+var ErrFreeRejected = errors.New("the unit rejects the record of a discard or truncation")
+
 // WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
-// Only a cluster that has had a backup waits for a unit that is down or fails.
+// Only a cluster that has had a backup waits for a unit that is down, or gets ErrFreeRejected.
 func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
 	state := m.leader.Clone()
 	for id, last := range state.FindLastFrees(isSelected) {
@@ -38,6 +43,8 @@ func (m *Manager) waitForUnitFrees(ctx context.Context, id base.UnitID, last met
 		case <-attempt.done:
 			if attempt.err != nil && !awaitsOutage && m.leader.Context().Err() == nil {
 				return nil
+			} else if scsi.IsRejection(attempt.err) {
+				return fmt.Errorf("%w: %w", ErrFreeRejected, attempt.err)
 			}
 		case <-time.After(pollInterval):
 		case <-m.leader.Context().Done():
@@ -122,9 +129,9 @@ func (l *link) confirmFreeBatch(ctx context.Context) error {
 	defer l.reuseLog.end()
 	state := l.leader.Clone()
 	ranges, last := state.ListPendingFrees(l.id, maxRangesPerRecord, math.MaxUint64)
-	var recordErr error
 	if batch := (metadata.MarkZeroed{Ranges: ranges, Record: l.selectFreeRecord(state, unit, ranges)}); batch.Record != metadata.RecordNone {
-		if recordErr = l.reuseLog.writeSpare(&unit, &batch); recordErr == nil {
+		recordErr := l.reuseLog.writeSpare(&unit, &batch)
+		if recordErr == nil {
 			recordErr = l.reuseLog.recordBatch(unit, batch)
 		}
 		if recordErr == nil {
@@ -133,7 +140,7 @@ func (l *link) confirmFreeBatch(ctx context.Context) error {
 	}
 	ranges, last = state.ListPendingFrees(l.id, maxRangesPerRecord, maxZeroingBytes)
 	if err := l.zeroRanges(unit, ranges); err != nil {
-		return errors.Join(recordErr, err)
+		return err
 	}
 	_, err = metastore.Propose(l.leader, metadata.ConfirmFrees{Unit: l.id, Last: last, Record: metadata.RecordNone})
 	return err

@@ -1,9 +1,26 @@
-"""Holds the writes of unit0 in a cluster with --fault-injection."""
+"""Holds the writes of a unit with fault injection."""
 import json
+import time
 import urllib.request
 
 
+def call_fault_api(metrics_url, path, faults=None):
+    url = metrics_url.removesuffix("/metrics") + path
+    request = urllib.request.Request(url, json.dumps(faults).encode(), {"Content-Type": "application/json"}, method="PUT") if faults else url
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return response.read()
+
+
 def set_writes_held(cluster, are_held):
-    url = cluster.nodes["unit0"]["metrics_url"].removesuffix("/metrics") + "/faults/unit"
-    request = urllib.request.Request(url, json.dumps({"are_writes_held": are_held}).encode(), {"Content-Type": "application/json"}, method="PUT")
-    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).close()
+    call_fault_api(cluster.nodes["unit0"]["metrics_url"], "/faults/unit", {"are_writes_held": are_held})
+
+
+def hold_next_write(metrics_url, start_write):
+    """Call start_write, and return once the unit holds a write."""
+    call_fault_api(metrics_url, "/faults/unit", {"are_writes_held": True})
+    start_write()
+    deadline = time.monotonic() + 60
+    while not json.loads(call_fault_api(metrics_url, "/faults/counters"))["held_command_count"]:
+        if time.monotonic() > deadline:
+            raise TimeoutError("the unit holds no write after 60 s")
+        time.sleep(0.01)
