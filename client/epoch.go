@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
@@ -17,9 +16,6 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/scsi"
 )
-
-// replayTimeout bounds how long the replays of an epoch delay the next key.
-const replayTimeout = 2 * time.Second
 
 // epoch is the lifetime of one reservation key. Layouts and iSCSI sessions
 // belong to an epoch and end with it. A fence, an expired lease and a
@@ -109,13 +105,7 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 		if err := server.RetireKey(ctx, clientID, previous.key); err != nil {
 			return fmt.Errorf("retire key %v: %w", previous.key, err)
 		}
-		// A client without a key cannot write, so a replay ends promptly unless it waits for a failed unit.
-		for deadline := time.Now().Add(replayTimeout); !previous.replayMutex.TryLock(); time.Sleep(minRetryDelay) {
-			if time.Now().After(deadline) {
-				next.session.Abandon() // The server starts no request of a session that has been replaced.
-				return fmt.Errorf("a replay has not ended within %v: %w", replayTimeout, nfsclient.ErrSessionExpired)
-			}
-		}
+		previous.replayMutex.Lock() // The replays end promptly, since a client without a key cannot write.
 		defer previous.replayMutex.Unlock()
 	}
 	if err := next.declareRetentionID(ctx); err != nil && !errors.Is(err, companion.ERR_UNSUPPORTED) {

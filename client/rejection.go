@@ -149,27 +149,31 @@ func (n *inode) planImmediateMutation(request *Request) step {
 
 // mutateImmediately sends a mutation through the server, and removes the records that it replaces.
 func (n *inode) mutateImmediately(request *Request) error {
+	saved := request.remaining
 	err := n.mutateThroughServer(request)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err != nil || request.Operation == OperationAllocate || !n.overlapsLog(request.remaining) {
+	if err != nil { // The next attempt skips the saved prefix.
+		saved.End = request.remaining.Start
+	}
+	if saved.IsEmpty() || request.Operation == OperationAllocate || !n.overlapsLog(saved) {
 		return err
 	}
 	var superseded extentio.Map
-	superseded.Insert(base.Extent{Range: request.remaining, State: base.NoneData})
+	superseded.Insert(base.Extent{Range: saved, State: base.NoneData})
 	var records []retention.Record
 	for _, record := range n.listLiveRecords(request.file, true) {
 		records = appendRemainder(records, record, superseded)
 	}
-	err = n.rewriteLog(records)
-	if err != nil {
+	if err := n.rewriteLog(records); err != nil {
 		// The old records would replace the mutation, so it must not count as completed.
+		request.remaining.Start = saved.Start
 		return errors.Join(n.rejection, err)
 	}
 	if n.log.IsEmpty() {
 		n.rejection, n.isLogMediated, n.mustRegrant = nil, false, false
 	}
-	return nil
+	return err
 }
 
 // listLiveRecords returns the records in order, without the whole blocks that later ones replace.

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -296,4 +298,37 @@ func TestRejectedRegrantSurvivesARecallAndARestart(t *testing.T) {
 			other.requireData(appendOffset, thirdData)
 		})
 	}
+}
+
+type writeHookConn struct {
+	net.Conn
+	beforeWrite func(byteCount int)
+}
+
+func (c writeHookConn) Write(data []byte) (int, error) {
+	c.beforeWrite(len(data))
+	return c.Conn.Write(data)
+}
+
+func TestSavedPrefixOfAWriteReplacesRejectedRecords(t *testing.T) {
+	host, tap := startTappedHost(t, startOneUnit(t), client.Config{})
+	require.NoError(t, host.Close(newContext(t)))
+	var sentBytes atomic.Int64
+	var isFenced atomic.Bool
+	host.config.DialServer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := host.dial(ctx, network, address)
+		return writeHookConn{conn, func(byteCount int) {
+			if sentBytes.Add(int64(byteCount)) > 2*mebibyte && !isFenced.Swap(true) {
+				host.fence()
+			}
+		}}, err
+	}
+	host.connect()
+	file, data := host.openFile(host.createFile(imageOptions)), newRandomBytes(1, 4*mebibyte)
+	rejectPartialWrite(t, host, tap, file)
+	file.save(0, data)
+	if !isFenced.Load() {
+		t.Fatal("the write did not go through the server")
+	}
+	file.requireData(0, data)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
-	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // startSuccessor starts another process with the host name and the configuration of h, but its own retention directory.
@@ -216,23 +215,4 @@ func TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect(t *testing.T) {
 	require.NoError(t, write.Wait())
 	copy(data, firstData)
 	otherFile.requireData(0, data)
-}
-
-func TestBlockedReplayDoesNotDelayTheNextKey(t *testing.T) {
-	cluster := startOneUnit(t)
-	host := startHost(t, cluster, client.Config{HoldTimeout: time.Hour})
-	file, emptyFile := host.openFile(host.createFile(sharedOptions)), host.openFile(host.createFile(sharedOptions))
-	file.save(0, firstData)
-	file.write(0, secondData)
-	setUnitFaults(t, cluster, control.Faults{IsQueueHeld: true})
-	host.fence()
-	waitForSync := file.start(client.Request{Operation: client.OperationSync})
-	testcluster.WaitUntil(t, "the replay has started", func() bool { return host.Statistics().MediatedWriteBytes > 0 })
-	time.Sleep(200 * time.Millisecond) // The server has passed its check of the key by then.
-	host.fence()
-	require.NoError(t, emptyFile.Truncate(newContext(t), 0)) // It needs a key, but no unit.
-
-	setUnitFaults(t, cluster, control.Faults{})
-	require.NoError(t, waitForSync())
-	file.requireData(0, secondData)
 }

@@ -9,7 +9,7 @@ A failover interrupted a write across the end of a file. Another host read and o
 
 **Test.** `TestPartlyLandedWriteWaitsForItsSendersNextKey`, and the script `partly_landed_write_repeats`.
 
-**Cost.** The next key waits for a replay. An interrupted replay therefore makes its client replace the session after 2 s, or delays one of an earlier release by 15 s.
+**Cost.** The next key waits for a replay. A fence during an interrupted replay therefore stalls its host for 15 s.
 
 **Open.** Both are expected failures, and neither fix was built.
 

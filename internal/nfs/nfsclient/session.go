@@ -150,9 +150,6 @@ func (s *Session) expire() {
 	}
 }
 
-// Abandon makes the next GetSession replace the session.
-func (s *Session) Abandon() { s.isExpired.Store(true) }
-
 // IsExpired reports whether the session has to be replaced.
 func (s *Session) IsExpired() bool { return s.isExpired.Load() }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // declarationTimeout is how long a new client may take to declare its base.RetentionID.

@@ -87,10 +87,12 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 	err := c.queueAccess(ctx, a)
 	// After a delay status or a fence, the client would repeat all of a pending write as a new request.
-	// The wait for its next key is bounded, because a client of an earlier release requests none during a replay.
-	for keyWaitTime := time.Duration(0); (isDelay(err) || errors.Is(err, metadata.ErrFenced) && keyWaitTime < c.config.MaxWait) && c.hasPendingWrite(a); {
-		if !isDelay(err) {
-			keyWaitTime += retryInterval
+	// The wait for its next key is bounded, because a client requests none during a replay.
+	for lastKeyTime := time.Now(); (isDelay(err) || errors.Is(err, metadata.ErrFenced)) && c.hasPendingWrite(a); {
+		if !c.lacksKey(a.Client) {
+			lastKeyTime = time.Now()
+		} else if time.Since(lastKeyTime) > c.config.MaxWait {
+			return metadata.ErrFenced
 		}
 		if wait.Sleep(ctx, retryInterval); ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -105,6 +107,12 @@ func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 		return err
 	}
 	return c.queueAccess(ctx, a)
+}
+
+// lacksKey reports whether the state machine refuses the writes of a client with metadata.ErrFenced.
+func (c *Coordinator) lacksKey(id base.ClientID) bool {
+	client, err := Query(c, func(state *metadata.State) (metadata.Client, error) { return state.GetClient(id) })
+	return err == nil && client.Key == 0 && !client.Stock
 }
 
 func isDelay(err error) bool {

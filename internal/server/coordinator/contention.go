@@ -148,5 +148,8 @@ func (c *Coordinator) ListWaitReasons(id base.FileID) (reasons []string) {
 		unit, _ := state.GetUnit(unitID)
 		reasons = append(reasons, fmt.Sprintf("unit %s has not recorded a discard or truncation", unit.Name))
 	}
+	if c.Units.AwaitsWitnesses() {
+		reasons = append(reasons, "a server is silent, and too few units can witness replies; start it, repair a unit, or run `fencefs server remove` for a lost server")
+	}
 	return reasons
 }

@@ -257,3 +257,17 @@ func TestPartlyLandedWriteWaitsForItsSendersNextKey(t *testing.T) {
 	f.check(<-result)
 	f.requireContents(f.file, 0, newBlocks(9, 2, 2))
 }
+
+// The write may be a replay, whose end its sender awaits before it requests a key.
+func TestPendingWriteAtAFailedUnitEndsIfItsSenderGetsNoKey(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	segments := []Segment{{0, newBlock(2)}}
+	f.interruptAtUnit(f.newWrite(segments...), true)
+	f.cluster.Units[0].Kill()
+	f.config.MaxWait = shortTimeout
+	f.failOver()
+	f.check(f.FenceKey(f.writer.key, "test"))
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	f.requireError(f.WriteFile(ctx, f.requester, f.file, segments), metadata.ErrFenced)
+}

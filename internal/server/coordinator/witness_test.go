@@ -121,8 +121,10 @@ func TestReplyWaitsForOneMarkWhileAServerIsDown(t *testing.T) {
 	f.witnesses.EntryCount.Add(1)
 	waiting := startAsync(func() error { return f.confirmFile(metadata.RootID, testcluster.Timeout) })
 	f.requireBlocked(waiting)
+	f.waitForReason(metadata.RootID, "fencefs server remove")
 	f.check(errors.Join(f.cluster.Units[0].Start(), <-waiting))
 	f.requireCommittedMark(1)
+	testcluster.WaitUntil(t, "no reply waits", func() bool { return !f.Units.AwaitsWitnesses() })
 }
 
 func TestChangeWithoutAWitnessNamesItsCause(t *testing.T) {

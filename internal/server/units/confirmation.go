@@ -34,7 +34,12 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		pending = append(pending, pendingSwap{id: id})
 	}
 	var timeout <-chan time.Time
-	isOverdue := false
+	isOverdue, isCounted := false, false
+	defer func() {
+		if isCounted {
+			m.witnessWaiterCount.Add(-1)
+		}
+	}()
 	for {
 		pending = slices.DeleteFunc(pending, m.isSettled)
 		agreement, changed := m.leader.WatchAgreement(start.Round, committed.Index)
@@ -60,6 +65,10 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		case <-witnesses.getCompletion(0):
 		case <-witnesses.getCompletion(1):
 		case <-timeout:
+			if isOverdue && !isCounted && (len(pending) == 0 || !m.maySwap()) {
+				isCounted = true
+				m.witnessWaiterCount.Add(1)
+			}
 			isOverdue, timeout = true, time.After(pollInterval)
 		case <-m.leader.Context().Done():
 			return metastore.ErrTermEnded
@@ -70,6 +79,9 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		}
 	}
 }
+
+// AwaitsWitnesses reports whether a reply waits for a server, or for units that it does not concern.
+func (m *Manager) AwaitsWitnesses() bool { return m.witnessWaiterCount.Load() > 0 }
 
 // pendingSwap is a unit for which a reply may have to wait.
 type pendingSwap struct {

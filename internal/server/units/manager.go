@@ -68,6 +68,8 @@ type Manager struct {
 	// initialIndex is the committed index at the start of the term.
 	initialIndex  uint64
 	isLogVerified atomic.Bool // See maySwap.
+	// witnessWaiterCount counts the replies that have waited for witnesses for over pollInterval.
+	witnessWaiterCount atomic.Int32
 }
 
 // NewManager returns the manager for the term of leader.
