@@ -5,7 +5,7 @@ Found by a model tester of the connectors. After `virsh managedsave` and `image 
 **Cause.** Only the admission of an attachment checked the save, and these disks have none.
 
 **Fix.** Each file records its last rename or shrink. For either protocol, the agent has the leader compare that and the creation with the save's age (`CHECK_NAMING`).
-A rename that is undone does not count. Nor do writes, which a running guest sees on such a disk too.
+A rename that is undone [at once](bug-rename-back-admits-save-of-other-image.md) does not count. Nor do writes, which a running guest sees on such a disk too.
 
 **Test.** `TestRestoreIsRefusedOnAReplacedDiskWithoutAnAttachment`, and the script `restore_ignores_replaced_unattached_disk`.
 

@@ -47,7 +47,7 @@ func (r GuestRun) Includes(save GuestSave) bool {
 			latest = save.ClockTime
 		}
 	}
-	return earliest <= r.EndTime && latest >= max(r.StartTime, r.LastWriteTime)
+	return r.StartTime != 0 && earliest <= r.EndTime && latest >= max(r.StartTime, r.LastWriteTime)
 }
 
 // mayHaveUnreportedSave reports whether a can be a guest whose run the servers never learn.
@@ -61,7 +61,7 @@ func (s *State) beginRun(file *File, writer base.AttachmentID) {
 	if !image.HasHadGuest || writer == 0 || writer == image.RunWriter || s.GetClusterVersion() < base.ClusterVersion5 {
 		return
 	}
-	image.RunWriter, image.LastRun = writer, GuestRun{}
+	image.RunWriter, image.LastRun, image.SuccessorStartTime = writer, GuestRun{}, 0
 	image.HasReportedRuns = !slices.ContainsFunc(s.attachments.Values(file.ID), Attachment.mayHaveUnreportedSave)
 	s.files.Set(file.ID, *file)
 }
@@ -69,16 +69,19 @@ func (s *State) beginRun(file *File, writer base.AttachmentID) {
 // MergeRun adds the run of an attachment to LastRun, unless another has written the image since it was opened.
 func (o *Ownership) MergeRun(id base.AttachmentID, run GuestRun) {
 	last, role := &o.LastRun, o.GetRole(id)
-	// The writes that a barred guest has attempted during a successor's run have not landed.
-	isSuperseded := role.isBarred() && last.EndTime != 0 && run.LastWriteTime > max(last.StartTime, last.LastWriteTime)
 	// A holder without a write has taken the image at its open, after which no older attachment can write.
-	isUnwrittenSinceOpen := role == RoleYielded && id > o.RunWriter && run.LastWriteTime == run.StartTime
+	isSuccessor := (role == RoleHolder || role == RoleYielded) && id > o.RunWriter && run.LastWriteTime == run.StartTime
 	switch {
-	case id == o.RunWriter && !isSuperseded:
-		*last = GuestRun{run.StartTime, run.LastWriteTime, max(last.EndTime, run.EndTime)}
-	case id == o.RunWriter, role.IsWritable(), isUnwrittenSinceOpen:
-		last.StartTime, last.EndTime = cmp.Or(last.StartTime, run.StartTime), max(last.EndTime, run.EndTime)
+	case id == o.RunWriter:
+		last.StartTime, last.LastWriteTime = run.StartTime, min(run.LastWriteTime, cmp.Or(o.SuccessorStartTime, run.LastWriteTime))
+	case isSuccessor:
+		last.StartTime, o.SuccessorStartTime = cmp.Or(last.StartTime, run.StartTime), cmp.Or(o.SuccessorStartTime, run.StartTime)
+	case !role.IsWritable():
+		return
+	case !o.GetRole(o.RunWriter).IsMember(): // Otherwise its last write may follow this run.
+		last.StartTime = cmp.Or(last.StartTime, run.StartTime)
 	}
+	last.EndTime = max(last.EndTime, run.EndTime)
 }
 
 // RecordRun notes the run of Owner on the client's host, which has ended. It does nothing for an unknown Owner.

@@ -53,3 +53,17 @@ func TestBarredGuestOutdatesNoSaveOfAnUnwrittenImage(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedDestinationsRunAdmitsNoOutdatedSave(t *testing.T) {
+	ownership := Ownership{Image: Image{RunWriter: 1}, Attachments: []Attachment{{ID: 1, Role: RoleHolder}, {ID: 2, Role: RoleDestination}}}
+	mergeRun := func(id base.AttachmentID, start, lastWrite, end Timestamp) {
+		ownership.MergeRun(id, GuestRun{start * oneSecond, lastWrite * oneSecond, end * oneSecond})
+		if ownership.LastRun.Includes(GuestSave{FileTime: 25 * oneSecond}) {
+			t.Errorf("after the report of attachment %d, a save from before the last write is current", id)
+		}
+	}
+	mergeRun(2, 20, 20, 30)
+	ownership.Attachments = []Attachment{{ID: 1, Role: RoleRevoked}, {ID: 3, Role: RoleHolder}}
+	mergeRun(3, 50, 50, 60)
+	mergeRun(1, 10, 40, 70)
+}

@@ -165,6 +165,7 @@ func (c Rename) moveEntry(s *State) error {
 	if file.Type == TypeDirectory && c.SourceDirectory != c.TargetDirectory && s.isAncestor(file.ID, c.TargetDirectory) {
 		return fmt.Errorf("%w: directory %q cannot be moved into itself", ErrInvalid, c.SourceName)
 	}
+	targetHash := s.hashEntry(c.TargetDirectory, c.TargetName)
 	if targetExists {
 		if c.NoReplace || (file.Type == TypeDirectory) != (target.Type == TypeDirectory) {
 			return fmt.Errorf("%q %w", c.TargetName, ErrExists)
@@ -177,7 +178,6 @@ func (c Rename) moveEntry(s *State) error {
 		}
 	}
 	s.invalidateSaves(&file, target)
-	s.recordRename(&file, c, targetExists)
 	if file.Type == TypeDirectory {
 		file.Parent = c.TargetDirectory
 	}
@@ -194,6 +194,7 @@ func (c Rename) moveEntry(s *State) error {
 	s.storeChanged(&file)
 	s.removeEntry(c.SourceDirectory, c.SourceName, file)
 	_, err = s.addEntry(c.TargetDirectory, c.TargetName, file)
+	s.recordRename(file.ID, c, targetHash)
 	return err
 }
 

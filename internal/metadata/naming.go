@@ -11,14 +11,15 @@ import (
 // earlier has no view of it. That is all that can be checked for a shared or read-only disk, which others may write.
 type Naming struct {
 	Time Timestamp
-	// A rename back to the entry with FormerEntryHash restores FormerTime.
+	// A rename back to the entry with FormerEntryHash restores FormerTime. The hash covers
+	// the directory's Change, because another file may otherwise have had the name meanwhile.
 	FormerEntryHash uint64
 	FormerTime      Timestamp
 }
 
-func hashEntry(directory base.FileID, name string) uint64 {
+func (s *State) hashEntry(directory base.FileID, name string) uint64 {
 	hash := fnv.New64a()
-	hash.Write(fmt.Appendf(nil, "%d/%s", directory, name))
+	hash.Write(fmt.Appendf(nil, "%d/%d/%s", directory, s.getChange(directory), name))
 	return hash.Sum64()
 }
 
@@ -28,12 +29,15 @@ func (s *State) setNaming(file *File, naming Naming) {
 	}
 }
 
-func (s *State) recordRename(file *File, c Rename, isReplacement bool) {
-	naming := Naming{s.now, hashEntry(c.SourceDirectory, c.SourceName), file.Naming.Time}
-	if !isReplacement && file.Naming.FormerEntryHash == hashEntry(c.TargetDirectory, c.TargetName) {
+// recordRename follows c. targetHash is that of its target entry before it.
+func (s *State) recordRename(id base.FileID, c Rename, targetHash uint64) {
+	file, _ := s.files.Get(id)
+	naming := Naming{s.now, s.hashEntry(c.SourceDirectory, c.SourceName), file.Naming.Time}
+	if file.Naming.FormerEntryHash == targetHash {
 		naming.Time = file.Naming.FormerTime
 	}
-	s.setNaming(file, naming)
+	s.setNaming(&file, naming)
+	s.files.Set(file.ID, file)
 }
 
 // CheckNaming fails with ErrNoHandoff if a file was created after saveTime, or has a later Naming.

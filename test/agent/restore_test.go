@@ -200,6 +200,12 @@ func TestRestoreIsRefusedOnAReplacedDiskWithoutAnAttachment(t *testing.T) {
 				s.RunCLI("image", "delete", "data", "--force")
 			}
 			s.RunCLI("image", "rename", "original", "data")
+			requireRefusal() // The save could have the view of either of those images.
+			guest = startMachine(t, describeMachine(tag))
+			restoreArguments = guest.saveMemory()
+			guest.kill()
+			s.RunCLI("image", "rename", "data", "original", "--force")
+			s.RunCLI("image", "rename", "original", "data", "--force")
 			startMachine(t, describeMachine(tag, restoreArguments...)).kill()
 			s.RunCLI("image", "resize", "data", "--size=1MiB", "--allow-shrink", "--force")
 			requireRefusal()
