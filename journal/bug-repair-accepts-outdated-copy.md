@@ -8,7 +8,7 @@ Found by a model tester of the third table. It was a regression of [that fix](bu
 
 **Fix.** A value is overruled only if it cannot be of another version: it is zeroed, one bit off, or beyond the log.
 
-**Cost.** A `tags` sector that was scrambled before the upgrade looks like such a lost write. Without a peer in sync, its blocks give `EIO` on both replicas (`upgrade_destroys_intact_copy --scrambled`).
+**Cost.** A `tags` sector that was scrambled before the upgrade looks like such a lost write. Without a peer in sync, its blocks give `EIO` on both replicas ([still open](bug-offline-upgrade-destroys-intact-copy.md)).
 `TestEntryWithoutACopyStillIdentifiesItsLastVersion` no longer has that case.
 
 **Rejected.** Counting the sector's mismatches fails for a lost write of a whole MiB.

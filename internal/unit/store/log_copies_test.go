@@ -132,6 +132,16 @@ func TestContradictingValueIdentifiesNoVersion(t *testing.T) {
 	}
 }
 
+func TestNeighboringTagsWithOneBitAreNotTakenForFlippedHoles(t *testing.T) {
+	t.Parallel()
+	options := createLogStore(t, regionSize)
+	withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: 2 * blockSize}, 1) })
+	eraseCopies(t, options)
+	overwriteFile(t, options, indexFileName, zeroBlock[:], blockSize)
+	overwriteFile(t, options, "tags", []byte{1, 0, 2, 0}, blockSize)
+	withStore(t, options, func(store Store) { requireMatch(t, store, zeroBlock[:], false) })
+}
+
 func TestHoleSurvivesADamagedCopy(t *testing.T) {
 	t.Parallel()
 	options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}

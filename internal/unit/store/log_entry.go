@@ -52,12 +52,12 @@ func (e indexEntry) resolveLocation() (_ location, isResolved bool) {
 	return invalidLocation, false
 }
 
-// admitsOnly reports whether each value of e is that of candidate within one bit, is zeroed, or is beyond
+// admitsOnly reports whether each value of e is that of candidate within flipCount bits, is zeroed, or is beyond
 // a log of segmentCount segments. Any other may describe a later version, if a table has lost a write.
-func (e indexEntry) admitsOnly(candidate location, segmentCount int) bool {
+func (e indexEntry) admitsOnly(candidate location, flipCount, segmentCount int) bool {
 	admits := func(stored location) bool {
-		return bits.OnesCount64(uint64(stored^candidate)) <= 1 || int(stored.slot().segment()) >= segmentCount
+		return bits.OnesCount64(uint64(stored^candidate)) <= flipCount || int(stored.slot().segment()) >= segmentCount
 	}
 	return (e.location == holeLocation || admits(e.location)) && (e.copied == missingCopy || admits(e.copied.decodeLocation())) &&
-		(e.tag == 0 || bits.OnesCount16(uint16(e.tag^candidate.computeTag())) <= 1)
+		(e.tag == 0 || bits.OnesCount16(uint16(e.tag^candidate.computeTag())) <= flipCount)
 }

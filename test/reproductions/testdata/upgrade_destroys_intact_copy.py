@@ -4,36 +4,31 @@
 Steps: a cluster runs 0.3.0~pre2. A guest saves 8 MiB and is idle. unit0b and then unit0a get SIGTERM and start with the new binary.
 While unit0a is down (--secondary: unit0b), one sector of the other replica's 'index' file is zeroed. --kill stops that replica with SIGKILL.
 --together stops the other replica then too. --primary-first reverses the order.
---scrambled is --secondary with random bytes in a sector of 'tags', and the primary is upgraded while it is alone.
 Expected: every block is read. --control runs the new binary from the beginning.
 """
 import os
 import signal
-import subprocess
 import sys
-import tempfile
 import time
 
 import nbd
 from cluster import BINARY, MIB, Cluster, read_with_timeout, wait_until
+from earlier_release import build_release
 from go_client import run_main
 
 DATA_SIZE = 8 * MIB
-IS_SCRAMBLED = "--scrambled" in sys.argv
 
 
 def damage_index(node):
-    with open(node["data_directory"] + ("/store/tags" if IS_SCRAMBLED else "/store/index"), "r+b") as table:
+    with open(node["data_directory"] + "/store/index", "r+b") as table:
         content = table.read()
         offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 256]
-        os.pwrite(table.fileno(), os.urandom(512) if IS_SCRAMBLED else bytes(512), offsets[len(offsets) // 2])
+        os.pwrite(table.fileno(), bytes(512), offsets[len(offsets) // 2])
 
 
 def main(is_control):
     if not is_control:
-        build = tempfile.TemporaryDirectory()
-        subprocess.run(f"git archive e3aceec | tar -x -C {build.name} && go build -C {build.name} -trimpath ./cmd/fencefs", shell=True, check=True)
-        sys.modules["cluster"].BINARY = f"{build.name}/fencefs"
+        sys.modules["cluster"].BINARY = build_release("e3aceec")
     with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         guest, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
@@ -41,15 +36,12 @@ def main(is_control):
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
         time.sleep(15)  # A checkpoint passes the writes.
         for name, peer in [("unit0b", "unit0a"), ("unit0a", "unit0b")][::-1 if "--primary-first" in sys.argv else 1]:
-            has_fault = name == ("unit0b" if "--secondary" in sys.argv or IS_SCRAMBLED else "unit0a")
+            has_fault = name == ("unit0b" if "--secondary" in sys.argv else "unit0a")
             stopped_replicas = [name] + [peer] * (has_fault and "--together" in sys.argv)
             for replica in stopped_replicas:
                 cluster.stop_node(replica, signal.SIGKILL if has_fault and "--kill" in sys.argv else signal.SIGTERM)
             assert peer in stopped_replicas or wait_until(lambda: cluster.find_primary() == peer, 20)
             time.sleep(2)
-            if has_fault and IS_SCRAMBLED:
-                cluster.stop_node(peer, signal.SIGTERM)
-                stopped_replicas.append(peer)
             if has_fault:
                 damage_index(cluster.nodes[peer])
             for replica in reversed(stopped_replicas):
