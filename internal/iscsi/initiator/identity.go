@@ -10,8 +10,8 @@ import (
 
 const maxIdentificationSize = 4096
 
-// identityGuard withholds each GOOD status until an INQUIRY that was sent after it has returned the expected
-// designator. A target can map a LUN to another logical unit without ending the session, or reporting that.
+// identityGuard withholds each GOOD status, and the rejection of a read, until an INQUIRY that was sent after it has returned the
+// expected designator. A target can map a LUN to another logical unit without ending the session, or reporting that.
 // It belongs to the receiver.
 type identityGuard struct {
 	designator []byte
@@ -35,7 +35,8 @@ func (s *Session) RequireDesignator(designator []byte) {
 // completeCommand passes the result of command to its Completer, now or after the next inquiry.
 func (r *receiver) completeCommand(command *Command, result error) {
 	guard := r.guard.Load()
-	if guard == nil || result != nil || command == &guard.inquiry {
+	isRejectedRead := result != nil && command.CDB.Opcode() == scsi.OpRead16 && scsi.IsRejection(result)
+	if guard == nil || result != nil && !isRejectedRead || command == &guard.inquiry {
 		command.Completer.Complete(command, result)
 		return
 	}
@@ -43,6 +44,7 @@ func (r *receiver) completeCommand(command *Command, result error) {
 	if opcode := command.CDB.Opcode(); opcode == scsi.OpWrite16 || opcode == scsi.OpWriteSame16 {
 		defer command.Completer.Complete(command, nil)
 	} else {
+		command.result = result
 		guard.uncovered.push(command)
 	}
 	if guard.needsAnother = true; !guard.isRunning {
@@ -74,6 +76,9 @@ func (g *identityGuard) completeInquiry(s *Session, err error) {
 	default:
 		confirmed := g.covered
 		g.coverCommands(s)
-		confirmed.completeAll(nil)
+		for confirmed.head != nil {
+			command := confirmed.pop()
+			command.Completer.Complete(command, command.result)
+		}
 	}
 }

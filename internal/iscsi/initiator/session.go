@@ -56,6 +56,7 @@ type Command struct {
 
 	next       *Command   // Link of the one commandQueue that holds the command.
 	generation generation // Assigned by the sequencer.
+	result     error      // Withheld by the identityGuard.
 }
 
 func (c *Command) isWrite() bool { return len(c.Output) > 0 }
