@@ -6,10 +6,10 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The restore freed all provisional extents, and its search for later data left them out.
 
-**Fix.** It commits those below their file's size. Such an extent was zeroed before its allocation, and the reuse log names it before it has another owner,
-so it holds only zeros and writes to that file. The discard of a provisional extent is therefore recorded before its reply too.
-They are still freed on an old disk, and in a backup from before cluster version 4, which does not mark unconfirmed allocations. The search covers those.
+**Fix.** The restore reads those extents first, and names each image that has data in them, or that it could not search.
 
-**Test.** `TestRestoreKeepsProvisionalExtentsThatWereNotReused`, and the script `restore_drops_uncommitted_extent_silently`.
+**What failed.** The first fix kept the extents, and so [showed a fenced host's writes](bug-restore-revives-fenced-hosts-write.md).
 
-**Cost.** A restored image can show an unsynced write there, as it can in any other extent, and keeps an extent that it never wrote.
+**Test.** The script `restore_drops_uncommitted_extent_silently`, and `TestRestoreMapsNoProvisionalExtent` for the searched ranges.
+
+**Cost.** The writes are still lost, like those in any extent that was committed after the backup. An image is also named if another has reused such an extent.

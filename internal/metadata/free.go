@@ -18,15 +18,13 @@ type PendingFree struct {
 // FreeNumber orders the pending frees. The first is 1.
 type FreeNumber uint64
 
-// discardExtents is freeExtents for data that no restore may bring back.
+// discardExtents is freeExtents for data that no restore may bring back. A restore maps no provisional extent.
 func (s *State) discardExtents(id base.FileID, blocks base.FileRange) {
 	if s.GetClusterVersion() >= base.ClusterVersion5 && !blocks.IsEmpty() {
-		for extent := range s.scanFile(File{ID: id}, blocks, true) {
-			if extent.State != base.NoneData {
-				freed := extent.Clip(blocks)
-				s.last.Free++
-				s.pendingFrees.Set(extent.Unit, s.last.Free, PendingFree{id, s.requestingClient, freed.StorageRange(), freed.Range})
-			}
+		for extent := range s.committed.scan(id, blocks) {
+			freed := extent.Clip(blocks)
+			s.last.Free++
+			s.pendingFrees.Set(extent.Unit, s.last.Free, PendingFree{id, s.requestingClient, freed.StorageRange(), freed.Range})
 		}
 	}
 	s.freeExtents(id, blocks)

@@ -24,8 +24,6 @@ type RestoreInput struct {
 	Units map[base.UnitID]RestoredUnit
 	// HostRemovals are those in every reuse log that was read, also of a unit that is left out.
 	HostRemovals []HostRemoval
-	// DropsProvisionalExtents is set for a backup that may have unconfirmed allocations without showing that.
-	DropsProvisionalExtents bool
 	// ComputeChecksum returns the RecordedMove.Checksum of what an extent on one of Units holds now.
 	ComputeChecksum func(base.Extent) (uint32, error)
 }
@@ -71,9 +69,6 @@ type RestoreReport struct {
 // error the state is unusable.
 func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
-	if !input.DropsProvisionalExtents {
-		s.keepProvisionalExtents(input.Units)
-	}
 	for _, id := range s.clients.Keys() {
 		s.deleteClient(id, "metadata restored")
 	}
@@ -101,19 +96,6 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	report.RemovedHosts = s.repeatHostRemovals(input.HostRemovals)
 	report.MediatedHosts = s.blockInitiators()
 	return report, err
-}
-
-// keepProvisionalExtents commits those on units that lie below their file's size, because their writers may have saved data
-// in them since. They were zeroed before their allocation, and the reuse log names them before another file gets them.
-func (s *State) keepProvisionalExtents(units map[base.UnitID]RestoredUnit) {
-	for _, row := range slices.Collect(s.provisional.rows.All()) {
-		file, _ := s.files.Get(row.Group)
-		extent := row.Value.toExtent(row.Key)
-		kept := extent.Range.Intersect(AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)}))
-		if unit, isPresent := units[extent.Unit]; isPresent && !unit.IsOld && !kept.IsEmpty() {
-			s.committed.insertMerged(file.ID, s.provisional.remove(file.ID, kept)[0])
-		}
-	}
 }
 
 // repeatHostRemovals returns the names of the hosts that it has removed.
@@ -229,15 +211,23 @@ func (r *storageRestore) hasUndatedBlocks(id base.FileID) bool {
 	return false
 }
 
-// ListUncommittedRanges returns the allocatable space of unit, and its provisional extents.
-func (s *State) ListUncommittedRanges(unit base.UnitID) []base.DeviceRange {
-	ranges := slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
-	for row := range s.provisional.rows.All() {
-		if extent := row.Value.toExtent(row.Key); extent.Unit == unit {
-			ranges = append(ranges, extent.StorageRange())
+// ListZeroedRanges returns the allocatable space of unit.
+func (s *State) ListZeroedRanges(unit base.UnitID) []base.DeviceRange {
+	return slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
+}
+
+// GroupProvisionalRanges returns the sorted storage of the provisional extents on unit, by path. It scans all files.
+func (s *State) GroupProvisionalRanges(unit base.UnitID) map[string][]base.DeviceRange {
+	rangesByPath := map[string][]base.DeviceRange{}
+	s.walkFiles(RootID, "", func(filePath string, file File) {
+		for extent := range s.provisional.scan(file.ID, allBlocks) {
+			if extent.Unit == unit {
+				rangesByPath[filePath] = append(rangesByPath[filePath], extent.StorageRange())
+			}
 		}
-	}
-	return ranges
+		slices.SortFunc(rangesByPath[filePath], compareStarts)
+	})
+	return rangesByPath
 }
 
 // SelectDirtyRanges returns the parts of ranges that are dirty space of unit.

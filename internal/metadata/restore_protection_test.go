@@ -15,20 +15,15 @@ func TestRestoreProtectsAnUnrecordedBackup(t *testing.T) {
 	requireEqual(f, "protected backup count", len(f.ListProtectedBackups(f.now.Time())), 1)
 }
 
-func TestRestoreKeepsProvisionalExtentsThatWereNotReused(t *testing.T) {
-	for isReused, expected := range map[bool]base.ExtentState{false: base.ReadWriteData, true: base.NoneData} {
-		f := newFixture(t, 1)
-		file := f.createImage("vm")
-		mustApply(f, newWriteLayout(f.attachImage(f.connectNative("host"), file, "guest"), file, 0, 1))
-		records, unit := map[base.UnitID][]ReuseRecord{}, f.ListUnits()[0]
-		if isReused {
-			records[unit.ID] = []ReuseRecord{{Ranges: []base.DeviceRange{{End: base.DeviceOffset(unit.Size)}}}}
-		}
-		_, err := f.PrepareRestore(f.newRestoreInput(records))
-		require.NoError(t, err)
-		f.requireConsistent()
-		requireEqual(f, "state of the block", f.getReadState(file, 0), expected)
-	}
+func TestRestoreMapsNoProvisionalExtent(t *testing.T) {
+	f := newFixture(t, 1)
+	file := f.createImage("vm")
+	mustApply(f, newWriteLayout(f.attachImage(f.connectNative("host"), file, "guest"), file, 0, 1))
+	requireEqual(f, "provisional range count", len(f.GroupProvisionalRanges(f.ListUnits()[0].ID)["vm"]), 1)
+	_, err := f.PrepareRestore(f.newRestoreInput(nil))
+	require.NoError(t, err)
+	f.requireConsistent()
+	requireEqual(f, "state of the block", f.getReadState(file, 0), base.NoneData)
 }
 
 func TestRestoreOutdatesEverySave(t *testing.T) {

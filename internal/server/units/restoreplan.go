@@ -165,7 +165,6 @@ func (u *surveyedUnit) isRemoved() bool {
 func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	ids := p.mapUnitTags()
 	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
-	input.DropsProvisionalExtents = p.backup.GetClusterVersion() < base.ClusterVersion4
 	for id, unit := range p.present {
 		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld, LastChecksum: unit.lastChecksum}
 		for _, record := range unit.records {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +17,12 @@ import (
 // laterDataTimeout bounds the search of a unit that does not report its holes, and so has to be read block by block.
 const laterDataTimeout = 3 * time.Second
 
-// DescribeLaterData returns a note for each unit of plan that has data in extents from after the backup, or
-// cannot be searched. Only the lost metadata named their files. It is the last use of s before Close.
+// DescribeLaterData returns notes for each unit of plan that has data in extents that the backup lacks or has not committed,
+// or cannot be searched. Only the lost metadata named the files of the former. It is the last use of s before Close.
 func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []string {
 	boundedContext, cancel := context.WithTimeout(ctx, laterDataTimeout)
 	defer cancel()
-	notes := make([]string, len(plan.keptUnits))
+	notes := make([][]string, len(plan.keptUnits))
 	var group sync.WaitGroup
 	for index, unit := range plan.keptUnits {
 		restored, _ := plan.State.LookupUnit(unit.Name)
@@ -30,23 +31,48 @@ func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []stri
 		if unit.findHoleReporter() != nil {
 			searchContext = ctx
 		}
+		provisional := s.backup.GroupProvisionalRanges(unit.ID)
+		for filePath, ranges := range provisional {
+			provisional[filePath] = plan.State.SelectDirtyRanges(restored.ID, ranges)
+		}
 		group.Go(func() {
-			if hasData, err := unit.findData(searchContext, unmapped); hasData {
+			var hasData bool
+			var err error
+			if notes[index], err = unit.describeProvisionalData(searchContext, provisional); err == nil {
+				hasData, err = unit.findData(searchContext, unmapped)
+			}
+			if hasData {
 				const format = "Unit %s has data in images or extents from after the backup, which is lost once the servers start. Check all images, first %q."
-				notes[index] = fmt.Sprintf(format, unit.Name, paths)
+				notes[index] = append(notes[index], fmt.Sprintf(format, unit.Name, paths))
 			} else if err != nil {
 				const format = "Unit %s was searched only in part, and showed no images or extents from after the backup (%v). Any in the rest are lost once the servers start."
-				notes[index] = fmt.Sprintf(format, unit.Name, err)
+				notes[index] = append(notes[index], fmt.Sprintf(format, unit.Name, err))
 			}
 		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(notes, func(note string) bool { return note == "" })
+	return slices.Concat(notes...)
+}
+
+// describeProvisionalData returns a note for each path whose ranges are not known to be zeros. It reads nothing after an error.
+// The restore cannot keep that data: only the lost metadata said whether its writer committed it or was fenced.
+func (u *surveyedUnit) describeProvisionalData(ctx context.Context, rangesByPath map[string][]base.DeviceRange) (notes []string, err error) {
+	for _, filePath := range slices.Sorted(maps.Keys(rangesByPath)) {
+		var hasData bool
+		if err == nil {
+			hasData, err = u.findData(ctx, rangesByPath[filePath])
+		}
+		if hasData || err != nil {
+			const format = "Check %q: it has extents on unit %s that were uncommitted at the backup. Any writes to them are lost once the servers start."
+			notes = append(notes, fmt.Sprintf(format, filePath, u.Name))
+		}
+	}
+	return notes, err
 }
 
 // listAllocatableRanges returns the blocks of unit that have been allocatable at some time since the backup, sorted and disjoint.
 func (s *Survey) listAllocatableRanges(unit *surveyedUnit) (merged []base.DeviceRange) {
-	ranges := s.backup.ListUncommittedRanges(unit.ID)
+	ranges := s.backup.ListZeroedRanges(unit.ID)
 	if s.backup.GetClusterVersion() >= base.ClusterVersion5 { // The backup counts the record of the batch that was running.
 		ranges = append(ranges, listNextBatch(s.backup, unit.Unit, true)...)
 	}
