@@ -36,6 +36,8 @@ type guestTable struct {
 	writers store[writerRecord]
 	logger  *slog.Logger
 	mutex   sync.Mutex // Serializes changes of the records.
+	// admittedDisks maps each attachmentKey that has passed checkUnattachedSave to its process. Its next open is a change of media.
+	admittedDisks sync.Map
 }
 
 func newGuestTable(node *daemon.Node) *guestTable {

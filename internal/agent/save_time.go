@@ -44,7 +44,7 @@ func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string)
 // checkUnattachedSave refuses a shared or read-only disk to saved memory that has the view of another image.
 func (a *attachment) checkUnattachedSave(c *connection) error {
 	guests := c.server.guests
-	if !guests.mayBeIncoming(c.peer) || RoleIncoming.isDeclaredBy(strings.TrimPrefix(a.key.Tag, string(RoleReadOnly))) {
+	if _, wasAdmitted := guests.admittedDisks.Load(a.key); wasAdmitted || !guests.mayBeIncoming(c.peer) || c.isSaveDeclaredCurrent(a.key.Tag) {
 		return nil
 	}
 	save, err := guests.findSaveTimes(c.peer, a.key, c.conn.LocalAddr().String())
@@ -54,10 +54,35 @@ func (a *attachment) checkUnattachedSave(c *connection) error {
 	err = a.file.Load().CheckNaming(a.table.ctx, save.getLatestTime())
 	if errors.Is(err, client.ErrNoHandoff) {
 		return fmt.Errorf("image %q has been replaced or shrunk since this guest's memory was saved, at %s; "+
-			"boot the guest afresh or, if the content is the same, use the export name %q",
+			"boot the guest afresh or, if the content is the same, use the export name %q, or over vhost-user the --incoming sockets of its writable disks",
 			a.key.Image, save.getBestTime().Format(time.RFC3339), a.key.Image+tagSeparator+a.key.Tag+string(RoleIncoming))
 	}
+	if err == nil {
+		guests.recordAdmission(a.key)
+	}
 	return err
+}
+
+// isSaveDeclaredCurrent also considers the other sockets of a vhost-user guest, because a read-only one cannot have a second role.
+func (c *connection) isSaveDeclaredCurrent(tag string) bool {
+	if c.socket == nil || c.socket.Protocol != ProtocolVhostUser || c.socket.Role != RoleReadOnly {
+		return RoleIncoming.isDeclaredBy(strings.TrimPrefix(tag, string(RoleReadOnly)))
+	}
+	commandLine, _ := readCommandLine(c.peer.PID) // findSaveTimes reports a failure.
+	return slices.ContainsFunc(c.socket.table.listWritableVhostPaths(commandLine), func(path string) bool {
+		socket := c.socket.table.findSocket(path)
+		return socket != nil && socket.Role == RoleIncoming
+	})
+}
+
+func (g *guestTable) recordAdmission(key attachmentKey) {
+	g.admittedDisks.Range(func(other, peer any) bool {
+		if peer, ok := peer.(process); ok && peer.hasExited() {
+			g.admittedDisks.Delete(other)
+		}
+		return true
+	})
+	g.admittedDisks.Store(key, key.Peer)
 }
 
 // listIncomingPaths returns the paths that the value of -incoming may refer to.

@@ -158,6 +158,16 @@ func TestHalfClosedConnectionIsServedBesideAnother(t *testing.T) {
 	}
 }
 
+func TestNBDGuestOfAReplacedImageGetsErrorsAfterARestart(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	s.Agents[0].Kill()
+	s.RunCLI("image", "import", writeBootDisk(t, "raw"), imageName, "--overwrite", "--force")
+	s.StartNode(s.Agents[0])
+	s.waitForLog(0, "cannot resume an NBD disk")
+	guest.serial.requireError(t)
+}
+
 func TestRevokedNBDGuestGetsErrorsAfterARestart(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	revoked := s.bootGuest(0)
