@@ -78,7 +78,7 @@ func (o *Ownership) MergeRun(id base.AttachmentID, run GuestRun) {
 		last.StartTime, o.SuccessorStartTime = cmp.Or(last.StartTime, run.StartTime), cmp.Or(o.SuccessorStartTime, run.StartTime)
 	case !role.IsWritable():
 		return
-	case !o.GetRole(o.RunWriter).IsMember(): // Otherwise its last write may follow this run.
+	case role != RoleDestination && o.findAttachment(o.RunWriter) == nil: // Otherwise the last write may follow the start of this run.
 		last.StartTime = cmp.Or(last.StartTime, run.StartTime)
 	}
 	last.EndTime = max(last.EndTime, run.EndTime)

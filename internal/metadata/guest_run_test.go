@@ -63,6 +63,8 @@ func TestFailedDestinationsRunAdmitsNoOutdatedSave(t *testing.T) {
 		}
 	}
 	mergeRun(2, 20, 20, 30)
+	ownership.Attachments[0].Role = RoleRevoked
+	mergeRun(2, 20, 20, 30)
 	ownership.Attachments = []Attachment{{ID: 1, Role: RoleRevoked}, {ID: 3, Role: RoleHolder}}
 	mergeRun(3, 50, 50, 60)
 	mergeRun(1, 10, 40, 70)
