@@ -35,6 +35,8 @@ type DomainReport struct {
 	Sockets []Socket
 	// SaveTime and SaveClockTime are the SaveTimes of DomainRestoring, or zero if those are unknown.
 	SaveTime, SaveClockTime time.Time
+	// CallTime is when the hook began to report, in nanoseconds of CLOCK_MONOTONIC. 0 selects the present.
+	CallTime int64
 }
 
 // DetachRequest selects sockets of Image. An empty Role or Domain matches every one.
@@ -51,6 +53,7 @@ type controlService struct {
 	ctx     context.Context // Ends with the Controller's connection.
 	guests  *guestTable
 	sockets *socketTable
+	order   *reportOrder
 }
 
 func (s controlService) Attach(socket Socket, path *string) (err error) {
@@ -73,13 +76,8 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 	if !uuidPattern.MatchString(report.UUID) {
 		return fmt.Errorf("domain UUID %q is invalid", report.UUID)
 	}
-	err := s.guests.applyDomainEvent(report.UUID, report.Event, SaveTimes{report.SaveTime, report.SaveClockTime})
-	if err != nil || report.Event != DomainStarting && report.Event != DomainReleased {
-		return err
-	}
-	// A start removes the sockets of an earlier run whose release the agent has missed.
-	_, err = s.sockets.detach(func(socket Socket) bool { return socket.Domain == report.UUID })
-	if err != nil || report.Event == DomainReleased {
+	isApplied, err := s.order.applyUnlessOutdated(report, s.applyDomainEvent)
+	if err != nil || !isApplied || report.Event != DomainStarting {
 		return err
 	}
 	for _, socket := range report.Sockets {
@@ -90,6 +88,16 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 		}
 	}
 	return nil
+}
+
+func (s controlService) applyDomainEvent(report DomainReport) error {
+	err := s.guests.applyDomainEvent(report.UUID, report.Event, SaveTimes{report.SaveTime, report.SaveClockTime})
+	if err != nil || report.Event != DomainStarting && report.Event != DomainReleased {
+		return err
+	}
+	// A start removes the sockets of an earlier run whose release the agent has missed.
+	_, err = s.sockets.detach(func(socket Socket) bool { return socket.Domain == report.UUID })
+	return err
 }
 
 func (s controlService) attachForDomain(socket Socket) error {
@@ -107,12 +115,13 @@ func (s controlService) attachForDomain(socket Socket) error {
 }
 
 func newControlHandler(s *server, sockets *socketTable) func(*net.UnixConn) {
+	order := new(reportOrder)
 	return func(conn *net.UnixConn) {
 		ctx, cancel := context.WithCancel(s.ctx)
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		calls := rpc.NewServer()
-		err := calls.RegisterName(controlServiceName, controlService{ctx, s.guests, sockets})
+		err := calls.RegisterName(controlServiceName, controlService{ctx, s.guests, sockets, order})
 		if err != nil {
 			panic(err) // The methods of controlService have the wrong form.
 		}

@@ -39,6 +39,7 @@ func (c Controller) Detach(ctx context.Context, request DetachRequest) (result D
 
 // ReportDomain passes on a call of libvirt's hook.
 func (c Controller) ReportDomain(ctx context.Context, report DomainReport) error {
+	report.CallTime = report.getCallTime()
 	return c.call(ctx, "ReportDomain", report, new(struct{}))
 }
 

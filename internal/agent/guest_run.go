@@ -36,12 +36,11 @@ func (c *runClock) open(path string) (err error) {
 	} else {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
-	var now unix.Timespec
-	localTime := time.Now()                           // It is read first, so a delay makes no time later than it was.
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // The arguments are valid.
-	c.times.lastWrite.CompareAndSwap(0, now.Nano())
-	c.times.start.CompareAndSwap(0, now.Nano())
-	c.startTime = localTime.Add(time.Duration(c.times.start.Load() - now.Nano()))
+	localTime := time.Now() // It is read first, so a delay makes no time later than it was.
+	now := getMonotonicTime()
+	c.times.lastWrite.CompareAndSwap(0, now)
+	c.times.start.CompareAndSwap(0, now)
+	c.startTime = localTime.Add(time.Duration(c.times.start.Load() - now))
 	return err
 }
 

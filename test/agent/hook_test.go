@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/agent"
 	"github.com/fencefs/fencefs/internal/agent/libvirt"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
@@ -35,6 +36,16 @@ func TestDomainDoesNotTakeTheSocketOfARunningGuest(t *testing.T) {
 	requireErrorText(t, runHook(t, "start", fmt.Sprintf(diskTemplate, path), settings), "is in use by pid")
 	require.NoError(t, runHook(t, "release", fmt.Sprintf(diskTemplate, path), settings))
 	_, err = openExport(t, path, "")
+	require.NoError(t, err)
+}
+
+func TestLateReleaseKeepsTheSocketsOfTheNextStart(t *testing.T) {
+	cluster, node := startTenantCluster(t)
+	path, settings := attachSocket(cluster, node, imageName, "--domain", guestUUID), loadAgentSettings(t, node)
+	require.NoError(t, runHook(t, "start", fmt.Sprintf(diskTemplate, path), settings))
+	release := agent.DomainReport{UUID: guestUUID, Event: agent.DomainReleased, CallTime: 1}
+	require.NoError(t, agent.Controller{Settings: settings}.ReportDomain(t.Context(), release))
+	_, err := openExport(t, path, "")
 	require.NoError(t, err)
 }
 
