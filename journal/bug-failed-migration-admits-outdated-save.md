@@ -4,7 +4,7 @@ Found by a model tester of the fixes, as a regression of [an earlier fix](bug-un
 
 **Cause.** A barred writer's last write was ignored if it followed the start of any reported run. A failed destination reports one too.
 
-**Fix.** Only the run of a guest that took the image at its open bounds that write. A run beside the last writer no longer starts the range of current saves, which also admitted outdated ones if that writer's host had crashed.
+**Fix.** No other run bounds that write. A run beside the last writer no longer starts the range of current saves, which also admitted outdated ones if that writer's host had crashed.
 
 **Test.** `TestFailedDestinationsRunAdmitsNoOutdatedSave`, and the script `failed_migration_admits_outdated_save`.
 

@@ -9,6 +9,6 @@ A model tester of the core found it in 0.3.0~pre2. In a full pool, a guest on a 
 **Test.** `TestDeletedFileOnASuspendedUnitDelaysNoAllocation`.
 
 **Not changed.** With `--without-write` the reclaim succeeds, and the pool's only free blocks are on the silent unit. The write then waits for that unit:
-`ENOSPC` is promised only when no block is left.
+`ENOSPC` is promised only when no block is left. With 0.3.0~pre4 the reclaim also succeeded in 2 of 4 runs with the write, probably because that now gets a delay status before it sends data.
 
 **Cost.** `ENOSPC` can precede the reclaim of such a file by a moment.

@@ -4,7 +4,7 @@ Found by a model tester of the fixes, as three regressions of [the reported runs
 
 | Trigger | Cause | Fix |
 |---|---|---|
-| A revoked guest attempts a write after its successor's save | The agent dates a write at its submission, and the last writer's report replaced the successor's | A barred writer's report never narrows a successor's run |
+| A revoked guest attempts a write after its successor's save | The agent dates a write at its submission, and the last writer's report replaced the successor's | Open. Bounding that write by the successor's start [lost data](bug-lagging-successor-admits-outdated-save.md) |
 | `--move`: `image move` precedes the saved QEMU's exit | The run of a yielded attachment was dropped | It counts if it has no write and is newer than the last writer. It then took the image at its open, so nobody has written since |
 | `--reboot`: the agent stops in order before that exit, and the host reboots | The times were only in the runtime directory | The marker of the final sync has them. Every release deletes that marker before it accepts a write |
 

@@ -61,7 +61,7 @@ func (s *State) beginRun(file *File, writer base.AttachmentID) {
 	if !image.HasHadGuest || writer == 0 || writer == image.RunWriter || s.GetClusterVersion() < base.ClusterVersion5 {
 		return
 	}
-	image.RunWriter, image.LastRun, image.SuccessorStartTime = writer, GuestRun{}, 0
+	image.RunWriter, image.LastRun = writer, GuestRun{}
 	image.HasReportedRuns = !slices.ContainsFunc(s.attachments.Values(file.ID), Attachment.mayHaveUnreportedSave)
 	s.files.Set(file.ID, *file)
 }
@@ -73,9 +73,9 @@ func (o *Ownership) MergeRun(id base.AttachmentID, run GuestRun) {
 	isSuccessor := (role == RoleHolder || role == RoleYielded) && id > o.RunWriter && run.LastWriteTime == run.StartTime
 	switch {
 	case id == o.RunWriter:
-		last.StartTime, last.LastWriteTime = run.StartTime, min(run.LastWriteTime, cmp.Or(o.SuccessorStartTime, run.LastWriteTime))
+		last.StartTime, last.LastWriteTime = run.StartTime, run.LastWriteTime
 	case isSuccessor:
-		last.StartTime, o.SuccessorStartTime = cmp.Or(last.StartTime, run.StartTime), cmp.Or(o.SuccessorStartTime, run.StartTime)
+		last.StartTime = cmp.Or(last.StartTime, run.StartTime)
 	case !role.IsWritable():
 		return
 	case role != RoleDestination && o.findAttachment(o.RunWriter) == nil: // Otherwise the last write may follow the start of this run.

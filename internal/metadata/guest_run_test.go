@@ -40,7 +40,7 @@ func TestBarredGuestOutdatesNoSaveOfAnUnwrittenImage(t *testing.T) {
 	newRun := func(start, lastWrite, end Timestamp) GuestRun {
 		return GuestRun{start * oneSecond, lastWrite * oneSecond, end * oneSecond}
 	}
-	runs := map[base.AttachmentID]GuestRun{1: newRun(2, 2, 5), 2: newRun(10, 40, 50), 3: newRun(20, 20, 30)}
+	runs := map[base.AttachmentID]GuestRun{1: newRun(2, 2, 5), 2: newRun(10, 18, 50), 3: newRun(20, 20, 30)}
 	for _, roles := range [][2]Role{{RoleRevoked, RoleHolder}, {RoleYielded, RoleYielded}} {
 		ownership := Ownership{Image: Image{RunWriter: 2}, Attachments: []Attachment{{ID: 1, Role: RoleYielded}, {ID: 2, Role: roles[0]}, {ID: 3, Role: roles[1]}}}
 		for _, id := range []base.AttachmentID{1, 3, 2, 2, 1} {
@@ -51,6 +51,15 @@ func TestBarredGuestOutdatesNoSaveOfAnUnwrittenImage(t *testing.T) {
 				t.Errorf("with roles %v, Includes returns %t for a save at %d s", roles, !isCurrent, saveTime)
 			}
 		}
+	}
+}
+
+func TestSuccessorWithALaggingClockHidesNoWrite(t *testing.T) {
+	ownership := Ownership{Image: Image{RunWriter: 1}, Attachments: []Attachment{{ID: 1, Role: RoleRevoked}, {ID: 2, Role: RoleHolder}}}
+	ownership.MergeRun(2, GuestRun{20 * oneSecond, 20 * oneSecond, 21 * oneSecond})
+	ownership.MergeRun(1, GuestRun{10 * oneSecond, 40 * oneSecond, 70 * oneSecond})
+	if ownership.LastRun.Includes(GuestSave{FileTime: 25 * oneSecond}) {
+		t.Error("a save from before the last write is current")
 	}
 }
 

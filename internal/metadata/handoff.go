@@ -90,7 +90,7 @@ func (s *State) invalidateSaves(file *File, replaced File) {
 	}
 	s.recordNaming(&file.Image)
 	if replaced.Image.mayHaveSavedGuest() && s.GetClusterVersion() >= base.ClusterVersion4 {
-		file.Image.HasHadGuest, file.Image.FirstWriteTime, file.Image.SuccessorStartTime = true, s.now, 0
+		file.Image.HasHadGuest, file.Image.FirstWriteTime = true, s.now
 		file.Image.RunWriter, file.Image.LastRun, file.Image.HasReportedRuns = 0, GuestRun{}, s.GetClusterVersion() >= base.ClusterVersion5
 	}
 }

@@ -43,8 +43,6 @@ type Image struct {
 	LastRun   GuestRun          `since:"5"`
 	// HasReportedRuns means that all those guests report their runs, so LastRun replaces FirstWriteTime and NamingTime.
 	HasReportedRuns bool `since:"5"`
-	// SuccessorStartTime, unless it is 0, starts the run of a guest that took the image after RunWriter. No later write of that has landed.
-	SuccessorStartTime Timestamp `since:"5"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.

@@ -2,7 +2,6 @@ package companiond
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -10,7 +9,6 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
-	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // declarationTimeout is how long a new client may take to declare its base.RetentionID.
@@ -76,9 +74,6 @@ func (s *service) CompanionV1GetOutcome(ctx context.Context, arguments *companio
 		})
 		if err == nil && result.IsApplied { // This answer replaces the reply to a discard or truncation.
 			err = c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.Client == request.Session.Client() })
-		}
-		if errors.Is(err, units.ErrFreeRejected) { // The free may be another request's, and the client repeats a WRITE after an error.
-			return companion.ERR_DELAY
 		}
 		return err
 	})

@@ -11,7 +11,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -158,7 +157,7 @@ func TestPendingFreeDelaysOnlyRequestsForItsRange(t *testing.T) {
 	f.waitForReason(id, "unit "+unit.Name+" has not recorded")
 }
 
-func TestDiscardFailsWhileItsUnitRejectsTheRecordAndTheZeros(t *testing.T) {
+func TestDiscardCompletesWhileItsUnitRejectsTheRecordAndTheZeros(t *testing.T) {
 	f := newFixtureWithFullReserve(t, 1)
 	id, writer := f.createFile("file"), f.addHost("writer")
 	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
@@ -169,9 +168,7 @@ func TestDiscardFailsWhileItsUnitRejectsTheRecordAndTheZeros(t *testing.T) {
 	discardBlock := func() error { return f.DeallocateRange(ctx, Requester{Requester: writer.Requester}, id, firstBlock) }
 
 	f.check(faults.SetFaults(ctx, control.Faults{HasIOErrors: true}))
-	for range 2 { // The repetition frees nothing, but a restore would still undo it.
-		f.requireError(discardBlock(), units.ErrFreeRejected)
-	}
+	f.check(discardBlock())
 	f.check(faults.SetFaults(ctx, control.Faults{}))
 	f.waitUntil("the free is recorded", func(state *metadata.State) bool { return !state.HasPendingFree(f.getHomeUnit(id).ID, math.MaxUint64) })
 	f.check(discardBlock())

@@ -8,7 +8,6 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // maxAllocationSize is the most of an ALLOCATE that one command covers. It is
@@ -87,8 +86,8 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 // pending free in fileRange, because an earlier request or leader may have freed the blocks that the reply concerns.
 func (c *Coordinator) WaitForFrees(ctx context.Context, id base.FileID, fileRange base.FileRange) error {
 	err := c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id && free.Range.Overlaps(fileRange) })
-	if err == nil || errors.Is(err, units.ErrFreeRejected) { // Like a rejected write, the request may have changed its range.
-		return err
+	if err == nil {
+		return nil
 	}
 	return errors.Join(ErrTermEnded, err) // The request has taken effect, so no status may ask for a repetition.
 }

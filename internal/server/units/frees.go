@@ -2,8 +2,6 @@ package units
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -14,11 +12,8 @@ import (
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
-// ErrFreeRejected means that a unit takes neither the record of a pending free nor its zeros. The free stays pending.
-var ErrFreeRejected = errors.New("the unit rejects the record of a discard or truncation")
-
 // WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
-// Only a cluster that has had a backup waits for a unit that is down, or gets ErrFreeRejected.
+// Only a cluster that has had a backup waits for a unit that is down. None waits for one that rejects every write, because a discard may be what it needs.
 func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
 	state := m.leader.Clone()
 	for id, last := range state.FindLastFrees(isSelected) {
@@ -41,10 +36,8 @@ func (m *Manager) waitForUnitFrees(ctx context.Context, id base.UnitID, last met
 		}
 		select {
 		case <-attempt.done:
-			if attempt.err != nil && !awaitsOutage && m.leader.Context().Err() == nil {
+			if attempt.err != nil && (!awaitsOutage || scsi.IsRejection(attempt.err)) && m.leader.Context().Err() == nil {
 				return nil
-			} else if scsi.IsRejection(attempt.err) {
-				return fmt.Errorf("%w: %w", ErrFreeRejected, attempt.err)
 			}
 		case <-time.After(pollInterval):
 		case <-m.leader.Context().Done():
