@@ -52,7 +52,9 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bo
 	if entry.location == holeLocation && entry.tag == 0 {
 		return isZero, nil // The copy and the peer may both have missed a deallocation.
 	}
-	isMatch := func(stored location) bool { return hasContent(stored) && entry.admitsOnly(stored, flipCount, segmentCount) }
+	isMatch := func(stored location) bool {
+		return hasContent(stored) && entry.admitsOnly(stored, flipCount, segmentCount)
+	}
 	if slices.ContainsFunc([]location{holeLocation, entry.location, entry.copied.decodeLocation()}, isMatch) {
 		return true, nil
 	}
