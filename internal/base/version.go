@@ -15,8 +15,10 @@ const (
 	ClusterVersion4 ClusterVersion = 4
 	// ClusterVersion5 is that of release 0.3.0~pre4.
 	ClusterVersion5 ClusterVersion = 5
+	// ClusterVersion6 is that of release 0.3.0.
+	ClusterVersion6 ClusterVersion = 6
 	// NewestClusterVersion is the highest version that this release supports.
-	NewestClusterVersion = ClusterVersion5
+	NewestClusterVersion = ClusterVersion6
 )
 
 // OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.

@@ -20,7 +20,9 @@ import (
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
-var commitsByRelease = map[string]string{"0.1.0": "7c75350", "0.2.0": "ae63efc", "0.3.0~pre1": "855ef70", "0.3.0~pre2": "e3aceec", "0.3.0~pre3": "52786e6"}
+var commitsByRelease = map[string]string{
+	"0.1.0": "7c75350", "0.2.0": "ae63efc", "0.3.0~pre1": "855ef70", "0.3.0~pre2": "e3aceec", "0.3.0~pre3": "52786e6", "0.3.0~pre4": "e12b15d",
+}
 
 func buildRelease(t *testing.T, release string) (binary string) {
 	git, directory := testcluster.RequireTool(t, "git"), t.TempDir()

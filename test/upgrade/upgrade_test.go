@@ -15,6 +15,7 @@ func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 	t.Parallel()
 	for release, version := range map[string]base.ClusterVersion{
 		"0.2.0": base.ClusterVersion1, "0.3.0~pre1": base.ClusterVersion2, "0.3.0~pre2": base.ClusterVersion3, "0.3.0~pre3": base.ClusterVersion4,
+		"0.3.0~pre4": base.ClusterVersion5,
 	} {
 		t.Run(release, func(t *testing.T) { runRollingUpgrades(t, buildRelease(t, release), version) })
 	}
