@@ -7,7 +7,7 @@ counted as its migration and was not checked. And an image that was deleted or r
 
 **Fix.** A known save time is checked unless a member is live. An image also records when it was created, or renamed before its first guest, and refuses older saves.
 A shrink, after which the tester saw a restore succeed too, counts as a write (`TestNBDRestoreIsRefusedOnAShrunkImage`).
-Beside a live member nothing is checked, because the `exec:` command of a live migration may name an old file, such as a key.
+Beside a live member nothing is checked, because the `exec:` command of a live migration may name an old file, such as a key. [A later fix](bug-copied-save-overwrites-later-files.md) checks every larger file.
 
 **Test.** `TestOutdatedNBDRestoreJoinsNoSilentMember` and `TestNBDRestoreIsRefusedOnAnotherImageOfTheSameName` in `test/agent`.
 

@@ -139,7 +139,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	options := guests.chooseOpenOptions(c.peer, key.Tag)
 	options.ReportsRun = c.peer.isSystemQEMU && !options.ReadOnly
 	if options.MayBeIncoming {
-		save, err := guests.findSaveTimes(c.peer, key, c.conn.LocalAddr().String())
+		save, err := guests.findSaveTimes(c.peer, key, c.conn.LocalAddr().String(), readProvenSaveTimes)
 		if err != nil {
 			return nil, err
 		}

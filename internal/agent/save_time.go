@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,8 @@ import (
 var unknownSaveTime = time.Date(1900, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // findSaveTimes dates the save of a QEMU with -incoming that opens key through the socket at socketPath.
-func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string) (SaveTimes, error) {
+// readTimes dates a file that the command line names.
+func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string, readTimes func(string, fs.FileInfo) SaveTimes) (SaveTimes, error) {
 	commandLine, err := readCommandLine(p.PID)
 	// Saved memory has no view of a disk that is plugged in later.
 	isColdPlugged := strings.Contains(commandLine, filepath.Base(socketPath)) && (key.SocketPath != "" || strings.Contains(commandLine, key.Image))
@@ -29,11 +31,18 @@ func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string)
 	if domain, err := g.domains.load(p.uuid); err == nil && isCurrentBoot(domain.BootID) && !domain.SaveTime.IsZero() {
 		return domain.SaveTimes, nil
 	}
-	var saveTimes []SaveTimes
+	var saveTimes, smallFileTimes []SaveTimes
 	for _, path := range listIncomingPaths(p.PID, commandLine) {
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 == 0 {
-			saveTimes = append(saveTimes, ReadSaveTimes(path, info))
+		switch info, err := os.Stat(path); {
+		case err != nil || !info.Mode().IsRegular() || info.Mode()&0o111 != 0:
+		case info.Size() < minSaveSize:
+			smallFileTimes = append(smallFileTimes, readTimes(path, info))
+		default:
+			saveTimes = append(saveTimes, readTimes(path, info))
 		}
+	}
+	if len(saveTimes) == 0 {
+		saveTimes = smallFileTimes
 	}
 	if len(saveTimes) == 0 {
 		return SaveTimes{SaveTime: unknownSaveTime}, nil
@@ -47,7 +56,7 @@ func (a *attachment) checkUnattachedSave(c *connection) error {
 	if _, wasAdmitted := guests.admittedDisks.Load(a.key); wasAdmitted || !guests.mayBeIncoming(c.peer) || c.isSaveDeclaredCurrent(a.key.Tag) {
 		return nil
 	}
-	save, err := guests.findSaveTimes(c.peer, a.key, c.conn.LocalAddr().String())
+	save, err := guests.findSaveTimes(c.peer, a.key, c.conn.LocalAddr().String(), ReadSaveTimes)
 	if err != nil || save.SaveTime.IsZero() {
 		return err
 	}
@@ -111,7 +120,9 @@ func explainRefusedRestore(image string, save SaveTimes) error {
 		save.getBestTime().Format(time.RFC3339))
 	if save.SaveTime.Equal(unknownSaveTime) {
 		reason = "has had a guest, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated"
-	} else if save.SaveClockTime.IsZero() {
+	} else if save.SaveTime.Equal(unprovenSaveTime) {
+		reason = "may have been written since this guest's memory was saved: the save has no readable clock, which needs an uncompressed x86 guest with '-rtc clock=host'"
+	} else {
 		reason += " (copy a save with 'cp -p')"
 	}
 	return fmt.Errorf("image %q %s; boot the guest afresh or, if nothing has written the image since the save, use the export name %q",

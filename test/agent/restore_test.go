@@ -99,27 +99,64 @@ func TestCurrentNBDSaveIsRestoredAfterItsAgentHasCrashed(t *testing.T) {
 	guest.resume()
 }
 
-func TestNBDSaveWithoutAClockNeedsItsModificationTime(t *testing.T) {
+func TestNBDSaveWithoutAClockNeedsTheIncomingTag(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	guest := startMachine(t, s.describeMachine(0, "-rtc", "clock=vm"))
 	guest.serial.requireProgress(t)
 	restoreArguments := append(guest.saveMemory(), "-rtc", "clock=vm")
+	t.Log("beside its source")
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart("no readable clock")
+	t.Log("a live migration can name a key")
+	keyPath := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(keyPath, []byte("key"), 0o600))
+	startMachine(t, s.describeMachine(1, "-incoming", "exec:tail --follow --bytes=0 --pid=$PPID "+keyPath, "-S")).kill()
 	guest.kill()
-	path := getSavePath(restoreArguments)
-	modificationTime := readSaveTimes(t, path).SaveTime
-	resetModificationTime(t, path)
-	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart("cp -p")
-	require.NoError(t, os.Chtimes(path, time.Time{}, modificationTime.Truncate(time.Second)))
-	guest = startMachine(t, s.describeMachine(1, restoreArguments...))
+	options := s.describeMachine(1, restoreArguments...)
+	launchMachine(t, options).requireFailedStart("no readable clock")
+	options.exportName = imageName + "//incoming"
+	guest = startMachine(t, options)
 	guest.waitForStatus("query-status", "paused")
 	guest.resume()
+}
+
+// copySave returns the arguments that restore a copy with a new modification time.
+func copySave(t *testing.T, restoreArguments []string) []string {
+	path := getSavePath(restoreArguments)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path+".copy", content, 0o600))
+	return []string{"-incoming", restoreArguments[1] + ".copy", "-S"}
+}
+
+func TestEarlyCopyOfAContinuedNBDGuestsSaveIsRefused(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	restoreArguments := guest.saveMemory()
+	guest.resume()
+	guest.serial.requireWriteAfterSave(t, getSavePath(restoreArguments))
+	guest.execute("stop", nil)
+	restoreArguments = copySave(t, restoreArguments)
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+	guest.kill()
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart(outdatedSaveMessage)
+}
+
+func TestCopyIsRefusedAfterAWriteInTheSecondOfItsSave(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	restoreArguments := guest.saveMemory()
+	guest.resume()
+	guest.kill()
+	resetModificationTime(t, getSavePath(restoreArguments))
+	launchMachine(t, s.describeMachine(1, restoreArguments...)).requireFailedStart("cp -p")
 }
 
 func TestCopiedNBDSaveIsDatedByItsContent(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	older := s.bootAndSaveGuest()
 	guest := s.bootGuest(0)
-	guest.serial.requireWriteAfterSave(t, getSavePath(older))
+	guest.execute("stop", nil)
+	time.Sleep(1100 * time.Millisecond) // The clock of a save has a resolution of one second.
 	newer := guest.saveMemory()
 	guest.kill()
 	resetModificationTime(t, getSavePath(older))
@@ -260,8 +297,16 @@ func TestLibvirtRestoresOnlyTheLastRun(t *testing.T) {
 	s.first.runVirsh("start", "vm")
 	s.serial.requireProgress(t)
 
-	t.Log("the operator can override the refusal")
+	t.Log("an early copy of a snapshot's memory is refused")
+	snapshot := filepath.Join(s.directory, "snapshot")
+	s.first.runVirsh("snapshot-create-as", "vm", "--no-metadata", "--memspec", "file="+snapshot, "--diskspec", "vda,snapshot=no")
+	s.serial.requireWriteAfterSave(t, snapshot)
+	s.first.runVirsh("suspend", "vm")
+	copySave(t, []string{"-incoming", "exec:cat " + snapshot})
 	s.first.runVirsh("destroy", "vm")
+	requireToolFailure(t, s.second.newVirshCommand("restore", snapshot+".copy"), outdatedSaveMessage)
+
+	t.Log("the operator can override the refusal")
 	output, err := s.first.newVirshCommand("save-image-dumpxml", newer).Output()
 	require.NoError(t, err)
 	definition := strings.Replace(string(output), "name='"+imageName+"'", "name='"+imageName+"//incoming'", 1)

@@ -48,7 +48,7 @@ func findSaveTimes(ctx context.Context, uuid string) (oldest agent.SaveTimes) {
 		for _, path := range paths {
 			info, err := os.Stat(path)
 			if err == nil && info.Mode().IsRegular() && info.Size() > saveHeaderSize && mayBeSaveOf(path, uuid) {
-				if save := readSaveTimes(ctx, path, info); oldest.SaveTime.IsZero() || save.Compare(oldest) < 0 {
+				if save := readSaveTimes(ctx, path, info).DiscardCopyTime(path); oldest.SaveTime.IsZero() || save.Compare(oldest) < 0 {
 					oldest = save
 				}
 			}

@@ -7,26 +7,22 @@
 
 Expected: the restore or its writes are refused. --control copies with cp -p.
 With --continued, the first QEMU resumes for step 2, and the copy keeps its time. --compressed passes the save through gzip.
-With --early, the copy is made before the QEMU of step 2 exits.
+With --early, the copy is made before the QEMU of step 2 exits, and has a new modification time even with --continued.
+It then follows the save by over a second, unless --same-second is given.
 """
 import sys
+import time
 
 from cluster import wait_until
 from guests import IS_CONTROL, GuestCluster, Machine, format_nbd_disk, run_main, run_shell
 
-IS_CONTINUED = "--continued" in sys.argv
+IS_CONTINUED, IS_EARLY = "--continued" in sys.argv, "--early" in sys.argv
 ENCODER, DECODER = ("gzip -1", "zcat") if "--compressed" in sys.argv else ("cat", "cat")
 
 
 class RestoredMachine(Machine):
     def wait_for_boot(self, timeout_seconds=60):
         assert wait_until(lambda: self.execute_command("query-status")["status"] == "running", timeout_seconds)
-
-
-def end_guest(cluster, guest):
-    guest.kill()
-    if "--compressed" in sys.argv:  # A copy before the agent has seen the exit is that of --early.
-        assert wait_until(lambda: any("detached" in line and f"pid={guest.process.pid}" in line for line in cluster.read_log("host0", 100).splitlines()), 60)
 
 
 def is_reproduced():
@@ -47,8 +43,10 @@ def is_reproduced():
             guest = Machine(cluster, disk)
             guest.run_script("mount /dev/vda /disk")
         guest.run_script("echo synced-later > /disk/later; sync; umount /disk")
-        steps = [lambda: end_guest(cluster, guest), lambda: run_shell(f"cp {'-p' if IS_CONTROL or IS_CONTINUED else ''} {save_path} {save_path}.copy")]
-        for run_step in reversed(steps) if "--early" in sys.argv else steps:
+        if IS_CONTINUED and IS_EARLY and "--same-second" not in sys.argv:
+            time.sleep(1.1)
+        steps = [guest.kill, lambda: run_shell(f"cp {'-p' if IS_CONTROL or IS_CONTINUED and not IS_EARLY else ''} {save_path} {save_path}.copy")]
+        for run_step in reversed(steps) if IS_EARLY else steps:
             run_step()
         try:
             guest = RestoredMachine(cluster, [*disk, "-incoming", f"exec:{DECODER} {save_path}.copy"])
