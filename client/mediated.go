@@ -1,13 +1,10 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
-	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -20,31 +17,17 @@ const maxMediatedRequestCount = 64
 func (n *inode) mutateThroughServer(head *Request) error {
 	n.waitForDeallocation()
 	requests := n.collectMediatedRequests(head)
+	session, options := n.epoch.session, nfsclient.MutationOptions{NeedsRemainder: !head.file.isImage()}
 	var err error
-	switch head.Operation {
-	case OperationAllocate:
-		err = n.epoch.session.Allocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
-	case OperationWriteZeroes:
-		err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, head.file.stateID, head.remaining)
-	case OperationDiscard:
-		deallocate := n.epoch.session.Deallocate
-		if head.isWidened() {
-			deallocate = n.epoch.session.DeallocateUnderLayout
-		}
-		err = deallocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
+	switch {
+	case head.Operation == OperationWrite:
+		err = n.writeUnsavedRanges(requests, options)
+	case head.Operation == OperationAllocate:
+		err = session.Allocate(n.client.lifetime, n.id, head.file.stateID, head.remaining)
+	case head.isWidened():
+		err = session.DeallocateUnderLayout(n.client.lifetime, n.id, head.file.stateID, head.remaining)
 	default:
-		var writes []nfsclient.Write
-		for _, request := range requests {
-			offset := request.remaining.Start
-			for data := range slices.Chunk(request.getData(request.remaining), nfs.MaxIOSize) {
-				writes = append(writes, nfsclient.Write{Offset: offset, Data: data})
-				offset += base.FileOffset(len(data))
-			}
-		}
-		var savedByteCount int
-		if savedByteCount, err = n.writeThroughServer(head.file, writes); err != nil {
-			n.skipSavedBytes(requests, savedByteCount)
-		}
+		err = n.zeroUnsavedRanges(head, options)
 	}
 	if err != nil {
 		// The error may belong to any of the requests, so each is repeated by itself.
@@ -62,25 +45,6 @@ func (n *inode) mutateThroughServer(head *Request) error {
 		}
 	}
 	return nil
-}
-
-// skipSavedBytes keeps the next attempt from repeating the first byteCount bytes of requests.
-func (n *inode) skipSavedBytes(requests []*Request, byteCount int) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for ; byteCount > 0; requests = requests[1:] {
-		request := requests[0]
-		saved := request.remaining.Intersect(base.NewRange(request.remaining.Start, uint64(byteCount)))
-		byteCount -= int(saved.Length())
-		if saved.End > n.size {
-			n.updateSize(saved.End, 0)
-		}
-		if saved == request.remaining {
-			request.finish(nil)
-		} else {
-			request.remaining.Start = saved.End
-		}
-	}
 }
 
 // collectMediatedRequests returns head and the writes that can go with it, and
@@ -109,11 +73,11 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	return requests
 }
 
-func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write) (savedByteCount int, err error) {
+func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write, options nfsclient.MutationOptions) (savedCount int, err error) {
 	for _, write := range writes {
 		n.client.counters.mediatedWriteBytes.Add(uint64(len(write.Data)))
 	}
-	return n.epoch.session.WriteDurably(n.client.lifetime, n.id, file.stateID, writes)
+	return n.epoch.session.WriteDurably(n.client.lifetime, n.id, file.stateID, writes, options)
 }
 
 // startMediatedRead reads through the server, once the server can see the

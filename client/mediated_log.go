@@ -149,15 +149,15 @@ func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention
 			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
 			continue
 		}
-		_, err := n.writeThroughServer(file, writes)
+		_, err := n.writeThroughServer(file, writes, nfsclient.MutationOptions{})
 		writes = nil
 		if err == nil {
-			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range)
+			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range, nfsclient.MutationOptions{})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err := n.writeThroughServer(file, writes)
+	_, err := n.writeThroughServer(file, writes, nfsclient.MutationOptions{})
 	return err
 }

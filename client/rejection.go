@@ -149,25 +149,25 @@ func (n *inode) planImmediateMutation(request *Request) step {
 
 // mutateImmediately sends a mutation through the server, and removes the records that it replaces.
 func (n *inode) mutateImmediately(request *Request) error {
-	saved := request.remaining
+	sent := request.remaining
 	err := n.mutateThroughServer(request)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err != nil { // The next attempt skips the saved prefix.
-		saved.End = request.remaining.Start
+	superseded := extentio.Map{{Range: sent, State: base.NoneData}}
+	if err != nil { // The next attempt skips these.
+		superseded = slices.Collect(request.saved.Clip(sent))
 	}
-	if saved.IsEmpty() || request.Operation == OperationAllocate || !n.overlapsLog(saved) {
+	replacesRecord := func(extent base.Extent) bool { return n.overlapsLog(extent.Range) }
+	if request.Operation == OperationAllocate || !slices.ContainsFunc(superseded, replacesRecord) {
 		return err
 	}
-	var superseded extentio.Map
-	superseded.Insert(base.Extent{Range: saved, State: base.NoneData})
 	var records []retention.Record
 	for _, record := range n.listLiveRecords(request.file, true) {
 		records = appendRemainder(records, record, superseded)
 	}
 	if err := n.rewriteLog(records); err != nil {
 		// The old records would replace the mutation, so it must not count as completed.
-		request.remaining.Start = saved.Start
+		request.remaining, request.saved, request.isFinished = sent, nil, false
 		return errors.Join(n.rejection, err)
 	}
 	if n.log.IsEmpty() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
 // startRemapping starts a discard or an allocation, which changes extents in the server.
@@ -24,15 +25,17 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 	}
 	n.invalidateExtents(blocks)
 	ctx, stateID, fileRange, deallocationDone := n.client.lifetime, request.file.stateID, request.remaining, n.deallocationDone
-	remap := n.epoch.session.Deallocate
-	if request.Operation == OperationAllocate {
-		remap = n.epoch.session.Allocate
-	} else if request.isWidened() {
-		remap = n.epoch.session.DeallocateUnderLayout
-	}
+	session, isAllocation, isWidened := n.epoch.session, request.Operation == OperationAllocate, request.isWidened()
 	return n.blockOnCall(request, &call{mutated: blocks, run: func() error {
 		waitUntilClosed(deallocationDone)
-		return remap(ctx, n.id, stateID, fileRange)
+		switch {
+		case isAllocation:
+			return session.Allocate(ctx, n.id, stateID, fileRange)
+		case isWidened:
+			return session.DeallocateUnderLayout(ctx, n.id, stateID, fileRange)
+		default:
+			return session.Deallocate(ctx, n.id, stateID, fileRange, nfsclient.MutationOptions{})
+		}
 	}})
 }
 

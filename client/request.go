@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
 )
 
 // maxFileSize keeps every offset representable as an int64.
@@ -92,6 +93,7 @@ type requestState struct {
 	err               error
 
 	fetchedSize *base.FileOffset // The result of startSizeCheck, or nil.
+	saved       extentio.Map     // The bytes that failed attempts through the server have changed.
 
 	// Valid with isDeallocation.
 	unwidenedStart base.FileOffset

@@ -39,6 +39,9 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if request.isDeallocation {
 		return n.startRemapping(request)
 	}
+	if request.isFragmented() {
+		return n.afterDrain((*inode).mutateThroughServer), false
+	}
 	request.file.run.include(request)
 	if request.Operation == OperationDiscard && n.planDeallocation(request) {
 		return n.startRemapping(request)

@@ -96,8 +96,16 @@ func (c *checker) checkClients() {
 	for row := range c.locks.All() {
 		c.checkReferences("lock", row.Value.Client, row.Group)
 	}
+	isExpired := map[WriteID]bool{}
+	for row := range c.expiredSessions.All() {
+		for _, id := range row.Value.Writes {
+			_, isExpired[id] = c.files.Get(id.File)
+		}
+	}
 	for row := range c.pendingWrites.All() {
-		c.checkReferences("pending write", row.Value.Request.Session.Client(), row.Group)
+		if !isExpired[row.Value.ID] {
+			c.checkReferences("pending write", row.Value.Request.Session.Client(), row.Group)
+		}
 	}
 	for row := range c.attachedClients.All() {
 		c.checkReferences("attachment", row.Group, row.Value)

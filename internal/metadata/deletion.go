@@ -20,6 +20,7 @@ func (s *State) deleteIfUnreferenced(id base.FileID) {
 	for _, write := range s.pendingWrites.Values(id) {
 		s.deletePendingWrite(write.Request.Session, write.Request.Slot)
 	}
+	s.pendingWrites.DeleteGroup(id) // Those of expired sessions have no slot.
 	if file.HomeUnit != 0 {
 		s.deletedFiles.Set(id, file)
 	}

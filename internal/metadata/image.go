@@ -152,6 +152,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		s.breakClaims(c.File, tail, "")
 		s.discardExtents(c.File, tail)
 		c.Size = min(file.Size, uint64(tail.Start))
+		s.truncatePendingWrites(c.File, c.Size)
 	} else if err := s.checkTail(file, base.FileOffset(c.Size)); err != nil {
 		return file, err
 	}

@@ -13,7 +13,8 @@ type WriteID struct {
 }
 
 // PendingWrite is a request that may have changed the data of a file, but has no stored result.
-// It lasts until its slot stores a result or serves another request.
+// It lasts until its slot stores a result or serves another request. From cluster
+// version 6, it outlasts the session of a native client as long as the expiredSession does.
 type PendingWrite struct {
 	ID      WriteID
 	Request RequestID
@@ -21,6 +22,8 @@ type PendingWrite struct {
 	Remaining RangeSet
 	// Transfers are in progress, or were interrupted and await ResolveWrite.
 	Transfers []Transfer
+	// HasEffect is set once an interrupted transfer is known to have changed the file.
+	HasEffect bool `since:"6"`
 }
 
 // Transfer is the part of a write that one SCSI command carries.
@@ -46,10 +49,11 @@ func (c BeginWrite) apply(s *State) (None, error) {
 	if _, err := s.GetSession(s.request.Session); err != nil {
 		return None{}, err
 	}
+	previous, isRepeated := s.FindPendingWrite(s.request)
 	s.deletePendingWrite(s.request.Session, s.request.Slot)
 	s.last.Write++
 	id := WriteID{c.File, s.last.Write}
-	s.pendingWrites.Set(id.File, id.Number, PendingWrite{id, s.request, c.Remaining, c.Transfers})
+	s.pendingWrites.Set(id.File, id.Number, PendingWrite{id, s.request, c.Remaining, c.Transfers, isRepeated && previous.HasEffect})
 	s.pendingWritesBySlot.Set(s.request.Session.getNumber(), s.request.Slot, id)
 	return None{}, nil
 }
@@ -64,6 +68,11 @@ type ResolveWrite struct {
 func (c ResolveWrite) apply(s *State) (None, error) {
 	if write, _ := s.pendingWrites.Get(c.ID.File, c.ID.Number); len(write.Transfers) > 0 {
 		write.Remaining, write.Transfers = write.Remaining.Difference(c.Saved), nil
+		if len(c.Saved) > 0 && s.GetClusterVersion() >= base.ClusterVersion6 {
+			write.HasEffect = true
+			file, _ := s.files.Get(c.ID.File)
+			s.storeModified(&file) // No FinishWrite may follow.
+		}
 		s.pendingWrites.Set(c.ID.File, c.ID.Number, write)
 	}
 	return None{}, nil
@@ -74,6 +83,17 @@ func (s *State) recordProgress(r base.FileRange) {
 	if write, found := s.FindPendingWrite(s.request); found {
 		write.Remaining = write.Remaining.Subtract(r)
 		s.pendingWrites.Set(write.ID.File, write.ID.Number, write)
+	}
+}
+
+// truncatePendingWrites orders the writes that have had an effect before a truncation to size. Their
+// retransmissions would otherwise restore the part that had not landed, without the part that had.
+func (s *State) truncatePendingWrites(id base.FileID, size uint64) {
+	for _, write := range s.pendingWrites.Values(id) {
+		if write.HasEffect {
+			write.Remaining = write.Remaining.Subtract(rangeFrom(base.FileOffset(size)))
+			s.pendingWrites.Set(id, write.ID.Number, write)
+		}
 	}
 }
 

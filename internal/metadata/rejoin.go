@@ -71,6 +71,8 @@ const maxExpiredSessionsPerHost = 128
 // expiredSession is what remains of a session that was deleted with its native client.
 type expiredSession struct {
 	Requests []appliedRequest // The latest of each slot.
+	// Writes are the pending writes that remain of the session. The deletion of a file removes its own from State.pendingWrites.
+	Writes []WriteID `since:"6"`
 }
 
 type appliedRequest struct {
@@ -87,9 +89,16 @@ func (s *State) recordExpiredSession(client Client, id SessionID) {
 		write, isPending := s.findSlotWrite(id, index)
 		if isPending && len(write.Remaining) == 0 || slices.ContainsFunc(stored.Results, func(result storedResult) bool { return result.OperationIndex > 0 }) {
 			expired.Requests = append(expired.Requests, appliedRequest{index, stored.Sequence})
+		} else if isPending && s.GetClusterVersion() >= base.ClusterVersion6 {
+			expired.Writes = append(expired.Writes, write.ID)
+			s.pendingWritesBySlot.Delete(id.getNumber(), index)
 		}
 	}
 	if numbers := s.expiredSessions.Keys(client.Host); len(numbers) >= maxExpiredSessionsPerHost {
+		oldest, _ := s.expiredSessions.Get(client.Host, numbers[0])
+		for _, write := range oldest.Writes {
+			s.pendingWrites.Delete(write.File, write.Number)
+		}
 		s.expiredSessions.Delete(client.Host, numbers[0])
 	}
 	s.expiredSessions.Set(client.Host, id.getNumber(), expired)
@@ -102,4 +111,18 @@ func (s *State) GetOutcome(host string, request RequestID) (isApplied bool, err 
 		return false, fmt.Errorf("expired session %x: %w", request.Session, ErrNotFound)
 	}
 	return slices.Contains(expired.Requests, appliedRequest{request.Slot, request.Sequence}), nil
+}
+
+// FindFailedWrite returns the PendingWrite on a file of a request of host that has failed, or whose session has expired.
+// It ignores request.OperationIndex.
+func (s *State) FindFailedWrite(host string, id base.FileID, request RequestID) (_ PendingWrite, found bool) {
+	if _, isExpired := s.expiredSessions.Get(host, request.Session.getNumber()); !isExpired && s.getClientHost(request.Session.Client()) != host {
+		return PendingWrite{}, false
+	}
+	for _, write := range s.pendingWrites.Scan(id) {
+		if request.OperationIndex = write.Request.OperationIndex; write.Request == request {
+			return write, true
+		}
+	}
+	return PendingWrite{}, false
 }

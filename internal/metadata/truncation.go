@@ -26,6 +26,7 @@ func (s *State) truncate(requester Requester, id base.FileID, size uint64) error
 	}
 	file, _ := s.files.Get(id)
 	file.Size = size
+	s.truncatePendingWrites(id, size)
 	s.trackCachedSizes(file, s.requestingClient)
 	file.IsTruncating = !s.freeTruncatedStep(file) || s.listBlockRemainder(file) != nil
 	s.files.Set(id, file)

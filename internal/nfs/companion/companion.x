@@ -378,6 +378,21 @@ struct outcome_result {
     bool is_applied;
 };
 
+struct remainder_arguments {
+    outcome_arguments request;
+    unsigned hyper file;
+};
+
+struct byte_range {
+    unsigned hyper offset;
+    unsigned hyper length;
+};
+
+struct remainder_result {
+    status status;
+    byte_range ranges<>;
+};
+
 struct generation_result {
     status status;
     unsigned hyper generation;
@@ -424,5 +439,6 @@ program COMPANION_PROGRAM {
         outcome_result GET_OUTCOME(outcome_arguments) = 63;
         generation_result GET_GENERATION(attach_arguments) = 64;
         range_result FIND_CLAIM(regrant_arguments) = 65;
+        remainder_result GET_REMAINDER(remainder_arguments) = 66;
     } = 1;
 } = 543581542;

@@ -136,6 +136,9 @@
 // owner, sends OPEN and REBIND_ATTACHMENT, and continues with step 4 above. It repeats an
 // unanswered request that is not idempotent only if GET_OUTCOME says that it had no effect.
 //
+// From cluster version 6, GET_REMAINDER returns the bytes that a WRITE, WRITE_SAME or DEALLOCATE of an ordinary file has
+// yet to change, after an error or an expiry. The client asks before it reuses the slot, and repeats only those.
+//
 // # Agent restart
 //
 // The new process does the same as an expired client. Its CREATE_SESSION replaces

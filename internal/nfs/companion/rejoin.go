@@ -16,6 +16,7 @@ const (
 	procedureGetOutcome
 	procedureGetGeneration
 	procedureFindClaim
+	procedureGetRemainder
 )
 
 // detectUnsupported returns ERR_UNSUPPORTED for a server that lacks the procedure.
@@ -62,4 +63,15 @@ func (c Client) FindClaim(ctx context.Context, client base.ClientID, key base.Ke
 	arguments := RegrantArguments{uint64(client), uint64(key), uint64(file), uint64(fileRange.Start), fileRange.Length()}
 	err := c.call(ctx, procedureFindClaim, &arguments, &result, &result.Status)
 	return base.NewRange(base.FileOffset(result.Offset), result.Length), detectUnsupported(err)
+}
+
+// GetRemainder returns the bytes of file at which a failed request has not taken effect. It fails
+// with ERR_NOT_FOUND if the server has no record of the request's progress.
+func (c Client) GetRemainder(ctx context.Context, request OutcomeArguments, file base.FileID) (remaining []base.FileRange, _ error) {
+	var result RemainderResult
+	err := c.call(ctx, procedureGetRemainder, &RemainderArguments{request, uint64(file)}, &result, &result.Status)
+	for _, part := range result.Ranges {
+		remaining = append(remaining, base.NewRange(base.FileOffset(part.Offset), part.Length))
+	}
+	return remaining, detectUnsupported(err)
 }

@@ -36,6 +36,7 @@ type compound struct {
 	// mayWait means that the server can queue the request behind a recall, a fence or a unit.
 	mayWait bool
 	file    base.FileID // Of the first PUTFH, or 0.
+	options MutationOptions
 }
 
 // newCompound returns a compound whose first operation is opcode.

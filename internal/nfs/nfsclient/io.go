@@ -25,6 +25,12 @@ type Write struct {
 	Data   []byte
 }
 
+// MutationOptions modify a write, a zeroing or a deallocation.
+type MutationOptions struct {
+	// NeedsRemainder makes a request that fails after a part has taken effect return a *PartialError.
+	NeedsRemainder bool
+}
+
 // Read fills data from offset, and returns fewer bytes only at the end of the file.
 func (s *Session) Read(ctx context.Context, file base.FileID, stateID StateID, offset base.FileOffset, data []byte) (byteCount int, err error) {
 	for isAtEnd := false; byteCount < len(data) && !isAtEnd; {
@@ -48,8 +54,8 @@ func (s *Session) Read(ctx context.Context, file base.FileID, stateID StateID, o
 }
 
 // WriteDurably applies writes in order. Each compound carries as many as fit, and a COMMIT.
-// It returns the byte count of the writes that are saved. Repeating those could undo another host's write.
-func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID StateID, writes []Write) (byteCount int, err error) {
+// It returns the number of leading writes that are saved. Repeating those could undo another host's write.
+func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID StateID, writes []Write, options MutationOptions) (savedCount int, err error) {
 	const otherOperationCount = 3 // SEQUENCE, PUTFH and COMMIT.
 	for len(writes) > 0 {
 		count, size := 1, len(writes[0].Data)
@@ -57,15 +63,24 @@ func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID St
 			size += len(writes[count].Data)
 			count++
 		}
-		request := newFileCompound(file)
+		request := newMutationCompound(file, options)
 		request.Encoder = slices.Grow(request.Encoder, size+(count+1)*writeOverhead)
 		request.addWrites(stateID, writes[:count])
 		if err := s.executeWrites(ctx, request, writes[:count]); err != nil {
-			return byteCount, fmt.Errorf("WRITE: %w", err)
+			if partial, isPartial := errors.AsType[*PartialError](err); isPartial {
+				partial.WriteCount = count
+			}
+			return savedCount, fmt.Errorf("WRITE: %w", err)
 		}
-		writes, byteCount = writes[count:], byteCount+size
+		writes, savedCount = writes[count:], savedCount+count
 	}
-	return byteCount, nil
+	return savedCount, nil
+}
+
+func newMutationCompound(file base.FileID, options MutationOptions) *compound {
+	request := newFileCompound(file)
+	request.options = options
+	return request
 }
 
 // executeWrites succeeds after an expiry of the session if request has taken effect.
@@ -77,10 +92,12 @@ func (s *Session) executeWrites(ctx context.Context, request *compound, writes [
 	switch reply, err := s.executeOnSlot(ctx, slot, request); {
 	case err == nil:
 		return reply.checkWrites(writes)
-	case errors.Is(err, ErrSessionExpired) && s.fetchOutcome(ctx, slot) == nil:
+	case !errors.Is(err, ErrSessionExpired):
+		return err
+	case s.fetchOutcome(ctx, slot) == nil:
 		return nil
 	default:
-		return err
+		return s.addRemainder(ctx, slot, request, err)
 	}
 }
 
@@ -116,8 +133,8 @@ func (r results) checkWrites(writes []Write) error {
 }
 
 // Deallocate durably zeroes fileRange and frees the extents inside it.
-func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
-	return s.executeOnce(ctx, "DEALLOCATE", newRangeCompound(nfsv4.OP_DEALLOCATE, file, stateID, fileRange))
+func (s *Session) Deallocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange, options MutationOptions) error {
+	return s.executeOnce(ctx, "DEALLOCATE", newMutationCompound(file, options).addRangeOperation(nfsv4.OP_DEALLOCATE, stateID, fileRange))
 }
 
 // DeallocateUnderLayout is Deallocate that fails with NFS4ERR_DELAY unless the client holds a write layout of the image.
@@ -130,8 +147,8 @@ func (s *Session) DeallocateUnderLayout(ctx context.Context, file base.FileID, s
 
 // WriteZeroes durably zeroes the part of fileRange below the size, and keeps its extents.
 // A server of release 0.2.0 cannot, and frees them.
-func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
-	request := newFileCompound(file)
+func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange, options MutationOptions) error {
+	request := newMutationCompound(file, options)
 	request.isCached = true
 	request.addOperation(nfsv4.OP_WRITE_SAME)
 	request.putStateID(stateID)
@@ -144,18 +161,14 @@ func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID Sta
 	request.PutOpaque(nil)
 	err := s.executeOnce(ctx, "WRITE_SAME", request)
 	if HasStatus(err, nfsv4.NFS4ERR_NOTSUPP) {
-		return s.Deallocate(ctx, file, stateID, fileRange)
+		return s.Deallocate(ctx, file, stateID, fileRange, options)
 	}
 	return err
 }
 
 // Allocate durably gives storage to the holes in fileRange.
 func (s *Session) Allocate(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) error {
-	return s.executeForStatus(ctx, "ALLOCATE", newRangeCompound(nfsv4.OP_ALLOCATE, file, stateID, fileRange))
-}
-
-func newRangeCompound(opcode nfsv4.NfsOpnum4, file base.FileID, stateID StateID, fileRange base.FileRange) *compound {
-	return newFileCompound(file).addRangeOperation(opcode, stateID, fileRange)
+	return s.executeForStatus(ctx, "ALLOCATE", newFileCompound(file).addRangeOperation(nfsv4.OP_ALLOCATE, stateID, fileRange))
 }
 
 func (c *compound) addRangeOperation(opcode nfsv4.NfsOpnum4, stateID StateID, fileRange base.FileRange) *compound {

@@ -182,6 +182,7 @@ func (s *Session) execute(ctx context.Context, request *compound) (results, erro
 func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compound) (results, error) {
 	for {
 		s.fillSequence(slot, request)
+		sent := slot
 		reply, err := request.send(ctx, s.connection.call)
 		if reply.count > 1 { // SEQUENCE succeeded.
 			slot.sequence++
@@ -201,6 +202,8 @@ func (s *Session) executeOnSlot(ctx context.Context, slot slot, request *compoun
 			s.expire()
 			slot.sequence++ // The next request must not be taken for this one by fetchOutcome.
 			err = fmt.Errorf("%w: %w", ErrSessionExpired, err)
+		case reply.count > 1 && !HasStatus(err, nfsv4.NFS4ERR_DELAY): // The slot's next request deletes the server's record.
+			err = s.addRemainder(ctx, sent, request, err)
 		}
 		s.slots.release(slot)
 		if HasStatus(err, nfsv4.NFS4ERR_DELAY, nfsv4.NFS4ERR_LAYOUTTRYLATER) {

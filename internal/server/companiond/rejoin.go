@@ -64,7 +64,7 @@ func (s *service) CompanionV1GetOutcome(ctx context.Context, arguments *companio
 		if c.GetClusterVersion() < base.ClusterVersion3 {
 			return companion.ERR_UNSUPPORTED
 		}
-		request := metadata.RequestID{Session: arguments.Session, Slot: arguments.Slot, Sequence: arguments.Sequence}
+		request := parseRequestID(*arguments)
 		c.View(func(state *metadata.State) {
 			if _, err = state.GetSession(request.Session); err == nil { // The request can still be applied.
 				err = companion.ERR_DELAY
@@ -77,6 +77,28 @@ func (s *service) CompanionV1GetOutcome(ctx context.Context, arguments *companio
 		}
 		return err
 	})
+	return result, nil
+}
+
+func parseRequestID(arguments companion.OutcomeArguments) metadata.RequestID {
+	return metadata.RequestID{Session: arguments.Session, Slot: arguments.Slot, Sequence: arguments.Sequence}
+}
+
+func (s *service) CompanionV1GetRemainder(ctx context.Context, arguments *companion.RemainderArguments) (*companion.RemainderResult, error) {
+	result, file := &companion.RemainderResult{}, base.FileID(arguments.File)
+	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) error {
+		if c.GetClusterVersion() < base.ClusterVersion6 {
+			return companion.ERR_UNSUPPORTED
+		}
+		write, found, err := c.ResolveFailedWrite(ctx, s.host, file, parseRequestID(arguments.Request))
+		if err == nil && !found {
+			return companion.ERR_NOT_FOUND
+		}
+		for _, part := range write.Remaining {
+			result.Ranges = append(result.Ranges, companion.ByteRange{Offset: uint64(part.Start), Length: part.Length()})
+		}
+		return err
+	}, file)
 	return result, nil
 }
 

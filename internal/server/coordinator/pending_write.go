@@ -214,10 +214,30 @@ func (c *Coordinator) findMatchingRanges(id base.FileID, transfers []metadata.Tr
 // addResolutionJobs resolves the writes of earlier terms, so that their outcomes are known when their sessions expire.
 func (c *Coordinator) addResolutionJobs(context.Context) {
 	for _, id := range c.Clone().ListFilesWithUnresolvedWrites() {
-		a := &access{kind: accessRead, operation: "check of an interrupted write", file: id, held: base.WholeFile()}
-		a.attempt = func() error { return c.resolveWrites(id, a.held) }
-		c.addAccessJob(fmt.Sprint("an interrupted write of file ", id), a)
+		c.addAccessJob(fmt.Sprint("an interrupted write of file ", id), c.newResolution(id))
 	}
+}
+
+// newResolution returns an access that resolves all writes of a file.
+func (c *Coordinator) newResolution(id base.FileID) *access {
+	a := &access{kind: accessRead, operation: "check of an interrupted write", file: id, held: base.WholeFile()}
+	a.attempt = func() error { return c.resolveWrites(id, a.held) }
+	return a
+}
+
+// ResolveFailedWrite is metadata.State.FindFailedWrite that first resolves the write, and waits until what it has freed is recorded.
+func (c *Coordinator) ResolveFailedWrite(ctx context.Context, host string, id base.FileID, request metadata.RequestID) (write metadata.PendingWrite, found bool, err error) {
+	findWrite := func(state *metadata.State) { write, found = state.FindFailedWrite(host, id, request) }
+	if c.View(findWrite); len(write.Transfers) > 0 {
+		err = c.runAccess(ctx, c.newResolution(id))
+		c.View(findWrite)
+	}
+	if err == nil && found {
+		err = c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool {
+			return free.File == id && free.Client == request.Session.Client()
+		})
+	}
+	return write, found, err
 }
 
 // addAccessJob attempts a until it succeeds. It does not queue, because the requests in the queue may wait for it.

@@ -126,17 +126,95 @@ func TestInterruptedDeallocationFreesItsBlocksOnce(t *testing.T) {
 	f.requireContents(f.file, 0, newBlocks(9, 0))
 }
 
-func TestAbortedWriteIsRepeatedWhole(t *testing.T) {
-	f := newPendingWriteFixture(t)
-	write := f.newWrite(Segment{0, newBlocks(2, 1)}) // The file has its second block already.
-	f.interruptAtUnit(write, false)
-	f.cluster.Units[0].Kill()
-	f.check(f.cluster.Units[0].Start())
+// abortInQueue fails over while the unit has the writes of request in its queue, and releases that after the takeover.
+func (f pendingWriteFixture) abortInQueue(request func() error) {
+	f.waitForZeroing()
+	faults, log := control.FaultClient{MetricsURL: f.cluster.Units[0].MetricsURL}, f.log
+	log.onApply.Store(new(func() {
+		if f.hasPendingWrite(&access{Requester: f.requester}) { // The reads that precede BeginWrite have ended.
+			_ = faults.SetFaults(f.t.Context(), control.Faults{IsQueueHeld: true}) // The wait below detects a failure.
+		}
+	}))
+	result := startAsync(request)
+	testcluster.WaitUntil(f.t, "the write is queued", func() bool {
+		counters, _ := faults.GetCounters(f.t.Context())
+		return counters.HeldCommandCount > 0
+	})
+	log.isPartitioned.Store(true)
+	f.endTerm()
+	if <-result == nil {
+		f.t.Fatal("the request succeeded without a quorum")
+	}
 	f.failOver()
-	f.requireContents(f.file, 0, newBlocks(1, 1))
-	f.check(f.other.writeMediated(f.file, Segment{0, newBlocks(9, 9)}))
-	f.check(write())
-	f.requireContents(f.file, 0, newBlocks(2, 1))
+	f.waitUntil("the takeover has aborted the commands", func(state *metadata.State) bool { return state.IsUnitReady(state.ListUnits()[0]) })
+	f.check(faults.SetFaults(f.t.Context(), control.Faults{}))
+}
+
+func TestAbortedWriteIsRepeatedWhole(t *testing.T) {
+	for name, abort := range map[string]func(pendingWriteFixture, func() error){
+		"queued": pendingWriteFixture.abortInQueue,
+		"unit restart": func(f pendingWriteFixture, write func() error) {
+			f.interruptAtUnit(write, false)
+			f.cluster.Units[0].Kill()
+			f.check(f.cluster.Units[0].Start())
+			f.failOver()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPendingWriteFixture(t)
+			write := f.newWrite(Segment{0, newBlocks(2, 1)}) // The file has its second block already.
+			abort(f, write)
+			f.requireContents(f.file, 0, newBlocks(1, 1))
+			f.check(f.other.writeMediated(f.file, Segment{0, newBlocks(9, 9)}))
+			f.check(write())
+			f.requireContents(f.file, 0, newBlocks(2, 1))
+		})
+	}
+}
+
+func TestInterruptedWriteIsOrderedWholeAroundATruncation(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasLanded bool
+		size      uint64
+		expected  []byte
+	}{
+		"landed":            {true, 0, nil},
+		"landed and kept":   {true, base.BlockSize, newBlock(2)},
+		"without an effect": {false, 0, newBlocks(2, 2, 2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPendingWriteFixture(t)
+			write := f.newWrite(Segment{0, newBlocks(2, 2, 2)})
+			f.interruptAtUnit(write, test.hasLanded)
+			f.failOver()
+			_, err := f.SetAttributes(t.Context(), Requester{Requester: f.other.Requester}, f.file, metadata.Attributes{Size: &test.size})
+			f.check(err)
+			f.check(write())
+			if file, _ := f.getFile(f.file); file.Size != uint64(len(test.expected)) {
+				t.Fatalf("the size is %d, expected %d", file.Size, len(test.expected))
+			}
+			f.requireContents(f.file, 0, test.expected)
+		})
+	}
+}
+
+func TestPendingWriteOutlastsItsSession(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	f.interruptAtUnit(f.newWrite(Segment{0, newBlocks(2, 2, 2)}), true)
+	f.log.store.Apply(metadata.Encode(metadata.Header{}, metadata.ExpireClient{Client: f.writer.Client})) // It precedes the resolution.
+	before, _ := f.getFile(f.file)
+	f.failOver()
+	f.check(f.other.writeMediated(f.file, Segment{0, newBlock(9)}))
+	write, found, err := f.ResolveFailedWrite(t.Context(), f.writer.name, f.file, f.requester.Request)
+	if expected := (metadata.RangeSet{{Start: 2 * base.BlockSize, End: 3 * base.BlockSize}}); err != nil || !slices.Equal(write.Remaining, expected) {
+		t.Errorf("got remaining ranges %v, found %t and error %v, expected %v", write.Remaining, found, err, expected)
+	}
+	if after, _ := f.getFile(f.file); after.Change == before.Change {
+		t.Errorf("the landed write has left the change attribute at %d", after.Change)
+	}
+	if _, found := f.Clone().FindFailedWrite(f.other.name, f.file, f.requester.Request); found {
+		t.Error("another host finds the write")
+	}
 }
 
 func TestTornWriteIsRepeatedOnlyWhereItWasLost(t *testing.T) {

@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// waitForPoolZeroing ends the server's own writes, which a unit would hold too.
+func waitForPoolZeroing(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.WaitUntil(t, "the server has zeroed the pool", func() bool {
+		return testcluster.CallAdmin(cluster, admin.GetStatus, admin.Empty{}).UnzeroedBytes == 0
+	})
+}
+
+func getCounters(t *testing.T, unit *localcluster.Node) control.Counters {
+	counters, err := control.FaultClient{MetricsURL: unit.MetricsURL}.GetCounters(newContext(t))
+	require.NoError(t, err)
+	return counters
+}
+
+// startHeldRequest returns once unit holds a write of request. release ends the fault.
+func startHeldRequest(t *testing.T, unit *localcluster.Node, file testFile, request client.Request) (wait func() error, release func()) {
+	faults := control.FaultClient{MetricsURL: unit.MetricsURL}
+	require.NoError(t, faults.SetFaults(newContext(t), control.Faults{AreWritesHeld: true}))
+	wait = file.start(request)
+	testcluster.WaitUntil(t, "a write is held", func() bool { return getCounters(t, unit).HeldCommandCount > 0 })
+	return wait, func() { require.NoError(t, faults.SetFaults(newContext(t), control.Faults{})) }
+}
+
+func TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation(t *testing.T) {
+	const offset = stripeSize - blockSize
+	for name, test := range map[string]struct {
+		request client.Request
+		data    []byte
+	}{
+		"write":   {newWrite(offset, slices.Concat(secondData, secondData)), secondData},
+		"zeroing": {client.Request{Operation: client.OperationWriteZeroes, Offset: offset, Length: 2 * blockSize}, make([]byte, blockSize)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, ConfigureServer: preventFences})
+			testcluster.CallAdmin(cluster, admin.CreateImage, admin.CreateImageRequest{Name: "file", SizeBytes: 1 << 30, IsStriped: true, IsShared: true})
+			host, other := startHost(t, cluster, client.Config{Instance: "service", DisableDirectIO: true}), startHost(t, cluster, client.Config{DisableDirectIO: true})
+			file, otherFile := host.openFile("file"), other.openFile("file")
+			file.save(offset, slices.Concat(firstData, firstData))
+			homeName := testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: "file"}).HomeUnit
+			homeIndex := slices.IndexFunc(cluster.Units, func(unit *localcluster.Node) bool { return unit.Name == homeName })
+			home, second := cluster.Units[homeIndex], cluster.Units[1-homeIndex]
+			waitForPoolZeroing(t, cluster)
+			flushCount := getCounters(t, second).FlushCount
+
+			waitForRequest, _ := startHeldRequest(t, home, file, test.request)
+			host.isolate()
+			testcluster.WaitUntil(t, "the second half is flushed", func() bool { return getCounters(t, second).FlushCount > flushCount })
+			cluster.Servers[0].Kill()
+			home.Kill()
+			cluster.StartAll()
+			otherFile.requireData(offset, slices.Concat(firstData, test.data))
+			require.NoError(t, host.startSuccessor().Close(newContext(t)))
+			otherFile.save(stripeSize, thirdData)
+			host.dropConnections()
+			host.reconnect()
+
+			require.NoError(t, waitForRequest())
+			otherFile.requireData(offset, slices.Concat(test.data, thirdData))
+		})
+	}
+}
+
+func TestFencedClientRepeatsOnlyTheRemainderOfADiscard(t *testing.T) {
+	cluster := startOneUnit(t)
+	host, other := startHost(t, cluster, client.Config{DisableDirectIO: true}), startHost(t, cluster, client.Config{DisableDirectIO: true})
+	file := host.openFile(host.createFile(sharedOptions))
+	otherFile := other.openFile(file.Name())
+	file.save(0, slices.Concat(firstData, firstData))
+	waitForPoolZeroing(t, cluster)
+
+	waitForDiscard, release := startHeldRequest(t, cluster.Units[0], file, client.Request{Operation: client.OperationDiscard, Offset: 512, Length: 2 * mebibyte})
+	host.isolate()
+	time.AfterFunc(time.Second, release) // The preempt may wait for the held write.
+	host.fence()
+	otherFile.save(0, secondData)
+	time.Sleep(companion.MaxWait + 2*time.Second) // The server stops waiting for the host's next key.
+	host.reconnect()
+
+	require.NoError(t, waitForDiscard())
+	otherFile.requireData(0, slices.Concat(secondData, make([]byte, blockSize)))
+}
