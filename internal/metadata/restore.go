@@ -38,6 +38,8 @@ type RestoredUnit struct {
 	IsRemoved bool
 	// IsOld reports that the unit need not have the flushes that the backup has seen.
 	IsOld bool
+	// LogEnd, unless it is 0, is the sequence number of the next record. Records can have gaps on a disk that is or was old.
+	LogEnd uint64
 	// LastChecksum is that of the RestoredLog.
 	LastChecksum uint32
 }
@@ -128,7 +130,7 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 	var absentIDs []base.UnitID
 	for _, unit := range s.units.Values() {
 		if restored, isPresent := present[unit.ID]; isPresent && !restored.IsRemoved {
-			unit.ZeroingCount, unit.OpenRecordCount = max(unit.ZeroingCount, unit.GetReuseLogStart()+uint64(len(restored.Records))), 0
+			unit.ZeroingCount, unit.OpenRecordCount = max(unit.ZeroingCount, cmp.Or(restored.LogEnd, unit.GetReuseLogStart()+uint64(len(restored.Records)))), 0
 			unit.Replicas, unit.Mirror, unit.InterruptedMoves = restored.Replicas, restored.Mirror, nil
 			if restored.IsOld {
 				unit.FlushCounter = 0

@@ -59,6 +59,11 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 	}
 	u.mutex.Lock()
 	u.state.History, u.lastStamp, u.state.Shared.Mark = stamp.History, stamp, base.Mark{}
+	points := control.ListServedPoints(u.state.Shared.RestorePoints, u.state.Shared.Keys.Term)
+	if request.RestorePoint.Term != 0 {
+		points = append(points, request.RestorePoint)
+	}
+	u.state.Shared.RestorePoints = points[max(0, len(points)-base.MaxPredecessorCount):]
 	u.state.Shared.Keys = admission.State{Term: stamp.Term, Watermark: request.Watermark}
 	if request.AcceptedProcessID == u.processID && u.isIntactOldCopyLocked() {
 		u.state.RollbackEvidence, u.state.MissingCounter = "", 0

@@ -44,6 +44,8 @@ type sharedState struct {
 	Mark base.Mark `json:"mark,omitzero"`
 	// Omissions tell a restore that the reuse log lacks moves off the unit. They outlast a history, as that log does.
 	Omissions []control.Omission `json:"omissions,omitempty"`
+	// RestorePoints outlast a history too. Releases up to 0.3.0~pre4 did not write them.
+	RestorePoints []control.RestorePoint `json:"restore_points,omitempty"`
 	// SkippedCounters lists flush counters that this copy of the data never issued.
 	SkippedCounters control.CounterGaps `json:"skipped_counters"`
 }

@@ -191,3 +191,23 @@ func TestRestoreUsesOneCurrentCopyOfAThirdPartyDisk(t *testing.T) {
 	restartTarget(target, laterDirectory)
 	requireImageContents(t, o.CLI, "vm1", data)
 }
+
+func TestRestoreRefusesAnOldThirdPartyDiskThatAnotherHistoryHasContinued(t *testing.T) {
+	o, target := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), unittest.StartStandalone(t)
+	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
+	o.importImage("vm1", "san0", generateData(1, mebibyte))
+	o.takeBackup()
+	oldDirectory, laterPath := copyTargetDisk(t, target), o.getBackupPath()+".later"
+	o.importImage("later", "san0", generateData(2, mebibyte))
+	o.RunCLI("backup", laterPath)
+	o.eraseNodes(o.Servers[0])
+	restartTarget(target, oldDirectory)
+	o.RunCLI(o.newRestoreCommand()...)
+	o.StartAll()
+	for _, name := range []string{"first", "second", "third"} { // These make the reuse log longer than that of the later backup.
+		o.importImage(name, "san0", generateData(3, mebibyte))
+	}
+	o.eraseNodes(o.Servers[0])
+	require.NoError(t, os.Rename(laterPath, o.getBackupPath()))
+	requireFailure(t, o.CLI, "another history has written", o.newRestoreCommand()...)
+}

@@ -92,13 +92,9 @@ func newHeader() metadata.Header { return metadata.Header{Time: metadata.NewTime
 // addUnit reads the reuse log of unit. One that the backup lacks is added if a file of the backup has moved to it.
 func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	if unit.failure == nil && !unit.isLeftOut {
-		readLog := readReuseLog
-		if unit.found.isOld {
-			readLog = readOldReuseLog
-		}
-		unit.records, unit.logFailure = readLog(unit.Unit, func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) })
+		unit.surveyedLog, unit.logFailure = p.readLog(ctx, unit)
 		if device, isThirdParty := unit.device.(*thirdPartyDevice); isThirdParty && unit.logFailure == nil {
-			unit.lastChecksum, unit.logFailure = device.identifyCopy(ctx, unit, p.backup.GetHistory().ID)
+			unit.lastChecksum, unit.logFailure = device.identifyCopy(ctx, unit, p.backup.GetHistory())
 		}
 	}
 	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
@@ -167,9 +163,10 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
 		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld, LastChecksum: unit.lastChecksum}
+		restored.LogEnd = unit.end
 		for _, record := range unit.records {
 			resolved := record.resolveUnits(ids)
-			resolved.IsUndated = record.Sequence < unit.ZeroingCount && !record.isOpen()
+			resolved.IsUndated = record.Sequence < unit.countedEnd && !record.isOpen()
 			restored.Records = append(restored.Records, resolved)
 		}
 		input.Units[id] = restored
@@ -239,7 +236,11 @@ func (p *planner) assessRisks() {
 			cause := fmt.Sprintf("the cluster has continued after a backup without a leader, and may have given the last blocks that the backup allocates on unit %s to another image", unit.Name)
 			p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.State.ListUnitPaths(id)})
 		}
-		for _, risk := range unit.listRisks() {
+		risks := unit.listRisks()
+		if cause := unit.explainLogGap(); cause != "" {
+			risks = append(risks, Risk{Kind: RiskOther, Cause: fmt.Sprintf("blocks of unit %s may hold another image's data: %s", unit.Name, cause)})
+		}
+		for _, risk := range risks {
 			risk.Paths = p.State.ListUnitPaths(id)
 			if len(risk.Paths) > 0 {
 				p.Risks = append(p.Risks, risk)

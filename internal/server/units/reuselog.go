@@ -189,12 +189,22 @@ func decodeList[Element any](input *bytes.Reader, list *[]Element) error {
 // blockReader returns the contents of at most maxReadSize bytes of a unit.
 type blockReader func(base.DeviceRange) ([]byte, error)
 
-// readReuseLog returns the records from the GetReuseLogStart of unit to the newest.
-func readReuseLog(unit metadata.Unit, readBlocks blockReader) (records []reuseRecord, err error) {
+// logSegment is a run of consecutive records, from the GetReuseLogStart of unit.
+type logSegment struct {
+	unit metadata.Unit
+	// end is the sequence number of the next segment, or math.MaxUint64.
+	end uint64
+	// mayFollowGap permits the disk to lack the records that unit has counted.
+	mayFollowGap bool
+}
+
+// readRecords returns the records of s, up to the newest.
+func (s logSegment) readRecords(readBlocks blockReader) (records []reuseRecord, err error) {
+	unit := s.unit
 	start, capacity := unit.GetReuseLogStart(), getRecordCapacity(unit.Size)
 	var blocks []byte
 	// The record before the start proves that the ring has not passed it since.
-	for sequence := max(start, 1) - 1; ; sequence, blocks = sequence+1, blocks[recordSize:] {
+	for sequence := max(start, 1) - 1; sequence < s.end; sequence, blocks = sequence+1, blocks[recordSize:] {
 		if len(blocks) == 0 {
 			size := min((capacity-sequence%capacity)*recordSize, maxReadSize)
 			blocks, err = readBlocks(base.NewRange(base.DeviceOffset(getRecordOffset(unit, sequence)), size))
@@ -215,19 +225,22 @@ func readReuseLog(unit metadata.Unit, readBlocks blockReader) (records []reuseRe
 				return nil, err
 			}
 		}
+		isMissing := !isValid || record.Sequence < sequence
 		switch {
 		case isValid && record.Sequence == sequence:
 			if sequence >= start {
 				records = append(records, record.selectUnknownBatches(unit))
 			}
-		case sequence >= unit.ZeroingCount && slices.Max(blocks[:recordSize]) == 0:
+		case sequence < unit.ZeroingCount && isMissing && s.mayFollowGap:
+		case sequence >= unit.ZeroingCount && (slices.Max(blocks[:recordSize]) == 0 || isMissing && sequence+1 == s.end):
 			return records, nil
-		case sequence >= unit.ZeroingCount && (!isValid || record.Sequence < sequence): // A batch was interrupted.
+		case sequence >= unit.ZeroingCount && isMissing: // A batch was interrupted.
 			return records, checkLogEnd(unit, sequence, readBlocks)
 		default:
 			return nil, fmt.Errorf("%w, which holds %d records and lacks number %d", errLogWrapped, capacity, sequence)
 		}
 	}
+	return records, nil
 }
 
 // checkLogEnd fails if a later record follows the one at sequence, which is then damaged or overwritten.

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 func TestReuseRecordFormat(t *testing.T) {
@@ -67,4 +68,10 @@ func TestReuseLogFitsDevice(t *testing.T) {
 			t.Errorf("device of %d bytes has %d allocatable bytes and a log that ends at %d", deviceSize, unit.Size, end)
 		}
 	}
+}
+
+// readReuseLog returns the records of a log without gaps, from the GetReuseLogStart of unit to the newest.
+func readReuseLog(unit metadata.Unit, readBlocks blockReader) ([]reuseRecord, error) {
+	log, err := readForkedLog(unit, inspection{}, 0, control.BackupPosition{}, readBlocks)
+	return log.records, err
 }

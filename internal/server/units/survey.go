@@ -32,8 +32,8 @@ type surveyedUnit struct {
 	// failure says why the unit cannot be read.
 	failure error
 	found   inspection
-	// records, lastChecksum and logFailure are the outcome of the latest read of the reuse log.
-	records      []reuseRecord
+	// surveyedLog, lastChecksum and logFailure are the outcome of the latest read of the reuse log.
+	surveyedLog
 	lastChecksum uint32
 	logFailure   error
 	// hasLaterData caches planner.mayHoldLaterData, which reads gigabytes.
@@ -47,8 +47,8 @@ type device interface {
 	// inspect finds the newest copy of the data, and updates the replicas and the mirror state of unit for it.
 	inspect(ctx context.Context, unit *metadata.Unit) (inspection, error)
 	readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error)
-	// takeOver ends the access of every older host and server.
-	takeOver(ctx context.Context, history base.History, term base.Term) error
+	// takeOver ends the access of every older host and server. point is zero unless the restore keeps the unit.
+	takeOver(ctx context.Context, history base.History, term base.Term, point control.RestorePoint) error
 	// listRisks says why the copy that inspect has chosen may not be the newest.
 	listRisks() []Risk
 	close(ctx context.Context)
@@ -63,6 +63,9 @@ type inspection struct {
 	// versions has the newest cluster version that each usable replica supports.
 	versions []base.ClusterVersion
 	isOld    bool // See surveyedReplica.
+	// history and restorePoints are those of the newest replica.
+	history       base.History
+	restorePoints []control.RestorePoint
 }
 
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.
@@ -165,8 +168,12 @@ func (s *Survey) TakeOver(ctx context.Context, plan RestorePlan) error {
 		if unit.isLeftOut {
 			continue
 		}
+		var point control.RestorePoint
+		if slices.Contains(plan.keptUnits, unit) {
+			point = s.newRestorePoint(unit)
+		}
 		group.Go(func() error {
-			err := unit.takeOver(ctx, s.history, s.term)
+			err := unit.takeOver(ctx, s.history, s.term, point)
 			if err != nil {
 				return fmt.Errorf("take over unit %s: %w", unit.Name, err)
 			}

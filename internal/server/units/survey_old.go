@@ -39,18 +39,6 @@ func (d *replicatedDevice) acceptOldDisks() {
 	}
 }
 
-// readOldReuseLog is readReuseLog for a disk whose log may end before the backup's position.
-func readOldReuseLog(unit metadata.Unit, readBlocks blockReader) ([]reuseRecord, error) {
-	records, err := readReuseLog(unit, readBlocks)
-	if errors.Is(err, errLogWrapped) {
-		start := unit.GetReuseLogStart()
-		if first, isValid, readErr := readRecord(unit, start, readBlocks); readErr == nil && (!isValid || first.Sequence < start) {
-			return nil, checkLogEnd(unit, start, readBlocks)
-		}
-	}
-	return records, err
-}
-
 func (r *surveyedReplica) getAcceptedProcessID() uint64 {
 	if r.isOld {
 		return r.status.ProcessID

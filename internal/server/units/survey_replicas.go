@@ -79,6 +79,7 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 		}
 	}
 	found.omissions, found.isOld = d.newest.status.Omissions, d.newest.isOld
+	found.history, found.restorePoints = d.newest.status.History, control.ListServedPoints(d.newest.status.RestorePoints, d.newest.status.NewestTerm)
 	if unit.ID == 0 {
 		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
 	}
@@ -270,13 +271,17 @@ func (r *surveyedReplica) readBlocks(ctx context.Context, blocks base.DeviceRang
 }
 
 // takeOver leaves out the silent replicas, which the new leader switches when they return.
-func (d *replicatedDevice) takeOver(ctx context.Context, history base.History, term base.Term) error {
+func (d *replicatedDevice) takeOver(ctx context.Context, history base.History, term base.Term, point control.RestorePoint) error {
 	for _, r := range d.replicas {
 		if r.status == nil || r.status.NewestTerm == 0 || !history.Succeeds(r.status.History.ID) || d.newest == nil && !r.hasUnitData {
 			continue
 		}
 		r.client.GetHistory, r.client.Term = func() base.History { return history }, term
-		_, err := r.client.SwitchHistory(ctx, control.SwitchRequest{Watermark: r.status.HighestKey, AcceptedProcessID: r.getAcceptedProcessID()})
+		request := control.SwitchRequest{Watermark: r.status.HighestKey, AcceptedProcessID: r.getAcceptedProcessID()}
+		if r == d.newest {
+			request.RestorePoint = point
+		}
+		_, err := r.client.SwitchHistory(ctx, request)
 		if err != nil {
 			return fmt.Errorf("replica %s: %w", r.Name, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // thirdPartyDevice is a plain SPC-4 target. Only a registered nexus may read it, so
@@ -129,13 +130,16 @@ func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.
 
 // identifyCopy follows a read of the reuse log. It returns the checksum of the newest record,
 // or 0 if that is damaged. It fails if the backup, which is of history, has seen a newer disk.
-func (d *thirdPartyDevice) identifyCopy(ctx context.Context, unit *surveyedUnit, history base.HistoryID) (uint32, error) {
+func (d *thirdPartyDevice) identifyCopy(ctx context.Context, unit *surveyedUnit, history base.History) (uint32, error) {
+	reader := slotReader{readBlocks: func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }}
 	if unit.ZeroingCount > 0 {
-		if err := d.checkLog(ctx, unit.Unit, history, unit.ZeroingCount); err != nil && !errors.Is(err, errUnprovenDisk) {
+		if err := d.checkLog(ctx, unit.Unit, history.ID, unit.ZeroingCount); err != nil && !errors.Is(err, errUnprovenDisk) {
+			return 0, err
+		}
+		if err := checkLogIsNotForked(unit.Unit, history, reader.readSlot); err != nil {
 			return 0, err
 		}
 	}
-	reader := slotReader{readBlocks: func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }}
 	record, isValid, err := readRecord(unit.Unit, unit.GetReuseLogStart()+uint64(len(unit.records))-1, reader.readSlot)
 	if !isValid {
 		return 0, err
@@ -143,12 +147,22 @@ func (d *thirdPartyDevice) identifyCopy(ctx context.Context, unit *surveyedUnit,
 	return record.computeChecksum(), nil
 }
 
+// checkLogIsNotForked rejects an old disk on which a restored history has reached the position of a backup of the
+// cluster's first history. For the backups of later histories, checkLogWasRestored does that.
+func checkLogIsNotForked(unit metadata.Unit, history base.History, readBlocks blockReader) error {
+	record, isValid, err := readRecord(unit, unit.ZeroingCount-1, readBlocks)
+	if isValid && unit.Incarnation != 0 && len(history.Predecessors) == 0 && !history.Includes(record.Extension.History) {
+		return fmt.Errorf("%w: it is older than the backup, and another history has written record %d of its reuse log", errWrongDisk, record.Sequence)
+	}
+	return err
+}
+
 func (d *thirdPartyDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
 	size := int(blocks.Length())
 	return d.session.Query(ctx, scsi.NewRead(blocks.Start.LBA(), uint32(size/base.SectorSize)), size, size)
 }
 
-func (d *thirdPartyDevice) takeOver(ctx context.Context, _ base.History, term base.Term) (err error) {
+func (d *thirdPartyDevice) takeOver(ctx context.Context, _ base.History, term base.Term, _ control.RestorePoint) (err error) {
 	if d.session == nil {
 		return nil
 	}

@@ -73,6 +73,8 @@ type Status struct {
 	Mark base.Mark `json:"mark,omitzero"`
 	// Omissions has the latest Client.RecordOmission for each target.
 	Omissions []Omission `json:"omissions,omitempty"`
+	// RestorePoints are those of the SwitchRequests, oldest first.
+	RestorePoints []RestorePoint `json:"restore_points,omitempty"`
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
 	// IsDiskHung reports that an access to the disk is overdue.
@@ -188,4 +190,6 @@ type SwitchRequest struct {
 	Watermark base.Key `json:"watermark"`
 	// AcceptedProcessID ends the quarantine of that process, if it has Status.IsIntactOldCopy.
 	AcceptedProcessID uint64 `json:"accepted_process_id,omitempty"`
+	// RestorePoint is set for the replica whose data the restore uses.
+	RestorePoint RestorePoint `json:"restore_point,omitzero"`
 }

@@ -1,0 +1,149 @@
+package units
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// An old disk forks its reuse log: the backups of the lost branch count records that the disk lacks, and
+// a restored history then skips those slots, or writes other records to them. Each restore therefore leaves a
+// control.RestorePoint on the disk, atomically with its takeover. The restore of an earlier backup applies every record
+// from that point on. If the point has a gap, only a backup of the same position is known to agree with that history's writes.
+
+// surveyedLog is what a reuse log says about the time since a backup.
+type surveyedLog struct {
+	records []reuseRecord
+	// end is the sequence number that follows the newest record, or the restored history's first if that is higher.
+	end uint64
+	// countedEnd follows the last of records that the backup has counted.
+	countedEnd uint64
+	// lacksBackupRecords is set if the disk lacks a record or a batch that the backup has counted.
+	lacksBackupRecords bool
+	// isGapRecorded is set if an earlier restore has left a point with a gap for the backup's position.
+	isGapRecorded bool
+	// hasForeignGap is set if another history may have given blocks of the backup to other files, without a record.
+	hasForeignGap bool
+}
+
+func (s *Survey) getBackupPosition(unit metadata.Unit) control.BackupPosition {
+	return control.BackupPosition{History: s.backup.GetHistory().ID, RecordCount: unit.ZeroingCount, BatchCount: unit.OpenBatchCount}
+}
+
+// newRestorePoint describes this restore, for the latest read of the log of unit.
+func (s *Survey) newRestorePoint(unit *surveyedUnit) control.RestorePoint {
+	return control.RestorePoint{
+		Term: s.term, History: s.history.ID, Sequence: unit.end, Backup: s.getBackupPosition(unit.Unit),
+		HasGap: unit.hasForeignGap || unit.lacksBackupRecords && !unit.isGapRecorded,
+	}
+}
+
+// readLog returns the records of unit that the backup has to apply.
+func (s *Survey) readLog(ctx context.Context, unit *surveyedUnit) (log surveyedLog, err error) {
+	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) }
+	log, err = readForkedLog(unit.Unit, unit.found, s.backup.Term(), s.getBackupPosition(unit.Unit), readBlocks)
+	if hasUnknownRestore := s.hasRestoreWithoutPoint(unit); err == nil && (hasUnknownRestore || unit.found.isOld) {
+		hasMore, scanErr := log.addRecordsAfterGaps(unit.Unit, readBlocks)
+		log.hasForeignGap = log.hasForeignGap || hasUnknownRestore && (hasMore || scanErr != nil)
+	}
+	return log, err
+}
+
+// hasRestoreWithoutPoint reports whether a restore since the backup has left no point, as none did up to release 0.3.0~pre4.
+func (s *Survey) hasRestoreWithoutPoint(unit *surveyedUnit) bool {
+	known, current := s.backup.GetHistory(), unit.found.history
+	return !unit.ThirdParty && !current.IsSameAs(known) && slices.ContainsFunc(append(slices.Clone(current.Predecessors), current.ID), func(id base.HistoryID) bool {
+		hasID := func(point control.RestorePoint) bool { return point.History == id }
+		return !known.Includes(id) && !known.Succeeds(id) && !slices.ContainsFunc(unit.found.restorePoints, hasID)
+	})
+}
+
+// readForkedLog reads the log of unit, whose backup has backupTerm and position, across the restore points in found.
+func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, position control.BackupPosition, readBlocks blockReader) (log surveyedLog, err error) {
+	segments := []logSegment{{unit: unit, end: math.MaxUint64, mayFollowGap: found.isOld}}
+	log.end, log.countedEnd = unit.ZeroingCount, unit.ZeroingCount
+	startsAtGap := false
+	for _, point := range found.restorePoints {
+		if point.Term <= backupTerm {
+			startsAtGap = startsAtGap || point.HasGap && point.Sequence == unit.ZeroingCount
+			continue
+		}
+		if point.Sequence < log.countedEnd { // The backup is of a lost branch, and its record numbers were used again.
+			segments, log.countedEnd, log.lacksBackupRecords = []logSegment{newLogSegment(unit, point.Sequence)}, point.Sequence, true
+		} else if point.HasGap {
+			segments[len(segments)-1].end = point.Sequence
+			segments = append(segments, newLogSegment(unit, point.Sequence))
+		}
+		log.end = max(log.end, point.Sequence)
+		log.isGapRecorded = log.isGapRecorded || point.HasGap && point.Backup == position
+		log.hasForeignGap = log.hasForeignGap || point.HasGap && point.Backup != position
+	}
+	segments[0].mayFollowGap = segments[0].mayFollowGap || startsAtGap || log.isGapRecorded
+	for _, segment := range segments {
+		records, err := segment.readRecords(readBlocks)
+		if err != nil {
+			return surveyedLog{}, err
+		}
+		log.addRecords(records)
+	}
+	if !unit.ThirdParty && unit.ZeroingCount > 0 && !startsAtGap && errors.Is(checkLogIsCurrent(unit, readBlocks), errWrongDisk) {
+		log.lacksBackupRecords = true
+	}
+	return log, nil
+}
+
+// newLogSegment returns the part of the log of unit from a restore point's sequence on.
+func newLogSegment(unit metadata.Unit, sequence uint64) logSegment {
+	unit.ZeroingCount, unit.OpenRecordCount = sequence, 0
+	return logSegment{unit: unit, end: math.MaxUint64, mayFollowGap: true}
+}
+
+func (l *surveyedLog) addRecords(records []reuseRecord) {
+	for _, record := range records {
+		l.records, l.end = append(l.records, record), max(l.end, record.Sequence+1)
+	}
+}
+
+// addRecordsAfterGaps searches the whole ring for the records that follow a gap without a restore point, and reports
+// whether it has added any. It continues after a read error, and returns the first.
+func (l *surveyedLog) addRecordsAfterGaps(unit metadata.Unit, readBlocks blockReader) (hasAdded bool, err error) {
+	isKnown := map[uint64]bool{}
+	for _, record := range l.records {
+		isKnown[record.Sequence] = true
+	}
+	var missed []reuseRecord
+	ring := base.NewRange(base.DeviceOffset(unit.Size), getRecordCapacity(unit.Size)*recordSize)
+	for ; !ring.IsEmpty(); ring.Start += maxReadSize {
+		blocks, readErr := readBlocks(ring.Intersect(base.NewRange(ring.Start, maxReadSize)))
+		if readErr != nil {
+			err = cmp.Or(err, readErr)
+			continue
+		}
+		for block := range slices.Chunk(blocks, recordSize) {
+			if record, isValid := decodeUnitRecord(unit, block); isValid && record.Sequence >= l.countedEnd && !isKnown[record.Sequence] {
+				missed = append(missed, record)
+			}
+		}
+	}
+	l.addRecords(missed)
+	slices.SortFunc(l.records, func(a, b reuseRecord) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return len(missed) > 0, err
+}
+
+// explainLogGap returns why blocks that the backup maps on u may hold another file's data, or "". --old-replica accepts a log that is only short.
+func (u *surveyedUnit) explainLogGap() string {
+	switch {
+	case u.hasForeignGap:
+		return "another backup has been restored onto an old disk of it, and that backup or a later one avoids this"
+	case u.lacksBackupRecords && !u.found.isOld:
+		return "its disk lacks records of the reuse log that the backup has counted"
+	default:
+		return ""
+	}
+}
