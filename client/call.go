@@ -7,8 +7,13 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// maxCallCount bounds the calls that the requests of one inode have in flight.
-const maxCallCount = 64
+const (
+	// maxCallCount bounds the calls that the requests of one inode have in flight.
+	maxCallCount = 64
+	// Beyond maxClientCallCount calls of all inodes, only an inode without a call fetches or changes extents. The reply to a
+	// logged grant can wait for a silent unit in its slot, and the files of other units need the remaining slots.
+	maxClientCallCount = 256
+)
 
 // call is a server round trip, or a login, that runs beside the inode's requests
 // and steps. Only the requests that need its result are blocked on it.
@@ -42,12 +47,21 @@ const (
 
 // blockOnCall starts c for request, unless too many calls run, and blocks request.
 func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isStarted bool) {
-	if len(n.calls) < maxCallCount {
+	if n.mayStartCall(c) {
 		request.call, request.ownsCall = c, true
 		n.addCall(c)
 		go n.runCall(c, n.epoch, n.callDelay)
 	}
 	return n.block(request)
+}
+
+// mayStartCall is false only while the inode has another call, whose result makes the blocked requests try again.
+func (n *inode) mayStartCall(c *call) bool {
+	concernsExtents := !c.expected.IsEmpty() || !c.mutated.IsEmpty() // A login may need no server.
+	if len(n.calls) > 0 && concernsExtents && n.client.runningCallCount.Load() >= maxClientCallCount {
+		return false
+	}
+	return len(n.calls) < maxCallCount
 }
 
 // blockOnAttempt is blockOnCall for work that a step repeats unless it succeeds. apply gets any result that is not transient.
@@ -73,11 +87,13 @@ func (n *inode) addCall(c *call) {
 	}
 	c.returned = make(chan struct{})
 	n.calls = append(n.calls, c)
+	n.client.runningCallCount.Add(1)
 }
 
 // runCall makes one attempt. After a transient error it returns late, so that the next attempt backs off.
 func (n *inode) runCall(c *call, e *epoch, delay backoff) {
 	err := c.run()
+	n.client.runningCallCount.Add(-1)
 	e.checkRevocation(err)
 	if mustRepeatCall(err) {
 		n.client.config.Logger.Debug("retrying", "file", n.id, "error", err)

@@ -39,6 +39,7 @@ type Client struct {
 	counters         counters
 	replayFailureLog rate.Sometimes
 	busyInodeCount   atomic.Int32 // Inodes with commands in flight.
+	runningCallCount atomic.Int32 // Calls whose run has not returned.
 
 	// mutex is never held together with an inode's.
 	mutex            sync.Mutex
