@@ -9,4 +9,4 @@ the choice of a successor all use that verdict.
 
 **Test.** `TestFollowerWithStalledDiskIsNotCaughtUp`.
 
-**Cost.** None measured. A hang shows only 5 s after the first entry that the disk fails to store, so a removal before that is still accepted.
+**Cost.** None measured. A hang shows only 5 s after the first entry that the disk fails to store, so a removal [probes the disks itself](bug-server-removal-beside-hung-disk-stops-cluster.md).

@@ -36,6 +36,8 @@ type server struct {
 	state  *commandList
 	node   *replication.Node // Nil while stopped.
 	stop   func()
+
+	syncGate sync.RWMutex // Its disk hangs while this is locked.
 }
 
 func newCluster(t testing.TB, size int) *cluster {
@@ -111,6 +113,7 @@ func (c *cluster) startServer(s *server, state replication.StateMachine) error {
 		listener.Close()
 		return err
 	}
+	node.SetSyncGate(&s.syncGate)
 	c.addresses.Store(s.config.Name, listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

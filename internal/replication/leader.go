@@ -97,7 +97,26 @@ func (l *Leader) AddMember(ctx context.Context, member Member) error {
 
 // RemoveMember removes a server, unless the others would have no quorum.
 func (l *Leader) RemoveMember(ctx context.Context, name string) error {
+	if err := l.probeRemainingDisks(ctx, name); err != nil {
+		return err
+	}
 	return l.runInTerm(ctx, func(complete func(error)) { l.node.core.RemoveMember(name, l.withPublishedStatus(complete)) })
+}
+
+// probeRemainingDisks returns nil once a quorum of the voters other than name has stored a new entry. A voter whose
+// disk hangs counts as caught up until it has lacked an entry for maxFollowerLagTicks, which also bounds this wait.
+func (l *Leader) probeRemainingDisks(ctx context.Context, name string) error {
+	if err := l.runInTerm(ctx, l.node.core.proposeUnchangedMembership); err != nil {
+		return err
+	}
+	index := l.GetCommittedMark().Index
+	for {
+		isStored, err := l.startInTerm(ctx, func(complete func(any, error)) { complete(l.node.core.checkRemoval(name, index)) })()
+		if err != nil || isStored.(bool) {
+			return err
+		}
+		time.Sleep(TickInterval)
+	}
 }
 
 // TransferLeadership transfers the leadership to another voter and waits until the term ends.

@@ -122,26 +122,43 @@ func (c *Core) AddMember(member Member, complete func(error)) {
 
 // RemoveMember removes a member, which may be the leader itself. It calls complete once.
 func (c *Core) RemoveMember(name string, complete func(error)) {
+	if _, err := c.checkRemoval(name, 0); err != nil {
+		complete(err)
+		return
+	}
+	c.proposeMembership(pb.ConfChangeRemoveNode, NewMemberID(name), c.members.withoutMember(NewMemberID(name)), complete)
+}
+
+// checkRemoval fails unless a quorum of the voters other than name is caught up. It reports whether such a quorum has stored the entry at index.
+func (c *Core) checkRemoval(name string, index uint64) (isStored bool, err error) {
 	_, exists := c.members.find(NewMemberID(name))
-	voterCount, caughtUpCount := 0, 0
+	voterCount, caughtUpCount, storedCount := 0, 0, 0
 	for _, member := range c.describeMembers() {
 		if member.IsVoter && member.Name != name {
 			voterCount++
 			if member.IsCaughtUp {
 				caughtUpCount++
 			}
+			if member.IsCaughtUp && member.MatchIndex >= index {
+				storedCount++
+			}
 		}
 	}
 	switch {
 	case c.leadership == nil:
-		complete(ErrNotLeader)
+		return false, ErrNotLeader
 	case !exists:
-		complete(fmt.Errorf("server %q is not a member", name))
+		return false, fmt.Errorf("server %q is not a member", name)
 	case caughtUpCount <= voterCount/2:
-		complete(fmt.Errorf("removing server %q would leave no quorum: %d of the other %d voters are caught up", name, caughtUpCount, voterCount))
+		return false, fmt.Errorf("removing server %q would leave no quorum: %d of the other %d voters are caught up", name, caughtUpCount, voterCount)
 	default:
-		c.proposeMembership(pb.ConfChangeRemoveNode, NewMemberID(name), c.members.withoutMember(NewMemberID(name)), complete)
+		return storedCount > voterCount/2, nil
 	}
+}
+
+// proposeUnchangedMembership replicates an entry that has no effect in any release.
+func (c *Core) proposeUnchangedMembership(complete func(error)) {
+	c.proposeMembership(pb.ConfChangeUpdateNode, c.id, c.members, complete)
 }
 
 func (c *Core) proposeMembership(changeType pb.ConfChangeType, id MemberID, members membership, complete func(error)) {

@@ -144,6 +144,23 @@ func TestReplaceLeaderWithNewServer(t *testing.T) {
 	c.waitForConvergence(commands)
 }
 
+func TestRemovalIsRefusedAsSoonAsAnotherDiskHangs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForConvergence(c.commitCommands(1))
+	leaderServer, leader := c.waitForLeader()
+	followers := slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s == leaderServer })
+	followers[0].syncGate.Lock()
+	defer followers[0].syncGate.Unlock()
+	if leader.RemoveMember(t.Context(), followers[1].config.Name) == nil {
+		t.Fatal("the only working follower was removed")
+	}
+	c.commitCommands(1)
+	c.retryOnLeader(func(leader *replication.Leader) error {
+		return leader.RemoveMember(t.Context(), followers[0].config.Name)
+	})
+}
+
 func TestTransferLeadership(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
