@@ -33,6 +33,23 @@ func (s *State) isReclaimable(file File) bool {
 	})
 }
 
+// IsStorageOutOfService reports whether a file has storage, and all of it is on units
+// that are out of service and not draining. Once freed, those blocks would count as available.
+func (s *State) IsStorageOutOfService(id base.FileID) bool {
+	units := s.usage.Keys(id)
+	return len(units) > 0 && !slices.ContainsFunc(units, func(id base.UnitID) bool {
+		unit, _ := s.units.Get(id)
+		return unit.Status != UnitOutOfService || unit.Draining
+	})
+}
+
+// IsFreeSpaceOutOfService reports whether the pool has free blocks, but only on units that are out of service.
+func (s *State) IsFreeSpaceOutOfService() bool {
+	return s.getAllocatableBytes() > 0 && !slices.ContainsFunc(s.listAllocatableUnits(), func(unit Unit) bool {
+		return unit.Status != UnitOutOfService && s.GetUnitSpace(unit.ID).Free() > 0
+	})
+}
+
 func (s *State) returnsSourceToPool(move Move) bool {
 	unit, _ := s.units.Get(move.Source.Unit)
 	return unit.acceptsAllocations()

@@ -82,3 +82,10 @@ func TestDeletedFileOnASuspendedUnitDelaysNoAllocation(t *testing.T) {
 	mustApply(f, SuspendUnit{Unit: 3 - f.mustGetFile(other).HomeUnit})
 	requireError(f, newMediatedWrite(newRequester(client), other, 0, 1), ErrNoSpace)
 }
+
+func TestFreeSpaceOutOfServiceIsRecognized(t *testing.T) {
+	f := newFixture(t, 1)
+	requireEqual(f, "with the unit in service", f.IsFreeSpaceOutOfService(), false)
+	mustApply(f, SuspendUnit{Unit: 1})
+	requireEqual(f, "with the unit suspended", f.IsFreeSpaceOutOfService(), true)
+}

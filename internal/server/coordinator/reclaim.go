@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -26,7 +27,10 @@ func (c *Coordinator) reclaimFiles(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		var files []base.FileID
-		c.View(func(state *metadata.State) { files = state.ListDeletedFiles() })
+		// In a full pool, the allocations of other units' files would wait for free blocks on a unit that is out of service.
+		c.View(func(state *metadata.State) {
+			files = slices.DeleteFunc(state.ListDeletedFiles(), state.IsStorageOutOfService)
+		})
 		for _, id := range files {
 			c.Units.Jobs.Add(reclaimJob, fmt.Sprint("file ", id), func(ctx context.Context) (jobs.Progress, error) {
 				isDone, err := ProposeExclusive(ctx, c, "deletion", id, metadata.ReclaimFile{File: id})

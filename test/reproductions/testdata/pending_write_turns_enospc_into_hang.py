@@ -40,6 +40,7 @@ def main(is_control):
         time.sleep(13)  # unit0 is out of service after lease_time.
         if not is_control:
             cluster.run_command("image", "delete", "--force", "victim")
+        time.sleep(1)  # A write that precedes the reclaim gets ENOSPC in any case.
         result = write_with_timeout(probe, b"b" * MIB, 512 * MIB, 70)
         print("the write to a new extent:", result, cluster.run_command("status", check=False), sep="\n")
         return result == "timeout"
