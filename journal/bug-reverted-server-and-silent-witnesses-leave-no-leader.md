@@ -15,3 +15,10 @@ other units' files get no new layouts until one returns.
 **Open.** The script's `--halves`: the old leader reaches only half of the units, and the reverted one only the other half. Requiring a strict majority for
 every swap would close that, but with two units, the loss of one machine with a server and a unit would then stop every image.
 [No rule](bug-reverted-server-and-paused-unit-leave-no-leader.md) serves both cases.
+
+The promises conflict here. Take two runs without a revert. In one, a server and the second half of the units have failed, and the old leader must serve the first half. In the other, that leader and the first half
+have failed, and a new leader must serve the second half. `--halves` joins them: the reverted follower and the second half have no trace of the first run, so they act as in the second. Both logs then have saved writes,
+and neither may be discarded. Two changes would make the script pass, and were rejected:
+
+- Exactly half counts only with the unit of the lowest number. The loss of the one machine with a server and that half then stops every image, which takes one fault instead of five.
+- A leader with exactly half waits for up to 30 s. A longer silence forks the logs as before, and each such failover takes that long.

@@ -17,6 +17,6 @@ stamp waits for a zeroing batch, and fails on a full thin volume.
 
 **Cost.** Those replies wait for the slowest server, for up to 5 ms, and then for one swap. A unit that hangs delays them by up to 1.4 s, once.
 
-**Second fix.** If no unit took the mark, the reply was still sent. It now waits for one mark or for every server, unless the cluster has no unit.
+**Second fix.** If no unit took the mark, the reply was still sent. It now waits for one mark or for every server, [even in a cluster without units](bug-reverted-server-undoes-change-without-units.md).
 `TestReplyWaitsForOneMarkWhileAServerIsDown` and the script `reverted_server_undoes_rename --no-witness` show that. The cost is that such replies stop while
 a server and every unit that takes marks are down. With only third-party units, a full thin volume or a long zeroing batch counts as down.

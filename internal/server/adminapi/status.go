@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/server/upgrade"
 )
 
@@ -51,6 +52,9 @@ func (l leader) summarizeCluster() admin.Status {
 	}
 	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
 	status.IsHealthy = len(status.Warnings) == 0
+	if !status.IsHealthy { // Each wait starts with a node that is down.
+		status.Warnings = append(status.Warnings, l.listStallWarnings()...)
+	}
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
 	if status.ClusterVersion < base.NewestClusterVersion {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
@@ -66,6 +70,17 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}
 	return status
+}
+
+// listStallWarnings names the waits that affect the files of healthy units.
+func (l leader) listStallWarnings() (warnings []string) {
+	if l.Units.AwaitsWitnesses() {
+		warnings = append(warnings, "opens, first writes and changes of names wait: "+units.WitnessWaitReason)
+	}
+	if l.state.IsFreeSpaceOutOfService() {
+		warnings = append(warnings, "first writes wait: the pool's only free space is on units that are out of service; start one, add a unit, or delete or trim images")
+	}
+	return warnings
 }
 
 // listPathWarnings describes the network paths that are relayed or drop large packets.

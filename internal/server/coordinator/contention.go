@@ -10,6 +10,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // contentionShardCount keeps the files of a migration storm off each other's
@@ -149,7 +150,7 @@ func (c *Coordinator) ListWaitReasons(id base.FileID) (reasons []string) {
 		reasons = append(reasons, fmt.Sprintf("unit %s has not recorded a discard or truncation", unit.Name))
 	}
 	if c.Units.AwaitsWitnesses() {
-		reasons = append(reasons, "a server is silent, and too few units can witness replies; start it, repair a unit, or run `fencefs server remove` for a lost server")
+		reasons = append(reasons, units.WitnessWaitReason)
 	}
 	return reasons
 }

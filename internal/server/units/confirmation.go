@@ -80,6 +80,9 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 	}
 }
 
+// WitnessWaitReason explains AwaitsWitnesses to the operator.
+const WitnessWaitReason = "a server is silent, and too few units can witness replies; start it, repair a unit, or run `fencefs server remove` for a lost server"
+
 // AwaitsWitnesses reports whether a reply waits for a server, or for units that it does not concern.
 func (m *Manager) AwaitsWitnesses() bool { return m.witnessWaiterCount.Load() > 0 }
 
