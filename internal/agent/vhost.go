@@ -33,6 +33,7 @@ type vhostDisk struct {
 	sessionMutex sync.Mutex
 	isNew        atomic.Bool // This agent has made the attachment, and has served no connection of it.
 	fetchedSize  atomic.Int64
+	initialSize  atomic.Int64 // The vhostuser.Options.InitialSize of the first connection.
 	sizeRequests chan struct{}
 }
 
@@ -60,6 +61,9 @@ type vhostBackend struct {
 	lastStop     vhostuser.StopKind
 	// mayBePaused holds until the first start of a reconnection.
 	mayBePaused bool
+	// guestSize is the last size that the front end has read on this connection, or 0.
+	guestSize         atomic.Int64
+	guestSizeRequests chan struct{}
 }
 
 func (b *vhostBackend) GetProperties() block.Properties {
@@ -231,18 +235,21 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
 		conn: conn, peer: c.peer, guests: c.server.guests, hasAttachment: a.file.Load().HasAttachment(),
 		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
+		guestSizeRequests: make(chan struct{}, 1),
 	}
 	options.WereRingsOrdered = a.disk.hadMarker
 	if c.isAdopted && options.Settings == nil {
 		a.disk.stop.markComplete()
 		options.Bases = a.disk.stop.getRecord().Bases
 	}
+	options.InitialSize, options.ObserveSize = a.disk.initialSize.Swap(0), b.observeSize
 	options.GetBlockedReadBytes = b.file.BlockedReadBytes
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { b.watchImage(watchContext) })
 	watcher.Go(func() { b.watchSource(watchContext) })
+	watcher.Go(func() { b.recordGuestSizes(watchContext) })
 	err = b.session.Serve(b.ctx)
 	stopWatching()
 	watcher.Wait()

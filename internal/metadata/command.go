@@ -73,6 +73,7 @@ var commandTypes = [...]commandType{
 	104: describe[RevokeAttachments]().since(base.ClusterVersion2),
 	105: describe[RecordHandoff]().since(base.ClusterVersion2), 106: describe[RefuseDestination]().since(base.ClusterVersion2),
 	107: describe[StartDestination]().since(base.ClusterVersion2), 250: describe[RecordRun]().since(base.ClusterVersion5),
+	108: describe[RecordGuestSize]().since(base.ClusterVersion6),
 
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 

@@ -226,6 +226,9 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		opener.Role = RoleReadOnly
 	case intent.IsGuest:
 		o.take(opener, CauseGuestOpen)
+		if !intent.RequireHandoff {
+			o.GuestSize = 0 // The agent of an earlier release would not replace it.
+		}
 	}
 	return nil
 }

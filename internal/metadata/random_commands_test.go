@@ -181,6 +181,7 @@ func (g *commandGenerator) listImageCommands(client Client, file File) []weighte
 		weighCommand(g, 2, RevokeAttachments{File: file.ID}),
 		weighCommand(g, 5, RecordHandoff{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RecordRun{Client: client.ID, File: file.ID, Owner: owner, Run: GuestRun{1, 2, 3}}),
+		weighCommand(g, 2, RecordGuestSize{File: file.ID, Attachment: attachment.ID, Size: 4096}),
 		weighCommand(g, 10, StartDestination{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RefuseDestination{File: file.ID, Attachment: attachment.ID}),
 	}

@@ -43,15 +43,22 @@ func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
 	if header.Offset > maxConfigSize || header.Size > maxConfigSize-header.Offset {
 		return nil, fmt.Errorf("%d bytes at offset %d exceed the configuration space of %d bytes", header.Size, header.Offset, maxConfigSize)
 	}
+	size := s.properties.Size
+	if s.options.InitialSize != 0 && !s.wasStarted {
+		size = min(size, s.options.InitialSize)
+	}
 	space := protocol.NewMessage(protocol.GetConfig, 0, virtio.BlockConfig{
-		CapacitySectors: uint64(s.properties.Size) / virtio.SectorSize,
+		CapacitySectors: uint64(size) / virtio.SectorSize,
 		MaxSegmentBytes: maxSegmentBytes, MaxSegmentCount: maxSegmentCount,
 		BlockBytes: virtio.SectorSize, PhysicalBlockExponent: physicalBlockExponent, MinIOBlocks: sectorsPerBlock,
 		Writeback: 1, QueueCount: maxQueueCount,
 		MaxDiscardSectors: maxRangeSectors, MaxDiscardRangeCount: 1, DiscardSectorAlignment: sectorsPerBlock,
 		MaxZeroSectors: maxRangeSectors, MaxZeroRangeCount: 1,
 	}, [maxConfigSize]byte{}).Payload
-	s.reportedSize = s.properties.Size
+	s.reportedSize, s.readSize = size, size
+	if s.options.ObserveSize != nil {
+		s.options.ObserveSize(size)
+	}
 	return space[header.Offset:][:header.Size], nil
 }
 

@@ -78,6 +78,10 @@ type Options struct {
 	GetBlockedReadBytes func() int64
 	// IsSizeUnknown leaves the front end with the size that it has read on an earlier connection. A new device is refused.
 	IsSizeUnknown bool
+	// InitialSize, unless it is 0, limits the size that the front end reads before its rings have started.
+	InitialSize int64
+	// ObserveSize, unless nil, gets each size that the front end reads. It must not block.
+	ObserveSize func(size int64)
 }
 
 // Session is one connection of a front end.
@@ -109,6 +113,7 @@ type Session struct {
 	mappingMessages [len(mappingRequests)]protocol.Message
 	// reportedSize is the size that the front end has read, or has been told to read, on this connection.
 	reportedSize int64
+	readSize     int64 // The last one that it has read.
 }
 
 // ring is what the front end has said about one virtqueue.
@@ -131,7 +136,7 @@ type ring struct {
 func NewSession(connection *net.UnixConn, backend Backend, options Options) *Session {
 	return &Session{
 		connection: connection, backend: backend, options: options, budget: transferBudget{getBlockedBytes: options.GetBlockedReadBytes},
-		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, isHeld: true, reportedSize: -1,
+		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, isHeld: true, reportedSize: -1, readSize: -1,
 	}
 }
 
@@ -255,7 +260,7 @@ func (s *Session) synchronizeQueues(ctx context.Context) error {
 		if s.isOrderedLocked() {
 			kind = StopOrdered
 		}
-		s.isStarted = false
+		s.isStarted, s.reportedSize = false, s.readSize // QEMU ignores an announcement that it receives after the stop.
 		s.backend.HandleStop(kind, s.getRingState())
 		for _, r := range s.rings {
 			r.isInUse = false

@@ -64,6 +64,8 @@
 // CHECK_NAMING, for a disk without an attachment, fails with ERR_NO_HANDOFF if the file has got its name or was shrunk within save_age.
 // CHECK_SOURCE revokes a destination, with ERR_NO_HANDOFF, if a restart of its source's client would make GET_FINGERPRINT do so.
 //
+// From cluster version 6, a holder sends RECORD_GUEST_SIZE with the size that its guest knows. GET_GUEST_SIZE returns it to the guest's next attachment.
+//
 // # First write
 //
 // On an image, TAKE_ATTACHMENT recalls or fences every other client's layout, revokes

@@ -20,6 +20,8 @@ const (
 	procedureRecordRun
 	procedureCheckNaming
 	procedureCheckSource
+	procedureGetGuestSize
+	procedureRecordGuestSize
 )
 
 // The calls that the leader sends on a client's back channel, besides GetUsageProcedure.
@@ -88,6 +90,19 @@ func (c Client) CheckNaming(ctx context.Context, client base.ClientID, file base
 func (c Client) CheckSource(ctx context.Context, reference AttachmentReference) error {
 	_, err := c.callForRole(ctx, procedureCheckSource, &reference)
 	return ignoreUnsupported(err)
+}
+
+// GetGuestSize returns the size of the last RecordGuestSize, or 0.
+func (c Client) GetGuestSize(ctx context.Context, reference AttachmentReference) (uint64, error) {
+	var result GuestSizeResult
+	err := c.call(ctx, procedureGetGuestSize, &reference, &result, &result.Status)
+	return result.Size, ignoreUnsupported(err)
+}
+
+// RecordGuestSize reports the size that a holder's guest knows. It fails with ERR_UNSUPPORTED before cluster version 6.
+func (c Client) RecordGuestSize(ctx context.Context, reference AttachmentReference, size uint64) error {
+	_, err := c.callForRole(ctx, procedureRecordGuestSize, &GuestSizeArguments{reference, size})
+	return err
 }
 
 func ignoreUnsupported(err error) error {

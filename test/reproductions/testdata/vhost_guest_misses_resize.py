@@ -3,6 +3,7 @@
 
 Under libvirt, a Linux guest has a 64 MiB disk. It is saved, the image grows to 128 MiB, and the guest is restored.
 Expected: the running guest sees the new size within a minute.
+--shared: that disk is a shared image.
 --migrate: it is paused, resized, migrated and resumed. --control: the resize follows the restore or the resume.
 """
 import sys
@@ -15,8 +16,9 @@ from libvirt_guests import GuestShell, LinuxHypervisors
 def is_reproduced():
     with LinuxHypervisors(2) as cluster:
         host, is_migration = cluster.hosts[0], "--migrate" in sys.argv
-        cluster.run_command("image", "import", cluster.write_shared_file("disk.raw", bytes(64 << 20)), "disk")
-        host.run_virsh("define", cluster.write_linux_domain(format_vhost_disk(f"{get_domain_directory()}/disk@vhost.sock")), check=True)
+        cluster.run_command("image", "create", "disk", "--size=64MiB", *["--shared"] * ("--shared" in sys.argv))
+        disks_xml = format_vhost_disk(f"{get_domain_directory()}/disk@vhost.sock")
+        host.run_virsh("define", cluster.write_linux_domain(disks_xml), check=True)
         host.run_virsh("start", "vm", check=True)
         assert GuestShell(host, True).run_script("blockdev --getsize64 /dev/vda") == str(64 << 20)
         host.run_virsh("suspend" if is_migration else "managedsave", "vm", check=True)
