@@ -6,10 +6,8 @@ Found by a model tester of the third table. It was a regression of [that fix](bu
 
 **Cause.** Two zeroed sectors also look like a hole, so `index` and `tags` never outvoted a copy, not even together with the peer.
 
-**Fix.** They outvote a copy that is one bit from a hole. A peer's zeros are accepted if the tag says "hole", and the location does too or is beyond the log.
-
-**Cost.** If both tables are zeroed, and the peer has also missed the block's first write, the block reads as zeros. Earlier releases needed only the first of those faults.
-`TestTwoZeroedTablesDoNotPassForHoles` lost its check of that case, which has the same bytes as this bug.
+**Fix.** They outvote a copy that is one bit from a hole. A peer's zeros are accepted if the other value is beyond the log, or with [a proof that the peer is current](bug-offline-upgrade-destroys-intact-copy.md).
+Accepting them without one [returned zeros for saved blocks](bug-repair-returns-deleted-images-data.md).
 
 **Rejected.** A tag other than 0 for a deallocated block would separate the two, but changes the format of `tags`.
 

@@ -6,13 +6,14 @@ Found by a model tester of the third table. It was a regression of [that fix](bu
 
 **Cause.** The newer record's segment had been reused. So the search found only the old write, and accepted it although the tag contradicted it.
 
-**Fix.** A value is overruled only if it cannot be of another version: it is zeroed, one bit off, or beyond the log.
+**Fix.** A value that may be of another version is overruled only with [a proof that the peer is current](bug-offline-upgrade-destroys-intact-copy.md).
 
-**Cost.** A `tags` sector that was scrambled before the upgrade looks like such a lost write. Without a peer in sync, its blocks give `EIO` on both replicas ([still open](bug-offline-upgrade-destroys-intact-copy.md)).
-`TestEntryWithoutACopyStillIdentifiesItsLastVersion` no longer has that case.
+The in-place engine took a reverted page of data for a damaged checksum (`--in-place`). Its entry holds the checksum twice, so it now accepts its own data only if the halves differ or one byte fills them.
+
+**Cost.** An in-place entry that was replaced by another block's needs a mirror in sync. The data stays in the primary's file.
 
 **Rejected.** Counting the sector's mismatches fails for a lost write of a whole MiB.
 
-**What remains.** A zeroed value can be a real hole, so a discard whose table write was dropped can be undone. The script's `--in-place` variant reverts a page of tmpfs, which looks like a damaged checksum; memory drops no write.
+**What remains.** A reverted page of in-place checksums, or of data after a discard, has the same bytes as corrupt data, or a zeroed entry. Memory drops no write, so only an edit of the files causes it.
 
-**Test.** `TestContradictingValueIdentifiesNoVersion`.
+**Test.** `TestContradictingValueIdentifiesNoVersion`, `TestRevertedDataPageIdentifiesNoVersion`. The tester's script was not kept.

@@ -22,5 +22,4 @@ In return, a mirrored write updates no bitmap, and a checkpoint waits for two sy
 **Rejected.** Parity of a sector depends on several blocks, so replay could not repair it after a power loss. With a plain copy, two zeroed sectors would agree on a hole; hence the mask. The header
 search alone needs no new file, but reads up to the whole log, and cannot tell a zeroed tag from a lost write of a deallocation.
 
-**What remains.** If `index` and `tags` say "hole" and the copy names a real write, either two sectors were zeroed or one write was lost. Without a mirror in sync, that block gives an error on both replicas.
-If a disk dropped a flushed `index` write of a discard before the upgrade, and the secondary missed that discard too, a repair brings the discarded block back.
+**What remains.** See [two damaged tables](bug-two-damaged-tables-destroy-intact-copy.md).

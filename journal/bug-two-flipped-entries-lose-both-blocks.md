@@ -11,7 +11,7 @@ it was the sole damaged one of its page, to exclude a lost write of that page.
 **Fix.** Entries are corrected if each damaged one of the page is one bit from a valid entry. A lost write of several entries is less likely to look like that
 than a lost write of one.
 
-**Test.** `TestNeighboringEntriesAreCorrectedOnlyIfEachHasOneFlippedBit`.
+**Test.** `TestNeighboringEntriesWithFlippedBitsAreRepairable`, since [a later fix](bug-two-flipped-tags-destroy-intact-copy.md).
 
 **Cost.** None.
 

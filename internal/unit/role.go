@@ -83,9 +83,11 @@ func (u *unit) becomePrimary(request *control.ReconcileRequest) error {
 }
 
 // resign closes all sessions and streams, and returns when none of them can change the medium.
-func (u *unit) resign() {
+func (u *unit) resign() { u.endService(u.volume.Resign) }
+
+func (u *unit) endService(endRole func()) {
 	u.stopServing()
-	u.volume.Resign()
+	endRole()
 	for _, n := range u.listNexuses() {
 		<-n.closed
 	}

@@ -74,7 +74,7 @@ type durableState struct {
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while
 	// the store is unchanged since. A store that contains it lifts the verdict.
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
-	// Divergence is written only by earlier releases. It is removed once the replica serves or is in sync again.
+	// Divergence is that of a primary at its orderly stop. It is removed once the replica serves or is in sync again.
 	Divergence *mirror.Divergence `json:"divergence,omitempty"`
 	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
 	ScrubTime   time.Time         `json:"scrub_time,omitzero"`

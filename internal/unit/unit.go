@@ -134,6 +134,9 @@ func (u *unit) initialize(isNew bool) error {
 		AllowsCleartext:      u.settings.MirrorCleartext,
 		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
 		AcknowledgedCounter:  u.acknowledgedCounter,
+		OpenCounter:          u.store.FlushCounter(),
+		Divergence:           u.state.Divergence,
+		UnprovenBlockPath:    filepath.Join(u.settings.DataDirectory, "unproven-blocks"),
 	})
 	if u.isServing = u.settings.Standalone; u.isServing {
 		u.volume.BecomePrimary(control.MirrorAssignment{})
@@ -146,15 +149,21 @@ func (u *unit) shutDown() {
 	u.roleMutex.Lock()
 	defer u.roleMutex.Unlock()
 	u.isShutDown = true
-	u.resign()
+	u.endService(u.volume.Stop)
 }
 
 // closeStorage releases the data directory, once every session and stream has ended.
-func (u *unit) closeStorage() error {
+func (u *unit) closeStorage() (err error) {
+	if divergence := u.volume.GetDivergence(); divergence != nil && !u.faults.isPowerCut.Load() {
+		u.mutex.Lock()
+		u.state.Divergence = divergence
+		u.mutex.Unlock()
+		err = u.saveState()
+	}
 	u.fileMutex.Lock()
 	defer u.fileMutex.Unlock()
 	u.isFileClosed = true
-	return u.store.Close()
+	return errors.Join(err, u.store.Close())
 }
 
 // failStorage drops all sessions and stops the process, because acknowledged

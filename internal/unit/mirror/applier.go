@@ -130,12 +130,13 @@ func (a *applier) applyChange(change *record) error {
 
 func (a *applier) invalidateBlock(message *record) error {
 	var expected uint32 = store.UnknownChecksum
-	if len(message.payload) == crc32.Size {
+	hasPayload := len(message.payload) == crc32.Size
+	if hasPayload {
 		expected = binary.BigEndian.Uint32(message.payload)
-		if expected == store.UnknownChecksum {
-			if err := a.checkUnprovenInvalidation(message.getRange()); err != nil {
-				return err
-			}
+	}
+	if expected == store.UnknownChecksum { // Only releases 0.3.0~pre2 and 0.3.0~pre3 send that as payload.
+		if err := a.volume.prepareUnprovenInvalidation(message.getRange(), hasPayload); err != nil {
+			return err
 		}
 	}
 	if uint64(message.offset) < a.volume.store.Size() && expected != store.UnknownChecksum {

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -16,12 +15,38 @@ const (
 	unflushedCopy = 2
 )
 
-var errUnprovenInvalidation = errors.New("the primary has lost the checksum of a block that is intact here; upgrade the primary, which can then verify this copy")
+// maxDivergenceRangeCount keeps a Divergence within the reserved space of the unit's state.
+const maxDivergenceRangeCount = 1024
 
-// Divergence is what such a primary stored at an orderly stop.
+// Divergence is what a primary stores at an orderly stop.
 type Divergence struct {
+	PeerName string `json:"peer_name"`
+	// PeerFlushCounter is the least that the peer's disk has, unless it is old.
+	PeerFlushCounter uint64 `json:"peer_flush_counter"`
 	// ChangedRanges, from encodeRanges, cover the changes that its peer may lack.
 	ChangedRanges []byte `json:"changed_ranges"`
+}
+
+// GetDivergence returns nil unless the peer has acknowledged a flush of this primary. It follows Stop and every change.
+func (v *Volume) GetDivergence() *Divergence {
+	changes := v.changes.Load()
+	if changes == nil {
+		return nil
+	}
+	peer := changes.getCheckpoint()
+	if peer.flushCounter == 0 {
+		return nil
+	}
+	changed := changes.listChangedRanges(v.getBounds(), peer.flushCounter)
+	var covering []base.DeviceRange
+	for group := range slices.Chunk(changed, len(changed)/maxDivergenceRangeCount+1) {
+		covering = append(covering, base.DeviceRange{Start: group[0].Start, End: group[len(group)-1].End})
+	}
+	return &Divergence{peer.peerName, peer.flushCounter, encodeRanges(covering)}
+}
+
+func (d *Divergence) coversBlock(block base.DeviceRange) bool {
+	return len(decodeRanges(d.ChangedRanges, block)) > 0
 }
 
 // PreviousRole is what the unit's state says about the last role in which the replica had current data.
@@ -37,19 +62,9 @@ func (a *applier) describeCopy(block base.DeviceRange) uint64 {
 		return unreplicatedCopy
 	case previous.WasSecondary:
 		return unflushedCopy
-	case previous.Divergence == nil || slices.ContainsFunc(decodeRanges(previous.Divergence.ChangedRanges, a.volume.getBounds()), block.Overlaps):
+	case previous.Divergence == nil || previous.Divergence.coversBlock(block):
 		return unreplicatedCopy
 	default:
 		return 0
 	}
-}
-
-// checkUnprovenInvalidation refuses to let such a primary invalidate intact data.
-func (a *applier) checkUnprovenInvalidation(block base.DeviceRange) error {
-	v := a.volume
-	run, err := v.store.AllocationStatus(block)
-	if err == nil && run.IsAllocated && !v.options.Owner.IsDataOld() && v.store.Read(make([]byte, base.BlockSize), block.Start) == nil {
-		return errUnprovenInvalidation
-	}
-	return err
 }

@@ -20,6 +20,8 @@ var errLinkLost = errors.New("mirror stream ended")
 type link struct {
 	*outbox
 	volume *Volume
+	// peerCounter is the flush counter in the reply to the hello.
+	peerCounter uint64
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
 	ended chan struct{}
 	err   error

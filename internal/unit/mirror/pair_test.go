@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -60,11 +62,11 @@ func (r *testReplica) Write(data []byte, offset base.DeviceOffset) error {
 	return runHook(r.beforeWrite.Load(), r.Store.Write, data, offset)
 }
 
-func (r *testReplica) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
+func (r *testReplica) MatchesChecksum(content []byte, offset base.DeviceOffset, peer store.PeerHistory) (bool, error) {
 	if hook := r.beforeNextMatch.Swap(nil); hook != nil {
 		(*hook)()
 	}
-	return r.Store.MatchesChecksum(content, offset)
+	return r.Store.MatchesChecksum(content, offset, peer)
 }
 
 func newBlockRange(index, count int) base.DeviceRange {
@@ -118,7 +120,7 @@ func startPair(t *testing.T) (first, second *testReplica) {
 		r.startReplacement = func() *testReplica { return startReplica(name) }
 		r.volume = NewVolume(Options{
 			Store: r, Owner: r, Credentials: authority.IssueCredentials(pki.RoleUnit, name), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-			ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter),
+			ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter), UnprovenBlockPath: filepath.Join(t.TempDir(), "unproven"),
 		})
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error)
@@ -336,6 +338,60 @@ func TestFullSecondaryAnswersFetchesButNoFlush(t *testing.T) {
 	}
 	_, err = link.call(record{recordType: recordFlush})
 	require.ErrorIs(t, err, errLinkLost)
+}
+
+func TestSecondarySavesAnUnprovenCopyOrKeepsIt(t *testing.T) {
+	block := newBlockRange(3, 1)
+	primary, secondary := startSynchronizedPair(t, block)
+	path := secondary.volume.options.UnprovenBlockPath
+	require.NoError(t, primary.InvalidateBlock(block.Start, store.UnknownChecksum))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	require.ErrorIs(t, secondary.volume.prepareUnprovenInvalidation(block, false), errUnprovenInvalidation)
+	require.NoError(t, os.Remove(path))
+
+	primary.volume.Resign()
+	startEpoch(2, primary, secondary)
+	primary.waitUntilSynchronized()
+	saved, err := os.ReadFile(path)
+	if err != nil || !bytes.Equal(saved[block.Start:], bytes.Repeat([]byte{1}, base.BlockSize)) || secondary.hasValue(block, 1) {
+		t.Errorf("the copy was not moved to %s: %v", path, err)
+	}
+}
+
+func TestPeerHasSavedBlockOnlyIfItsLowestCounterShowsIt(t *testing.T) {
+	changed, unchanged := newBlockRange(0, 1), newBlockRange(1, 1)
+	stored := &Divergence{PeerName: "b", PeerFlushCounter: 5, ChangedRanges: encodeRanges([]base.DeviceRange{changed})}
+	for _, test := range []struct {
+		peerName    string
+		peerCounter uint64
+		divergence  *Divergence
+		expected    [2]bool // For changed and unchanged.
+	}{
+		{"b", 9, nil, [2]bool{true, true}}, {"b", 8, nil, [2]bool{}}, {"b", 0, &Divergence{PeerName: "b"}, [2]bool{}},
+		{"b", 5, stored, [2]bool{false, true}}, {"b", 4, stored, [2]bool{}}, {"c", 5, stored, [2]bool{}},
+	} {
+		v := NewVolume(Options{OpenCounter: 9, Divergence: test.divergence})
+		v.lowestPeerCounter = test.peerCounter
+		if actual := [2]bool{v.hasPeerSavedBlock(test.peerName, changed.Start), v.hasPeerSavedBlock(test.peerName, unchanged.Start)}; actual != test.expected {
+			t.Errorf("%+v gives %v", test, actual)
+		}
+	}
+}
+
+func TestDivergenceCoversWhatAPrimaryChangedAlone(t *testing.T) {
+	shared, changed, unflushed := newBlockRange(0, 1), newBlockRange(1024, 1), newBlockRange(2048, 1)
+	primary, secondary := startSynchronizedPair(t, shared)
+	for !primary.hasCheckpointPassed(shared) {
+		primary.saveRange(changed, 1)
+	}
+	primary.volume.BecomePrimary(control.MirrorAssignment{Epoch: 2})
+	primary.saveRange(changed, 2)
+	primary.volume.Stop()
+	require.NoError(t, primary.volume.Write(make([]byte, base.BlockSize), unflushed.Start))
+	stored := primary.volume.GetDivergence()
+	if stored.coversBlock(shared) || !stored.coversBlock(changed) || !stored.coversBlock(unflushed) || stored.PeerFlushCounter > uint64(secondary.FlushCounter()) {
+		t.Errorf("the divergence is %+v", stored)
+	}
 }
 
 func TestEarlierPrimaryCannotInvalidateAnIntactBlockWithoutAChecksum(t *testing.T) {

@@ -126,11 +126,10 @@ func (p *primary) runStream(ctx context.Context) error {
 	}()
 
 	startTime, copiedBytes := time.Now(), v.copiedBytes.Load()
-	peerCounter, err := p.exchangeHello(link)
-	if err != nil {
+	if link.peerCounter, err = p.exchangeHello(link); err != nil {
 		return err
 	}
-	if err := v.resynchronize(ctx, link, peerCounter); err != nil {
+	if err := v.resynchronize(ctx, link); err != nil {
 		return err
 	}
 	if err := p.requireSecondary(ctx, link); err != nil {
@@ -154,6 +153,9 @@ func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	v.mutex.Lock()
+	v.lowestPeerCounter = min(v.lowestPeerCounter, reply.value)
+	v.mutex.Unlock()
 	v.crossCounterGap()
 	base.RaiseCounter(&v.issuedCounter, reply.value) // A former primary may be ahead.
 	return reply.value, nil

@@ -91,6 +91,12 @@ func (m *changeMap) hasChangedSince(extent base.DeviceRange, counter uint64) boo
 	return false
 }
 
+func (m *changeMap) getCheckpoint() checkpoint {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.checkpoint
+}
+
 func (m *changeMap) advanceCheckpoint(latest checkpoint) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

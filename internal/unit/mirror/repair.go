@@ -107,7 +107,7 @@ func (v *Volume) fetchLastVersion(link *link, offset base.DeviceOffset) ([]byte,
 	isInSync := link == v.requiredLink.Load()
 	reply, err := link.call(newRangeRecord(recordFetch, base.NewRange(offset, base.BlockSize)))
 	if err == nil && !isInSync {
-		err = v.checkVersion(reply.payload, offset)
+		err = v.checkVersion(link, reply.payload, offset)
 	}
 	if err == nil && len(reply.payload) != base.BlockSize {
 		err = errNoIntactCopy
@@ -129,13 +129,29 @@ func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
 	return err
 }
 
+// hasPeerSavedBlock reports whether the peer has every change to the block at offset that was flushed before the store was opened.
+//
+// An unfinished resynchronization leaves the peer's counter below the primary's (see copyRanges). One
+// by this process can raise it above OpenCounter, so the lowest that the peer has shown decides.
+func (v *Volume) hasPeerSavedBlock(peerName string, offset base.DeviceOffset) bool {
+	v.mutex.Lock()
+	peerCounter, openCounter, stored := v.lowestPeerCounter, uint64(v.options.OpenCounter), v.options.Divergence
+	v.mutex.Unlock()
+	if peerCounter == 0 || openCounter == 0 { // The disk is empty, or its log is corrupt.
+		return false
+	}
+	return peerCounter >= openCounter ||
+		stored != nil && stored.PeerName == peerName && peerCounter >= stored.PeerFlushCounter && !stored.coversBlock(base.NewRange(offset, base.BlockSize))
+}
+
 // checkVersion fails unless the local store identifies content as the last version of the block at offset.
 //
 // Invariant: a repair never changes what a block holds. A secondary that is not in sync may lack a saved write or have
-// an unflushed one of a fenced host, so its copy is judged by its content alone, never by the history of the pair.
-func (v *Volume) checkVersion(content []byte, offset base.DeviceOffset) error {
+// an unflushed one of a fenced host, so the history of the pair never suffices: the store must also recognize the content.
+func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffset) error {
 	if len(content) == base.BlockSize {
-		if isMatch, err := v.store.MatchesChecksum(content, offset); isMatch || err != nil {
+		peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.peerName, offset)}
+		if isMatch, err := v.store.MatchesChecksum(content, offset, peer); isMatch || err != nil {
 			return err
 		}
 	}

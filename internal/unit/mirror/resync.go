@@ -38,14 +38,14 @@ var chunkBuffers = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 // Once link is installed, every change reaches both replicas, so a byte can
 // differ only if it has not changed since then. A comparison therefore needs no
 // lock: a concurrent change can cause a needless copy, but cannot hide a stale byte.
-func (v *Volume) resynchronize(ctx context.Context, link *link, peerCounter uint64) error {
+func (v *Volume) resynchronize(ctx context.Context, link *link) error {
 	changes := v.changes.Load()
 	if changes == nil {
 		changes = newChangeMap(v.store.Size())
 	}
 	unlock := v.locks.excludeChanges(v.getBounds())
 	// The marks are below the issued counter, so that copyChunkIfDifferent does not take them for changes.
-	stale := changes.markStaleRanges(v.getBounds(), checkpoint{link.peerName, peerCounter}, v.issuedCounter.Add(1)-1)
+	stale := changes.markStaleRanges(v.getBounds(), checkpoint{link.peerName, link.peerCounter}, v.issuedCounter.Add(1)-1)
 	v.changes.Store(changes)
 	v.link.Store(link)
 	unlock()
@@ -97,8 +97,9 @@ func (v *Volume) copyRanges(ctx context.Context, link *link, ranges []base.Devic
 		if err != nil || len(ranges) == 0 {
 			return err
 		}
+		// Until the secondary has all data, its counter is below the primary's, and one that the primary never had (see store.PeerHistory).
 		counter := v.issuedCounter.Add(1)
-		if err := WaitFor(v.Flush); err != nil { // The secondary's counter must not be ahead of the primary's.
+		if err := WaitFor(v.Flush); err != nil {
 			return err
 		}
 		damaged, err := v.flushSecondary(link, counter)

@@ -16,6 +16,7 @@ package mirror
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,11 @@ type Options struct {
 	ResyncBytesPerSecond uint64
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
 	AcknowledgedCounter *control.WitnessCounter
+	// OpenCounter is the flush counter with which Store was opened, and Divergence that in the unit's state then, or nil.
+	OpenCounter base.FlushCounter
+	Divergence  *Divergence
+	// UnprovenBlockPath is the sparse file in which a secondary saves the copies that its primary cannot judge.
+	UnprovenBlockPath string
 }
 
 // Statistics counts the work of checksum verification since the process started.
@@ -99,6 +105,8 @@ type Volume struct {
 	mutex      sync.Mutex
 	role       role
 	assignment control.MirrorAssignment // The latest one. It outlasts its role.
+	// lowestPeerCounter is the lowest flush counter in any reply to a hello.
+	lowestPeerCounter uint64
 }
 
 // role is what a replica does in one epoch: a *primary, a *secondary or unassigned.
@@ -115,7 +123,10 @@ func (unassigned) end(error)                     {}
 
 // NewVolume returns a volume with no role.
 func NewVolume(options Options) *Volume {
-	return &Volume{options: options, store: options.Store, role: unassigned{}, readErrorLog: rate.Sometimes{Interval: time.Minute}}
+	return &Volume{
+		options: options, store: options.Store, role: unassigned{}, readErrorLog: rate.Sometimes{Interval: time.Minute},
+		lowestPeerCounter: math.MaxUint64,
+	}
 }
 
 // GetStatus returns the replica's status.
@@ -141,9 +152,12 @@ func (v *Volume) crossCounterGap() { base.RaiseCounter(&v.issuedCounter, v.skipp
 // Resign ends the current role. Outstanding barriers that need the secondary
 // fail, and a secondary applies nothing more once it returns.
 func (v *Volume) Resign() {
-	v.replaceRole(unassigned{}, ErrNotPrimary)
+	v.Stop()
 	v.changes.Store(nil) // The peer may become the primary, and then change any block.
 }
+
+// Stop is Resign for a volume that gets no other role. It keeps the record of changes for GetDivergence.
+func (v *Volume) Stop() { v.replaceRole(unassigned{}, ErrNotPrimary) }
 
 func (v *Volume) replaceRole(next role, cause error) {
 	v.mutex.Lock()

@@ -41,7 +41,7 @@ func requireIntactOrRepairable(t *testing.T, store Store, contents []byte, descr
 		}
 		corruptCount++
 		for version := range uint32(3) {
-			isMatch, err := store.MatchesChecksum(fillSectors(actual, offset, version), offset)
+			isMatch, err := store.MatchesChecksum(fillSectors(actual, offset, version), offset, PeerHistory{})
 			if err != nil || isMatch != bytes.Equal(actual, expected) {
 				t.Fatalf("%s: version %d of block %d matches: %t, with error %v", description, version, index, isMatch, err)
 			}
@@ -119,4 +119,32 @@ func TestCorruptManifestIsRebuilt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNeighboringEntriesWithFlippedBitsAreRepairable(t *testing.T) {
+	t.Parallel()
+	for name, entryBitCount := range map[string]int64{indexFileName: 64, "tags": 16} {
+		options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+		contents, path := writeVersions(t, options), filepath.Join(options.Directory, name)
+		flipEntries := func() {
+			eraseCopies(t, options)
+			testcluster.FlipBit(t, path, 8*blockSize+entryBitCount)
+			testcluster.FlipBit(t, path, 8*blockSize+2*entryBitCount+10)
+		}
+		flipEntries()
+		withStore(t, options, func(store Store) {
+			if count := requireIntactOrRepairable(t, store, contents, "two flips in "+name); count != 2 {
+				t.Errorf("%s: %d blocks are corrupt, expected 2", name, count)
+			}
+		})
+		eraseLaterRecord(t, options)
+		flipEntries()
+		withStore(t, options, func(store Store) {
+			for _, hasVersionOfOpen := range []bool{false, true} {
+				if isMatch, err := store.MatchesChecksum(sliceBlock(contents, 1), blockSize, PeerHistory{HasVersionOfOpen: hasVersionOfOpen}); isMatch != hasVersionOfOpen || err != nil {
+					t.Errorf("%s: with hasVersionOfOpen %t, the block matches: %t, with error %v", name, hasVersionOfOpen, isMatch, err)
+				}
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -35,6 +36,9 @@ func creationFlags(previousSize uint64) int {
 func (f file) wrapError(operation string, err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, unix.EDQUOT) { // An exhausted quota is a full file system.
+		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return &os.PathError{Op: operation, Path: f.path, Err: err}
 }
@@ -76,12 +80,12 @@ func (f file) writeAt(data []byte, offset int64) error {
 func (f file) allocate(mode uint32, offset, length int64) error {
 	for {
 		// tmpfs abandons fallocate at any signal, and the Go runtime sends many.
-		switch err := unix.Fallocate(f.descriptor, mode, offset, length); {
+		switch err := f.wrapError("fallocate", unix.Fallocate(f.descriptor, mode, offset, length)); {
 		case errors.Is(err, unix.EINTR):
 		case mode == 0 && errors.Is(err, ErrNoSpace) && f.isAllocated(offset, length):
 			return nil // XFS needs free space for the whole range, even where it is allocated.
 		default:
-			return f.wrapError("fallocate", err)
+			return err
 		}
 	}
 }

@@ -270,7 +270,7 @@ func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset, sum uint32) err
 }
 
 // MatchesChecksum needs only one of the entry and the data to be intact.
-func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
+func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset, _ PeerHistory) (bool, error) {
 	defer s.lockRegion(offset).Unlock()
 	var pairs [1]checksumPair
 	stored := make([]byte, blockSize)
@@ -281,8 +281,10 @@ func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset)
 	if !pair.isSettled() {
 		return isStored, nil
 	}
+	// Damage leaves an entry settled only if it fills it with one byte; any other is the checksum of another version.
 	// Under a settled entry, zeros are what InvalidateBlock or the loss of the data leaves.
-	return pair.current() == computeChecksum(content) || isStored && !bytes.Equal(stored, zeroBlock[:]), nil
+	isFilled := pair == pair>>8|pair<<56
+	return pair.current() == computeChecksum(content) || isFilled && isStored && !bytes.Equal(stored, zeroBlock[:]), nil
 }
 
 func (s *inPlaceStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {

@@ -149,7 +149,13 @@ func (c *cleaner) finishRound() {
 // loadVictim finds and reads the live blocks of v.
 func (s *logStore) loadVictim(v *victim) error {
 	candidates := make([]blockNumber, 0, slotsPerSegment)
-	if err := s.visitLoggedWrites(v, func(c change) { candidates = append(candidates, c.block) }); err != nil {
+	if err := s.visitHeaders(v, func(header recordHeader) {
+		for _, c := range header.changes {
+			if c.kind == changeWrite {
+				candidates = append(candidates, c.block)
+			}
+		}
+	}); err != nil {
 		return err
 	}
 	slices.Sort(candidates)
@@ -193,8 +199,8 @@ func (s *logStore) releaseUnreadableSegments() {
 	}
 }
 
-// visitLoggedWrites calls visit for the writes in the records of v, up to the first invalid header.
-func (s *logStore) visitLoggedWrites(v *victim, visit func(change)) error {
+// visitHeaders calls visit for the records of v, up to the first invalid header.
+func (s *logStore) visitHeaders(v *victim, visit func(recordHeader)) error {
 	v.loadedIndex = slotsPerSegment
 	for index, headerCount := 0, 0; index < slotsPerSegment; headerCount++ {
 		position := v.number.firstSlot() + slot(index)
@@ -215,10 +221,10 @@ func (s *logStore) visitLoggedWrites(v *victim, visit func(change)) error {
 		if !isValid {
 			break
 		}
+		visit(header)
 		index++
 		for _, c := range header.changes {
 			if c.kind == changeWrite {
-				visit(c)
 				index++
 			}
 		}

@@ -108,6 +108,9 @@ func (s *logStore) applyRecord(header recordHeader) error {
 		for number := c.block; number < c.block+blockNumber(c.blockCount); number++ {
 			previous := s.index.getLocation(number)
 			s.index.setLocation(number, c.location)
+			if previous == invalidLocation {
+				s.search.forgetBlock(number)
+			}
 			if previous == c.location {
 				continue
 			}

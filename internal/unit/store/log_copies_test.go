@@ -60,9 +60,6 @@ func TestEntryWithoutACopyStillIdentifiesItsLastVersion(t *testing.T) {
 	t.Parallel()
 	for name, engine := range map[string]Engine{indexFileName: EngineLog, "tags": EngineLog, checksumsFileName: EngineInPlace} {
 		for damage, sector := range listSectorDamages() {
-			if name == "tags" && damage != "zeros" { // See TestContradictingValueIdentifiesNoVersion.
-				continue
-			}
 			options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: engine}
 			contents := writeVersions(t, options)
 			withStore(t, options, func(store Store) { require.NoError(t, store.Write(fillSectors(contents[:blockSize], 0, 2), 0)) })
@@ -88,10 +85,11 @@ func TestLostWriteWithoutACopyIdentifiesNoOldVersion(t *testing.T) {
 			eraseCopies(t, options)
 			overwriteFile(t, options, name, oldTable, 0)
 			for version := range uint32(2) {
-				if isMatch, err := store.MatchesChecksum(fillSectors(make([]byte, blockSize), 0, version), 0); isMatch || err != nil {
+				if isMatch, err := store.MatchesChecksum(fillSectors(make([]byte, blockSize), 0, version), 0, PeerHistory{}); isMatch || err != nil {
 					t.Errorf("after a lost write of %s, version %d matches: %t, with error %v", name, version, isMatch, err)
 				}
 			}
+			requireMatch(t, store, fillSectors(make([]byte, blockSize), 0, 2), true)
 		})
 	}
 }
@@ -106,16 +104,14 @@ func TestTwoZeroedTablesDoNotPassForHoles(t *testing.T) {
 		}
 		withStore(t, options, func(store Store) {
 			checkBlockIsCorrupt(t, store, blockSize)
-			if names[1] == copiesFileName {
-				requireIntactOrRepairable(t, store, contents, fmt.Sprint(names))
-			}
+			requireIntactOrRepairable(t, store, contents, fmt.Sprint(names))
 		})
 	}
 }
 
 func requireMatch(t *testing.T, store Store, content []byte, expected bool) {
 	t.Helper()
-	if isMatch, err := store.MatchesChecksum(content, 0); isMatch != expected || err != nil {
+	if isMatch, err := store.MatchesChecksum(content, 0, PeerHistory{}); isMatch != expected || err != nil {
 		t.Errorf("the content matches: %t, with error %v; expected %t", isMatch, err, expected)
 	}
 }
@@ -126,6 +122,7 @@ func TestContradictingValueIdentifiesNoVersion(t *testing.T) {
 	for _, name := range []string{indexFileName, "tags"} {
 		options := createLogStore(t, regionSize)
 		withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: blockSize}, 1) })
+		eraseLaterRecord(t, options)
 		eraseCopies(t, options)
 		overwriteFile(t, options, name, []byte{^readStoreFile(t, options, name)[blockSize]}, blockSize)
 		withStore(t, options, func(store Store) { requireMatch(t, store, fillSectors(make([]byte, blockSize), 0, 1), false) })
@@ -136,6 +133,7 @@ func TestNeighboringTagsWithOneBitAreNotTakenForFlippedHoles(t *testing.T) {
 	t.Parallel()
 	options := createLogStore(t, regionSize)
 	withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: 2 * blockSize}, 1) })
+	eraseLaterRecord(t, options)
 	eraseCopies(t, options)
 	overwriteFile(t, options, indexFileName, zeroBlock[:], blockSize)
 	overwriteFile(t, options, "tags", []byte{1, 0, 2, 0}, blockSize)
@@ -261,4 +259,8 @@ func TestLoadingAnEntryReadsItsCopy(t *testing.T) {
 		t.Error("the page of copies is not in the page cache")
 	}
 	require.NoError(t, index.close())
+}
+
+func TestExhaustedQuotaCountsAsAFullFileSystem(t *testing.T) {
+	require.ErrorIs(t, file{}.wrapError("open", unix.EDQUOT), ErrNoSpace)
 }

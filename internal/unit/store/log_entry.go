@@ -52,12 +52,18 @@ func (e indexEntry) resolveLocation() (_ location, isResolved bool) {
 	return invalidLocation, false
 }
 
-// admitsOnly reports whether each value of e is that of candidate within flipCount bits, is zeroed, or is beyond
-// a log of segmentCount segments. Any other may describe a later version, if a table has lost a write.
+// admitsOnly reports whether each value of e is that of candidate within flipCount bits, is a missing copy, or is beyond a log
+// of segmentCount segments. Any other may describe a later version, if a table has lost a write. Zeros describe a deallocation.
 func (e indexEntry) admitsOnly(candidate location, flipCount, segmentCount int) bool {
 	admits := func(stored location) bool {
 		return bits.OnesCount64(uint64(stored^candidate)) <= flipCount || int(stored.slot().segment()) >= segmentCount
 	}
-	return (e.location == holeLocation || admits(e.location)) && (e.copied == missingCopy || admits(e.copied.decodeLocation())) &&
-		(e.tag == 0 || bits.OnesCount16(uint16(e.tag^candidate.computeTag())) <= flipCount)
+	return admits(e.location) && (e.copied == missingCopy || admits(e.copied.decodeLocation())) &&
+		bits.OnesCount16(uint16(e.tag^candidate.computeTag())) <= flipCount
+}
+
+// hasAnyValueOf reports whether at least one table describes stored.
+func (e indexEntry) hasAnyValueOf(stored location) bool {
+	other := newIndexEntry(stored)
+	return e.location == other.location || e.copied == other.copied || e.tag == other.tag
 }

@@ -218,6 +218,9 @@ func (s *logStore) scanIndex() error {
 			stored := s.repairLocation(block)
 			switch number := stored.slot().segment(); {
 			case stored == holeLocation:
+			case stored == invalidLocation:
+				s.search.unresolvedAtOpen.Add(uint64(block))
+				s.damagedRegions.Add(region)
 			case number == 0:
 				s.damagedRegions.Add(region)
 			case int(number) < len(t.states):

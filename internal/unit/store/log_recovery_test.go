@@ -85,7 +85,7 @@ func TestWritesAfterATruncationOfTheLogAreKept(t *testing.T) {
 
 	withStore(t, options, func(store Store) {
 		checkBlockIsCorrupt(t, store, length-blockSize)
-		if isMatch, err := store.MatchesChecksum(fillSectors(block, length-blockSize, 1), length-blockSize); !isMatch {
+		if isMatch, err := store.MatchesChecksum(fillSectors(block, length-blockSize, 1), length-blockSize, PeerHistory{}); !isMatch {
 			t.Errorf("a lost block does not match its checksum, with error %v", err)
 		}
 		saveVersion(t, store, second, 2)

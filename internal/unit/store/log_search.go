@@ -6,33 +6,58 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// An entry is unresolved if two tables are damaged, or one was before it had a copy. The headers of the
-// log then tell which of its values describe a real write, and a peer's copy of the block can confirm that one.
+// An entry is unresolved if two tables are damaged, or one was before it had a copy. Its values cannot
+// tell a damaged sector from a lost write: each may be garbage, or describe an earlier or a later version.
+//
+// Invariant: a peer's copy is accepted only if a value of the entry describes it, and there is a proof that no
+// later version was saved. Either no other value can describe a version; or the peer has all that was saved before
+// Open, and the block has not changed since; or the log has every record after that version, or after the peer's last flush.
 
 // headerSearch keeps the results of searches, because each reads every header.
 type headerSearch struct {
 	mutex          sync.Mutex                    // Held during a search. It precedes logStore.mutex.
 	resultsByBlock map[blockNumber]*searchResult // Guarded by logStore.mutex.
+	// unresolvedAtOpen has the blocks whose entry Open could not resolve, until they change. It is guarded by logStore.mutex.
+	unresolvedAtOpen roaring64.Bitmap
 }
 
-// searchResult has the logged writes of a block that agree with any value of entry.
+// forgetBlock follows a change to a block with an unresolved entry.
+func (h *headerSearch) forgetBlock(number blockNumber) {
+	delete(h.resultsByBlock, number)
+	h.unresolvedAtOpen.Remove(uint64(number))
+}
+
+// searchResult is what the log says about a block with an unresolved entry.
 type searchResult struct {
-	entry  indexEntry
+	entry       indexEntry
+	peerCounter base.FlushCounter
+	// writes are the logged writes that a value of entry describes.
 	writes []location
+	// newest is the result of the newest change in the log, that of record newestSequence. Every block starts as a hole.
+	newest         location
+	newestSequence sequenceNumber
+	// isNewestCurrent says that the log has every later record.
+	isNewestCurrent bool
+	// peerHasMissingRecords says that every record which the log has lost precedes the flush with peerCounter.
+	peerHasMissingRecords bool
 }
 
-func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error) {
+func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error) {
 	if _, err := Sync(s); err != nil { // The index then has the block's last change.
 		return false, err
 	}
 	var entry indexEntry
 	number, isZero := blockAt(offset), bytes.Equal(content, zeroBlock[:])
 	var flipCount, segmentCount int
+	var isPeerCurrent bool
 	if err := s.accessIndex(func() error {
 		entry, segmentCount = s.index.loadEntry(number), len(s.segments.states)
+		isPeerCurrent = peer.HasVersionOfOpen && s.search.unresolvedAtOpen.Contains(uint64(number))
 		if len(s.index.listUnresolvedBlocks(number.region())) == 1 { // Among many, some are one bit off by chance.
 			flipCount = 1
 		}
@@ -49,17 +74,27 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset) (bo
 	if stored, isResolved := entry.resolveLocation(); isResolved {
 		return hasContent(stored), nil
 	}
-	if entry.location == holeLocation && entry.tag == 0 {
-		return isZero, nil // The copy and the peer may both have missed a deallocation.
-	}
 	isMatch := func(stored location) bool {
-		return hasContent(stored) && entry.admitsOnly(stored, flipCount, segmentCount)
+		return hasContent(stored) && (isPeerCurrent && stored != holeLocation || entry.admitsOnly(stored, flipCount, segmentCount))
 	}
-	if slices.ContainsFunc([]location{holeLocation, entry.location, entry.copied.decodeLocation()}, isMatch) {
+	candidates := []location{holeLocation, entry.location, entry.copied.decodeLocation()}
+	if slices.ContainsFunc(candidates, isMatch) {
 		return true, nil
 	}
-	writes, err := s.findLoggedWrites(number, entry)
-	return slices.ContainsFunc(writes, isMatch) && !slices.ContainsFunc(writes, func(stored location) bool { return !hasContent(stored) }), err
+	result, err := s.searchHeaders(number, entry, peer.FlushCounter)
+	if err != nil {
+		return false, err
+	}
+	isPeerCurrent = isPeerCurrent || result.peerHasMissingRecords
+	hasOtherWrite := slices.ContainsFunc(result.writes, func(stored location) bool { return !hasContent(stored) })
+	switch {
+	case result.isNewestCurrent:
+		return entry.hasAnyValueOf(result.newest) && hasContent(result.newest), nil
+	case slices.ContainsFunc(append(candidates, result.writes...), isMatch):
+		return isPeerCurrent || !hasOtherWrite, nil
+	default: // A zeroed sector would also confirm a deallocation that only the peer received.
+		return isPeerCurrent && isZero && entry.hasAnyValueOf(holeLocation) && !hasOtherWrite, nil
+	}
 }
 
 func (x *logIndex) listUnresolvedBlocks(region uint32) (numbers []blockNumber) {
@@ -71,52 +106,97 @@ func (x *logIndex) listUnresolvedBlocks(region uint32) (numbers []blockNumber) {
 	return numbers
 }
 
-// findLoggedWrites returns searchResult.writes. One search serves all unresolved entries of a region.
-func (s *logStore) findLoggedWrites(number blockNumber, entry indexEntry) ([]location, error) {
-	if writes, found := s.findSearchResult(number, entry); found {
-		return writes, nil
+// searchHeaders reads the whole log once for all unresolved entries of a region.
+func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCounter base.FlushCounter) (*searchResult, error) {
+	if result := s.findSearchResult(number, entry, peerCounter); result != nil {
+		return result, nil
 	}
 	s.search.mutex.Lock()
 	defer s.search.mutex.Unlock()
-	if writes, found := s.findSearchResult(number, entry); found {
-		return writes, nil
+	if result := s.findSearchResult(number, entry, peerCounter); result != nil {
+		return result, nil
 	}
-	results, segmentCount := map[blockNumber]*searchResult{}, 0
+	scan, segmentCount := headerScan{region: number.region(), peerCounter: peerCounter, results: map[blockNumber]*searchResult{}}, 0
 	err := s.accessIndex(func() error {
-		for _, neighbor := range s.index.listUnresolvedBlocks(number.region()) {
-			results[neighbor] = &searchResult{entry: s.index.loadEntry(neighbor)}
+		for _, neighbor := range s.index.listUnresolvedBlocks(scan.region) {
+			scan.results[neighbor] = &searchResult{entry: s.index.loadEntry(neighbor)}
 		}
-		results[number], segmentCount = &searchResult{entry: entry}, len(s.segments.states)
+		scan.results[number], scan.lastSequence, segmentCount = &searchResult{entry: entry}, s.durable.sequence, len(s.segments.states)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	for segment := (victim{number: 1, content: newAlignedBuffer(segmentSize)}); int(segment.number) < segmentCount; segment.number++ {
-		err := s.visitLoggedWrites(&segment, func(c change) {
-			if r := results[c.block]; r != nil && r.entry.hasAnyValueOf(newIndexEntry(c.location)) {
-				r.writes = append(r.writes, c.location)
-			}
-		})
-		if err != nil {
+		if err := s.visitHeaders(&segment, scan.addHeader); err != nil {
 			s.options.Logger.Warn("cannot search a segment for damaged table entries", "segment", segment.number, "error", err)
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.Copy(s.search.resultsByBlock, results)
-	return results[number].writes, nil
-}
-
-func (s *logStore) findSearchResult(number blockNumber, entry indexEntry) (writes []location, found bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if result := s.search.resultsByBlock[number]; result != nil && result.entry == entry {
-		return result.writes, true
+	lastGap := scan.findLastGap()
+	for _, result := range scan.results {
+		result.isNewestCurrent = result.newestSequence > lastGap || lastGap == 0
+		result.peerCounter, result.peerHasMissingRecords = peerCounter, scan.hasPeerCounter && scan.lastBeforePeerFlush > lastGap
 	}
-	return nil, false
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.Copy(s.search.resultsByBlock, scan.results)
+	return scan.results[number], nil
 }
 
-func (e indexEntry) hasAnyValueOf(other indexEntry) bool {
-	return e.location == other.location || e.copied == other.copied || e.tag == other.tag
+func (s *logStore) findSearchResult(number blockNumber, entry indexEntry, peerCounter base.FlushCounter) *searchResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if result := s.search.resultsByBlock[number]; result != nil && result.entry == entry && result.peerCounter == peerCounter {
+		return result
+	}
+	return nil
+}
+
+// headerScan collects the results for one region from the records up to lastSequence, in any order.
+type headerScan struct {
+	region       uint32
+	results      map[blockNumber]*searchResult
+	lastSequence sequenceNumber
+	// hasPeerCounter says that a record has peerCounter, and lastBeforePeerFlush is the last that has a lower one.
+	peerCounter         base.FlushCounter
+	hasPeerCounter      bool
+	lastBeforePeerFlush sequenceNumber
+	// A sequence number is ambiguous if a crash has left a torn commit with it.
+	foundSequences, ambiguousSequences roaring64.Bitmap
+}
+
+func (h *headerScan) addHeader(header recordHeader) {
+	if header.sequence > h.lastSequence {
+		return
+	}
+	if !h.foundSequences.CheckedAdd(uint64(header.sequence)) {
+		h.ambiguousSequences.Add(uint64(header.sequence))
+	}
+	h.hasPeerCounter = h.hasPeerCounter || header.flushCounter == h.peerCounter
+	if header.flushCounter < h.peerCounter {
+		h.lastBeforePeerFlush = max(h.lastBeforePeerFlush, header.sequence)
+	}
+	for _, c := range header.changes {
+		for number := c.block; c.block.region() == h.region && number < c.block+blockNumber(c.blockCount); number++ {
+			result := h.results[number]
+			if result == nil {
+				continue
+			}
+			if c.kind == changeWrite && result.entry.hasAnyValueOf(c.location) {
+				result.writes = append(result.writes, c.location)
+			}
+			if header.sequence >= max(1, result.newestSequence) { // The cleaner's own records have 0.
+				result.newest, result.newestSequence = c.location, header.sequence
+			}
+		}
+	}
+}
+
+// findLastGap returns the highest sequence number that is missing or ambiguous, or 0.
+func (h *headerScan) findLastGap() sequenceNumber {
+	sequence := uint64(h.lastSequence)
+	for sequence > 0 && h.foundSequences.Contains(sequence) && !h.ambiguousSequences.Contains(sequence) {
+		sequence--
+	}
+	return sequenceNumber(sequence)
 }

@@ -45,7 +45,7 @@ type Store interface {
 	GetChecksum(offset base.DeviceOffset) (uint32, error)
 	// MatchesChecksum reports whether what remains of the corrupt block at offset and of its table
 	// entry identifies content as that block's last version. The result is valid only if the caller excludes changes to it.
-	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
+	MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error)
 	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
@@ -72,6 +72,14 @@ type Store interface {
 	Statistics() Statistics
 	// Close flushes and releases the store. No other call may be in progress or follow.
 	Close() error
+}
+
+// PeerHistory is what is known about the replica that has a copy of a block. The zero value says nothing.
+type PeerHistory struct {
+	// FlushCounter is that of its store. If this store has had the same, the replica has every change before that flush.
+	FlushCounter base.FlushCounter
+	// HasVersionOfOpen says that it has every change to the block that was flushed before this store was opened.
+	HasVersionOfOpen bool
 }
 
 // UnknownChecksum is that of a block whose table entry is damaged beyond repair.

@@ -3,6 +3,8 @@
 
 Steps: a cluster runs 0.3.0~pre3. A guest saves 8 MiB twice and is idle. Both replicas get SIGTERM. One sector of the primary's 'tags' gets
 random bytes. Both start with the new binary. --lost-write instead reverts one sector of 'index' to its content before the second write.
+--aged overwrites another image many times before the stop, so that the log no longer has every later record.
+--alone does that after the secondary has stopped. --kill ends both replicas with SIGKILL.
 Expected: every block is read, also after a failover. --control leaves out the damage.
 """
 import os
@@ -30,9 +32,17 @@ def main(is_control):
         old_content = path.read_bytes()
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        running_names = ["unit0b", "unit0a"]
+        if "--alone" in sys.argv:
+            cluster.stop_node(running_names.pop(0), signal.SIGTERM)
+        if "--aged" in sys.argv or "--alone" in sys.argv:
+            cluster.run_command("image", "create", "other", f"--size={DATA_SIZE}")
+            other = cluster.connect_export("host0", "other")
+            for _ in range(40):
+                other.pwrite(os.urandom(DATA_SIZE), 0, nbd.CMD_FLAG_FUA)
         time.sleep(15)  # A checkpoint passes the writes.
-        for name in ("unit0b", "unit0a"):
-            cluster.stop_node(name, signal.SIGTERM)
+        for name in running_names:
+            cluster.stop_node(name, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
         offsets = [offset for offset in range(4096, len(old_content), 512) if old_content[offset:offset + 512].count(0) < 256]
         if not is_control:
             with path.open("r+b") as table:

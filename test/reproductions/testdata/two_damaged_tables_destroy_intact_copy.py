@@ -2,11 +2,15 @@
 """Zeroed sectors of both 'index' and 'tags', for the same blocks, destroy the intact copies of a secondary that is not in sync.
 
 Steps: a guest saves 8 MiB, and the secondary stops, then the primary. One sector of each of those tables is zeroed on the primary. Both start.
+--aged first overwrites another image many times, so that the log no longer has every later record. --alone does that after the secondary has stopped.
+--kill ends the primary with SIGKILL.
 Expected: every block is read. --control damages only 'index'.
 """
 import os
 import signal
+import sys
 import time
+from pathlib import Path
 
 import nbd
 from cluster import MIB, Cluster, read_with_timeout
@@ -15,20 +19,33 @@ from go_client import run_main
 DATA_SIZE = 8 * MIB
 
 
+def overwrite_other_image(cluster):
+    cluster.run_command("image", "create", "other", f"--size={DATA_SIZE}")
+    other = cluster.connect_export("host0", "other")
+    for _ in range(40):
+        other.pwrite(os.urandom(DATA_SIZE), 0, nbd.CMD_FLAG_FUA)
+
+
 def main(is_control):
     with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         guest, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
-        cluster.stop_node("unit0b", signal.SIGTERM)
-        guest.pwrite(data[:4096], 0, nbd.CMD_FLAG_FUA)
-        cluster.stop_node("unit0a", signal.SIGTERM)
         directory = cluster.nodes["unit0a"]["data_directory"] + "/store"
+        content = Path(directory, "index").read_bytes()
+        offsets = [offset for offset in range(4096, len(content), 2048) if content[offset:offset + 512].count(0) < 256]
+        offset = offsets[len(offsets) // 2]
+        if "--aged" in sys.argv:
+            overwrite_other_image(cluster)
+        cluster.stop_node("unit0b", signal.SIGTERM)
+        if "--alone" in sys.argv:
+            overwrite_other_image(cluster)
+        guest.pwrite(data[:4096], 0, nbd.CMD_FLAG_FUA)
+        if "--kill" in sys.argv:
+            time.sleep(6)  # A checkpoint passes the writes.
+        cluster.stop_node("unit0a", signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
         with open(f"{directory}/index", "r+b") as index, open(f"{directory}/tags", "r+b") as tags:
-            content = index.read()
-            offsets = [offset for offset in range(4096, len(content), 2048) if content[offset:offset + 512].count(0) < 256]
-            offset = offsets[len(offsets) // 2]
             os.pwrite(index.fileno(), bytes(512), offset)
             if not is_control:
                 os.pwrite(tags.fileno(), bytes(512), 4096 + (offset - 4096) // 4)
@@ -36,6 +53,7 @@ def main(is_control):
         cluster.start_node("unit0b")
         time.sleep(2)
         assert cluster.wait_for_health()
+        print("the secondary has saved unproven copies:", Path(cluster.nodes["unit0b"]["data_directory"], "unproven-blocks").exists())
         return read_with_timeout(guest, DATA_SIZE, 0, 30) != ("ok", data)
 
 
