@@ -13,6 +13,9 @@
 **Rejected.** Writing the zeros would reserve the space, but each zeroing, replay and relocation would then write the whole range. A count of reserved
 blocks per store needs SCSI's anchored state in the client, the server, the stream and both engines.
 
+Writing zeros only for NO_HOLE would pass the script, but not keep the promise. `Allocate` must change no data, so it cannot overwrite an extent that is allocated in the pool and a hole on the unit.
+A later plain zeroing, which frees no extent, deallocates the blocks on the unit again, and a thin third-party target need not store zeros at all.
+
 ## The other contradictions
 
 The documents now agree. None of the stronger statements can be kept.

@@ -14,7 +14,12 @@ voids all receipts, ends the guests that have seen the other disk, and zeroes th
 
 **Cost.** A restore ends the guests of all units.
 
-**Rejected, and what remains.** The quarantine cannot end by itself, so the script fails without `--restore`. Accepting either disk would answer
-reads with data older than a saved write. Preventing the second branch needs a report from every host that may have flushed, and a dead host
-never sends one. A longer wait for them only moves the limit, and lengthens the outage after every reboot. Merging the disks would combine the writes
-of guests that have read different data.
+**Why no fix is possible.** The script fails without `--restore`, and stays an expected failure. A fix would have to prevent the second branch, or end the quarantine after it.
+
+- *Prevention.* Compare the script with a run in which the paused host flushed nothing after the copy, and died. Until that host speaks, the unit, the servers and every other host have the same inputs in both.
+  In the second run the disk is current, and the unit must serve, because progress needs no particular host. So it also serves in the first, if the pause is long enough. A longer wait only moves that limit, and lengthens the outage after every reboot.
+  A flush that waited for a server would close the gap, but writes must continue while no server answers.
+- *Ending it.* Each disk then lacks a saved write, and one disk is present at a time. Serving either returns data older than a saved write. Failing only the missing blocks needs their list, which only the absent disk has.
+  Merging both disks would combine the writes of guests that have read different data.
+
+Refusing both is the only answer that is never wrong, and it destroys neither disk. A mirrored unit has a second witness of each flush while it is in sync.
