@@ -4,8 +4,8 @@ Found by a model tester of the fixes. It needed a backup, and a thin target that
 
 **Cause.** [A fix](bug-full-thin-target-hangs-discard.md) returned the error of the truncation's record, which follows its commit.
 
-**Fix.** The request succeeds, as in 0.3.0~pre3.
+**Fix.** No error follows the commit. [A probe](bug-restore-undoes-repeated-discard.md) refuses the request before it.
 
-**Cost.** [A restore can undo it](bug-restore-undoes-repeated-discard.md) while the target is full. The error had not prevented that either.
+**Cost.** That of the probe.
 
-**Test.** `TestDiscardCompletesWhileItsUnitRejectsTheRecordAndTheZeros`.
+**Test.** `TestFreesAreRefusedWithoutEffectWhileTheirUnitRejectsZeros`.

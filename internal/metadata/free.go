@@ -1,6 +1,10 @@
 package metadata
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // A backup maps the blocks that a later discard or truncation has freed, and a restore learns
 // of that only from their unit. From cluster version 5 on, such a command therefore queues the
@@ -28,6 +32,24 @@ func (s *State) discardExtents(id base.FileID, blocks base.FileRange) {
 		}
 	}
 	s.freeExtents(id, blocks)
+}
+
+// ListFreedUnits returns the units on which a discard of fileRange would queue frees.
+func (s *State) ListFreedUnits(id base.FileID, fileRange base.FileRange) (units []Unit) {
+	if s.GetClusterVersion() < base.ClusterVersion5 {
+		return nil
+	}
+	remaining := s.usage.Keys(id)
+	for extent := range s.committed.scan(id, GetWholeBlocks(fileRange)) {
+		if index := slices.Index(remaining, extent.Unit); index >= 0 {
+			unit, _ := s.units.Get(extent.Unit)
+			units, remaining = append(units, unit), slices.Delete(remaining, index, index+1)
+		}
+		if len(remaining) == 0 {
+			break
+		}
+	}
+	return units
 }
 
 // GetLastFreeNumber returns the number of the newest free, pending or not.

@@ -160,7 +160,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	}
 	if request.SizeBytes >= file.Size || request.SizeBytes%base.BlockSize != 0 {
 		err = resize()
-	} else {
+	} else if err = l.checkShrink(ctx, file, request); err == nil {
 		err = l.changeUnusedImage(ctx, request.Name, force, resize)
 	}
 	l.ReportResize(file.ID)
@@ -171,6 +171,14 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 		return fmt.Errorf("image %q has its new size, but a unit has yet to record its freed blocks, so a restore would bring their data back: %w", request.Name, err)
 	}
 	return nil
+}
+
+// checkShrink fails if a unit could not record the blocks that request frees.
+func (l leader) checkShrink(ctx context.Context, file metadata.File, request admin.ResizeImageRequest) error {
+	if !request.AllowShrink {
+		return nil
+	}
+	return l.Units.CheckFreesAccepted(ctx, file.ID, base.FileRange{Start: base.FileOffset(request.SizeBytes), End: metadata.MaxFileSize})
 }
 
 func (l leader) renameImage(ctx context.Context, request admin.RenameImageRequest) error {

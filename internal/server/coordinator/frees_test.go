@@ -157,21 +157,51 @@ func TestPendingFreeDelaysOnlyRequestsForItsRange(t *testing.T) {
 	f.waitForReason(id, "unit "+unit.Name+" has not recorded")
 }
 
-func TestDiscardCompletesWhileItsUnitRejectsTheRecordAndTheZeros(t *testing.T) {
+func TestFreesAreRefusedWithoutEffectWhileTheirUnitRejectsZeros(t *testing.T) {
 	f := newFixtureWithFullReserve(t, 1)
-	id, writer := f.createFile("file"), f.addHost("writer")
+	id, writer := f.createOrdinaryFile(), f.addHost("writer")
+	requester := Requester{Requester: writer.Requester}
 	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
 	f.waitForZeroing()
 	backup, faults := f.takeBackup(), control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	discardBlock := func() error { return f.DeallocateRange(ctx, Requester{Requester: writer.Requester}, id, firstBlock) }
 
 	f.check(faults.SetFaults(ctx, control.Faults{HasIOErrors: true}))
-	f.check(discardBlock())
+	_, truncationErr := f.SetAttributes(ctx, requester, id, metadata.Attributes{Size: new(uint64(0))})
+	for _, err := range []error{truncationErr, f.DeallocateRange(ctx, requester, id, firstBlock)} {
+		if err == nil || metadata.IsTemporary(err) || ctx.Err() != nil {
+			t.Fatalf("the request gave %v, expected a final error", err)
+		}
+	}
+	f.check(f.DeallocateRange(ctx, requester, id, base.NewRange(base.FileOffset(1<<30), base.BlockSize))) // It is a hole.
 	f.check(faults.SetFaults(ctx, control.Faults{}))
-	f.waitUntil("the free is recorded", func(state *metadata.State) bool { return !state.HasPendingFree(f.getHomeUnit(id).ID, math.MaxUint64) })
-	f.check(discardBlock())
+	if file, _ := f.getFile(id); file.Size == 0 || f.readRestoredBlocks(f.Clone(), id, 1)[0] != 1 {
+		t.Fatalf("a refused request has changed the file, whose size is %d", file.Size)
+	}
+	f.check(f.DeallocateRange(ctx, requester, id, firstBlock))
+	if values := f.readRestoredBlocks(backup, id, 1); values[0] != 0 {
+		t.Fatalf("the discarded block is restored with value %d", values[0])
+	}
+}
+
+// The unit begins to reject writes between the check and the record.
+func TestDiscardWaitsForAUnitThatRejectsItsRecordAfterTheCommit(t *testing.T) {
+	f := newFixtureWithFullReserve(t, 1)
+	id, writer := f.createFile("file"), f.addHost("writer")
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	backup, faults := f.takeBackup(), control.FaultClient{MetricsURL: f.getPrimaryNode(id).MetricsURL}
+	f.check(faults.SetFaults(t.Context(), control.Faults{HasIOErrors: true}))
+	apply(f, metadata.Deallocate{Requester: writer.Requester, File: id, Range: firstBlock})
+	reply := startAsync(func() error { return f.WaitForFrees(t.Context(), id, firstBlock) })
+	select {
+	case err := <-reply:
+		t.Fatalf("the wait ended with %v before the unit had recorded the free", err)
+	case <-time.After(2 * time.Second):
+	}
+	f.check(faults.SetFaults(t.Context(), control.Faults{}))
+	f.check(<-reply)
 	if values := f.readRestoredBlocks(backup, id, 1); values[0] != 0 {
 		t.Fatalf("the discarded block is restored with value %d", values[0])
 	}

@@ -111,12 +111,12 @@ func TestInterruptedRequestTakesEffectOnce(t *testing.T) {
 
 func TestInterruptedDeallocationFreesItsBlocksOnce(t *testing.T) {
 	f := newPendingWriteFixture(t)
-	apply(f.fixture, metadata.RecordBackup{})
 	deallocate := func() error {
 		return f.DeallocateRange(f.Context(), f.requester, f.file, base.FileRange{End: 2 * base.BlockSize})
 	}
 	f.interruptAtUnit(deallocate, true)
 	f.failOver()
+	apply(f.fixture, metadata.RecordBackup{}) // After an earlier one, the interrupted write would be the probe that precedes the commit.
 	f.requireContents(f.file, 0, newBlocks(0, 0))
 	if _, extents, err := f.mapRead(f.file, base.NewRange[base.FileOffset](base.BlockSize, 1)); err != nil || extents[0].State != base.NoneData {
 		t.Errorf("the second block has extents %v and error %v, expected a hole", extents, err)

@@ -76,10 +76,22 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 		}
 		return err
 	}
+	if err := checkFreesAccepted(ctx, c, a, fileRange, metadata.Deallocate{}); err != nil {
+		return err
+	}
 	if err := c.runAccess(ctx, a); err != nil {
 		return err
 	}
 	return c.WaitForFrees(ctx, id, fileRange)
+}
+
+// checkFreesAccepted refuses a request before it frees fileRange with command. A retransmission that may have had an effect passes.
+func checkFreesAccepted[R any](ctx context.Context, c *Coordinator, a *access, fileRange base.FileRange, command metadata.Command[R]) error {
+	var isApplied bool
+	if c.View(func(state *metadata.State) { _, isApplied = metadata.FindResult(state, a.Request, command) }); isApplied || c.hasPendingWrite(a) {
+		return nil
+	}
+	return c.Units.CheckFreesAccepted(ctx, a.file, fileRange)
 }
 
 // WaitForFrees precedes the reply to a discard or a change of size, and needs no range lock. It covers every
@@ -117,6 +129,11 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 		return err
 	}
 	previous, _ := c.getFile(id)
+	if *attributes.Size < previous.Size {
+		if err = checkFreesAccepted(ctx, c, a, tail, command); err != nil {
+			return file, err
+		}
+	}
 	if err = c.runAccess(ctx, a); err != nil {
 		return file, err
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -13,7 +16,7 @@ import (
 )
 
 // WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
-// Only a cluster that has had a backup waits for a unit that is down. None waits for one that rejects every write, because a discard may be what it needs.
+// Only a cluster that has had a backup waits for a unit that is down, or that has begun to reject every write since CheckFreesAccepted.
 func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
 	state := m.leader.Clone()
 	for id, last := range state.FindLastFrees(isSelected) {
@@ -36,7 +39,7 @@ func (m *Manager) waitForUnitFrees(ctx context.Context, id base.UnitID, last met
 		}
 		select {
 		case <-attempt.done:
-			if attempt.err != nil && (!awaitsOutage || scsi.IsRejection(attempt.err)) && m.leader.Context().Err() == nil {
+			if attempt.err != nil && !awaitsOutage && m.leader.Context().Err() == nil {
 				return nil
 			}
 		case <-time.After(pollInterval):
@@ -65,6 +68,9 @@ type freeQueue struct {
 	wake    chan struct{}
 	mutex   sync.Mutex
 	current *freeAttempt
+	// isRejected is set if the unit has rejected the latest attempt.
+	isRejected atomic.Bool
+	probeCalls singleflight.Group
 }
 
 func newFreeQueue() *freeQueue {
@@ -86,6 +92,7 @@ func (q *freeQueue) finishAttempt(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.current.err = err
+	q.isRejected.Store(scsi.IsRejection(err))
 	close(q.current.done)
 	q.current = &freeAttempt{done: make(chan struct{})}
 }
