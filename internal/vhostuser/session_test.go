@@ -249,6 +249,7 @@ func TestNextConnectionRepeatsExactlyTheUnfinishedRequests(t *testing.T) {
 
 func TestInOrderCompletion(t *testing.T) {
 	g := startGuest(t)
+	g.session.UpdateSize() // IsOrdered is false until the last message has been handled.
 	requests := g.submitWrites(0, 1, 2, 3)
 	completeRequest(requests[1])
 	g.backend.isInOrder.Store(true)
