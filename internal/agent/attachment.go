@@ -77,6 +77,7 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 	a.hasUnreportedRun.Store(record.ReportsRun && (record.IsEnding || a.key.Peer.hasExited()))
 	if a.key.Protocol == ProtocolVhostUser {
 		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
+		a.disk.hasOutdatedGuest.Store(record.IsOutdated)
 		if stop := a.disk.stop.getRecord(); record.ExpectedFingerprint != 0 && !stop.IsComplete && stop.Bases == nil {
 			a.disk.stop.saveFingerprint(record.ExpectedFingerprint)
 		}

@@ -32,9 +32,11 @@ type vhostDisk struct {
 	// sessionMutex makes a connection wait for the requests of its predecessor, which it would repeat.
 	sessionMutex sync.Mutex
 	isNew        atomic.Bool // This agent has made the attachment, and has served no connection of it.
-	fetchedSize  atomic.Int64
-	initialSize  atomic.Int64 // The vhostuser.Options.InitialSize of the first connection.
-	sizeRequests chan struct{}
+	// hasOutdatedGuest is attachmentRecord.IsOutdated.
+	hasOutdatedGuest atomic.Bool
+	fetchedSize      atomic.Int64
+	initialSize      atomic.Int64 // The vhostuser.Options.InitialSize of the first connection.
+	sizeRequests     chan struct{}
 }
 
 func newVhostDisk(markerPath, stopPath string) *vhostDisk {

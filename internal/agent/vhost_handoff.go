@@ -28,6 +28,11 @@ func (d *vhostDisk) GetFingerprint() (fingerprint uint64, hasStopped bool) {
 	return record.Fingerprint, record.IsComplete
 }
 
+// PrepareHandoff implements client.Observer. A destination could not recognize an outdated guest that has reset its device.
+func (d *vhostDisk) PrepareHandoff(ctx context.Context) bool {
+	return !d.hasOutdatedGuest.Load() && d.ringOrder.PrepareHandoff(ctx)
+}
+
 // initializeDiskLocked follows the first open of a vhost-user attachment.
 func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
 	fingerprint, file := vhostuser.InitialFingerprint, a.file.Load()
@@ -135,12 +140,33 @@ func (b *vhostBackend) watchSource(ctx context.Context) {
 	}
 }
 
+// detectOutdatedRings reports whether rings that start with fingerprint do not continue the stop with expected. New rings prove
+// no boot, because a wake-up from a suspend to RAM resets the device and keeps the guest's caches. So a restored guest
+// may not start with them, and a verdict on memory from another process lasts as long as this one.
+func (b *vhostBackend) detectOutdatedRings(fingerprint, expected vhostuser.Fingerprint) bool {
+	a := b.attachment
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isFirstStart := a.record.ExpectedFingerprint != vhostuser.UnknownFingerprint
+	isRestore := isFirstStart && b.peer.hasVhostDisk && !RoleIncoming.isDeclaredBy(a.key.Tag)
+	isAdmitted := expected == vhostuser.UnknownFingerprint || fingerprint == expected || fingerprint == vhostuser.InitialFingerprint && !isRestore
+	if !isAdmitted && !a.record.IsOutdated && (isFirstStart || b.file.IsDestination()) && a.phase == phaseActive {
+		a.record.IsOutdated = true
+		b.disk.hasOutdatedGuest.Store(true)
+		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
+	}
+	return !isAdmitted || a.record.IsOutdated
+}
+
 func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
 	expected := b.disk.stop.getRecord().Fingerprint
-	b.isOutdated = b.peer.isSystemQEMU && expected != vhostuser.UnknownFingerprint && fingerprint != expected && fingerprint != vhostuser.InitialFingerprint
+	b.isOutdated = b.peer.isSystemQEMU && b.detectOutdatedRings(fingerprint, expected)
 	if b.isOutdated {
-		b.attachment.logFailure("the image has been used since this copy of the guest ran; its requests fail until it is booted afresh",
-			fmt.Errorf("its rings have fingerprint %#x, expected %#x", fingerprint, expected))
+		cause := fmt.Errorf("its rings have fingerprint %#x, expected %#x", fingerprint, expected)
+		if fingerprint == vhostuser.InitialFingerprint {
+			cause = errors.New("it has reset its device, so its rings prove nothing; restore a save that is current with the socket of 'agent attach --incoming'")
+		}
+		b.attachment.logFailure("the image has been used since this copy of the guest ran; its requests fail until it is booted afresh in a new QEMU", cause)
 		return nil
 	}
 	var err error

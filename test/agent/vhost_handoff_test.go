@@ -45,6 +45,44 @@ func TestVhostUserRestoreContinuesOnlyTheLastStop(t *testing.T) {
 	s.restoreVhostGuest(0, newerArguments).resume()
 }
 
+// A system reset gives the device new rings, as a wake-up from a suspend to RAM does.
+func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootVhostGuest()
+	olderArguments := guest.saveMemory()
+	guest.resume()
+	newerArguments := guest.saveMemory()
+	guest.kill()
+	requireRefusedBoot := func(outdated *machine) {
+		t.Helper()
+		countRefusals := func() int { return bytes.Count(s.Agents[0].ReadLogTail(1<<16), []byte("it has reset its device")) }
+		refusalCount := countRefusals()
+		outdated.execute("system_reset", nil)
+		outdated.execute("cont", nil)
+		testcluster.WaitUntil(t, "the agent refuses the new rings", func() bool { return countRefusals() > refusalCount || outdated.serial.countWrites() > 0 })
+		if count := outdated.serial.countWrites(); count > 0 {
+			t.Fatalf("the outdated guest has written %d times", count)
+		}
+		outdated.kill()
+	}
+
+	t.Log("as its first rings")
+	requireRefusedBoot(s.restoreVhostGuest(0, olderArguments))
+
+	t.Log("after a refusal, on a socket that admits new rings, and a restart of the agent")
+	options := s.describeVhostMachine(0, olderArguments...)
+	options.socketPath = attachVhostSocket(s.Cluster, s.Agents[0], "--incoming")
+	outdated := startMachine(t, options)
+	outdated.waitForStatus("query-status", "paused")
+	outdated.execute("cont", nil)
+	outdated.serial.requireError(t)
+	outdated.execute("stop", nil)
+	s.Agents[0].Stop()
+	s.restartAgent(0)
+	requireRefusedBoot(outdated)
+	s.restoreVhostGuest(0, newerArguments).resume()
+}
+
 func TestRevokedVhostUserGuestCannotMigrate(t *testing.T) {
 	for name, hasSuccessorEnded := range map[string]bool{"idle successor": false, "ended successor": true} {
 		t.Run(name, func(t *testing.T) {
