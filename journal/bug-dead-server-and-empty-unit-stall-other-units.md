@@ -14,6 +14,7 @@ because the leader uses the rule only beside a unit that has files and is not dr
 of its units that answers. What remains is a revert past such a command during which that whole set fails. An addition to a cluster without drained units has the same gap.
 
 **Test.** `TestNewLeaderNeedsNoDrainedUnit`, `TestDrainedUnitsAloneWitnessNoReply`, `TestCancelledDrainIsWitnessedByAnEarlierWitness`, and the script's `--own-units`.
+`reverted_server_undoes_rename --no-witness --drained` checks that a revert undoes nothing.
 
 **Cost.** While a server and all units with files are down, running drained units no longer confirm a change. `server remove` ends that wait.
 

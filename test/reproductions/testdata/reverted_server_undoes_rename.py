@@ -3,7 +3,8 @@
 
 1. A follower stops, and the other is snapshotted with its memory. A host renames a file. With --third-party, a guest instead saves a
    block in a new extent of a third-party unit; with --no-own-unit, that is the only unit. With --image, an image is renamed.
-   With --no-witness, the unit is down during the rename, until that has had no reply for 5 s.
+   With --no-witness, the unit is down during the rename, until that has had no reply for 5 s. With --drained as well, two
+   drained units run during the rename, and are down during the election.
 2. The leader is killed and the snapshot is reverted. The two followers start, and 5 s later the old leader.
 
 Expected: the command has its effect. --control does not revert the snapshot.
@@ -22,6 +23,7 @@ PORTAL, TARGET_NAME = "127.0.0.1:3260", "iqn.2027-01.test.example:san0"
 BLOCK, OFFSET = b"saved".ljust(4096, b"."), 256 * MIB
 OP_LOOKUP, OP_PUTROOTFH, OP_RENAME, OP_SAVEFH = 15, 24, 29, 32
 USES_THIRD_PARTY = "--third-party" in sys.argv or "--no-own-unit" in sys.argv
+DRAINED_UNITS = ["unit1", "unit2"] if "--drained" in sys.argv else []
 
 
 def run_on_root(session, *operations):
@@ -29,7 +31,7 @@ def run_on_root(session, *operations):
 
 
 def is_reproduced():
-    with GuestCluster("--units=1", "--hosts=2", "--unit-size=1GiB") as cluster, subprocess.Popen(
+    with GuestCluster(f"--units={1 + len(DRAINED_UNITS)}", "--hosts=2", "--unit-size=1GiB") as cluster, subprocess.Popen(
             [BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size", "2GiB", "--listen", PORTAL, "--target-name", TARGET_NAME],
             env=ENVIRONMENT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as target:
         try:
@@ -39,6 +41,8 @@ def is_reproduced():
 
 
 def run_scenario(cluster):
+    for unit in DRAINED_UNITS:
+        cluster.run_command("unit", "drain", unit)
     cluster.run_command("image", "create", "vm0", "--size=512MiB")
     if USES_THIRD_PARTY:
         time.sleep(1)
@@ -75,10 +79,13 @@ def run_scenario(cluster):
         revert_snapshot(cluster, reverted, includes_memory=True)
     for unit in stopped_units:
         cluster.start_node(unit)
+    for unit in DRAINED_UNITS:
+        cluster.stop_node(unit)
     cluster.start_node(reverted)
     cluster.start_node(lagging)
     time.sleep(5)
-    cluster.start_node(leader)
+    for name in [*DRAINED_UNITS, leader]:
+        cluster.start_node(name)
     if not cluster.wait_for_health(60):
         print(cluster.run_command("recover", check=False))
         return True
