@@ -31,8 +31,10 @@ type epoch struct {
 	isRevoked atomic.Bool
 	// hasClusterVersion3 is set once the server has accepted the client's base.RetentionID.
 	hasClusterVersion3 atomic.Bool
-	// replayMutex is read-locked by each replay to an ordinary file. A WRITE names
-	// no key, so the next key is not requested while one could still arrive: the
+	// hasClusterVersion6 caches a positive result of canNameKey.
+	hasClusterVersion6 atomic.Bool
+	// replayMutex is read-locked by each replay to an ordinary file that cannot name
+	// its key. The next key is not requested while one could still arrive: the
 	// server would run it although its regrant has been revoked.
 	replayMutex sync.RWMutex
 	// prefetchSlots has an element for each prefetch in flight.
@@ -135,6 +137,16 @@ func (e *epoch) declareRetentionID(ctx context.Context) error {
 		e.hasClusterVersion3.Store(true)
 	}
 	return err
+}
+
+// canNameKey reports whether every server is known to apply nfsclient.MutationOptions.Key.
+func (e *epoch) canNameKey() bool {
+	if !e.hasClusterVersion6.Load() {
+		if version, err := e.session.Companion.GetClusterVersion(e.lifetime); err == nil && version >= base.ClusterVersion6 {
+			e.hasClusterVersion6.Store(true)
+		}
+	}
+	return e.hasClusterVersion6.Load()
 }
 
 func (c *Client) replaceRevokedEpochs() {

@@ -120,7 +120,12 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 // pool does not accept one, the error wraps ErrWriteRejected.
 func (n *inode) writeLogThroughServer(file *File) error {
 	n.waitForDeallocation()
-	if !file.isImage() { // The server refuses a late write to an image by its attachment.
+	var options nfsclient.MutationOptions
+	switch {
+	case file.isImage(): // The server refuses a late write to an image by its attachment.
+	case n.epoch.canNameKey():
+		options.Key = n.epoch.key
+	default:
 		n.epoch.replayMutex.RLock()
 		defer n.epoch.replayMutex.RUnlock()
 		if n.epoch.isRevoked.Load() {
@@ -131,9 +136,9 @@ func (n *inode) writeLogThroughServer(file *File) error {
 		_, isStatus := errors.AsType[nfs.Error](err)
 		return isStatus && !isTransient(err) && mayReplaySucceedLater(err)
 	}
-	err := n.writeRecordsThroughServer(file, n.log.All())
+	err := n.writeRecordsThroughServer(file, n.log.All(), options)
 	if isRejection(err) { // A later record may replace the block that failed.
-		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file, false)))
+		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file, false)), options)
 	}
 	if isRejection(err) {
 		return fmt.Errorf("%w: %w", ErrWriteRejected, err)
@@ -141,7 +146,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 	return err
 }
 
-func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention.Record]) error {
+func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention.Record], options nfsclient.MutationOptions) error {
 	var writes []nfsclient.Write
 	for record := range records {
 		if record.Data != nil {
@@ -149,15 +154,15 @@ func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention
 			writes = append(writes, nfsclient.Write{Offset: record.Range.Start, Data: data})
 			continue
 		}
-		_, err := n.writeThroughServer(file, writes, nfsclient.MutationOptions{})
+		_, err := n.writeThroughServer(file, writes, options)
 		writes = nil
 		if err == nil {
-			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range, nfsclient.MutationOptions{})
+			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range, options)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err := n.writeThroughServer(file, writes, nfsclient.MutationOptions{})
+	_, err := n.writeThroughServer(file, writes, options)
 	return err
 }

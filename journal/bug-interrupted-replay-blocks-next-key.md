@@ -1,4 +1,4 @@
-# A replay at a failed unit kept its host from getting a new key (one case is open)
+# A replay at a failed unit kept its host from getting a new key
 
 A model tester of the recent fixes found it. A unit failed during a replay to a shared image. After the host's next fence, its guests on healthy units hung until that unit returned.
 
@@ -9,5 +9,14 @@ A model tester of the recent fixes found it. A unit failed during a replay to a 
 
 **Test.** `TestPendingWriteAtAFailedUnitEndsIfItsSenderGetsNoKey`, and the script `interrupted_replay_blocks_next_key`.
 
-**Open.** With `--unit-only`, the leader survives and the write's commands can still land, so it gets no reply. Release 0.3.0~pre3 stalls too. A first fix replaced
-the session after 2 s, and was undone because it [lost data](bug-second-fence-deletes-open-removed-file.md). A WRITE would have to name its key.
+## If the leader survives
+
+With `--unit-only`, the write's commands can still land, so it gets no reply. A first fix replaced the session after 2 s, and was undone
+because it [lost data](bug-second-fence-deletes-open-removed-file.md).
+
+**Fix.** From cluster version 6, a TEST_STATEID before the replay names its key, and the state machine refuses each of its accesses once the client no longer has that key.
+The client therefore requests the next key at once. An attempt that has passed the check holds its range until its I/O is settled, so it precedes every other writer and the next regrant.
+
+**Tests.** `TestReplayAtAFailedUnitDoesNotDelayTheNextKey`, and `TestProgram` in `internal/server/companiond`.
+
+**Cost.** One call for the cluster version before the first replay of each key. Before version 6, the next key still waits.

@@ -11,6 +11,7 @@ fail together during a WRITE through the server. Files on other units then wait 
 |---|---|
 | NFS4ERR_DELAY | The repetition comes in another session, as a new request, and can take effect twice |
 | Recognize that repetition by its client and data | If the process is killed instead, a later write of equal data is dropped |
+| Let the client ask what has landed, as the Go client does after an error | Linux has no such request, and answers a short count by sending the rest at once as a new WRITE |
 | An error | Linux drops the dirty pages, although the unit may return |
 | Keep the session | The next leader lacks the [back channel's sequence numbers](linux-client.md), so recalls would fail and fence the host |
 

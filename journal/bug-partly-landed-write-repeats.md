@@ -9,7 +9,7 @@ A failover interrupted a write across the end of a file. Another host read and o
 
 **Test.** `TestPartlyLandedWriteWaitsForItsSendersNextKey`, and the script `partly_landed_write_repeats`.
 
-**Cost.** The next key waits for a replay. A fence during an interrupted replay therefore stalls its host for 15 s.
+**Cost.** Before cluster version 6, the next key waits for a replay. A fence during an interrupted replay then [stalls its host](bug-second-fence-stalls-all-guests.md) for 15 s.
 
 ## After an expiry or an error
 

@@ -8,4 +8,4 @@ A model tester of the recent fixes found it. A Go client was fenced while a repl
 
 **Test.** The script `second_fence_deletes_open_removed_file`.
 
-**Cost.** If only the unit fails during a replay, the next key waits for it again.
+**Cost.** Before cluster version 6, the next key waits for a replay whose unit has failed.

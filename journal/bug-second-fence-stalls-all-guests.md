@@ -1,11 +1,13 @@
-# Two fences within 100 ms stall a host for 15 s (open)
+# Two fences within 100 ms stalled a host for 15 s
 
-Found by a model tester of the fixes. It is a regression, and needs busy shared images or ordinary files on that host.
+Found by a model tester of the fixes. It was a regression, and needed busy shared images or ordinary files on that host.
 
-**Cause.** By reading: a pending write waits in the server for its sender's next key, and the client requests none until its replay has ended. The server gives up after 15 s.
+**Cause.** A pending write waited in the server for its sender's next key, and the client requested none until its replay had ended. The server gave up after 15 s.
 
-**Why that wait stays.** Without it, [a partly landed write is repeated](bug-partly-landed-write-repeats.md) over another host's saved one.
+**Fix.** From cluster version 6, [a replay names its key](bug-interrupted-replay-blocks-next-key.md). It fails as soon as that is revoked, and the next key does not wait for it.
+Its repetition needs a regrant, so it cannot replace another host's write.
 
-**Left to try.** Wait only for a write that was pending before the request arrived. No fix was attempted.
+**Rejected.** Waiting only for a write that was pending before the request arrived. A discard that is fenced between its steps would then be
+[repeated whole](bug-partly-landed-write-repeats.md) by a client of an earlier release.
 
-**Test.** The script, which depends on a race.
+**Tests.** `TestPendingReplayNeitherWaitsForNorUsesTheNextKey`, and the script, which depends on a race: it failed in two runs of two before the fix, and in none of three after it.

@@ -15,6 +15,13 @@ type Requester struct {
 	// since been fenced. The command fails with ErrOwnershipLost unless no other
 	// writer has touched the range (safety rule 9). An attachment must still be the holder.
 	Resume bool
+	// Key, unless 0, makes the command fail with ErrFenced once the client no longer has that key.
+	Key base.Key `since:"6"`
+}
+
+// IsFenced reports whether the accesses of r, whose client is client, fail with ErrFenced.
+func (r Requester) IsFenced(client Client) bool {
+	return !client.Stock && (client.Key == 0 || r.Key != 0 && r.Key != client.Key)
 }
 
 // Conflict is a part of a layout that prevents an access.
@@ -70,7 +77,7 @@ func (s *State) checkAccess(requester Requester, id base.FileID, r base.FileRang
 	if a.client, err = s.GetClient(requester.Client); err != nil {
 		return a, err
 	}
-	if a.client.Key == 0 && !a.client.Stock {
+	if requester.IsFenced(a.client) {
 		return a, ErrFenced
 	}
 	if kind != accessReadLayout {

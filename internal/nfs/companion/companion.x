@@ -404,6 +404,11 @@ struct remainder_result {
     byte_range ranges<>;
 };
 
+struct version_result {
+    status status;
+    unsigned int cluster_version;
+};
+
 struct generation_result {
     status status;
     unsigned hyper generation;
@@ -453,5 +458,6 @@ program COMPANION_PROGRAM {
         generation_result GET_GENERATION(attach_arguments) = 64;
         range_result FIND_CLAIM(regrant_arguments) = 65;
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
+        version_result GET_CLUSTER_VERSION(void) = 67;
     } = 1;
 } = 543581542;

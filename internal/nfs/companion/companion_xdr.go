@@ -4162,6 +4162,63 @@ func (m *RemainderResult) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "version_result".
+
+type VersionResult struct {
+	Status         Status
+	ClusterVersion uint32
+}
+
+func (m *VersionResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ClusterVersion
+		var m uint32
+		m, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *VersionResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.ClusterVersion
+		nField, err = runtime.WriteUnsignedInt(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const VersionResultEncodedSizeBytes = 8
+
 // Type definition "generation_result".
 
 type GenerationResult struct {
@@ -4334,6 +4391,7 @@ type CompanionProgram interface {
 	CompanionV1GetGeneration(context.Context, *AttachArguments) (*GenerationResult, error)
 	CompanionV1FindClaim(context.Context, *RegrantArguments) (*RangeResult, error)
 	CompanionV1GetRemainder(context.Context, *RemainderArguments) (*RemainderResult, error)
+	CompanionV1GetClusterVersion(context.Context) (*VersionResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -5275,6 +5333,22 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				var nTotal int
 				nTotal += m.GetEncodedSizeBytes()
 				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 67:
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1GetClusterVersion(ctx)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(8)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

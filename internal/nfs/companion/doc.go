@@ -131,6 +131,10 @@
 //     the handle permanently. No LAYOUTGET or WRITE of the range may come first.
 //  5. LAYOUTGET to allocate, and replay of the retained writes.
 //
+// A replay to an ordinary file must not run under a later key than its REGRANT. If GET_CLUSTER_VERSION returns 6 or more, a TEST_STATEID
+// of nfs.EncodeKeyStateID precedes its WRITE or WRITE_SAME, which then fails with NFS4ERR_EXPIRED once that key is revoked.
+// Otherwise step 3 waits for the replies to all such replays.
+//
 // From cluster version 5, FIND_CLAIM tells which blocks of a refused range are lost. It changes nothing.
 //
 // ERR_STALE_CLIENT means that the client has expired as well. Once CHECK_REJOIN shows

@@ -1,6 +1,7 @@
 package companion
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -17,6 +18,7 @@ const (
 	procedureGetGeneration
 	procedureFindClaim
 	procedureGetRemainder
+	procedureGetClusterVersion
 )
 
 // detectUnsupported returns ERR_UNSUPPORTED for a server that lacks the procedure.
@@ -74,4 +76,11 @@ func (c Client) GetRemainder(ctx context.Context, request OutcomeArguments, file
 		remaining = append(remaining, base.NewRange(base.FileOffset(part.Offset), part.Length))
 	}
 	return remaining, detectUnsupported(err)
+}
+
+// GetClusterVersion fails with ERR_UNSUPPORTED at a server that does not support version 6.
+func (c Client) GetClusterVersion(ctx context.Context) (base.ClusterVersion, error) {
+	var result VersionResult
+	err := c.call(ctx, procedureGetClusterVersion, bytes.NewReader(nil), &result, &result.Status)
+	return base.ClusterVersion(result.ClusterVersion), detectUnsupported(err)
 }

@@ -29,6 +29,8 @@ type Write struct {
 type MutationOptions struct {
 	// NeedsRemainder makes a request that fails after a part has taken effect return a *PartialError.
 	NeedsRemainder bool
+	// Key, unless 0, makes the request fail with NFS4ERR_EXPIRED once that key is revoked. It needs cluster version 6.
+	Key base.Key
 }
 
 // Read fills data from offset, and returns fewer bytes only at the end of the file.
@@ -56,7 +58,7 @@ func (s *Session) Read(ctx context.Context, file base.FileID, stateID StateID, o
 // WriteDurably applies writes in order. Each compound carries as many as fit, and a COMMIT.
 // It returns the number of leading writes that are saved. Repeating those could undo another host's write.
 func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID StateID, writes []Write, options MutationOptions) (savedCount int, err error) {
-	const otherOperationCount = 3 // SEQUENCE, PUTFH and COMMIT.
+	const otherOperationCount = 4 // SEQUENCE, PUTFH, TEST_STATEID and COMMIT.
 	for len(writes) > 0 {
 		count, size := 1, len(writes[0].Data)
 		for count < min(len(writes), s.maxOperationCount-otherOperationCount) && size+len(writes[count].Data) <= nfs.MaxIOSize {
@@ -79,7 +81,11 @@ func (s *Session) WriteDurably(ctx context.Context, file base.FileID, stateID St
 
 func newMutationCompound(file base.FileID, options MutationOptions) *compound {
 	request := newFileCompound(file)
-	request.options = options
+	if request.options = options; options.Key != 0 {
+		request.addOperation(nfsv4.OP_TEST_STATEID)
+		request.PutUint32(1)
+		request.putStateID(StateID{Other: nfs.EncodeKeyStateID(options.Key)})
+	}
 	return request
 }
 
@@ -91,6 +97,10 @@ func (s *Session) executeWrites(ctx context.Context, request *compound, writes [
 	}
 	switch reply, err := s.executeOnSlot(ctx, slot, request); {
 	case err == nil:
+		if request.options.Key != 0 {
+			reply.startResult(nfsv4.OP_TEST_STATEID)
+			reply.Fixed(2 * 4) // The count and one status.
+		}
 		return reply.checkWrites(writes)
 	case !errors.Is(err, ErrSessionExpired):
 		return err

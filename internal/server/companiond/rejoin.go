@@ -102,6 +102,15 @@ func (s *service) CompanionV1GetRemainder(ctx context.Context, arguments *compan
 	return result, nil
 }
 
+func (s *service) CompanionV1GetClusterVersion(context.Context) (*companion.VersionResult, error) {
+	result := &companion.VersionResult{}
+	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) error {
+		result.ClusterVersion = uint32(c.GetClusterVersion())
+		return nil
+	})
+	return result, nil
+}
+
 func (s *service) CompanionV1FindClaim(ctx context.Context, arguments *companion.RegrantArguments) (*companion.RangeResult, error) {
 	var claimed base.FileRange
 	file, fileRange := base.FileID(arguments.File), base.NewRange(base.FileOffset(arguments.Offset), arguments.Length)

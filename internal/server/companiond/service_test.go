@@ -4,10 +4,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
+
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/oncrpc"
@@ -59,6 +63,21 @@ func (h host) attachImage(t *testing.T, image base.FileID) (base.AttachmentID, b
 
 func TestProgram(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{ServerCount: 1}), t.Context()
+
+	t.Run("a replay runs only under the key that it names", func(t *testing.T) {
+		writer := dialHost(t, cluster, "replaying")
+		file := writer.createFile(t, "replayed", true)
+		stateID, err := writer.Open(ctx, file, "owner", false)
+		require.NoError(t, errors.Join(err, writer.Companion.RetireKey(ctx, writer.ClientID, writer.key)))
+		nextKey, err := writer.Companion.IssueKey(ctx, writer.ClientID)
+		require.NoError(t, err)
+		for key, expected := range map[base.Key]error{writer.key: nfs.Error(nfsv4.NFS4ERR_EXPIRED), nextKey: nil} {
+			options := nfsclient.MutationOptions{Key: key}
+			_, err := writer.WriteDurably(ctx, file, stateID, slices.Repeat([]nfsclient.Write{{Data: []byte{1}}}, 100), options)
+			require.ErrorIs(t, err, expected)
+			require.ErrorIs(t, writer.WriteZeroes(ctx, file, stateID, base.FileRange{End: base.BlockSize}, options), expected)
+		}
+	})
 
 	t.Run("a host cannot act as another", func(t *testing.T) {
 		owner, other := dialHost(t, cluster, "owner"), dialHost(t, cluster, "other")

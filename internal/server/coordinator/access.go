@@ -87,11 +87,12 @@ func (c *Coordinator) newAccess(requester Requester, kind accessKind, operation 
 func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 	err := c.queueAccess(ctx, a)
 	// After a delay status or a fence, the client would repeat all of a pending write as a new request.
-	// The wait for its next key is bounded, because a client requests none during a replay.
+	// A replay that names its key needs no wait for the next one, because its claim guards the repetition.
+	// The wait is bounded, because a client requests no key during any other replay.
 	for lastKeyTime := time.Now(); (isDelay(err) || errors.Is(err, metadata.ErrFenced)) && c.hasPendingWrite(a); {
-		if !c.lacksKey(a.Client) {
+		if !c.lacksKey(a.Requester.Requester) {
 			lastKeyTime = time.Now()
-		} else if time.Since(lastKeyTime) > c.config.MaxWait {
+		} else if a.Key != 0 || time.Since(lastKeyTime) > c.config.MaxWait {
 			return metadata.ErrFenced
 		}
 		if wait.Sleep(ctx, retryInterval); ctx.Err() != nil {
@@ -109,10 +110,10 @@ func (c *Coordinator) runAccess(ctx context.Context, a *access) error {
 	return c.queueAccess(ctx, a)
 }
 
-// lacksKey reports whether the state machine refuses the writes of a client with metadata.ErrFenced.
-func (c *Coordinator) lacksKey(id base.ClientID) bool {
-	client, err := Query(c, func(state *metadata.State) (metadata.Client, error) { return state.GetClient(id) })
-	return err == nil && client.Key == 0 && !client.Stock
+// lacksKey reports whether the state machine refuses the writes of requester with metadata.ErrFenced.
+func (c *Coordinator) lacksKey(requester metadata.Requester) bool {
+	client, err := Query(c, func(state *metadata.State) (metadata.Client, error) { return state.GetClient(requester.Client) })
+	return err == nil && requester.IsFenced(client)
 }
 
 func isDelay(err error) bool {

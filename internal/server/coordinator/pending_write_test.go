@@ -349,3 +349,20 @@ func TestPendingWriteAtAFailedUnitEndsIfItsSenderGetsNoKey(t *testing.T) {
 	defer cancel()
 	f.requireError(f.WriteFile(ctx, f.requester, f.file, segments), metadata.ErrFenced)
 }
+
+func TestPendingReplayNeitherWaitsForNorUsesTheNextKey(t *testing.T) {
+	f := newPendingWriteFixture(t)
+	f.requester.Key = f.writer.key
+	segments := []Segment{{0, newBlocks(2, 2, 2)}}
+	f.interruptAtUnit(f.newWrite(segments...), true)
+	f.failOver()
+	f.check(f.FenceKey(f.writer.key, "test"))
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout/2) // That is below MaxWait.
+	defer cancel()
+	f.requireError(f.WriteFile(ctx, f.requester, f.file, segments), metadata.ErrFenced)
+
+	f.check(f.other.writeMediated(f.file, Segment{2 * base.BlockSize, newBlock(9)}))
+	apply(f.fixture, metadata.RenewKey{Client: f.writer.Client, OldKey: f.writer.key})
+	f.requireError(f.WriteFile(ctx, f.requester, f.file, segments), metadata.ErrFenced)
+	f.requireContents(f.file, 0, newBlocks(2, 2, 9))
+}

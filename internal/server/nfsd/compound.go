@@ -61,6 +61,8 @@ type compound struct {
 	describedFiles []base.FileID
 	// needsWriteLayout is set by a native client's empty TEST_STATEID: see package companion.
 	needsWriteLayout bool
+	// replayKey is set by a native client's TEST_STATEID of a key: see package companion.
+	replayKey base.Key
 }
 
 // fileContext is a filehandle, 0 if unset, and the stateid that goes with it (RFC 8881 §16.2.3.1).

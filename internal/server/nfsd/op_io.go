@@ -21,7 +21,7 @@ const writeVerifier = 1
 func (c *compound) newRequester(attachment base.AttachmentID) coordinator.Requester {
 	requester := coordinator.Requester{Requester: metadata.Requester{Client: c.client.ID, Attachment: attachment}, Request: c.getRequestID()}
 	if !c.client.Stock {
-		requester.Origin = c.peer.origin
+		requester.Origin, requester.Key = c.peer.origin, c.replayKey
 	}
 	return requester
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 )
 
@@ -93,6 +94,9 @@ func (c *compound) testStateIDs(arguments *nfsv4.TestStateid4args) error {
 	c.results.PutUint32(uint32(len(arguments.TsStateids)))
 	return c.view(func(state *metadata.State) error {
 		for _, wire := range arguments.TsStateids {
+			if key := nfs.DecodeKeyStateID(wire.Other); key != 0 && !c.client.Stock {
+				c.replayKey = key
+			}
 			_, err := state.ResolveStateID(c.client.ID, parseStateID(wire))
 			c.results.PutUint32(uint32(getStatus(err)))
 		}

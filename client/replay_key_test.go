@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+func TestReplayAtAFailedUnitDoesNotDelayTheNextKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	host := startHost(t, cluster, client.Config{HoldTimeout: time.Hour})
+	shared := host.openFile(host.createFile(sharedOptions))
+	shared.save(0, firstData)
+	image := host.openFile(host.createFile(imageOptions))
+	image.save(0, firstData)
+	getHome := func(file testFile) *localcluster.Node {
+		name := testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: file.Name()}).HomeUnit
+		return cluster.Units[slices.IndexFunc(cluster.Units, func(unit *localcluster.Node) bool { return unit.Name == name })]
+	}
+	unit := getHome(shared)
+	if unit == getHome(image) {
+		t.Fatal("both files are on one unit")
+	}
+	waitForPoolZeroing(t, cluster)
+
+	require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), control.Faults{AreWritesHeld: true}))
+	shared.write(0, secondData)
+	host.fence()
+	testcluster.WaitUntil(t, "the replay is held", func() bool { return getCounters(t, unit).HeldCommandCount > 0 })
+	unit.Kill()
+	host.fence()
+	image.save(0, secondData)
+
+	cluster.StartNode(unit)
+	shared.sync()
+	shared.requireData(0, secondData)
+}
