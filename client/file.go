@@ -10,6 +10,7 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -56,7 +57,7 @@ type File struct {
 // Open opens an existing file or image. While an Owner has it open, opening it
 // again returns the same File, and each Open needs its own Close.
 func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*File, error) {
-	attributes, err := c.resolvePath(ctx, name)
+	attributes, err := c.findFile(ctx, name, options)
 	if err == nil {
 		err = options.validate(uint64(attributes.File))
 	}
@@ -79,6 +80,17 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 	}
 	file.recordOpen()
 	return file, nil
+}
+
+func (c *Client) findFile(ctx context.Context, name string, options OpenOptions) (attributes nfsclient.Attributes, err error) {
+	if !options.OpensByID {
+		return c.resolvePath(ctx, name)
+	}
+	err = c.callServer(ctx, func(session *nfsclient.Session) (err error) {
+		attributes, err = session.GetAttributes(ctx, base.FileID(options.ExpectedID))
+		return err
+	})
+	return attributes, err
 }
 
 // acquireFile returns the open File of the owner, or a new one. It consumes a reference to n.

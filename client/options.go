@@ -26,6 +26,8 @@ type OpenOptions struct {
 	ResumeWrites bool
 	// ExpectedID, if not 0, fails the Open without any effect unless it is the file's ID.
 	ExpectedID uint64
+	// OpensByID opens the file with ExpectedID, whatever its name is now. It requires ReadOnly, because a rename revokes writers.
+	OpensByID bool
 	// ExpectedGeneration, if not nil, fails the Open with ErrOwnershipLost unless it is the File's Generation.
 	// It is for an ordinary file what Resume is for an image.
 	ExpectedGeneration *uint64
@@ -76,6 +78,8 @@ func (o OpenOptions) validate(id uint64) error {
 		return fmt.Errorf("%w: ReportsRun requires Owner", fs.ErrInvalid)
 	case o.Resume && o.Owner == "":
 		return fmt.Errorf("%w: Resume requires Owner", fs.ErrInvalid)
+	case o.OpensByID && !o.ReadOnly:
+		return fmt.Errorf("%w: OpensByID requires ReadOnly", fs.ErrInvalid)
 	case o.ReadOnly && (o.Incoming || o.RequireWritable):
 		return fmt.Errorf("%w: ReadOnly excludes Incoming and RequireWritable", fs.ErrInvalid)
 	case o.ExpectedID != 0 && o.ExpectedID != id:

@@ -8,4 +8,4 @@ Found by a model tester of the fixes. The image was replaced by force while the 
 
 **Test.** `TestNBDGuestOfAReplacedImageGetsErrorsAfterARestart`.
 
-**Cost.** None. The guest of a deleted image [still waits](bug-renamed-image-fails-nbd-guest-permanently.md), for its `reconnect-delay`.
+**Cost.** None.

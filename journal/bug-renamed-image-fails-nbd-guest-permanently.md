@@ -4,8 +4,10 @@ Found by a model tester of the fixes. A read-only guest's image had another name
 
 **Cause.** [The failing export](bug-guest-of-replaced-image-hangs-after-agent-restart.md) was also served for a missing name, so QEMU stopped reconnecting.
 
-**Fix.** A missing name refuses the handshake, as before.
+**Fix.** A reader [resumes by the image's ID](bug-renamed-image-fails-vhost-guest-permanently.md).
 
-**Cost.** The guest of a deleted image waits for its `reconnect-delay`.
+**What failed.** Refusing the handshake for a missing name [hung the guest of a deleted image](bug-revoked-guest-of-deleted-image-hangs.md).
+
+**Cost.** None.
 
 **Test.** The script.

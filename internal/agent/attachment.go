@@ -208,18 +208,20 @@ func (a *attachment) reopenLocked() error {
 		return fmt.Errorf("unsynced writes of pid %d to image %q were lost from the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
 	}
 	imageID, err := a.table.cluster.LookUpID(a.table.ctx, a.key.Image)
+	// A rename revokes no reader. An ID identifies its image only within a known history.
+	opensByID := a.record.IsReadOnly && a.record.History != nil && (err == nil || errors.Is(err, fs.ErrNotExist)) && imageID != a.imageID
 	switch {
-	case err != nil:
+	case err != nil && !opensByID:
 		return err
 	case a.isOfOtherHistoryLocked():
 		return fmt.Errorf("the cluster was restored or replaced after pid %d opened image %q; restart that guest", a.key.Peer.PID, a.key.Image)
-	case imageID != a.imageID:
+	case imageID != a.imageID && !opensByID:
 		return fmt.Errorf("image %q has been replaced since pid %d opened it", a.key.Image, a.key.Peer.PID)
 	}
 	mayHaveWrites := !a.record.IsReadOnly && !a.table.wasSynced
 	err = a.openFileLocked(client.OpenOptions{
 		Resume: !a.record.IsReadOnly, ResumeWrites: mayHaveWrites && a.record.HasRetentionProof, ReadOnly: a.record.IsReadOnly,
-		ExpectedGeneration: a.record.Generation,
+		ExpectedGeneration: a.record.Generation, OpensByID: opensByID,
 	})
 	if errors.Is(err, client.ErrDataLost) {
 		return fmt.Errorf("%w; restart the guest with pid %d", err, a.key.Peer.PID)

@@ -149,8 +149,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	if errors.Is(err, client.ErrNoHandoff) {
 		return nil, explainRefusedRestore(key.Image, SaveTimes{options.SaveTime, options.SaveClockTime})
 	}
-	isNameMissing := errors.Is(err, fs.ErrNotExist) // The image may get it back while QEMU reconnects.
-	if lost := c.server.attachments.findAttachment(key); err != nil && !isNameMissing && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
+	if lost := c.server.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume an NBD disk; its requests fail", err)
 		return revokedDevice{}, nil
 	}

@@ -168,6 +168,16 @@ func TestNBDGuestOfAReplacedImageGetsErrorsAfterARestart(t *testing.T) {
 	guest.serial.requireError(t)
 }
 
+func TestNBDGuestOfADeletedImageGetsErrorsAfterARestart(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	guest := s.bootGuest(0)
+	s.Agents[0].Kill()
+	s.RunCLI("image", "delete", imageName, "--force")
+	s.StartNode(s.Agents[0])
+	s.waitForLog(0, "cannot resume an NBD disk")
+	guest.serial.requireError(t)
+}
+
 func TestRevokedNBDGuestGetsErrorsAfterARestart(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	revoked := s.bootGuest(0)
