@@ -279,7 +279,13 @@ func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation stri
 		return err
 	}
 	start, units := c.BeginRead(), c.listUnitsOfFiles(file) // The command may free all of the file's storage.
-	if err = c.runAccess(ctx, a); err != nil {
+	run := func() error { return c.runAccess(ctx, a) }
+	if move, _ := any(command).(metadata.MoveImage); move.Host != "" {
+		err = c.runAfterReplay(ctx, a, run)
+	} else {
+		err = run()
+	}
+	if err != nil {
 		return result, err
 	}
 	switch any(command).(type) {

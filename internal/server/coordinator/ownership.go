@@ -52,7 +52,12 @@ func (c *Coordinator) OpenAttachment(ctx context.Context, command metadata.OpenA
 		}
 		return err
 	}
-	err = c.runAccessWithAnswers(ctx, a, &command.Answers)
+	run := func() error { return c.runAccessWithAnswers(ctx, a, &command.Answers) }
+	if intent := command.Intent; intent.RequireHandoff || !intent.IsIncoming && !intent.MayBeIncoming { // CheckHandoff covers the former.
+		err = run()
+	} else {
+		err = c.runAfterReplay(ctx, a, run)
+	}
 	return attachment, err
 }
 

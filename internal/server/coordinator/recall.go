@@ -173,14 +173,14 @@ func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
 
 // enforceRecall fences the holder if r times out (safety rule 9).
 func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
-	silenceTimeout, returnDeadline := c.getSilenceTimeout(r.isStock), r.startTime.Add(c.config.LeaseTime)
+	silenceTimeout, returnDeadline := c.getSilenceTimeout(r.isStock), c.clock.getElapsed()+c.config.LeaseTime
 	for ctx.Err() == nil {
 		changed := c.WatchChange()
-		if time.Now().After(returnDeadline) {
+		if c.clock.getElapsed() > returnDeadline {
 			// A stall of the log delays the holder's commit and return, so it is not the holder's fault.
 			logDelay := c.measureLogDelay()
 			if logDelay > c.config.LeaseTime/4 {
-				returnDeadline = time.Now().Add(c.config.LeaseTime)
+				returnDeadline = c.clock.getElapsed() + c.config.LeaseTime
 			}
 		}
 		if !c.isHeld(r) {
@@ -188,7 +188,7 @@ func (c *Coordinator) enforceRecall(ctx context.Context, r *recall) {
 			continue
 		}
 		untilSilent := silenceTimeout - c.GetSilenceTime(r.Client)
-		timeout := min(untilSilent, time.Until(returnDeadline))
+		timeout := min(untilSilent, returnDeadline-c.clock.getElapsed())
 		if timeout <= 0 && r.isOptional && !c.hasWaiters(r.File) {
 			timeout = retryInterval
 		} else if timeout <= 0 {
