@@ -89,6 +89,9 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	if err != nil {
 		return RestoreReport{}, err
 	}
+	for _, file := range s.files.Values() { // Any file may have been appended to since the backup.
+		s.abandonTail(file, RangeSet{allBlocks})
+	}
 	if s.GetClusterVersion() >= base.ClusterVersion3 {
 		s.protectLogPositions() // No RecordBackup precedes the backup of a single server.
 	}

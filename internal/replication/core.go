@@ -82,6 +82,8 @@ type Core struct {
 	// isFounder is set once an operator has told this process to found a cluster.
 	isFounder    bool
 	foreignPeers map[MemberID]*foreignPeerRecord
+	// removedAddresses has the last RaftAddress of each member whose removal this process has applied.
+	removedAddresses map[MemberID]string
 	// leadership is set while this server leads and has applied an entry of its term.
 	leadership *leadership
 	election   electionTimer
@@ -108,6 +110,7 @@ type Core struct {
 func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), foreignPeers: map[MemberID]*foreignPeerRecord{}}
+	c.removedAddresses = map[MemberID]string{}
 	c.round = 1 // The zero Stamp confirms nothing.
 	if err := c.loadDisk(disk); err != nil {
 		return nil, err

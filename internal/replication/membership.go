@@ -188,8 +188,14 @@ func (c *Core) applyMembershipChange(entry *pb.Entry) error {
 	previous, _ := c.members.find(id)
 	current, _ := members.find(id)
 	c.members = members
+	if change.GetType() == pb.ConfChangeRemoveNode {
+		c.removedAddresses[id] = previous.RaftAddress
+	}
 	if c.raft == nil {
 		return nil
+	}
+	if change.GetType() == pb.ConfChangeAddLearnerNode {
+		c.replaceRemovedPeer(current.Member)
 	}
 	c.raft.ApplyConfChange(change)
 	if l := c.leadership; l != nil {
@@ -206,6 +212,18 @@ func (c *Core) applyMembershipChange(entry *pb.Entry) error {
 		complete(nil)
 	}
 	return nil
+}
+
+// replaceRemovedPeer follows the addition of member while this process runs. If the configuration that it read at
+// its start describes the removed machine of that name, it must no longer override the replicated addresses.
+func (c *Core) replaceRemovedPeer(member Member) {
+	index := slices.IndexFunc(c.config.Peers, func(peer Member) bool {
+		return peer.Name == member.Name && peer.RaftAddress == c.removedAddresses[member.id()]
+	})
+	if index >= 0 && member.id() != c.id {
+		c.config.Peers = slices.Clone(c.config.Peers)
+		c.config.Peers[index] = member
+	}
 }
 
 // resetProgress makes the leader's raft forget what member acknowledged with

@@ -278,3 +278,20 @@ func TestLeaderReplacesADamagedSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestServerIsAddedAgainAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	commands := c.commitCommands(3)
+	c.waitForConvergence(commands)
+	replaced := c.servers[2]
+	replaced.stop()
+	c.retryOnLeader(func(leader *replication.Leader) error { return leader.RemoveMember(t.Context(), replaced.config.Name) })
+	c.removeDirectories(replaced.config.DataDirectory, replaced.config.RuntimeDirectory)
+	replaced.config.Peers[2].RaftAddress = "spare"
+	c.startServers(replaced)
+	address, _ := c.addresses.LoadAndDelete(replaced.config.Name)
+	c.addresses.Store("spare", address)
+	c.retryOnLeader(func(leader *replication.Leader) error { return leader.AddMember(t.Context(), replaced.config.Peers[2]) })
+	c.waitForConvergence(commands)
+}

@@ -206,3 +206,18 @@ func TestDiscardWaitsForAUnitThatRejectsItsRecordAfterTheCommit(t *testing.T) {
 		t.Fatalf("the discarded block is restored with value %d", values[0])
 	}
 }
+
+func TestRestoreMakesTheTailOfAClosedFileStale(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 1}, nil)
+	id, writer := f.createOrdinaryFile(), f.addHost("writer")
+	requester := Requester{Requester: writer.Requester}
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
+	_, err := f.SetAttributes(t.Context(), requester, id, metadata.Attributes{Size: new(uint64(100))})
+	f.check(err)
+	file, _ := f.getFile(id)
+	apply(f, metadata.CleanTail{File: id, Tail: file.Tail})
+	restored := f.planRestore(f.takeBackup()).State
+	if file, _ := restored.GetFile(id); !restored.HasStaleTail(file) {
+		t.Fatal("the restored file can grow over the bytes that were appended after the backup")
+	}
+}
