@@ -13,3 +13,4 @@ Found by a model tester of the fixes, as a regression of [that check](bug-agent-
 
 **Still open** (`--late`): the old agent restarts at the switchover, or is down then. Admitting the guest was rejected: that release gives the same answers for
 a guest that was paused throughout, and for one that was resumed and has lost dirty pages. Corrupt memory that gets saved is worse than a fresh boot.
+Refusing every destination of such a source at its open would save the guest, but forbids the migrations by which a host is upgraded. [Polling](bug-paused-migration-kills-only-copy.md) cannot tell whether the source still exists.

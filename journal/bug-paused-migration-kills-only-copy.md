@@ -29,3 +29,11 @@ The tests of the refusal kill the keeper too.
 
 **Still open** (`--keeper`): QEMU has no connection at the switchover, because both processes were killed, or the agent died between the destination's open and the start of the log.
 Nothing on the source can then delay QEMU, and the first two designs fail as before.
+
+Three more designs were reasoned through, and none was built.
+
+| Design | Problem |
+|---|---|
+| Kill the destination only while its QEMU still receives memory, when the source certainly exists | The agent cannot see QEMU's descriptors, and QEMU 7.2 sends a back end nothing while it loads a paused guest |
+| Kill it once the source's agent is silent, unless the keeper holds the source's connection | The servers cannot ask a keeper. And the packaged agent returns within seconds, so this case needs a death just before the switchover, which polling misses |
+| Let systemd hold the listening socket, so that QEMU's reconnection blocks | QEMU reconnects only after a second, so the switchover can still come first |

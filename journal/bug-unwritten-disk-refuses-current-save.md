@@ -11,3 +11,5 @@ Found by a model tester of the fixes, as three regressions of [the reported runs
 **Test.** `TestBarredGuestOutdatesNoSaveOfAnUnwrittenImage`, `TestCurrentNBDSaveIsRestoredAfterAnOrderlyReboot`, and the script `unwritten_disk_refuses_current_save`.
 
 **Cost.** None.
+
+Forgetting a write that has failed for the revocation was rejected too: a part of it may have landed before the fence.
