@@ -11,10 +11,10 @@ The answer is exact for any number of writes.
 **Tests.** `TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks` in `internal/metadata` compares it with a list of blocks. The script
 `fragmented_claim_drops_untouched_write` passes.
 
-**Cost.** One more table in snapshots, and at most 64 MiB of bitmaps. That bound is now on area: the lowest range is still dropped once the cluster's
-bitmaps describe 2 TiB, or if one access of more than 32 GiB would split a full claim.
+**Cost.** One more table in snapshots, and at most 64 MiB of bitmaps. That bound is now on area: until [a later fix](bug-claim-over-bitmap-limit-drops-untouched-write.md), the lowest range was still dropped once the cluster's
+bitmaps described 2 TiB, or if one access of more than 32 GiB would split a full claim.
 
-**Rejected.** Only the silent host knows where its unsynced writes are, so no bounded state is exact for every size.
+**Rejected.** Only the silent host knows where its unsynced writes are, so no bounded state is exact for layouts of every size.
 
 - Making the other writers wait at the limit lets a dead host block them permanently.
 - Forgetting a foreign write lets the replay overwrite saved data.

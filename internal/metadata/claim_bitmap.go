@@ -3,18 +3,22 @@ package metadata
 import (
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
 // Once a claim may not be split any further, bitmaps mark the blocks that other writers touch in its
 // Ranges. What it still claims is then Ranges without the marked blocks. Bits outside Ranges have no meaning.
+//
+// A break cannot wait for room, because the owner may be dead. So from cluster version 6, a write layout
+// is granted only if its host has room for every bitmap that the resulting claim could need.
 
 const (
 	claimBitmapSize = 4096
 	// claimBitmapSpan is the length of the aligned file range that one bitmap describes.
 	claimBitmapSpan = claimBitmapSize * 8 * base.BlockSize
-	// maxClaimBitmaps bounds their memory in the cluster, and the work of deleting a claim.
+	// maxClaimBitmaps bounds their memory in the cluster, and the work of deleting a claim, before cluster version 6.
 	maxClaimBitmaps = 16384
 	// maxClaimBitmapsPerBreak bounds the work of one access.
 	maxClaimBitmapsPerBreak = 256
@@ -27,10 +31,61 @@ func newClaimKey(id base.FileID, owner ownerID) claimKey {
 	return claimKey(fmt.Sprintf("%d %s", id, owner))
 }
 
+func (k claimKey) getHost() string {
+	_, owner, _ := strings.Cut(string(k), " ")
+	return ownerID(owner).getHost()
+}
+
 // claimBitmap has claimBitmapSize bytes. The lowest bit of a byte stands for its first block.
 type claimBitmap string
 
 func getBitmapStart(offset base.FileOffset) base.FileOffset { return offset - offset%claimBitmapSpan }
+
+// countBitmapSpans returns the number of bitmaps that describe all of ranges.
+func countBitmapSpans(ranges RangeSet) (count int64) {
+	var countedEnd base.FileOffset
+	for _, r := range ranges {
+		start := max(getBitmapStart(r.Start), countedEnd)
+		countedEnd = getBitmapStart(r.End-1) + claimBitmapSpan
+		count += int64((countedEnd - start) / claimBitmapSpan)
+	}
+	return count
+}
+
+// countReservedBitmaps returns the number of bitmaps that the claim which a fence leaves of l could need.
+func (l Layout) countReservedBitmaps() int64 {
+	if l.Stock || l.Attachment != 0 {
+		return 0
+	}
+	return countBitmapSpans(l.Write)
+}
+
+// checkBitmapReservation fails if the grant for a, which replaces previous with next, exceeds ResourceClaimBitmaps.
+// A replay is exempt, because it lies inside a claim.
+func (s *State) checkBitmapReservation(a access, previous, next Layout) error {
+	if a.kind != accessWriteLayout || a.Resume || s.GetClusterVersion() < base.ClusterVersion6 {
+		return nil
+	}
+	if addition := next.countReservedBitmaps() - previous.countReservedBitmaps(); addition > 0 {
+		return s.checkHostLimit(next.Host, ResourceClaimBitmaps, addition)
+	}
+	return nil
+}
+
+// exceedsBitmapsPerBreak reports whether r is too large to be marked. The ranges that such breaks add to a claim are
+// few, because each of them removes almost maxClaimBitmapsPerBreak of its spans.
+func exceedsBitmapsPerBreak(r base.FileRange) bool {
+	blocks := AlignToBlocks(r)
+	return blocks.End-getBitmapStart(blocks.Start) > maxClaimBitmapsPerBreak*claimBitmapSpan
+}
+
+// hasRoomForBitmaps reports whether count bitmaps may be added to a claim.
+func (s *State) hasRoomForBitmaps(key claimKey, count int) bool {
+	if s.GetClusterVersion() < base.ClusterVersion6 {
+		return s.claimBitmaps.Len()+count <= maxClaimBitmaps
+	}
+	return s.tallies.claimBitmaps.Get(key.getHost())+int64(count) <= ResourceClaimBitmaps.Limit()
+}
 
 // getBitRange returns the bits for blocks in the bitmap at start, which overlaps them.
 func getBitRange(start base.FileOffset, blocks base.FileRange) (first, end int) {
@@ -64,19 +119,20 @@ func (b claimBitmap) findBit(first, end int, value byte) int {
 	return end
 }
 
-// markBrokenBlocks reports false, and changes nothing, if that would exceed a limit.
+// markBrokenBlocks reports false, and changes nothing, if that would exceed a limit. From cluster
+// version 6, only the layouts of an earlier version can have left a claim without room.
 func (s *State) markBrokenBlocks(key claimKey, r base.FileRange) bool {
 	blocks := AlignToBlocks(r)
-	first, rowCount := getBitmapStart(blocks.Start), s.claimBitmaps.Len()
-	if s.GetClusterVersion() < base.ClusterVersion4 || blocks.End-first > maxClaimBitmapsPerBreak*claimBitmapSpan {
+	first, newCount := getBitmapStart(blocks.Start), 0
+	if s.GetClusterVersion() < base.ClusterVersion4 || exceedsBitmapsPerBreak(blocks) {
 		return false
 	}
 	for start := first; start < blocks.End; start += claimBitmapSpan {
 		if _, found := s.claimBitmaps.Get(key, start); !found {
-			rowCount++
+			newCount++
 		}
 	}
-	if rowCount > maxClaimBitmaps {
+	if !s.hasRoomForBitmaps(key, newCount) {
 		return false
 	}
 	for start := first; start < blocks.End; start += claimBitmapSpan {

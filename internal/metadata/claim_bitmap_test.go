@@ -62,6 +62,7 @@ func TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks(t *testing.T) {
 func TestClaimWithoutRoomForBitmapsAdmitsNoReplayOverAnotherWriter(t *testing.T) {
 	const endBlock = (maxClaimBitmapsPerBreak + 1) * claimBitmapSize * 8
 	f := newFixture(t, 1)
+	f.last.ClusterVersion = base.ClusterVersion5
 	file := f.createSharedFile("file")
 	owner := f.claimBlocks(file, 0, 8)
 	f.claims.Set(file, owner.getOwnerID(), claim{Ranges: RangeSet{newBlockRange(0, endBlock)}})
@@ -95,6 +96,7 @@ func TestRestoreClaimsUndoesOnlyItsOwnWrite(t *testing.T) {
 func TestClaimAtTheBitmapLimitDropsOnlyItsLowestRange(t *testing.T) {
 	const blocksPerBitmap, endBlock = claimBitmapSize * 8, (maxClaimBitmaps + 1) * claimBitmapSize * 8
 	f := newFixture(t, 1)
+	f.last.ClusterVersion = base.ClusterVersion5
 	file := f.createSharedFile("file")
 	owner := f.claimBlocks(file, 0, 8)
 	f.claims.Set(file, owner.getOwnerID(), claim{Ranges: RangeSet{newBlockRange(0, 1), newBlockRange(2, endBlock)}})
@@ -108,5 +110,49 @@ func TestClaimAtTheBitmapLimitDropsOnlyItsLowestRange(t *testing.T) {
 	for block := 4; block < endBlock; block += blocksPerBitmap {
 		requireEqual(f, "a replay over another writer is admitted", f.canReplay(owner, file, newBlockRange(block, block+1)), false)
 		requireEqual(f, "a replay beside it is admitted", f.canReplay(owner, file, newBlockRange(block+1, block+2)), true)
+	}
+}
+
+const blocksPerClaimBitmap = claimBitmapSize * 8
+
+func TestEveryGrantedRangeHasRoomForItsBitmaps(t *testing.T) {
+	spanCount := int(ResourceClaimBitmaps.Limit())
+	f := newFixture(t, 1)
+	file, other := f.createSharedFile("file"), f.createSharedFile("other")
+	fenced := f.connectNative("host0")
+	f.grantWithoutAllocation(fenced, file, 0, 1)
+	f.grantWithoutAllocation(fenced, file, 2, spanCount*blocksPerClaimBitmap-1)
+	requireError(f, newWriteLayout(newRequester(fenced), other, 0, 1), ErrLimit)
+	f.grantWithoutAllocation(fenced, file, 2, spanCount*blocksPerClaimBitmap) // It needs no further bitmap.
+	mustApply(f, BeginFence{Key: fenced.Key})
+	f.confirmFences()
+	owner := f.connectNative("host0")
+
+	f.setRemainingUsage(ResourceRanges, 0)
+	for span := range spanCount {
+		f.breakClaims(file, newBlockRange(span*blocksPerClaimBitmap+4, span*blocksPerClaimBitmap+5), "")
+	}
+	f.undo.Commit() // A failed command would undo those breaks.
+	requireEqual(f, "the lowest range is intact", f.canReplay(owner, file, newBlockRange(0, 1)), true)
+	for block := 4; block < spanCount*blocksPerClaimBitmap; block += blocksPerClaimBitmap {
+		requireEqual(f, "a replay over another writer is admitted", f.canReplay(owner, file, newBlockRange(block, block+1)), false)
+		requireEqual(f, "a replay beside it is admitted", f.canReplay(owner, file, newBlockRange(block+1, block+2)), true)
+	}
+	requireError(f, newWriteLayout(newRequester(owner), other, 0, 1), ErrLimit)
+	mustApply(f, newWriteLayout(Requester{Client: owner.ID, Resume: true}, file, 0, 1))
+	mustApply(f, newMediatedWrite(newRequester(owner), other, 0, 1))
+	image := f.createImage("image")
+	mustApply(f, newWriteLayout(f.attachImage(owner, image, "guest"), image, 0, 1))
+}
+
+func TestLargeAccessSplitsAFullClaim(t *testing.T) {
+	const endBlock = (maxClaimBitmapsPerBreak + 1) * blocksPerClaimBitmap
+	f := newFixture(t, 1)
+	file := f.createSharedFile("file")
+	owner := f.claimBlocks(file, 0, endBlock)
+	f.setRemainingUsage(ResourceRanges, 0)
+	f.breakClaims(file, newBlockRange(1, endBlock-1), "")
+	for block, expected := range map[int]bool{0: true, 1: false, endBlock - 2: false, endBlock - 1: true} {
+		requireEqual(f, "replay is admitted", f.canReplay(owner, file, newBlockRange(block, block+1)), expected)
 	}
 }

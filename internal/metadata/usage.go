@@ -22,6 +22,7 @@ const (
 	ResourceReplyBytes                      // The stored results of slots.
 	ResourceWritableExtents                 // Under the write layouts of stock clients.
 	ResourceAttachments
+	ResourceClaimBitmaps // Those of claims, and those that claims and write layouts may come to need.
 	ResourceCount
 )
 
@@ -37,6 +38,7 @@ var resourceDescriptions = [ResourceCount]struct {
 	ResourceReplyBytes:      {"reply_bytes", 32 << 20},
 	ResourceWritableExtents: {"writable_extents", 1 << 20},
 	ResourceAttachments:     {"attachments", 1 << 17},
+	ResourceClaimBitmaps:    {"claim_bitmaps", 1 << 16},
 }
 
 func (r Resource) String() string { return resourceDescriptions[r].name }
