@@ -41,4 +41,5 @@ def main(is_control):
         return content == bytes(1)
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(main)

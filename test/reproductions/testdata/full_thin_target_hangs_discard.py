@@ -68,4 +68,5 @@ def reproduce_fault(is_control):
         return "timeout" in results
 
 
-run_main(reproduce_fault)
+if __name__ == "__main__":
+    run_main(reproduce_fault)

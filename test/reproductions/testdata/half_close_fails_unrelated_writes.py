@@ -81,4 +81,5 @@ def main(is_control):
         return any(errors) or content != expected
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(main)

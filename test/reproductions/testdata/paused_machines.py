@@ -4,9 +4,9 @@ from guests import Machine, format_nbd_disk
 
 
 class PausedMachine(Machine):
-    def __init__(self, cluster, host, *arguments, is_incoming=False):
+    def __init__(self, cluster, host, *arguments, **options):
         self.cluster, self.host = cluster, host
-        super().__init__(cluster, [*format_nbd_disk(cluster.attach_image(host, "disk", "--nbd")), "-S", *arguments], is_incoming)
+        super().__init__(cluster, [*format_nbd_disk(cluster.attach_image(host, "disk", "--nbd")), "-S", *arguments], **options)
 
     def wait_for_boot(self, timeout_seconds=60):
         assert wait_until(lambda: self.execute_command("query-status")["status"] != "inmigrate", timeout_seconds)
@@ -21,6 +21,10 @@ class PausedMachine(Machine):
         self.execute_command("migrate", {"uri": f"exec:cat > {path}"})
         assert wait_until(lambda: self.execute_command("query-migrate")["status"] == "completed", 60)
         assert wait_until(lambda: self.execute_command("query-status")["status"] == "postmigrate", 60)
+
+    def load_memory(self, path):
+        self.execute_command("migrate-incoming", {"uri": f"exec:cat {path}"})
+        self.wait_for_boot()
 
     def end_process(self):
         self.kill()

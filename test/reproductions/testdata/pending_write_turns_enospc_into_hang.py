@@ -46,4 +46,5 @@ def main(is_control):
         return result == "timeout"
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(main)

@@ -40,4 +40,5 @@ def reproduce_fault(is_control):
         return result != "ok"
 
 
-run_main(reproduce_fault)
+if __name__ == "__main__":
+    run_main(reproduce_fault)

@@ -81,4 +81,5 @@ def reproduce_fault(is_control):
         return is_read_wrong or data not in expected_blocks
 
 
-run_main(reproduce_fault)
+if __name__ == "__main__":
+    run_main(reproduce_fault)
