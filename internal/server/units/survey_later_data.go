@@ -42,8 +42,11 @@ func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []stri
 				hasData, err = unit.findData(searchContext, unmapped)
 			}
 			if hasData {
-				const format = "Unit %s has data in images or extents from after the backup, which is lost once the servers start. Check all images, first %q."
-				notes[index] = append(notes[index], fmt.Sprintf(format, unit.Name, paths))
+				note := fmt.Sprintf("Unit %s has data in images or extents from after the backup, which is lost once the servers start. Check all images", unit.Name)
+				if len(paths) > 0 {
+					note += fmt.Sprintf(", first %q", paths)
+				}
+				notes[index] = append(notes[index], note+".")
 			} else if err != nil {
 				const format = "Unit %s was searched only in part, and showed no images or extents from after the backup (%v). Any in the rest are lost once the servers start."
 				notes[index] = append(notes[index], fmt.Sprintf(format, unit.Name, err))
