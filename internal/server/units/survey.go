@@ -63,6 +63,8 @@ type inspection struct {
 	// versions has the newest cluster version that each usable replica supports.
 	versions []base.ClusterVersion
 	isOld    bool // See surveyedReplica.
+	// mayBeOld is set if Config.OldReplicas lists the newest replica. A backup's flush counter can lag, so only the reuse log may show its age.
+	mayBeOld bool
 	// history and restorePoints are those of the newest replica.
 	history       base.History
 	restorePoints []control.RestorePoint

@@ -141,7 +141,7 @@ func (u *surveyedUnit) explainLogGap() string {
 	switch {
 	case u.hasForeignGap:
 		return "another backup has been restored onto an old disk of it, and that backup or a later one avoids this"
-	case u.lacksBackupRecords && !u.found.isOld:
+	case u.lacksBackupRecords && !u.found.mayBeOld:
 		return "its disk lacks records of the reuse log that the backup has counted"
 	default:
 		return ""

@@ -79,6 +79,7 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 		}
 	}
 	found.omissions, found.isOld = d.newest.status.Omissions, d.newest.isOld
+	found.mayBeOld = slices.Contains(d.OldReplicas, d.newest.Name)
 	found.history, found.restorePoints = d.newest.status.History, control.ListServedPoints(d.newest.status.RestorePoints, d.newest.status.NewestTerm)
 	if unit.ID == 0 {
 		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
