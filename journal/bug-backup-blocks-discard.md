@@ -5,6 +5,7 @@ Found by a model tester of the server's and the restore's fixes. Open.
 ## How it showed
 
 After a backup, a large discard and the next flush waited until the unit returned. Release 0.3.0~pre2 completes them at once.
+[A cluster without a backup](bug-old-server-disk-undoes-discard.md) waits too, so the script's `--control` also shows it.
 
 ## Cause
 

@@ -31,3 +31,6 @@ It needs no flag. Nearly every restore would, so the documented procedure would 
 A flag for every loss and the documented restore cannot both hold. Say that a guest saves a block in a new extent after
 the backup. The procedure has to restore that backup without a flag. That block could only be kept if a unit knew its file and offset. No unit does: histories that differ only
 in that offset leave the same bytes on the unit. Recording every allocation, commit and name on the units would make them a second metadata log.
+
+Checked again for release 0.3.0. The search could refuse before the takeover, but the regression tests of the documented procedure save data in later extents
+and restore without a flag, as `restore_leaves_data_beyond_size` does. The flag could not name the later images either, since only the lost metadata had their names.

@@ -34,7 +34,7 @@ as does GET_OUTCOME. The wait holds no range, so it delays no takeover.
 
 A discard or truncation of data waits for two more flushes and a log entry, which concurrent ones share. A zeroing batch takes one more entry.
 Once a cluster has had a backup, both [wait for a unit that is down](bug-backup-blocks-discard.md), and [fail on one that takes neither the record nor the zeros](bug-full-thin-target-hangs-discard.md).
-A cluster that never had one does not, so the restore of an old server disk can undo its frees of that outage. Below version 5 nothing changes.
+[One that never had one](bug-old-server-disk-undoes-discard.md) waits for the outage too. Below version 5 nothing changes.
 
 ## What was rejected
 

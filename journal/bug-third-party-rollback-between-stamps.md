@@ -23,3 +23,6 @@ Closing that would make every flush wait for a server, against the promise that 
 A second review confirmed that. With the servers paused, only the host and the target see the flush. After the script's faults, every surviving node has the state that it
 would have if the guest had never written, and the target had merely restarted. The read must succeed in that case, so it does in this one. A mark that the host writes to the
 target reverts with it. A mark on another unit would make a silent unit delay files that are not on it, and a cluster may have no other unit.
+
+A third review considered the dead host's own disk. A reader on another host cannot consult it, and waiting for it would keep every dead host's images
+from being taken over after any restart of the target. Nothing is left to try.

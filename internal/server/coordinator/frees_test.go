@@ -221,3 +221,26 @@ func TestRestoreMakesTheTailOfAClosedFileStale(t *testing.T) {
 		t.Fatal("the restored file can grow over the bytes that were appended after the backup")
 	}
 }
+
+// The disk of a server is a backup too, which no RecordBackup precedes.
+func TestDiscardWaitsForAStoppedUnitWithoutABackup(t *testing.T) {
+	f := newFixtureWithFullReserve(t, 1)
+	id, writer := f.createFile("file"), f.addHost("writer")
+	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
+	serverState, node, unit := f.Clone(), f.getPrimaryNode(id), f.getHomeUnit(id)
+	node.Kill()
+	testcluster.WaitUntil(t, "the unit is unreachable", func() bool { return !f.Units.IsReachable(unit.ID) })
+	reply := startAsync(func() error {
+		return f.DeallocateRange(t.Context(), Requester{Requester: writer.Requester}, id, firstBlock)
+	})
+	select {
+	case err := <-reply:
+		t.Fatalf("the discard ended with %v before its unit had recorded it", err)
+	case <-time.After(2 * time.Second):
+	}
+	f.check(node.Start())
+	f.check(<-reply)
+	if values := f.readRestoredBlocks(serverState, id, 1); values[0] != 0 {
+		t.Fatalf("the discarded block is restored with value %d", values[0])
+	}
+}

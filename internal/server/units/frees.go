@@ -16,7 +16,7 @@ import (
 )
 
 // WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
-// Only a cluster that has had a backup waits for a unit that is down, or that has begun to reject every write since CheckFreesAccepted.
+// It waits for a unit that is down. Only a cluster that has had a backup also waits for one that has begun to reject every write since CheckFreesAccepted.
 func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
 	state := m.leader.Clone()
 	for id, last := range state.FindLastFrees(isSelected) {
@@ -27,19 +27,19 @@ func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.Pen
 	return nil
 }
 
-// waitForUnitFrees waits until unit id has no pending free up to last, or without awaitsOutage until it cannot confirm them.
-func (m *Manager) waitForUnitFrees(ctx context.Context, id base.UnitID, last metadata.FreeNumber, awaitsOutage bool) error {
+// waitForUnitFrees waits until unit id has no pending free up to last, or without awaitsAcceptance until it rejects them.
+func (m *Manager) waitForUnitFrees(ctx context.Context, id base.UnitID, last metadata.FreeNumber, awaitsAcceptance bool) error {
 	for m.hasPendingFree(id, last) {
 		attempt := &freeAttempt{}
 		if l, found := m.links.find(id); found {
 			attempt = l.frees.requestAttempt()
 		}
-		if !m.hasPendingFree(id, last) || !awaitsOutage && !m.IsReachable(id) {
+		if !m.hasPendingFree(id, last) {
 			return nil
 		}
 		select {
 		case <-attempt.done:
-			if attempt.err != nil && !awaitsOutage && m.leader.Context().Err() == nil {
+			if !awaitsAcceptance && scsi.IsRejection(attempt.err) && m.leader.Context().Err() == nil {
 				return nil
 			}
 		case <-time.After(pollInterval):
