@@ -11,4 +11,6 @@ Accepting them without one [returned zeros for saved blocks](bug-repair-returns-
 
 **Rejected.** A tag other than 0 for a deallocated block would separate the two, but changes the format of `tags`.
 
+A [later fix](bug-damaged-copy-of-hole-needs-proof.md) removes the need for a proof after damage to one table.
+
 **Test.** `TestHoleSurvivesADamagedCopy`.

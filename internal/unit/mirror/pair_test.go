@@ -358,6 +358,26 @@ func TestSecondarySavesAnUnprovenCopyOrKeepsIt(t *testing.T) {
 	}
 }
 
+// uniformStore has the same block at every offset.
+type uniformStore struct{ store.Store }
+
+func (s uniformStore) AllocationStatus(base.DeviceRange) (store.Allocation, error) {
+	return s.Store.AllocationStatus(newBlockRange(0, 1))
+}
+
+func (s uniformStore) Read(buffer []byte, _ base.DeviceOffset) error { return s.Store.Read(buffer, 0) }
+
+func TestUnprovenCopyBeyondTheFileSizeLimitIsSaved(t *testing.T) {
+	_, secondary := startSynchronizedPair(t, newBlockRange(0, 1))
+	options := secondary.volume.options
+	options.Store = uniformStore{options.Store}
+	require.NoError(t, NewVolume(options).prepareUnprovenInvalidation(base.NewRange[base.DeviceOffset](17<<40+base.BlockSize, base.BlockSize), false))
+	saved, err := os.ReadFile(options.UnprovenBlockPath + ".17")
+	if err != nil || !bytes.Equal(saved[base.BlockSize:], bytes.Repeat([]byte{1}, base.BlockSize)) {
+		t.Errorf("the file for TiB 17 has %d bytes, with error %v", len(saved), err)
+	}
+}
+
 func TestPeerHasSavedBlockOnlyIfItsLowestCounterShowsIt(t *testing.T) {
 	changed, unchanged := newBlockRange(0, 1), newBlockRange(1, 1)
 	stored := &Divergence{PeerName: "b", PeerFlushCounter: 5, ChangedRanges: encodeRanges([]base.DeviceRange{changed})}
@@ -369,6 +389,7 @@ func TestPeerHasSavedBlockOnlyIfItsLowestCounterShowsIt(t *testing.T) {
 	}{
 		{"b", 9, nil, [2]bool{true, true}}, {"b", 8, nil, [2]bool{}}, {"b", 0, &Divergence{PeerName: "b"}, [2]bool{}},
 		{"b", 5, stored, [2]bool{false, true}}, {"b", 4, stored, [2]bool{}}, {"c", 5, stored, [2]bool{}},
+		{"b", 10, nil, [2]bool{true, true}}, {"b", 9 + 1<<39, nil, [2]bool{}}, {"b", 9 + 1<<39, stored, [2]bool{}},
 	} {
 		v := NewVolume(Options{OpenCounter: 9, Divergence: test.divergence})
 		v.lowestPeerCounter = test.peerCounter

@@ -14,6 +14,9 @@ import (
 // maxStreamDelay is how long after the loss of a stream, or the start of an epoch, a repair waits for the next.
 const maxStreamDelay = 3 * time.Second
 
+// maxCounterLead covers the flushes in flight at a crash. Gaps are random within 2^40, so another history is this close once in 2^24.
+const maxCounterLead = 1 << 16
+
 var (
 	errNoStream     = errors.New("no mirror to repair it from")
 	errNoIntactCopy = errors.New("the mirror has no intact copy of its last version")
@@ -140,8 +143,14 @@ func (v *Volume) hasPeerSavedBlock(peerName string, offset base.DeviceOffset) bo
 	if peerCounter == 0 || openCounter == 0 { // The disk is empty, or its log is corrupt.
 		return false
 	}
-	return peerCounter >= openCounter ||
-		stored != nil && stored.PeerName == peerName && peerCounter >= stored.PeerFlushCounter && !stored.coversBlock(base.NewRange(offset, base.BlockSize))
+	return isSameHistory(peerCounter, openCounter) ||
+		stored != nil && stored.PeerName == peerName && isSameHistory(peerCounter, stored.PeerFlushCounter) && !stored.coversBlock(base.NewRange(offset, base.BlockSize))
+}
+
+// isSameHistory reports whether a peer with peerCounter has had the flush with counter. One that is far
+// ahead may have crossed another gap of counters, as a primary whose history was discarded, and then lacks that flush.
+func isSameHistory(peerCounter, counter uint64) bool {
+	return peerCounter >= counter && peerCounter-counter <= maxCounterLead
 }
 
 // checkVersion fails unless the local store identifies content as the last version of the block at offset.

@@ -13,6 +13,9 @@ import (
 // A primary that has lost a block's checksum may be unable to prove the secondary's copy either
 // current or outdated. No host may read such a copy, but the secondary never destroys it.
 
+// maxUnprovenFileSize is below the limit of ext4. Each further TiB of the unit has a file with its index as suffix.
+const maxUnprovenFileSize = 1 << 40
+
 var errUnprovenInvalidation = errors.New("the primary has lost the checksum of a block that is intact here")
 
 // prepareUnprovenInvalidation saves the block, if it is intact, in Options.UnprovenBlockPath.
@@ -26,9 +29,12 @@ func (v *Volume) prepareUnprovenInvalidation(block base.DeviceRange, isProvable 
 	if isProvable && !v.options.Owner.IsDataOld() {
 		return fmt.Errorf("%w; upgrade the primary, which can then verify this copy", errUnprovenInvalidation)
 	}
+	if fileIndex := block.Start / maxUnprovenFileSize; fileIndex > 0 {
+		path = fmt.Sprintf("%s.%d", path, fileIndex)
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = file.WriteAt(content, int64(block.Start))
+		_, err = file.WriteAt(content, int64(block.Start%maxUnprovenFileSize))
 		err = errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(path)))
 	}
 	if err != nil {

@@ -146,14 +146,59 @@ func TestHoleSurvivesADamagedCopy(t *testing.T) {
 	withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
 	oldSector := readStoreFile(t, options, copiesFileName)[blockSize:][:base.SectorSize]
 	withStore(t, options, func(store Store) { require.NoError(t, store.Deallocate(block)) })
-	overwriteFile(t, options, copiesFileName, []byte{readStoreFile(t, options, copiesFileName)[blockSize] ^ 1}, blockSize)
-	withStore(t, options, func(store Store) { requireVersion(t, store, block, 0) })
+	eraseLaterRecord(t, options)
+	for _, mask := range []byte{1, 0xff} {
+		overwriteFile(t, options, copiesFileName, []byte{readStoreFile(t, options, copiesFileName)[blockSize] ^ mask}, blockSize)
+		withStore(t, options, func(store Store) { requireVersion(t, store, block, 0) })
+	}
+	for _, sector := range listSectorDamages() {
+		overwriteFile(t, options, copiesFileName, sector, blockSize)
+		withStore(t, options, func(store Store) {
+			requireVersion(t, store, base.DeviceRange{End: regionSize - blockSize}, 0)
+			overwriteFile(t, options, copiesFileName, sector, blockSize)
+			requireVersion(t, store, base.DeviceRange{End: regionSize - blockSize}, 0)
+		})
+	}
 
 	overwriteFile(t, options, copiesFileName, oldSector, blockSize)
 	withStore(t, options, func(store Store) {
 		requireMatch(t, store, zeroBlock[:], true)
 		requireMatch(t, store, fillSectors(make([]byte, blockSize), 0, 1), false)
 	})
+}
+
+func TestUnwrittenRegionSurvivesDamagedTags(t *testing.T) {
+	t.Parallel()
+	for _, isOpen := range []bool{false, true} {
+		options := createLogStore(t, 2*regionSize)
+		damageTags := func() { overwriteFile(t, options, "tags", listSectorDamages()["random"], blockSize+2*blocksPerRegion) }
+		withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: blockSize}, 1) })
+		if !isOpen {
+			damageTags()
+		}
+		withStore(t, options, func(store Store) {
+			if isOpen {
+				damageTags()
+			}
+			saveVersion(t, store, base.NewRange[base.DeviceOffset](regionSize, blockSize), 2)
+			requireVersion(t, store, base.DeviceRange{Start: regionSize + blockSize, End: 2 * regionSize}, 0)
+		})
+	}
+}
+
+func TestTagsExposeALostIndexPageWithoutCopies(t *testing.T) {
+	t.Parallel()
+	for _, lostPageCount := range []int64{1, 2} {
+		options := createLogStore(t, 2*regionSize)
+		withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: 2 * regionSize}, 1) })
+		require.NoError(t, os.Remove(filepath.Join(options.Directory, copiesFileName)))
+		index, err := openFile(filepath.Join(options.Directory, indexFileName), 0)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(index.punchHole(blockSize, lostPageCount*blockSize), index.close()))
+		for range 2 {
+			withStore(t, options, func(store Store) { checkBlockIsCorrupt(t, store, 0) })
+		}
+	}
 }
 
 func TestRegionWithOnlyCopiesRefusesAWriteOnAFullFileSystem(t *testing.T) {

@@ -45,8 +45,8 @@ func (e indexEntry) resolveLocation() (_ location, isResolved bool) {
 	case isLocationTagged == isCopyTagged:
 	case isCopyTagged:
 		return copied, true
-	case e.location != holeLocation || !hasCopy || bits.OnesCount64(uint64(copied)) == 1:
-		// Two zeroed sectors agree too, so they outvote only the copy of a hole with a flipped bit.
+	case e.location != holeLocation || !hasCopy || bits.OnesCount64(uint64(copied)) == 1 || copied.slot() == 0:
+		// Two zeroed sectors agree too, so they outvote only a copy that is one bit from a hole or has no slot.
 		return e.location, true
 	}
 	return invalidLocation, false
