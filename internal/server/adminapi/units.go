@@ -89,18 +89,16 @@ func (l leader) addUnit(ctx context.Context, request config.LogicalUnit) error {
 	if err := l.Units.WaitForWitnesses(ctx); err != nil {
 		return err
 	}
-	return l.ChangeWitnesses(ctx, func() error { return l.Units.AddUnit(ctx, request) })
+	return l.Units.AddUnit(ctx, request)
 }
 
 func (l leader) addExternalUnit(ctx context.Context, request admin.AddExternalUnitRequest) error {
-	return l.ChangeWitnesses(ctx, func() error { return l.Units.AddExternalUnit(ctx, request.Name, request.URL, request.Overwrite) })
+	return l.Units.AddExternalUnit(ctx, request.Name, request.URL, request.Overwrite)
 }
 
-func (l leader) drainUnit(ctx context.Context, request admin.DrainUnitRequest) error {
-	return l.ChangeWitnesses(ctx, func() error {
-		return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
-			return metadata.DrainUnit{Unit: id, Draining: !request.Cancel}
-		})
+func (l leader) drainUnit(_ context.Context, request admin.DrainUnitRequest) error {
+	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
+		return metadata.DrainUnit{Unit: id, Draining: !request.Cancel}
 	})
 }
 
@@ -115,7 +113,7 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 	if err != nil {
 		return err
 	}
-	return l.ChangeWitnesses(ctx, func() error { return l.Units.RemoveUnit(ctx, unit) })
+	return l.Units.RemoveUnit(ctx, unit)
 }
 
 // leaveLostHomes gives another home to each of the files that waits for a unit without any of its data.

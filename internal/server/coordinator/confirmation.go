@@ -36,35 +36,6 @@ func (c *Coordinator) ConfirmChange(ctx context.Context, start metastore.ReadMar
 	return c.Units.ConfirmUnits(ctx, start, units)
 }
 
-var errNoRequiredWitness = errors.New("nothing has changed, because a server and all units except the drained ones are down; " +
-	"start one of them, or run `fencefs server remove` for a lost server")
-
-// ChangeWitnesses runs change, which adds or removes a unit, or starts or cancels a drain. A log without that entry
-// asks only the earlier required witnesses, so one of them must answer first, and each that does gets the entry's mark.
-func (c *Coordinator) ChangeWitnesses(ctx context.Context, change func() error) error {
-	required := c.Units.ListRequiredWitnesses()
-	if len(required) == 0 {
-		return change()
-	}
-	switch err := c.ConfirmChange(ctx, c.BeginRead(), nil); {
-	case errors.Is(err, errNoWitness):
-		return errNoRequiredWitness
-	case err != nil:
-		return err
-	}
-	start := c.BeginRead()
-	if err := change(); err != nil {
-		return err
-	}
-	var ids []base.UnitID
-	for _, unit := range required {
-		if c.Units.IsReachable(unit.ID) {
-			ids = append(ids, unit.ID)
-		}
-	}
-	return c.ConfirmChange(ctx, start, ids)
-}
-
 // listUnitsOfFiles returns the home and extent units of those files that exist.
 func (c *Coordinator) listUnitsOfFiles(files ...base.FileID) (ids []base.UnitID) {
 	c.View(func(state *metadata.State) {

@@ -402,19 +402,14 @@ func TestSwapsAreMeasured(t *testing.T) {
 	}
 }
 
-// newFixtureWithDrainedUnits returns a file whose unit is the only one of three that is not drained, and the other units.
-func newFixtureWithDrainedUnits(t *testing.T) (f *fixture, file base.FileID, drained []metadata.Unit) {
-	f = newFixture(t, testcluster.Options{UnitCount: 3}, nil)
+// The drained units may have the only marks of entries that the new leader's log lacks.
+func TestNewLeaderCountsDrainedUnitsAsWitnesses(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 3}, nil)
 	file, home := f.createWrittenFile("file")
-	drained = slices.DeleteFunc(f.Clone().ListUnits(), func(unit metadata.Unit) bool { return unit.ID == home })
+	drained := slices.DeleteFunc(f.Clone().ListUnits(), func(unit metadata.Unit) bool { return unit.ID == home })
 	for _, unit := range drained {
 		apply(f, metadata.DrainUnit{Unit: unit.ID, Draining: true})
 	}
-	return f, file, drained
-}
-
-func TestNewLeaderNeedsNoDrainedUnit(t *testing.T) {
-	f, file, drained := newFixtureWithDrainedUnits(t)
 	f.endTerm()
 	f.witnesses.IsDegraded.Store(true)
 	f.witnesses.EntryCount.Add(1)
@@ -422,44 +417,10 @@ func TestNewLeaderNeedsNoDrainedUnit(t *testing.T) {
 		f.cluster.FindNode(unit.Name).Kill()
 	}
 	f.failOver()
-	f.check(f.confirmFile(file, testcluster.Timeout))
-}
-
-// A new leader may compare only the other unit.
-func TestDrainedUnitsAloneWitnessNoReply(t *testing.T) {
-	f, file, _ := newFixtureWithDrainedUnits(t)
-	node := f.getPrimaryNode(file)
-	node.Kill()
-	testcluster.WaitUntil(t, "the unit is unreachable", func() bool { return !f.Units.IsReachable(f.getHomeUnit(file).ID) })
-	f.witnesses.IsDegraded.Store(true)
-	f.witnesses.EntryCount.Add(1)
-	waiting := startAsync(func() error { return f.confirmFile(metadata.RootID, testcluster.Timeout) })
-	time.Sleep(2 * blockedTime) // The unit then counts as down.
+	waiting := startAsync(func() error { return f.confirmFile(file, testcluster.Timeout) })
+	time.Sleep(2 * blockedTime)
 	f.requireBlocked(waiting)
-	f.check(errors.Join(node.Start(), <-waiting))
-}
-
-// A log without the cancellation asks only the unit that was not drained.
-func TestCancelledDrainIsWitnessedByAnEarlierWitness(t *testing.T) {
-	f, file, drained := newFixtureWithDrainedUnits(t)
-	node := f.getPrimaryNode(file)
-	f.witnesses.IsDegraded.Store(true)
-	f.check(node.Pause())
-	var isChanged atomic.Bool
-	change := startAsync(func() error {
-		return f.ChangeWitnesses(t.Context(), func() error {
-			isChanged.Store(true)
-			f.witnesses.EntryCount.Add(1)
-			_, err := metastore.Propose(f.Leader, metadata.DrainUnit{Unit: drained[0].ID})
-			return err
-		})
-	})
-	time.Sleep(blockedTime)
-	if f.requireBlocked(change); isChanged.Load() {
-		t.Fatal("the drain was cancelled while the only required witness was silent")
-	}
-	f.check(errors.Join(node.Resume(), <-change))
-	f.requireCommittedMark(f.getHomeUnit(file).ID)
+	f.check(errors.Join(f.cluster.FindNode(drained[0].Name).Start(), <-waiting))
 }
 
 func TestReplyNeedsEveryServerInAClusterWithoutUnits(t *testing.T) {

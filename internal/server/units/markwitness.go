@@ -25,45 +25,20 @@ func (m *Manager) listMarkUnits() []metadata.Unit {
 	return slices.DeleteFunc(m.listUnits(), func(unit metadata.Unit) bool { return !m.needsMark(unit) })
 }
 
-// ListRequiredWitnesses returns the mark units that are not drained, or nil if none is drained. One of them must
-// have the mark of each reply, so a new leader that has compared all of them does not need the drained units.
-// It also returns nil beside units that take no marks, whose files may have only drained witnesses left.
-func (m *Manager) ListRequiredWitnesses() (required []metadata.Unit) {
-	units := m.listMarkUnits()
-	m.leader.View(func(state *metadata.State) {
-		for _, unit := range units {
-			if !unit.Draining || unit.HomeFileCount > 0 || state.GetUnitSpace(unit.ID).Allocated > 0 {
-				required = append(required, unit)
-			}
-		}
-	})
-	if len(required) == len(units) || len(units) < len(m.listUnits()) || m.leader.GetClusterVersion() < base.ClusterVersion6 {
-		return nil
-	}
-	return required
-}
-
-func (m *Manager) countComparedMarks(units []metadata.Unit) (count int) {
-	for _, unit := range units {
-		l, found := m.links.find(unit.ID)
-		if found && (l.swaps.hasComparedMark.Load() || !unit.ThirdParty && l.findServingPrimary(unit) != nil) { // pollStatus has compared it.
-			count++
-		}
-	}
-	return count
-}
-
-// maySwap reports whether every server, half of the units, or all required witnesses have shown in this term that the log lacks none of their entries.
+// maySwap reports whether every server, or half of the units, have shown in this term that the log lacks none of their entries.
 func (m *Manager) maySwap() bool {
 	if m.isLogVerified.Load() {
 		return true
 	}
-	units, required := m.listMarkUnits(), m.ListRequiredWitnesses()
-	// Otherwise the lost entries may have drained or removed all required witnesses, and then marked only other units.
-	hasStableWitness := slices.ContainsFunc(required, func(unit metadata.Unit) bool { return !unit.Draining && unit.HomeFileCount > 0 })
+	units, comparedCount := m.listMarkUnits(), 0
+	for _, unit := range units {
+		l, found := m.links.find(unit.ID)
+		if found && (l.swaps.hasComparedMark.Load() || !unit.ThirdParty && l.findServingPrimary(unit) != nil) { // pollStatus has compared it.
+			comparedCount++
+		}
+	}
 	agreement, _ := m.leader.WatchAgreement(0, m.initialIndex)
-	if agreement == replication.AgreementUnanimous || 2*m.countComparedMarks(units) >= len(units) ||
-		hasStableWitness && m.countComparedMarks(required) == len(required) {
+	if agreement == replication.AgreementUnanimous || 2*comparedCount >= len(units) {
 		m.isLogVerified.Store(true)
 	}
 	return m.isLogVerified.Load()
@@ -79,9 +54,7 @@ type witnessSwaps struct {
 	// isMarkRequired makes it wait for one mark.
 	isMarkRequired bool
 	markCount      int
-	// lacksRequiredWitness is set while ListRequiredWitnesses returns units, and none of them has the mark.
-	lacksRequiredWitness bool
-	swaps                []pendingSwap
+	swaps          []pendingSwap
 }
 
 // WaitForWitnesses gives the committed mark to witnesses, even if every server has the log.
@@ -97,7 +70,7 @@ func (w *witnessSwaps) isSettled() bool {
 		return len(w.swaps) == 0
 	}
 	// Before cluster version 4, third-party units take no marks. A cluster without any unit needs every server.
-	return w.markCount > 0 && !w.lacksRequiredWitness || len(w.listMarkUnits()) == 0 && len(w.listUnits()) > 0
+	return w.markCount > 0 || len(w.listMarkUnits()) == 0 && len(w.listUnits()) > 0
 }
 
 // request starts the swaps, replaces those that have succeeded or whose units have stopped answering, and ends all once there are enough marks.
@@ -121,14 +94,7 @@ func (w *witnessSwaps) request() {
 			candidateIDs = slices.Insert(candidateIDs, 0, unit.ID)
 		}
 	}
-	required := w.ListRequiredWitnesses()
-	w.lacksRequiredWitness = len(required) > 0 && !slices.ContainsFunc(required, func(unit metadata.Unit) bool {
-		return slices.Contains(w.markedIDs, unit.ID) || w.needsMark(unit) && slices.Contains(w.subjectIDs, unit.ID)
-	})
 	missingCount := max(minMarkCount, len(w.listMarkUnits())/2+1) - w.markCount
-	if w.lacksRequiredWitness {
-		missingCount = max(missingCount, 1)
-	}
 	if missingCount <= 0 {
 		w.swaps = nil
 		return
