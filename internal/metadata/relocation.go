@@ -23,13 +23,26 @@ func (c DrainUnit) apply(s *State) (Unit, error) {
 	free := s.getAllocatableBytes()
 	for _, other := range s.units.All() {
 		if other.Draining && other.ID != c.Unit && s.GetClusterVersion() >= base.ClusterVersion3 {
-			free -= min(free, s.GetUnitSpace(other.ID).Allocated)
+			free -= min(free, s.getBytesToDrain(other.ID))
 		}
 	}
-	if allocated := s.GetUnitSpace(c.Unit).Allocated; c.Draining && allocated > free {
+	if allocated := s.getBytesToDrain(c.Unit); c.Draining && allocated > free {
 		return unit, fmt.Errorf("%w: unit %q holds %d bytes and the other units have %d free after their running drains", ErrNoSpace, unit.Name, allocated, free)
 	}
 	return unit, err
+}
+
+// getBytesToDrain returns the bytes that a drain of unit must copy. The storage of a deleted file is freed
+// instead, which on a unit that is out of service starts only with the drain (see IsStorageOutOfService).
+func (s *State) getBytesToDrain(unit base.UnitID) uint64 {
+	byteCount := s.GetUnitSpace(unit).Allocated
+	if s.GetClusterVersion() >= base.ClusterVersion6 {
+		for id := range s.deletedFiles.All() {
+			deletedBytes, _ := s.usage.Get(id, unit)
+			byteCount -= deletedBytes
+		}
+	}
+	return byteCount
 }
 
 // ListUnitFiles returns the files that have their home or any storage on unit.

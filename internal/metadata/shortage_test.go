@@ -89,3 +89,21 @@ func TestFreeSpaceOutOfServiceIsRecognized(t *testing.T) {
 	mustApply(f, SuspendUnit{Unit: 1})
 	requireEqual(f, "with the unit suspended", f.IsFreeSpaceOutOfService(), true)
 }
+
+func TestDrainNeedsNoSpaceForDeletedFiles(t *testing.T) {
+	const blockCount = testUnitSize * 3 / 5 / base.BlockSize
+	f := newFixture(t, 2)
+	writer := newRequester(f.connectNative("host0"))
+	deleted, live := f.createSharedFile("deleted"), f.createSharedFile("live")
+	mustApply(f, newMediatedWrite(writer, deleted, 0, blockCount))
+	mustApply(f, newMediatedWrite(writer, live, 0, blockCount))
+	drain := DrainUnit{Unit: f.mustGetFile(deleted).HomeUnit, Draining: true}
+	mustApply(f, SuspendUnit{Unit: drain.Unit})
+	requireError(f, drain, ErrNoSpace)
+	mustApply(f, Remove{Directory: RootID, Name: "deleted"})
+	mustApply(f, drain)
+	requireEqual(f, "the reclaim waits", f.IsStorageOutOfService(deleted), false)
+
+	f.addUnit(testUnitSize)
+	mustApply(f, DrainUnit{Unit: f.mustGetFile(live).HomeUnit, Draining: true})
+}
