@@ -10,6 +10,6 @@ The rename had no reply, but the drained units had taken its mark.
 It leaves the rule's other fault, a revert past a `unit add`, `drain` or `remove`, and a swap that is in flight when its unit becomes drained still arrives.
 
 **Test.** `TestNewLeaderCountsDrainedUnitsAsWitnesses`, and the scripts `drained_witnesses_fork_log_after_revert` and `reverted_server_undoes_rename --no-witness --drained`.
-The three Go tests of the undone rule are deleted with it.
+The second also needs [a synced commit index](bug-crashed-leader-truncates-marked-entry.md). The three Go tests of the undone rule are deleted with it.
 
 **Cost.** The stall is open again: while a server is down, a new leader waits if over half of the units are stopped, even if they are drained.

@@ -134,6 +134,19 @@ func (l *Leader) GetRound() Round { return Round(l.node.round.Load()) }
 // GetCommittedMark returns a mark that covers all that the state machine shows. Its hash is 0 at cluster version 1.
 func (l *Leader) GetCommittedMark() base.Mark { return *l.node.committedMark.Load() }
 
+// RetainMark must precede giving a unit mark, a result of GetCommittedMark. It returns once every voter has the entry, or this
+// server has synced its commit index. After a crash it could otherwise truncate the last copy of the entry for a reverted leader.
+func (l *Leader) RetainMark(ctx context.Context, mark base.Mark) error {
+	if agreement, _ := l.WatchAgreement(0, mark.Index); agreement == AgreementUnanimous || mark.Index <= l.syncedCommitIndex.Load() {
+		return nil
+	}
+	err := l.runInTerm(ctx, l.node.core.syncCommitIndex)
+	if err == nil {
+		l.syncedCommitIndex.Store(mark.Index) // Overwriting a higher index only causes another sync.
+	}
+	return err
+}
+
 // WatchAgreement returns how many voters have confirmed round and index, and a channel that is closed when that may have changed.
 func (l *Leader) WatchAgreement(round Round, index uint64) (Agreement, <-chan struct{}) {
 	current := l.confirmations.Load()

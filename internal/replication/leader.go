@@ -17,6 +17,8 @@ type Leader struct {
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
 	confirmations  atomic.Pointer[publishedConfirmations]
+	// syncedCommitIndex is at most the durable commit index.
+	syncedCommitIndex atomic.Uint64
 }
 
 // leaderState is the current Leader, or nil, and a channel that is closed when that changes.

@@ -295,3 +295,45 @@ func TestServerIsAddedAgainAtAnotherAddress(t *testing.T) {
 	c.retryOnLeader(func(leader *replication.Leader) error { return leader.AddMember(t.Context(), replaced.config.Peers[2]) })
 	c.waitForConvergence(commands)
 }
+
+// A server may truncate the entries after its stored commit index.
+func TestRetainedMarkIsCommittedAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, s := range c.servers {
+		s.config.DropUnsynced = true
+	}
+	c.startServers(c.servers...)
+	c.bootstrap()
+	c.waitForConvergence(c.commitCommands(1))
+	c.selectFollower().stop()
+	commands := c.commitCommands(1)
+	leaderServer, _ := c.retryOnLeader(func(leader *replication.Leader) error {
+		return leader.RetainMark(t.Context(), leader.GetCommittedMark())
+	})
+	leaderServer.stop()
+	for _, s := range c.servers {
+		s.stop()
+	}
+	c.startServers(leaderServer)
+	if applied := leaderServer.state.getCommands(); !hasPrefix(applied, commands) {
+		t.Fatalf("the restarted leader has applied %d commands, expected %d", len(applied), len(commands))
+	}
+}
+
+func TestMarkOnEveryServerNeedsNoSync(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForConvergence(c.commitCommands(1))
+	leaderServer, leader := c.waitForLeader()
+	mark := leader.GetCommittedMark()
+	c.waitUntil("every server has the entry", func() bool {
+		agreement, _ := leader.WatchAgreement(0, mark.Index)
+		return agreement == replication.AgreementUnanimous
+	})
+	leaderServer.syncGate.Lock()
+	defer leaderServer.syncGate.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	c.checkError(leader.RetainMark(ctx, mark))
+}

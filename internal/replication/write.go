@@ -74,6 +74,8 @@ type Write struct {
 	responseStamp Stamp
 	endsRecovery  bool
 	lowersFloor   bool
+	// complete, if not nil, is called by CompleteWrite.
+	complete func(error)
 }
 
 // RelaxProof returns what must replace the recorded Proof before w is stored, or nil. If a crash left the
@@ -170,11 +172,19 @@ func (c *Core) submitWrite(write *Write) {
 	c.output.Writes = append(c.output.Writes, write)
 }
 
+// syncCommitIndex calls complete once a commit index that covers every applied entry is durable.
+func (c *Core) syncCommitIndex(complete func(error)) {
+	c.submitWrite(&Write{HardState: c.submitted.hardState, MustSync: true, complete: complete})
+}
+
 // CompleteWrite reports that the oldest pending Write is stored. An error is fatal.
 func (c *Core) CompleteWrite(write *Write) error {
 	c.pendingWriteCount--
 	if err := c.updateLog(write); err != nil {
 		return err
+	}
+	if write.complete != nil {
+		write.complete(nil)
 	}
 	if c.raft != nil {
 		c.routeMessages(write.responseStamp, write.responses...)

@@ -12,6 +12,7 @@ import (
 type HashedLog interface {
 	GetRound() replication.Round
 	GetCommittedMark() base.Mark
+	RetainMark(ctx context.Context, mark base.Mark) error
 	WatchAgreement(round replication.Round, index uint64) (replication.Agreement, <-chan struct{})
 	WatchProposals() <-chan struct{}
 	CheckMark(ctx context.Context, unit base.UnitID, mark base.Mark) error
@@ -24,6 +25,7 @@ type unreplicatedLog struct{}
 
 func (unreplicatedLog) GetRound() replication.Round                             { return 0 }
 func (unreplicatedLog) GetCommittedMark() base.Mark                             { return base.Mark{} }
+func (unreplicatedLog) RetainMark(context.Context, base.Mark) error             { return nil }
 func (unreplicatedLog) CheckMark(context.Context, base.UnitID, base.Mark) error { return nil }
 
 func (unreplicatedLog) WatchAgreement(replication.Round, uint64) (replication.Agreement, <-chan struct{}) {

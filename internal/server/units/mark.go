@@ -160,7 +160,7 @@ func (l *link) swapCurrentMark(ctx context.Context, unit metadata.Unit, client c
 
 // swapMark replaces expected, which the log contains.
 func (l *link) swapMark(ctx context.Context, client control.Client, expected base.Mark) error {
-	next, err := l.selectNextMark(expected)
+	next, err := l.selectNextMark(ctx, expected)
 	if err == nil {
 		err = client.SwapMark(ctx, expected, next)
 	}
@@ -170,12 +170,12 @@ func (l *link) swapMark(ctx context.Context, client control.Client, expected bas
 	return err
 }
 
-// selectNextMark returns the committed mark, once the unit's window contains it. The unit holds no mark before expected.
-func (l *link) selectNextMark(expected base.Mark) (base.Mark, error) {
+// selectNextMark returns the committed mark, once the unit's window contains it and the log retains it. The unit holds no mark before expected.
+func (l *link) selectNextMark(ctx context.Context, expected base.Mark) (base.Mark, error) {
 	for { // A snapshot before a new window may have dropped the hash of next.
 		next, window := l.leader.GetCommittedMark(), l.leader.ListMarkWindows()[l.id]
 		if next.Index <= window.Last {
-			return next, nil
+			return next, l.leader.RetainMark(ctx, next)
 		}
 		window = base.MarkWindow{First: cmp.Or(expected.Index, window.First, next.Index), Last: next.Index + markWindowLength}
 		_, err := metastore.Propose(l.leader, metadata.SetMarkWindow{Unit: l.id, Window: window})

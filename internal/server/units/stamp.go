@@ -90,7 +90,7 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	stamp := metadata.UnitStamp{Sequence: unit.ZeroingCount, Counter: unit.Stamp.Counter + 1}
 	mark := *l.swaps.verifiedMark.Load()
 	if l.stampsMarks() && l.maySwap() {
-		mark, err = l.selectNextMark(mark)
+		mark, err = l.selectNextMark(ctx, mark)
 		if err != nil {
 			return err
 		}

@@ -44,6 +44,9 @@ func (w *Witnesses) GetCommittedMark() base.Mark {
 	return base.Mark{Index: w.EntryCount.Load() + 1, Hash: base.ChainHash(w.Branch.Load() + 1)}
 }
 
+// RetainMark implements metastore.HashedLog.
+func (w *Witnesses) RetainMark(context.Context, base.Mark) error { return nil }
+
 // WatchAgreement implements metastore.HashedLog. It announces no change, so the caller's next poll sees it.
 func (w *Witnesses) WatchAgreement(round replication.Round, _ uint64) (replication.Agreement, <-chan struct{}) {
 	switch limit := w.firstUnconfirmedRound.Load(); {
