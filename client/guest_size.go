@@ -14,7 +14,7 @@ func (f *File) RecordGuestSize(ctx context.Context, size int64) error {
 	}))
 }
 
-// FetchGuestSize returns the size of the last RecordGuestSize, or 0 if a guest has booted on the image since.
+// FetchGuestSize returns the size of the last RecordGuestSize of the holder that precedes f, or 0 if that has recorded none.
 func (f *File) FetchGuestSize(ctx context.Context) (int64, error) {
 	var size uint64
 	err := f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) (err error) {

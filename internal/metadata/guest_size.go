@@ -17,3 +17,11 @@ func (c RecordGuestSize) apply(s *State) (None, error) {
 	}
 	return None{}, nil
 }
+
+// GetInheritedGuestSize returns the GuestSize of the holder whose guest attachment id continues. A restore has taken the image at its open.
+func (o *Ownership) GetInheritedGuestSize(id base.AttachmentID) uint64 {
+	if o.GetRole(id) == RoleHolder {
+		return o.PreviousGuestSize
+	}
+	return o.GuestSize
+}

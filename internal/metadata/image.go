@@ -43,8 +43,10 @@ type Image struct {
 	LastRun   GuestRun          `since:"5"`
 	// HasReportedRuns means that all those guests report their runs, so LastRun replaces FirstWriteTime and NamingTime.
 	HasReportedRuns bool `since:"5"`
-	// GuestSize is the size that the memory of the last guest knows, or 0 if that guest has not recorded one.
+	// GuestSize is the size that the last holder's guest knows, or 0 if that holder has not recorded one.
 	GuestSize uint64 `since:"6"`
+	// PreviousGuestSize is the GuestSize of the holder before it.
+	PreviousGuestSize uint64 `since:"6"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.

@@ -226,9 +226,6 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		opener.Role = RoleReadOnly
 	case intent.IsGuest:
 		o.take(opener, CauseGuestOpen)
-		if !intent.RequireHandoff {
-			o.GuestSize = 0 // The agent of an earlier release would not replace it.
-		}
 	}
 	return nil
 }
@@ -282,6 +279,7 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	o.revoke(cause, isMigration, func(other Attachment) bool { return isDisplaced(other, *taker) })
 	if taker.Role != RoleHolder {
 		o.recordRun(*taker)
+		o.PreviousGuestSize, o.GuestSize = o.GuestSize, 0 // The agent of an earlier release records none.
 		o.Source, o.Successor = 0, 0
 		if isMigration && o.GetRole(previousHolder) == RoleYielded {
 			o.Source, o.Successor = previousHolder, taker.ID

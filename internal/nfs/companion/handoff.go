@@ -92,7 +92,7 @@ func (c Client) CheckSource(ctx context.Context, reference AttachmentReference) 
 	return ignoreUnsupported(err)
 }
 
-// GetGuestSize returns the size of the last RecordGuestSize, or 0.
+// GetGuestSize returns the size of the preceding holder's last RecordGuestSize, or 0.
 func (c Client) GetGuestSize(ctx context.Context, reference AttachmentReference) (uint64, error) {
 	var result GuestSizeResult
 	err := c.call(ctx, procedureGetGuestSize, &reference, &result, &result.Status)

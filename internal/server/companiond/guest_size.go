@@ -11,8 +11,9 @@ import (
 
 func (s *service) CompanionV1GetGuestSize(_ context.Context, reference *companion.AttachmentReference) (*companion.GuestSizeResult, error) {
 	var size uint64
-	result, err := s.serveAttachment(*reference, func(c caller, file base.FileID, _ base.AttachmentID) error {
-		size = c.GetOwnership(file).GuestSize
+	result, err := s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) error {
+		ownership := c.GetOwnership(file)
+		size = ownership.GetInheritedGuestSize(id)
 		return nil
 	})
 	return &companion.GuestSizeResult{Status: result.Status, Size: size}, err
