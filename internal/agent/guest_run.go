@@ -16,13 +16,15 @@ import (
 // runTimes are nanoseconds of CLOCK_MONOTONIC, so a step of the wall clock before a save does not affect them.
 type runTimes struct{ start, lastWrite atomic.Int64 }
 
-// runClock keeps the runTimes of a QEMU on NBD in a mapped file, for the next agent. Its methods do nothing while it is closed.
+// runClock keeps the runTimes of a QEMU in a mapped file, for the next agent. Its methods do nothing while it is closed.
 type runClock struct {
 	mutex   sync.Mutex
 	times   *runTimes
 	mapping []byte
 	// startTime is a time of this process that corresponds to times.start.
 	startTime time.Time
+	// isUnverified makes getRun return no run.
+	isUnverified atomic.Bool
 }
 
 // open continues the run in the file at path. Without one it starts a run, whose last write is no later than the present.
@@ -71,7 +73,7 @@ func (c *runClock) recordWrite(now time.Time) {
 func (c *runClock) getRun() client.GuestRun {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.times == nil {
+	if c.times == nil || c.isUnverified.Load() {
 		return client.GuestRun{}
 	}
 	now := time.Now()
@@ -86,7 +88,13 @@ func (c *runClock) close() {
 	c.times, c.mapping = nil, nil
 }
 
+// updateRunVerificationLocked hides the run of a vhost-user guest that may be outdated, whose next save would be dated as current.
+func (a *attachment) updateRunVerificationLocked() {
+	a.runClock.isUnverified.Store(a.record.IsOutdated || a.record.ExpectedFingerprint != 0 && !a.record.AdmitsNewRings)
+}
+
 func (a *attachment) openRunClock() {
+	a.updateRunVerificationLocked()
 	a.logFailure("cannot keep the time of a guest's last write for the next agent", a.runClock.open(a.table.records.getRunPath(a.key)))
 }
 

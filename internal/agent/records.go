@@ -63,6 +63,8 @@ type attachmentRecord struct {
 	IsRefused bool `json:"is_refused,omitempty"`
 	// IsOutdated means that the process has started rings that do not continue the image's last stop.
 	IsOutdated bool `json:"is_outdated,omitempty"`
+	// AdmitsNewRings means that the process's save is dated after the image's last write, or has no view of this disk.
+	AdmitsNewRings bool `json:"admits_new_rings,omitempty"`
 	// ExpectedFingerprint, unless it is 0, is that of the only restored rings that may start. It is 0 once rings have started.
 	ExpectedFingerprint uint64 `json:"expected_fingerprint,omitempty"`
 	// ReportsRun is that of the first open's options. EndedRun is set with IsEnding, unless the run is unknown.

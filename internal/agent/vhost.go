@@ -195,10 +195,10 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 	key := attachmentKey{Image: socket.Image, Peer: c.peer.process, Tag: string(socket.Role), Protocol: ProtocolVhostUser, SocketPath: socket.Path}
 	options := s.guests.chooseOpenOptions(c.peer, key.Tag)
 	if !options.ReadOnly {
-		options.Guest, options.RequireWritable = true, true
+		options.Guest, options.RequireWritable, options.ReportsRun = true, true, c.peer.isSystemQEMU
 		options.RequireHandoff = options.Incoming || options.MayBeIncoming
 	}
-	a, err := s.attachments.addConnection(openRequest{key, c, options})
+	a, err := c.openVhostDisk(key, options)
 	if errors.Is(err, client.ErrNoHandoff) && c.peer.isSystemQEMU && !c.peer.hasVhostDisk && !options.Incoming {
 		// The disk is probably plugged in after a migration. Without a handoff, HandleStart accepts only new rings.
 		options.RequireHandoff, options.MayBeIncoming, options.Exclusive = false, false, true

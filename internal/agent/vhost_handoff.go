@@ -52,6 +52,7 @@ func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
 	}
 	if request.connection.peer.hasIncoming && !file.IsDestination() { // A destination asks again before each start.
 		a.record.ExpectedFingerprint = fingerprint
+		a.record.AdmitsNewRings = file.HasAttachment() && !request.options.SaveTime.IsZero() || request.connection.isHotPlugged()
 	}
 	a.disk.isNew.Store(true)
 	a.disk.stop.saveFingerprint(fingerprint)
@@ -67,6 +68,7 @@ func (a *attachment) clearExpectedFingerprint() error {
 		return nil
 	}
 	a.record.ExpectedFingerprint = vhostuser.UnknownFingerprint
+	a.updateRunVerificationLocked()
 	return a.table.records.save(a.record)
 }
 
@@ -142,16 +144,17 @@ func (b *vhostBackend) watchSource(ctx context.Context) {
 
 // detectOutdatedRings reports whether rings that start with fingerprint do not continue the stop with expected. New rings prove
 // no boot, because a wake-up from a suspend to RAM resets the device and keeps the guest's caches. So a restored guest
-// may not start with them, and a verdict on memory from another process lasts as long as this one.
+// needs a dated save to start with them, and a verdict on memory from another process lasts as long as this one.
 func (b *vhostBackend) detectOutdatedRings(fingerprint, expected vhostuser.Fingerprint) bool {
 	a := b.attachment
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isFirstStart := a.record.ExpectedFingerprint != vhostuser.UnknownFingerprint
-	isRestore := isFirstStart && b.peer.hasVhostDisk && !RoleIncoming.isDeclaredBy(a.key.Tag)
+	isRestore := isFirstStart && b.peer.hasVhostDisk && !a.record.AdmitsNewRings && !RoleIncoming.isDeclaredBy(a.key.Tag)
 	isAdmitted := expected == vhostuser.UnknownFingerprint || fingerprint == expected || fingerprint == vhostuser.InitialFingerprint && !isRestore
 	if !isAdmitted && !a.record.IsOutdated && (isFirstStart || b.file.IsDestination()) && a.phase == phaseActive {
 		a.record.IsOutdated = true
+		a.updateRunVerificationLocked()
 		b.disk.hasOutdatedGuest.Store(true)
 		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
 	}
@@ -164,7 +167,7 @@ func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
 	if b.isOutdated {
 		cause := fmt.Errorf("its rings have fingerprint %#x, expected %#x", fingerprint, expected)
 		if fingerprint == vhostuser.InitialFingerprint {
-			cause = errors.New("it has reset its device, so its rings prove nothing; restore a save that is current with the socket of 'agent attach --incoming'")
+			cause = errors.New("it has reset its device, and its save is not dated after the image's last write; restore a save that is current with the socket of 'agent attach --incoming'")
 		}
 		b.attachment.logFailure("the image has been used since this copy of the guest ran; its requests fail until it is booted afresh in a new QEMU", cause)
 		return nil

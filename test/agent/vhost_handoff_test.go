@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
@@ -69,6 +70,13 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	t.Log("as its first rings")
 	requireRefusedBoot(s.restoreVhostGuest(0, olderArguments))
 
+	t.Log("from a later save of the outdated guest")
+	unstarted := s.restoreVhostGuest(0, olderArguments)
+	time.Sleep(1100 * time.Millisecond) // Within the resolution of its clock, the save would belong to the last run.
+	laterArguments := unstarted.saveMemory()
+	unstarted.kill()
+	requireRefusedBoot(s.restoreVhostGuest(0, laterArguments))
+
 	t.Log("after a refusal, on a socket that admits new rings, and a restart of the agent")
 	options := s.describeVhostMachine(0, olderArguments...)
 	options.socketPath = attachVhostSocket(s.Cluster, s.Agents[0], "--incoming")
@@ -81,6 +89,24 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	s.restartAgent(0)
 	requireRefusedBoot(outdated)
 	s.restoreVhostGuest(0, newerArguments).resume()
+}
+
+func TestCurrentVhostUserSaveStartsWithNewRings(t *testing.T) {
+	for name, isDated := range map[string]bool{"dated save": true, "incoming socket": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startGuestScenario(t, "raw")
+			guest := s.bootVhostGuest()
+			options := s.describeVhostMachine(0, guest.saveMemory()...)
+			guest.kill()
+			if !isDated {
+				options.socketPath = attachVhostSocket(s.Cluster, s.Agents[0], "--incoming")
+			}
+			guest = startMachine(t, options)
+			guest.waitForStatus("query-status", "paused")
+			guest.execute("system_reset", nil)
+			guest.resume()
+		})
+	}
 }
 
 func TestRevokedVhostUserGuestCannotMigrate(t *testing.T) {
