@@ -1,7 +1,11 @@
 package agent
 
 import (
+	"bytes"
+	"context"
+	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +23,8 @@ const (
 	maxSaveCompletionDelay = 10 * time.Second
 	// minSaveSize excludes the keys and scripts that the command of a live migration may name.
 	minSaveSize = 16 << 10
+	// minLogSpaceCount is the number of spaces in the first minSaveSize bytes of a text from which it counts as a log.
+	minLogSpaceCount = minSaveSize / 64
 )
 
 // unprovenSaveTime precedes every run. Unlike unknownSaveTime, it does not let a QEMU join a silent member.
@@ -43,12 +49,39 @@ func (s SaveTimes) DiscardCopyTime(path string) SaveTimes {
 	return s
 }
 
+// mayBeSave is false for a small file, and for a log. A save is binary, or in an encoding with few spaces, such as base64.
+func mayBeSave(path string, info fs.FileInfo) bool {
+	if info.Size() < minSaveSize {
+		return false
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = file.Close() }()
+	prefix := make([]byte, minSaveSize)
+	_, err = io.ReadFull(file, prefix)
+	return err != nil || bytes.IndexByte(prefix, 0) >= 0 || bytes.Count(prefix, []byte(" ")) < minLogSpaceCount
+}
+
 // readProvenSaveTimes is ReadSaveTimes with a SaveTime that does not follow the end of the save.
 func readProvenSaveTimes(path string, info fs.FileInfo) SaveTimes {
-	if info.Size() < minSaveSize {
+	return proveSaveTimes(path, info, ReadSaveTimes(path, info))
+}
+
+// readProvenNBDSaveTimes also decompresses gzip, which reads the whole save. Over NBD, nothing else can admit it.
+func readProvenNBDSaveTimes(ctx context.Context, path string, info fs.FileInfo) SaveTimes {
+	times := ReadSaveTimes(path, info)
+	if clockTime, isGzip := readGzipClockTime(ctx, path); isGzip {
+		times.SaveClockTime = clockTime
+	}
+	return proveSaveTimes(path, info, times)
+}
+
+func proveSaveTimes(path string, info fs.FileInfo, times SaveTimes) SaveTimes {
+	if !mayBeSave(path, info) {
 		return SaveTimes{SaveTime: unprovenSaveTime} // Without a SaveClockTime, the QEMU can join a live member.
 	}
-	times := ReadSaveTimes(path, info)
 	if times.SaveClockTime.IsZero() {
 		return SaveTimes{unprovenSaveTime, unprovenSaveTime}
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ import (
 // unknownSaveTime precedes 1970 on every clock; see client.OpenOptions.SaveTime.
 var unknownSaveTime = time.Date(1900, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// outputRedirectionPattern matches a file that a shell command only writes. It does not match the operator <>.
+var outputRedirectionPattern = regexp.MustCompile(`\s[0-9&]?>>?\s*['"]?[^\s'"<>|;&()]+`)
+
 // findSaveTimes dates the save of a QEMU with -incoming that opens key through the socket at socketPath.
 // readTimes dates a file that the command line names.
 func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string, readTimes func(string, fs.FileInfo) SaveTimes) (SaveTimes, error) {
@@ -31,18 +35,18 @@ func (g *guestTable) findSaveTimes(p peer, key attachmentKey, socketPath string,
 	if domain, err := g.domains.load(p.uuid); err == nil && isCurrentBoot(domain.BootID) && !domain.SaveTime.IsZero() {
 		return domain.SaveTimes, nil
 	}
-	var saveTimes, smallFileTimes []SaveTimes
+	var saveTimes, otherFileTimes []SaveTimes
 	for _, path := range listIncomingPaths(p.PID, commandLine) {
 		switch info, err := os.Stat(path); {
 		case err != nil || !info.Mode().IsRegular() || info.Mode()&0o111 != 0:
-		case info.Size() < minSaveSize:
-			smallFileTimes = append(smallFileTimes, readTimes(path, info))
+		case !mayBeSave(path, info):
+			otherFileTimes = append(otherFileTimes, readTimes(path, info))
 		default:
 			saveTimes = append(saveTimes, readTimes(path, info))
 		}
 	}
 	if len(saveTimes) == 0 {
-		saveTimes = smallFileTimes
+		saveTimes = otherFileTimes
 	}
 	if len(saveTimes) == 0 {
 		return SaveTimes{SaveTime: unknownSaveTime}, nil
@@ -105,7 +109,7 @@ func listIncomingPaths(pid int, commandLine string) (paths []string) {
 		path, _, _ := strings.Cut(address, ",offset=")
 		paths = []string{path}
 	case "exec":
-		paths = strings.FieldsFunc(address, func(character rune) bool { return strings.ContainsRune(` '"<|;`, character) })
+		paths = strings.FieldsFunc(outputRedirectionPattern.ReplaceAllString(address, " "), func(character rune) bool { return strings.ContainsRune(` '"<|;`, character) })
 	}
 	for index, path := range paths {
 		if !filepath.IsAbs(path) {
@@ -121,7 +125,7 @@ func explainRefusedRestore(image string, save SaveTimes) error {
 	if save.SaveTime.Equal(unknownSaveTime) {
 		reason = "has had a guest, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated"
 	} else if save.SaveTime.Equal(unprovenSaveTime) {
-		reason = "may have been written since this guest's memory was saved: the save has no readable clock, which needs an uncompressed x86 guest with '-rtc clock=host'"
+		reason = "may have been written since this guest's memory was saved: the save has no readable clock, which needs an x86 guest with '-rtc clock=host', and no compression but gzip"
 	} else {
 		reason += " (copy a save with 'cp -p')"
 	}

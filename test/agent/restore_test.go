@@ -3,6 +3,7 @@ package agent_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -159,12 +160,46 @@ func TestCopiedNBDSaveIsDatedByItsContent(t *testing.T) {
 	time.Sleep(1100 * time.Millisecond) // The clock of a save has a resolution of one second.
 	newer := guest.saveMemory()
 	guest.kill()
+	t.Log("with a modification time in whole seconds")
+	require.NoError(t, os.Chtimes(getSavePath(newer), time.Time{}, readSaveTimes(t, getSavePath(newer)).SaveTime.Truncate(time.Second)))
+	guest = startMachine(t, s.describeMachine(1, newer...))
+	guest.waitForStatus("query-status", "paused")
+	guest.kill()
+	t.Log("with a new modification time")
 	resetModificationTime(t, getSavePath(older))
 	resetModificationTime(t, getSavePath(newer))
 	launchMachine(t, s.describeMachine(1, older...)).requireFailedStart(outdatedSaveMessage)
 	guest = startMachine(t, s.describeMachine(1, newer...))
 	guest.waitForStatus("query-status", "paused")
 	guest.resume()
+}
+
+func TestGzipNBDSaveIsDatedByItsContent(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	compressSave := func(restoreArguments []string) []string {
+		path := getSavePath(restoreArguments)
+		require.NoError(t, exec.CommandContext(t.Context(), "gzip", "-1", path).Run()) // It keeps the modification time.
+		return []string{"-incoming", "exec:gzip -c -d " + path + ".gz", "-S"}
+	}
+	older, newer := compressSave(s.bootAndSaveGuest()), compressSave(s.bootAndSaveGuest())
+	launchMachine(t, s.describeMachine(1, older...)).requireFailedStart(outdatedSaveMessage)
+	guest := startMachine(t, s.describeMachine(1, newer...))
+	guest.waitForStatus("query-status", "paused")
+	guest.resume()
+}
+
+func TestLiveNBDMigrationCanNameALog(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	s.bootGuest(0)
+	describeDestination := func(arguments, line string) machineOptions {
+		path := filepath.Join(t.TempDir(), "file")
+		require.NoError(t, os.WriteFile(path, []byte(strings.Repeat(line, 20<<10)), 0o600))
+		return s.describeMachine(1, "-incoming", "exec:tail --follow --bytes=0 --pid=$PPID "+arguments+" "+path, "-S")
+	}
+	startMachine(t, describeDestination("/dev/null 2>>", "\x00")).kill()
+	startMachine(t, describeDestination("", "connection accepted\n")).kill()
+	t.Log("base64 may encode a save")
+	launchMachine(t, describeDestination("", "UUVWTQAA\n")).requireFailedStart("no readable clock")
 }
 
 func TestSaveTimeIsIndependentOfTheGuestsClock(t *testing.T) {
