@@ -22,6 +22,8 @@ type storageRestore struct {
 	reused, undated spacePool
 	moves           map[moveID]*tracedMove
 	isCommitted     map[RelocationID]bool
+	// isAbandoned caches the results of hasWrittenSource.
+	isAbandoned map[RelocationID]bool
 	// cleared holds the file ranges that became holes because their blocks were reused.
 	// missing holds those whose newest data may be on a unit that is not in input.
 	// uncertain holds those of which two copies are left, and either may be the newer.
@@ -56,7 +58,7 @@ type tracedMove struct {
 
 func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
 	r := &storageRestore{State: s, input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
-	r.isCommitted = map[RelocationID]bool{}
+	r.isCommitted, r.isAbandoned = map[RelocationID]bool{}, map[RelocationID]bool{}
 	for _, pool := range [...]*spacePool{&r.reused, &r.undated} {
 		table.OfGrouped(&pool.runs).Init(&s.undo)
 		table.OfGrouped(&pool.runsBySize).Init(&s.undo)
@@ -283,9 +285,14 @@ func (r *storageRestore) followRange(move *tracedMove, bounds base.FileRange, ou
 		}
 	}
 	for _, blocks := range replaced {
+		if outcome != moveCommitted && move.isSourceKnown && r.hasWrittenSource(move.RelocationID) {
+			r.freeExtents(id, blocks)
+			r.cleared.replace(id, move.Source.Clip(blocks))
+			continue
+		}
 		r.mapStorage(id, move.Target.Clip(blocks))
-		switch { // Unless the move was committed, the file may have kept the source, and written to it.
-		case outcome == moveCommitted || move.isSourceKnown:
+		switch { // Unless the move was committed, the file may have kept the source, and written to it or discarded it.
+		case outcome == moveCommitted:
 		case isSourcePresent:
 			r.uncertain.replace(id, move.Source.Clip(blocks))
 		default:
@@ -332,8 +339,6 @@ func (r *storageRestore) inferOutcome(move *tracedMove) (moveOutcome, error) {
 	case move.isUnrecorded:
 		return r.compareUnrecordedCopies(move)
 	}
-	// An earlier restore may have kept a part of each copy, so a changed one then says nothing about the other.
-	mayBeSplit := precedesRestore(move.Term, r.input.Term-RestoreTermGap)
 	for _, side := range [...]struct {
 		extent                 base.Extent
 		intact                 []base.DeviceRange
@@ -346,11 +351,44 @@ func (r *storageRestore) inferOutcome(move *tracedMove) (moveOutcome, error) {
 		if err != nil || checksum == move.Checksum {
 			return side.ifUnchanged, err
 		}
-		if !mayBeSplit {
+		if !r.mayBeSplit(move.RelocationID) {
 			return side.ifChanged, nil
 		}
 	}
 	return moveUndecided, nil
+}
+
+// mayBeSplit reports whether an earlier restore may have kept a part of each copy. A changed one then says nothing about the other.
+func (r *storageRestore) mayBeSplit(id RelocationID) bool {
+	return precedesRestore(id.Term, r.input.Term-RestoreTermGap)
+}
+
+// hasWrittenSource reports whether the file has written to a source of relocation id after the copy, which proves that it was abandoned.
+func (r *storageRestore) hasWrittenSource(id RelocationID) bool {
+	isWritten, isCached := r.isAbandoned[id]
+	if !isCached && !r.mayBeSplit(id) {
+		for _, move := range r.moves {
+			isWritten = isWritten || move.RelocationID == id && r.differsFromUnchangedTarget(move)
+		}
+		r.isAbandoned[id] = isWritten
+	}
+	return isWritten
+}
+
+// differsFromUnchangedTarget reports whether an intact part of the source of move has changed. An unreadable copy proves nothing.
+func (r *storageRestore) differsFromUnchangedTarget(move *tracedMove) bool {
+	if !move.isTargetKnown || len(move.intactSource) == 0 || !slices.Contains(move.intactTarget, move.Target.StorageRange()) {
+		return false
+	}
+	if checksum, err := r.input.ComputeChecksum(move.Target); err != nil || checksum != move.Checksum {
+		return false
+	}
+	return slices.ContainsFunc(move.intactSource, func(storage base.DeviceRange) bool {
+		part := clipToStorage(move.Source, storage)
+		source, sourceErr := r.input.ComputeChecksum(part)
+		target, targetErr := r.input.ComputeChecksum(move.Target.Clip(part.Range))
+		return sourceErr == nil && targetErr == nil && source != target
+	})
 }
 
 // compareUnrecordedCopies decides a move without a checksum. Copies that differ may be an incomplete one, or a changed one.

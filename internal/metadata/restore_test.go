@@ -302,6 +302,31 @@ func TestRestoreNamesAnAbandonedMoveThatItsSourceHasNotRecorded(t *testing.T) {
 	requireEqual(restored, "uncertain paths", report.UncertainPaths, []string{"file0"})
 }
 
+// A discard frees the source too, so that is no proof of a commit.
+func TestRestoreUndoesNoDiscardAfterAnAbandonedMove(t *testing.T) {
+	for _, isSourceWritten := range []bool{false, true} {
+		m := newRestoreModel(t)
+		m.takeBackup()
+		file := m.fileIDs[0]
+		home, second, _ := m.listUnits()
+		m.relocate(file, second, restoreModelUnitSize, relocationCourse{outcome: "abandoned"})
+		if isSourceWritten {
+			m.writeBlocks(file, 4, 5)
+		}
+		mustApply(m.fixture, Deallocate{Requester: m.requester, File: file, Range: newBlockRange(1, 3)})
+		m.zeroUnit(home, restoreModelUnitSize)
+		expected := m.readFile(file)
+		report := m.continueFromBackup()
+		if !isSourceWritten {
+			requireEqual(m.fixture, "uncertain paths", report.UncertainPaths, []string{"file0"})
+			continue
+		}
+		requireEqual(m.fixture, "versions of the blocks", m.readFile(file), expected)
+		requireEqual(m.fixture, "cleared paths", report.ClearedPaths, []string{"file0"})
+		requireEqual(m.fixture, "uncertain and followed paths", slices.Concat(report.UncertainPaths, report.FollowedPaths), nil)
+	}
+}
+
 func TestSecondRestoreKeepsTheBlocksOfAReturnedUnit(t *testing.T) {
 	m := newRestoreModel(t)
 	m.takeBackup()

@@ -20,6 +20,7 @@ type ReuseRecord struct {
 	// Moves are copies from or to the unit. They were durable, but not yet committed, when the record was written.
 	Moves []RecordedMove
 	// Commits are relocations to the unit that were committed. After a failure, one can come late, or before cluster version 3 never.
+	// From version 6 on, another unit records a late one before it zeroes any block.
 	Commits []RelocationID
 	// IsUndated marks an open record of cluster version 2, which does not say whether Ranges were zeroed before the state or after it.
 	IsUndated bool

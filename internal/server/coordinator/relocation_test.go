@@ -222,3 +222,35 @@ func TestRestoreNamesAnImageThatLeftAFullDiskForALostUnit(t *testing.T) {
 	testcluster.WaitUntil(t, "the source answers", func() bool { return len(f.readMarks()) == 1 })
 	requireRisks(backup, units.RiskLostUnit)
 }
+
+// The destination stops between the commit and its record, and the source is zeroed meanwhile.
+func TestRestoreFollowsACommitThatItsDestinationHasNotRecorded(t *testing.T) {
+	for name, isSourceFull := range map[string]bool{"RecordedMove": false, "OmittedMove": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+			image := f.createImage()
+			f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
+			f.waitForZeroing()
+			backup, source := f.Clone(), f.getHomeUnit(image)
+			sourceFaults := control.FaultClient{MetricsURL: f.getPrimaryNode(image).MetricsURL}
+			destination, node := f.getOtherUnit(image)
+			f.check(sourceFaults.SetFaults(t.Context(), control.Faults{IsDiskFull: isSourceFull}))
+			relocation := apply(f, metadata.BeginRelocation{File: image, Destination: destination.ID, MaxBytes: relocationBatchSize})
+			f.check(f.copyRelocation(f.Units.IdentifyRelocation(relocation), relocation))
+			f.check(sourceFaults.SetFaults(t.Context(), control.Faults{}))
+			node.Kill()
+			apply(f, metadata.EndRelocation{File: image, Commit: true})
+			f.waitUntil("the source is zeroed", func(state *metadata.State) bool { return state.GetUnitSpace(source.ID).Dirty == 0 })
+			f.endTerm()
+
+			if risks := f.planRestore(backup).Risks; len(risks) != 1 || risks[0].Kind != units.RiskLostUnit {
+				t.Fatalf("the risks without the destination are %+v, expected its loss", risks)
+			}
+			f.check(node.Start())
+			testcluster.WaitUntil(t, "the destination answers", func() bool { return len(f.readMarks()) == 2 })
+			if plan := f.planRestore(backup); len(plan.Risks) > 0 || !slices.Equal(plan.FollowedPaths, []string{"image"}) {
+				t.Fatalf("the restore follows %q with the risks %+v, expected the image and no risk", plan.FollowedPaths, plan.Risks)
+			}
+		})
+	}
+}

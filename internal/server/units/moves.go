@@ -125,6 +125,42 @@ func (l *link) recordCommits(ctx context.Context, ids []metadata.RelocationID) {
 	}
 }
 
+// copyUnrecordedCommits precedes a zeroing batch, which may name the source of a relocation. It records on this unit the commits
+// that their targets have not recorded within pollInterval. After a failure, a restore reports their outcome as unknown.
+func (z *zeroer) copyUnrecordedCommits(ctx context.Context) {
+	earlier := z.listForeignCommits()
+	maps.DeleteFunc(z.isCommitCopied, func(commit storedMove, _ bool) bool { return !slices.Contains(earlier, commit) })
+	listMissing := func() []storedMove {
+		return slices.DeleteFunc(z.listForeignCommits(), func(commit storedMove) bool { return z.isCommitCopied[commit] || !slices.Contains(earlier, commit) })
+	}
+	waitContext, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	_ = z.leader.WaitUntil(waitContext, pollInterval, func() bool { // It waits once for each commit.
+		return !slices.ContainsFunc(listMissing(), func(commit storedMove) bool { _, wasAwaited := z.isCommitCopied[commit]; return !wasAwaited })
+	})
+	commits := listMissing()
+	err := z.appendToUnits(ctx, map[base.UnitID][]storedMove{z.id: commits})
+	for _, commit := range commits {
+		z.isCommitCopied[commit] = err == nil
+	}
+	z.logFailure(ctx, "cannot record the commit of a relocation to another unit", err)
+}
+
+// listForeignCommits returns the unrecorded commits of the other units.
+func (l *link) listForeignCommits() (commits []storedMove) {
+	if l.leader.GetClusterVersion() < base.ClusterVersion6 { // An earlier release would take them for records of their target.
+		return nil
+	}
+	for _, unit := range l.listUnits() {
+		for _, id := range unit.UnrecordedCommits {
+			if unit.ID != l.id {
+				commits = append(commits, storedMove{Relocation: id, Target: storedLocation{Tag: getUnitTag(unit)}})
+			}
+		}
+	}
+	return commits
+}
+
 func (m *Manager) appendToUnits(ctx context.Context, movesByUnit map[base.UnitID][]storedMove) error {
 	for _, id := range slices.Sorted(maps.Keys(movesByUnit)) {
 		l, found := m.links.find(id)

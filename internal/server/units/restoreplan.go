@@ -100,7 +100,9 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
 	for _, record := range records {
 		for _, move := range record.Moves {
-			p.isRecorded[move.Relocation.Number] = true
+			if !move.isForeignCommit() {
+				p.isRecorded[move.Relocation.Number] = true
+			}
 		}
 	}
 	switch {

@@ -85,6 +85,9 @@ type storedMove struct {
 	Checksum       uint32
 }
 
+// isForeignCommit reports whether m is a commit on a unit other than its target. Only such a commit has a Target.Tag.
+func (m storedMove) isForeignCommit() bool { return m.Length == 0 && m.Target.Tag != 0 }
+
 type storedLocation struct {
 	Tag     unitTag
 	Storage base.DeviceOffset

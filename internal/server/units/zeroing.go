@@ -35,7 +35,7 @@ const (
 // freed space, which releases it on a thin unit. The never-used end of a unit can
 // be terabytes, and is zeroed only to refill the reserve.
 func (l *link) zeroFreeSpace(ctx context.Context) {
-	z := zeroer{link: l}
+	z := zeroer{link: l, isCommitCopied: map[storedMove]bool{}}
 	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
 		if isReady {
 			l.Jobs.Add(zeroingJob, "unit "+unit.Name, func(context.Context) (jobs.Progress, error) { return z.runStep(ctx) })
@@ -70,6 +70,8 @@ type zeroer struct {
 	batchTime, recordTime time.Time
 	// hasCheckedLog is set once this term has compared the end of the reuse log with the metadata.
 	hasCheckedLog bool
+	// isCommitCopied has the result of copyUnrecordedCommits for each commit that it has attempted.
+	isCommitCopied map[storedMove]bool
 }
 
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
@@ -146,6 +148,9 @@ func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error
 		return err
 	}
 	defer z.zeroingLock.Release(1)
+	if len(ranges) > 0 {
+		z.copyUnrecordedCommits(ctx)
+	}
 	unit, err := z.reuseLog.begin(ctx, z.RunWrite)
 	if err != nil {
 		return err
