@@ -254,3 +254,18 @@ func TestRestoreFollowsACommitThatItsDestinationHasNotRecorded(t *testing.T) {
 		})
 	}
 }
+
+// The backup's flush counter lags, so only the reuse log shows that the disk is old.
+func TestRestoreNamesTheImagesOfAUnitWhoseLogIsShort(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 1}, nil)
+	image := f.createImage()
+	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	backup := f.Clone()
+	_, err := metadata.Execute(backup, metadata.Header{}, metadata.MarkZeroed{Unit: f.getHomeUnit(image).ID})
+	f.check(err)
+	f.endTerm()
+	if risks := f.planRestore(backup).Risks; len(risks) != 1 || risks[0].Kind != units.RiskOther || !slices.Equal(risks[0].Paths, []string{"image"}) {
+		t.Fatalf("the risks are %+v, expected one of kind RiskOther for the image", risks)
+	}
+}

@@ -47,8 +47,10 @@ func (s *Survey) newRestorePoint(unit *surveyedUnit) control.RestorePoint {
 // readLog returns the records of unit that the backup has to apply.
 func (s *Survey) readLog(ctx context.Context, unit *surveyedUnit) (log surveyedLog, err error) {
 	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) }
-	log, err = readForkedLog(unit.Unit, unit.found, s.backup.Term(), s.getBackupPosition(unit.Unit), readBlocks)
-	if hasUnknownRestore := s.hasRestoreWithoutPoint(unit); err == nil && (hasUnknownRestore || unit.found.isOld) {
+	found := unit.found
+	found.isOld = found.isOld || lacksCountedRecords(unit.Unit, readBlocks) // The backup's flush counter can lag.
+	log, err = readForkedLog(unit.Unit, found, s.backup.Term(), s.getBackupPosition(unit.Unit), readBlocks)
+	if hasUnknownRestore := s.hasRestoreWithoutPoint(unit); err == nil && (hasUnknownRestore || unit.found.isOld || log.lacksBackupRecords) {
 		hasMore, scanErr := log.addRecordsAfterGaps(unit.Unit, readBlocks)
 		log.hasForeignGap = log.hasForeignGap || hasUnknownRestore && (hasMore || scanErr != nil)
 	}
@@ -92,10 +94,15 @@ func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, p
 		}
 		log.addRecords(records)
 	}
-	if !unit.ThirdParty && unit.ZeroingCount > 0 && !startsAtGap && errors.Is(checkLogIsCurrent(unit, readBlocks), errWrongDisk) {
+	if !startsAtGap && lacksCountedRecords(unit, readBlocks) {
 		log.lacksBackupRecords = true
 	}
 	return log, nil
+}
+
+// lacksCountedRecords reports whether the disk of an own unit lacks the newest record or batch that unit has counted.
+func lacksCountedRecords(unit metadata.Unit, readBlocks blockReader) bool {
+	return !unit.ThirdParty && unit.ZeroingCount > 0 && errors.Is(checkLogIsCurrent(unit, readBlocks), errWrongDisk)
 }
 
 // newLogSegment returns the part of the log of unit from a restore point's sequence on.
