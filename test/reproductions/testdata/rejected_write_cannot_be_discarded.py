@@ -1,0 +1,73 @@
+#!/usr/bin/python3
+"""After a backup, a guest cannot discard a write that a full thin target has rejected, so its flushes keep failing.
+
+Steps: a guest saves 8 MiB on a third-party unit; take a backup. A proxy then makes the target reject every write with SPACE ALLOCATION FAILED.
+The guest writes 4 KiB, and its flush gives ENOSPC. It discards the 4 MiB around that write, and flushes. The operator shrinks another image.
+Expected: the discard, the flush and the shrink succeed. --control takes no backup.
+"""
+import contextlib
+import socket
+import threading
+
+import nbd
+from cluster import BINARY, MIB, Cluster, flush_with_timeout, wait_for_reply, wait_until
+from go_client import run_main
+
+PROXY_PORT, TARGET_PORT, TARGET_NAME = 3260, 3261, "iqn.2027-01.test.example:san0"
+SCSI_COMMAND, SCSI_RESPONSE, WRITE_16, WRITE_SAME_16, LBA_OUT_OF_RANGE = 0x01, 0x21, 0x8a, 0x93, 0x21
+is_full = threading.Event()
+
+
+def relay_pdus(source, destination):
+    """While is_full is set, give each write an invalid address, and replace the sense data of its rejection."""
+    with contextlib.suppress(OSError):
+        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while len(header := bytearray(source.recv(48, socket.MSG_WAITALL))) == 48:
+            length, opcode = int.from_bytes(header[5:8], "big"), header[0] & 0x3f
+            data = bytearray(source.recv(length + -length % 4, socket.MSG_WAITALL) if length else b"")
+            if is_full.is_set() and opcode == SCSI_COMMAND and header[32] in (WRITE_16, WRITE_SAME_16):
+                header[35] = 1
+            if opcode == SCSI_RESPONSE and length >= 16 and data[14] == LBA_OUT_OF_RANGE:
+                data[4], data[14], data[15] = 0x07, 0x27, 0x07
+            destination.sendall(header + data)
+    with contextlib.suppress(OSError):
+        destination.shutdown(socket.SHUT_RDWR)
+
+
+def run_proxy(listener):
+    while True:
+        with contextlib.suppress(ConnectionRefusedError):
+            sockets = listener.accept()[0], socket.create_connection(("127.0.0.1", TARGET_PORT))
+            for pair in sockets, sockets[::-1]:
+                threading.Thread(target=relay_pdus, args=pair, daemon=True).start()
+
+
+def reproduce_fault(is_control):
+    with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB") as cluster:
+        cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
+            BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size=64MiB", f"--listen=127.0.0.1:{TARGET_PORT}", "--target-name", TARGET_NAME]}
+        cluster.start_node("target")
+        wait_until(lambda: "listening" in cluster.read_log("target", 50), 5)
+        threading.Thread(target=run_proxy, args=[socket.create_server(("127.0.0.1", PROXY_PORT))], daemon=True).start()
+        cluster.run_command("unit", "add", "san0", "--url", f"iscsi://127.0.0.1:{PROXY_PORT}/{TARGET_NAME}/0")
+        cluster.run_command("unit", "drain", "unit0")
+        guests = {}
+        for name in ("vm", "other"):
+            cluster.run_command("image", "create", name, "--size=8MiB")
+            guests[name] = cluster.connect_export("host0", name)
+            guests[name].pwrite(b"x" * 8 * MIB, 0, nbd.CMD_FLAG_FUA)
+        guests["other"].shutdown()
+        if not is_control:
+            cluster.run_command("backup", f"{cluster.directory}/metadata.backup")
+        is_full.set()
+        guest = guests["vm"]
+        guest.pwrite(b"y" * 4096, 0)
+        if (result := flush_with_timeout(guest)) != "ENOSPC":
+            raise RuntimeError(f"the flush of a write gives {result}, expected ENOSPC")
+        results = [wait_for_reply(guest, guest.aio_trim(4 * MIB, 0), 20), flush_with_timeout(guest, 20)]
+        print("discard and flush:", results)
+        print("shrink:", cluster.run_command("image", "resize", "other", "--size=4MiB", "--allow-shrink", check=False))
+        return results != ["ok", "ok"]
+
+
+run_main(reproduce_fault)
