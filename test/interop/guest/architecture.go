@@ -19,8 +19,9 @@ var (
 	initiatorPackages = []string{"open-iscsi", "libopeniscsiusr", "libisns0"}
 
 	// amd64 is the architecture of the test machine, whose programs a guest can run.
+	// It has no cmpxchg16b, after which QEMU 7.2's TCG has corrupted a migrated guest's EFLAGS.
 	amd64 = &architecture{
-		goName: "amd64", debianName: "amd64", emulator: "qemu-system-x86_64", machineArguments: []string{"-cpu", "qemu64"},
+		goName: "amd64", debianName: "amd64", emulator: "qemu-system-x86_64", machineArguments: []string{"-cpu", "qemu64,-cx16"},
 		kernelFilePrefix: "vmlinuz-", serialDevice: "ttyS", dynamicLoader: "/lib64/ld-linux-x86-64.so.2", userPackages: initiatorPackages,
 	}
 	ppc64el = &architecture{
