@@ -20,4 +20,5 @@ once its target zeroes anything, and never lists one that its own leader gave up
 
 **Cost.** A zeroing batch waits for a running commit record, at most 0.2 s for each. A late commit takes one record of each unit that zeroes. That record has the target's tag, and is written from cluster version 6 on.
 
-**Remaining.** The flag is needed after an abandoned move whose source was only discarded, and after a commit that no unit could record. The restore then maps the copy.
+**Remaining.** The flag is needed after an abandoned move whose source was only discarded, and after a commit that no unit could record. The restore then maps the copy, which undoes that discard:
+the script with `--no-overwrite` is an expected failure. A record that tells a discard from a zeroing would decide it, and is left to try.

@@ -7,9 +7,11 @@
 4. The servers are lost, and unit1 returns. Restore the backup.
 
 Expected: 4 MiB of zeros and 4 MiB of "b". With --control, the leader and unit1 die without a relocation.
+With --no-overwrite the guest only discards. Nothing then shows the outcome, and the restore gets --accept-data-loss.
 """
 import signal
 import subprocess
+import sys
 import time
 
 import nbd
@@ -47,17 +49,19 @@ def reproduce_fault(is_control):
         cluster.stop_node(leader)
         cluster.start_node(leader)
         guest = cluster.connect_export("host0", "vm", 60)
-        guest.pwrite(b"b" * 8 * MIB, 0, nbd.CMD_FLAG_FUA)
+        value, flags = (b"a", ["--accept-data-loss"]) if "--no-overwrite" in sys.argv else (b"b", [])
+        if value == b"b":
+            guest.pwrite(value * 8 * MIB, 0, nbd.CMD_FLAG_FUA)
         guest.trim(4 * MIB, 0)
         guest.flush()
-        expected_data = bytes(4 * MIB) + b"b" * 4 * MIB
+        expected_data = bytes(4 * MIB) + value * 4 * MIB
         assert guest.pread(8 * MIB, 0) == expected_data
         guest.shutdown()
         time.sleep(3)
         for name in SERVERS:
             destroy_node(cluster, name)
         cluster.start_node("unit1")
-        assert wait_until(lambda: time.sleep(2) or restore_backup(cluster, backup_path), 10)
+        assert wait_until(lambda: time.sleep(2) or restore_backup(cluster, backup_path, *flags), 10)
         data = bytes(cluster.connect_export("host1", "vm", 60).pread(8 * MIB, 0))
         print("bytes after the restore:", {value: data.count(value) for value in (b"\0", b"a", b"b")})
         return data != expected_data
