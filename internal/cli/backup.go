@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -135,7 +136,9 @@ func printRestorePlan(output io.Writer, plan units.RestorePlan) {
 		fmt.Fprintln(output, note)
 	}
 	for _, path := range plan.FollowedPaths {
-		fmt.Fprintf(output, "%q was relocated after the backup, and keeps its data.\n", path)
+		if !slices.Contains(plan.UncertainPaths, path) {
+			fmt.Fprintf(output, "%q was relocated after the backup, and keeps its data.\n", path)
+		}
 	}
 	for _, path := range plan.ClearedPaths {
 		fmt.Fprintf(output, "%q has blocks that now read as zeros.\n", path)
