@@ -167,7 +167,7 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 		return err
 	}
 	if request.Mirror.IsSecondary {
-		return u.saveState() // Its keys come from the primary.
+		return u.saveChangedState() // Its keys come from the primary, whose stream waits for every save.
 	}
 	err := u.applyInOrder(request.Stamp, func() error {
 		u.replaceAdmissionsLocked(request.Admissions, request.HighestKey)

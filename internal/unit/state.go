@@ -158,8 +158,13 @@ func newDesignator() (designator control.Designator) {
 	return designator
 }
 
-// saveState makes the current state durable on this replica.
-func (u *unit) saveState() error {
+// saveState makes the current state durable on this replica. It always writes, so it also tests the disk.
+func (u *unit) saveState() error { return u.writeState(false) }
+
+// saveChangedState is saveState that does not write a state that is already durable.
+func (u *unit) saveChangedState() error { return u.writeState(true) }
+
+func (u *unit) writeState(skipsUnchanged bool) error {
 	u.fileMutex.Lock()
 	defer u.fileMutex.Unlock()
 	if u.isFileClosed {
@@ -168,10 +173,14 @@ func (u *unit) saveState() error {
 	u.mutex.Lock()
 	state := encodeJSON(u.state)
 	u.mutex.Unlock()
+	if skipsUnchanged && bytes.Equal(state, u.savedState) {
+		return nil
+	}
 	defer u.watchdog.BeginAccess().End()
 	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
 	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))
-	if err != nil {
+	if u.savedState = state; err != nil {
+		u.savedState = nil
 		u.failStorage(err)
 	}
 	return err

@@ -48,6 +48,7 @@ type unit struct {
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
 	isFileClosed bool
+	savedState   []byte // The encoded state that the file holds, if known.
 
 	roleMutex  sync.Mutex
 	isShutDown bool
