@@ -11,7 +11,7 @@ The answer is exact for any number of writes.
 **Tests.** `TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks` in `internal/metadata` compares it with a list of blocks. The script
 `fragmented_claim_drops_untouched_write` passes.
 
-**Cost.** One more table in snapshots, and at most 64 MiB of bitmaps. That bound is now on area: until [a later fix](bug-claim-over-bitmap-limit-drops-untouched-write.md), the lowest range was still dropped once the cluster's
+**Cost.** One more table in snapshots, and at most 64 MiB of bitmaps. That bound is now on area: until [a later fix raised it](bug-claim-over-bitmap-limit-drops-untouched-write.md), the lowest range was still dropped once the cluster's
 bitmaps described 2 TiB, or if one access of more than 32 GiB would split a full claim.
 
 **Rejected.** Only the silent host knows where its unsynced writes are, so no bounded state is exact for layouts of every size.

@@ -71,11 +71,10 @@ func (s *State) breakClaims(id base.FileID, r base.FileRange, writer ownerID) {
 		for _, lost := range broken.Ranges.Intersect(r) {
 			s.freeOrphans(id, lost)
 		}
-		isSplitExempt := exceedsBitmapsPerBreak(r) && s.GetClusterVersion() >= base.ClusterVersion6
 		switch remaining := broken.Ranges.Subtract(r); {
 		case broken.Stock:
 			s.claims.Set(id, owner, claim{Stock: true})
-		case len(remaining) > len(broken.Ranges) && !s.canSplitClaim(owner, broken) && !isSplitExempt:
+		case len(remaining) > len(broken.Ranges) && !s.canSplitClaim(owner, broken) && !s.canSplitFullClaim(owner, broken, r):
 			if !s.markBrokenBlocks(newClaimKey(id, owner), r) {
 				s.claims.Set(id, owner, claim{Ranges: remaining[1:]}) // The owner can no longer replay there.
 			}

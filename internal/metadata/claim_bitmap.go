@@ -10,9 +10,6 @@ import (
 
 // Once a claim may not be split any further, bitmaps mark the blocks that other writers touch in its
 // Ranges. What it still claims is then Ranges without the marked blocks. Bits outside Ranges have no meaning.
-//
-// A break cannot wait for room, because the owner may be dead. So from cluster version 6, a write layout
-// is granted only if its host has room for every bitmap that the resulting claim could need.
 
 const (
 	claimBitmapSize = 4096
@@ -22,6 +19,8 @@ const (
 	maxClaimBitmaps = 16384
 	// maxClaimBitmapsPerBreak bounds the work of one access.
 	maxClaimBitmapsPerBreak = 256
+	// maxExtraClaimRanges is how far the accesses that are too large for bitmaps may exceed the range limits of a claim and of its host.
+	maxExtraClaimRanges = 256
 )
 
 // claimKey identifies a claim in State.claimBitmaps.
@@ -41,42 +40,17 @@ type claimBitmap string
 
 func getBitmapStart(offset base.FileOffset) base.FileOffset { return offset - offset%claimBitmapSpan }
 
-// countBitmapSpans returns the number of bitmaps that describe all of ranges.
-func countBitmapSpans(ranges RangeSet) (count int64) {
-	var countedEnd base.FileOffset
-	for _, r := range ranges {
-		start := max(getBitmapStart(r.Start), countedEnd)
-		countedEnd = getBitmapStart(r.End-1) + claimBitmapSpan
-		count += int64((countedEnd - start) / claimBitmapSpan)
-	}
-	return count
-}
-
-// countReservedBitmaps returns the number of bitmaps that the claim which a fence leaves of l could need.
-func (l Layout) countReservedBitmaps() int64 {
-	if l.Stock || l.Attachment != 0 {
-		return 0
-	}
-	return countBitmapSpans(l.Write)
-}
-
-// checkBitmapReservation fails if the grant for a, which replaces previous with next, exceeds ResourceClaimBitmaps.
-// A replay is exempt, because it lies inside a claim.
-func (s *State) checkBitmapReservation(a access, previous, next Layout) error {
-	if a.kind != accessWriteLayout || a.Resume || s.GetClusterVersion() < base.ClusterVersion6 {
-		return nil
-	}
-	if addition := next.countReservedBitmaps() - previous.countReservedBitmaps(); addition > 0 {
-		return s.checkHostLimit(next.Host, ResourceClaimBitmaps, addition)
-	}
-	return nil
-}
-
-// exceedsBitmapsPerBreak reports whether r is too large to be marked. The ranges that such breaks add to a claim are
-// few, because each of them removes almost maxClaimBitmapsPerBreak of its spans.
+// exceedsBitmapsPerBreak reports whether r is too large to be marked.
 func exceedsBitmapsPerBreak(r base.FileRange) bool {
 	blocks := AlignToBlocks(r)
 	return blocks.End-getBitmapStart(blocks.Start) > maxClaimBitmapsPerBreak*claimBitmapSpan
+}
+
+// canSplitFullClaim reports whether r may split claimed although canSplitClaim is false.
+func (s *State) canSplitFullClaim(owner ownerID, claimed claim, r base.FileRange) bool {
+	return s.GetClusterVersion() >= base.ClusterVersion6 && exceedsBitmapsPerBreak(r) &&
+		len(claimed.Ranges) < MaxRangesPerStateID+maxExtraClaimRanges &&
+		s.GetHostUsage(owner.getHost(), ResourceRanges) < ResourceRanges.Limit()+maxExtraClaimRanges
 }
 
 // hasRoomForBitmaps reports whether count bitmaps may be added to a claim.
@@ -84,7 +58,7 @@ func (s *State) hasRoomForBitmaps(key claimKey, count int) bool {
 	if s.GetClusterVersion() < base.ClusterVersion6 {
 		return s.claimBitmaps.Len()+count <= maxClaimBitmaps
 	}
-	return s.tallies.claimBitmaps.Get(key.getHost())+int64(count) <= ResourceClaimBitmaps.Limit()
+	return s.checkHostLimit(key.getHost(), ResourceClaimBitmaps, int64(count)) == nil
 }
 
 // getBitRange returns the bits for blocks in the bitmap at start, which overlaps them.
@@ -119,8 +93,7 @@ func (b claimBitmap) findBit(first, end int, value byte) int {
 	return end
 }
 
-// markBrokenBlocks reports false, and changes nothing, if that would exceed a limit. From cluster
-// version 6, only the layouts of an earlier version can have left a claim without room.
+// markBrokenBlocks reports false, and changes nothing, if that would exceed a limit.
 func (s *State) markBrokenBlocks(key claimKey, r base.FileRange) bool {
 	blocks := AlignToBlocks(r)
 	first, newCount := getBitmapStart(blocks.Start), 0

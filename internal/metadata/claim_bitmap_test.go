@@ -115,34 +115,60 @@ func TestClaimAtTheBitmapLimitDropsOnlyItsLowestRange(t *testing.T) {
 
 const blocksPerClaimBitmap = claimBitmapSize * 8
 
-func TestEveryGrantedRangeHasRoomForItsBitmaps(t *testing.T) {
-	spanCount := int(ResourceClaimBitmaps.Limit())
+func TestLayoutsAndClaimsReserveNoBitmaps(t *testing.T) {
+	endBlock := 2 * int(ResourceClaimBitmaps.Limit()) * blocksPerClaimBitmap
 	f := newFixture(t, 1)
 	file, other := f.createSharedFile("file"), f.createSharedFile("other")
-	fenced := f.connectNative("host0")
-	f.grantWithoutAllocation(fenced, file, 0, 1)
-	f.grantWithoutAllocation(fenced, file, 2, spanCount*blocksPerClaimBitmap-1)
-	requireError(f, newWriteLayout(newRequester(fenced), other, 0, 1), ErrLimit)
-	f.grantWithoutAllocation(fenced, file, 2, spanCount*blocksPerClaimBitmap) // It needs no further bitmap.
-	mustApply(f, BeginFence{Key: fenced.Key})
-	f.confirmFences()
-	owner := f.connectNative("host0")
+	owner := f.claimBlocks(file, 0, endBlock)
+	f.grantWithoutAllocation(owner, file, 0, endBlock)
+	requireEqual(f, "bitmap usage", f.GetHostUsage("host0", ResourceClaimBitmaps), 0)
+	f.setRemainingUsage(ResourceClaimBitmaps, 0)
+	mustApply(f, newWriteLayout(newRequester(owner), other, 0, 1))
+}
 
+func TestClaimLosesOnlyTouchedBlocksUpToTheBitmapLimitOfItsHost(t *testing.T) {
+	spanCount := int(ResourceClaimBitmaps.Limit())
+	f := newFixture(t, 1)
+	file := f.createSharedFile("file")
+	f.claimBlocks(file, 0, 1)
+	owner := f.claimBlocks(file, 2, (spanCount+1)*blocksPerClaimBitmap)
 	f.setRemainingUsage(ResourceRanges, 0)
-	for span := range spanCount {
+	for span := range spanCount + 1 {
+		requireEqual(f, "the lowest range is intact up to the limit", f.canReplay(owner, file, newBlockRange(0, 1)), true)
 		f.breakClaims(file, newBlockRange(span*blocksPerClaimBitmap+4, span*blocksPerClaimBitmap+5), "")
 	}
-	f.undo.Commit() // A failed command would undo those breaks.
-	requireEqual(f, "the lowest range is intact", f.canReplay(owner, file, newBlockRange(0, 1)), true)
-	for block := 4; block < spanCount*blocksPerClaimBitmap; block += blocksPerClaimBitmap {
+	requireEqual(f, "bitmap count", f.claimBitmaps.Len(), spanCount)
+	requireEqual(f, "the lowest range is intact", f.canReplay(owner, file, newBlockRange(0, 1)), false)
+	for block := 4; block < (spanCount+1)*blocksPerClaimBitmap; block += blocksPerClaimBitmap {
 		requireEqual(f, "a replay over another writer is admitted", f.canReplay(owner, file, newBlockRange(block, block+1)), false)
 		requireEqual(f, "a replay beside it is admitted", f.canReplay(owner, file, newBlockRange(block+1, block+2)), true)
 	}
-	requireError(f, newWriteLayout(newRequester(owner), other, 0, 1), ErrLimit)
-	mustApply(f, newWriteLayout(Requester{Client: owner.ID, Resume: true}, file, 0, 1))
-	mustApply(f, newMediatedWrite(newRequester(owner), other, 0, 1))
-	image := f.createImage("image")
-	mustApply(f, newWriteLayout(f.attachImage(owner, image, "guest"), image, 0, 1))
+	requireEqual(f, "another host has room", f.hasRoomForBitmaps(newClaimKey(file, f.connectNative("host1").getOwnerID()), spanCount), true)
+}
+
+func TestLargeAccessesAddABoundedNumberOfRanges(t *testing.T) {
+	const stride, accessCount = (maxClaimBitmapsPerBreak + 2) * blocksPerClaimBitmap, 2 * maxExtraClaimRanges
+	for _, initialCount := range []int{1, MaxRangesPerStateID} {
+		f := newFixture(t, 1)
+		file := f.createSharedFile("file")
+		owner := f.claimBlocks(file, 0, 8)
+		var ranges RangeSet
+		for index := range initialCount {
+			ranges = append(ranges, newBlockRange(2*index, 2*index+1))
+		}
+		ranges[initialCount-1].End = (accessCount + 2) * stride * base.BlockSize
+		f.claims.Set(file, owner.getOwnerID(), claim{Ranges: ranges})
+		if initialCount == 1 {
+			f.setRemainingUsage(ResourceRanges, 0)
+		}
+		for index := range accessCount {
+			accessed := newBlockRange((index+1)*stride, (index+2)*stride-1)
+			f.breakClaims(file, accessed, "")
+			requireEqual(f, "the accessed range is unclaimed", f.findIntactRange(file, owner.getOwnerID(), accessed).IsEmpty(), true)
+		}
+		claimed, _ := f.claims.Get(file, owner.getOwnerID())
+		requireEqual(f, "range count", len(claimed.Ranges), initialCount+maxExtraClaimRanges)
+	}
 }
 
 func TestLargeAccessSplitsAFullClaim(t *testing.T) {

@@ -252,7 +252,7 @@ func (s *State) extendLayout(a access, grant Grant) (_ StateID, err error) {
 	} else {
 		layout.Read = layout.Read.Add(held)
 	}
-	err = cmp.Or(s.checkLayoutGrowth(previous, layout), s.checkBitmapReservation(a, previous, layout))
+	err = s.checkLayoutGrowth(previous, layout)
 	stateID := s.advanceLayout(layout) // Until then, recordWriter would treat the new extents as orphans.
 	if a.kind == accessWriteLayout {
 		s.recordWriter(&a, held)

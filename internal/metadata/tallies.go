@@ -10,8 +10,6 @@ import (
 // tallies are derived from the tables, so they are in no snapshot and no command updates them.
 type tallies struct {
 	hostUsage [ResourceCount]table.Tally[string]
-	// claimBitmaps counts, by host, the bitmaps that exist.
-	claimBitmaps table.Tally[string]
 	// stateRows counts the opens, locks, layouts and claims of a file, which its commands scan.
 	stateRows          table.Tally[base.FileID]
 	fragments          table.Tally[base.FileID] // See maxFragmentSize.
@@ -27,7 +25,6 @@ func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
 
 func (t *tallies) copyFrom(source *tallies) {
 	t.imageWeights.CopyFrom(&source.imageWeights)
-	t.claimBitmaps.CopyFrom(&source.claimBitmaps)
 	for resource := range ResourceCount {
 		t.hostUsage[resource].CopyFrom(&source.hostUsage[resource])
 	}
@@ -37,8 +34,7 @@ func (t *tallies) copyFrom(source *tallies) {
 }
 
 func (t *tallies) isEqual(other *tallies) bool {
-	isEqual := maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All())) &&
-		maps.Equal(maps.Collect(t.claimBitmaps.All()), maps.Collect(other.claimBitmaps.All()))
+	isEqual := maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All()))
 	for resource := range ResourceCount {
 		isEqual = isEqual && maps.Equal(maps.Collect(t.hostUsage[resource].All()), maps.Collect(other.hostUsage[resource].All()))
 	}
@@ -72,17 +68,12 @@ func (s *State) observeTables() {
 	s.layouts.Observe(func(file base.FileID, _ base.Key, layout Layout, sign int64) {
 		chargeRow(layout.Host, ResourceLayouts, file, layout.countRanges(), sign)
 		charge(layout.Host, ResourceWritableExtents, sign*layout.WritableExtentCount)
-		charge(layout.Host, ResourceClaimBitmaps, sign*layout.countReservedBitmaps())
 	})
 	s.claims.Observe(func(file base.FileID, owner ownerID, claimed claim, sign int64) {
 		chargeRow(owner.getHost(), ResourceLayouts, file, len(claimed.Ranges), sign)
-		if !claimed.Stock {
-			charge(owner.getHost(), ResourceClaimBitmaps, sign*countBitmapSpans(claimed.Ranges))
-		}
 	})
 	s.claimBitmaps.Observe(func(key claimKey, _ base.FileOffset, _ claimBitmap, sign int64) {
-		charge(key.getHost(), ResourceClaimBitmaps, sign)
-		s.tallies.claimBitmaps.Add(key.getHost(), sign)
+		s.tallies.hostUsage[ResourceClaimBitmaps].Add(key.getHost(), sign) // The limit also applies without a host.
 	})
 	s.clientOwners.Observe(func(id ownerID, owner clientOwner, sign int64) {
 		if owner.FencedVerifier != nil {

@@ -22,7 +22,7 @@ const (
 	ResourceReplyBytes                      // The stored results of slots.
 	ResourceWritableExtents                 // Under the write layouts of stock clients.
 	ResourceAttachments
-	ResourceClaimBitmaps // Those of claims, and those that claims and write layouts may come to need.
+	ResourceClaimBitmaps // Those that exist. Layouts and claims reserve none.
 	ResourceCount
 )
 
