@@ -11,6 +11,6 @@ Accepting them without one [returned zeros for saved blocks](bug-repair-returns-
 
 **Rejected.** A tag other than 0 for a deallocated block would separate the two, but changes the format of `tags`.
 
-A [later fix](bug-damaged-copy-of-hole-needs-proof.md) removes the need for a proof after damage to one table.
+A [later fix](bug-damaged-copy-of-hole-needs-proof.md) removes the need for a proof after a scrambled sector.
 
 **Test.** `TestHoleSurvivesADamagedCopy`.

@@ -1,4 +1,4 @@
-# Damaged tags of free space gave a later image EIO
+# Damaged tags of free space gave a later image EIO (open)
 
 Found by a model tester of the units. Release 0.3.0~pre4 has it too.
 
@@ -6,9 +6,7 @@ Found by a model tester of the units. Release 0.3.0~pre4 has it too.
 
 **Cause.** Such a region has no copies, so its entries looked like those of an earlier release after a zeroed sector of `index`.
 
-**Fix.** A written region has a page in `index` and in `copies.v1`, and damage to a sector removes no page. A start clears the tags of a region with neither page, provided that `index` has pages and each has its copies.
-The first write to a region clears its tags too, because they may have been damaged since the start.
+**What failed.** A start cleared the tags of a region without a page in `index` or `copies.v1`. A region that had lost both pages then [read as zeros](bug-lost-table-pages-read-as-zeros.md), so that was undone before any release.
+A primary alone cannot tell the two apart, and an error is the safe answer.
 
-**Test.** The script, and `TestUnwrittenRegionSurvivesDamagedTags`. `TestTagsExposeALostIndexPageWithoutCopies` guards the data of earlier releases.
-
-**Cost.** If both files lose the same page from their file system, the region reads as zeros. The first start after an upgrade from 0.3.0~pre3 or earlier has no copies yet, and still needs [a proof](bug-two-damaged-tables-destroy-intact-copy.md).
+**Test.** The script, as an expected failure.

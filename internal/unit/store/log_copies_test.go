@@ -140,12 +140,19 @@ func TestNeighboringTagsWithOneBitAreNotTakenForFlippedHoles(t *testing.T) {
 	withStore(t, options, func(store Store) { requireMatch(t, store, zeroBlock[:], false) })
 }
 
+// createStoreWithHole writes and deallocates block, and returns the first sector of the copies from between the two.
+func createStoreWithHole(t *testing.T, block base.DeviceRange) (options Options, oldSector []byte) {
+	options = createLogStore(t, regionSize)
+	withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
+	oldSector = readStoreFile(t, options, copiesFileName)[blockSize:][:base.SectorSize]
+	withStore(t, options, func(store Store) { require.NoError(t, store.Deallocate(block)) })
+	return options, oldSector
+}
+
 func TestHoleSurvivesADamagedCopy(t *testing.T) {
 	t.Parallel()
-	options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}
-	withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
-	oldSector := readStoreFile(t, options, copiesFileName)[blockSize:][:base.SectorSize]
-	withStore(t, options, func(store Store) { require.NoError(t, store.Deallocate(block)) })
+	block := base.DeviceRange{End: blockSize}
+	options, _ := createStoreWithHole(t, block)
 	eraseLaterRecord(t, options)
 	for _, mask := range []byte{1, 0xff} {
 		overwriteFile(t, options, copiesFileName, []byte{readStoreFile(t, options, copiesFileName)[blockSize] ^ mask}, blockSize)
@@ -159,7 +166,11 @@ func TestHoleSurvivesADamagedCopy(t *testing.T) {
 			requireVersion(t, store, base.DeviceRange{End: regionSize - blockSize}, 0)
 		})
 	}
+}
 
+func TestLogProvesAHoleWhoseCopyIsOutdated(t *testing.T) {
+	t.Parallel()
+	options, oldSector := createStoreWithHole(t, base.DeviceRange{End: blockSize})
 	overwriteFile(t, options, copiesFileName, oldSector, blockSize)
 	withStore(t, options, func(store Store) {
 		requireMatch(t, store, zeroBlock[:], true)
@@ -167,23 +178,12 @@ func TestHoleSurvivesADamagedCopy(t *testing.T) {
 	})
 }
 
-func TestUnwrittenRegionSurvivesDamagedTags(t *testing.T) {
+func TestTagsBeyondTheLastBlockAreIgnored(t *testing.T) {
 	t.Parallel()
-	for _, isOpen := range []bool{false, true} {
-		options := createLogStore(t, 2*regionSize)
-		damageTags := func() { overwriteFile(t, options, "tags", listSectorDamages()["random"], blockSize+2*blocksPerRegion) }
-		withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: blockSize}, 1) })
-		if !isOpen {
-			damageTags()
-		}
-		withStore(t, options, func(store Store) {
-			if isOpen {
-				damageTags()
-			}
-			saveVersion(t, store, base.NewRange[base.DeviceOffset](regionSize, blockSize), 2)
-			requireVersion(t, store, base.DeviceRange{Start: regionSize + blockSize, End: 2 * regionSize}, 0)
-		})
-	}
+	options, block := createLogStore(t, regionSize), base.DeviceRange{End: blockSize}
+	withStore(t, options, func(store Store) { saveVersion(t, store, block, 1) })
+	overwriteFile(t, options, "tags", listSectorDamages()["random"], 2*blockSize-base.SectorSize)
+	withStore(t, options, func(store Store) { requireVersion(t, store, block, 1) })
 }
 
 func TestTagsExposeALostIndexPageWithoutCopies(t *testing.T) {

@@ -61,18 +61,10 @@ func (x *logIndex) getBlockCount() blockNumber { return blockNumber(len(x.tags))
 
 func (x *logIndex) loadEntry(number blockNumber) indexEntry {
 	entry := indexEntry{location: x.locations.entries[number], tag: x.tags[number]}
-	if entry.location == holeMarker {
-		entry.location = holeLocation
-	}
 	if copied := x.findCopy(number); copied != nil {
 		entry.copied = *copied
 	}
 	return entry
-}
-
-// isMarkedHole reports whether the index and the tags describe a hole, and are not merely two zeroed sectors.
-func (x *logIndex) isMarkedHole(number blockNumber) bool {
-	return x.locations.entries[number] == holeMarker && x.tags[number] == 0
 }
 
 // findCopy returns nil if the region of number has no page of copies.
@@ -116,7 +108,7 @@ func (x *logIndex) setLocation(number blockNumber, stored location) {
 	storeValue(&x.tags[number], x.tags[number])
 	if copied != nil {
 		storeValue(&x.locations.entries[number], x.locations.entries[number])
-		*copied, entry.location = entry.copied, cmp.Or(stored, holeMarker)
+		*copied = entry.copied
 	}
 	x.locations.entries[number], x.tags[number] = entry.location, entry.tag
 }
@@ -152,31 +144,16 @@ func (x *logIndex) allocatePages(disk fileOperations, number blockNumber) error 
 	return disk.allocate(x.locations.file, 0, computePageOffset(number), blockSize)
 }
 
-// clearTags repairs those of a region that was never written. It dirties no intact page.
-func (x *logIndex) clearTags(region uint32) {
-	if tags := x.tags[blockNumber(region)*blocksPerRegion:][:blocksPerRegion]; slices.Max(tags) != 0 {
-		clear(tags)
-	}
-}
-
 // collectRegions adds each region that has a location or a tag to regions.
-//
-// If the copies are complete, a written region has a page in both other files, and no damage to a
-// sector removes a page. The tags of a region with neither page are therefore outvoted, and cleared.
 func (x *logIndex) collectRegions(regions *roaring.Bitmap) error {
 	var pages roaring.Bitmap
 	if err := errors.Join(x.locations.collectStoredPages(regions), x.tagTable.collectStoredPages(&pages)); err != nil {
 		return err
 	}
-	hasAllCopies := !regions.IsEmpty() && roaring.AndNot(regions, &x.copiedRegions).IsEmpty()
 	for page, words := range x.tagTable.scanPages(pages.ToArray(), nil) {
 		region := page * tagsPerWord
 		for regionWords := range slices.Chunk(words, blocksPerRegion/tagsPerWord) {
-			switch {
-			case slices.Max(regionWords) == 0:
-			case hasAllCopies && !x.copiedRegions.Contains(region):
-				x.clearTags(region)
-			default:
+			if slices.Max(regionWords) != 0 && blockNumber(region)*blocksPerRegion < x.getBlockCount() { // The last page can extend beyond the unit.
 				regions.Add(region)
 			}
 			region++

@@ -45,8 +45,6 @@ const (
 	holeLocation location = 0
 	// invalidLocation is that of a block after InvalidateBlock, or whose entry does not match its tag.
 	invalidLocation location = 1
-	// holeMarker is holeLocation in the index file, if the entry has a copy. No zeroed sector has it, and its slot has no data.
-	holeMarker location = 0x484f4c45
 )
 
 // lostSlot is in the location of a block whose data is lost, but whose checksum is known. Segment 0 has no data.

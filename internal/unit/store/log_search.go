@@ -17,7 +17,6 @@ import (
 // Invariant: a peer's copy is accepted only if a value of the entry describes it, and there is a proof that no
 // later version was saved. Either no other value can describe a version; or the peer has all that was saved before
 // Open, and the block has not changed since; or the log has every record after that version, or after the peer's last flush.
-// Zeros need no proof if the index and the tags both have a marked hole: that is as strong as any resolved entry.
 
 // headerSearch keeps the results of searches, because each reads every header.
 type headerSearch struct {
@@ -55,10 +54,9 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, pee
 	var entry indexEntry
 	number, isZero := blockAt(offset), bytes.Equal(content, zeroBlock[:])
 	var flipCount, segmentCount int
-	var isPeerCurrent, isMarkedHole bool
+	var isPeerCurrent bool
 	if err := s.accessIndex(func() error {
 		entry, segmentCount = s.index.loadEntry(number), len(s.segments.states)
-		isMarkedHole = s.index.isMarkedHole(number)
 		isPeerCurrent = peer.HasVersionOfOpen && s.search.unresolvedAtOpen.Contains(uint64(number))
 		if len(s.index.listUnresolvedBlocks(number.region())) == 1 { // Among many, some are one bit off by chance.
 			flipCount = 1
@@ -92,8 +90,6 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, pee
 	switch {
 	case result.isNewestCurrent:
 		return entry.hasAnyValueOf(result.newest) && hasContent(result.newest), nil
-	case isMarkedHole && isZero: // Only the copy disagrees.
-		return true, nil
 	case slices.ContainsFunc(append(candidates, result.writes...), isMatch):
 		return isPeerCurrent || !hasOtherWrite, nil
 	default: // A zeroed sector would also confirm a deallocation that only the peer received.

@@ -18,11 +18,7 @@ func saveLastBlock(t *testing.T, store Store) slot {
 
 func loadEntry(t *testing.T, store Store, number blockNumber) (entry indexEntry) {
 	s := store.(*logStore)
-	require.NoError(t, s.accessIndex(func() error {
-		entry = s.index.loadEntry(number)
-		entry.location = s.index.locations.entries[number] // It may be holeMarker.
-		return nil
-	}))
+	require.NoError(t, s.accessIndex(func() error { entry = s.index.loadEntry(number); return nil }))
 	return entry
 }
 
@@ -121,11 +117,7 @@ func TestDamagedEntryMatchesOnlyItsLastVersion(t *testing.T) {
 		cases := listDamageCases()
 		withStore(t, createDamagedStore(t, cases, erasedRecords), func(store Store) {
 			for index, c := range cases {
-				entry := c.computeDamagedEntry()
-				if entry.location == holeMarker {
-					entry.location = holeLocation
-				}
-				if _, isResolved := entry.resolveLocation(); !isResolved {
+				if _, isResolved := c.computeDamagedEntry().resolveLocation(); !isResolved {
 					checkDamageCase(t, store, blockNumber(index).offset(), c, erasedRecords)
 				}
 			}
@@ -152,9 +144,8 @@ func checkDamageCase(t *testing.T, store Store, offset base.DeviceOffset, c dama
 		check(0, true, false) // Such a deallocation.
 	}
 	switch {
-	case erasedRecords == "none", last == 0 && c.faults[0] == noFault && c.faults[1] == noFault:
+	case erasedRecords == "none":
 		check(last, false, true)
-		check(last, true, true)
 	case last != 0 && (erasedRecords == "later" || c.faults[0] == noFault || c.faults[2] == noFault), last == 0 && !slices.Contains(c.faults[:], lostWrite):
 		check(last, true, true)
 	}

@@ -97,13 +97,7 @@ func (s *logStore) allocateIndexPage(number blockNumber) (err error) {
 			s.indexPageRequests <- request
 			err = <-request.result
 		}
-		if err == nil {
-			s.index.loadEntries(number)
-		}
 	})
-	if err == nil && !s.indexedRegions.Contains(number.region()) { // After an error, damaged tags only leave their entries unresolved.
-		_ = s.index.locations.file.accessMapping(func() error { s.index.clearTags(number.region()); return nil })
-	}
 	if err == nil {
 		s.indexedRegions.Add(number.region())
 		s.copyOnlyRegions.Remove(number.region())
