@@ -43,7 +43,7 @@ The servers' rule and all formats are unchanged. A key or log on the command lin
 **Test.** `TestNBDSaveWithoutAClockNeedsTheIncomingTag`, `TestEarlyCopyOfAContinuedNBDGuestsSaveIsRefused`, `TestCopyIsRefusedAfterAWriteInTheSecondOfItsSave` and `TestLibvirtRestoresOnlyTheLastRun`.
 The script no longer waits for the detach before a compressed copy.
 
-**Cost.** Without libvirt, these need the `incoming` tag: a compressed, encrypted or non-x86 save; a copy without its time, if the guest wrote in the second of the save; a live migration whose command names a file of 16 KiB or more. [A later fix](bug-current-nbd-save-or-migration-is-refused.md) admits gzip and logs.
+**Cost.** Without libvirt, these need the `incoming` tag: a compressed, encrypted or non-x86 save; a copy without its time, if the guest wrote in the second of the save; a live migration whose command names a file of 16 KiB or more. [A later fix](bug-current-nbd-save-or-migration-is-refused.md) admits logs.
 
 **What remains.**
 

@@ -4,12 +4,12 @@ Found by a model tester of the agent's fixes. A live migration was refused once 
 
 **Cause.** [An earlier fix](bug-copied-save-overwrites-later-files.md) takes every large file for a save, and refuses one whose time is not proven.
 
-**Fix.** The target of an output redirection is no save, and nor is text with many spaces. The agent reads the clock of a save in gzip.
+**Fix.** The target of an output redirection is no save, and nor is text with many spaces.
 Counting only known magic numbers was rejected: an encrypted outdated save would join its live guest.
 
-**Test.** `TestLiveNBDMigrationCanNameALog` and `TestGzipNBDSaveIsDatedByItsContent` in `test/agent`, and the script `current_nbd_save_or_migration_is_refused` with `--migrate` and `--gzip`.
+**Test.** `TestLiveNBDMigrationCanNameALog` in `test/agent`, and the script `current_nbd_save_or_migration_is_refused` with `--migrate`.
 
-**Cost.** The agent decompresses such a save once for each NBD disk, while QEMU waits.
+**What failed.** Reading the clock of a save in gzip [admitted outdated saves](bug-gzip-save-overwrites-later-files.md), and was undone.
 
 **What remains.** A moved save is refused if its guest wrote in the second of the save (the script's default and `--copy`, expected failures). With a time in whole seconds, or none, it
-equals the save of a guest that continued and wrote in that second. Other compressors, and a live migration that names a large file of binary data or certificates, need the `incoming` tag.
+equals the save of a guest that continued and wrote in that second. A compressed save (`--gzip`, an expected failure), and a live migration that names a large file of binary data or certificates, need the `incoming` tag.

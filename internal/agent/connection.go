@@ -139,9 +139,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	options := guests.chooseOpenOptions(c.peer, key.Tag)
 	options.ReportsRun = c.peer.isSystemQEMU && !options.ReadOnly
 	if options.MayBeIncoming {
-		save, err := guests.findSaveTimes(c.peer, key, c.conn.LocalAddr().String(), func(path string, info fs.FileInfo) SaveTimes {
-			return readProvenNBDSaveTimes(ctx, path, info)
-		})
+		save, err := guests.findSaveTimes(c.peer, key, c.conn.LocalAddr().String(), readProvenSaveTimes)
 		if err != nil {
 			return nil, err
 		}

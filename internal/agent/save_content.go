@@ -2,10 +2,7 @@ package agent
 
 import (
 	"bytes"
-	"compress/gzip"
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -89,25 +86,6 @@ func ReadClockTime(save io.Reader) time.Time {
 		}
 		return time.Time{}
 	}
-}
-
-// readGzipClockTime is ReadClockTime for the file at path, if gzip has compressed it.
-func readGzipClockTime(ctx context.Context, path string) (clockTime time.Time, isGzip bool) {
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return time.Time{}, false
-	}
-	defer func() { _ = file.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = file.Close() })()
-	stream, err := gzip.NewReader(file)
-	if err != nil {
-		return time.Time{}, false
-	}
-	clockTime = ReadClockTime(stream)
-	if _, err := stream.Read(make([]byte, 1)); !errors.Is(err, io.EOF) { // Before its end, guest memory could resemble the clock.
-		return time.Time{}, true
-	}
-	return clockTime, true
 }
 
 // decodeSaveTime returns a time of the saving host's clock that follows the save by at most a second.

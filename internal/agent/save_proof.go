@@ -2,7 +2,6 @@ package agent
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"io/fs"
 	"os"
@@ -66,22 +65,10 @@ func mayBeSave(path string, info fs.FileInfo) bool {
 
 // readProvenSaveTimes is ReadSaveTimes with a SaveTime that does not follow the end of the save.
 func readProvenSaveTimes(path string, info fs.FileInfo) SaveTimes {
-	return proveSaveTimes(path, info, ReadSaveTimes(path, info))
-}
-
-// readProvenNBDSaveTimes also decompresses gzip, which reads the whole save. Over NBD, nothing else can admit it.
-func readProvenNBDSaveTimes(ctx context.Context, path string, info fs.FileInfo) SaveTimes {
-	times := ReadSaveTimes(path, info)
-	if clockTime, isGzip := readGzipClockTime(ctx, path); isGzip {
-		times.SaveClockTime = clockTime
-	}
-	return proveSaveTimes(path, info, times)
-}
-
-func proveSaveTimes(path string, info fs.FileInfo, times SaveTimes) SaveTimes {
 	if !mayBeSave(path, info) {
 		return SaveTimes{SaveTime: unprovenSaveTime} // Without a SaveClockTime, the QEMU can join a live member.
 	}
+	times := ReadSaveTimes(path, info)
 	if times.SaveClockTime.IsZero() {
 		return SaveTimes{unprovenSaveTime, unprovenSaveTime}
 	}

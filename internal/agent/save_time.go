@@ -125,7 +125,7 @@ func explainRefusedRestore(image string, save SaveTimes) error {
 	if save.SaveTime.Equal(unknownSaveTime) {
 		reason = "has had a guest, and the agent cannot find the file of this guest's saved memory to tell whether it is outdated"
 	} else if save.SaveTime.Equal(unprovenSaveTime) {
-		reason = "may have been written since this guest's memory was saved: the save has no readable clock, which needs an x86 guest with '-rtc clock=host', and no compression but gzip"
+		reason = "may have been written since this guest's memory was saved: the save has no readable clock, which needs an uncompressed x86 guest with '-rtc clock=host'"
 	} else {
 		reason += " (copy a save with 'cp -p')"
 	}

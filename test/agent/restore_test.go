@@ -174,18 +174,11 @@ func TestCopiedNBDSaveIsDatedByItsContent(t *testing.T) {
 	guest.resume()
 }
 
-func TestGzipNBDSaveIsDatedByItsContent(t *testing.T) {
+func TestGzipNBDSaveIsRefused(t *testing.T) {
 	s := startGuestScenario(t, "raw")
-	compressSave := func(restoreArguments []string) []string {
-		path := getSavePath(restoreArguments)
-		require.NoError(t, exec.CommandContext(t.Context(), "gzip", "-1", path).Run()) // It keeps the modification time.
-		return []string{"-incoming", "exec:gzip -c -d " + path + ".gz", "-S"}
-	}
-	older, newer := compressSave(s.bootAndSaveGuest()), compressSave(s.bootAndSaveGuest())
-	launchMachine(t, s.describeMachine(1, older...)).requireFailedStart(outdatedSaveMessage)
-	guest := startMachine(t, s.describeMachine(1, newer...))
-	guest.waitForStatus("query-status", "paused")
-	guest.resume()
+	path := getSavePath(s.bootAndSaveGuest())
+	require.NoError(t, exec.CommandContext(t.Context(), "gzip", "-1", path).Run())
+	launchMachine(t, s.describeMachine(1, "-incoming", "exec:gzip -c -d "+path+".gz", "-S")).requireFailedStart("no readable clock")
 }
 
 func TestLiveNBDMigrationCanNameALog(t *testing.T) {
