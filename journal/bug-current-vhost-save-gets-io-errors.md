@@ -15,4 +15,5 @@ Admitting new rings after a stop that was a reset was rejected: a later run that
 
 **What remains.** New rings are refused if the agent cannot date the save (`undated_vhost_save_gets_io_errors`, an expected failure).
 An outdated save with new rings passes [where an NBD save would](bug-copied-save-overwrites-later-files.md): also if its guest continued to write under an earlier release's agent,
-which reports no run, or if an outdated guest was saved again before the end of a current one that wrote nothing more.
+which reports no run, or if an outdated guest was saved again before the end of the last writer, or of an NBD guest that wrote nothing.
+A vhost-user guest that has not written [reports no run](bug-resaved-guest-overwrites-later-files.md).

@@ -25,6 +25,8 @@ type runClock struct {
 	startTime time.Time
 	// isUnverified makes getRun return no run.
 	isUnverified atomic.Bool
+	// requiresWrite makes getRun return no run before the first recordWrite.
+	requiresWrite atomic.Bool
 }
 
 // open continues the run in the file at path. Without one it starts a run, whose last write is no later than the present.
@@ -73,7 +75,7 @@ func (c *runClock) recordWrite(now time.Time) {
 func (c *runClock) getRun() client.GuestRun {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.times == nil || c.isUnverified.Load() {
+	if c.times == nil || c.isUnverified.Load() || c.requiresWrite.Load() && c.times.lastWrite.Load() == c.times.start.Load() {
 		return client.GuestRun{}
 	}
 	now := time.Now()
@@ -94,6 +96,8 @@ func (a *attachment) updateRunVerificationLocked() {
 }
 
 func (a *attachment) openRunClock() {
+	// A run without a write extends the last one, which would then include the saves of outdated vhost-user guests in between.
+	a.runClock.requiresWrite.Store(a.key.Protocol == ProtocolVhostUser)
 	a.updateRunVerificationLocked()
 	a.logFailure("cannot keep the time of a guest's last write for the next agent", a.runClock.open(a.table.records.getRunPath(a.key)))
 }

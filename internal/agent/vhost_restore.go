@@ -29,6 +29,14 @@ func (c *connection) openVhostDisk(key attachmentKey, options client.OpenOptions
 // isHotPlugged reports whether each vhost-user disk on the peer's command line has another socket than that of c.
 func (c *connection) isHotPlugged() bool {
 	commandLine, err := readCommandLine(c.peer.PID)
-	return err == nil && !strings.Contains(commandLine, filepath.Base(c.socket.Path)) &&
-		strings.Count(commandLine, "vhost-user-blk") <= len(c.socket.table.listWritableVhostPaths(commandLine))
+	paths := c.socket.table.listWritableVhostPaths(commandLine)
+	if err != nil || strings.Count(commandLine, "vhost-user-blk") > len(paths) {
+		return false
+	}
+	for _, path := range paths {
+		if !strings.Contains(c.socket.Path, filepath.Base(path)) { // Its name may end with that of c's socket.
+			commandLine = strings.ReplaceAll(commandLine, path, "\x00")
+		}
+	}
+	return !strings.Contains(commandLine, filepath.Base(c.socket.Path))
 }

@@ -27,6 +27,7 @@ func (b *vhostBackend) recordGuestSizes(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-b.guestSizeRequests:
+			recordedSize = 0 // The take of a resumed source has cleared the record.
 		case <-retryTicker.C:
 		}
 		if size := b.guestSize.Load(); size != recordedSize && !b.file.IsDestination() && b.file.RecordGuestSize(ctx, size) == nil {

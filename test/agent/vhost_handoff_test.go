@@ -77,6 +77,10 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	unstarted.kill()
 	requireRefusedBoot(s.restoreVhostGuest(0, laterArguments))
 
+	t.Log("from that save, after a run without a write")
+	s.restoreVhostGuest(0, newerArguments).kill()
+	requireRefusedBoot(s.restoreVhostGuest(0, laterArguments))
+
 	t.Log("after a refusal, on a socket that admits new rings, and a restart of the agent")
 	options := s.describeVhostMachine(0, olderArguments...)
 	options.socketPath = attachVhostSocket(s.Cluster, s.Agents[0], "--incoming")
