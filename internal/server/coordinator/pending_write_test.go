@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"testing"
 
@@ -114,9 +115,19 @@ func TestInterruptedDeallocationFreesItsBlocksOnce(t *testing.T) {
 	deallocate := func() error {
 		return f.DeallocateRange(f.Context(), f.requester, f.file, base.FileRange{End: 2 * base.BlockSize})
 	}
-	f.interruptAtUnit(deallocate, true)
+	apply(f.fixture, metadata.RecordBackup{})
+	f.waitForZeroing()
+	log, unit := f.log, f.getHomeUnit(f.file)
+	log.onApply.Store(new(func() { // The probe and the commit pass. The confirmation of the free does not.
+		f.View(func(state *metadata.State) { log.isPartitioned.Store(state.HasPendingFree(unit.ID, math.MaxUint64)) })
+	}))
+	result := startAsync(deallocate)
+	testcluster.WaitUntil(t, "the record awaits a quorum", func() bool { return log.isPartitioned.Load() && log.countQueued() > 0 })
+	f.endTerm()
+	if <-result == nil {
+		t.Fatal("the request succeeded without a quorum")
+	}
 	f.failOver()
-	apply(f.fixture, metadata.RecordBackup{}) // After an earlier one, the interrupted write would be the probe that precedes the commit.
 	f.requireContents(f.file, 0, newBlocks(0, 0))
 	if _, extents, err := f.mapRead(f.file, base.NewRange[base.FileOffset](base.BlockSize, 1)); err != nil || extents[0].State != base.NoneData {
 		t.Errorf("the second block has extents %v and error %v, expected a hole", extents, err)

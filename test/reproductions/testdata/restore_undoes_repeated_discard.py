@@ -5,7 +5,8 @@
 2. The guest discards 4 MiB, which gives ENOSPC. It reads that range, repeats the discard, and flushes. Both succeed.
 3. The servers are lost. The pool gets space. Restore the backup.
 
-Expected: the repetition fails too, or the range stays zero. With --control, the pool does not fill.
+Expected: the repetition fails too and the range keeps its data, or it succeeds and the range stays zero, also after the restore.
+With --control, the pool does not fill.
 """
 import contextlib
 import socket
@@ -63,15 +64,16 @@ def reproduce_fault(is_control):
         print("first discard:", wait_for_reply(guest, guest.aio_trim(4 * MIB, 0), 20), "bytes of x:", bytes(guest.pread(4 * MIB, 0)).count(b"x"))
         results = [wait_for_reply(guest, guest.aio_trim(4 * MIB, 0), 20), flush_with_timeout(guest, 20)]
         print("second discard and flush:", results)
-        if results != ["ok", "ok"]:
-            return False
+        expected_data = bytes(4 * MIB) if results[0] == "ok" else b"x" * 4 * MIB
+        if guest.pread(4 * MIB, 0) != expected_data:
+            return True
         for name in SERVERS:
             destroy_node(cluster, name)
         is_full.clear()
         assert restore_backup(cluster, backup_path)
-        byte_count = bytes(cluster.connect_export("host1", "vm").pread(4 * MIB, 0)).count(b"x")
-        print("bytes of x after the restore:", byte_count)
-        return byte_count > 0
+        data = bytes(cluster.connect_export("host1", "vm").pread(4 * MIB, 0))
+        print("bytes of x after the restore:", data.count(b"x"))
+        return data != expected_data
 
 
 run_main(reproduce_fault)
