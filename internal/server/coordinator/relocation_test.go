@@ -269,3 +269,23 @@ func TestRestoreNamesTheImagesOfAUnitWhoseLogIsShort(t *testing.T) {
 		t.Fatalf("the risks are %+v, expected one of kind RiskOther for the image", risks)
 	}
 }
+
+func TestCommitIsRecordedAfterMovesHaveUsedTheRecordBudget(t *testing.T) {
+	f := newFixture(t, testcluster.Options{UnitCount: 2, UnitSize: 1 << 30}, nil)
+	image := f.createImage()
+	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
+	f.waitForZeroing()
+	apply(f, metadata.RecordBackup{})
+	destination, _ := f.getOtherUnit(image)
+	relocation := apply(f, metadata.BeginRelocation{File: image, Destination: destination.ID, MaxBytes: relocationBatchSize})
+	id := f.Units.IdentifyRelocation(relocation)
+	err := f.copyRelocation(id, relocation)
+	for count := 0; err == nil && count < 1000; count++ {
+		err = f.Units.RecordMoves(t.Context(), id, relocation, make([]uint32, len(relocation.Moves)))
+	}
+	if err == nil || !strings.Contains(err.Error(), "no record to spare") {
+		t.Fatalf("RecordMoves returned %v, expected a refusal for lack of budget", err)
+	}
+	apply(f, metadata.EndRelocation{File: image, Commit: true})
+	f.check(f.Units.RecordCommit(t.Context(), id, relocation))
+}

@@ -35,6 +35,8 @@ const (
 	freeRecordShare burstShare = 5.5 / 16
 	// overdueRecordShare bounds the records of isRecordOverdue, each term's first of which does not wait.
 	overdueRecordShare burstShare = 7.5 / 16
+	// commitRecordShare is the largest, because a committed relocation cannot be refused. Its moves had a budget, which bounds these records.
+	commitRecordShare burstShare = 7.75 / 16
 	// restoredRecordShare is below openRecordShare, because a restore makes all free space dirty.
 	restoredRecordShare burstShare = 5.0 / 16
 	// minPacedCapacity exempts units below about 1 GiB, which would wait for many minutes per record.
@@ -228,8 +230,12 @@ func (w *reuseWriter) appendRecord(ctx context.Context, record reuseRecord) erro
 		return err
 	}
 	defer w.end()
+	share := moveRecordShare
+	if len(record.Moves) > 0 && record.Moves[0].Length == 0 { // A record has either moves or commits.
+		share = commitRecordShare
+	}
 	var hasBudget bool
-	w.leader.View(func(state *metadata.State) { hasBudget = hasRecordBudget(state, unit, moveRecordShare, time.Now()) })
+	w.leader.View(func(state *metadata.State) { hasBudget = hasRecordBudget(state, unit, share, time.Now()) })
 	if !hasBudget {
 		return fmt.Errorf("the reuse log of unit %q has no record to spare for a backup of the last day; try again later", unit.Name)
 	}

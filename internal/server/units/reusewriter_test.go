@@ -23,7 +23,7 @@ func TestBudgetKeepsEveryBackupForADay(t *testing.T) {
 		require.NoError(t, err)
 		backupStarts = append(backupStarts, unit.ZeroingCount)
 		oldestStart := backupStarts[max(0, len(backupStarts)-1-stepsPerDay)]
-		for hasRecordBudget(state, unit, moveRecordShare, now) {
+		for hasRecordBudget(state, unit, commitRecordShare, now) {
 			_, err = metadata.Execute(state, metadata.Header{}, metadata.MarkZeroed{Unit: unit.ID})
 			require.NoError(t, err)
 			if unit.ZeroingCount++; unit.ZeroingCount-oldestStart >= capacity-1 {
