@@ -25,3 +25,8 @@ A restore can still undo the unzeroed part of such a discard, if all servers are
 ## What was rejected
 
 A delay status after each step would not release the guest's flush, and its retry could zero what another host wrote meanwhile.
+
+## What is open
+
+With the probe of [a later fix](bug-restore-undoes-repeated-discard.md), `--long` fails: on a target that answers in 300 ms, the discard and a flush take 6.3 s instead of 2.2 s.
+The probe prevents a wrong answer, so it stays, and that variant is an expected failure.

@@ -9,4 +9,4 @@ configuration from the leader. The primary's state waited behind such a save, 16
 
 **What failed.** Saving the record in the background sufficed for 3 s per sync, but not for 4 s.
 
-**Test.** The script `slow_secondary_never_synchronizes`, also with `--delay=3`.
+**Test.** The script `slow_secondary_never_synchronizes`, also with `--delay=3`. `TestOnlyAnUnchangedStateIsSkipped`.
