@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestOnlyAnUnchangedStateIsSkipped(t *testing.T) {
-	u := &unit{settings: config.Unit{DataDirectory: t.TempDir()}}
+	u := &unit{}
+	u.settings.DataDirectory = t.TempDir()
 	isWrittenBy := func(save func() error) bool { // A save exchanges the file with its spare.
 		before, _ := os.Stat(filepath.Join(u.settings.DataDirectory, stateFileName))
 		require.NoError(t, save())
