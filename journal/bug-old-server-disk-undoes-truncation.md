@@ -1,4 +1,4 @@
-# The restore of an old server disk undoes a truncation (open)
+# The restore of an old server disk undoes a truncation
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,6 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** Until the first backup, the reply does not wait for [the record on the unit](bug-restore-undoes-last-truncation.md), so only the lost servers knew of the truncation.
 
-**Why it is open.** Waiting would bring [that stall](bug-backup-blocks-discard.md) to every cluster. No fix was attempted when the script was written.
+**Fix and cost.** Every cluster now [waits for that record](bug-old-server-disk-undoes-discard.md).
 
-**Test.** The script `old_server_disk_undoes_truncation`, as an expected failure.
+**Test.** The script, which starts the unit if the truncation waits for it. It fails on 0.3.0~pre4.

@@ -1,14 +1,15 @@
 #!/usr/bin/python3
 """The restore of an old server disk undoes a truncation on a unit that was down, in a cluster that never had a backup.
 
-Steps: an image has 8 MiB of data. The leader's disk is copied. The unit stops, and the image shrinks. The servers are lost, the unit starts,
-and the copy is restored with 'backup --server'.
+Steps: an image has 8 MiB of data. The leader's disk is copied. The unit stops, and the image shrinks; if that waits, the unit starts.
+The servers are lost, the unit starts, and the copy is restored with 'backup --server'.
 Expected: the truncated data does not return. --control leaves the unit running.
 """
 import signal
+import subprocess
 
 import nbd
-from cluster import MIB, Cluster, wait_until
+from cluster import BINARY, ENVIRONMENT, MIB, Cluster, wait_until
 from disaster import SERVERS, destroy_node, restore_backup, revert_snapshot, take_snapshot
 from go_client import run_main
 
@@ -24,11 +25,15 @@ def main(is_control):
         take_snapshot(cluster, leader)
         if not is_control:
             cluster.stop_node("unit0", signal.SIGTERM)
-        cluster.run_command("image", "resize", "vm", "--size=4KiB", "--allow-shrink", "--force")
+        resize = subprocess.Popen([BINARY, "image", "resize", "vm", "--size=4KiB", "--allow-shrink", "--force"], env=dict(ENVIRONMENT, FENCEFS_CONFIG=cluster.admin_config))
+        cluster.children.append(resize)
+        if not wait_until(lambda: resize.poll() is not None, 10) and not is_control:
+            cluster.start_node("unit0")
+        assert resize.wait(60) == 0
         for name in SERVERS:
             destroy_node(cluster, name)
         revert_snapshot(cluster, leader, includes_memory=False)
-        for name in [*SERVERS, *["unit0"] * (not is_control)]:
+        for name in [*SERVERS, *["unit0"] * ("unit0" not in cluster.pidfds)]:
             cluster.start_node(name)
         assert wait_until(lambda: f"{leader} has applied" in cluster.run_command("recover", check=False), 30)
         cluster.run_command("backup", "--server", leader, backup_path)
