@@ -151,7 +151,7 @@ None had a violation or an unexpected error. Until d7a491a, each local run had a
 
 ## The last check
 
-[guarantees.md](../docs/guarantees.md#long-runs) has its runs, on f781943. It found nothing. Its limits:
+[The last section](#the-long-runs-of-release-020) has its runs, on f781943. It found nothing. Its limits:
 
 - Only the unmirrored Go client carried the peak. The mirrored Go client's run with random faults also shared the machine with the simulator.
 - The four clusters on separate machines shared those 15 machines, so that one plan of faults served all. They carried 176,000 writes/s
@@ -208,3 +208,30 @@ Counting an empty replica as an answer in every case would let a server give up 
 already lacks a known mark goes ahead. One that lacks none still waits, and there a leader exists to refill the replica. If two logs have diverged and the only evidence is on the
 missing disk, the adoption now discards one of them where the servers would have waited. `models/rollback` has no mirrors, so this clause is tested but not model-checked.
 With the fix, five runs of 240 s (seeds 714-718, `--random-faults 1.5`) verified 23 million sectors with no violation.
+
+## The long runs of release 0.2.0
+
+These ran on release 0.2.0 (commit f781943), and none had a violation or an unexpected error. The four modes are the Go client and NBD, each mirrored
+and not. Local runs had one 32-core VM.
+
+| Runs | Seeds | Events | Verified sectors, millions |
+|---|---|--:|--:|
+| `curlew-failures.json` in four modes: 220 hosts, 16 units and 4,000 images for 180 s, on tmpfs | 130001-130004 | 44 | 759 |
+| The same for 120 s, with `--random-faults 4` | 133001-133004 | 210 | 531 |
+| 32 runs of 8 or 10 minutes, 16 at a time: `random-faults` and the seven small workloads of `test/faults/testdata`, with `--random-faults` 1.5 or 3. They cover the four modes and `--mediated`, on ext4 and tmpfs | 131001-131016, 132001-132016 | 11,460 | 1,127 |
+| 15 separate machines, on ext4, with a 4-unit cluster for each mode at once. 8 minutes of Curlew's mix on 56 hosts, at 44,000 saved writes/s per cluster, then 8 minutes of `mixed-sizes.json` | 121001-121004, 121011-121014 | 1,239 | 233 |
+| `test/simulation` | 100,000 from 13000000 | | |
+
+The separate machines also had 411 kills and pauses of single processes, and 64 faults of machines, each of which hit all four clusters:
+power loss of one machine, of all servers and of all units; two-way and one-way partitions; a pause, a clock jump, packet loss and slow
+disks. Such a run checks what clients got back, but not the units' landing records, which need one clock.
+
+The Curlew runs offer 1.5 M writes/s, which one machine carries only in the first mode. The other modes ran saturated, with a growing backlog.
+
+| Million saved writes/s | Go client | Go client, mirrored | NBD | NBD, mirrored |
+|---|--:|--:|--:|--:|
+| `curlew-failures.json` | 1.50 | 1.25 | 0.82 | 0.59 |
+| With random faults | 1.39 | 1.21 | 0.71 | 0.60 |
+
+On earlier commits, a single fault of one replica of an in-sync pair paused I/O for at most 2.1 s in 48 local runs, and for at most 2.2 s on separate
+machines, where a destroyed primary cost 1.2 s. Overlapping faults can block I/O for as long as they deny a quorum or an in-sync replica.
