@@ -23,7 +23,9 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
-			if hasRestarted := status.ReconciledTerm == 0; !hasRestarted || r.mayResume(unit) {
+			// A primary whose reconciliation waits for a lost secondary serves with ReconciledTerm 0. Each of its
+			// statuses extends witnessDeadline, so mayResume would withhold the next epoch from it for ever.
+			if hasRestarted := status.ReconciledTerm == 0 && !status.IsServing; !hasRestarted || r.mayResume(unit) {
 				err := r.callWithRisingTimeout(ctx, &timeout, func(client control.Client, ctx context.Context) error {
 					return r.reconcile(ctx, client, unit, status.ProcessID)
 				})
