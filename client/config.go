@@ -46,7 +46,7 @@ type Config struct {
 	MaxRetainedBytes int
 	// HoldTimeout is how long a completed write may wait for a sync, so that
 	// both travel in one batch. The default is 200 ms. A negative value sends
-	// the writes of each Submit at once: see journal/hold-writes.md. A write that
+	// the writes of each Submit at once: see journal/decisions/hold-writes.md. A write that
 	// goes through the server waits five times as long.
 	HoldTimeout time.Duration
 	// DisableDirectIO sends all data through the server. It is slower, and is

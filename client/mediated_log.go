@@ -23,7 +23,7 @@ import (
 // held until a step saves them, and belong to no batch.
 
 // mediatedHoldFactor multiplies Config.HoldTimeout for these records. Sending them early
-// does not shorten their sync, and costs the leader a call. See journal/mediated-io.md.
+// does not shorten their sync, and costs the leader a call. See journal/decisions/mediated-io.md.
 const mediatedHoldFactor = 5
 
 // startMediatedMutation retains a mutation for the server if it can, and otherwise sends it at once.

@@ -2,7 +2,7 @@
 //
 // crypto/cipher processes one block per instruction. On processors with VAES,
 // VPCLMULQDQ and AVX-512, this package processes four. Its output is identical,
-// so each end of a connection chooses for itself. See journal/unit-write-path.md.
+// so each end of a connection chooses for itself. See journal/decisions/unit-write-path.md.
 package aesgcm
 
 import (

@@ -28,7 +28,7 @@ type Options struct {
 	// HostsPerProcess does not apply to the victim of an event, which has a process of its own.
 	HostsPerProcess int
 	// DisablePinning leaves the placement of processes to the kernel. Use it to
-	// compare schedulers: see journal/one-machine-scheduling.md.
+	// compare schedulers: see journal/decisions/one-machine-scheduling.md.
 	DisablePinning bool
 	// HoldTimeout and DisableDirectIO are fields of client.Config.
 	HoldTimeout     time.Duration

@@ -31,7 +31,7 @@ func (r *runner) pinProcesses(ctx context.Context) error {
 	return affinity.BalanceGroups(ctx, func() [][]int { return r.listPinnedGroups(ctx) })
 }
 
-// listPinnedGroups puts a host's generator on the core of its agent, so that neither wakes another core: see journal/generator-overhead.md.
+// listPinnedGroups puts a host's generator on the core of its agent, so that neither wakes another core: see journal/decisions/generator-overhead.md.
 func (r *runner) listPinnedGroups(ctx context.Context) (groups [][]int) {
 	pidsByHost, _ := r.machines[0].ListHostPIDs(ctx) // A failure also ends the load.
 	addGroup := func(pids ...int) {

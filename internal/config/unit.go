@@ -23,7 +23,7 @@ type Unit struct {
 	// MirrorCleartext, set on both replicas, uses TLS only to authenticate the mirror
 	// stream. That saves some of the units' CPU time.
 	// It is off because the stream is then as open to reading and tampering as
-	// iSCSI is; turn it on for a private link. See journal/mirroring.md.
+	// iSCSI is; turn it on for a private link. See journal/decisions/mirroring.md.
 	MirrorCleartext bool `toml:"mirror_cleartext,omitempty"`
 	// ResyncRate is the data per second that a resynchronization of the mirror compares.
 	ResyncRate Size `toml:"resync_rate"`

@@ -6,7 +6,7 @@
 // each goroutine beyond the first that it readies wakes another thread. The loop has
 // its own epoll set, which is a single descriptor in Go's poller. While handlers
 // need most of a core, each runs on a goroutine of its own instead.
-// See journal/event-loop.md.
+// See journal/decisions/event-loop.md.
 package eventloop
 
 import (

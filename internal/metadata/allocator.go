@@ -38,7 +38,7 @@ type Placement struct {
 	// Striped spreads consecutive extents over all units. It lets one file
 	// exceed the throughput of a unit. It is off by default because a sync then
 	// flushes several units, and the file waits whenever any unit is down. Turn
-	// it on for large reads of one hot file. See journal/extent-placement.md.
+	// it on for large reads of one hot file. See journal/decisions/extent-placement.md.
 	Striped bool
 }
 

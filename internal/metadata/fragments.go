@@ -27,7 +27,7 @@ const (
 
 	// MaxUnalignedExtentsPerImage is the count of extents with an end between two multiples
 	// of DefaultExtentSize from which an image is freed like a coarse file. Each such cut
-	// leaves a free run that no whole extent fits. See journal/aged-images.md.
+	// leaves a free run that no whole extent fits. See journal/decisions/aged-images.md.
 	MaxUnalignedExtentsPerImage = 256
 )
 

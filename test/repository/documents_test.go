@@ -67,7 +67,7 @@ func TestDocumentsNameExistingTests(t *testing.T) {
 	directoriesByName := indexTests(t)
 	for _, document := range listFiles(t, ".md") {
 		for _, name := range testNamePattern.FindAllStringSubmatch(readText(t, document), -1) {
-			if path.Dir(document) != "journal" && directoriesByName[name[1]] == nil {
+			if !strings.HasPrefix(document, "journal/") && directoriesByName[name[1]] == nil {
 				t.Errorf("%s names %s, which does not exist", document, name[1])
 			}
 		}

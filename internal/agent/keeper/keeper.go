@@ -3,7 +3,7 @@
 // QEMU 7.2 removes its handlers permanently if it loses a connection while the device's rings are
 // stopped, as they are in a paused guest and in the destination of a migration. The guest's disk
 // then hangs, at once or at the agent's next restart. So a small process holds a duplicate of
-// each such connection, and gives it to the next agent. See journal/vhost-user-reconnection.md.
+// each such connection, and gives it to the next agent. See journal/decisions/vhost-user-reconnection.md.
 //
 // A keeper outlives upgrades of the agent, so its messages must stay compatible.
 package keeper

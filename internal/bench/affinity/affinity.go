@@ -4,7 +4,7 @@
 // of their own. Each runs for tens of microseconds at a time, which is too short
 // for the kernel's load balancer: it leaves some cores idle while others queue
 // for hundreds of milliseconds, and the run then measures that queue. See
-// journal/one-machine-scheduling.md.
+// journal/decisions/one-machine-scheduling.md.
 package affinity
 
 import (

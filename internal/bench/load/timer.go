@@ -23,7 +23,7 @@ type timer interface {
 }
 
 // tickTimer is a timerfd that expires at the first tick after its deadline. A timer of the Go runtime
-// also wakes the runtime's monitor thread, which then polls every 20 µs: see journal/generator-overhead.md.
+// also wakes the runtime's monitor thread, which then polls every 20 µs: see journal/decisions/generator-overhead.md.
 type tickTimer struct {
 	descriptor int
 	file       *os.File

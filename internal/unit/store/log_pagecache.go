@@ -9,7 +9,7 @@ import (
 // Records are written with O_DIRECT, so a rewritten block leaves the page cache, and its
 // next small read or partial write waits for the disk. Each such miss therefore pays for
 // reading a few blocks of new records back, which the disk does sequentially. A store that
-// is only written reads nothing back. See journal/request-shapes.md.
+// is only written reads nothing back. See journal/decisions/request-shapes.md.
 const (
 	// readbackPerMiss bytes of sequential reading cost about as much as one random read.
 	readbackPerMiss   = 32 * blockSize

@@ -1,0 +1,68 @@
+# Journal
+
+`decisions/` has one file for each design decision: the problem, the options with their figures, and what failed.
+`bugs/` has one file for each bug, by component.
+
+| Decision | Subject |
+|---|---|
+| [admin-api](decisions/admin-api.md) | The admin API |
+| [aged-images](decisions/aged-images.md) | Aged images |
+| [agent-attachments](decisions/agent-attachments.md) | How long an attachment lasts |
+| [agent-limits](decisions/agent-limits.md) | Bounding the agent |
+| [batched-sockets](decisions/batched-sockets.md) | One socket write per batch, on the caller's thread |
+| [bounded-work](decisions/bounded-work.md) | Bounded work |
+| [cache-misses](decisions/cache-misses.md) | What a write costs at the peak |
+| [certificates](decisions/certificates.md) | Identity and certificate rotation |
+| [changed-tests-review](decisions/changed-tests-review.md) | Review of changed tests |
+| [client-design](decisions/client-design.md) | The client's state machine, and its other request shapes |
+| [client-suspicions](decisions/client-suspicions.md) | Suspected bugs of the client and of ownership that led to no change |
+| [cloned-hosts](decisions/cloned-hosts.md) | A second machine under a host's name |
+| [cluster-version](decisions/cluster-version.md) | The cluster version |
+| [corrupt-copies](decisions/corrupt-copies.md) | A corrupt block on the new primary |
+| [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | The cost of the fixes |
+| [deployment-trial](decisions/deployment-trial.md) | Following the deployment guide |
+| [event-loop](decisions/event-loop.md) | One event loop for the agent's sockets and rings |
+| [extent-placement](decisions/extent-placement.md) | Extent size, whole-extent commit, and home unit against striping |
+| [foundations](decisions/foundations.md) | The layout type, failover without a grace period, and what we wrote ourselves |
+| [generator-overhead](decisions/generator-overhead.md) | The generator's own cost |
+| [guest-sockets](decisions/guest-sockets.md) | A socket for each guest |
+| [handoff](decisions/handoff.md) | Ordering conflicting requests, and the time of a handoff |
+| [history-ids](decisions/history-ids.md) | History ids and bootstrap |
+| [hold-writes](decisions/hold-writes.md) | Holding writes until their sync |
+| [image-ownership](decisions/image-ownership.md) | Image ownership |
+| [iscsi-target](decisions/iscsi-target.md) | The unit's command path |
+| [linux-client-pages-and-probes](decisions/linux-client-pages-and-probes.md) | Whole pages, probes, times and errors of the stock Linux client |
+| [linux-client](decisions/linux-client.md) | Keeping the promises for the stock Linux client |
+| [load-balancing](decisions/load-balancing.md) | Moving images by load: built, measured and removed |
+| [load-generator](decisions/load-generator.md) | The load generator |
+| [local-cluster](decisions/local-cluster.md) | Ports, sockets and processes of a local cluster |
+| [mediated-io](decisions/mediated-io.md) | Mediated I/O is write-through |
+| [metadata-restore](decisions/metadata-restore.md) | Restoring old metadata without exposing another file's blocks |
+| [metadata-state](decisions/metadata-state.md) | Metadata in memory, at 50 million extents |
+| [mirror-promotion](decisions/mirror-promotion.md) | Deciding a promotion from cached statuses |
+| [mirroring](decisions/mirroring.md) | Mirroring |
+| [nfs-server](decisions/nfs-server.md) | The NFS front end |
+| [one-machine-scheduling](decisions/one-machine-scheduling.md) | Scheduling 239 processes on 32 cores |
+| [peer-comparison](decisions/peer-comparison.md) | Comparing with peers |
+| [promise-checker](decisions/promise-checker.md) | The promise checker |
+| [quarantine-and-unsynced-writes](decisions/quarantine-and-unsynced-writes.md) | Quarantine and unsynced writes |
+| [rate-search](decisions/rate-search.md) | Searching for the highest rate |
+| [rejected-writes](decisions/rejected-writes.md) | Writes that a unit rejects after they have completed |
+| [request-shapes](decisions/request-shapes.md) | Requests other than 4 KiB overwrites |
+| [restore-and-recover](decisions/restore-and-recover.md) | A restore that keeps the newest copy, and `fencefs recover` |
+| [reverted-servers](decisions/reverted-servers.md) | Reverted servers |
+| [separate-machines](decisions/separate-machines.md) | 4, 16 and 64 units on separate machines |
+| [server-recovery](decisions/server-recovery.md) | Recovering a server whose disk may be old |
+| [simulation](decisions/simulation.md) | Deterministic simulation |
+| [space-across-replays](decisions/space-across-replays.md) | Keeping a write's space across a replay |
+| [standards-nfs-nbd](decisions/standards-nfs-nbd.md) | Reading the NFS and NBD code against the specifications |
+| [standards-storage](decisions/standards-storage.md) | The storage code against the texts that it assumes |
+| [stricter-fault-tests](decisions/stricter-fault-tests.md) | Fault tests that avoided bugs |
+| [third-party-targets](decisions/third-party-targets.md) | Fencing on a third-party target |
+| [unit-fencing](decisions/unit-fencing.md) | Fencing and rollback detection inside a unit |
+| [unit-store](decisions/unit-store.md) | The unit store |
+| [unit-suspicions](decisions/unit-suspicions.md) | Suspected faults of the units |
+| [unit-write-path](decisions/unit-write-path.md) | CPU per write on a mirrored unit |
+| [vhost-user-handoff](decisions/vhost-user-handoff.md) | Migrating a guest whose agent may be dead |
+| [vhost-user-reconnection](decisions/vhost-user-reconnection.md) | QEMU loses its reconnection while a guest is paused |
+| [withdrawn-store-and-replication](decisions/withdrawn-store-and-replication.md) | The circular log and record replication are withdrawn |

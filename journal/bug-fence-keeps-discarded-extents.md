@@ -1,5 +1,0 @@
-# A fence leaves discarded extents allocated (open)
-
-Reproduced by the model that fixed the client. [A related entry](bug-migration-keeps-discarded-extents.md) has its cause, and why it stays.
-
-**Test.** The script `fence_keeps_discarded_extents`, as an expected failure.

@@ -1,9 +1,0 @@
-# A restored vhost-user disk that its guest had only read gets I/O errors (open)
-
-A model tester of the fixes found it. The guest was saved during a reboot, or reset before it resumed. Release 0.3.0~pre4 does not have it.
-
-**Cause.** New rings identify no save, so the save must lie in a recorded run. A guest records none before its first write, since that [admitted an outdated save](bug-resaved-guest-overwrites-later-files.md).
-
-**Why it is open.** The old bug lost saved data, and this one loses none. No further fix was attempted.
-
-**Test.** The script, as an expected failure.

@@ -1,0 +1,11 @@
+# The current save of a vhost-user guest without rings is refused (open)
+
+Known from the code or the design, and reproduced by a model.
+
+**Symptom.** A paused guest is reset, saved and restored. The agent takes it for outdated, and it cannot use its disk.
+
+**Cause.** The guest starts new rings, which have no fingerprint. An outdated guest that wakes from a suspend to RAM looks the same.
+
+**Why it is open.** It is the cost of [refusing that guest](suspend-to-ram-admits-outdated-save.md). No further fix was attempted.
+
+**Test.** The script `vhost_save_without_rings_is_refused`, as an expected failure.
