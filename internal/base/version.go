@@ -17,8 +17,10 @@ const (
 	ClusterVersion5 ClusterVersion = 5
 	// ClusterVersion6 is that of release 0.3.0.
 	ClusterVersion6 ClusterVersion = 6
+	// ClusterVersion7 is that of release 0.4.0.
+	ClusterVersion7 ClusterVersion = 7
 	// NewestClusterVersion is the highest version that this release supports.
-	NewestClusterVersion = ClusterVersion6
+	NewestClusterVersion = ClusterVersion7
 )
 
 // OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.
