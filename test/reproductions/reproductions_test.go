@@ -31,36 +31,46 @@ const (
 	outcomeBroken     outcome = "could not run"
 )
 
+// TestScripts runs the regression scripts of fixed bugs.
 func TestScripts(t *testing.T) {
+	runListedScripts(t, "fixed", "fixed_bugs.txt", func(t *testing.T, name string) {
+		if result := runScript(t, name); result != outcomePassed {
+			t.Errorf("the script %s, expected it to pass", result)
+		}
+	})
+}
+
+// TestExpectedFailures checks that the manual's open bugs and fault model still describe the
+// product. Its outcome depends on timing, so only .ci/nightly runs it.
+func TestExpectedFailures(t *testing.T) {
+	runListedScripts(t, "open", "open_bugs.txt", requireReproduction)
+	runListedScripts(t, "fault_model", "fault_model.txt", requireReproduction)
+	runListedScripts(t, "race", "open_races.txt", func(t *testing.T, name string) {
+		if result := runScript(t, name); result == outcomeBroken {
+			t.Errorf("the script %s", result)
+		}
+	})
+}
+
+func requireReproduction(t *testing.T, name string) {
+	var outcomes []outcome
+	for range maxAttemptCount {
+		result := runScript(t, name)
+		if result == outcomeReproduced {
+			return
+		}
+		outcomes = append(outcomes, result)
+	}
+	t.Errorf("the attempts %q, expected a reproduction; if the bug is fixed, move the script to fixed_bugs.txt and update the manual", outcomes)
+}
+
+// runListedScripts calls check in a parallel subtest of group for each line of listPath.
+func runListedScripts(t *testing.T, group, listPath string, check func(t *testing.T, name string)) {
 	testcluster.RunTool(t, exec.Command("testdata/kernel/setup.sh"))
-	for _, name := range readScriptNames(t, "open_bugs.txt") {
-		t.Run("open/"+name, func(t *testing.T) {
+	for _, name := range readScriptNames(t, listPath) {
+		t.Run(group+"/"+name, func(t *testing.T) {
 			t.Parallel()
-			var outcomes []outcome
-			for range maxAttemptCount {
-				result := runScript(t, name)
-				if result == outcomeReproduced {
-					return
-				}
-				outcomes = append(outcomes, result)
-			}
-			t.Errorf("the attempts %q, expected a reproduction; if the bug is fixed, remove it from open_bugs.txt and from the README", outcomes)
-		})
-	}
-	for _, name := range readScriptNames(t, "open_races.txt") {
-		t.Run("race/"+name, func(t *testing.T) {
-			t.Parallel()
-			if result := runScript(t, name); result == outcomeBroken {
-				t.Errorf("the script %s", result)
-			}
-		})
-	}
-	for _, name := range readScriptNames(t, "fixed_bugs.txt") {
-		t.Run("fixed/"+name, func(t *testing.T) {
-			t.Parallel()
-			if result := runScript(t, name); result != outcomePassed {
-				t.Errorf("the script %s, expected it to pass", result)
-			}
+			check(t, name)
 		})
 	}
 }
