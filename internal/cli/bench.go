@@ -95,8 +95,8 @@ func (f *benchFlags) runBench(command *cobra.Command) (err error) {
 	switch {
 	case !slices.Contains([]string{"client", "nbd", "vhost-user"}, f.interfaceName):
 		return newUsageError(command, fmt.Errorf("--interface is %q, expected client, nbd or vhost-user", f.interfaceName))
-	case !slices.Contains([]store.Engine{store.EngineAutomatic, store.EngineLog, store.EngineInPlace}, f.UnitEngine):
-		return newUsageError(command, fmt.Errorf("--unit-engine is %q, expected %s or %s", f.UnitEngine, store.EngineLog, store.EngineInPlace))
+	case !slices.Contains([]store.Engine{store.EngineAutomatic, store.EngineLog, store.EngineInPlace, store.EngineRing}, f.UnitEngine):
+		return newUsageError(command, fmt.Errorf("--unit-engine is %q, expected %s, %s or %s", f.UnitEngine, store.EngineLog, store.EngineInPlace, store.EngineRing))
 	case !f.findsRate && slices.ContainsFunc([]string{"sync-p99-limit", "step-duration", "first-rate"}, command.Flags().Changed):
 		return newUsageError(command, errors.New("--sync-p99-limit, --step-duration and --first-rate need --find-rate"))
 	case f.runnerAddress != "" && f.AdminConfigPath == "":

@@ -61,7 +61,7 @@ func readManifest(directory string) (manifest, int, error) {
 		return manifest{}, 0, err
 	case stored.Version != nil && *stored.Version != 1:
 		return manifest{}, 0, fmt.Errorf("format version is %d, but a manifest without a checksum has version 1", *stored.Version)
-	case stored.Size == nil || *stored.Size%blockSize != 0 || tableFileNames[stored.Engine] == "":
+	case stored.Size == nil || *stored.Size%blockSize != 0 || tableFileNames[stored.Engine] == "" && stored.Engine != EngineRing:
 		return manifest{}, 0, fmt.Errorf("%s: %w: it has no valid size and engine", path, atomicfile.ErrCorrupt)
 	}
 	return manifest{stored.Engine, *stored.Size}, version, nil
@@ -69,6 +69,9 @@ func readManifest(directory string) (manifest, int, error) {
 
 // deriveManifest describes the table in the directory. Its size is never 0, so the engine verifies its files and creates none.
 func deriveManifest(options Options) (manifest, error) {
+	if _, err := os.Stat(filepath.Join(options.Directory, ringFileName)); err == nil {
+		return manifest{EngineRing, options.Size}, nil // The checkpoint has the size, and refuses a smaller one.
+	}
 	for engine, name := range tableFileNames {
 		info, err := os.Stat(filepath.Join(options.Directory, name))
 		if err != nil || info.Size() <= blockSize {
@@ -85,7 +88,7 @@ func deriveManifest(options Options) (manifest, error) {
 
 // createManifest refuses to make a new store of the files of one that has lost its manifest.
 func createManifest(options Options) error {
-	for _, name := range []string{logFileName, dataFileName} {
+	for _, name := range []string{logFileName, dataFileName, ringFileName} {
 		_, err := os.Stat(filepath.Join(options.Directory, name))
 		if !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(fmt.Errorf("%s is missing, but file %s exists", manifestFileName, name), err)

@@ -22,6 +22,8 @@ const (
 	EngineInPlace Engine = "in-place"
 	// EngineLog appends to a log and cleans it in the background.
 	EngineLog Engine = "log"
+	// EngineRing is a circular log in front of home locations.
+	EngineRing Engine = "ring"
 )
 
 // DefaultSpareRatio is the default of Options.SpareRatio.
@@ -110,8 +112,8 @@ func selectEngine(directory string) Engine {
 // checkEngine fails unless options.Engine can run in options.Directory.
 func checkEngine(options Options) error {
 	switch {
-	case options.Engine != EngineInPlace && options.Engine != EngineLog:
-		return fmt.Errorf("engine %q is neither %q nor %q", options.Engine, EngineInPlace, EngineLog)
+	case options.Engine != EngineInPlace && options.Engine != EngineLog && options.Engine != EngineRing:
+		return fmt.Errorf("engine %q is none of %q, %q and %q", options.Engine, EngineInPlace, EngineLog, EngineRing)
 	case options.Engine == EngineInPlace && !IsMemoryBacked(options.Directory):
 		return fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit. For a new store, set store_engine to %q", options.Engine, EngineLog)
 	default:
@@ -125,6 +127,8 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case options.Engine == EngineRing:
+		return openRingStore(options, previousSize)
 	case options.Engine == EngineInPlace:
 		return openInPlaceStore(options, previousSize)
 	default:

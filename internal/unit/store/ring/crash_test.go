@@ -1,0 +1,206 @@
+package ring
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+const simulatedBlockCount = 2 * BlocksPerRegion
+
+// simulatedStore is an engine on a simulatedDevice, with no background work but the flusher. The data of a write identifies its record.
+type simulatedStore struct {
+	*engine
+	t    *testing.T
+	disk *simulatedDevice
+	// history has the range of each record, and savedCount counts the flushed ones.
+	history    []Change
+	savedCount atomic.Int64
+}
+
+func newSimulatedStore(t *testing.T) *simulatedStore {
+	disk := newSimulatedDevice()
+	require.NoError(t, createEngineFiles(disk, checkpointHeader{}))
+	return (&simulatedStore{t: t}).reopen(disk)
+}
+
+func openSimulatedEngine(disk *simulatedDevice) (*engine, error) {
+	return openEngine(Options{Size: simulatedBlockCount * blockSize, Logger: slog.New(slog.DiscardHandler)}, disk)
+}
+
+// reopen returns a new store on disk, with the part of the history that it has kept.
+func (s *simulatedStore) reopen(disk *simulatedDevice) *simulatedStore {
+	s.t.Helper()
+	e, err := openSimulatedEngine(disk)
+	require.NoError(s.t, err)
+	e.flusher.Go(e.runFlusher)
+	s.t.Cleanup(func() {
+		disk.beforeSync = func(string) {}
+		_ = e.Close()
+	})
+	if keptCount := int(e.GetHead().Sequence); keptCount > len(s.history) {
+		s.t.Fatalf("the store has %d records of %d", keptCount, len(s.history))
+	}
+	return &simulatedStore{engine: e, t: s.t, disk: disk, history: slices.Clone(s.history[:e.GetHead().Sequence])}
+}
+
+func (s *simulatedStore) tryAppend(kind ChangeKind, first BlockNumber, count int) error {
+	record := Record{Head: Head{Sequence: Sequence(len(s.history) + 1)}}
+	if kind == ChangeDeallocate {
+		record.Changes = []Change{{Kind: kind, Block: first, BlockCount: uint16(count)}}
+	}
+	for block := first; kind == ChangeWrite && block < first+BlockNumber(count); block++ {
+		data := fillSectors(make([]byte, blockSize), block.Offset(), uint32(record.Sequence))
+		record.Changes = append(record.Changes, Change{Kind: kind, Block: block, BlockCount: 1, Data: data, Checksum: ComputeChecksum(data)})
+	}
+	err := s.Append(record)
+	if err == nil {
+		s.history = append(s.history, Change{Kind: kind, Block: first, BlockCount: uint16(count), Number: record.Sequence})
+	}
+	return err
+}
+
+func (s *simulatedStore) appendChange(kind ChangeKind, first BlockNumber, count int) {
+	s.t.Helper()
+	require.NoError(s.t, s.tryAppend(kind, first, count))
+}
+
+func (s *simulatedStore) saveChange(kind ChangeKind, first BlockNumber, count int) {
+	s.t.Helper()
+	s.appendChange(kind, first, count)
+	syncStore(s.t, s)
+	s.savedCount.Store(int64(len(s.history)))
+}
+
+// destageDurable frees the log up to its last durable change, without a flush.
+func (s *simulatedStore) destageDurable() {
+	s.t.Helper()
+	require.NoError(s.t, s.reclaimWhile(func(cursors logCursors) bool { return cursors.tail < cursors.durable }))
+}
+
+// verifyPrefix requires at least minCount records, and exactly their data, change numbers and list of changes, except for corruptBlocks.
+func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumber) {
+	s.t.Helper()
+	if int64(len(s.history)) < minCount {
+		s.t.Fatalf("the store has %d records, expected at least %d", len(s.history), minCount)
+	}
+	expected := slices.Repeat([]Change{{Kind: ChangeDeallocate}}, simulatedBlockCount)
+	for _, change := range s.history {
+		copy(expected[change.Block:], slices.Repeat([]Change{change}, int(change.BlockCount)))
+	}
+	since, isListed := Sequence(len(s.history)*9/10), make([]bool, simulatedBlockCount)
+	require.NoError(s.t, s.ListChanges(since, base.DeviceRange{End: base.DeviceOffset(s.Size())}, func(listed Change) error {
+		copy(isListed[listed.Block:], slices.Repeat([]bool{true}, int(listed.BlockCount)))
+		return nil
+	}))
+	buffer, versions, content := make([]byte, s.Size()), make([]Change, simulatedBlockCount), make([]byte, blockSize)
+	require.NoError(s.t, s.ReadVersions(buffer, 0, versions))
+	for index, actual := range versions {
+		last, dataVersion := expected[index], uint32(expected[index].Number)
+		if last.Kind == ChangeDeallocate {
+			dataVersion = 0
+		}
+		isCorrect := actual.Kind == last.Kind && actual.Number == last.Number && isListed[index] == (last.Number > since) &&
+			bytes.Equal(sliceBlock(buffer, index), fillSectors(content, actual.Block.Offset(), dataVersion))
+		if slices.Contains(corruptBlocks, actual.Block) {
+			isCorrect = actual.Kind == ChangeInvalidate
+		}
+		if !isCorrect {
+			s.t.Fatalf("block %d has kind %d and number %d, is listed: %t, or has wrong data; its last change is %+v", index, actual.Kind, actual.Number, isListed[index], last)
+		}
+	}
+}
+
+func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
+	t.Parallel()
+	type crash struct {
+		disk       *simulatedDevice
+		savedCount int64
+	}
+	var mutex sync.Mutex
+	var crashes []crash
+	random, crashRandom, s := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0)), newSimulatedStore(t)
+	for range 8 {
+		current := s
+		s.disk.beforeSync = func(string) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			savedCount := current.savedCount.Load()
+			crashes = append(crashes, crash{current.disk.cutPower(newRandomOutcome(crashRandom)), savedCount})
+		}
+		for range 60 {
+			first := BlockNumber(random.IntN(simulatedBlockCount))
+			count := min(1+random.IntN(4<<random.IntN(8)), first.countToRegionEnd())
+			switch random.IntN(20) {
+			case 0:
+				s.destageDurable()
+			case 1, 2:
+				s.appendChange(ChangeDeallocate, first, count)
+			case 3, 4, 5:
+				s.saveChange(ChangeWrite, first, count)
+			default:
+				s.appendChange(ChangeWrite, first, count)
+			}
+		}
+		syncStore(t, s)
+		for _, crashed := range crashes {
+			t.Run("", func(t *testing.T) {
+				recovered := (&simulatedStore{t: t, history: s.history}).reopen(crashed.disk.killProcess())
+				recovered.verifyPrefix(crashed.savedCount)
+				recovered.disk.isFull = true
+				recovered.destageDurable()
+				recovered.verifyPrefix(crashed.savedCount)
+			})
+		}
+		s, crashes = s.reopen(crashes[len(crashes)-1].disk), nil
+	}
+	if s.log.head < minSegmentCount*slotsPerSegment {
+		t.Errorf("the log has not wrapped around at position %d", s.log.head)
+	}
+}
+
+func TestFullDiskRefusesOnlyFirstWrites(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveChange(ChangeWrite, 0, 128)
+	s = s.reopen(s.disk.cutPower(dropBlock))
+	s.disk.isFull = true
+	for s.log.head < 2*minSegmentCount*slotsPerSegment {
+		s.saveChange(ChangeWrite, BlockNumber(len(s.history)%32), 96)
+		require.NoError(t, s.reclaimWhile(func(logCursors) bool { return false }))
+	}
+	for _, block := range []BlockNumber{127, BlocksPerRegion} {
+		if err := s.tryAppend(ChangeWrite, block, 2); !errors.Is(err, ErrNoSpace) || !s.Statistics().IsFull {
+			t.Errorf("a write from block %d returned %v, expected ErrNoSpace and IsFull", block, err)
+		}
+	}
+	s.saveChange(ChangeDeallocate, 0, 64)
+	s.destageDurable()
+	s.verifyPrefix(s.savedCount.Load())
+}
+
+func TestLogGrowsWithTheDataAndShrinksOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.options.LogRatio = 50
+	for s.log.tail == 0 {
+		s.saveChange(ChangeWrite, 0, BlocksPerRegion)
+		require.NoError(t, s.reclaimWhile(func(logCursors) bool { return false }))
+	}
+	s = s.reopen(s.disk.cutPower(dropBlock))
+	grownBytes := s.Statistics().UsedBytes
+	s.disk.isFull = true
+	_ = s.tryAppend(ChangeWrite, BlocksPerRegion, 1)
+	if releasedBytes := grownBytes - s.Statistics().UsedBytes; releasedBytes != 4*segmentStride {
+		t.Errorf("a log of %d bytes released %d, expected 4 of its 12 segments", grownBytes, releasedBytes)
+	}
+	s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(int64(len(s.history)))
+}

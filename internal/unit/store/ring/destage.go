@@ -1,0 +1,142 @@
+package ring
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	destageBufferSize = 2 * segmentSize
+	// maxReadGap unneeded blocks cost about as much to read as one more request.
+	maxReadGap = 4
+)
+
+// destageBatch copies blocks from the log to their homes. It does not verify them: a block
+// keeps the checksum that its writer computed, so damage stays detectable (rule 7c).
+type destageBatch struct {
+	// buffer is nil for a mapped log.
+	buffer        []byte
+	bufferedSize  int
+	reads, writes []transfer
+}
+
+// addBlock plans a copy from logOffset. It reports false if the batch is full.
+func (b *destageBatch) addBlock(logFile deviceFile, logOffset int64, homeFile deviceFile, homeOffset int64) bool {
+	if b.buffer == nil {
+		b.writes = append(b.writes, transfer{file: homeFile, offset: homeOffset, buffer: logFile.getMemory(logOffset, blockSize)})
+		return true
+	}
+	gapSize := int64(0)
+	if len(b.reads) > 0 {
+		last := b.reads[len(b.reads)-1]
+		gapSize = logOffset - last.offset - int64(len(last.buffer))
+	}
+	if gapSize < 0 || gapSize > maxReadGap*blockSize {
+		gapSize = 0
+	}
+	end := b.bufferedSize + int(gapSize) + blockSize
+	if end > len(b.buffer) {
+		return false
+	}
+	b.reads = appendTransfer(b.reads, transfer{file: logFile, offset: logOffset - gapSize, buffer: b.buffer[b.bufferedSize:end]})
+	b.writes = append(b.writes, transfer{file: homeFile, offset: homeOffset, buffer: b.buffer[end-blockSize : end]})
+	b.bufferedSize = end
+	return true
+}
+
+// copyBlocks runs and empties the batch.
+func (b *destageBatch) copyBlocks(target device) error {
+	reads, writes := b.reads, b.writes
+	b.reads, b.writes, b.bufferedSize = reads[:0], writes[:0], 0
+	target.readBatch(reads)
+	err := getFirstError(reads)
+	if err != nil {
+		rereadBlocks(target, reads)
+	}
+	if b.buffer != nil {
+		slices.SortStableFunc(writes, func(first, second transfer) int { return cmp.Compare(first.offset, second.offset) })
+		merged := writes[:0]
+		for _, next := range writes {
+			merged = appendTransfer(merged, next)
+		}
+		writes = merged
+	}
+	target.writeBatch(writes)
+	return getFirstError(writes)
+}
+
+// rereadBlocks repeats the failed transfers block by block. It fills an unreadable block with
+// a pattern, so that the block fails its checksum and can be repaired, and its neighbours stay readable.
+func rereadBlocks(source device, transfers []transfer) {
+	for _, failed := range transfers {
+		for index := 0; failed.err != nil && index < len(failed.buffer)/blockSize; index++ {
+			single := []transfer{{file: failed.file, offset: failed.offset + int64(index)*blockSize, buffer: sliceBlock(failed.buffer, index)}}
+			source.readBatch(single)
+			if single[0].err != nil {
+				copy(single[0].buffer, "fencefs: unreadable block")
+			}
+		}
+	}
+}
+
+// destageChanges writes the changes in [start, end) to their homes, and makes that durable (rule 6a).
+func (e *engine) destageChanges(start, end position) error {
+	d := &e.destager
+	cursors, segments := e.getLogSnapshot()
+	d.lastDurable = cursors.durable
+	var changedFiles []deviceFile
+	var deallocations []deallocation
+	for partStart := start; partStart < end; partStart = partStart.segmentEnd() {
+		d.survivors = d.survivors[:0]
+		e.mutex.Lock()
+		for p, change := range segments.listChanges(partStart, min(end, partStart.segmentEnd())) {
+			owner := e.home.getShard(change.block())
+			owner.freedNumber = max(owner.freedNumber, change.number)
+			if !change.isSuperseded(p, d.lastDurable) {
+				d.survivors = append(d.survivors, p)
+			}
+		}
+		e.mutex.Unlock()
+
+		writtenBytes := uint64(0)
+		for _, p := range d.survivors {
+			change := segments.getEntry(p)
+			file := e.home.getShard(change.block()).data
+			changedFiles = addFile(changedFiles, file)
+			if change.kind() == ChangeDeallocate {
+				deallocations = append(deallocations, deallocation{first: change.block(), end: change.endBlock()})
+			}
+			if change.kind() != ChangeWrite {
+				continue
+			}
+			writtenBytes += blockSize
+			for !d.addBlock(e.logFile, segments.getOffset(p), file, change.block().homeOffset()) {
+				err := d.copyBlocks(e.device)
+				if err != nil {
+					return err
+				}
+			}
+		}
+		e.destagedBytes.Add(writtenBytes)
+		e.writtenBytes.Add(writtenBytes)
+	}
+	err := d.copyBlocks(e.device)
+	if err != nil {
+		return err
+	}
+	e.forEachSegmentLocked(start, end, func(_, partEnd position) { e.log.advanceDestaged(partEnd) })
+	for _, emptied := range deallocations {
+		e.logReleaseError(e.punchChunks(emptied.first, emptied.end))
+	}
+	if !hasRule(ruleSyncHomeFirst) || e.device.isMapped() {
+		return nil
+	}
+	return syncFiles(changedFiles)
+}
+
+// logReleaseError reports space that stays allocated. Splitting an extent can fail on a full file system.
+func (e *engine) logReleaseError(err error) {
+	if err != nil {
+		e.options.Logger.Warn("cannot release unused space of the store", "error", err)
+	}
+}

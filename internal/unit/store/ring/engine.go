@@ -1,0 +1,175 @@
+package ring
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+)
+
+// engine is a circular log in front of home locations.
+//
+// Append copies changes to the head of the log, and Flush makes that durable with one
+// sequential write. In the background, the sweep puts the checksums of durable changes in
+// the table, once for each pass of the log. Destaging then copies the blocks at the tail
+// that were not overwritten meanwhile to their home, and a checkpoint frees those slots.
+//
+// A block's current version is its last change in the log, or else its table entry. So the
+// sweep and destaging touch only blocks that the log covers, and a crash during either
+// loses nothing: recovery repeats them from the checkpoint.
+//
+// Locks are taken in the order destager.mutex, sweeper.mutex, home.spaceMutex, checkpoints.mutex, readers, mutex.
+type engine struct {
+	localChanges
+
+	// Constant.
+	options       Options
+	device        device
+	directoryLock io.Closer
+	logFile       deviceFile
+	// staging holds the last slots of a log that is not mapped, as a ring.
+	staging []byte
+	// firstStaged is the head at Open.
+	firstStaged position
+
+	home        home
+	checkpoints checkpointer
+	sweeper     sweeper
+	destager    destager
+
+	// readers is held for reading from the lookup of a block to the end of its read. See waitForReaders.
+	readers        sync.RWMutex
+	readbackCredit atomic.Int64 // In bytes.
+
+	syncCount, writtenBytes, destagedBytes atomic.Uint64
+
+	destageRequests, sweepRequests signal
+	stopped                        chan struct{}
+	maintenance, flusher           sync.WaitGroup
+
+	// mutex guards the fields below. It is never held across I/O.
+	mutex sync.Mutex
+	// flushNeeded wakes the flusher, and spaceFreed those who wait to append.
+	flushNeeded, spaceFreed sync.Cond
+	log                     logState
+	incarnation             uint64
+	// The heads at the cursors head, sealed and durable.
+	appendedHead, sealedHead, durableHead Head
+	flushWaiters                          []FlushWaiter
+	failure                               error
+	isClosing                             bool
+}
+
+// signal wakes one goroutine. Requests that it has not yet received merge.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (e *engine) startGoroutines() {
+	e.flusher.Go(e.runFlusher)
+	e.maintenance.Go(e.runDestager)
+	e.maintenance.Go(e.runSweeper)
+}
+
+func (e *engine) Size() uint64 { return e.options.Size }
+
+func (e *engine) GetHead() Head {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.appendedHead
+}
+
+func (e *engine) GetDurableHead() Head {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.durableHead
+}
+
+// getLogSnapshot returns the cursors and the segments.
+func (e *engine) getLogSnapshot() (logCursors, segmentList) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.log.logCursors, e.log.segments
+}
+
+// forEachSegmentLocked calls visit with e.mutex held for each part of [start, end) that lies in one segment.
+func (e *engine) forEachSegmentLocked(start, end position, visit func(start, end position)) {
+	for ; start < end; start = start.segmentEnd() {
+		e.mutex.Lock()
+		visit(start, min(end, start.segmentEnd()))
+		e.mutex.Unlock()
+	}
+}
+
+// waitForReaders returns once each read that looked up its blocks before the call has ended.
+func (e *engine) waitForReaders() {
+	e.readers.Lock()
+	defer e.readers.Unlock()
+}
+
+func (e *engine) Statistics() Statistics {
+	homeBytes, tableBytes := e.home.measureUsedBytes()
+	usedBytes := homeBytes + tableBytes
+	for _, file := range [...]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]} {
+		_, fileBytes := file.measureSize()
+		usedBytes += fileBytes
+	}
+	availableBytes := e.device.measureAvailableBytes()
+	_, segments := e.getLogSnapshot()
+	return Statistics{
+		UsedBytes: usedBytes, AvailableBytes: availableBytes, IsFull: availableBytes < regionSize && len(segments.list) == minSegmentCount,
+		SyncCount: e.syncCount.Load(), WrittenBytes: e.writtenBytes.Load(), RelocatedBytes: e.destagedBytes.Load(),
+	}
+}
+
+// getFailure returns the error of a failed store, whose files must not change any more.
+func (e *engine) getFailure() error { return e.recordFailure(nil) }
+
+// recordFailure fails the store if err is not nil. It returns the store's failure.
+func (e *engine) recordFailure(err error) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err != nil && e.failure == nil {
+		e.failure = fmt.Errorf("%w: %s", ErrFailed, err.Error()) // Even for ENOSPC, the store is not usable.
+		e.options.Logger.Error("the store has failed", "directory", e.options.Directory, "error", err)
+		e.spaceFreed.Broadcast()
+	}
+	return e.failure
+}
+
+func (e *engine) Close() error {
+	close(e.stopped)
+	e.maintenance.Wait()
+	_, err := Sync(e)
+	if err == nil {
+		err = errors.Join(e.writeSummaries(), e.writeCheckpoint(nil))
+	} else if errors.Is(err, errPowerCut) {
+		err = nil
+	}
+	e.mutex.Lock()
+	e.isClosing = true
+	e.flushNeeded.Signal()
+	e.mutex.Unlock()
+	e.flusher.Wait()
+	return errors.Join(err, e.closeFiles())
+}
+
+// closeFiles also releases an engine that is partly open.
+func (e *engine) closeFiles() error {
+	err := errors.Join(e.home.closeFiles(), unmapBuffer(e.staging), unmapBuffer(e.destager.buffer))
+	for _, file := range [...]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]} {
+		if file != nil {
+			err = errors.Join(err, file.close())
+		}
+	}
+	if e.directoryLock != nil {
+		err = errors.Join(err, e.directoryLock.Close())
+	}
+	return err
+}

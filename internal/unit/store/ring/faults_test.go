@@ -1,0 +1,57 @@
+package ring
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
+	runOnEachDevice(t, 4<<20, func(t *testing.T, options Options) {
+		m, lostCount := newModel(t, 1, base.DeviceRange{End: 4 << 20}), 0
+		for seed := range uint64(4) {
+			withStore(t, options, func(store Store) {
+				lostCount += m.verifyAfterCrash(store)
+				injector := NewFaultInjector(store)
+				injector.SetFaults(Faults{TrackUnflushed: true})
+				m.applyChanges(injector, 10)
+				m.syncChanges(injector)
+				injector.SetFaults(Faults{TrackUnflushed: true, HoldFlushes: true})
+				m.applyChanges(injector, 10)
+				result := make(chan error, 1)
+				injector.Flush(FlushWaiterFunc(func(_ base.FlushCounter, err error) { result <- err }))
+				require.NoError(t, injector.CutPower(seed))
+				if err := <-result; !errors.Is(err, ErrFailed) || !errors.Is(NewLocalWriter(injector).Write(zeroBlock[:], 0), ErrFailed) {
+					t.Errorf("the held flush returned %v; expected it and a later Write to give ErrFailed", err)
+				}
+			})
+		}
+		if lostCount == 0 {
+			t.Error("no unflushed sector was lost")
+		}
+	})
+}
+
+func TestInjectedErrors(t *testing.T) {
+	withStore(t, Options{Directory: createMemoryDirectory(t), Size: blockSize}, func(store Store) {
+		injector, buffer := NewFaultInjector(store), make([]byte, blockSize)
+		for faults, expected := range map[Faults][3]error{
+			{}:                  {},
+			{FailReads: true}:   {syscall.EIO, nil, nil},
+			{FailWrites: true}:  {nil, syscall.EIO, nil},
+			{NoSpace: true}:     {nil, ErrNoSpace, nil},
+			{FailFlushes: true}: {nil, nil, syscall.EIO},
+		} {
+			injector.SetFaults(faults)
+			_, flushError := Sync(injector)
+			for index, err := range []error{injector.Read(buffer, 0), NewLocalWriter(injector).Write(buffer, 0), flushError} {
+				if !errors.Is(err, expected[index]) {
+					t.Errorf("with %+v, operation %d returned %v, expected %v", faults, index, err, expected[index])
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package ring
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Frames are written with O_DIRECT, so a rewritten block is not in the page cache, and its next
+// small read or partial write waits for the disk. Each such miss therefore pays for reading a few
+// new slots back, which the disk does sequentially. See journal/request-shapes.md.
+const (
+	// readbackPerMiss bytes of sequential reading cost about as much as one random read.
+	readbackPerMiss   = 32 * blockSize
+	maxReadbackCredit = 64 << 20
+)
+
+// mapBuffer returns aligned memory outside the heap. Huge pages make it cheaper for O_DIRECT to pin.
+func mapBuffer(size int) ([]byte, error) {
+	buffer, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) // Only a hint.
+	return buffer, nil
+}
+
+func unmapBuffer(buffer []byte) error {
+	if buffer == nil {
+		return nil
+	}
+	return unix.Munmap(buffer)
+}
+
+func (e *engine) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.staging == nil && e.failure == nil {
+		e.sealFrame(frameEndsRecord)
+	}
+	if e.log.durable == e.log.head && e.failure == nil {
+		return e.durableHead.FlushCounter, true
+	}
+	e.flushWaiters = append(e.flushWaiters, waiter)
+	e.flushNeeded.Signal()
+	return 0, false
+}
+
+// runFlusher seals a frame only when it can write it, so that all flushes until then share one header and one sync.
+func (e *engine) runFlusher() {
+	var waiters []FlushWaiter
+	var transfers []transfer
+	for {
+		e.mutex.Lock()
+		for len(e.flushWaiters) == 0 && (e.log.sealed == e.log.durable || e.failure != nil) {
+			if e.isClosing {
+				e.mutex.Unlock()
+				return
+			}
+			e.flushNeeded.Wait()
+		}
+		waiters, e.flushWaiters = e.flushWaiters, waiters[:0]
+		if len(waiters) > 0 {
+			e.sealFrame(frameEndsRecord)
+		}
+		transfers = e.listSealedTransfers(transfers[:0])
+		end, head, reservations, err := e.log.sealed, e.sealedHead, e.home.takeUnsyncedReservations(), e.failure
+		e.mutex.Unlock()
+
+		if err == nil && len(transfers) > 0 {
+			err = e.recordFailure(e.writeFrames(transfers, reservations))
+		}
+		if err == nil {
+			e.advanceDurable(end, head)
+		}
+		for _, waiter := range waiters { // Rule 1.
+			waiter.CompleteFlush(head.FlushCounter, err)
+		}
+	}
+}
+
+func (e *engine) listSealedTransfers(transfers []transfer) []transfer {
+	for p := e.log.durable; p < e.log.sealed; p = p.segmentEnd() {
+		slotCount := min(e.log.sealed, p.segmentEnd()) - p
+		transfers = append(transfers, transfer{file: e.logFile, offset: e.log.segments.getOffset(p), buffer: e.getSlotMemory(p)[:slotCount*blockSize]})
+	}
+	return transfers
+}
+
+func (e *engine) writeFrames(transfers []transfer, reservations []deviceFile) error {
+	if e.options.BeginAccess != nil {
+		defer e.options.BeginAccess()()
+	}
+	if hasRule(ruleSyncReservation) {
+		err := syncFiles(reservations)
+		if err != nil {
+			return err
+		}
+	}
+	for index := range transfers {
+		e.device.writeBatch(transfers[index : index+1])
+		written := transfers[index]
+		if written.err != nil {
+			return written.err
+		}
+		e.writtenBytes.Add(uint64(len(written.buffer)))
+		if e.readbackCredit.Load() > 0 {
+			e.startReadback(written.offset, int64(len(written.buffer)))
+		}
+	}
+	e.syncCount.Add(1)
+	if !hasRule(ruleAcknowledgeDurable) {
+		return nil
+	}
+	return e.logFile.sync()
+}
+
+func (e *engine) startReadback(offset, length int64) {
+	e.readbackCredit.Add(-length)
+	e.flusher.Go(func() { e.logFile.startReadahead(offset, length) })
+}
+
+func (e *engine) advanceDurable(end position, head Head) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.log.durable, e.durableHead = end, head
+	e.spaceFreed.Broadcast()
+}

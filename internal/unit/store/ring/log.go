@@ -1,0 +1,133 @@
+package ring
+
+import "iter"
+
+// logCursors divide the log. None is after the next, in the order of the fields.
+type logCursors struct {
+	// tail is the start of the log: the home blocks of all earlier changes are durable.
+	tail position
+	// destaged is the start of the indexed changes: earlier ones are read from home.
+	destaged position
+	// swept is the end of the changes that the durable table reflects.
+	swept position
+	// durable is the end of the frames that survive a power loss.
+	durable position
+	// sealed is the end of the frames that have a header. The open frame, if any, starts there.
+	sealed position
+	// head is the next slot to use.
+	head position
+	// limit is the end of the segments that both checkpoints list.
+	limit position
+}
+
+type segment struct {
+	number segmentNumber
+	// maxNumber is at least the number of each entry.
+	maxNumber Sequence
+	entries   [slotsPerSegment]entry
+}
+
+// logState is the description of the log in memory. It does no I/O.
+type logState struct {
+	logCursors
+	// segments hold the positions from the start of the segment of tail.
+	segments segmentList
+	// blocks has the last change of each block, unless that is a deallocation.
+	blocks        blockIndex
+	deallocations deallocationIndex
+	// deallocatedBlockCount sums the indexed deallocations.
+	deallocatedBlockCount uint64
+}
+
+// segmentList maps positions to segments. A copy stays valid for the positions that are not freed.
+type segmentList struct {
+	start position
+	list  []*segment
+}
+
+func (l segmentList) end() position { return l.start + position(len(l.list))*slotsPerSegment }
+
+func (l segmentList) getSegment(p position) *segment { return l.list[(p-l.start)/slotsPerSegment] }
+
+func (l segmentList) getEntry(p position) *entry { return &l.getSegment(p).entries[p.slot()] }
+
+// getOffset returns the offset of a slot in the log file.
+func (l segmentList) getOffset(p position) int64 {
+	return l.getSegment(p).number.offset() + int64(p.slot())*blockSize
+}
+
+// listChanges yields the changes in [start, end).
+func (l segmentList) listChanges(start, end position) iter.Seq2[position, *entry] {
+	return func(yield func(position, *entry) bool) {
+		for p := start; p < end; p++ {
+			if next := l.getEntry(p); next.isChange() && !yield(p, next) {
+				return
+			}
+		}
+	}
+}
+
+func (l *logState) checkInvariants() {
+	assert(l.segments.start == l.tail.segmentStart() && l.tail <= l.destaged && l.destaged <= l.swept &&
+		l.durable <= l.sealed && l.sealed <= l.head && l.head <= l.limit && l.limit <= l.segments.end(),
+		"the cursors of the log are in order")
+}
+
+// findChange returns the position of the last change of block, if that is in the log.
+func (l *logState) findChange(block BlockNumber) (position, bool) {
+	found, isFound := l.blocks.getPosition(block, l.head)
+	if isFound || len(l.deallocations) == 0 {
+		return found, isFound
+	}
+	return l.deallocations.getPosition(block)
+}
+
+// indexChange makes added, which is at p, the last change of its blocks.
+func (l *logState) indexChange(p position, added *entry) {
+	if added.kind() != ChangeDeallocate {
+		previous, isFound := l.blocks.swapPosition(added.block(), p)
+		if isFound {
+			l.segments.getEntry(previous).successorDistance = uint32(p - previous)
+		}
+		return
+	}
+	for block := added.block(); block < added.endBlock(); block++ {
+		previous, isFound := l.blocks.getPosition(block, p)
+		if isFound {
+			l.segments.getEntry(previous).successorDistance = uint32(p - previous)
+			l.blocks.removeBlock(block)
+		}
+	}
+	l.deallocations.addDeallocation(deallocation{added.block(), added.endBlock(), p})
+	l.deallocatedBlockCount += uint64(added.endBlock() - added.block())
+}
+
+// advanceDestaged removes the changes before end from the indexes.
+func (l *logState) advanceDestaged(end position) {
+	for _, removed := range l.segments.listChanges(l.destaged, end) {
+		l.blocks.prefetchWord(removed.block())
+	}
+	for p, removed := range l.segments.listChanges(l.destaged, end) {
+		if removed.kind() == ChangeDeallocate {
+			l.deallocations.removeOldest(removed.block().region(), p)
+			l.deallocatedBlockCount -= uint64(removed.endBlock() - removed.block())
+		} else if removed.successorDistance == 0 {
+			l.blocks.removeBlock(removed.block())
+		}
+	}
+	l.destaged = end
+}
+
+func (l *logState) buildIndexes() {
+	const prefetchDistance = 16
+	l.blocks, l.deallocations = newBlockIndex(int(l.head-l.destaged)), deallocationIndex{}
+	for p, added := range l.segments.listChanges(l.destaged, l.head) {
+		l.blocks.prefetchWord(l.segments.getEntry(min(p+prefetchDistance, l.head-1)).block())
+		l.indexChange(p, added)
+	}
+}
+
+// isSuperseded reports whether the change at p need not reach its home, because no crash can lose a later one (rule 5b).
+func (e *entry) isSuperseded(p, durable position) bool {
+	return e.successorDistance != 0 && (p+position(e.successorDistance) < durable || !hasRule(ruleSkipOnlyForDurable))
+}

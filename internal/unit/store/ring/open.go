@@ -1,0 +1,103 @@
+package ring
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// DefaultLogRatio is the default of Options.LogRatio. With the table and partly used chunks, a store then takes under 1.25 times its data.
+	DefaultLogRatio = 0.19
+	// MaxSize is the largest capacity of a store, in bytes.
+	MaxSize = 1 << 50
+)
+
+// directoryLockTimeout bounds the wait for the last writes of a killed process.
+const directoryLockTimeout = time.Minute
+
+// Options configure Open.
+type Options struct {
+	// Directory holds the store's files and nothing else. Open creates it.
+	Directory string
+	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
+	// from one Open to the next, but not shrink.
+	Size uint64
+	// LogRatio is the size of the log on a disk as a multiple of the stored data, while the file
+	// system has space. A shorter log means more random writes. 0 selects DefaultLogRatio.
+	LogRatio float64
+	// IsNew makes Open create the files, and replace any that exist. The caller keeps the manifest.
+	IsNew bool
+	// BeginAccess, which is optional, is called before each commit to a disk. Its result is called after the commit.
+	BeginAccess func() (endAccess func()) `json:"-"`
+	// Logger receives background errors. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Open opens the store in options.Directory, or creates one that reads as zeros if options.IsNew is set.
+func Open(options Options) (Store, error) {
+	store, err := openDirectory(options, selectDevice)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
+	}
+	return store, nil
+}
+
+func openDirectory(options Options, newDevice func(directory string) device) (Store, error) {
+	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
+		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, blockSize, MaxSize)
+	}
+	options.LogRatio = cmp.Or(options.LogRatio, DefaultLogRatio)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	lock, err := lockDirectory(options.Directory, directoryLockTimeout)
+	if err != nil {
+		return nil, err
+	}
+	target := newDevice(options.Directory)
+	if options.IsNew {
+		err = createEngineFiles(target, checkpointHeader{})
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	e, err := openEngine(options, target)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	e.directoryLock = lock
+	e.startGoroutines()
+	return e, nil
+}
+
+// lockDirectory waits until no other process has the store open. The kernel releases the
+// lock of a killed process only after its asynchronous writes have ended (rule 3a).
+func lockDirectory(path string, timeout time.Duration) (*os.File, error) {
+	err := os.MkdirAll(path, 0o700)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil || !hasRule(ruleWaitForOldWrites) {
+		return directory, err
+	}
+	for deadline := time.Now().Add(timeout); ; {
+		err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock the directory, which another process may have open: %w", err), directory.Close())
+	}
+	return directory, nil
+}
+
+func newShrinkError(size, smallerSize uint64) error {
+	return fmt.Errorf("size cannot shrink from %d to %d bytes", size, smallerSize)
+}

@@ -1,0 +1,222 @@
+package ring
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func zeroBytes(block []byte) { clear(block) }
+
+func flipFirstByte(block []byte) { block[0] ^= 0xff }
+
+// cutPowerAtCheckpoint returns where the disk will be stored as a power loss leaves it before the first sync of a checkpoint with unsynced data.
+func cutPowerAtCheckpoint(disk *simulatedDevice) **simulatedDevice {
+	var crashed *simulatedDevice
+	disk.beforeSync = func(name string) {
+		if file := disk.files[name]; crashed == nil && (name == checkpointFileNames[0] || name == checkpointFileNames[1]) && file.cached[0] != file.durable[0] {
+			crashed = disk.cutPower(destroyBlock)
+		}
+	}
+	return &crashed
+}
+
+func saveAndCutPower(s *simulatedStore) {
+	s.saveChange(ChangeWrite, 0, 1)
+	s = s.reopen(s.disk.cutPower(dropBlock))
+	s.disk.isFull = true
+	s.destageDurable()
+	s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(1)
+}
+
+func destageBesideAnUnflushedOverwrite(s *simulatedStore) {
+	s.saveChange(ChangeWrite, 0, 1)
+	s.appendChange(ChangeWrite, 0, 1)
+	s.destageDurable()
+	s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(1)
+}
+
+// saveUntil writes frames of 64 slots to blocks from 1, so each pass of the log has its headers in the same slots.
+func (s *simulatedStore) saveUntil(end position) {
+	for s.log.head < end {
+		s.saveChange(ChangeWrite, 1, 63-int(s.log.head%64))
+	}
+}
+
+// ruleScenarios has, for each rule, a sequence of faults that only that rule survives.
+var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
+	ruleAcknowledgeDurable: saveAndCutPower,
+	ruleSyncHomeFirst:      saveAndCutPower,
+	ruleSyncTableFirst:     saveAndCutPower,
+	ruleReserveBeforeWrite: saveAndCutPower,
+	ruleSyncReservation:    saveAndCutPower,
+	ruleDestageOnlyDurable: destageBesideAnUnflushedOverwrite,
+	ruleSkipOnlyForDurable: destageBesideAnUnflushedOverwrite,
+	ruleCheckIncarnation:   replaceALostFrame,
+
+	ruleCheckpointAfterRecovery: replaceALostFrame,
+	ruleCheckPosition: func(s *simulatedStore) {
+		s.saveUntil(4 * slotsPerSegment)
+		s.destageDurable()
+		s.saveUntil(minSegmentCount * slotsPerSegment)
+		s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(s.savedCount.Load())
+	},
+	ruleVerifyTailPayload: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1)
+		s.disk.damageBlock(logFileName, 1, zeroBytes)
+		s.reopen(s.disk.killProcess()).verifyPrefix(0)
+	},
+	ruleWaitForOldWrites: func(s *simulatedStore) {
+		directory := s.t.TempDir()
+		first, err := lockDirectory(directory, time.Minute)
+		require.NoError(s.t, err)
+		if _, err = lockDirectory(directory, 0); err == nil {
+			s.t.Error("two processes have the directory")
+		}
+		require.NoError(s.t, first.Close())
+	},
+	ruleSyncBeforeRecovery: func(s *simulatedStore) {
+		var killed *simulatedDevice
+		s.saveChange(ChangeWrite, 0, 1)
+		s.disk.beforeSync = func(string) { killed = s.disk.killProcess() }
+		s.saveChange(ChangeWrite, 0, 1)
+		s.reopen(killed).verifyPrefix(2)
+		s.reopen(killed.cutPower(dropBlock)).verifyPrefix(2)
+	},
+	ruleScanPastBadFrame: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1)
+		s.saveChange(ChangeWrite, 1, 1)
+		s.disk.damageBlock(logFileName, 1, flipFirstByte)
+		s.disk.damageBlock(logFileName, 0, flipFirstByte)
+		s.reopen(s.disk.killProcess()).verifyPrefix(2, 0)
+		s.disk.damageBlock(logFileName, 0, zeroBytes)
+		if _, err := openSimulatedEngine(s.disk.killProcess()); err == nil {
+			s.t.Error("a store opened without the header of a durable frame")
+		}
+	},
+	ruleCheckpointBeforeReuse: func(s *simulatedStore) {
+		s.saveUntil(2 * slotsPerSegment)
+		s.disk.beforeSync = func(string) {
+			if cursors, _ := s.getLogSnapshot(); cursors.limit > s.checkpoints.last.Tail+minSegmentCount*slotsPerSegment {
+				s.t.Errorf("frames may reach position %d while the durable tail is %d", cursors.limit, s.checkpoints.last.Tail)
+			}
+		}
+		s.destageDurable()
+	},
+	ruleWriteBothCheckpoints: func(s *simulatedStore) {
+		s.saveUntil(4 * slotsPerSegment)
+		_, err := s.freeTail(minSegmentCount)
+		require.NoError(s.t, err)
+		s.saveUntil(minSegmentCount*slotsPerSegment + 128)
+		for _, name := range checkpointFileNames {
+			crashed := s.disk.cutPower(dropBlock)
+			crashed.damageBlock(name, 0, flipFirstByte)
+			s.reopen(crashed).verifyPrefix(s.savedCount.Load())
+		}
+	},
+	ruleWriteOlderCopyFirst: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1)
+		killed := s.disk.killProcess()
+		killed.damageBlock(checkpointFileNames[1], 0, zeroBytes)
+		crashed := cutPowerAtCheckpoint(killed)
+		s.reopen(killed).reopen(*crashed).verifyPrefix(1)
+	},
+	ruleChecksumPerEntry: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 2)
+		s.destageDurable()
+		s.disk.damageBlock("table-00000", 0, func(page []byte) { copy(page[:tableEntrySize], page[2*tableEntrySize:]) })
+		s.verifyPrefix(1, 0)
+	},
+	ruleEncodeHoles: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 2)
+		s.destageDurable()
+		s.disk.damageBlock("table-00000", 0, func(page []byte) { clear(page[:tableEntrySize]) })
+		s.verifyPrefix(1, 0)
+		if allocated := listAllocatedRanges(s.t, s); allocated[0].Start != 0 {
+			s.t.Errorf("allocated ranges are %v, so a scrub would skip the corrupt block", allocated)
+		}
+	},
+	ruleKeepOriginalChecksum: func(s *simulatedStore) {
+		require.NoError(s.t, s.Append(Record{Changes: []Change{{Kind: ChangeWrite, BlockCount: 1, Data: zeroBlock[:], Checksum: 1}}}))
+		drainLog(s.t, s.engine)
+		s.verifyPrefix(0, 0)
+	},
+	ruleTableDefinesHoles: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 2)
+		s.destageDurable()
+		s.saveChange(ChangeDeallocate, 0, 1)
+		s.destageDurable()
+		s.verifyPrefix(2)
+	},
+	rulePunchOnlyIfLast: func(s *simulatedStore) {
+		s.appendChange(ChangeWrite, 0, 1)
+		s.saveChange(ChangeDeallocate, 0, 1)
+		s.appendChange(ChangeWrite, 0, 1)
+		s.destageDurable()
+		s.disk.isFull = true
+		drainLog(s.t, s.engine)
+		s.verifyPrefix(3)
+	},
+}
+
+// replaceALostFrame loses the first of two unsynced frames, and writes one of the same length in its slots.
+func replaceALostFrame(s *simulatedStore) {
+	s.appendChange(ChangeWrite, 0, maxFrameEntries+1)
+	syncStore(s.t, s)
+	s.disk.damageBlock(logFileName, 0, zeroBytes)
+	s = s.reopen(s.disk.killProcess())
+	s.saveChange(ChangeWrite, 200, maxFrameEntries)
+	s.reopen(s.disk.killProcess()).verifyPrefix(1)
+}
+
+func TestTornRecordIsLostWhole(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveChange(ChangeWrite, 0, maxFrameEntries+1)
+	s.disk.damageBlock(logFileName, maxFrameEntries+1, zeroBytes)
+	s.reopen(s.disk.killProcess()).verifyPrefix(0)
+}
+
+func TestHeaderSlotWithCopiesOfTwoIncarnationsIsTorn(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveChange(ChangeWrite, 0, 1)
+	lostHeader := *s.disk.files[logFileName].durable[0]
+	s.disk.damageBlock(logFileName, 1, zeroBytes)
+	s = s.reopen(s.disk.killProcess())
+	s.saveChange(ChangeWrite, 1, 1)
+	s.disk.damageBlock(logFileName, 0, func(slot []byte) { copy(slot, lostHeader[:frameCopySize]) })
+	s = s.reopen(s.disk.killProcess())
+	s.reopen(s.disk.killProcess()).verifyPrefix(0)
+}
+
+func TestOrderingRules(t *testing.T) {
+	t.Parallel()
+	for rule, runScenario := range ruleScenarios {
+		t.Run(string(rule), func(t *testing.T) { runScenario(newSimulatedStore(t)) })
+	}
+}
+
+func TestEachScenarioFailsWithoutItsRule(t *testing.T) {
+	t.Parallel()
+	binary := filepath.Join(t.TempDir(), "mutation.test")
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-tags=mutation", "-o", binary).CombinedOutput()
+	if err != nil {
+		t.Fatalf("build the mutation test: %v\n%s", err, output)
+	}
+	for rule := range ruleScenarios {
+		name := "TestOrderingRules/" + string(rule)
+		process := exec.CommandContext(t.Context(), binary, "-test.timeout=2m", "-test.run="+name)
+		process.Env = append(os.Environ(), mutation.EnvironmentVariable+"="+string(rule))
+		output, _ = process.CombinedOutput()
+		if !bytes.Contains(output, []byte("--- FAIL: "+name)) {
+			t.Errorf("the scenario does not fail without %s:\n%s", rule, output)
+		}
+	}
+}

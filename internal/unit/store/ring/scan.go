@@ -1,0 +1,145 @@
+package ring
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// logScanner fills the entries of the log at Open, and finds its end.
+type logScanner struct {
+	*engine
+	// slots has the content of the segment that ends at loadedEnd.
+	slots     []byte
+	loadedEnd position
+	// readError is that of any unreadable slot of that segment.
+	readError error
+}
+
+// scanLog advances the cursor durable from the checkpoint's to the end of the last intact frame.
+func (s *logScanner) scanLog() error {
+	log := &s.log
+	hasSummary := s.loadSummaries()
+	s.destager.summarized = log.durable.segmentStart()
+	for index, isLoaded := range slices.Backward(hasSummary) {
+		if start := log.segments.start + position(index)*slotsPerSegment; !isLoaded {
+			s.destager.summarized = start
+			err := s.scanDurableFrames(start, min(start.segmentEnd(), log.durable))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return s.scanNewFrames()
+}
+
+// loadSummaries reports for each segment before the cursor durable whether it is full and has a summary.
+func (s *logScanner) loadSummaries() (hasSummary []bool) {
+	log := &s.log
+	for start := log.segments.start; start < log.durable; {
+		var reads []transfer
+		for p := start; p < log.durable && (len(reads)+1)*summarySize <= len(s.slots); p += slotsPerSegment {
+			reads = append(reads, transfer{file: s.logFile, offset: log.segments.getOffset(p) + segmentSize, buffer: s.slots[len(reads)*summarySize:][:summarySize]})
+		}
+		s.device.readBatch(reads)
+		for _, read := range reads {
+			isValid := read.err == nil && start.segmentEnd() <= log.durable && decodeSummary(&log.segments.getSegment(start).entries, read.buffer, start)
+			hasSummary, start = append(hasSummary, isValid), start.segmentEnd()
+		}
+	}
+	return hasSummary
+}
+
+func (s *logScanner) getSlot(p position) []byte {
+	if s.loadedEnd != p.segmentEnd() {
+		reads := []transfer{{file: s.logFile, offset: s.log.segments.getOffset(p.segmentStart()), buffer: s.slots}}
+		s.device.readBatch(reads)
+		rereadBlocks(s.device, reads)
+		s.loadedEnd, s.readError = p.segmentEnd(), reads[0].err
+	}
+	return sliceBlock(s.slots, p.slot())
+}
+
+// loadFrame copies the entries of the frame at p, if there is one. From the checkpoint's cursor durable on,
+// it must have the checkpoint's incarnation (rules 2a and 2b).
+func (s *logScanner) loadFrame(p position) (frameHeader, bool) {
+	header, isFound := decodeFrameHeader(s.getSlot(p), func(candidate *frameHeader) bool {
+		return candidate.start == p || !hasRule(ruleCheckPosition) && candidate.start.slot() == p.slot()
+	})
+	// The incarnation must not select the copy: a torn slot can keep one of a lost frame, which a later Open would prefer.
+	isFound = isFound && (header.incarnation == s.incarnation || p < s.log.durable || !hasRule(ruleCheckIncarnation))
+	if isFound {
+		header.start = p
+		copy(s.log.segments.getSegment(p).entries[p.slot()+1:], header.entries)
+	}
+	return header, isFound
+}
+
+func (s *logScanner) scanDurableFrames(p, end position) error {
+	for p < end && s.log.tail < end {
+		header, isFound := s.loadFrame(p)
+		if !isFound {
+			return s.newCorruptionError(p)
+		}
+		p = header.end()
+	}
+	return nil
+}
+
+func (s *logScanner) newCorruptionError(p position) error {
+	return errors.Join(fmt.Errorf("%s is corrupt: the frame at offset %d was durable, or cannot be read", logFileName, s.log.segments.getOffset(p)), s.readError)
+}
+
+// scanNewFrames reads the frames after the checkpoint. A bad one ends the log, unless a later
+// one calls it durable. Then a bad block is a read error, and a bad header fails Open (rule 4).
+func (s *logScanner) scanNewFrames() error {
+	type scannedFrame struct {
+		frameHeader
+		isIntact  bool
+		readError error
+	}
+	var frames []scannedFrame
+	log := &s.log
+	end, knownDurable := log.durable, log.durable
+	var endError error
+	// Frames that are in flight together span at most stagingSlotCount slots.
+	for p, scanEnd := end, end+stagingSlotCount; p < min(scanEnd, log.limit); {
+		header, isFound := s.loadFrame(p)
+		if !isFound && p == end {
+			endError = s.readError
+		}
+		if !isFound && !hasRule(ruleScanPastBadFrame) {
+			break
+		}
+		if !isFound {
+			p++
+			continue
+		}
+		if p == end {
+			frames, end = append(frames, scannedFrame{header, s.isPayloadIntact(header), s.readError}), header.end()
+		}
+		p, scanEnd, knownDurable = header.end(), header.end()+stagingSlotCount, max(knownDurable, header.durable)
+	}
+	if knownDurable > end || endError != nil {
+		s.readError = endError
+		return s.newCorruptionError(end)
+	}
+	for _, frame := range frames {
+		if frame.end() > knownDurable && !frame.isIntact && hasRule(ruleVerifyTailPayload) {
+			return frame.readError
+		}
+		if frame.boundary == frameEndsRecord {
+			log.durable, s.durableHead = frame.end(), frame.head
+		}
+	}
+	return nil
+}
+
+func (s *logScanner) isPayloadIntact(header frameHeader) bool {
+	for index, logged := range header.entries {
+		if logged.kind() == ChangeWrite && ComputeChecksum(s.getSlot(header.start+1+position(index))) != logged.checksum {
+			return false
+		}
+	}
+	return true
+}
