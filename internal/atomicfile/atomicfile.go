@@ -44,13 +44,19 @@ func Create(path string, mode fs.FileMode) (*File, error) {
 
 // Commit closes f and renames it to its destination. The contents and the
 // directory entry are durable when it returns nil.
-func (f *File) Commit() error {
+func (f *File) Commit() error { return f.commitWith(os.Rename) }
+
+// CommitNew is Commit for a destination that must not exist; otherwise its error matches fs.ErrExist.
+// It needs a file system with hard links. RENAME_NOREPLACE would not work on NFS.
+func (f *File) CommitNew() error { return f.commitWith(os.Link) }
+
+func (f *File) commitWith(createEntry func(source, destination string) error) error {
 	err := errors.Join(f.Chmod(f.mode), f.Sync(), f.Close())
 	if err == nil {
-		err = os.Rename(f.Name(), f.destination)
+		err = createEntry(f.Name(), f.destination)
 	}
+	f.Discard()
 	if err != nil {
-		f.Discard()
 		return err
 	}
 	return SyncDirectory(filepath.Dir(f.destination))

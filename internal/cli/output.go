@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -16,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fencefs/fencefs/internal/admin"
-	"github.com/fencefs/fencefs/internal/atomicfile"
 )
 
 // table aligns the columns of consecutive rows.
@@ -89,44 +87,4 @@ func formatSeconds(seconds float64) string {
 	default:
 		return fmt.Sprintf("%.2fs", seconds)
 	}
-}
-
-// outputFile is a file that appears at its path only when it is complete.
-type outputFile struct {
-	*atomicfile.File
-	path      string
-	overwrite bool
-}
-
-func createOutputFile(path string, overwrite bool) (output outputFile, err error) {
-	if path == "-" {
-		return output, errors.New("standard output is not supported; give the path of a file")
-	}
-	output = outputFile{path: path, overwrite: overwrite}
-	if err := output.checkPath(); err != nil {
-		return output, err
-	}
-	atomicfile.RemoveAbandoned(path)
-	output.File, err = atomicfile.Create(path, 0o600)
-	return output, err
-}
-
-func (f outputFile) checkPath() error {
-	if info, err := os.Lstat(f.path); err == nil {
-		switch {
-		case !info.Mode().IsRegular():
-			return fmt.Errorf("%s is not a regular file; choose another path", f.path)
-		case info.Size() > 0 && !f.overwrite:
-			return fmt.Errorf("%s exists; pass --overwrite to replace it", f.path)
-		}
-	}
-	return nil
-}
-
-// Commit checks the path again, since another program may have created it during a long export.
-func (f outputFile) Commit() error {
-	if err := errors.Join(f.Sync(), f.checkPath()); err != nil {
-		return err
-	}
-	return f.File.Commit()
 }

@@ -44,7 +44,7 @@ func Load(source string, overrides ...string) (*Workload, error) {
 		return nil, err
 	}
 	workload := New()
-	if err := decodeStrictly(data, workload); err != nil {
+	if err := workload.decodeFields(data); err != nil {
 		return nil, fmt.Errorf("workload %s: %w", source, explainDecodeError(data, err))
 	}
 	for _, override := range overrides {
@@ -66,7 +66,51 @@ func (w *Workload) applyOverride(override string) error {
 	if !json.Valid([]byte(value)) {
 		value = strconv.Quote(value)
 	}
-	return decodeStrictly(fmt.Appendf(nil, "{%q: %s}", field, value), w)
+	return w.decodeFields(fmt.Appendf(nil, "{%q: %s}", field, value))
+}
+
+// decodeFields sets the fields that the JSON object in data names.
+func (w *Workload) decodeFields(data []byte) error {
+	if err := decodeStrictly(data, w); err != nil {
+		return err
+	}
+	return checkIgnoredValues(json.NewDecoder(bytes.NewReader(data)), "")
+}
+
+// checkIgnoredValues reads the value at path from decoder, and refuses what encoding/json
+// ignores without an error: a null, and the earlier values of a repeated field.
+func checkIgnoredValues(decoder *json.Decoder, path string) error {
+	token, err := decoder.Token()
+	switch {
+	case err != nil:
+		return err
+	case token == nil && path == "":
+		return errors.New("the file has null, expected a JSON object")
+	case token == nil:
+		return fmt.Errorf("%s is null; give it a value, or omit it", path)
+	case token != json.Delim('{') && token != json.Delim('['):
+		return nil
+	}
+	seenPaths := map[string]bool{}
+	for index := 0; decoder.More(); index++ {
+		childPath := fmt.Sprintf("%s[%d]", path, index)
+		if token == json.Delim('{') {
+			key, err := decoder.Token()
+			if err != nil {
+				return err
+			}
+			childPath = strings.TrimPrefix(path+"."+strings.ToLower(fmt.Sprint(key)), ".") // encoding/json ignores the case of a key.
+		}
+		if seenPaths[childPath] {
+			return fmt.Errorf("%s is set twice", childPath)
+		}
+		seenPaths[childPath] = true
+		if err := checkIgnoredValues(decoder, childPath); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token() // The closing delimiter.
+	return err
 }
 
 func decodeStrictly(data []byte, value any) error {

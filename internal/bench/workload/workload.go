@@ -100,7 +100,7 @@ func New() *Workload {
 		WorkingSetMiB: 4, RegionCount: 4, PrefillFraction: 1,
 		ImageZipf: 0.9, AlignmentBytes: base.BlockSize, Operations: []Operation{defaultOperation},
 		SyncEveryWrites: 8, SyncIntervalMilliseconds: 1000,
-		QueueDepthPerHost: 32, MigrationsPerHour: 300,
+		QueueDepthPerHost: 32, MigrationsPerHour: 300, Events: []Event{},
 	}
 }
 

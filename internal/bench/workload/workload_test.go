@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"encoding/json"
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +52,41 @@ func TestInvalidFieldIsNamed(t *testing.T) {
 	} {
 		if _, err := Load("smoke", override); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("override %s gave the error %v, expected it to contain %q", override, err, expected)
+		}
+	}
+}
+
+func TestNullAndRepeatedFieldsAreRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "workload.json")
+	for text, expected := range map[string]string{
+		`null`:                                 "expected a JSON object",
+		`{"duration_s": null}`:                 "duration_s is null",
+		`{"events": null}`:                     "events is null",
+		`{"operations": [{}, null]}`:           "operations[1] is null",
+		`{"operations": [{"weight": null}]}`:   "operations[0].weight is null",
+		`{"events": [{"duration_s": null}]}`:   "events[0].duration_s is null",
+		`{"hosts": 2, "Hosts": 3}`:             "hosts is set twice",
+		`{"events": [{"at_s": 1, "at_s": 2}]}`: "events[0].at_s is set twice",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s gave the error %v, expected it to contain %q", text, err, expected)
+		}
+	}
+	if _, err := Load("smoke", "seed=null"); err == nil || !strings.Contains(err.Error(), "seed is null") {
+		t.Errorf("the override seed=null gave the error %v", err)
+	}
+}
+
+// A result contains its workload, which must be usable as a file.
+func TestEncodedWorkloadLoads(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "workload.json")
+	for _, name := range ListPresets() {
+		encoded, err := json.Marshal(loadPreset(t, name))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, encoded, 0o600))
+		if actual, expected := loadPreset(t, path), loadPreset(t, name); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the workload is %+v, expected %+v", actual, expected)
 		}
 	}
 }

@@ -1,11 +1,22 @@
-# An export replaces a file that appears just before its rename (open)
+# An export replaced a file that appeared just before its rename, or that a QEMU had open
 
-Known from the code or the design, and reproduced by a model.
+**Symptom.** `image export` and `backup` without `--overwrite` replaced an empty file, and one that another program created after the last check.
+With the flag they replaced a running QEMU's disk, whose guest then wrote to a deleted inode.
 
-**Symptom.** `image export` without `--overwrite` replaces a file that another program creates after the last check. The script widens that interval with strace. `backup` uses the same code.
+**Cause.** `outputFile.Commit` checked the path, and then called a rename that replaces any file and ignores locks.
 
-**Cause.** `outputFile.Commit` checks the path, and then calls a rename that replaces any file.
+**Fix.** Without the flag, `link` creates the name, so the kernel makes the check. With it, the command takes a shared `fcntl` lock on the old file,
+tests for any other lock, and holds its own across the rename. That is QEMU's protocol, so a QEMU that starts meanwhile is refused.
 
-**Why it is open.** No single call works on every destination that works today: NFS refuses `RENAME_NOREPLACE`, and FAT refuses `link`. An exclusively created placeholder would leave an empty file after a crash, and does not stop a program that opens without `O_EXCL`. Trying one call and falling back to the other would work, but the project allows no fallback in plumbing. None of these was built.
+| Option | Verdict |
+|---|---|
+| `renameat2(RENAME_NOREPLACE)` | NFS refuses it, and backups commonly go there |
+| `link`, then `unlink` | Chosen. FAT and exFAT refuse it, but hold no sparse file either. The error names `--overwrite`, though only after the copy |
+| One as the fallback of the other | A second path that no ordinary test runs |
+| An exclusively created placeholder | A crash leaves an empty file under the final name |
+| An exclusive lock | It needs write permission on a file that is only being replaced |
 
-**Test.** The script `export_replaces_file_created_before_rename`, as an expected failure.
+**Limit.** The lock is advisory. A QEMU with `locking=off` takes none, and one that is paused between its `open` and its lock has none yet.
+
+**Tests.** `TestOutputReplacesNoFileWithoutOverwrite`, `TestOutputReplacesNoLockedFile`, `TestFileThatQEMUHasOpenIsNotOverwritten`, and the script
+`export_replaces_file_created_before_rename`, which delays the system call with strace.

@@ -4,8 +4,8 @@ A model tester of the operator's tools found it in the code, and the test confir
 
 **Cause.** `image export` and `backup` looked for an existing file only at their start.
 
-**Fix.** They look again after their last flush. `RENAME_NOREPLACE` would close the remaining microseconds, but NFS destinations refuse it.
+**Fix.** They look again after their last flush. [A later fix](export-replaces-file-created-before-rename.md) closed the remaining microseconds.
 
-**Test.** `TestOutputDoesNotReplaceAFileThatAppearedMeanwhile`.
+**Test.** `TestOutputReplacesNoFileWithoutOverwrite`.
 
 **Cost.** One more flush, of a clean file.

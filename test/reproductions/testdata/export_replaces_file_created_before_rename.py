@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """'image export' without --overwrite replaces a file that appears between its last check and its rename.
 
-Steps: strace delays the command's rename by 5 s. Meanwhile another program creates the destination.
+Steps: strace delays the command's rename or link by 5 s. Meanwhile another program creates the destination.
 Expected: that file is kept. --control creates it before the export.
 """
 import subprocess
@@ -20,7 +20,7 @@ def main(is_control):
         trace.touch()
         if is_control:
             destination.write_bytes(CONTENT)
-        export = subprocess.Popen(["strace", "-f", "-qq", "-o", trace, "-e", "trace=/^rename", "-e", "inject=/^rename:delay_enter=5s",
+        export = subprocess.Popen(["strace", "-f", "-qq", "-o", trace, "-e", "trace=/^(rename|link)", "-e", "inject=/^(rename|link):delay_enter=5s",
                                    BINARY, "image", "export", "vm", destination], env=dict(ENVIRONMENT, FENCEFS_CONFIG=cluster.admin_config))
         cluster.children.append(export)
         if not is_control:
