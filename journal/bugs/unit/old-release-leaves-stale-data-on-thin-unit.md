@@ -1,4 +1,4 @@
-# Release 0.2.0 left stale data on thin third-party units (open)
+# Release 0.2.0 left stale data on thin third-party units (in the fault model)
 
 Reproduced by the model that fixed the restore. [A related entry](../restore/limits-of-a-restore.md) has its cause, and why it stays.
 

@@ -1,4 +1,4 @@
-# A write lands on another volume after an unreported remapping (open)
+# A write lands on another volume after an unreported remapping (in the fault model)
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,6 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** A SCSI command names its logical unit only by the LUN, so the initiator learns of the change from an INQUIRY after the write.
 
-**Why it is open.** [No initiator can prevent it](unreported-remapping-reaches-other-volume.md): a check before the write can be outdated when the write arrives. No further fix was attempted.
+**Why it stays.** [No initiator can prevent it](unreported-remapping-reaches-other-volume.md): a check before the write can be outdated when the write arrives. A reservation does not help, since the other volume need have none, and COMPARE AND WRITE compares only the blocks that it writes, which two volumes can share.
 
 **Test.** The script `remapping_lets_write_reach_other_volume`, as an expected failure.
