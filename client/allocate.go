@@ -1,11 +1,7 @@
 package client
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
 
 // startAllocation sends an allocation through the server, unless the range is known to have storage.
@@ -28,13 +24,4 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 	}
 	n.complete(request, nil)
 	return nil, true
-}
-
-// checkAllocationPastEnd is the step that refuses such an allocation while a server might grow the file for it.
-func (n *inode) checkAllocationPastEnd(*Request) error {
-	err := n.epoch.declareRetentionID(n.client.lifetime)
-	if errors.Is(err, companion.ERR_UNSUPPORTED) {
-		return fmt.Errorf("%w: an allocation past the size needs cluster version 3; finish upgrading the servers and units", ErrOutOfRange)
-	}
-	return err
 }

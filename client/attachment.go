@@ -85,7 +85,7 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 	}
 	var result companion.RoleResult
 	if kind == kindUnknown {
-		result, err = f.callAttach(ctx, session, options)
+		result, err = f.callOpenAttachment(ctx, session, options)
 	}
 
 	n.mutex.Lock()
@@ -109,25 +109,6 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 	return nil
 }
 
-// callAttach resumes or creates the attachment of f, by the rule of the cluster's version.
-func (f *File) callAttach(ctx context.Context, session *nfsclient.Session, options OpenOptions) (companion.RoleResult, error) {
-	result, err := f.callOpenAttachment(ctx, session, options)
-	if !errors.Is(err, companion.ERR_UNSUPPORTED) {
-		return result, err
-	}
-	if options.RequireHandoff || f.getObserver() != nil {
-		return result, errNoHandoffSupport
-	}
-	id, isWriter, err := session.Companion.AttachImage(ctx, session.ClientID, f.inode.id, []byte(f.owner))
-	result = companion.RoleResult{Attachment: uint64(id), Role: companion.ROLE_CANDIDATE}
-	if isWriter {
-		result.Role = companion.ROLE_HOLDER
-	} else if errors.Is(err, companion.ERR_BARRED) {
-		result.Role = companion.ROLE_YIELDED // Version 1 lets every barred attachment read.
-	}
-	return result, err
-}
-
 // recordAttachment stores the result of the first attach.
 func (f *File) recordAttachment(result companion.RoleResult) {
 	f.kind, f.attachment = kindImage, attachment{id: base.AttachmentID(result.Attachment), role: result.Role}
@@ -146,9 +127,6 @@ func (f *File) recordAttachment(result companion.RoleResult) {
 func (f *File) resumeAttachment(session *nfsclient.Session) error {
 	n := f.inode
 	result, err := session.Companion.RebindAttachment(n.client.lifetime, session.ClientID, n.id, []byte(f.owner))
-	if errors.Is(err, companion.ERR_UNSUPPORTED) {
-		result, err = f.callAttach(n.client.lifetime, session, OpenOptions{Resume: true})
-	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch {
@@ -158,7 +136,7 @@ func (f *File) resumeAttachment(session *nfsclient.Session) error {
 		return fmt.Errorf("attach image: %w", err)
 	case f.kind == kindUnknown:
 		f.recordAttachment(result)
-	case err == nil && base.AttachmentID(result.Attachment) != f.attachment.id: // Version 1 replaces a forgotten attachment.
+	case err == nil && base.AttachmentID(result.Attachment) != f.attachment.id:
 		f.attachment.role = companion.ROLE_REVOKED
 	default:
 		f.attachment.role = result.Role
@@ -170,18 +148,12 @@ func (f *File) resumeAttachment(session *nfsclient.Session) error {
 func (n *inode) checkRole(request *Request) error {
 	file, e := request.file, n.epoch
 	result, err := e.session.Companion.CheckAttachment(n.client.lifetime, file.newReference(e), false)
-	isLegacy := errors.Is(err, companion.ERR_UNSUPPORTED)
-	if isLegacy {
-		err = file.resumeAttachment(e.session)
-	}
 	if err != nil {
 		return fmt.Errorf("check attachment: %w", err)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !isLegacy {
-		file.attachment.role = result.Role
-	}
+	file.attachment.role = result.Role
 	file.attachment.isCurrent = n.isImageTaken() || !n.layoutStateID.IsZero()
 	return nil
 }
@@ -225,7 +197,7 @@ func (f *File) endAttachment(e *epoch) (err error) {
 	case f.isImage() && client.config.IsOwnerLive == nil && !f.isOnlyForReplay:
 		err = e.session.Companion.ReleaseAttachment(client.lifetime, f.newReference(e))
 	}
-	if !isTransient(err) { // The server no longer has the attachment, or has no roles yet.
+	if !isTransient(err) { // The server no longer has the attachment.
 		return nil
 	}
 	return err

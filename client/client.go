@@ -26,11 +26,9 @@ type Client struct {
 	root        base.FileID
 	bootID      bootid.ID
 	retentionID base.RetentionID
-	// mayShareInstance is set if neither a random name nor the lock makes Config.Instance unique.
-	mayShareInstance bool
-	lifetime         context.Context
-	cancel           context.CancelCauseFunc
-	background       sync.WaitGroup
+	lifetime    context.Context
+	cancel      context.CancelCauseFunc
+	background  sync.WaitGroup
 
 	retentionMutex sync.Mutex // No other mutex is taken under it.
 	retentionLock  *os.File   // Nil without a retention directory, and after Close.
@@ -73,13 +71,11 @@ type counters struct {
 
 // Dial joins a cluster. It waits for a leader until ctx ends; ctx has no effect afterwards.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	mayShareInstance := config.Instance != "" && config.RetentionDirectory == ""
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
 	c := &Client{
 		config:           config,
-		mayShareInstance: mayShareInstance,
 		replayFailureLog: rate.Sometimes{Interval: time.Minute},
 		epochReplaced:    make(chan struct{}),
 		inodes:           map[base.FileID]*inode{},

@@ -29,14 +29,6 @@ type epoch struct {
 	lifetime  context.Context
 	cancel    context.CancelCauseFunc
 	isRevoked atomic.Bool
-	// hasClusterVersion3 is set once the server has accepted the client's base.RetentionID.
-	hasClusterVersion3 atomic.Bool
-	// hasClusterVersion6 caches a positive result of canNameKey.
-	hasClusterVersion6 atomic.Bool
-	// replayMutex is read-locked by each replay to an ordinary file that cannot name
-	// its key. The next key is not requested while one could still arrive: the
-	// server would run it although its regrant has been revoked.
-	replayMutex sync.RWMutex
 	// prefetchSlots has an element for each prefetch in flight.
 	prefetchSlots chan struct{}
 
@@ -107,10 +99,8 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 		if err := server.RetireKey(ctx, clientID, previous.key); err != nil {
 			return fmt.Errorf("retire key %v: %w", previous.key, err)
 		}
-		previous.replayMutex.Lock() // The replays end promptly, since a client without a key cannot write.
-		defer previous.replayMutex.Unlock()
 	}
-	if err := next.declareRetentionID(ctx); err != nil && !errors.Is(err, companion.ERR_UNSUPPORTED) {
+	if err := server.SetRetentionID(ctx, clientID, c.retentionID); err != nil {
 		return fmt.Errorf("declare the retention id: %w", err)
 	}
 	if next.key, err = server.IssueKey(ctx, clientID); err != nil {
@@ -129,24 +119,6 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 		c.background.Go(next.connectAllUnits)
 	}
 	return nil
-}
-
-func (e *epoch) declareRetentionID(ctx context.Context) error {
-	err := e.session.Companion.SetRetentionID(ctx, e.session.ClientID, e.client.retentionID)
-	if err == nil {
-		e.hasClusterVersion3.Store(true)
-	}
-	return err
-}
-
-// canNameKey reports whether every server is known to apply nfsclient.MutationOptions.Key.
-func (e *epoch) canNameKey() bool {
-	if !e.hasClusterVersion6.Load() {
-		if version, err := e.session.Companion.GetClusterVersion(e.lifetime); err == nil && version >= base.ClusterVersion6 {
-			e.hasClusterVersion6.Store(true)
-		}
-	}
-	return e.hasClusterVersion6.Load()
 }
 
 func (c *Client) replaceRevokedEpochs() {

@@ -29,8 +29,6 @@ func (f *File) fetchGeneration(session *nfsclient.Session) (uint64, error) {
 	for delay := backoff(0); ; delay.wait(ctx) {
 		generation, err := session.Companion.GetGeneration(ctx, session.ClientID, f.inode.id, []byte(f.owner))
 		switch {
-		case errors.Is(err, companion.ERR_UNSUPPORTED):
-			return 0, nil
 		case errors.Is(err, companion.ERR_NOT_FOUND): // The operator has intervened since the OPEN.
 			return 0, errTransient
 		case !errors.Is(err, companion.ERR_DELAY):

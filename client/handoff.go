@@ -21,8 +21,6 @@ const (
 	handoffTimeout = 10 * time.Second
 )
 
-var errNoHandoffSupport = fmt.Errorf("%w: handoffs need cluster version 2; finish upgrading the servers and units", errors.ErrUnsupported)
-
 // Observer is the user of a File whose guest can move to a destination with OpenOptions.RequireHandoff.
 // Its methods may be called concurrently, and before Open returns.
 type Observer interface {

@@ -140,9 +140,6 @@ func (n *inode) seekThroughServer(session *nfsclient.Session, stateID nfsclient.
 		request.regions = nil
 		return nil
 	}
-	if hasNoData && err == nil && end == start { // Release 0.2.0 refuses a search for data in the last hole too.
-		isHole, end = true, extentio.AlignOutward(base.NewRange(start, 1), base.BlockSize).End
-	}
 	if err == nil && end <= start { // The file changed between the two calls.
 		err = errTransient
 	}

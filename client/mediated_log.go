@@ -121,16 +121,8 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 func (n *inode) writeLogThroughServer(file *File) error {
 	n.waitForDeallocation()
 	var options nfsclient.MutationOptions
-	switch {
-	case file.isImage(): // The server refuses a late write to an image by its attachment.
-	case n.epoch.canNameKey():
+	if !file.isImage() { // The server refuses a late write to an image by its attachment.
 		options.Key = n.epoch.key
-	default:
-		n.epoch.replayMutex.RLock()
-		defer n.epoch.replayMutex.RUnlock()
-		if n.epoch.isRevoked.Load() {
-			return errTransient
-		}
 	}
 	isRejection := func(err error) bool {
 		_, isStatus := errors.AsType[nfs.Error](err)

@@ -213,10 +213,6 @@ func (n *inode) regrantRetainedRanges(file *File) error {
 	if !file.isImage() && !n.mustRegrant {
 		return nil
 	}
-	if !file.isImage() && n.client.mayShareInstance && !n.epoch.hasClusterVersion3.Load() && file.session != n.epoch.session {
-		// The server would not count the writes of that other client as another writer's.
-		return fmt.Errorf("%w: another client with the same Instance may have replaced this one", ErrDataLost)
-	}
 	err := file.open()
 	if err != nil {
 		return err
@@ -322,32 +318,10 @@ func (n *inode) regrantRecords(file *File) error {
 		if err := n.regrantRuns(file); err != nil || !slices.ContainsFunc(n.listRecordRuns(base.WholeFile()), isRefused) {
 			return err
 		}
-		if err := n.dropLostBlocks(); errors.Is(err, companion.ERR_UNSUPPORTED) {
-			return n.dropRefusedRecords(file)
-		} else if err != nil {
+		if err := n.dropLostBlocks(); err != nil {
 			return err
 		}
 	}
-}
-
-// dropRefusedRecords asks for each record by itself, which works before cluster version 5.
-func (n *inode) dropRefusedRecords(file *File) error {
-	var kept, dropped []retention.Record
-	var cause error
-	for record := range n.log.All() {
-		switch err := n.regrantBlocks(file, extentio.AlignOutward(record.Range, base.BlockSize)); {
-		case err == nil:
-			kept = append(kept, record)
-		case errors.Is(err, companion.ERR_RANGE_LOST):
-			dropped, cause = append(dropped, record), err
-		default:
-			return err
-		}
-	}
-	if cause == nil {
-		return nil
-	}
-	return n.dropRecords(dropped, kept, cause)
 }
 
 // regrantBlocks does not ask again for what it has got, because a recall that waits for the replay would block that.

@@ -252,8 +252,6 @@ func (n *inode) checkClaim(fileRange base.FileRange) (isIntact bool, _ error) {
 		err = n.dropLostBlocks()
 	}
 	switch {
-	case errors.Is(err, companion.ERR_UNSUPPORTED):
-		return false, n.retryRegrant()
 	case err != nil && mayReplaySucceedLater(err):
 		return false, err
 	case err == nil && len(lost) == 0:

@@ -16,8 +16,6 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 		return (*inode).fetchSize, false
 	case request.isMutation() && request.file.isImage():
 		request.finish(fmt.Errorf("range ends at %d, image size is %d: %w", request.remaining.End, n.size, ErrOutOfRange))
-	case request.Operation == OperationAllocate && !n.epoch.hasClusterVersion3.Load():
-		return (*inode).checkAllocationPastEnd, false
 	case request.Operation == OperationAllocate && !request.remaining.IsEmpty():
 		return n.startAllocation(request)
 	case request.Operation == OperationDiscard && request.remaining.Length() >= minDeallocationSize && n.rejection == nil:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client/internal/layout"
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
@@ -62,10 +61,6 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 		reference.Key, grant = 0, nil // It saves each write before that completes, so it needs no layout.
 	}
 	result, err := e.session.Companion.TakeAttachment(ctx, reference, purpose)
-	if errors.Is(err, companion.ERR_UNSUPPORTED) {
-		err = e.session.Companion.TakeImage(ctx, e.session.ClientID, base.Key(reference.Key), n.id, file.attachment.id)
-		result = companion.RoleResult{Role: companion.ROLE_YIELDED}
-	}
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -110,7 +105,7 @@ var errReplayDeferred = fmt.Errorf("%w: another attachment has opened the image 
 // retakeImage precedes the replay of the records of file. A holder that has been
 // released is a candidate only for as long as nobody else has taken the image.
 func (n *inode) retakeImage(file *File) error {
-	isReleased := file.hasRole(companion.ROLE_CANDIDATE) && n.epoch.hasClusterVersion3.Load()
+	isReleased := file.hasRole(companion.ROLE_CANDIDATE)
 	switch {
 	case !file.hasRole(companion.ROLE_HOLDER) && !isReleased && !mutation.IsDisabled(mutation.BarOlderAttachments):
 		return ErrOwnershipLost

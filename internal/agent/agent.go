@@ -34,7 +34,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 		return err
 	}
 	records := newAttachmentRecords(node.DataDirectory, node.RuntimeDirectory)
-	host, err := updateHostRecord(node.DataDirectory, records, node.Logger)
+	err := updateHostRecord(node.DataDirectory, records, node.Logger)
 	if err != nil {
 		return err
 	}
@@ -51,8 +51,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 
 	// The sockets exist before the cluster answers, so that clients wait instead of failing.
 	server := newServer(ctx, attachments, newGuestTable(node), limits, node.Logger)
-	isSocketShared := host.isSocketShared(settings.NBDSocketAccess)
-	sockets, err := server.listen(settings, node, isSocketShared)
+	sockets, err := server.listen(settings, node)
 	if err == nil {
 		clientConfig.IsOwnerLive, clientConfig.GetOwnerRun = attachments.isOwnerLive, attachments.getOwnerRun
 		err = joinCluster(ctx, clientConfig, attachments)
@@ -66,7 +65,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 		server.wait()
 		return err
 	}
-	registerMetrics(node.Registry, server, sockets, isSocketShared)
+	registerMetrics(node.Registry, server, sockets)
 	node.SetReadinessCheck(func(context.Context) error { return errors.Join(attachments.cluster.Err(), records.checkWritable()) })
 	node.Logger.Info("exporting images", "nbd_socket", settings.NBDSocket)
 	sockets.finishDetaches()

@@ -10,41 +10,37 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
-	"github.com/fencefs/fencefs/internal/config"
 )
 
 // hostRecord describes the machine that uses the data directory.
 type hostRecord struct {
-	// IsUpgraded means that a release without a socket for each image has used
-	// the directory, so guests may depend on the socket for all images.
-	IsUpgraded bool `json:"is_upgraded"`
 	// HardwareAddresses tell a reboot from the boot of a copied disk on another machine.
 	HardwareAddresses []string `json:"hardware_addresses"`
 }
 
 // updateHostRecord creates or refreshes the record. If the directory was last used
 // on other hardware, that machine's guests may still run, so their attachments are left to it.
-func updateHostRecord(dataDirectory string, attachments attachmentRecords, logger *slog.Logger) (host hostRecord, err error) {
+func updateHostRecord(dataDirectory string, attachments attachmentRecords, logger *slog.Logger) error {
+	var host hostRecord
 	path, addresses := filepath.Join(dataDirectory, "host.json"), listHardwareAddresses("/sys/class/net")
-	_, err = atomicfile.ReadJSON(path, recordFormatVersion, &host)
+	_, err := atomicfile.ReadJSON(path, recordFormatVersion, &host)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		_, statError := os.Stat(attachments.directory)
-		host.IsUpgraded, err = statError == nil, nil
+		err = nil
 	case errors.Is(err, atomicfile.ErrCorrupt):
-		logger.Error("replacing the host record; if guests use nbd_socket, set nbd_socket_access", "error", err)
+		logger.Error("replacing the host record", "error", err)
 		host, err = hostRecord{}, attachments.discardOtherBoots()
 	case err != nil, slices.Equal(host.HardwareAddresses, addresses):
-		return host, err
+		return err
 	case !slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(host.HardwareAddresses, address) }):
 		logger.Warn("the data directory was last used on other hardware; its attachments stay in force")
 		err = attachments.discardOtherBoots()
 	}
 	if err != nil {
-		return host, err
+		return err
 	}
 	host.HardwareAddresses = addresses
-	return host, atomicfile.WriteJSON(path, recordFormatVersion, host, 0o600)
+	return atomicfile.WriteJSON(path, recordFormatVersion, host, 0o600)
 }
 
 // listHardwareAddresses returns the addresses of the network devices. It omits
@@ -63,9 +59,4 @@ func listHardwareAddresses(interfaceDirectory string) (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return addresses
-}
-
-// isSocketShared reports whether the socket for all images is open to the agent's group.
-func (h hostRecord) isSocketShared(access config.SocketAccess) bool {
-	return access == config.SocketAccessGroup || access == config.SocketAccessDefault && h.IsUpgraded
 }

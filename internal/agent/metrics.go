@@ -16,12 +16,11 @@ var (
 	rejoinsMetric     = prometheus.NewDesc("fencefs_agent_rejoins_total", "New reservation keys obtained after a fence.", nil, nil)
 	attachmentsMetric = prometheus.NewDesc("fencefs_agent_attachments", "Images attached by processes on this host.", nil, nil)
 
-	connectionsMetric  = prometheus.NewDesc("fencefs_agent_connections", "Open NBD and vhost-user connections.", nil, nil)
-	refusalsMetric     = prometheus.NewDesc("fencefs_agent_refused_connections_total", "Connections over a limit, or to the socket of another guest.", nil, nil)
-	socketsMetric      = prometheus.NewDesc("fencefs_agent_image_sockets", "Sockets that serve one image.", nil, nil)
-	sharedSocketMetric = prometheus.NewDesc("fencefs_agent_shared_socket", "1 if the agent's group can connect to the socket for all images.", nil, nil)
-	memoryMetric       = prometheus.NewDesc("fencefs_agent_request_memory_bytes", "Memory of unanswered requests beyond their connections' allowances.", nil, nil)
-	memoryWaitsMetric  = prometheus.NewDesc("fencefs_agent_request_memory_waits_total", "Requests that found the shared memory for requests exhausted.", nil, nil)
+	connectionsMetric = prometheus.NewDesc("fencefs_agent_connections", "Open NBD and vhost-user connections.", nil, nil)
+	refusalsMetric    = prometheus.NewDesc("fencefs_agent_refused_connections_total", "Connections over a limit, or to the socket of another guest.", nil, nil)
+	socketsMetric     = prometheus.NewDesc("fencefs_agent_image_sockets", "Sockets that serve one image.", nil, nil)
+	memoryMetric      = prometheus.NewDesc("fencefs_agent_request_memory_bytes", "Memory of unanswered requests beyond their connections' allowances.", nil, nil)
+	memoryWaitsMetric = prometheus.NewDesc("fencefs_agent_request_memory_waits_total", "Requests that found the shared memory for requests exhausted.", nil, nil)
 
 	imageLabels         = []string{"image", "operation"}
 	imageRequestsMetric = prometheus.NewDesc("fencefs_agent_image_requests_total", "Block requests answered.", imageLabels, nil)
@@ -46,7 +45,7 @@ func (c *requestCounters) addRequest(length int64, latency time.Duration) {
 	c.nanoseconds.Add(int64(latency))
 }
 
-func registerMetrics(registry *prometheus.Registry, s *server, sockets *socketTable, isSocketShared bool) {
+func registerMetrics(registry *prometheus.Registry, s *server, sockets *socketTable) {
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		sendCounter := func(description *prometheus.Desc, value uint64, labels ...string) {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labels...)
@@ -57,7 +56,6 @@ func registerMetrics(registry *prometheus.Registry, s *server, sockets *socketTa
 		sendGauge(connectionsMetric, s.connectionCount.Load())
 		sendCounter(refusalsMetric, s.refusalCount.Load())
 		sendGauge(socketsMetric, int64(sockets.countSockets()))
-		sendGauge(sharedSocketMetric, map[bool]int64{true: 1}[isSocketShared])
 		sendGauge(memoryMetric, s.memory.GetUsedSize())
 		sendCounter(memoryWaitsMetric, s.memory.GetWaitCount())
 		statistics := s.attachments.cluster.Statistics()

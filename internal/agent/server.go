@@ -48,7 +48,7 @@ func newServer(ctx context.Context, attachments *attachmentTable, guests *guestT
 }
 
 // listen creates every socket. The control socket is first: see Controller.isAgentOutdated.
-func (s *server) listen(settings config.Agent, node *daemon.Node, isSocketShared bool) (*socketTable, error) {
+func (s *server) listen(settings config.Agent, node *daemon.Node) (*socketTable, error) {
 	s.keeper = newKeeperClient(node.RuntimeDirectory)
 	sockets := newSocketTable(s, NewSocketDirectory(settings), node.DataDirectory)
 	control, err := listenInRuntimeDirectory(node.RuntimeDirectory, controlSocketName)
@@ -57,13 +57,7 @@ func (s *server) listen(settings config.Agent, node *daemon.Node, isSocketShared
 	}
 	s.goroutines.Go(func() { s.acceptConnections(control, nil, newControlHandler(s, sockets)) })
 
-	mode := socketModeUser
-	if isSocketShared {
-		mode = socketModeGroup
-		s.logger.Warn("every QEMU in the agent's group can reach every image; "+
-			`give each guest its own socket, then set nbd_socket_access = "user"`, "nbd_socket", settings.NBDSocket)
-	}
-	listener, err := listenUnix(settings.NBDSocket, mode)
+	listener, err := listenUnix(settings.NBDSocket, socketModeUser)
 	if err != nil {
 		return nil, err
 	}

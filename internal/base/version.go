@@ -19,6 +19,11 @@ const (
 	ClusterVersion6 ClusterVersion = 6
 	// ClusterVersion7 is that of release 0.4.0.
 	ClusterVersion7 ClusterVersion = 7
+	// MinClusterVersion is the lowest version at which this release serves. A peer that
+	// does not support it is refused, and older metadata is raised to it first.
+	MinClusterVersion = ClusterVersion6
+	// MinRelease is the first release that supports MinClusterVersion.
+	MinRelease = "0.3.0"
 	// NewestClusterVersion is the highest version that this release supports.
 	NewestClusterVersion = ClusterVersion7
 )

@@ -73,11 +73,6 @@ func (s *State) GetClient(id base.ClientID) (Client, error) {
 	return client, nil
 }
 
-// IsForeignClientID reports whether id was issued by another history.
-func (s *State) IsForeignClientID(id base.ClientID) bool {
-	return id > s.last.Client || s.last.Client-id >= restoreIdentifierGap/2
-}
-
 // ListClients returns every client, confirmed or not, ordered by id.
 func (s *State) ListClients() []Client { return s.clients.Values() }
 

@@ -178,11 +178,6 @@ func (s *State) advanceIdentifiers(highestKey base.Key) {
 	s.last.Attachment += restoreIdentifierGap
 }
 
-// PredatesRestore reports whether the file id was issued in a history that a restore has replaced.
-func (s *State) PredatesRestore(id base.FileID) bool {
-	return len(s.last.History.Predecessors) > 0 && s.last.File-id >= restoreIdentifierGap
-}
-
 func (r *storageRestore) buildReport() RestoreReport {
 	report := RestoreReport{MissingPaths: map[base.UnitID][]string{}}
 	r.walkFiles(RootID, "", func(filePath string, file File) {

@@ -206,7 +206,7 @@ func (c *Core) Tick() {
 func (c *Core) Step(message Message) {
 	isAccepted := c.checkSender(message)
 	switch {
-	case c.isOutdated(message):
+	case message.IsOutdated:
 	case message.RecoveryRequest != nil:
 		c.recoveryRequests = append(c.recoveryRequests, message)
 	case message.RecoveryReply != nil:

@@ -24,7 +24,7 @@ type HistoryRecorder interface {
 
 // ForeignPeer is a server whose disk belongs to another history. Equal terms and
 // indexes name different entries there, so none of its messages reaches raft.
-// With IsOutdated, it is a server whose release cannot read this history's log.
+// With IsOutdated, it is a server whose release precedes base.MinRelease.
 type ForeignPeer struct {
 	Name       string         `json:"name"`
 	History    base.HistoryID `json:"history"`
@@ -72,14 +72,9 @@ func (c *Core) sharesHistory(history base.History) bool {
 	return !c.isBlank() && c.getHistory().IsSameAs(history)
 }
 
-// isOutdated reports whether the sender's release is too old: a history has an id only from cluster version 2 on.
-func (c *Core) isOutdated(message Message) bool {
-	return message.IsOutdated && c.getHistory().ID != base.NoHistoryID
-}
-
 // AcceptsSender reports whether message comes from this server's history, or from a blank server.
 func (c *Core) AcceptsSender(message Message) bool {
-	return !c.isOutdated(message) && (c.sharesHistory(message.History) || message.isFromBlankServer())
+	return !message.IsOutdated && (c.sharesHistory(message.History) || message.isFromBlankServer())
 }
 
 // checkSender is AcceptsSender that also records a foreign peer, and tells it this server's history.
@@ -88,7 +83,7 @@ func (c *Core) checkSender(message Message) bool {
 		delete(c.foreignPeers, message.From)
 		return true
 	}
-	if c.isBlank() {
+	if c.isBlank() && !message.IsOutdated {
 		return false
 	}
 	record := c.foreignPeers[message.From]

@@ -341,7 +341,7 @@ func TestVersion1ClusterReceivesItsHistoryThroughTheLog(t *testing.T) {
 	s.requireConvergence()
 }
 
-func TestServerOfAnOldReleaseIsRefusedOnceTheHistoryHasAnID(t *testing.T) {
+func TestServerOfAnOldReleaseIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, history := range []base.History{{}, upgradedHistory} {
 		s := newBlankSimulation(t, 1, 3)
@@ -350,8 +350,8 @@ func TestServerOfAnOldReleaseIsRefusedOnceTheHistoryHasAnID(t *testing.T) {
 		sender := s.findReplicas(replication.RoleFollower)[0].Name()
 		core.Step(replication.Message{From: replication.NewMemberID(sender), IsOutdated: true, RecoveryRequest: &replication.RecoveryRequest{Nonce: 1}})
 		isRefused := slices.Equal(core.Status().ForeignPeers, []replication.ForeignPeer{{Name: sender, IsOutdated: true}})
-		if isRefused != history.IsUpgraded {
-			t.Errorf("isRefused = %t in history %v", isRefused, history.ID)
+		if !isRefused {
+			t.Errorf("the outdated server was not refused in history %v", history.ID)
 		}
 	}
 }

@@ -30,7 +30,6 @@ const (
 	frameRaft
 	frameRecoveryRequest
 	frameRecoveryReply
-	// Only a cluster of version 2 uses these.
 	frameStampedRaft // A Stamp as big-endian 64-bit numbers, and then the payload of a frameRaft.
 	frameComparison
 )
@@ -120,7 +119,7 @@ func readMessage(reader io.Reader, greeting *hello, sender, recipient MemberID) 
 			kind, payload, err = readFrame(reader)
 		}
 	}
-	message := Message{From: sender, To: recipient, History: greeting.History, IsOutdated: greeting.SupportedVersion < base.ClusterVersion2}
+	message := Message{From: sender, To: recipient, History: greeting.History, IsOutdated: greeting.SupportedVersion < base.MinClusterVersion}
 	switch {
 	case err != nil:
 	case kind == frameRecoveryRequest:

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/pathmtu"
@@ -21,7 +20,7 @@ func (s *server) newUnitDialer() *tunnel.Dialer {
 }
 
 func (s *server) listRelays(string) (addresses []string) {
-	if s.raft == nil || s.store.GetClusterVersion() < base.ClusterVersion3 { // A restore runs without raft.
+	if s.raft == nil { // A restore runs without raft.
 		return nil
 	}
 	for _, member := range s.raft.Status().Members {
@@ -35,9 +34,7 @@ func (s *server) listRelays(string) (addresses []string) {
 // publishPathWarnings gives the leader the damaged paths that this server knows, until ctx ends.
 func (s *server) publishPathWarnings(ctx context.Context, relay *tunnel.Relay) error {
 	for wait.Sleep(ctx, time.Second) {
-		if s.store.GetClusterVersion() >= base.ClusterVersion4 {
-			s.raft.SetWarnings(append(relay.ListWarnings(), pathmtu.ListWarnings()...))
-		}
+		s.raft.SetWarnings(append(relay.ListWarnings(), pathmtu.ListWarnings()...))
 	}
 	return nil
 }

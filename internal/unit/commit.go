@@ -139,7 +139,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 			u.faults.landings.recordPreempt(reservation.Registration{Nexus: reservation.Nexus{InitiatorName: grant.InitiatorName}, Key: key})
 		}
 	}
-	u.state.IsResynchronizing, u.state.WasPrimary, u.state.Divergence = false, false, nil
+	u.state.IsResynchronizing, u.state.Divergence = false, nil
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
 	u.witness.designator = shared.Designator

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/unit/control"
-	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
 
 // The functions in this file run under roleMutex. None waits for the mirror, so
@@ -31,10 +30,7 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 			u.failStorage(err)
 			return err
 		}
-		u.mutex.Lock()
-		previous := mirror.PreviousRole{WasSecondary: !u.state.WasPrimary, Divergence: u.state.Divergence}
-		u.mutex.Unlock()
-		u.volume.BecomeSecondary(next, previous)
+		u.volume.BecomeSecondary(next)
 	}
 	return nil
 }
@@ -99,7 +95,6 @@ func (u *unit) setAssignment(assignment control.MirrorAssignment) {
 	defer u.mutex.Unlock()
 	u.assignment, u.reconciledTerm = assignment, 0
 	u.state.IsResynchronizing = assignment.IsSecondary && (u.state.IsResynchronizing || assignment.Epoch != u.state.Epoch)
-	u.state.WasPrimary = assignment.IsSecondary && (u.state.WasPrimary || !u.state.IsSecondary)
 	u.state.Epoch, u.state.IsSecondary, u.state.PeerName = assignment.Epoch, assignment.IsSecondary, assignment.Peer.Name
 	u.state.PeerAddress = assignment.Peer.ControlAddress
 	if u.state.IsResynchronizing || !assignment.IsSecondary {

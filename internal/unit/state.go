@@ -67,8 +67,6 @@ type durableState struct {
 	PeerAddress string `json:"peer_address,omitempty"`
 	// IsResynchronizing is set from a secondary's assignment to Epoch until its primary has synchronized it.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
-	// WasPrimary is set while IsResynchronizing, if the replica was the primary before.
-	WasPrimary bool `json:"was_primary,omitempty"`
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while

@@ -99,11 +99,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sends its I/O through the server. Check its route to the units."
-      - alert: FencefsSharedSocket
-        expr: fencefs_agent_shared_socket == 1
-        labels: {severity: warning}
-        annotations:
-          summary: "Every QEMU on {{ $labels.instance }} can reach every image. Give each its own socket, then set nbd_socket_access."
       - alert: FencefsCommandPanic
         expr: fencefs_server_command_panics_total > 0
         labels: {severity: critical}

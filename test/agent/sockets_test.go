@@ -125,38 +125,18 @@ func TestOwnSocketAdmitsOneUser(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUpgradedHostKeepsTheSocketForAllImagesOpen(t *testing.T) {
+func TestSocketForAllImagesRefusesTheAgentsGroup(t *testing.T) {
 	requireRoot(t)
 	cluster, agent := startTenantCluster(t)
 	newGuestCommand := func() *exec.Cmd {
 		return newReadCommand(t, formatURL(agent, "other"), firstUserID, uint32(os.Getegid()))
 	}
-	restartAgent := func(change func() error) {
-		agent.Stop()
-		require.NoError(t, change())
-		cluster.StartNode(agent)
-	}
-	for range 2 {
-		requireToolFailure(t, newGuestCommand(), "Permission denied")
-		restartAgent(func() error { return nil })
-	}
+	requireToolFailure(t, newGuestCommand(), "Permission denied")
 
 	// Release 0.2.0 leaves the directory of attachments, and no host record.
-	restartAgent(func() error { return os.Remove(filepath.Join(agent.DataDirectory, "host.json")) })
-	for range 2 {
-		testcluster.RunTool(t, newGuestCommand())
-		if readMetric(t, agent, "fencefs_agent_shared_socket") != 1 || !strings.Contains(string(agent.ReadLogTail(4096)), "nbd_socket_access") {
-			t.Error("the agent gives no warning")
-		}
-		restartAgent(func() error { return nil })
-	}
-
-	restartAgent(func() error {
-		settings := config.NewAgent()
-		require.NoError(t, config.Load(agent.ConfigPath, &settings))
-		settings.NBDSocketAccess = config.SocketAccessUser
-		return config.Save(agent.ConfigPath, &settings)
-	})
+	agent.Stop()
+	require.NoError(t, os.Remove(filepath.Join(agent.DataDirectory, "host.json")))
+	cluster.StartNode(agent)
 	requireToolFailure(t, newGuestCommand(), "Permission denied")
 }
 

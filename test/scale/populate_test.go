@@ -48,6 +48,7 @@ func (c *scaleCluster) populate() {
 	l := loader{admin: c.Admin}
 	l.session, err = connection.GetSession(ctx)
 	c.require(err)
+	c.require(l.session.Companion.SetRetentionID(ctx, l.session.ClientID, 1))
 	l.key, err = l.session.Companion.IssueKey(ctx, l.session.ClientID)
 	c.require(err)
 
@@ -95,9 +96,11 @@ func (l loader) takeImage(ctx context.Context, name string) (file base.FileID, o
 	if open, err = l.session.Open(ctx, file, loaderName, false); err != nil {
 		return 0, open, err
 	}
-	attachment, _, err := l.session.Companion.AttachImage(ctx, l.session.ClientID, file, []byte(loaderName))
+	opened, err := l.session.Companion.OpenAttachment(ctx, l.session.ClientID, file, []byte(loaderName), companion.Intent{})
 	if err != nil {
 		return 0, open, err
 	}
-	return file, open, l.session.Companion.TakeImage(ctx, l.session.ClientID, l.key, file, attachment)
+	reference := companion.AttachmentReference{Client: uint64(l.session.ClientID), Key: uint64(l.key), File: uint64(file), Attachment: opened.Attachment}
+	_, err = l.session.Companion.TakeAttachment(ctx, reference, companion.TAKE_FOR_WRITE)
+	return file, open, err
 }

@@ -51,10 +51,10 @@ func TestBackupOfTheEarlierReleaseIsRestored(t *testing.T) {
 		c.startNode(c.CLI, name)
 	}
 	c.waitForNewestVersion()
-	c.stopNode("host0") // A restore refuses the running agents of release 0.2.0.
-	c.startNode(earlier, "host0")
+	c.stopNode("host0")
+	c.startNode(c.CLI, "host0")
 	c.waitForNode("host0")
-	for _, host := range []string{"host0", "host1"} { // The first still runs release 0.2.0.
+	for _, host := range []string{"host0", "host1"} {
 		c.startGuest(host, "new-"+host, 2).WaitForProgress()
 		guest.VerifyAll(c.findNode(host).NBDSocket)
 	}
@@ -63,7 +63,7 @@ func TestBackupOfTheEarlierReleaseIsRestored(t *testing.T) {
 
 func TestServerIsWipedDuringARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	binary := buildRelease(t, "0.2.0")
+	binary := buildRelease(t, "0.3.0")
 	c := startCluster(t, binary, t.TempDir())
 	earlier := testcluster.NewCLI(t, binary)
 	guests := []*testcluster.Guest{c.startGuest("host0", "first", 1)}

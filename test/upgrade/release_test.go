@@ -22,6 +22,7 @@ import (
 
 var commitsByRelease = map[string]string{
 	"0.1.0": "7c75350", "0.2.0": "ae63efc", "0.3.0~pre1": "855ef70", "0.3.0~pre2": "e3aceec", "0.3.0~pre3": "52786e6", "0.3.0~pre4": "e12b15d",
+	"0.3.0": "23bc6d2",
 }
 
 func buildRelease(t *testing.T, release string) (binary string) {

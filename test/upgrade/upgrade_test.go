@@ -13,16 +13,7 @@ import (
 
 func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 	t.Parallel()
-	for release, version := range map[string]base.ClusterVersion{
-		"0.2.0": base.ClusterVersion1, "0.3.0~pre1": base.ClusterVersion2, "0.3.0~pre2": base.ClusterVersion3, "0.3.0~pre3": base.ClusterVersion4,
-		"0.3.0~pre4": base.ClusterVersion5,
-	} {
-		t.Run(release, func(t *testing.T) { runRollingUpgrades(t, buildRelease(t, release), version) })
-	}
-}
-
-// runRollingUpgrades upgrades clusters of binary, which has earlierVersion, in several orders.
-func runRollingUpgrades(t *testing.T, binary string, earlierVersion base.ClusterVersion) {
+	binary := buildRelease(t, "0.3.0")
 	for name, order := range map[string]string{
 		"servers first": "server0 server1 server2 unit0a unit0b unit1a unit1b host0 host1",
 		"agents first":  "host0 host1 unit1b unit0a unit1a unit0b server2 server1 server0",
@@ -37,7 +28,7 @@ func runRollingUpgrades(t *testing.T, binary string, earlierVersion base.Cluster
 				c.upgradeNode(node)
 				remaining = remaining[1:]
 				if pending := strings.Join(remaining, " "); strings.Contains(pending, "server") || strings.Contains(pending, "unit") {
-					c.waitForStatus("it stays at its version", func(status admin.Status) bool { return status.ClusterVersion <= earlierVersion })
+					c.waitForStatus("it stays at its version", func(status admin.Status) bool { return status.ClusterVersion == base.ClusterVersion6 })
 				} else {
 					c.waitForNewestVersion()
 				}
@@ -86,14 +77,14 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 	}
 }
 
-func TestStatusNamesAReplicaOfAnEarlierRelease(t *testing.T) {
+func TestStatusNamesAReplicaOfAnUnsupportedRelease(t *testing.T) {
 	t.Parallel()
-	earlier := testcluster.NewCLI(t, buildRelease(t, "0.3.0~pre3"))
+	earlier := testcluster.NewCLI(t, buildRelease(t, "0.3.0~pre4"))
 	c := startCluster(t, testcluster.BuildBinary(t), t.TempDir())
 	c.stopNode("unit0b")
 	c.wipeNode("unit0b")
 	c.startNode(earlier, "unit0b")
 	c.waitForStatus("it names the replica", func(status admin.Status) bool {
-		return strings.Contains(strings.Join(status.Warnings, "\n"), "replica unit0b runs a release from before")
+		return strings.Contains(strings.Join(status.Warnings, "\n"), "replica unit0b is refused: it runs a release before 0.3.0")
 	})
 }

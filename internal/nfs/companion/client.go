@@ -21,8 +21,8 @@ const (
 	procedureConfirmKey
 	procedureRetireKey
 	procedureGetUnits
-	procedureAttachImage
-	procedureTakeImage
+	_ // Reserved: release 0.2.0 used this number.
+	_ // Reserved: release 0.2.0 used this number.
 	procedureDetachImage
 	procedureRegrant
 	procedureCreateImage
@@ -93,20 +93,6 @@ func (c Client) GetUnits(ctx context.Context, client base.ClientID, key base.Key
 	var result UnitsResult
 	err := c.call(ctx, procedureGetUnits, &UnitsArguments{uint64(client), uint64(key), uint32(unit)}, &result, &result.Status)
 	return result.Units, err
-}
-
-// AttachImage returns the attachment of owner to file, creating it unless it
-// exists. It fails with ERR_BARRED if that attachment is barred.
-func (c Client) AttachImage(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) (attachment base.AttachmentID, isWriter bool, err error) {
-	var result AttachResult
-	err = c.call(ctx, procedureAttachImage, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status)
-	return base.AttachmentID(result.Attachment), result.IsWriter, err
-}
-
-// TakeImage makes attachment the writer of file and, unless key is 0, grants
-// client a read-write layout of the whole file.
-func (c Client) TakeImage(ctx context.Context, client base.ClientID, key base.Key, file base.FileID, attachment base.AttachmentID) error {
-	return c.callForStatus(ctx, procedureTakeImage, &TakeArguments{uint64(client), uint64(key), uint64(file), uint64(attachment)})
 }
 
 // DetachImage deletes the attachment of owner to file, barred or not. It succeeds if there is none.

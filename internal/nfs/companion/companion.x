@@ -120,21 +120,6 @@ struct attach_arguments {
     opaque owner<MAX_OWNER_LENGTH>;
 };
 
-struct attach_result {
-    status status;
-    unsigned hyper attachment;
-    /* The attachment is resumed, and no other has written since it last did. */
-    bool is_writer;
-};
-
-struct take_arguments {
-    unsigned hyper client;
-    /* 0 takes the image for mediated writes, without a layout. */
-    unsigned hyper key;
-    unsigned hyper file;
-    unsigned hyper attachment;
-};
-
 struct regrant_arguments {
     unsigned hyper client;
     unsigned hyper key;
@@ -429,8 +414,6 @@ program COMPANION_PROGRAM {
         status_result CONFIRM_KEY(key_arguments) = 4;
         status_result RETIRE_KEY(key_arguments) = 5;
         units_result GET_UNITS(units_arguments) = 6;
-        attach_result ATTACH_IMAGE(attach_arguments) = 7;
-        status_result TAKE_IMAGE(take_arguments) = 8;
         status_result DETACH_IMAGE(attach_arguments) = 9;
         status_result REGRANT(regrant_arguments) = 10;
         status_result CREATE_IMAGE(create_arguments) = 11;
@@ -439,7 +422,6 @@ program COMPANION_PROGRAM {
         role_result CHECK_ATTACHMENT(check_arguments) = 22;
         role_result RELEASE_ATTACHMENT(attachment_reference) = 23;
         role_result CHECK_HANDOFF(handoff_arguments) = 24;
-        role_result RECORD_HANDOFF(attachment_reference) = 25;
         fingerprint_result GET_FINGERPRINT(attachment_reference) = 26;
         role_result RECORD_FINGERPRINT(fingerprint_arguments) = 27;
         role_result OPEN_FOR_RESTORE(restore_arguments) = 28;

@@ -1131,177 +1131,6 @@ func (m *AttachArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
-// Type definition "attach_result".
-
-type AttachResult struct {
-	Status     Status
-	Attachment uint64
-	IsWriter   bool
-}
-
-func (m *AttachResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
-	var nField int64
-	{
-		mSave := &m.Status
-		var m Status
-		*(*int32)(&m), nField, err = runtime.ReadInt(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Attachment
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.IsWriter
-		var m bool
-		m, nField, err = runtime.ReadBool(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-done:
-	return
-}
-
-func (m *AttachResult) WriteTo(w io.Writer) (nTotal int64, err error) {
-	var nField int64
-	{
-		m := m.Status
-		nField, err = runtime.WriteInt(w, int32(m))
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Attachment
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.IsWriter
-		nField, err = runtime.WriteBool(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-done:
-	return
-}
-
-const AttachResultEncodedSizeBytes = 16
-
-// Type definition "take_arguments".
-
-type TakeArguments struct {
-	Client     uint64
-	Key        uint64
-	File       uint64
-	Attachment uint64
-}
-
-func (m *TakeArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
-	var nField int64
-	{
-		mSave := &m.Client
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Key
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.File
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Attachment
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-done:
-	return
-}
-
-func (m *TakeArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
-	var nField int64
-	{
-		m := m.Client
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Key
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.File
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Attachment
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-done:
-	return
-}
-
-const TakeArgumentsEncodedSizeBytes = 32
-
 // Type definition "regrant_arguments".
 
 type RegrantArguments struct {
@@ -4362,8 +4191,6 @@ type CompanionProgram interface {
 	CompanionV1ConfirmKey(context.Context, *KeyArguments) (*StatusResult, error)
 	CompanionV1RetireKey(context.Context, *KeyArguments) (*StatusResult, error)
 	CompanionV1GetUnits(context.Context, *UnitsArguments) (*UnitsResult, error)
-	CompanionV1AttachImage(context.Context, *AttachArguments) (*AttachResult, error)
-	CompanionV1TakeImage(context.Context, *TakeArguments) (*StatusResult, error)
 	CompanionV1DetachImage(context.Context, *AttachArguments) (*StatusResult, error)
 	CompanionV1Regrant(context.Context, *RegrantArguments) (*StatusResult, error)
 	CompanionV1CreateImage(context.Context, *CreateArguments) (*StatusResult, error)
@@ -4372,7 +4199,6 @@ type CompanionProgram interface {
 	CompanionV1CheckAttachment(context.Context, *CheckArguments) (*RoleResult, error)
 	CompanionV1ReleaseAttachment(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1CheckHandoff(context.Context, *HandoffArguments) (*RoleResult, error)
-	CompanionV1RecordHandoff(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1GetFingerprint(context.Context, *AttachmentReference) (*FingerprintResult, error)
 	CompanionV1RecordFingerprint(context.Context, *FingerprintArguments) (*RoleResult, error)
 	CompanionV1OpenForRestore(context.Context, *RestoreArguments) (*RoleResult, error)
@@ -4549,58 +4375,6 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				var nTotal int
 				nTotal += m.GetEncodedSizeBytes()
 				w := newReturnValue(nTotal)
-				{
-					var nField, nTotal int64
-					nField, err = m.WriteTo(w)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-			case 7:
-				var a0 AttachArguments
-				{
-					m := &a0
-					var nField, nTotal int64
-					nField, err = m.ReadFrom(r)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-				r.Close()
-				r = nil
-				m, errProc := p.CompanionV1AttachImage(ctx, &a0)
-				if errProc != nil {
-					return nil, errProc
-				}
-				w := newReturnValue(16)
-				{
-					var nField, nTotal int64
-					nField, err = m.WriteTo(w)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-			case 8:
-				var a0 TakeArguments
-				{
-					m := &a0
-					var nField, nTotal int64
-					nField, err = m.ReadFrom(r)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-				r.Close()
-				r = nil
-				m, errProc := p.CompanionV1TakeImage(ctx, &a0)
-				if errProc != nil {
-					return nil, errProc
-				}
-				w := newReturnValue(4)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)
@@ -4813,34 +4587,6 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1CheckHandoff(ctx, &a0)
-				if errProc != nil {
-					return nil, errProc
-				}
-				var nTotal int
-				nTotal += m.GetEncodedSizeBytes()
-				w := newReturnValue(nTotal)
-				{
-					var nField, nTotal int64
-					nField, err = m.WriteTo(w)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-			case 25:
-				var a0 AttachmentReference
-				{
-					m := &a0
-					var nField, nTotal int64
-					nField, err = m.ReadFrom(r)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-				r.Close()
-				r = nil
-				m, errProc := p.CompanionV1RecordHandoff(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

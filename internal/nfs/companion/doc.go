@@ -11,8 +11,9 @@
 //
 // # Start-up
 //
-//  1. GET_LEADER on the configured servers until one is the leader, and
-//     EXCHANGE_HISTORY with it. Once a client has joined a history, it ignores the
+//  1. GET_LEADER on the configured servers until one is the leader, GET_CLUSTER_VERSION,
+//     which must be at least base.MinClusterVersion, and EXCHANGE_HISTORY with it.
+//     Once a client has joined a history, it ignores the
 //     leader of any other, except of a restore that names that one as a predecessor.
 //  2. EXCHANGE_ID, CREATE_SESSION with a back channel, RECLAIM_COMPLETE. The
 //     verifier is new in every process. The client owner is constant for a client
@@ -42,29 +43,29 @@
 // read or a sync that has nothing to flush.
 //
 // GET_GENERATION follows each OPEN of an ordinary file for writing. The operator has revoked
-// the handles that were first opened in an earlier generation. Before cluster version 4 it is 0.
+// the handles that were first opened in an earlier generation.
 //
 // # Handoff
 //
 // A destination whose guest migrates without a flush sends CHECK_HANDOFF after its open, and
 // again before it runs the guest. The leader calls QUERY_HANDOFF on the clients of the older
 // members, and revokes the destination if they refuse. The second call takes the image, without
-// a layout. A holder that ends ready for a handoff sends RECORD_HANDOFF before CLOSE, so that
+// a layout. A holder that ends ready for a handoff sends RECORD_FINGERPRINT before CLOSE, so that
 // a destination may open after it.
 //
-// From cluster version 3, a fingerprint identifies the state in which the guest has stopped. RECORD_FINGERPRINT is
-// RECORD_HANDOFF with one. GET_FINGERPRINT returns the recorded one, or else asks the holder with QUERY_FINGERPRINT.
+// A fingerprint identifies the state in which the guest has stopped.
+// GET_FINGERPRINT returns the recorded one, or else asks the holder with QUERY_FINGERPRINT.
 // It revokes a destination whose holder has not seen the guest stop, or is silent for a lease.
 //
-// From cluster version 4, OPEN_FOR_RESTORE is OPEN_ATTACHMENT for a guest that may continue from saved memory. Unless it
+// OPEN_FOR_RESTORE is OPEN_ATTACHMENT for a guest that may continue from saved memory. Unless it
 // joins members, it fails with ERR_NO_HANDOFF if a successor of a guest has begun to write the image within save_age.
 //
-// From cluster version 5, a guest that opens with OPEN_FOR_RUN sends RECORD_RUN when it has ended, and answers QUERY_RUN until then.
+// A guest that opens with OPEN_FOR_RUN sends RECORD_RUN when it has ended, and answers QUERY_RUN until then.
 // If all guests since the image's last write do, OPEN_FOR_RUN compares the times of a save with their runs instead.
 // CHECK_NAMING, for a disk without an attachment, fails with ERR_NO_HANDOFF if the file has got its name or was shrunk within save_age.
 // CHECK_SOURCE revokes a destination, with ERR_NO_HANDOFF, if a restart of its source's client would make GET_FINGERPRINT do so.
 //
-// From cluster version 6, a holder sends RECORD_GUEST_SIZE with the size that its guest knows. GET_GUEST_SIZE returns it to the guest's next attachment.
+// A holder sends RECORD_GUEST_SIZE with the size that its guest knows. GET_GUEST_SIZE returns it to the guest's next attachment.
 //
 // # First write
 //
@@ -78,9 +79,6 @@
 //
 // A LAYOUTGET(RW) or WRITE under the attachment's open stateid takes the image in
 // the same way, so a read-write LAYOUTGET must use the holder's stateid.
-//
-// Release 0.2.0 uses ATTACH_IMAGE and TAKE_IMAGE instead, and so does a client that
-// gets ERR_UNSUPPORTED. Such an attachment takes the image at its first write.
 //
 // On any file, LAYOUTGET(RW, offset, length, minlength) grants [offset,
 // offset+length) and allocates at least [offset, offset+minlength). New extents
@@ -101,7 +99,7 @@
 //
 // Such a range of an image reads as zeros only while the client holds its write layout. So a TEST_STATEID
 // without stateids precedes that DEALLOCATE, which then fails with NFS4ERR_DELAY once the layout is returned
-// or revoked. The client awaits the reply before its next take. An earlier server ignores the condition.
+// or revoked. The client awaits the reply before its next take.
 //
 // # Recall
 //
@@ -131,18 +129,17 @@
 //     the handle permanently. No LAYOUTGET or WRITE of the range may come first.
 //  5. LAYOUTGET to allocate, and replay of the retained writes.
 //
-// A replay to an ordinary file must not run under a later key than its REGRANT. If GET_CLUSTER_VERSION returns 6 or more, a TEST_STATEID
+// A replay to an ordinary file must not run under a later key than its REGRANT. So a TEST_STATEID
 // of nfs.EncodeKeyStateID precedes its WRITE or WRITE_SAME, which then fails with NFS4ERR_EXPIRED once that key is revoked.
-// Otherwise step 3 waits for the replies to all such replays.
 //
-// From cluster version 5, FIND_CLAIM tells which blocks of a refused range are lost. It changes nothing.
+// FIND_CLAIM tells which blocks of a refused range are lost. It changes nothing.
 //
 // ERR_STALE_CLIENT means that the client has expired as well. Once CHECK_REJOIN shows
 // that no live client has replaced it, it starts from step 2 of start-up with the same
 // owner, sends OPEN and REBIND_ATTACHMENT, and continues with step 4 above. It repeats an
 // unanswered request that is not idempotent only if GET_OUTCOME says that it had no effect.
 //
-// From cluster version 6, GET_REMAINDER returns the bytes that a WRITE, WRITE_SAME or DEALLOCATE of an ordinary file has
+// GET_REMAINDER returns the bytes that a WRITE, WRITE_SAME or DEALLOCATE of an ordinary file has
 // yet to change, after an error or an expiry. The client asks before it reuses the slot, and repeats only those.
 //
 // # Agent restart

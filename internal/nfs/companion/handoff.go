@@ -2,7 +2,6 @@ package companion
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -12,7 +11,7 @@ import (
 // The procedure numbers of companion.x for handoffs.
 const (
 	procedureCheckHandoff = iota + 24
-	procedureRecordHandoff
+	_                     // Reserved: release 0.3.0~pre1 used this number.
 	procedureGetFingerprint
 	procedureRecordFingerprint
 	procedureOpenForRestore
@@ -41,73 +40,58 @@ func (c Client) CheckHandoff(ctx context.Context, reference AttachmentReference,
 	return c.callForRole(ctx, procedureCheckHandoff, &HandoffArguments{reference, stage})
 }
 
-// RecordHandoff reports that a holder has ended ready for a handoff. Before cluster version 3 it omits fingerprint.
+// RecordHandoff reports that a holder has ended ready for a handoff.
 func (c Client) RecordHandoff(ctx context.Context, reference AttachmentReference, fingerprint uint64) error {
 	_, err := c.callForRole(ctx, procedureRecordFingerprint, &FingerprintArguments{reference, fingerprint})
-	if errors.Is(err, ERR_UNSUPPORTED) {
-		_, err = c.callForRole(ctx, procedureRecordHandoff, &reference)
-	}
 	return err
 }
 
-// GetFingerprint returns the fingerprint of the source of an attachment, which is 0 before cluster version 3.
+// GetFingerprint returns the fingerprint of the source of an attachment.
 func (c Client) GetFingerprint(ctx context.Context, reference AttachmentReference) (uint64, error) {
 	var result FingerprintResult
 	err := c.call(ctx, procedureGetFingerprint, &reference, &result, &result.Status)
-	if errors.Is(err, ERR_UNSUPPORTED) || errors.Is(err, oncrpc.ErrProcedureUnavailable) {
-		return 0, nil
-	}
 	return result.Fingerprint, err
 }
 
-// OpenForRestore is OpenAttachment for memory that was saved at saveTime. It omits a zero saveTime, and any before cluster version 4.
+// OpenForRestore is OpenAttachment for memory that was saved at saveTime. It omits a zero saveTime.
 func (c Client) OpenForRestore(ctx context.Context, client base.ClientID, file base.FileID, owner []byte, intent Intent, saveTime time.Time) (RoleResult, error) {
 	if !saveTime.IsZero() {
 		arguments := RestoreArguments{OpenArguments{uint64(client), uint64(file), owner, intent}, int64(time.Since(saveTime))}
-		if result, err := c.callForRole(ctx, procedureOpenForRestore, &arguments); !errors.Is(err, ERR_UNSUPPORTED) {
-			return result, err
-		}
+		return c.callForRole(ctx, procedureOpenForRestore, &arguments)
 	}
 	return c.OpenAttachment(ctx, client, file, owner, intent)
 }
 
-// OpenForRun is OpenForRestore for a guest that reports its run. It fails with ERR_UNSUPPORTED before cluster version 5.
+// OpenForRun is OpenForRestore for a guest that reports its run.
 func (c Client) OpenForRun(ctx context.Context, arguments OpenRunArguments) (RoleResult, error) {
 	return c.callForRole(ctx, procedureOpenForRun, &arguments)
 }
 
-// RecordRun reports the run of an owner that has ended. It does nothing before cluster version 5.
+// RecordRun reports the run of an owner that has ended.
 func (c Client) RecordRun(ctx context.Context, client base.ClientID, file base.FileID, owner []byte, run GuestRun) error {
-	return ignoreUnsupported(c.callForStatus(ctx, procedureRecordRun, &RecordRunArguments{uint64(client), uint64(file), owner, run}))
+	return c.callForStatus(ctx, procedureRecordRun, &RecordRunArguments{uint64(client), uint64(file), owner, run})
 }
 
-// CheckNaming fails with ERR_NO_HANDOFF if file has got its name or was shrunk after saveTime. It does nothing before cluster version 5.
+// CheckNaming fails with ERR_NO_HANDOFF if file has got its name or was shrunk after saveTime.
 func (c Client) CheckNaming(ctx context.Context, client base.ClientID, file base.FileID, saveTime time.Time) error {
-	return ignoreUnsupported(c.callForStatus(ctx, procedureCheckNaming, &NamingArguments{uint64(client), uint64(file), int64(time.Since(saveTime))}))
+	return c.callForStatus(ctx, procedureCheckNaming, &NamingArguments{uint64(client), uint64(file), int64(time.Since(saveTime))})
 }
 
-// CheckSource anticipates a refusal by GetFingerprint. It does nothing before cluster version 5.
+// CheckSource anticipates a refusal by GetFingerprint.
 func (c Client) CheckSource(ctx context.Context, reference AttachmentReference) error {
 	_, err := c.callForRole(ctx, procedureCheckSource, &reference)
-	return ignoreUnsupported(err)
+	return err
 }
 
 // GetGuestSize returns the size of the preceding holder's last RecordGuestSize, or 0.
 func (c Client) GetGuestSize(ctx context.Context, reference AttachmentReference) (uint64, error) {
 	var result GuestSizeResult
 	err := c.call(ctx, procedureGetGuestSize, &reference, &result, &result.Status)
-	return result.Size, ignoreUnsupported(err)
+	return result.Size, err
 }
 
-// RecordGuestSize reports the size that a holder's guest knows. It fails with ERR_UNSUPPORTED before cluster version 6.
+// RecordGuestSize reports the size that a holder's guest knows.
 func (c Client) RecordGuestSize(ctx context.Context, reference AttachmentReference, size uint64) error {
 	_, err := c.callForRole(ctx, procedureRecordGuestSize, &GuestSizeArguments{reference, size})
-	return err
-}
-
-func ignoreUnsupported(err error) error {
-	if errors.Is(err, ERR_UNSUPPORTED) || errors.Is(err, oncrpc.ErrProcedureUnavailable) {
-		return nil
-	}
 	return err
 }

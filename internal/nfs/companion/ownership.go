@@ -20,10 +20,9 @@ const (
 // Its arguments are UsageArguments, and its result is a UsageResult.
 var GetUsageProcedure = oncrpc.Procedure{Program: COMPANION_PROGRAM_PROGRAM_NUMBER + 1, Version: Version, Number: 1}
 
-// callForRole returns ERR_UNSUPPORTED for a server of release 0.2.0 too.
 func (c Client) callForRole(ctx context.Context, procedure uint32, arguments io.WriterTo) (result RoleResult, err error) {
 	err = c.call(ctx, procedure, arguments, &result, &result.Status)
-	return result, detectUnsupported(err)
+	return result, err
 }
 
 // OpenAttachment resumes the attachment of owner to file, or admits a new one.

@@ -3,13 +3,11 @@ package companion
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/oncrpc"
 )
 
-// The procedure numbers of companion.x for a client that loses its session. They need cluster version 3.
+// The procedure numbers of companion.x for a client that loses its session.
 const (
 	procedureSetRetention = iota + 60
 	procedureRebindAttachment
@@ -21,17 +19,9 @@ const (
 	procedureGetClusterVersion
 )
 
-// detectUnsupported returns ERR_UNSUPPORTED for a server that lacks the procedure.
-func detectUnsupported(err error) error {
-	if errors.Is(err, oncrpc.ErrProcedureUnavailable) {
-		return ERR_UNSUPPORTED
-	}
-	return err
-}
-
 // SetRetentionID tells the server whose claims and attachments client may replay under.
 func (c Client) SetRetentionID(ctx context.Context, client base.ClientID, id base.RetentionID) error {
-	return detectUnsupported(c.callForStatus(ctx, procedureSetRetention, &RetentionArguments{uint64(client), uint64(id)}))
+	return c.callForStatus(ctx, procedureSetRetention, &RetentionArguments{uint64(client), uint64(id)})
 }
 
 // RebindAttachment resumes an attachment, but fails with ERR_BARRED if a client with another base.RetentionID has opened it since.
@@ -41,7 +31,7 @@ func (c Client) RebindAttachment(ctx context.Context, client base.ClientID, file
 
 // CheckRejoin fails with ERR_IN_USE while a client with the same client owner and another base.RetentionID answers.
 func (c Client) CheckRejoin(ctx context.Context, owner string, id base.RetentionID) error {
-	return detectUnsupported(c.callForStatus(ctx, procedureCheckRejoin, &RejoinArguments{[]byte(owner), uint64(id)}))
+	return c.callForStatus(ctx, procedureCheckRejoin, &RejoinArguments{[]byte(owner), uint64(id)})
 }
 
 // GetOutcome reports whether a request of an ended session has changed the metadata. It fails
@@ -49,14 +39,14 @@ func (c Client) CheckRejoin(ctx context.Context, owner string, id base.Retention
 func (c Client) GetOutcome(ctx context.Context, request OutcomeArguments) (isApplied bool, err error) {
 	var result OutcomeResult
 	err = c.call(ctx, procedureGetOutcome, &request, &result, &result.Status)
-	return result.IsApplied, detectUnsupported(err)
+	return result.IsApplied, err
 }
 
 // GetGeneration returns the generation of an ordinary file. It fails with ERR_NOT_FOUND unless owner has it open for writing.
 func (c Client) GetGeneration(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) (uint64, error) {
 	var result GenerationResult
 	err := c.call(ctx, procedureGetGeneration, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status)
-	return result.Generation, detectUnsupported(err)
+	return result.Generation, err
 }
 
 // FindClaim returns the first part of fileRange that RegrantRange would not refuse with ERR_RANGE_LOST, or an empty range.
@@ -64,7 +54,7 @@ func (c Client) FindClaim(ctx context.Context, client base.ClientID, key base.Ke
 	var result RangeResult
 	arguments := RegrantArguments{uint64(client), uint64(key), uint64(file), uint64(fileRange.Start), fileRange.Length()}
 	err := c.call(ctx, procedureFindClaim, &arguments, &result, &result.Status)
-	return base.NewRange(base.FileOffset(result.Offset), result.Length), detectUnsupported(err)
+	return base.NewRange(base.FileOffset(result.Offset), result.Length), err
 }
 
 // GetRemainder returns the bytes of file at which a failed request has not taken effect. It fails
@@ -75,12 +65,12 @@ func (c Client) GetRemainder(ctx context.Context, request OutcomeArguments, file
 	for _, part := range result.Ranges {
 		remaining = append(remaining, base.NewRange(base.FileOffset(part.Offset), part.Length))
 	}
-	return remaining, detectUnsupported(err)
+	return remaining, err
 }
 
-// GetClusterVersion fails with ERR_UNSUPPORTED at a server that does not support version 6.
+// GetClusterVersion fails with oncrpc.ErrProcedureUnavailable at a server of a release before base.MinRelease.
 func (c Client) GetClusterVersion(ctx context.Context) (base.ClusterVersion, error) {
 	var result VersionResult
 	err := c.call(ctx, procedureGetClusterVersion, bytes.NewReader(nil), &result, &result.Status)
-	return base.ClusterVersion(result.ClusterVersion), detectUnsupported(err)
+	return base.ClusterVersion(result.ClusterVersion), err
 }

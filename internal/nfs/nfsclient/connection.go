@@ -64,6 +64,8 @@ type Connection struct {
 	dialer      tunnel.Dialer
 	history     *historyBinding
 	session     atomic.Pointer[Session] // The newest session, or nil.
+	// isVersionChecked is set once a leader has passed checkClusterVersion.
+	isVersionChecked atomic.Bool
 
 	mutex       sync.Mutex
 	leader      *oncrpc.Conn

@@ -146,6 +146,9 @@ func (notLeaderError) Unwrap() error   { return companion.ERR_NOT_LEADER }
 func (c *Connection) checkLeadership(ctx context.Context, server companion.Client) error {
 	result, err := server.GetLeader(ctx)
 	if err == nil && result.IsLeader {
+		err = c.checkClusterVersion(ctx, server)
+	}
+	if err == nil && result.IsLeader {
 		_, err = c.checkHistory(ctx, server)
 	}
 	if err != nil {

@@ -156,7 +156,6 @@ func (s *Session) DeallocateUnderLayout(ctx context.Context, file base.FileID, s
 }
 
 // WriteZeroes durably zeroes the part of fileRange below the size, and keeps its extents.
-// A server of release 0.2.0 cannot, and frees them.
 func (s *Session) WriteZeroes(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange, options MutationOptions) error {
 	request := newMutationCompound(file, options)
 	request.isCached = true

@@ -51,7 +51,7 @@ func (s *Session) fetchOutcome(ctx context.Context, slot slot) error {
 		case errors.Is(err, companion.ERR_DELAY):
 		case errors.Is(err, companion.ERR_NOT_FOUND):
 			return ErrOutcomeUnknown
-		case errors.Is(err, companion.ERR_UNSUPPORTED), err == nil && !isApplied:
+		case err == nil && !isApplied:
 			return ErrSessionExpired
 		default:
 			return err

@@ -38,7 +38,7 @@ func (l leader) protectBackup(context.Context, admin.Empty) error { return l.rec
 
 // recordBackup makes the reuse logs keep what the backup needs, and replaces l.state with the state to save.
 func (l *leader) recordBackup() error {
-	for isDone := l.state.GetClusterVersion() < base.ClusterVersion2; !isDone; {
+	for isDone := false; !isDone; {
 		err := propose(*l, metadata.RecordBackup{})
 		if err != nil {
 			return err

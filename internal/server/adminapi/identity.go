@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
 )
 
 func describeForeignPeer(foreignPeer replication.ForeignPeer, status replication.Status) string {
 	if foreignPeer.IsOutdated {
-		return fmt.Sprintf("server %s is refused: its release is too old for this cluster, so upgrade it", foreignPeer.Name)
+		return fmt.Sprintf("server %s is refused: it runs a release before %s, so upgrade it", foreignPeer.Name, base.MinRelease)
 	}
 	return fmt.Sprintf("server %s is refused: its disk belongs to history %v, not %v, so mount its own disk or empty its data directory",
 		foreignPeer.Name, foreignPeer.History, status.History.ID)

@@ -81,14 +81,8 @@ func (l leader) changeUnusedImage(ctx context.Context, name string, force bool, 
 	return err
 }
 
-func (l leader) revokeAttachments(ctx context.Context, file metadata.File) (err error) {
-	switch {
-	case !file.IsImage && l.state.GetClusterVersion() < base.ClusterVersion3:
-	case l.state.GetClusterVersion() < base.ClusterVersion2:
-		_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "revocation", file.ID, metadata.MoveImage{File: file.ID})
-	default:
-		_, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "revocation", file.ID, metadata.RevokeAttachments{File: file.ID})
-	}
+func (l leader) revokeAttachments(ctx context.Context, file metadata.File) error {
+	_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "revocation", file.ID, metadata.RevokeAttachments{File: file.ID})
 	return err
 }
 
@@ -145,7 +139,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	}
 	force := request.Force && request.AllowShrink
 	command := metadata.ResizeImage{
-		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force && l.state.GetClusterVersion() >= base.ClusterVersion2,
+		File: file.ID, Size: request.SizeBytes, AllowShrink: request.AllowShrink, Force: force,
 	}
 	resize := func() error {
 		for { // One command frees a bounded number of extents.
@@ -194,7 +188,6 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	if err != nil {
 		return err
 	}
-	hasVersion3 := l.state.GetClusterVersion() >= base.ClusterVersion3
 	// An import ends with a rename. The image must not be pinned to, or taken over from, the administrator.
 	if source.Image.Host == pki.AdminIdentity.Name {
 		if _, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "import", source.ID, metadata.MoveImage{File: source.ID}); err != nil {
@@ -205,7 +198,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 		return explainExistingImage(propose(l, metadata.Rename{
 			SourceDirectory: metadata.RootID, SourceName: request.Name,
 			TargetDirectory: metadata.RootID, TargetName: request.NewName,
-			NoReplace: !request.Overwrite, Force: request.Force && hasVersion3, InheritsSettings: hasVersion3,
+			NoReplace: !request.Overwrite, Force: request.Force, InheritsSettings: true,
 		}), request.NewName)
 	})
 }

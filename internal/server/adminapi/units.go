@@ -123,7 +123,7 @@ func (l leader) leaveLostHomes(ctx context.Context, isUnitRemoval bool, ids ...b
 		// No other unit can show the fence to the host of a file without storage (safety rule 12).
 		hasNoStorage := file.LinkCount > 0 && !l.state.HasCommittedExtents(id)
 		command := metadata.LeaveLostHome{File: id, IsUnitRemoval: isUnitRemoval && !hasNoStorage}
-		if l.state.HasLostHome(file) && l.state.CheckEnabled(command) == nil {
+		if l.state.HasLostHome(file) {
 			_, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "change of the home unit", id, command)
 			if hasNoStorage && errors.Is(err, coordinator.ErrDelay) {
 				return l.explainUnfencedImage(id)

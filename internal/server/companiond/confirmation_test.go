@@ -83,10 +83,10 @@ func TestLeaderWithoutQuorumAnswersOnlyHeartbeats(t *testing.T) {
 		t.Fatalf("CONFIRM_KEY with a quorum returned status %d, decoded %t, expected OK", status, isDecoded)
 	}
 
-	const takeImageProcedure = 8
+	const takeAttachmentProcedure = 21
 	witnesses.StopRounds()
-	if status, _ := callProcedure(takeImageProcedure, client.Key); status != companion.ERR_DELAY {
-		t.Errorf("TAKE_IMAGE without witnesses returned status %d, expected ERR_DELAY", status)
+	if status, _ := callProcedure(takeAttachmentProcedure, client.Key); status != companion.ERR_DELAY {
+		t.Errorf("TAKE_ATTACHMENT without witnesses returned status %d, expected ERR_DELAY", status)
 	}
 
 	log.hasNoQuorum = true

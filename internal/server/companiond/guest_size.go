@@ -21,9 +21,6 @@ func (s *service) CompanionV1GetGuestSize(_ context.Context, reference *companio
 
 func (s *service) CompanionV1RecordGuestSize(_ context.Context, arguments *companion.GuestSizeArguments) (*companion.RoleResult, error) {
 	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		if c.GetClusterVersion() < base.ClusterVersion6 {
-			return companion.ERR_UNSUPPORTED
-		}
 		_, err := metastore.Propose(c.Leader, metadata.RecordGuestSize{File: file, Attachment: id, Size: arguments.Size})
 		return err
 	})

@@ -21,18 +21,8 @@ func (s *service) CompanionV1CheckHandoff(ctx context.Context, arguments *compan
 	})
 }
 
-func (s *service) CompanionV1RecordHandoff(_ context.Context, reference *companion.AttachmentReference) (*companion.RoleResult, error) {
-	return s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		_, err := metastore.Propose(c.Leader, metadata.RecordHandoff{File: file, Attachment: id})
-		return err
-	})
-}
-
 func (s *service) CompanionV1RecordFingerprint(_ context.Context, arguments *companion.FingerprintArguments) (*companion.RoleResult, error) {
 	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		if c.GetClusterVersion() < base.ClusterVersion3 {
-			return companion.ERR_UNSUPPORTED
-		}
 		_, err := metastore.Propose(c.Leader, metadata.RecordHandoff{File: file, Attachment: id, Fingerprint: arguments.Fingerprint})
 		return err
 	})
@@ -41,9 +31,6 @@ func (s *service) CompanionV1RecordFingerprint(_ context.Context, arguments *com
 func (s *service) CompanionV1GetFingerprint(ctx context.Context, reference *companion.AttachmentReference) (*companion.FingerprintResult, error) {
 	var fingerprint uint64
 	result, err := s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) (err error) {
-		if c.GetClusterVersion() < base.ClusterVersion3 {
-			return companion.ERR_UNSUPPORTED
-		}
 		fingerprint, err = c.GetFingerprint(ctx, file, id)
 		return err
 	})
@@ -52,7 +39,7 @@ func (s *service) CompanionV1GetFingerprint(ctx context.Context, reference *comp
 
 // CompanionV1OpenForRestore gets an age, so that the clocks of the host and the leader need not agree.
 func (s *service) CompanionV1OpenForRestore(ctx context.Context, arguments *companion.RestoreArguments) (*companion.RoleResult, error) {
-	return s.openAttachment(ctx, &arguments.Open, base.ClusterVersion4, metadata.Intent{SaveTime: convertSaveAge(arguments.SaveAge)})
+	return s.openAttachment(ctx, &arguments.Open, metadata.Intent{SaveTime: convertSaveAge(arguments.SaveAge)})
 }
 
 func convertSaveAge(saveAge int64) metadata.Timestamp {
@@ -67,15 +54,12 @@ func (s *service) CompanionV1OpenForRun(ctx context.Context, arguments *companio
 	if arguments.FileTime > 0 {
 		intent.Save = metadata.GuestSave{FileTime: metadata.Timestamp(arguments.FileTime), ClockTime: metadata.Timestamp(arguments.ClockTime)}
 	}
-	return s.openAttachment(ctx, &arguments.Restore.Open, base.ClusterVersion5, intent)
+	return s.openAttachment(ctx, &arguments.Restore.Open, intent)
 }
 
 func (s *service) CompanionV1RecordRun(_ context.Context, arguments *companion.RecordRunArguments) (*companion.StatusResult, error) {
 	file, run := base.FileID(arguments.File), arguments.Run
 	return &companion.StatusResult{Status: s.serve(arguments.Client, func(c caller) error {
-		if c.GetClusterVersion() < base.ClusterVersion5 {
-			return companion.ERR_UNSUPPORTED
-		}
 		_, err := metastore.Propose(c.Leader, metadata.RecordRun{
 			Client: c.client.ID, File: file, Owner: string(arguments.Owner), Run: metadata.NewGuestRun(run.StartTime, run.LastWriteTime, run.EndTime),
 		})
@@ -86,9 +70,6 @@ func (s *service) CompanionV1RecordRun(_ context.Context, arguments *companion.R
 func (s *service) CompanionV1CheckNaming(_ context.Context, arguments *companion.NamingArguments) (*companion.StatusResult, error) {
 	file := base.FileID(arguments.File)
 	return &companion.StatusResult{Status: s.serve(arguments.Client, func(c caller) (err error) {
-		if c.GetClusterVersion() < base.ClusterVersion5 {
-			return companion.ERR_UNSUPPORTED
-		}
 		c.View(func(state *metadata.State) { err = state.CheckNaming(file, convertSaveAge(arguments.SaveAge)) })
 		return err
 	}, file)}, nil

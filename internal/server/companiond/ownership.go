@@ -25,9 +25,6 @@ var wireRoles = [...]companion.Role{
 func (s *service) serveRole(client uint64, file base.FileID, handle func(caller) (base.AttachmentID, error)) (*companion.RoleResult, error) {
 	result := &companion.RoleResult{}
 	result.Status = s.serve(client, func(c caller) error {
-		if c.GetClusterVersion() < base.ClusterVersion2 || mutation.IsDisabled(mutation.TakeAtOpen) {
-			return companion.ERR_UNSUPPORTED
-		}
 		id, err := handle(c)
 		ownership := c.GetOwnership(file)
 		result.Attachment, result.Role = uint64(id), wireRoles[ownership.GetRole(id)]
@@ -82,27 +79,28 @@ func (s *service) serveAttachment(
 }
 
 func (s *service) CompanionV1OpenAttachment(ctx context.Context, arguments *companion.OpenArguments) (*companion.RoleResult, error) {
-	return s.openAttachment(ctx, arguments, base.ClusterVersion2, metadata.Intent{})
+	return s.openAttachment(ctx, arguments, metadata.Intent{})
 }
 
-// openAttachment adds arguments to intent, which has the fields that need minVersion.
+// openAttachment adds arguments to intent.
 func (s *service) openAttachment(
-	ctx context.Context, arguments *companion.OpenArguments, minVersion base.ClusterVersion, intent metadata.Intent,
+	ctx context.Context, arguments *companion.OpenArguments, intent metadata.Intent,
 ) (*companion.RoleResult, error) {
 	file, owner, requested := base.FileID(arguments.File), string(arguments.Owner), arguments.Intent
 	intent.IsGuest, intent.GuestID = requested.IsGuest, string(requested.GuestId)
 	intent.IsIncoming, intent.MayBeIncoming, intent.RequireHandoff = requested.IsIncoming, requested.MayBeIncoming, requested.RequireHandoff
 	intent.RequireWritable, intent.IsExclusive = requested.RequireWritable, requested.IsExclusive
 	return s.serveRole(arguments.Client, file, func(c caller) (base.AttachmentID, error) {
-		if c.GetClusterVersion() < minVersion {
-			return 0, companion.ERR_UNSUPPORTED
-		}
 		open, err := c.findOpenForWriting(file, owner)
 		if err == nil && !intent.IsExclusive && intent.Save.ClockTime != 0 { // A file without a clock may be an argument of a live migration's command.
 			err = c.CheckSave(ctx, file, intent.Save)
 		}
 		if err != nil {
 			return 0, err
+		}
+		if mutation.IsDisabled(mutation.TakeAtOpen) {
+			attachment, err := metastore.Propose(c.Leader, metadata.AttachImage{Client: c.client.ID, File: file, Owner: owner, Open: open})
+			return attachment.ID, err
 		}
 		attachment, err := c.OpenAttachment(ctx, metadata.OpenAttachment{
 			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: requested.MustResume, Intent: intent,
@@ -113,7 +111,7 @@ func (s *service) openAttachment(
 
 func (s *service) CompanionV1TakeAttachment(ctx context.Context, arguments *companion.TakeAttachmentArguments) (*companion.RoleResult, error) {
 	return s.serveAttachment(arguments.Reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		if arguments.Reference.Key == 0 { // As in TAKE_IMAGE.
+		if arguments.Reference.Key == 0 { // The caller writes through the server, and needs no layout.
 			return c.TakeImage(ctx, metadata.Requester{Client: c.client.ID, Attachment: id}, file)
 		}
 		requester := metadata.Requester{Client: c.client.ID, Attachment: id, Resume: arguments.Purpose != companion.TAKE_FOR_WRITE}

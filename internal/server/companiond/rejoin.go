@@ -16,9 +16,6 @@ const declarationTimeout = 5 * time.Second
 
 func (s *service) CompanionV1SetRetention(_ context.Context, arguments *companion.RetentionArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) (err error) {
-		if c.GetClusterVersion() < base.ClusterVersion3 {
-			return companion.ERR_UNSUPPORTED
-		}
 		if id := base.RetentionID(arguments.RetentionId); id != c.client.RetentionID {
 			_, err = metastore.Propose(c.Leader, metadata.SetRetentionID{Client: c.client.ID, ID: id})
 		}
@@ -34,7 +31,7 @@ func (s *service) CompanionV1RebindAttachment(ctx context.Context, arguments *co
 			return 0, err
 		}
 		attachment, err := c.OpenAttachment(ctx, metadata.OpenAttachment{
-			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: true, IsRebind: c.GetClusterVersion() >= base.ClusterVersion3,
+			Client: c.client.ID, File: file, Owner: owner, Open: open, MustResume: true, IsRebind: true,
 		})
 		return attachment.ID, err
 	})
@@ -47,7 +44,7 @@ func (s *service) CompanionV1CheckRejoin(_ context.Context, arguments *companion
 			successor, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: s.host, Owner: string(arguments.Owner)})
 		})
 		isNew := time.Since(successor.CreateTime.Time()).Abs() < declarationTimeout
-		if successor.RetentionID == 0 && isNew && c.GetClusterVersion() >= base.ClusterVersion3 {
+		if successor.RetentionID == 0 && isNew {
 			return companion.ERR_DELAY
 		}
 		if successor.RetentionID == 0 || successor.RetentionID == base.RetentionID(arguments.RetentionId) {
@@ -61,9 +58,6 @@ func (s *service) CompanionV1CheckRejoin(_ context.Context, arguments *companion
 func (s *service) CompanionV1GetOutcome(ctx context.Context, arguments *companion.OutcomeArguments) (*companion.OutcomeResult, error) {
 	result := &companion.OutcomeResult{}
 	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) (err error) {
-		if c.GetClusterVersion() < base.ClusterVersion3 {
-			return companion.ERR_UNSUPPORTED
-		}
 		request := parseRequestID(*arguments)
 		c.View(func(state *metadata.State) {
 			if _, err = state.GetSession(request.Session); err == nil { // The request can still be applied.
@@ -87,9 +81,6 @@ func parseRequestID(arguments companion.OutcomeArguments) metadata.RequestID {
 func (s *service) CompanionV1GetRemainder(ctx context.Context, arguments *companion.RemainderArguments) (*companion.RemainderResult, error) {
 	result, file := &companion.RemainderResult{}, base.FileID(arguments.File)
 	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) error {
-		if c.GetClusterVersion() < base.ClusterVersion6 {
-			return companion.ERR_UNSUPPORTED
-		}
 		write, found, err := c.ResolveFailedWrite(ctx, s.host, file, parseRequestID(arguments.Request))
 		if err == nil && !found {
 			return companion.ERR_NOT_FOUND
@@ -115,10 +106,7 @@ func (s *service) CompanionV1FindClaim(ctx context.Context, arguments *companion
 	var claimed base.FileRange
 	file, fileRange := base.FileID(arguments.File), base.NewRange(base.FileOffset(arguments.Offset), arguments.Length)
 	status := s.serve(arguments.Client, func(c caller) (err error) {
-		switch {
-		case c.GetClusterVersion() < base.ClusterVersion5:
-			return companion.ERR_UNSUPPORTED
-		case fileRange.IsEmpty() || fileRange.End > metadata.MaxFileSize:
+		if fileRange.IsEmpty() || fileRange.End > metadata.MaxFileSize {
 			return companion.ERR_INVALID
 		}
 		if err = c.checkKey(arguments.Key); err == nil {

@@ -111,6 +111,10 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
 	var key base.Key
 	status := s.serve(arguments.Client, func(c caller) (err error) {
+		if c.client.RetentionID == 0 { // Only releases before base.MinRelease omit SET_RETENTION.
+			c.ReportOldClient(s.host)
+			return companion.ERR_UNSUPPORTED
+		}
 		key, err = metastore.Propose(c.Leader, metadata.RenewKey{Client: c.client.ID})
 		return err
 	})
@@ -193,45 +197,14 @@ func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion
 			Directory: metadata.RootID, Name: name, Size: arguments.Size, Shared: arguments.IsShared,
 		}
 		_, err = metastore.Propose(c.Leader, metadata.CreateImageForHost{Host: s.host, Image: command})
-		if errors.Is(err, metadata.ErrClusterVersion) {
-			_, err = metastore.Propose(c.Leader, command)
-		}
 		return err
 	}, metadata.RootID)
-}
-
-func (s *service) CompanionV1AttachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.AttachResult, error) {
-	result := &companion.AttachResult{}
-	result.Status = s.serve(arguments.Client, func(c caller) error {
-		open, err := c.findOpenForWriting(base.FileID(arguments.File), string(arguments.Owner))
-		if err != nil {
-			return err
-		}
-		command := metadata.AttachImage{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner), Open: open}
-		attachment, err := metastore.Propose(c.Leader, command)
-		c.View(func(state *metadata.State) {
-			file, _ := state.GetFile(command.File)
-			result.Attachment, result.IsWriter = uint64(attachment.ID), err == nil && file.Image.Writer == attachment.ID
-		})
-		return err
-	}, base.FileID(arguments.File))
-	return result, nil
 }
 
 func (s *service) CompanionV1DetachImage(_ context.Context, arguments *companion.AttachArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
 		_, err := metastore.Propose(c.Leader, metadata.ForgetAttachment{Client: c.client.ID, File: base.FileID(arguments.File), Owner: string(arguments.Owner)})
 		return err
-	}, base.FileID(arguments.File))
-}
-
-func (s *service) CompanionV1TakeImage(ctx context.Context, arguments *companion.TakeArguments) (*companion.StatusResult, error) {
-	return s.serveStatus(arguments.Client, func(c caller) error {
-		requester := metadata.Requester{Client: c.client.ID, Attachment: base.AttachmentID(arguments.Attachment)}
-		if arguments.Key == 0 {
-			return c.TakeImage(ctx, requester, base.FileID(arguments.File))
-		}
-		return c.grantRange(ctx, requester, arguments.Key, base.FileID(arguments.File), base.FileRange{End: 1})
 	}, base.FileID(arguments.File))
 }
 

@@ -1,6 +1,7 @@
 package companiond_test
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -34,7 +35,7 @@ type host struct {
 	key base.Key
 }
 
-func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
+func dialSession(t *testing.T, cluster *testcluster.Cluster, name string) *nfsclient.Session {
 	connection, err := nfsclient.Dial(t.Context(), nfsclient.Config{
 		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(name), Dial: new(net.Dialer).DialContext,
 		Owner: name, Handler: idleHandler{}, Logger: slog.New(slog.DiscardHandler),
@@ -43,6 +44,12 @@ func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
 	t.Cleanup(connection.Close)
 	session, err := connection.GetSession(t.Context())
 	require.NoError(t, err)
+	return session
+}
+
+func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
+	session := dialSession(t, cluster, name)
+	require.NoError(t, session.Companion.SetRetentionID(t.Context(), session.ClientID, 1))
 	key, err := session.Companion.IssueKey(t.Context(), session.ClientID)
 	require.NoError(t, err)
 	return host{session, key}
@@ -55,10 +62,17 @@ func (h host) createFile(t *testing.T, name string, isShared bool) base.FileID {
 	return attributes.File
 }
 
-func (h host) attachImage(t *testing.T, image base.FileID) (base.AttachmentID, bool, error) {
+func (h host) attachImage(t *testing.T, image base.FileID, isIncoming bool) (base.AttachmentID, bool, error) {
 	_, err := h.Open(t.Context(), image, "guest", false)
 	require.NoError(t, err)
-	return h.Companion.AttachImage(t.Context(), h.ClientID, image, []byte("guest"))
+	result, err := h.Companion.OpenAttachment(t.Context(), h.ClientID, image, []byte("guest"), companion.Intent{IsGuest: true, IsIncoming: isIncoming})
+	return base.AttachmentID(result.Attachment), result.Role == companion.ROLE_HOLDER, err
+}
+
+func (h host) takeImage(ctx context.Context, key base.Key, image base.FileID, attachment base.AttachmentID) error {
+	reference := companion.AttachmentReference{Client: uint64(h.ClientID), Key: uint64(key), File: uint64(image), Attachment: uint64(attachment)}
+	_, err := h.Companion.TakeAttachment(ctx, reference, companion.TAKE_FOR_WRITE)
+	return err
 }
 
 func TestProgram(t *testing.T) {
@@ -111,32 +125,40 @@ func TestProgram(t *testing.T) {
 	t.Run("an older attachment stays barred until it is detached", func(t *testing.T) {
 		source, destination := dialHost(t, cluster, "source"), dialHost(t, cluster, "destination")
 		image := source.createFile(t, "image", false)
-		older, _, olderErr := source.attachImage(t, image)
-		newer, _, newerErr := destination.attachImage(t, image)
-		require.NoError(t, errors.Join(olderErr, newerErr, destination.Companion.TakeImage(ctx, destination.ClientID, 0, image, newer)))
-		if resumed, isWriter, err := destination.attachImage(t, image); resumed != newer || !isWriter || err != nil {
+		older, _, olderErr := source.attachImage(t, image, false)
+		newer, _, newerErr := destination.attachImage(t, image, true)
+		require.NoError(t, errors.Join(olderErr, newerErr, destination.takeImage(ctx, 0, image, newer)))
+		if resumed, isWriter, err := destination.attachImage(t, image, true); resumed != newer || !isWriter || err != nil {
 			t.Fatalf("resuming attachment %d gave %d, writer %t, error %v", newer, resumed, isWriter, err)
 		}
-		require.ErrorIs(t, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, older), companion.ERR_BARRED)
-		_, _, err := source.attachImage(t, image)
-		require.ErrorIs(t, err, companion.ERR_BARRED)
+		require.ErrorIs(t, source.takeImage(ctx, source.key, image, older), companion.ERR_BARRED)
+		if resumed, isWriter, err := source.attachImage(t, image, false); resumed != older || isWriter || err != nil {
+			t.Fatalf("resuming attachment %d gave %d, writer %t, error %v", older, resumed, isWriter, err)
+		}
+		require.ErrorIs(t, source.takeImage(ctx, source.key, image, older), companion.ERR_BARRED)
 		require.ErrorIs(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")), companion.ERR_INVALID)
 		open, err := source.Open(ctx, image, "guest", false)
 		require.NoError(t, errors.Join(err, source.Close(ctx, image, open)))
 		require.NoError(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")))
-		newest, _, err := source.attachImage(t, image)
-		require.NoError(t, errors.Join(err, source.Companion.TakeImage(ctx, source.ClientID, source.key, image, newest)))
+		newest, _, err := source.attachImage(t, image, true)
+		require.NoError(t, errors.Join(err, source.takeImage(ctx, source.key, image, newest)))
+	})
+
+	t.Run("a client of an unsupported release gets no key", func(t *testing.T) {
+		session := dialSession(t, cluster, "old")
+		_, err := session.Companion.IssueKey(ctx, session.ClientID)
+		require.ErrorIs(t, err, companion.ERR_UNSUPPORTED)
 	})
 
 	t.Run("waiting calls are bounded", func(t *testing.T) {
 		holder, waiter := dialHost(t, cluster, "holder"), dialHost(t, cluster, "waiter")
 		image := holder.createFile(t, "contended", false)
-		older, _, olderErr := holder.attachImage(t, image)
-		newer, _, newerErr := waiter.attachImage(t, image)
-		require.NoError(t, errors.Join(olderErr, newerErr, holder.Companion.TakeImage(ctx, holder.ClientID, holder.key, image, older)))
+		older, _, olderErr := holder.attachImage(t, image, false)
+		newer, _, newerErr := waiter.attachImage(t, image, true)
+		require.NoError(t, errors.Join(olderErr, newerErr, holder.takeImage(ctx, holder.key, image, older)))
 		results := make(chan error, companion.MaxWaitingCalls+1)
 		for range cap(results) {
-			go func() { results <- waiter.Companion.TakeImage(t.Context(), waiter.ClientID, waiter.key, image, newer) }()
+			go func() { results <- waiter.takeImage(t.Context(), waiter.key, image, newer) }()
 		}
 		require.ErrorIs(t, <-results, companion.ERR_DELAY) // The holder ignores the recall, so the others wait.
 		require.NoError(t, waiter.Companion.SendHeartbeat(ctx, waiter.ClientID, waiter.key, nil))
@@ -147,11 +169,11 @@ func TestProgram(t *testing.T) {
 		file := h.createFile(t, "shared", true)
 		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "shared", 1, false), companion.ERR_EXISTS)
 		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "a/b", 1, false), companion.ERR_INVALID)
-		_, _, err := h.attachImage(t, file)
+		_, _, err := h.attachImage(t, file, false)
 		require.ErrorIs(t, err, companion.ERR_NOT_IMAGE)
 		require.ErrorIs(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.FileRange{End: 1}), companion.ERR_RANGE_LOST)
 		require.ErrorIs(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.WholeFile()), companion.ERR_INVALID)
-		require.ErrorIs(t, h.Companion.TakeImage(ctx, h.ClientID, h.key, 1<<40, 1), companion.ERR_NOT_FOUND)
+		require.ErrorIs(t, h.takeImage(ctx, h.key, 1<<40, 1), companion.ERR_NOT_FOUND)
 		_, err = h.Companion.GetUnits(ctx, h.ClientID, h.key, 99)
 		require.ErrorIs(t, err, companion.ERR_NOT_FOUND)
 	})

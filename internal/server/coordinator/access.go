@@ -239,12 +239,6 @@ func (c *Coordinator) findLayout(client base.ClientID, file base.FileID) (layout
 	return layout, found
 }
 
-// isEnabled reports whether the cluster version has command.
-func (c *Coordinator) isEnabled(command any) (isEnabled bool) {
-	c.View(func(state *metadata.State) { isEnabled = state.CheckEnabled(command) == nil })
-	return isEnabled
-}
-
 // proposeFor replicates a command on behalf of a.
 func proposeFor[R any](c *Coordinator, a *access, command metadata.Command[R]) (R, error) {
 	return metastore.ProposeWithHeader(c.Leader, metadata.Header{Request: a.Request, Waited: a.waitTime}, command)

@@ -95,8 +95,8 @@ type Coordinator struct {
 	contentionShards [contentionShardCount]contentionShard
 }
 
-// Begin checks the units' marks, and logs the start of the term of leader. leaderlessTime is
-// how long this server has known no leader, for the event log. The caller then calls Run.
+// Begin checks the units' marks, logs the start of the term of leader, and raises older metadata to base.MinClusterVersion.
+// leaderlessTime is how long this server has known no leader, for the event log. The caller then calls Run.
 func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
 	config.Units.SwapSeconds = config.Metrics.swapSeconds
 	c := &Coordinator{
@@ -111,6 +111,10 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 		return nil, err
 	}
 	_, err = metastore.ProposeWithHeader(leader, metadata.Header{Waited: leaderlessTime}, metadata.BeginTerm{Term: leader.Term(), Leader: config.Name})
+	if previous := c.GetClusterVersion(); err == nil && previous < base.MinClusterVersion { // Every peer without that version is refused.
+		config.Logger.Info("raising the version of old metadata", "previous_version", previous, "version", base.MinClusterVersion)
+		_, err = metastore.Propose(leader, metadata.RaiseClusterVersion{Version: base.MinClusterVersion})
+	}
 	return c, err
 }
 

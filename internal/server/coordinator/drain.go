@@ -63,7 +63,7 @@ func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 		unit, _ := state.GetUnit(d.unit)
 		file, err := state.GetFile(d.file)
 		hasWork = err == nil && unit.Draining && state.IsUnitReady(unit) && slices.Contains(state.ListFileUnits(file), d.unit)
-		if d.unreadable != nil && state.GetClusterVersion() >= base.ClusterVersion2 {
+		if d.unreadable != nil {
 			command.Excluded = d.unreadable.blocks
 		}
 	})

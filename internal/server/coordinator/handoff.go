@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -212,21 +211,16 @@ func (c *Coordinator) queryMemberClient(
 		return handoffGone
 	case client.ID == 0 || untilSilent <= 0:
 		return handoffSilent
-	}
-	answer, err := HandoffRefused, ErrCannotAnswer
-	if !client.Stock {
-		queryContext, cancel := context.WithTimeout(ctx, untilSilent)
-		defer cancel()
-		answer, err = query(queryContext, client.ID)
-	}
-	switch {
-	case errors.Is(err, ErrCannotAnswer):
+	case client.Stock:
 		return HandoffRefused
-	case err != nil:
-		return HandoffPending
-	default:
-		return answer
 	}
+	queryContext, cancel := context.WithTimeout(ctx, untilSilent)
+	defer cancel()
+	answer, err := query(queryContext, client.ID)
+	if err != nil {
+		return HandoffPending
+	}
+	return answer
 }
 
 // ReportResize tells the clients that have file open to read its size, in the background. They also poll, so a failure only delays that.

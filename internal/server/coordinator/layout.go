@@ -168,7 +168,7 @@ func (c *Coordinator) GetDevice(ctx context.Context, id base.ClientID, device ba
 func (c *Coordinator) reserveInitiator(client metadata.Client) (err error) {
 	var isNeeded bool
 	c.View(func(state *metadata.State) {
-		isNeeded = client.Stock && state.GetClusterVersion() >= base.ClusterVersion3 && !state.HasReservedInitiator(client)
+		isNeeded = client.Stock && !state.HasReservedInitiator(client)
 	})
 	if isNeeded {
 		_, err = metastore.Propose(c.Leader, metadata.ReserveInitiator{Client: client.ID})

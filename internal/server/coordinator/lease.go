@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -71,7 +70,7 @@ func (c *Coordinator) suspendStockClient(client metadata.Client) (keepsState boo
 	var unlinkedFiles []base.FileID
 	c.View(func(state *metadata.State) {
 		opens := state.ListClientOpens(client.ID)
-		keepsState = len(opens) > 0 && state.GetClusterVersion() >= base.ClusterVersion3
+		keepsState = len(opens) > 0
 		for _, open := range opens {
 			keepsState = keepsState && open.Deny == 0 // A deny mode also refuses I/O, which revokes nothing.
 			if file, _ := state.GetFile(open.File); file.LinkCount == 0 {
@@ -135,10 +134,8 @@ func (c *Coordinator) revokeLapsedState(command metadata.RevokeFileState) bool {
 	if client, _ := c.GetClient(command.Client); client.Stock && c.GetSilenceTime(client.ID) >= c.config.LeaseTime {
 		command.Cause = describeSilence(c.config.LeaseTime)
 		_, err := metastore.Propose(c.Leader, command)
-		if !errors.Is(err, metadata.ErrClusterVersion) {
-			c.logFailure("cannot revoke the state of a client", err, "client", client.ID, "file", command.File)
-			return err == nil
-		}
+		c.logFailure("cannot revoke the state of a client", err, "client", client.ID, "file", command.File)
+		return err == nil
 	}
 	return c.ExpireLapsedClient(command.Client)
 }

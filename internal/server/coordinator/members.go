@@ -26,8 +26,8 @@ const (
 	UsageEnded
 )
 
-// ErrCannotAnswer means that a client does not implement Recaller.QueryUsage.
-var ErrCannotAnswer = errors.New("the client cannot report the usage of an attachment")
+// errCannotAnswer means that a stock client does not implement Recaller.QueryUsage.
+var errCannotAnswer = errors.New("the client cannot report the usage of an attachment")
 
 const (
 	// closeTimeout is how long a client that cannot answer gets to close the image of a user that has just ended.
@@ -165,7 +165,7 @@ func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachmen
 		return memberSilent, c.FenceKey(client.Key, fmt.Sprintf("silent for %v with an open waiting", c.getSilenceTimeout(client.Stock)))
 	}
 
-	usage, err := Usage(0), ErrCannotAnswer
+	usage, err := Usage(0), errCannotAnswer
 	if !client.Stock {
 		queryContext, cancel := context.WithTimeout(ctx, untilSilent)
 		defer cancel()
@@ -175,7 +175,7 @@ func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachmen
 		c.excuseUnitOutage(ctx, member.File, timer)
 	}
 	answerTimeout := c.getAnswerTimeout()
-	if errors.Is(err, ErrCannotAnswer) {
+	if errors.Is(err, errCannotAnswer) {
 		answerTimeout = min(answerTimeout, closeTimeout)
 	}
 	// A host that renews its lease after the timeout is not silent, whatever keeps it from finishing.

@@ -12,9 +12,9 @@ import (
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
-// QueryUsage makes the fixture's clients those of release 0.2.0.
+// QueryUsage makes the fixture's clients as unable to answer as stock clients.
 func (f *fixture) QueryUsage(context.Context, base.ClientID, base.FileID, string) (Usage, error) {
-	return 0, ErrCannotAnswer
+	return 0, errCannotAnswer
 }
 
 // answeringRecaller is a client that renews its lease whenever it is asked.
@@ -44,7 +44,6 @@ func TestHostThatRenewsItsLeaseIsNotFencedByAnOpen(t *testing.T) {
 		expected metadata.Role
 	}{
 		"live":                 {usage: UsageLive, expected: metadata.RoleReadOnly},
-		"release 0.2.0":        {err: ErrCannotAnswer, expected: metadata.RoleReadOnly},
 		"no answer":            {err: errors.New("no back channel"), expected: metadata.RoleReadOnly},
 		"ended, never closing": {usage: UsageEnding, expected: metadata.RoleHolder},
 	} {
@@ -101,17 +100,17 @@ func TestToolOpensOnlyOnceTheSilentHolderCannotWrite(t *testing.T) {
 }
 
 func (f *fixture) QueryHandoff(context.Context, base.ClientID, base.FileID, string, HandoffStage) (HandoffAnswer, error) {
-	return 0, ErrCannotAnswer
+	return 0, errCannotAnswer
 }
 
 func (f *fixture) QueryFingerprint(context.Context, base.ClientID, base.FileID, string) (HandoffAnswer, uint64, error) {
-	return 0, 0, ErrCannotAnswer
+	return 0, 0, errCannotAnswer
 }
 
 func (f *fixture) QueryRun(context.Context, base.ClientID, base.FileID, string) (metadata.GuestRun, error) {
-	return metadata.GuestRun{}, ErrCannotAnswer
+	return metadata.GuestRun{}, errCannotAnswer
 }
 
 func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
-	return ErrCannotAnswer
+	return errCannotAnswer
 }

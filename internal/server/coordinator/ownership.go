@@ -103,13 +103,13 @@ func (c *Coordinator) DeferEndedReplay(ctx context.Context, file base.FileID, en
 // mayBeLive asks about a detached attachment, whose user may be waiting for its restarted agent to resume it.
 func (c *Coordinator) mayBeLive(ctx context.Context, detached metadata.Attachment) bool {
 	client, _ := c.findMemberClient(detached)
-	if client.ID == 0 { // Before cluster version 4, a release does not clear Instance.
-		return detached.Instance != "" && c.GetClusterVersion() >= base.ClusterVersion4
+	if client.ID == 0 {
+		return detached.Instance != ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
 	usage, err := c.config.Recaller.QueryUsage(ctx, client.ID, detached.File, detached.Owner)
-	return usage == UsageLive || err != nil && !errors.Is(err, ErrCannotAnswer)
+	return usage == UsageLive || err != nil
 }
 
 // RevokeExpiredDestinations follows a write of a write-through holder.

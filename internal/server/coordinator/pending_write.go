@@ -30,7 +30,7 @@ func (c *Coordinator) hasPendingWrite(a *access) (found bool) {
 // loadRemainingRanges starts an attempt to change requested.
 func (c *Coordinator) loadRemainingRanges(a *access, requested metadata.RangeSet) {
 	file, _ := c.getFile(a.file)
-	a.remaining, a.logsTransfers = requested, !file.IsImage && a.Request != metadata.RequestID{} && c.isEnabled(metadata.BeginWrite{})
+	a.remaining, a.logsTransfers = requested, !file.IsImage && a.Request != metadata.RequestID{}
 	c.View(func(state *metadata.State) {
 		if write, found := state.FindPendingWrite(a.Request); found {
 			a.remaining = requested.Difference(requested.Difference(write.Remaining))

@@ -277,30 +277,6 @@ func TestResolvedWriteSurvivesPowerLossAndExpiry(t *testing.T) {
 	f.requireContents(f.file, 0, newBlock(2))
 }
 
-func TestWriteThatSpansTheRaiseToVersion5IsNotLost(t *testing.T) {
-	state := metadata.NewVersion1State()
-	_, err := metadata.Execute(state, metadata.Header{}, metadata.RaiseClusterVersion{Version: base.ClusterVersion4})
-	f := newFixtureWithState(t, testcluster.Options{}, nil, state)
-	f.check(err)
-	file, writer := f.createFile("file"), f.addHost("writer")
-	requester := Requester{Requester: writer.Requester, Request: metadata.RequestID{Session: writer.session, Sequence: 1}}
-	write := func() error { return f.WriteFile(f.Context(), requester, file, []Segment{{0, newBlock(1)}}) }
-	log := f.log
-	log.onApply.Store(new(func() {
-		if _, isAllocated := f.Clone().GetSlotSequence(writer.session, 0); isAllocated {
-			log.store.Apply(metadata.Encode(metadata.Header{}, metadata.RaiseClusterVersion{Version: base.ClusterVersion5}))
-		}
-		log.isPartitioned.Store(f.hasPendingWrite(&access{Requester: requester}))
-	}))
-	result := startAsync(write)
-	testcluster.WaitUntil(t, "the write has ended or is pending", func() bool { return len(result) > 0 || log.isPartitioned.Load() })
-	f.endTerm()
-	t.Logf("the first attempt returned %v", <-result)
-	f.failOver()
-	f.check(write())
-	f.requireContents(file, 0, newBlock(1))
-}
-
 func TestInterruptedDeallocationRepeatsNoStep(t *testing.T) {
 	const extentCount = 600 // The first step frees the last 512.
 	f := newPendingWriteFixture(t)

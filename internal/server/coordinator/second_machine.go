@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -61,7 +60,5 @@ func (c *Coordinator) reportSecondMachine(host string) {
 	}
 	c.config.Logger.Warn("refused a second machine under a host's name", "host", host)
 	_, err := metastore.Propose(c.Leader, metadata.ReportSecondMachine{Host: host})
-	if !errors.Is(err, metadata.ErrClusterVersion) {
-		c.logFailure("cannot log an event", err)
-	}
+	c.logFailure("cannot log an event", err)
 }

@@ -30,7 +30,7 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 	}
 	a := c.newAccess(requester, accessModify, "allocation", id, fileRange)
 	remaining, stepSize := fileRange, uint64(maxAllocationSize)
-	command := metadata.PrepareWrite{Requester: requester.Requester, File: id, IsAllocation: c.GetClusterVersion() >= base.ClusterVersion5}
+	command := metadata.PrepareWrite{Requester: requester.Requester, File: id, IsAllocation: true}
 	a.attempt = func() error {
 		var err error
 		if c.View(func(state *metadata.State) { err = state.CheckCapacity(id, fileRange.Length()) }); err != nil {
@@ -65,12 +65,10 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 		ranges, err := c.listDeallocatedRanges(a, command)
 		for index := 0; err == nil && index < len(ranges); index++ {
 			c.View(func(state *metadata.State) { command.Range = state.FindFreeableRange(id, ranges[index]) })
-			switch err = c.eraseBeforeFreeing(a, command); {
-			case err != nil:
-			case index < len(ranges)-1:
+			if index < len(ranges)-1 {
 				_, err = proposeFree(c, a, ranges[index], command.Range, metadata.DeallocateStep(command))
 				a.remaining = a.remaining.Subtract(ranges[index])
-			default:
+			} else {
 				_, err = proposeFree(c, a, ranges[index], command.Range, command)
 			}
 		}
@@ -125,7 +123,7 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 	tail := base.FileRange{Start: base.FileOffset(*attributes.Size), End: metadata.MaxFileSize}
 	a := c.newAccess(requester, accessModify, "truncation", id, tail)
 	a.attempt = func() (err error) {
-		file, err = c.proposeSize(a, tail, command)
+		file, err = c.proposeSize(a, command)
 		return err
 	}
 	previous, _ := c.getFile(id)

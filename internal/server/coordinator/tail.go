@@ -41,7 +41,7 @@ func (c *Coordinator) cleanTail(id base.FileID, end base.FileOffset) error {
 	if err == nil {
 		err = c.zeroBeyondSize(tail.Extents)
 	}
-	if isMediumError(err) && c.isEnabled(metadata.AbandonAppend{}) {
+	if isMediumError(err) {
 		if tail.Command == nil { // Only a claim records the bytes, and the request may end it.
 			if _, err := Propose(c, metadata.RequestID{}, metadata.AbandonAppend{File: id}); err != nil {
 				return err
@@ -83,7 +83,7 @@ func (c *Coordinator) zeroBeyondSize(extents []base.Extent) error {
 // the write may lie beyond the size, a failure or the end of the term leaves the tail stale.
 func (c *Coordinator) runAppend(id base.FileID, end base.FileOffset, write func() error) error {
 	file, _ := c.getFile(id)
-	if uint64(end) <= file.Size || !c.isEnabled(metadata.BeginAppend{}) {
+	if uint64(end) <= file.Size {
 		return write()
 	}
 	if file.Tail != (metadata.Tail{AppendTerm: c.Term()}) {

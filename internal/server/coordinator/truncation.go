@@ -9,12 +9,8 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 )
 
-// proposeSize replicates a command that sets a file's size. a holds tail, which starts at that size.
-func (c *Coordinator) proposeSize(a *access, tail base.FileRange, command metadata.SetAttributes) (metadata.File, error) {
-	file, _ := c.getFile(a.file)
-	if file.Type == metadata.TypeRegular && uint64(tail.Start) < file.Size && !c.isEnabled(metadata.FinishTruncation{}) {
-		return proposeFree(c, a, tail, tail, command)
-	}
+// proposeSize replicates a command that sets a file's size. a holds the range that starts at that size.
+func (c *Coordinator) proposeSize(a *access, command metadata.SetAttributes) (metadata.File, error) {
 	file, err := proposeFor(c, a, command)
 	if err != nil {
 		return file, err

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -11,13 +9,6 @@ import (
 
 // maxZeroingStepSize bounds the data, and so the extents, that one step of ZeroRange covers.
 const maxZeroingStepSize = 16 << 20
-
-// eraseBeforeFreeing blocks takeovers and its host's flushes. It therefore ends once it
-// has both run minErasureStepCount steps and taken erasureTimeout.
-const (
-	minErasureStepCount = 4
-	erasureTimeout      = time.Second
-)
 
 // ZeroRange durably zeroes the part of fileRange below the size, and returns its
 // length. Unlike DeallocateRange it frees nothing, so the range stays writable in a full pool.
@@ -69,34 +60,4 @@ func (c *Coordinator) zeroLeadingBlocks(a *access, file metadata.File, blocks ba
 	c.View(func(state *metadata.State) { end, _ = state.Seek(file, blocks.Start, true) })
 	blocks = metadata.GetWholeBlocks(blocks.Intersect(base.FileRange{End: end + maxZeroingStepSize}))
 	return blocks.End, c.zeroBlocksOnce(a, blocks)
-}
-
-// eraseBeforeFreeing zeroes the whole blocks of command while a backup may map them. Before cluster version 5, the reuse
-// log records freed blocks only later, and a restore until then would bring their data back.
-// The blocks that remain at erasureTimeout depend on the reuse log alone.
-func (c *Coordinator) eraseBeforeFreeing(a *access, command metadata.Deallocate) error {
-	if c.isEnabled(metadata.ConfirmFrees{}) {
-		return nil
-	}
-	var blocks base.FileRange
-	file, err := Query(c, func(state *metadata.State) (metadata.File, error) {
-		file, _ := state.GetFile(a.file)
-		// Zeroing again for a repeated request could destroy what was written since.
-		if _, isApplied := metadata.FindResult(state, a.Request, command); isApplied || len(state.ListProtectedBackups(time.Now())) == 0 {
-			return file, nil
-		}
-		blocks = metadata.GetWholeBlocks(command.Range).Intersect(metadata.AlignToBlocks(base.FileRange{End: base.FileOffset(file.Size)}))
-		return file, state.CheckDeallocate(command)
-	})
-	startTime := time.Now()
-	for stepCount := 0; err == nil && !blocks.IsEmpty(); stepCount++ {
-		if stepCount >= minErasureStepCount && time.Since(startTime) > erasureTimeout {
-			break
-		}
-		blocks.Start, err = c.zeroLeadingBlocks(a, file, blocks)
-	}
-	if errors.Is(err, metadata.ErrNoSpace) { // A thin third-party unit needs space for zeros, and a discard must work without.
-		return nil
-	}
-	return err
 }

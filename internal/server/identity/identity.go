@@ -29,12 +29,8 @@ func Run(ctx context.Context, leader *metastore.Leader, raft *replication.Node, 
 }
 
 func recordChanges(leader *metastore.Leader, raft *replication.Node, manager *units.Manager) (err error) {
-	var version base.ClusterVersion
 	var unitRecords []metadata.Unit
-	leader.View(func(state *metadata.State) { version, unitRecords = state.GetClusterVersion(), state.ListUnits() })
-	if version < base.ClusterVersion2 {
-		return nil
-	}
+	leader.View(func(state *metadata.State) { unitRecords = state.ListUnits() })
 	if leader.GetHistory().ID == base.NoHistoryID {
 		_, err = metastore.Propose(leader, metadata.AssignHistory{ID: base.NewHistoryID()})
 		return err

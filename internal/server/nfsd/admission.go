@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -40,8 +39,6 @@ type Peer struct {
 	isRelayed bool
 	// origin is the connection of a request.
 	origin *coordinator.Origin
-	// hasForeignSession is set once the connection has presented a session of another history.
-	hasForeignSession *atomic.Bool
 }
 
 func (p Peer) hasCertificate() bool { return p.Role != "" }

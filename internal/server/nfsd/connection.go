@@ -60,7 +60,6 @@ func (s *Server) serveConnection(ctx context.Context, scope *termScope, transpor
 // newPrograms returns the RPC programs of one connection.
 func (s *Server) newPrograms(scope *termScope, peer Peer) []oncrpc.Program {
 	var isNative atomic.Bool
-	peer.hasForeignSession = new(atomic.Bool)
 	var conn atomic.Pointer[oncrpc.Conn] // Handlers can run before NewConn has returned it.
 	origin := coordinator.NewOrigin(func() error { return pingClient(conn.Load()) })
 	programs := []oncrpc.Program{{

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/oncrpc"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -101,33 +100,4 @@ func TestBlockedDrainDelaysNoLeaseRenewal(t *testing.T) {
 		return nil
 	}))
 	testcluster.WaitUntil(t, "the session is unloaded", func() bool { return current.findLoadedSession(deleted.id) == nil })
-}
-
-func TestClientWithoutHistoryCannotRejoinAfterARestore(t *testing.T) {
-	server := startTestServer(t)
-	dialNatively := func() *testClient {
-		c := dialWithCertificate(t, server, "host0")
-		_, err := c.conn.Call(t.Context(), oncrpc.Procedure{Program: 1, Version: 1, Number: 1}, nil)
-		require.NoError(t, err)
-		c.startSession(nil)
-		return c
-	}
-	c := dialNatively()
-	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
-	c.expect(nfsv4.NFS4ERR_BADSESSION)
-	c.startSession(nil)
-	c.openFile(0)
-
-	server.config.Store.View(func(state *metadata.State) { // No request is running.
-		state.SetHistory(base.NewSuccessorHistory(state.GetHistory()))
-		_, err := state.PrepareRestore(metadata.RestoreInput{Term: metadata.RestoreTermGap})
-		require.NoError(t, err)
-	})
-	c.expect(nfsv4.NFS4ERR_BADSESSION)
-	c.send(nfsv4.NFS4ERR_ACCESS, newExchangeID(c.getOwner(), 0))
-	c = dialNatively() // Without its session, the same client looks like a new one.
-	c.expect(nfsv4.NFS4ERR_STALE, newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}))
-	for range 2 {
-		c.run(newOpen("later", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}))
-	}
 }

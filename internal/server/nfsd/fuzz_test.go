@@ -3,7 +3,6 @@ package nfsd
 import (
 	"errors"
 	"net"
-	"sync/atomic"
 	"testing"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -48,7 +47,7 @@ func FuzzCompound(f *testing.F) {
 			arguments.PutString("")
 			arguments.PutUint32(2)
 			arguments.PutUint32(uint32(count))
-			peer := Peer{Host: "host0", Role: pki.RoleHost, isNative: isNative, hasForeignSession: new(atomic.Bool)}
+			peer := Peer{Host: "host0", Role: pki.RoleHost, isNative: isNative}
 			results, err := server.getTerm().runCompound(peer, &oncrpc.Request{Conn: client.conn, Arguments: append(arguments, encoded...)})
 			if !errors.Is(err, xdr.ErrMalformed) {
 				require.NoError(t, err)

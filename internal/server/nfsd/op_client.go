@@ -32,9 +32,6 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 		},
 		Update: arguments.EiaFlags&nfsv4.EXCHGID4_FLAG_UPD_CONFIRMED_REC_A != 0,
 	}
-	if err := c.refuseOutdatedClient(command.ClientIdentity); err != nil {
-		return err
-	}
 	if !command.Update {
 		err := c.refuseSecondMachine(command.ClientIdentity)
 		if err != nil {
@@ -70,22 +67,6 @@ func (c *compound) exchangeID(arguments *nfsv4.ExchangeId4args) error {
 	c.results.PutString(c.config.ClusterID)
 	c.results.PutUint32(0) // No implementation id.
 	return nil
-}
-
-// refuseOutdatedClient ends a native client of release 0.2.0 that has outlived its history.
-// It compares no history ids, and would continue its open files on other contents.
-func (c *compound) refuseOutdatedClient(identity metadata.ClientIdentity) error {
-	if !ignoresHistory(identity) || !c.peer.hasForeignSession.Load() {
-		return nil
-	}
-	c.warn("refused a client of release 0.2.0 whose session predates a restore; restart or upgrade it", "host", identity.Host)
-	return nfs.Error(nfsv4.NFS4ERR_ACCESS)
-}
-
-// ignoresHistory reports whether identity is that of a native client of release 0.2.0.
-func ignoresHistory(identity metadata.ClientIdentity) bool {
-	_, isTagged := nfs.GetMachineTag(identity.Verifier)
-	return !isTagged && !identity.Stock
 }
 
 // expireLapsedOwner removes the confirmed client of owner if its lease has ended,

@@ -38,7 +38,7 @@ func (c *compound) authorizeIO(stateID nfsv4.Stateid4, access metadata.ShareMode
 		err = c.clearPrivilegeBits()
 	}
 	requester := c.newRequester(attachment)
-	if c.client.Stock && c.coordinator.GetClusterVersion() >= base.ClusterVersion4 {
+	if c.client.Stock {
 		requester.PageSize = c.getPageSize(metadata.GetLayout{Mode: base.IOModeRead})
 	}
 	return requester, err

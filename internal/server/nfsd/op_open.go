@@ -6,7 +6,6 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
@@ -148,8 +147,7 @@ func (c *compound) proposeOpen(requested metadata.OpenFile) (metadata.OpenResult
 // authorizeOpen checks permissions, and narrows command to the case that it
 // checked, so that a concurrent change of the directory cannot substitute another file.
 func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFile) error {
-	hasStockRules := c.client.Stock && state.GetClusterVersion() >= base.ClusterVersion3
-	if !hasStockRules {
+	if !c.client.Stock {
 		command.IsByHandle, command.IsBuffered = false, false
 	}
 	if command.File == 0 {
@@ -171,16 +169,11 @@ func (c *compound) authorizeOpen(state *metadata.State, command *metadata.OpenFi
 			return metadata.ErrExists
 		}
 		command.File = file.ID
-		command.IsByHandle = hasStockRules && c.session.refusedOpens.mayBeRecovery(*command)
+		command.IsByHandle = c.client.Stock && c.session.refusedOpens.mayBeRecovery(*command)
 	}
 	file, err := state.GetFile(command.File)
 	if err != nil {
 		return err
-	}
-	if !file.IsImage && state.PredatesRestore(file.ID) && ignoresHistory(c.client.ClientIdentity) {
-		// refuseOutdatedClient misses a client that had lost its session. Only an image's attachments show it the restore.
-		c.warn("refused a client of release 0.2.0 a shared file that predates a restore; upgrade it", "host", c.client.Host)
-		return nfs.Error(nfsv4.NFS4ERR_STALE)
 	}
 	return c.user.checkDataAccess(file, command.Access)
 }

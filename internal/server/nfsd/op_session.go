@@ -73,9 +73,6 @@ func (c *compound) findOwnSession(id metadata.SessionID) (*session, metadata.Cli
 	var client metadata.Client
 	err := c.view(func(state *metadata.State) (err error) {
 		if client, err = c.getOwnClient(state, id.Client()); err != nil {
-			if state.IsForeignClientID(id.Client()) {
-				c.peer.hasForeignSession.Store(true)
-			}
 			return metadata.ErrBadSession
 		}
 		record, err = state.GetSession(id)

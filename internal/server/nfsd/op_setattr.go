@@ -9,7 +9,6 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
@@ -40,15 +39,13 @@ func (c *compound) setAttributes(arguments *nfsv4.Setattr4args) error {
 
 // applyUpdate changes the current file. stateID matters only to a change of size.
 func (c *compound) applyUpdate(stateID nfsv4.Stateid4, update attributeUpdate) error {
-	var version base.ClusterVersion
-	err := c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
-		version = state.GetClusterVersion()
+	err := c.viewCurrentFile(func(_ *metadata.State, file metadata.File) error {
 		return cmp.Or(c.user.checkTimeChange(file, update), c.user.prepareOwnerChange(file, &update.Attributes))
 	})
 	requester := c.newRequester(0)
 	if err == nil && update.Size != nil {
 		requester, err = c.authorizeIO(stateID, metadata.ShareWrite)
-		requester.HasNoOpen = c.client.Stock && isSpecialStateID(stateID) && version >= base.ClusterVersion4
+		requester.HasNoOpen = c.client.Stock && isSpecialStateID(stateID)
 	}
 	if err != nil {
 		return err

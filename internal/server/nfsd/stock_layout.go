@@ -23,9 +23,6 @@ func (c *compound) adjustStockRequest(state *metadata.State, file metadata.File,
 	if !c.client.Stock {
 		return nil
 	}
-	if version := state.GetClusterVersion(); version < base.ClusterVersion2 {
-		return fmt.Errorf("%w: cluster version %d cannot align a layout to pages", metadata.ErrBadLayout, version)
-	}
 	command.PageSize = c.getPageSize(*command)
 	command.Required = extentio.AlignOutward(command.Required.Intersect(base.FileRange{End: metadata.MaxFileSize}), base.FileOffset(command.PageSize))
 	// It splits an O_DIRECT read at the end of a layout, but not at the end of an
@@ -55,17 +52,13 @@ func (c *compound) restrictLayoutToInode(presented metadata.StateInfo, command *
 	if !c.client.Stock {
 		return
 	}
-	var isSupported, isRefused bool
+	var isRefused bool
 	var layout metadata.Layout
 	c.coordinator.View(func(state *metadata.State) {
-		isSupported = state.GetClusterVersion() >= base.ClusterVersion3
 		err := state.CheckGetLayout(*command)
 		isRefused = errors.Is(err, metadata.ErrBadLayout) || errors.Is(err, metadata.ErrLayoutUnavailable)
 		layout, _ = state.FindLayout(c.client.ID, command.File)
 	})
-	if !isSupported {
-		return
-	}
 	if presented.Kind == metadata.KindLayout {
 		command.ExpectedLayout = new(presented.Current.Number)
 		return

@@ -48,10 +48,6 @@ func (s *Server) QueryHandoff(
 func (s *Server) QueryFingerprint(ctx context.Context, client base.ClientID, file base.FileID, owner string) (coordinator.HandoffAnswer, uint64, error) {
 	var result companion.FingerprintAnswer
 	err := s.callClient(ctx, client, companion.QueryFingerprintProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &result)
-	if errors.Is(err, oncrpc.ErrProcedureUnavailable) { // An older client can only say that it does not run the guest.
-		answer, err := s.QueryHandoff(ctx, client, file, owner, coordinator.HandoffStart)
-		return answer, 0, err
-	}
 	return answersByWireValue[result.Answer], result.Fingerprint, err
 }
 
@@ -81,11 +77,7 @@ func (s *Server) callClient(ctx context.Context, client base.ClientID, procedure
 	if carrier == nil {
 		return errNoBackChannel
 	}
-	err := carrier.backChannel.callProcedure(ctx, procedure, arguments, result)
-	if errors.Is(err, oncrpc.ErrProgramUnavailable) { // Release 0.2.0.
-		return coordinator.ErrCannotAnswer
-	}
-	return err
+	return carrier.backChannel.callProcedure(ctx, procedure, arguments, result)
 }
 
 // callProcedure performs an idempotent call of another program than NFS's, which needs no slot.

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -19,7 +18,7 @@ const maxDiskRequestTimeout = 16 * requestTimeout
 func (r *replica) requestDiskCheck() (hasPassed bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.syncTime) < failureTimeout/2 || r.status != nil && r.status.SupportedVersion < base.ClusterVersion3 {
+	if time.Since(r.syncTime) < failureTimeout/2 {
 		return true
 	}
 	if r.syncRequestTime.IsZero() {

@@ -48,9 +48,7 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 			return m.config.logIn(ctx, m.leader.Term(), unit, dataInitiatorName)
 		},
 	}
-	if m.leader.GetClusterVersion() >= base.ClusterVersion3 {
-		p.identity = recordExtension{Incarnation: rand.Uint64() | 1, History: m.leader.GetHistory().ID}
-	}
+	p.identity = recordExtension{Incarnation: rand.Uint64() | 1, History: m.leader.GetHistory().ID}
 	unit.Designator, unit.HasEUI64Designator, err = readDesignator(ctx, session)
 	if existing, found := m.findWithOtherCredentials(unit); err == nil && found {
 		_, err = metastore.Propose(m.leader, metadata.SetUnitCredentials{Unit: existing, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})

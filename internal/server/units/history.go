@@ -19,8 +19,8 @@ func explainRefusal(status control.Status, targetName string, history base.Histo
 	switch {
 	case status.TargetName != targetName:
 		return fmt.Sprintf("it serves target %q, not %q", status.TargetName, targetName)
-	case history.ID != base.NoHistoryID && status.SupportedVersion < base.ClusterVersion2:
-		return "its release is too old for this cluster, so upgrade it"
+	case status.SupportedVersion < base.MinClusterVersion:
+		return "it runs a release before " + base.MinRelease + ", so upgrade it"
 	case !belongsTo(status, history) && !history.Succeeds(status.History.ID):
 		return fmt.Sprintf("its disk belongs to history %v, not %v, so mount its own disk or empty its data directory", status.History.ID, history.ID)
 	default:

@@ -148,9 +148,6 @@ func (z *zeroer) copyUnrecordedCommits(ctx context.Context) {
 
 // listForeignCommits returns the unrecorded commits of the other units.
 func (l *link) listForeignCommits() (commits []storedMove) {
-	if l.leader.GetClusterVersion() < base.ClusterVersion6 { // An earlier release would take them for records of their target.
-		return nil
-	}
 	for _, unit := range l.listUnits() {
 		for _, id := range unit.UnrecordedCommits {
 			if unit.ID != l.id {

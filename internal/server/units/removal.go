@@ -17,7 +17,7 @@ import (
 // reuse log records that, so the restore of an older backup leaves it to its next user.
 func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
 	m.waitForRemovalRecords(ctx) // The unit may have the only ones.
-	if l, found := m.links.find(unit.ID); found && unit.ThirdParty && m.leader.GetClusterVersion() >= base.ClusterVersion3 {
+	if l, found := m.links.find(unit.ID); found && unit.ThirdParty {
 		ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 		defer cancel()
 		run := func(operation Operation) error { return m.RunUnsettled(ctx, operation) }
@@ -52,7 +52,7 @@ const removalTimeout = 4 * requestTimeout
 func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 	state := m.leader.Clone()
 	host, err := state.GetHost(name)
-	if err != nil || state.GetClusterVersion() < base.ClusterVersion3 {
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -81,7 +81,7 @@ func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 
 func (l *link) appendHostRemoval(ctx context.Context, removal metadata.HostRemoval) error {
 	err := l.reuseLog.appendRecord(ctx, reuseRecord{RemovedHostName: []byte(removal.Name), Extension: recordExtension{SecretGeneration: removal.SecretGeneration}})
-	if err == nil && l.leader.GetClusterVersion() >= base.ClusterVersion4 {
+	if err == nil {
 		_, err = metastore.Propose(l.leader, metadata.ConfirmRemovalRecord{Unit: l.id, Removal: removal})
 	}
 	return err

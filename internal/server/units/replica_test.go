@@ -45,20 +45,20 @@ func TestCounterOfAnotherDesignatorIsNotRecorded(t *testing.T) {
 
 func TestExplainRefusal(t *testing.T) {
 	newStatus := func(id base.HistoryID) control.Status {
-		return control.Status{TargetName: "unit", SupportedVersion: base.ClusterVersion2, NewestTerm: 1, History: base.History{ID: id}}
+		return control.Status{TargetName: "unit", SupportedVersion: base.MinClusterVersion, NewestTerm: 1, History: base.History{ID: id}}
 	}
-	founded, upgraded, oldRelease := base.History{ID: 1}, base.History{ID: 1, IsUpgraded: true}, control.Status{TargetName: "unit", NewestTerm: 1}
+	founded, upgraded, oldRelease := base.History{ID: 1}, base.History{ID: 1, IsUpgraded: true}, control.Status{TargetName: "unit", SupportedVersion: base.ClusterVersion5, NewestTerm: 1}
 	for name, testCase := range map[string]struct {
 		status   control.Status
 		history  base.History
 		expected string
 	}{
 		"own":                       {newStatus(1), founded, ""},
-		"unused":                    {control.Status{TargetName: "unit", SupportedVersion: base.ClusterVersion2}, founded, ""},
+		"unused":                    {control.Status{TargetName: "unit", SupportedVersion: base.MinClusterVersion}, founded, ""},
 		"predecessor":               {newStatus(1), base.NewSuccessorHistory(founded), ""},
 		"before the upgrade":        {newStatus(0), upgraded, ""},
-		"old release at version 1":  {oldRelease, base.History{}, ""},
-		"old release at version 2":  {oldRelease, upgraded, "too old"},
+		"old release at version 1":  {oldRelease, base.History{}, "release before 0.3.0"},
+		"old release at version 2":  {oldRelease, upgraded, "release before 0.3.0"},
 		"another unit":              {control.Status{TargetName: "other"}, founded, "serves target"},
 		"foreign node":              {newStatus(2), founded, "belongs to history"},
 		"foreign node of version 1": {newStatus(0), founded, "belongs to history"},

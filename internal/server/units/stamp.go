@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -65,7 +64,7 @@ func (l *link) keepStamp(ctx context.Context) {
 
 func (l *link) canStamp() bool {
 	unit, isReady, _ := l.getUnit(l.id)
-	return unit.ThirdParty && isReady && unit.ZeroingCount > 0 && l.dataSession.Load() != nil && l.leader.GetClusterVersion() >= base.ClusterVersion3
+	return unit.ThirdParty && isReady && unit.ZeroingCount > 0 && l.dataSession.Load() != nil
 }
 
 // attemptStamp reports whether it has advanced the stamp.
@@ -107,9 +106,7 @@ func (l *link) advanceStamp(ctx context.Context) error {
 		}
 		var list extentio.CommandList
 		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence), block)
-		if l.leader.GetClusterVersion() >= base.ClusterVersion4 {
-			list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence+1), block)
-		}
+		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence+1), block)
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
 	})

@@ -71,7 +71,7 @@ type inspection struct {
 }
 
 // errUpgradeRequired fails the survey, so that the unit does not count as lost.
-var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it")
+var errUpgradeRequired = errors.New("its release is too old for a restore; upgrade it to " + base.MinRelease + " or later")
 
 // BeginSurvey inspects the units of backup, those in configured, and the third-party units in
 // urlsByName, which also overrides the backup's addresses and credentials. Unless it fails, the caller calls Close.

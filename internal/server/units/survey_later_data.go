@@ -93,9 +93,9 @@ func (s *Survey) listAllocatableRanges(unit *surveyedUnit) (merged []base.Device
 	return merged
 }
 
-// findHoleReporter returns the replica that the restore uses, if it has control.Client.SeekData.
+// findHoleReporter returns the replica that the restore uses, or nil for a third-party unit.
 func (u *surveyedUnit) findHoleReporter() *surveyedReplica {
-	if replicated, isOwn := u.device.(*replicatedDevice); isOwn && replicated.newest.status.SupportedVersion >= base.ClusterVersion5 {
+	if replicated, isOwn := u.device.(*replicatedDevice); isOwn {
 		return replicated.newest
 	}
 	return nil

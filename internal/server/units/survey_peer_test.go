@@ -40,11 +40,11 @@ func TestEpochsShowAnUnknownSuccessor(t *testing.T) {
 }
 
 func TestRestoreKeepsTheVersionOfItsUnits(t *testing.T) {
-	unit := &surveyedUnit{isLeftOut: true, found: inspection{versions: []base.ClusterVersion{base.ClusterVersion2}}}
+	unit := &surveyedUnit{isLeftOut: true, found: inspection{versions: []base.ClusterVersion{base.MinClusterVersion}}}
 	survey := Survey{backup: metadata.NewVersion1State(), units: []*surveyedUnit{unit}}
 	plan, err := survey.Plan(t.Context())
 	require.NoError(t, err)
-	if version := plan.State.GetClusterVersion(); version != base.ClusterVersion2 {
-		t.Fatalf("the restored cluster has version %d, expected 2", version)
+	if version := plan.State.GetClusterVersion(); version != base.MinClusterVersion {
+		t.Fatalf("the restored cluster has version %d, expected 6", version)
 	}
 }

@@ -117,7 +117,7 @@ func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit)
 func (d *replicatedDevice) checkCopy(unit metadata.Unit, replicaName string, status control.Status) error {
 	wasInSync := slices.ContainsFunc(unit.Replicas, func(r metadata.Replica) bool { return r.Name == replicaName && unit.IsInSync(r) })
 	switch {
-	case status.SupportedVersion < base.ClusterVersion2:
+	case status.SupportedVersion < base.MinClusterVersion:
 		return errUpgradeRequired
 	case status.TargetName != unit.TargetName:
 		return fmt.Errorf("it serves target %q, not %q", status.TargetName, unit.TargetName)

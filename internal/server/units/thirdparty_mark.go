@@ -60,7 +60,7 @@ func readStoredMark(unit metadata.Unit, history base.HistoryID, readBlocks block
 
 // usesThirdPartyMarks reports whether all third-party units take marks.
 func (m *Manager) usesThirdPartyMarks() bool {
-	return m.leader.GetClusterVersion() >= base.ClusterVersion4 && m.leader.GetCommittedMark().Hash != 0 &&
+	return m.leader.GetCommittedMark().Hash != 0 &&
 		!slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.ThirdParty })
 }
 

@@ -121,7 +121,7 @@ func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []b
 	}
 	if len(covered) == len(ranges) || now.Sub(z.recordTime) < releaseInterval || !hasRecordBudget(state, unit, openRecordShare, now) {
 		batch.Ranges, batch.Record = covered, metadata.RecordExisting
-	} else if len(ranges) <= maxRangesPerOpenRecord && state.GetClusterVersion() >= base.ClusterVersion3 {
+	} else if len(ranges) <= maxRangesPerOpenRecord {
 		batch.Record = metadata.RecordOpen
 	}
 	return batch
@@ -176,14 +176,14 @@ func (z *zeroer) zeroBatch(ctx context.Context, ranges []base.DeviceRange) error
 // source of a move for the file's data. On a full disk, only the zeroing makes room for it.
 func (z *zeroer) recordAndZero(unit metadata.Unit, batch metadata.MarkZeroed, unlockLog func()) error {
 	recordErr := z.reuseLog.recordBatch(unit, batch)
-	if recordErr == nil && z.leader.GetClusterVersion() >= base.ClusterVersion5 {
+	if recordErr == nil {
 		return z.countAndZero(unit, batch, unlockLog)
 	}
-	if recordErr != nil && !errors.Is(recordErr, metadata.ErrNoSpace) {
+	if !errors.Is(recordErr, metadata.ErrNoSpace) {
 		return recordErr
 	}
 	err := z.zeroRanges(unit, batch.Ranges)
-	if err == nil && recordErr != nil {
+	if err == nil {
 		err = z.reuseLog.recordBatch(unit, batch)
 	}
 	if err != nil {

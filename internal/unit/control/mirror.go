@@ -96,8 +96,7 @@ func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status)
 		return set
 	}
 	// A full secondary ends its stream, so either replica leaves the in-sync set rather than refuse a write.
-	isOnlyPrimaryFull := canPromote && primary.IsRefusingWrites && primary.Mirror.State == MirrorSynchronized &&
-		secondary.DiskWarning == "" && secondary.SupportedVersion >= base.ClusterVersion3
+	isOnlyPrimaryFull := canPromote && primary.IsRefusingWrites && primary.Mirror.State == MirrorSynchronized && secondary.DiskWarning == ""
 	if canPromote && (primary.Mirror.State == MirrorUnassigned || primary.IsDiskHung || isOnlyPrimaryFull) &&
 		(secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
 		return promoted

@@ -19,7 +19,7 @@ func TestPlanReplicaSet(t *testing.T) {
 	hangDisk := func(s *Status) { s.IsDiskHung, s.Mirror.IsProvenCurrent = true, true }
 	fullPrimary := newStatus(MirrorSynchronized, func(s *Status) { s.IsRefusingWrites = true })
 	newSecondary := func(diskWarning string) *Status {
-		return newStatus(MirrorSecondary, func(s *Status) { s.DiskWarning, s.SupportedVersion = diskWarning, base.ClusterVersion3 })
+		return newStatus(MirrorSecondary, func(s *Status) { s.DiskWarning = diskWarning })
 	}
 	alone, inSync := base.ReplicaSet{Epoch: 5}, base.ReplicaSet{Epoch: 5, InSyncSecondaries: 1}
 	degraded, promoted := base.ReplicaSet{Epoch: 6}, base.ReplicaSet{Epoch: 6, PrimaryIndex: 1}

@@ -87,7 +87,7 @@ func (a *applier) applyRecord(message *record) error {
 	case recordInvalidate:
 		return a.invalidateBlock(message)
 	case recordState:
-		a.hasCaughtUp = true // A primary of release 0.3.0~pre1 ignores every report.
+		a.hasCaughtUp = true
 		return a.volume.options.Owner.AdoptState(message.payload)
 	case recordFlush:
 		a.startFlush(message.id, base.FlushCounter(message.value))
@@ -98,7 +98,7 @@ func (a *applier) applyRecord(message *record) error {
 	case recordFetch:
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		a.sendReply(record{id: message.id, value: a.describeCopy(message.getRange()), payload: a.readRange(message.getRange(), buffer)})
+		a.sendReply(record{id: message.id, value: unverifiedCopy, payload: a.readRange(message.getRange(), buffer)})
 	default:
 		return fmt.Errorf("unknown mirror record type %d", message.recordType)
 	}

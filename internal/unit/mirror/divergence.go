@@ -6,14 +6,9 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// A primary of release 0.3.0~pre2 or 0.3.0~pre3 loses a block's checksum with one table sector. It then
-// accepts the secondary's copy unless the reply to recordFetch has one of these values, and otherwise invalidates it.
-const (
-	// unreplicatedCopy may have a write that the primary never received, or be on an old disk.
-	unreplicatedCopy = 1
-	// unflushedCopy may have a write that the primary has lost in a crash.
-	unflushedCopy = 2
-)
+// unverifiedCopy is the value of every reply to recordFetch. Supported primaries ignore it. One of release 0.3.0~pre2
+// or 0.3.0~pre3, whose hello is the same, would take 0 as proof that the copy is current.
+const unverifiedCopy = 1
 
 // maxDivergenceRangeCount keeps a Divergence within the reserved space of the unit's state.
 const maxDivergenceRangeCount = 1024
@@ -47,24 +42,4 @@ func (v *Volume) GetDivergence() *Divergence {
 
 func (d *Divergence) coversBlock(block base.DeviceRange) bool {
 	return len(decodeRanges(d.ChangedRanges, block)) > 0
-}
-
-// PreviousRole is what the unit's state says about the last role in which the replica had current data.
-type PreviousRole struct {
-	WasSecondary bool
-	Divergence   *Divergence // Optional.
-}
-
-// describeCopy returns the value of the reply to a recordFetch. Later primaries ignore it.
-func (a *applier) describeCopy(block base.DeviceRange) uint64 {
-	switch previous := a.role.previous; {
-	case a.volume.options.Owner.IsDataOld():
-		return unreplicatedCopy
-	case previous.WasSecondary:
-		return unflushedCopy
-	case previous.Divergence == nil || previous.Divergence.coversBlock(block):
-		return unreplicatedCopy
-	default:
-		return 0
-	}
 }

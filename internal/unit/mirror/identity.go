@@ -8,8 +8,8 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// encodeIdentity returns the payload of a hello: the target name and, unless a
-// replica of release 0.2.0 may have to read it, a NUL byte and the history in JSON.
+// encodeIdentity returns the payload of a hello: the target name and, once the
+// history has an id, a NUL byte and the history in JSON.
 func (v *Volume) encodeIdentity() []byte {
 	history := v.options.Owner.GetHistory()
 	if history.ID == base.NoHistoryID {

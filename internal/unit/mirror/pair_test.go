@@ -139,8 +139,7 @@ func startPair(t *testing.T) (first, second *testReplica) {
 }
 
 func startEpoch(epoch control.Epoch, primary, secondary *testReplica) {
-	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address},
-		PreviousRole{WasSecondary: secondary.volume.GetStatus().WasSecondary})
+	secondary.volume.BecomeSecondary(control.MirrorAssignment{Epoch: epoch, IsSecondary: true, Peer: primary.address})
 	if primary.volume.GetStatus().WasSecondary {
 		primary.volume.Resign()
 	}

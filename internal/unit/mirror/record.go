@@ -35,7 +35,7 @@ const (
 	recordConfirm
 	// recordCompare has the SHA-256 digest of a range as payload. The reply's value is 1 if it matches.
 	recordCompare
-	// recordFetch asks for the data of a range. The reply is empty if that is unreadable. For its value, see describeCopy.
+	// recordFetch asks for the data of a range. The reply is empty if that is unreadable. Its value is unverifiedCopy.
 	recordFetch
 )
 

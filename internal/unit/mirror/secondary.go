@@ -33,7 +33,6 @@ const (
 type secondary struct {
 	assignment control.MirrorAssignment
 	streams    sync.WaitGroup
-	previous   PreviousRole
 
 	mutex  sync.Mutex
 	state  secondaryState
@@ -79,14 +78,14 @@ func (s *secondary) releaseStream() {
 
 // BecomeSecondary accepts a stream from the primary of assignment, and from no
 // other. The caller has drained all calls of Write and Deallocate.
-func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment, previous PreviousRole) {
+func (v *Volume) BecomeSecondary(assignment control.MirrorAssignment) {
 	v.Resign()
 	v.changes.Store(nil)
 	v.requiredLink.Store(nil)
 	v.locks.excludeChanges(v.getBounds())() // Waits for any repair in progress.
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.role, v.assignment = &secondary{assignment: assignment, previous: previous}, assignment
+	v.role, v.assignment = &secondary{assignment: assignment}, assignment
 }
 
 // Serve accepts streams until ctx ends. It returns once they have ended too, which Resign forces.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -18,7 +19,6 @@ import (
 const (
 	// The ALPN names carry the version of the stream.
 	framedProtocol    = "fencefs-mirror/2"
-	tlsProtocol       = "fencefs-mirror/1" // The only encrypted one of release 0.2.0.
 	cleartextProtocol = "fencefs-mirror-cleartext/1"
 
 	heartbeatInterval = 200 * time.Millisecond
@@ -115,9 +115,9 @@ type transport struct {
 // listProtocols returns the protocols that this replica accepts, in order of preference.
 func (v *Volume) listProtocols() []string {
 	if v.options.AllowsCleartext {
-		return []string{cleartextProtocol, framedProtocol, tlsProtocol}
+		return []string{cleartextProtocol, framedProtocol}
 	}
-	return []string{framedProtocol, tlsProtocol}
+	return []string{framedProtocol}
 }
 
 // openTransport runs the handshake.
@@ -144,7 +144,7 @@ func openTransport(socket *monitoredSocket, role replicaRole, config *tls.Config
 	case cleartextProtocol:
 		opened.useByteStream(socket)
 	default:
-		opened.useByteStream(conn)
+		return transport{}, fmt.Errorf("replica %s offers none of the protocols %q", opened.peerName, protocols)
 	}
 	return opened, nil
 }

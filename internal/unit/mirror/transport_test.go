@@ -76,10 +76,10 @@ func requireRecords(t *testing.T, reader *recordReader, records []record) {
 
 func TestEveryPairOfProtocolListsExchangesRecords(t *testing.T) {
 	t.Parallel()
-	current, previous := new(Volume).listProtocols(), []string{"fencefs-mirror/1"}
+	current := new(Volume).listProtocols()
 	cleartext := (&Volume{options: Options{AllowsCleartext: true}}).listProtocols()
 	records, encoded := drawWriteRecords(60)
-	for _, protocols := range [][2][]string{{current, current}, {current, previous}, {previous, current}, {cleartext, current}, {cleartext, cleartext}} {
+	for _, protocols := range [][2][]string{{current, current}, {cleartext, current}, {cleartext, cleartext}} {
 		ends, _ := connectTransports(t, protocols)
 		for index := range ends {
 			var group errgroup.Group

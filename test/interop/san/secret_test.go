@@ -39,6 +39,7 @@ func testRemovedHostHasNoSecret(t *testing.T, machine lioMachine) {
 	defer connection.Close()
 	server, err := connection.GetSession(ctx)
 	require.NoError(t, err)
+	require.NoError(t, server.Companion.SetRetentionID(ctx, server.ClientID, 1))
 	key, err := server.Companion.IssueKey(ctx, server.ClientID)
 	require.NoError(t, err)
 	logins, err := server.Companion.GetUnits(ctx, server.ClientID, key, 1)
