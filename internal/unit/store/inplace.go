@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +28,7 @@ type inPlaceStore struct {
 	mapped    *mappedData
 	// tabledRegions had a page of checksums when they were last read. A load from any other could allocate one.
 	tabledRegions recentRegions
+	writtenBytes  atomic.Uint64
 	regionLocks
 }
 
@@ -157,6 +159,7 @@ func (s *inPlaceStore) readBlocks(buffer []byte, first blockNumber) error {
 }
 
 func (s *inPlaceStore) Write(data []byte, offset base.DeviceOffset) error {
+	s.writtenBytes.Add(uint64(len(data)))
 	return transferPieces(data, offset, s.size, regionSize, s.writePiece)
 }
 
@@ -329,7 +332,11 @@ func (s *inPlaceStore) findEntryRunEnd(first blockNumber) (end blockNumber, isAl
 	return end, isAllocated, err
 }
 
-func (s *inPlaceStore) Statistics() Statistics { return measureSpace(s.data, s.checksums.file) }
+func (s *inPlaceStore) Statistics() Statistics {
+	statistics := measureSpace(s.data, s.checksums.file)
+	statistics.WrittenBytes = s.writtenBytes.Load()
+	return statistics
+}
 
 func (s *inPlaceStore) corruptBlock(number blockNumber) error {
 	defer s.lockRegion(number.offset()).Unlock()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // logStore appends every change to a log, and finds blocks through an index.
@@ -144,9 +145,10 @@ func (s *logStore) FlushCounter() base.FlushCounter {
 
 func (s *logStore) Statistics() Statistics {
 	statistics := measureSpace(append(s.index.listFiles(), s.log)...)
+	statistics.AvailableBytes = ring.LimitAvailableBytes(statistics.AvailableBytes, statistics.UsedBytes, s.options.SpaceLimit)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics.SyncCount, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.RelocatedBytes
+	statistics.SyncCount, statistics.WrittenBytes, statistics.RelocatedBytes = s.statistics.SyncCount, s.statistics.WrittenBytes, s.statistics.RelocatedBytes
 	return statistics
 }
 

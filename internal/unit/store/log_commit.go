@@ -60,6 +60,7 @@ func (s *logStore) commitRecords() {
 	for _, committed := range records {
 		s.lastCommitSize += len(committed.content)
 	}
+	s.statistics.WrittenBytes += uint64(s.lastCommitSize) // The kernel writes the tables back, which is not counted.
 	s.shrinkCachedBlocks()
 	s.spareRecords = append(s.spareRecords, records...)
 	s.sealedRecords = slices.Delete(s.sealedRecords, 0, len(records))

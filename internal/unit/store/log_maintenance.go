@@ -127,6 +127,9 @@ type spaceDemand struct {
 func (s *logStore) measureDemand(isIdle bool) spaceDemand {
 	isMemoryBacked := s.disk.memory != nil
 	availableCount := int(s.log.measureAvailableBytes(isMemoryBacked) / segmentSize)
+	if s.options.SpaceLimit > 0 {
+		availableCount = int(s.Statistics().AvailableBytes / segmentSize)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := &s.segments

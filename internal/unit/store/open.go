@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // Engine names an on-disk format.
@@ -50,6 +51,11 @@ type Options struct {
 	AllowsCorruptLog bool
 	// Watchdog, which is optional, times the accesses to a disk.
 	Watchdog *Watchdog
+	// SpaceLimit, unless it is 0, makes the file system appear to have at most this many bytes
+	// for the store, which sizes its log accordingly. No write fails at that limit.
+	SpaceLimit uint64
+	// SimulatedDisk, unless it is nil, holds a store of EngineRing. Open then accesses no file.
+	SimulatedDisk *ring.SimulatedDisk `json:"-"`
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }
@@ -76,6 +82,9 @@ func openDirectory(options Options) (Store, error) {
 	}
 	options.SpareRatio = cmp.Or(options.SpareRatio, DefaultSpareRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.SimulatedDisk != nil {
+		return openRingStore(options, options.SimulatedDisk.IsEmpty())
+	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -128,7 +137,7 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 	case err != nil:
 		return nil, err
 	case options.Engine == EngineRing:
-		return openRingStore(options, previousSize)
+		return openRingStore(options, previousSize == 0)
 	case options.Engine == EngineInPlace:
 		return openInPlaceStore(options, previousSize)
 	default:

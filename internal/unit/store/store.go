@@ -1,17 +1,13 @@
 // Package store keeps the sectors of one logical unit in a directory.
 //
-// There are two engines. On tmpfs, the in-place engine overwrites a sparse
-// file. On a disk, the log engine turns random writes into sequential
-// O_DIRECT appends. Both checksum every 4 KiB
-// block. docs/storage.md describes their formats.
+// The ring engine, in package ring, is a circular log in front of home locations. On tmpfs, the in-place
+// engine overwrites a sparse file. On a disk, the log engine turns random writes into sequential
+// O_DIRECT appends. All checksum every 4 KiB block. docs/storage.md describes their formats.
 package store
 
 import (
-	"errors"
-	"fmt"
-	"syscall"
-
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // Store is a thin-provisioned array of sectors with a volatile write cache.
@@ -85,74 +81,21 @@ type PeerHistory struct {
 // UnknownChecksum is that of a block whose table entry is damaged beyond repair.
 const UnknownChecksum = 0
 
-// FlushWaiter receives the result of a Flush that needed I/O.
-type FlushWaiter interface {
-	// CompleteFlush must not block. After an error, unflushed writes may be lost.
-	CompleteFlush(counter base.FlushCounter, err error)
-}
-
-// FlushWaiterFunc adapts a function to FlushWaiter.
-type FlushWaiterFunc func(counter base.FlushCounter, err error)
-
-// CompleteFlush calls f.
-func (f FlushWaiterFunc) CompleteFlush(counter base.FlushCounter, err error) { f(counter, err) }
-
-// Sync flushes store and waits for the result.
-func Sync(store Store) (base.FlushCounter, error) {
-	var delayedCounter base.FlushCounter
-	result := make(chan error, 1)
-	counter, isComplete := store.Flush(FlushWaiterFunc(func(counter base.FlushCounter, err error) {
-		delayedCounter = counter
-		result <- err
-	}))
-	if isComplete {
-		return counter, nil
-	}
-	err := <-result
-	return delayedCounter, err
-}
-
-// Allocation is a run of sectors that are all allocated or all unallocated.
-// The run that follows it may have the same state.
-type Allocation struct {
-	Length      uint64 // In bytes.
-	IsAllocated bool
-}
-
-// Statistics are a store's space and I/O counters. Counts start at Open.
-type Statistics struct {
-	// UsedBytes is the space that the store occupies on its file system.
-	UsedBytes uint64 `json:"used_bytes"`
-	// AvailableBytes is the free space of that file system.
-	AvailableBytes uint64 `json:"available_bytes"`
-	// SyncCount counts group flushes that reached the disk.
-	SyncCount uint64 `json:"sync_count"`
-	// RelocatedBytes counts the live data that log cleaning has copied.
-	RelocatedBytes uint64 `json:"relocated_bytes"`
-}
-
-var (
-	// ErrNoSpace matches the error of a Write that found the file system full.
-	// The store stays usable, and allocated blocks can still be overwritten.
-	ErrNoSpace error = syscall.ENOSPC
-	// ErrInvalidRange matches the error of a misaligned or out-of-bounds request.
-	ErrInvalidRange = errors.New("invalid sector range")
-	// ErrFailed matches every error of a store that could not make writes
-	// durable. It stays failed until it is opened again.
-	ErrFailed = errors.New("store has failed")
+// Every engine uses these definitions of package ring.
+type (
+	FlushWaiter     = ring.FlushWaiter
+	FlushWaiterFunc = ring.FlushWaiterFunc
+	Allocation      = ring.Allocation
+	Statistics      = ring.Statistics
+	ChecksumError   = ring.ChecksumError
 )
 
-// ChecksumError reports a block whose stored bytes are not those written, or cannot be read.
-type ChecksumError struct {
-	// Offset is the start of the corrupt block of base.BlockSize bytes.
-	Offset base.DeviceOffset
-	// ReadError is the disk's error, if there was one.
-	ReadError error
-}
+// The errors of every engine. Package ring describes them.
+var (
+	ErrNoSpace      = ring.ErrNoSpace
+	ErrInvalidRange = ring.ErrInvalidRange
+	ErrFailed       = ring.ErrFailed
+)
 
-func (e *ChecksumError) Error() string {
-	if e.ReadError != nil {
-		return fmt.Sprintf("unreadable block at offset %d: %v", e.Offset, e.ReadError)
-	}
-	return fmt.Sprintf("checksum mismatch in the block at offset %d", e.Offset)
-}
+// Sync flushes store and waits for the result.
+func Sync(store Store) (base.FlushCounter, error) { return ring.Sync(store) }

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 )
@@ -72,6 +73,24 @@ func (c *checkpointer) getLast() checkpointHeader {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.last
+}
+
+func (e *engine) GetAnnotation() []byte {
+	last := e.checkpoints.getLast()
+	return last.Annotation[:last.AnnotationSize]
+}
+
+func (e *engine) SetAnnotation(annotation []byte) error {
+	if len(annotation) > MaxAnnotationSize {
+		return fmt.Errorf("the annotation has %d bytes; the limit is %d", len(annotation), MaxAnnotationSize)
+	}
+	if _, err := Sync(e); err != nil {
+		return err
+	}
+	return e.writeCheckpoint(func(next *checkpointHeader) {
+		next.AnnotationSize = uint32(len(annotation))
+		clear(next.Annotation[copy(next.Annotation[:], annotation):])
+	})
 }
 
 // writeCheckpoint calls change, if any, with e.mutex held, and makes the resulting state

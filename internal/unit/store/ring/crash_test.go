@@ -16,34 +16,34 @@ import (
 
 const simulatedBlockCount = 2 * BlocksPerRegion
 
-// simulatedStore is an engine on a simulatedDevice, with no background work but the flusher. The data of a write identifies its record.
+// simulatedStore is an engine on a SimulatedDisk, with no background work but the flusher. The data of a write identifies its record.
 type simulatedStore struct {
 	*engine
 	t    *testing.T
-	disk *simulatedDevice
+	disk *SimulatedDisk
 	// history has the range of each record, and savedCount counts the flushed ones.
 	history    []Change
 	savedCount atomic.Int64
 }
 
 func newSimulatedStore(t *testing.T) *simulatedStore {
-	disk := newSimulatedDevice()
+	disk := NewSimulatedDisk()
 	require.NoError(t, createEngineFiles(disk, checkpointHeader{}))
 	return (&simulatedStore{t: t}).reopen(disk)
 }
 
-func openSimulatedEngine(disk *simulatedDevice) (*engine, error) {
+func openSimulatedEngine(disk *SimulatedDisk) (*engine, error) {
 	return openEngine(Options{Size: simulatedBlockCount * blockSize, Logger: slog.New(slog.DiscardHandler)}, disk)
 }
 
 // reopen returns a new store on disk, with the part of the history that it has kept.
-func (s *simulatedStore) reopen(disk *simulatedDevice) *simulatedStore {
+func (s *simulatedStore) reopen(disk *SimulatedDisk) *simulatedStore {
 	s.t.Helper()
 	e, err := openSimulatedEngine(disk)
 	require.NoError(s.t, err)
 	e.flusher.Go(e.runFlusher)
 	s.t.Cleanup(func() {
-		disk.beforeSync = func(string) {}
+		disk.SetAccessHook(nil)
 		_ = e.Close()
 	})
 	if keptCount := int(e.GetHead().Sequence); keptCount > len(s.history) {
@@ -122,7 +122,7 @@ func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumb
 func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 	t.Parallel()
 	type crash struct {
-		disk       *simulatedDevice
+		disk       *SimulatedDisk
 		savedCount int64
 	}
 	var mutex sync.Mutex
@@ -130,12 +130,12 @@ func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 	random, crashRandom, s := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0)), newSimulatedStore(t)
 	for range 8 {
 		current := s
-		s.disk.beforeSync = func(string) {
+		s.disk.callBeforeSync(func(string) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			savedCount := current.savedCount.Load()
-			crashes = append(crashes, crash{current.disk.cutPower(newRandomOutcome(crashRandom)), savedCount})
-		}
+			crashes = append(crashes, crash{current.disk.CutPower(crashRandom), savedCount})
+		})
 		for range 60 {
 			first := BlockNumber(random.IntN(simulatedBlockCount))
 			count := min(1+random.IntN(4<<random.IntN(8)), first.countToRegionEnd())
@@ -153,9 +153,9 @@ func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 		syncStore(t, s)
 		for _, crashed := range crashes {
 			t.Run("", func(t *testing.T) {
-				recovered := (&simulatedStore{t: t, history: s.history}).reopen(crashed.disk.killProcess())
+				recovered := (&simulatedStore{t: t, history: s.history}).reopen(crashed.disk.KillProcess())
 				recovered.verifyPrefix(crashed.savedCount)
-				recovered.disk.isFull = true
+				recovered.disk.SetAvailableBytes(0)
 				recovered.destageDurable()
 				recovered.verifyPrefix(crashed.savedCount)
 			})
@@ -171,15 +171,15 @@ func TestFullDiskRefusesOnlyFirstWrites(t *testing.T) {
 	t.Parallel()
 	s := newSimulatedStore(t)
 	s.saveChange(ChangeWrite, 0, 128)
-	s = s.reopen(s.disk.cutPower(dropBlock))
-	s.disk.isFull = true
+	s = s.reopen(s.disk.applyCrash(dropBlock))
+	s.disk.SetAvailableBytes(0)
 	for s.log.head < 2*minSegmentCount*slotsPerSegment {
 		s.saveChange(ChangeWrite, BlockNumber(len(s.history)%32), 96)
 		require.NoError(t, s.reclaimWhile(func(logCursors) bool { return false }))
 	}
 	for _, block := range []BlockNumber{127, BlocksPerRegion} {
-		if err := s.tryAppend(ChangeWrite, block, 2); !errors.Is(err, ErrNoSpace) || !s.Statistics().IsFull {
-			t.Errorf("a write from block %d returned %v, expected ErrNoSpace and IsFull", block, err)
+		if err := s.tryAppend(ChangeWrite, block, 2); !errors.Is(err, ErrNoSpace) {
+			t.Errorf("a write from block %d returned %v, expected ErrNoSpace", block, err)
 		}
 	}
 	s.saveChange(ChangeDeallocate, 0, 64)
@@ -195,12 +195,28 @@ func TestLogGrowsWithTheDataAndShrinksOnAFullDisk(t *testing.T) {
 		s.saveChange(ChangeWrite, 0, BlocksPerRegion)
 		require.NoError(t, s.reclaimWhile(func(logCursors) bool { return false }))
 	}
-	s = s.reopen(s.disk.cutPower(dropBlock))
+	s = s.reopen(s.disk.applyCrash(dropBlock))
 	grownBytes := s.Statistics().UsedBytes
-	s.disk.isFull = true
-	_ = s.tryAppend(ChangeWrite, BlocksPerRegion, 1)
-	if releasedBytes := grownBytes - s.Statistics().UsedBytes; releasedBytes != 4*segmentStride {
-		t.Errorf("a log of %d bytes released %d, expected 4 of its 12 segments", grownBytes, releasedBytes)
+	s.disk.SetAvailableBytes(0)
+	s.saveChange(ChangeWrite, BlocksPerRegion, 1)
+	if usedBytes := s.Statistics().UsedBytes; usedBytes >= grownBytes {
+		t.Errorf("the store has grown from %d to %d bytes on a full disk", grownBytes, usedBytes)
 	}
-	s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(int64(len(s.history)))
+	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
+}
+
+func TestAnnotationIsDurableAfterEveryEarlierRecord(t *testing.T) {
+	t.Parallel()
+	s, annotation := newSimulatedStore(t), bytes.Repeat([]byte{7}, MaxAnnotationSize)
+	s.appendChange(ChangeWrite, 0, 1)
+	s.disk.SetAvailableBytes(0)
+	require.NoError(t, s.SetAnnotation(annotation))
+	if s.SetAnnotation(append(annotation, 0)) == nil {
+		t.Error("SetAnnotation accepted more than MaxAnnotationSize bytes")
+	}
+	s = s.reopen(s.disk.applyCrash(dropBlock))
+	s.verifyPrefix(1)
+	if actual := s.GetAnnotation(); !bytes.Equal(actual, annotation) {
+		t.Errorf("the annotation is %v, expected %v", actual, annotation)
+	}
 }

@@ -39,8 +39,9 @@ type engine struct {
 	destager    destager
 
 	// readers is held for reading from the lookup of a block to the end of its read. See waitForReaders.
-	readers        sync.RWMutex
-	readbackCredit atomic.Int64 // In bytes.
+	readers           sync.RWMutex
+	diskReadSemaphore chan struct{}
+	readbackCredit    atomic.Int64 // In bytes.
 
 	syncCount, writtenBytes, destagedBytes atomic.Uint64
 
@@ -113,17 +114,29 @@ func (e *engine) waitForReaders() {
 	defer e.readers.Unlock()
 }
 
-func (e *engine) Statistics() Statistics {
+// measureSpace returns the space of all files, and what the file system has left for them.
+func (e *engine) measureSpace() (usedBytes, availableBytes uint64) {
 	homeBytes, tableBytes := e.home.measureUsedBytes()
-	usedBytes := homeBytes + tableBytes
+	usedBytes = homeBytes + tableBytes
 	for _, file := range [...]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]} {
 		_, fileBytes := file.measureSize()
 		usedBytes += fileBytes
 	}
-	availableBytes := e.device.measureAvailableBytes()
-	_, segments := e.getLogSnapshot()
+	return usedBytes, LimitAvailableBytes(e.device.measureAvailableBytes(), usedBytes, e.options.SpaceLimit)
+}
+
+// LimitAvailableBytes applies Options.SpaceLimit to the free space of a file system on which a store has usedBytes.
+func LimitAvailableBytes(availableBytes, usedBytes, spaceLimit uint64) uint64 {
+	if spaceLimit == 0 {
+		return availableBytes
+	}
+	return min(availableBytes, spaceLimit-min(spaceLimit, usedBytes))
+}
+
+func (e *engine) Statistics() Statistics {
+	usedBytes, availableBytes := e.measureSpace()
 	return Statistics{
-		UsedBytes: usedBytes, AvailableBytes: availableBytes, IsFull: availableBytes < regionSize && len(segments.list) == minSegmentCount,
+		UsedBytes: usedBytes, AvailableBytes: availableBytes,
 		SyncCount: e.syncCount.Load(), WrittenBytes: e.writtenBytes.Load(), RelocatedBytes: e.destagedBytes.Load(),
 	}
 }
@@ -149,8 +162,6 @@ func (e *engine) Close() error {
 	_, err := Sync(e)
 	if err == nil {
 		err = errors.Join(e.writeSummaries(), e.writeCheckpoint(nil))
-	} else if errors.Is(err, errPowerCut) {
-		err = nil
 	}
 	e.mutex.Lock()
 	e.isClosing = true

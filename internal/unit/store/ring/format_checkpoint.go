@@ -9,6 +9,8 @@ const (
 	// checkpointPrefixSize covers the checksum and the length.
 	checkpointPrefixSize = crc32.Size + 4
 	maxShardStateSize    = 16 + regionsPerShard/8
+	// MaxAnnotationSize bounds the argument of Store.SetAnnotation, in bytes.
+	MaxAnnotationSize = 2048
 )
 
 var checkpointFileNames = [2]string{"checkpoint-0", "checkpoint-1"}
@@ -36,6 +38,8 @@ type checkpointHeader struct {
 	Tail, Swept, Durable     position
 	DurableHead              Head
 	SegmentCount, ShardCount uint32
+	AnnotationSize           uint32
+	Annotation               [MaxAnnotationSize]byte
 }
 
 type shardState struct {

@@ -35,43 +35,55 @@ type Options struct {
 	IsNew bool
 	// BeginAccess, which is optional, is called before each commit to a disk. Its result is called after the commit.
 	BeginAccess func() (endAccess func()) `json:"-"`
+	// SpaceLimit, unless it is 0, makes the file system appear to have at most this many bytes for the store. No write fails at it.
+	SpaceLimit uint64
+	// SimulatedDisk, unless it is nil, replaces Directory.
+	SimulatedDisk *SimulatedDisk `json:"-"`
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }
 
 // Open opens the store in options.Directory, or creates one that reads as zeros if options.IsNew is set.
 func Open(options Options) (Store, error) {
-	store, err := openDirectory(options, selectDevice)
+	store, err := openDirectory(options)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 	}
 	return store, nil
 }
 
-func openDirectory(options Options, newDevice func(directory string) device) (Store, error) {
+func openDirectory(options Options) (*engine, error) {
 	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
 		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, blockSize, MaxSize)
 	}
 	options.LogRatio = cmp.Or(options.LogRatio, DefaultLogRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.SimulatedDisk != nil {
+		return startEngine(options, options.SimulatedDisk)
+	}
 	lock, err := lockDirectory(options.Directory, directoryLockTimeout)
 	if err != nil {
 		return nil, err
 	}
-	target := newDevice(options.Directory)
-	if options.IsNew {
-		err = createEngineFiles(target, checkpointHeader{})
-	}
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	e, err := openEngine(options, target)
+	e, err := startEngine(options, selectDevice(options.Directory))
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	e.directoryLock = lock
-	e.startGoroutines()
 	return e, nil
+}
+
+func startEngine(options Options, target device) (*engine, error) {
+	if options.IsNew {
+		if err := createEngineFiles(target, checkpointHeader{}); err != nil {
+			return nil, err
+		}
+	}
+	e, err := openEngine(options, target)
+	if err == nil {
+		e.startGoroutines()
+	}
+	return e, err
 }
 
 // lockDirectory waits until no other process has the store open. The kernel releases the

@@ -13,6 +13,9 @@ import (
 // that a scan evicts nothing and a scrub verifies the disk.
 const minDirectReadCount = 16
 
+// maxDiskReadCount bounds the reads that wait for a disk. Each occupies a thread, and may hold a direct buffer.
+const maxDiskReadCount = 128
+
 var errNotCached = errors.New("block is not in the page cache")
 
 // readMode says whether a read may wait for the disk.
@@ -44,8 +47,6 @@ var (
 	blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
 	// A direct buffer has the home blocks of a region, and then its blocks in the log.
 	directBuffers = sync.Pool{New: func() any { return new(newAlignedBuffer(2 * regionSize)) }}
-	// diskReadSemaphore bounds the reads that wait for a disk. Each occupies a thread, and may hold a direct buffer.
-	diskReadSemaphore = make(chan struct{}, 128)
 )
 
 func (e *engine) Read(buffer []byte, offset base.DeviceOffset) error {
@@ -112,8 +113,8 @@ func (e *engine) ReadVersions(buffer []byte, first BlockNumber, versions []Chang
 // readBlocks fills locations, and buffer unless it is nil, from first. A corrupt block is not an error of the call.
 func (r *blockReader) readBlocks(e *engine, buffer []byte, first BlockNumber, locations []location, mode readMode) error {
 	if mode == readBlocking {
-		diskReadSemaphore <- struct{}{}
-		defer func() { <-diskReadSemaphore }()
+		e.diskReadSemaphore <- struct{}{}
+		defer func() { <-e.diskReadSemaphore }()
 		e.readers.RLock()
 	} else if !e.readers.TryRLock() {
 		return errNotCached

@@ -110,7 +110,8 @@ func (e *engine) measureSegmentTarget(segmentCount int) int {
 		return minSegmentCount
 	}
 	homeBytes, _ := e.home.measureUsedBytes()
-	return computeSegmentTarget(spaceUsage{homeBytes, uint64(segmentCount) * segmentStride, e.device.measureAvailableBytes()}, e.options.LogRatio)
+	_, availableBytes := e.measureSpace()
+	return computeSegmentTarget(spaceUsage{homeBytes, uint64(segmentCount) * segmentStride, availableBytes}, e.options.LogRatio)
 }
 
 // releaseSpace gives the file system some space of the log or of deallocated blocks. It reports false if there is none.

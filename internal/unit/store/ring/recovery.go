@@ -30,7 +30,7 @@ func createEngineFiles(target device, initial checkpointHeader) error {
 // openEngine recovers the store on source. The caller starts its goroutines.
 func openEngine(options Options, source device) (*engine, error) {
 	e := &engine{options: options, device: source, destageRequests: make(signal, 1), sweepRequests: make(signal, 1), stopped: make(chan struct{})}
-	e.localChanges = newLocalChanges(e)
+	e.localChanges, e.diskReadSemaphore = newLocalChanges(e), make(chan struct{}, maxDiskReadCount)
 	e.flushNeeded.L, e.spaceFreed.L = &e.mutex, &e.mutex
 	e.home.device, e.home.shards, e.home.blocksPerChunk = source, make([]atomic.Pointer[shard], (options.Size-1)/homeFileSize+1), 1
 	err := e.openFiles(0)

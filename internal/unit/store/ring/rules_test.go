@@ -17,29 +17,29 @@ func zeroBytes(block []byte) { clear(block) }
 func flipFirstByte(block []byte) { block[0] ^= 0xff }
 
 // cutPowerAtCheckpoint returns where the disk will be stored as a power loss leaves it before the first sync of a checkpoint with unsynced data.
-func cutPowerAtCheckpoint(disk *simulatedDevice) **simulatedDevice {
-	var crashed *simulatedDevice
-	disk.beforeSync = func(name string) {
-		if file := disk.files[name]; crashed == nil && (name == checkpointFileNames[0] || name == checkpointFileNames[1]) && file.cached[0] != file.durable[0] {
-			crashed = disk.cutPower(destroyBlock)
+func cutPowerAtCheckpoint(disk *SimulatedDisk) **SimulatedDisk {
+	var crashed *SimulatedDisk
+	disk.callBeforeSync(func(name string) {
+		if file := disk.files[name]; crashed == nil && (name == checkpointFileNames[0] || name == checkpointFileNames[1]) && file.durable[0] != nil {
+			crashed = disk.applyCrash(destroyBlock)
 		}
-	}
+	})
 	return &crashed
 }
 
 func saveAndCutPower(s *simulatedStore) {
 	s.saveChange(ChangeWrite, 0, 1)
-	s = s.reopen(s.disk.cutPower(dropBlock))
-	s.disk.isFull = true
+	s = s.reopen(s.disk.applyCrash(dropBlock))
+	s.disk.SetAvailableBytes(0)
 	s.destageDurable()
-	s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(1)
+	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(1)
 }
 
 func destageBesideAnUnflushedOverwrite(s *simulatedStore) {
 	s.saveChange(ChangeWrite, 0, 1)
 	s.appendChange(ChangeWrite, 0, 1)
 	s.destageDurable()
-	s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(1)
+	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(1)
 }
 
 // saveUntil writes frames of 64 slots to blocks from 1, so each pass of the log has its headers in the same slots.
@@ -65,12 +65,12 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		s.saveUntil(4 * slotsPerSegment)
 		s.destageDurable()
 		s.saveUntil(minSegmentCount * slotsPerSegment)
-		s.reopen(s.disk.cutPower(dropBlock)).verifyPrefix(s.savedCount.Load())
+		s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(s.savedCount.Load())
 	},
 	ruleVerifyTailPayload: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 1)
 		s.disk.damageBlock(logFileName, 1, zeroBytes)
-		s.reopen(s.disk.killProcess()).verifyPrefix(0)
+		s.reopen(s.disk.KillProcess()).verifyPrefix(0)
 	},
 	ruleWaitForOldWrites: func(s *simulatedStore) {
 		directory := s.t.TempDir()
@@ -82,31 +82,31 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		require.NoError(s.t, first.Close())
 	},
 	ruleSyncBeforeRecovery: func(s *simulatedStore) {
-		var killed *simulatedDevice
+		var killed *SimulatedDisk
 		s.saveChange(ChangeWrite, 0, 1)
-		s.disk.beforeSync = func(string) { killed = s.disk.killProcess() }
+		s.disk.callBeforeSync(func(string) { killed = s.disk.KillProcess() })
 		s.saveChange(ChangeWrite, 0, 1)
 		s.reopen(killed).verifyPrefix(2)
-		s.reopen(killed.cutPower(dropBlock)).verifyPrefix(2)
+		s.reopen(killed.applyCrash(dropBlock)).verifyPrefix(2)
 	},
 	ruleScanPastBadFrame: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 1)
 		s.saveChange(ChangeWrite, 1, 1)
 		s.disk.damageBlock(logFileName, 1, flipFirstByte)
 		s.disk.damageBlock(logFileName, 0, flipFirstByte)
-		s.reopen(s.disk.killProcess()).verifyPrefix(2, 0)
+		s.reopen(s.disk.KillProcess()).verifyPrefix(2, 0)
 		s.disk.damageBlock(logFileName, 0, zeroBytes)
-		if _, err := openSimulatedEngine(s.disk.killProcess()); err == nil {
+		if _, err := openSimulatedEngine(s.disk.KillProcess()); err == nil {
 			s.t.Error("a store opened without the header of a durable frame")
 		}
 	},
 	ruleCheckpointBeforeReuse: func(s *simulatedStore) {
 		s.saveUntil(2 * slotsPerSegment)
-		s.disk.beforeSync = func(string) {
+		s.disk.callBeforeSync(func(string) {
 			if cursors, _ := s.getLogSnapshot(); cursors.limit > s.checkpoints.last.Tail+minSegmentCount*slotsPerSegment {
 				s.t.Errorf("frames may reach position %d while the durable tail is %d", cursors.limit, s.checkpoints.last.Tail)
 			}
-		}
+		})
 		s.destageDurable()
 	},
 	ruleWriteBothCheckpoints: func(s *simulatedStore) {
@@ -115,14 +115,14 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		require.NoError(s.t, err)
 		s.saveUntil(minSegmentCount*slotsPerSegment + 128)
 		for _, name := range checkpointFileNames {
-			crashed := s.disk.cutPower(dropBlock)
+			crashed := s.disk.applyCrash(dropBlock)
 			crashed.damageBlock(name, 0, flipFirstByte)
 			s.reopen(crashed).verifyPrefix(s.savedCount.Load())
 		}
 	},
 	ruleWriteOlderCopyFirst: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 1)
-		killed := s.disk.killProcess()
+		killed := s.disk.KillProcess()
 		killed.damageBlock(checkpointFileNames[1], 0, zeroBytes)
 		crashed := cutPowerAtCheckpoint(killed)
 		s.reopen(killed).reopen(*crashed).verifyPrefix(1)
@@ -159,7 +159,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		s.saveChange(ChangeDeallocate, 0, 1)
 		s.appendChange(ChangeWrite, 0, 1)
 		s.destageDurable()
-		s.disk.isFull = true
+		s.disk.SetAvailableBytes(0)
 		drainLog(s.t, s.engine)
 		s.verifyPrefix(3)
 	},
@@ -170,9 +170,9 @@ func replaceALostFrame(s *simulatedStore) {
 	s.appendChange(ChangeWrite, 0, maxFrameEntries+1)
 	syncStore(s.t, s)
 	s.disk.damageBlock(logFileName, 0, zeroBytes)
-	s = s.reopen(s.disk.killProcess())
+	s = s.reopen(s.disk.KillProcess())
 	s.saveChange(ChangeWrite, 200, maxFrameEntries)
-	s.reopen(s.disk.killProcess()).verifyPrefix(1)
+	s.reopen(s.disk.KillProcess()).verifyPrefix(1)
 }
 
 func TestTornRecordIsLostWhole(t *testing.T) {
@@ -180,20 +180,20 @@ func TestTornRecordIsLostWhole(t *testing.T) {
 	s := newSimulatedStore(t)
 	s.saveChange(ChangeWrite, 0, maxFrameEntries+1)
 	s.disk.damageBlock(logFileName, maxFrameEntries+1, zeroBytes)
-	s.reopen(s.disk.killProcess()).verifyPrefix(0)
+	s.reopen(s.disk.KillProcess()).verifyPrefix(0)
 }
 
 func TestHeaderSlotWithCopiesOfTwoIncarnationsIsTorn(t *testing.T) {
 	t.Parallel()
 	s := newSimulatedStore(t)
 	s.saveChange(ChangeWrite, 0, 1)
-	lostHeader := *s.disk.files[logFileName].durable[0]
+	lostHeader := s.disk.copyBlock(logFileName, 0)
 	s.disk.damageBlock(logFileName, 1, zeroBytes)
-	s = s.reopen(s.disk.killProcess())
+	s = s.reopen(s.disk.KillProcess())
 	s.saveChange(ChangeWrite, 1, 1)
 	s.disk.damageBlock(logFileName, 0, func(slot []byte) { copy(slot, lostHeader[:frameCopySize]) })
-	s = s.reopen(s.disk.killProcess())
-	s.reopen(s.disk.killProcess()).verifyPrefix(0)
+	s = s.reopen(s.disk.KillProcess())
+	s.reopen(s.disk.KillProcess()).verifyPrefix(0)
 }
 
 func TestOrderingRules(t *testing.T) {

@@ -52,6 +52,11 @@ type Store interface {
 	GetHead() Head
 	GetDurableHead() Head
 
+	// GetAnnotation returns the argument of the last durable SetAnnotation. The caller must not change it.
+	GetAnnotation() []byte
+	// SetAnnotation makes every Append that has returned durable, and then up to MaxAnnotationSize opaque bytes. It needs no free space.
+	SetAnnotation(annotation []byte) error
+
 	// Write, Deallocate and InvalidateBlock append a record with the next Sequence.
 	Write(data []byte, offset base.DeviceOffset) error
 	Deallocate(extent base.DeviceRange) error
@@ -81,8 +86,13 @@ type FlushWaiterFunc func(counter base.FlushCounter, err error)
 // CompleteFlush calls f.
 func (f FlushWaiterFunc) CompleteFlush(counter base.FlushCounter, err error) { f(counter, err) }
 
+// Flusher is the Flush method of a store.
+type Flusher interface {
+	Flush(waiter FlushWaiter) (counter base.FlushCounter, isComplete bool)
+}
+
 // Sync flushes store and waits for the result.
-func Sync(store Store) (base.FlushCounter, error) {
+func Sync(store Flusher) (base.FlushCounter, error) {
 	var delayedCounter base.FlushCounter
 	result := make(chan error, 1)
 	counter, isComplete := store.Flush(FlushWaiterFunc(func(counter base.FlushCounter, err error) {
@@ -109,13 +119,11 @@ type Statistics struct {
 	UsedBytes uint64 `json:"used_bytes"`
 	// AvailableBytes is the free space of that file system.
 	AvailableBytes uint64 `json:"available_bytes"`
-	// IsFull is set while a write to an unallocated block would give ErrNoSpace.
-	IsFull bool `json:"is_full"`
 	// SyncCount counts group flushes that reached the disk.
 	SyncCount uint64 `json:"sync_count"`
 	// WrittenBytes counts what the store wrote to its file system, with its own metadata.
 	WrittenBytes uint64 `json:"written_bytes"`
-	// RelocatedBytes counts the data that was copied from the log to its home.
+	// RelocatedBytes counts the live data that was copied within the store, by destaging or cleaning.
 	RelocatedBytes uint64 `json:"relocated_bytes"`
 }
 

@@ -104,17 +104,18 @@ func TestFlushCounter(t *testing.T) {
 	})
 }
 
-func invalidateBlock(store *FaultInjector, offset base.DeviceOffset) error {
+func invalidateBlock(store Store, offset base.DeviceOffset) error {
 	return store.Append(Record{Changes: []Change{{Kind: ChangeInvalidate, BlockCount: 1, Block: BlockAt(offset)}}})
 }
 
 func TestCorruptBlockIsAnErrorUntilOverwritten(t *testing.T) {
 	runOnEachDevice(t, regionSize, func(t *testing.T, options Options) {
 		buffer := make([]byte, 3*blockSize)
-		for _, damage := range []func(*FaultInjector, base.DeviceOffset) error{(*FaultInjector).CorruptBlock, invalidateBlock} {
+		corruptBlock := func(store Store, offset base.DeviceOffset) error { return CorruptBlock(store, BlockAt(offset)) }
+		for _, damage := range []func(Store, base.DeviceOffset) error{corruptBlock, invalidateBlock} {
 			withStore(t, options, func(store Store) {
 				require.NoError(t, NewLocalWriter(store).Write(fillSectors(buffer, 0, 1), 0))
-				require.NoError(t, damage(NewFaultInjector(store), blockSize))
+				require.NoError(t, damage(store, blockSize))
 			})
 			withStore(t, options, func(store Store) {
 				for _, err := range []error{store.Read(buffer, 0), NewLocalWriter(store).Write(buffer[:base.SectorSize], blockSize)} {
@@ -139,7 +140,7 @@ func TestInvalidRangesAreRefused(t *testing.T) {
 				NewLocalWriter(store).Write(zeroBlock[:], regionSize-base.SectorSize),
 				NewLocalWriter(store).Write(zeroBlock[:], 1<<64-base.SectorSize),
 				NewLocalWriter(store).Deallocate(base.DeviceRange{Start: blockSize}),
-				invalidateBlock(NewFaultInjector(store), regionSize),
+				invalidateBlock(store, regionSize),
 				statusError,
 			} {
 				if !errors.Is(err, ErrInvalidRange) {
