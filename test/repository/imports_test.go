@@ -28,7 +28,7 @@ var layers = []struct{ name, trees string }{
 	{"node support", "internal/admin internal/config internal/daemon"},
 	{"daemon", "internal/agent internal/server internal/unit"},
 	{"command", "cmd internal/bench internal/cli internal/deployment internal/localcluster internal/top internal/transfer"},
-	{"development", "internal/pki/pkitest internal/replication/replicationtest internal/require internal/testcluster internal/unit/unittest packaging test tools"},
+	{"development", "internal/pki/pkitest internal/replication/replicationtest internal/require internal/simnet internal/testcluster internal/unit/unittest packaging test tools"},
 }
 
 // restrictions narrow the layers: importers use nothing in forbidden, except what is in allowed.
