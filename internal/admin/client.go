@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -60,21 +61,35 @@ func (c timeoutConn) Read(buffer []byte) (int, error) {
 }
 
 // NewClient returns a client of the cluster that settings describes.
-func NewClient(settings config.Admin) (*Client, error) { return newClient(settings, readTimeout) }
+func NewClient(settings config.Admin) (*Client, error) {
+	return NewClientWithDialer(settings, new(net.Dialer).DialContext)
+}
 
-func newClient(settings config.Admin, readTimeout time.Duration) (*Client, error) {
+// NewClientWithDialer is NewClient with connections that dial opens.
+func NewClientWithDialer(settings config.Admin, dial netfault.DialFunc) (*Client, error) {
+	return newClient(settings, dial, readTimeout)
+}
+
+func newClient(settings config.Admin, dial netfault.DialFunc, readTimeout time.Duration) (*Client, error) {
 	credentials, err := pki.LoadCredentials(settings.CredentialsFile)
 	if err != nil {
 		return nil, err
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: credentials.NewClientConfig(pki.RoleServer, "")}
+	tlsConfig := credentials.NewClientConfig(pki.RoleServer, "")
 	transport := &http.Transport{
 		// With a connection per call, a dead server fails the dial, before
 		// anything is sent, and the call can safely go to another server.
 		DisableKeepAlives: true,
 		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := dialer.DialContext(ctx, network, address)
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			socket, err := dial(ctx, network, address)
 			if err != nil {
+				return nil, notExecutedError{err}
+			}
+			connection := tls.Client(socket, tlsConfig)
+			if err := connection.HandshakeContext(ctx); err != nil {
+				socket.Close()
 				return nil, notExecutedError{err}
 			}
 			return timeoutConn{connection, readTimeout}, nil

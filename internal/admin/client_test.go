@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -55,7 +56,7 @@ func TestStalledDownloadFails(t *testing.T) {
 		response.(http.Flusher).Flush()
 		waitForDisconnect(response, request)
 	})
-	client, err := newClient(config.Admin{CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"), AdminAddresses: []string{address}}, testReadTimeout)
+	client, err := newClient(config.Admin{CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"), AdminAddresses: []string{address}}, new(net.Dialer).DialContext, testReadTimeout)
 	require.NoError(t, err)
 	require.ErrorIs(t, client.DownloadBackup(newCallContext(t), io.Discard), os.ErrDeadlineExceeded)
 }
@@ -86,7 +87,7 @@ func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
 			client, err := newClient(config.Admin{
 				CredentialsFile: authority.IssueFile(pki.RoleAdmin, "admin"),
 				AdminAddresses:  []string{startServer(t, authority, test.firstServer), secondAddress},
-			}, testReadTimeout)
+			}, new(net.Dialer).DialContext, testReadTimeout)
 			require.NoError(t, err)
 			_, err = Endpoint[Empty, Empty]{"/v1/test", test.isIdempotent}.Call(newCallContext(t), client, Empty{})
 			expectSuccess := test.expectedError == ""

@@ -21,8 +21,15 @@ const (
 )
 
 // Listen opens a TCP listener. Its errors name the configuration key that holds address.
-func Listen(key, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+func Listen(key, address string) (net.Listener, error) { return listenOn(realNetwork{}, key, address) }
+
+// Listen is the function Listen on the network of n.
+func (n *Node) Listen(key, address string) (net.Listener, error) {
+	return listenOn(n.Machine.Network, key, address)
+}
+
+func listenOn(network Network, key, address string) (net.Listener, error) {
+	listener, err := network.Listen(address)
 	switch {
 	case errors.Is(err, unix.EADDRINUSE):
 		return nil, fmt.Errorf("%s %s: %w; stop the process that listens there or choose another port", key, address, unix.EADDRINUSE)
@@ -31,7 +38,7 @@ func Listen(key, address string) (net.Listener, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
-	return newScreeningListener(listener), nil
+	return listener, nil
 }
 
 // RunHTTPServer serves handler on listener until ctx ends, and then returns nil.

@@ -22,7 +22,8 @@ import (
 type Node struct {
 	// Node is the common configuration. Its directories exist and are locked.
 	config.Node
-	Logger *slog.Logger
+	Machine Machine
+	Logger  *slog.Logger
 	// Registry is served at /metrics.
 	Registry *prometheus.Registry
 	// Mux is served over plain HTTP at MetricsAddress. Handlers may be added at any time.
@@ -40,6 +41,7 @@ func Open(settings config.Node, role pki.Role, logOutput io.Writer) (*Node, erro
 	log := &logQueue{output: logOutput}
 	node := &Node{
 		Node:      settings,
+		Machine:   newRealMachine(),
 		Logger:    newLogger(settings, log),
 		Registry:  prometheus.NewRegistry(),
 		Mux:       http.NewServeMux(),
