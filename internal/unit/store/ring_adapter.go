@@ -9,8 +9,8 @@ import (
 
 const ringFileName = "ring"
 
-// ringStore implements Store with package ring. It numbers its own records, so its change numbers mean nothing to a peer.
-type ringStore struct{ engine ring.Store }
+// ringStore implements Store with package ring.
+type ringStore struct{ engine *sequencer }
 
 // openRingStore creates the store if isNew is set.
 func openRingStore(options Options, isNew bool) (Store, error) {
@@ -21,7 +21,7 @@ func openRingStore(options Options, isNew bool) (Store, error) {
 	if options.Watchdog != nil {
 		ringOptions.BeginAccess = func() func() { return options.Watchdog.BeginAccess().End }
 	}
-	engine, err := ring.Open(ringOptions)
+	engine, err := openSequencer(ringOptions)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func openRingStore(options Options, isNew bool) (Store, error) {
 }
 
 // getEngine returns the current engine. The recovery of a corrupt log replaces it, so callers do not keep it.
-func (s *ringStore) getEngine() ring.Store { return s.engine }
+func (s *ringStore) getEngine() *sequencer { return s.engine }
 
 func (s *ringStore) Size() uint64 { return s.getEngine().Size() }
 
@@ -53,7 +53,7 @@ func (s *ringStore) Deallocate(extent base.DeviceRange) error {
 
 func (s *ringStore) InvalidateBlock(offset base.DeviceOffset, sum uint32) error {
 	change := ring.Change{Kind: ring.ChangeInvalidate, BlockCount: 1, Block: ring.BlockAt(offset), Checksum: ring.Checksum(sum)}
-	return s.getEngine().Append(ring.Record{Changes: []ring.Change{change}})
+	return s.getEngine().appendChanges([]ring.Change{change})
 }
 
 func (s *ringStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {
@@ -96,5 +96,5 @@ func (s *ringStore) Statistics() Statistics { return s.getEngine().Statistics() 
 func (s *ringStore) Close() error { return s.getEngine().Close() }
 
 func (s *ringStore) corruptBlock(block blockNumber) error {
-	return ring.CorruptBlock(s.getEngine(), ring.BlockNumber(block))
+	return ring.CorruptBlock(s.getEngine().Store, ring.BlockNumber(block))
 }

@@ -64,6 +64,8 @@ type Store interface {
 	RetryLogRecovery() error
 	// DiscardCorruptLog gives up those changes. Any block may then be old, so the flush counter becomes 0.
 	DiscardCorruptLog() error
+	// GetRecordLog returns nil unless the engine is EngineRing. The result is valid until RetryLogRecovery or DiscardCorruptLog.
+	GetRecordLog() RecordLog
 	// Statistics returns the current space and I/O counters.
 	Statistics() Statistics
 	// Close flushes and releases the store. No other call may be in progress or follow.

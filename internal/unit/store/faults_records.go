@@ -1,0 +1,59 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
+)
+
+// faultyRecordLog applies the faults of injector to a RecordLog.
+type faultyRecordLog struct {
+	RecordLog
+	injector *FaultInjector
+}
+
+// GetRecordLog implements Store.
+func (f *FaultInjector) GetRecordLog() RecordLog {
+	if log := f.Store.GetRecordLog(); log != nil {
+		return faultyRecordLog{log, f}
+	}
+	return nil
+}
+
+func (l faultyRecordLog) ReadVersions(buffer []byte, first ring.BlockNumber, versions []ring.Change) error {
+	f := l.injector
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if err := f.selectError(f.faults.FailReads); err != nil {
+		return err
+	}
+	return l.RecordLog.ReadVersions(buffer, first, versions)
+}
+
+// Attach hides the writes by which CutPower undoes changes. All others hold stateMutex, so isPowerCut is stable.
+func (l faultyRecordLog) Attach(peerHead ring.Sequence, observe func(ring.Record)) error {
+	f := l.injector
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	return l.RecordLog.Attach(peerHead, func(record ring.Record) {
+		if !f.isPowerCut {
+			observe(record)
+		}
+	})
+}
+
+func (l faultyRecordLog) AppendRecord(record ring.Record) error {
+	if len(record.Changes) == 0 {
+		return l.RecordLog.AppendRecord(record)
+	}
+	f := l.injector
+	return f.applyChange(GetChangeRange(record.Changes[0]), func() error {
+		if f.faults.NoSpace && slices.ContainsFunc(record.Changes, func(change ring.Change) bool { return change.Kind == ring.ChangeWrite }) {
+			return errInjectedNoSpace
+		}
+		for index := 1; index < len(record.Changes) && f.faults.TrackUnflushed; index++ {
+			f.recordUndo(GetChangeRange(record.Changes[index]))
+		}
+		return l.RecordLog.AppendRecord(record)
+	})
+}

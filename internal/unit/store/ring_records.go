@@ -1,0 +1,217 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/lineage"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
+)
+
+// Position says which records a store has.
+type Position struct {
+	lineage.Lineage
+	Head ring.Sequence
+}
+
+// RecordLog is the part of a ring store that record replication uses. The store keeps the invariant of
+// package lineage by itself: whatever it was used for before, it forks a branch before it numbers a change.
+type RecordLog interface {
+	// ReadVersions and ListChanges are those of ring.Store.
+	ReadVersions(buffer []byte, first ring.BlockNumber, versions []ring.Change) error
+	ListChanges(since ring.Sequence, extent base.DeviceRange, visit func(ring.Change) error) error
+
+	// Lead returns the position on this process's own branch.
+	Lead() (Position, error)
+	// Attach calls observe with each new record, in order, before the change returns. The first is empty,
+	// and numbered above peerHead and every change number. observe must not retain the record.
+	Attach(peerHead ring.Sequence, observe func(ring.Record)) error
+	// Detach returns once observe is no longer called.
+	Detach()
+
+	// Follow durably notes what this store lacks of a primary, and returns that in the StaleRanges of its own position.
+	Follow(primary Position) (Position, error)
+	// AppendRecord applies a record or copies from the primary of Follow.
+	AppendRecord(record ring.Record) error
+	// SaveProgress durably notes that all copies below offset, or all copies if isFinished, have been appended.
+	SaveProgress(offset base.DeviceOffset, isFinished bool) error
+
+	// SetBaseline replaces the lineage by one that is shared with a replica of equal content. It returns the
+	// sequence of its record, which is at least minimum. The caller excludes changes on both replicas.
+	SetBaseline(id uint64, minimum ring.Sequence) (ring.Sequence, error)
+}
+
+// GetChangeRange returns the bytes that change covers.
+func GetChangeRange(change ring.Change) base.DeviceRange {
+	return base.NewRange(change.Block.Offset(), uint64(change.BlockCount)*base.BlockSize)
+}
+
+// GetRecordLog implements Store.
+func (*logStore) GetRecordLog() RecordLog { return nil }
+
+// GetRecordLog implements Store.
+func (*inPlaceStore) GetRecordLog() RecordLog { return nil }
+
+// GetRecordLog implements Store.
+func (s *ringStore) GetRecordLog() RecordLog { return s.getEngine() }
+
+var errNotFollowing = errors.New("the store follows no primary")
+
+// numbering says who may number a store's next record.
+type numbering int
+
+const (
+	numberingUndecided numbering = iota // After Open and SetBaseline.
+	numberingOwn
+	numberingPrimary
+)
+
+// sequencer is a ring.Store whose changes are numbered according to its lineage, which is its annotation. It implements RecordLog.
+type sequencer struct {
+	ring.Store
+	writer *ring.Writer
+
+	// recordMutex orders the records. It precedes lineageMutex, and a change of numbering holds both.
+	recordMutex sync.Mutex
+	observe     func(ring.Record)
+	numbering   numbering
+
+	lineageMutex sync.Mutex
+	lineage      lineage.Lineage
+}
+
+// openSequencer is ring.Open.
+func openSequencer(options ring.Options) (*sequencer, error) {
+	engine, err := ring.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	s := &sequencer{Store: engine}
+	s.writer = ring.NewWriter(engine, s.appendChanges)
+	if s.lineage, err = lineage.Decode(engine.GetAnnotation()); err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	return s, nil
+}
+
+func (s *sequencer) Write(data []byte, offset base.DeviceOffset) error {
+	return s.writer.Write(data, offset)
+}
+
+func (s *sequencer) Deallocate(extent base.DeviceRange) error { return s.writer.Deallocate(extent) }
+
+func (s *sequencer) appendChanges(changes []ring.Change) error {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: s.GetHead().Sequence + 1}, Changes: changes})
+}
+
+func (s *sequencer) appendOwnRecordLocked(record ring.Record) error {
+	err := s.claimBranchLocked()
+	if err == nil {
+		err = s.Append(record)
+	}
+	if err == nil && s.observe != nil {
+		s.observe(record)
+	}
+	return err
+}
+
+func (s *sequencer) claimBranchLocked() error {
+	if s.numbering == numberingOwn {
+		return nil
+	}
+	_, err := s.changeNumberingLocked(numberingOwn, func(current Position) lineage.Lineage { return current.Fork(rand.Uint64(), current.Head) })
+	return err
+}
+
+// changeNumberingLocked stores the result of derive, and returns the new position.
+func (s *sequencer) changeNumberingLocked(next numbering, derive func(Position) lineage.Lineage) (Position, error) {
+	s.lineageMutex.Lock()
+	defer s.lineageMutex.Unlock()
+	head := s.GetHead().Sequence
+	s.numbering = numberingUndecided // After an error, either lineage may be the durable one.
+	err := s.saveLineageLocked(derive(Position{s.lineage, head}))
+	if err == nil {
+		s.numbering = next
+	}
+	return Position{s.lineage, head}, err
+}
+
+func (s *sequencer) saveLineageLocked(next lineage.Lineage) error {
+	if err := s.SetAnnotation(next.Encode()); err != nil {
+		return fmt.Errorf("save the lineage: %w", err)
+	}
+	s.lineage = next
+	return nil
+}
+
+// getUnusedSequence returns one above every change number. A copy can have the number after the head.
+func getUnusedSequence(head ring.Sequence) ring.Sequence { return head + 2 }
+
+func (s *sequencer) Lead() (Position, error) {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	err := s.claimBranchLocked()
+	s.lineageMutex.Lock()
+	defer s.lineageMutex.Unlock()
+	return Position{s.lineage, s.GetHead().Sequence}, err
+}
+
+func (s *sequencer) Attach(peerHead ring.Sequence, observe func(ring.Record)) error {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	s.observe = observe
+	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: getUnusedSequence(max(s.GetHead().Sequence, peerHead))}})
+}
+
+func (s *sequencer) Detach() {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	s.observe = nil
+}
+
+func (s *sequencer) Follow(primary Position) (Position, error) {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	return s.changeNumberingLocked(numberingPrimary, func(current Position) lineage.Lineage {
+		return current.Follow(current.Head, primary.Branches, primary.Head)
+	})
+}
+
+func (s *sequencer) AppendRecord(record ring.Record) error {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	if s.numbering != numberingPrimary {
+		return errNotFollowing
+	}
+	return s.Append(record)
+}
+
+func (s *sequencer) SaveProgress(offset base.DeviceOffset, isFinished bool) error {
+	s.lineageMutex.Lock()
+	defer s.lineageMutex.Unlock()
+	switch {
+	case s.numbering != numberingPrimary:
+		return errNotFollowing
+	case isFinished:
+		return s.saveLineageLocked(s.lineage.Finish())
+	default:
+		return s.saveLineageLocked(s.lineage.Advance(offset))
+	}
+}
+
+// SetBaseline stores the lineage before the record, which would otherwise extend the previous branch.
+func (s *sequencer) SetBaseline(id uint64, minimum ring.Sequence) (ring.Sequence, error) {
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	sequence := max(minimum, getUnusedSequence(s.GetHead().Sequence))
+	_, err := s.changeNumberingLocked(numberingUndecided, func(Position) lineage.Lineage { return lineage.NewBaseline(id, sequence) })
+	if err == nil {
+		err = s.Append(ring.Record{Head: ring.Head{Sequence: sequence}})
+	}
+	return sequence, err
+}
