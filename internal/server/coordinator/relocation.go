@@ -11,7 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
-	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -99,7 +99,7 @@ func (c *Coordinator) copyRelocation(id metadata.RelocationID, relocation metada
 		if err != nil {
 			return err
 		}
-		contents[index], checksums[index] = data, units.UpdateCopyChecksum(0, data)
+		contents[index], checksums[index] = data, reuselog.UpdateCopyChecksum(0, data)
 		c.config.Metrics.relocatedBytes.Add(float64(len(data)))
 	}
 	err := c.Units.RunUnsettled(ctx, func(ctx context.Context, sessions extentio.Sessions) error {

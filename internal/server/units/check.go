@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 // CheckUnits compares the reservation, keys and size of every unit with the metadata, and describes each difference.
@@ -53,8 +54,8 @@ func (m *Manager) checkUnit(ctx context.Context, unit metadata.Unit, report func
 	if err != nil {
 		return err
 	}
-	if getAllocatableSize(size) < unit.Size {
-		report("device has %d allocatable bytes, expected %d", getAllocatableSize(size), unit.Size)
+	if reuselog.GetAllocatableSize(size) < unit.Size {
+		report("device has %d allocatable bytes, expected %d", reuselog.GetAllocatableSize(size), unit.Size)
 	}
 	before := m.leader.Clone()
 	keys, err := session.ReadKeys(ctx)

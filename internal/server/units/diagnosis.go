@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -125,7 +126,7 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 	secondaryStatus := m.GetReplicaStatus(unit.ID, secondary.Name)
 	isSecondaryAwaited := hasPeer && unit.IsInSync(secondary) && secondaryStatus == nil
 	switch isOld := m.HasOldDisk(unit, primary) || unit.Status == metadata.UnitQuarantined; {
-	case errors.Is(m.GetDiskRejection(unit.ID), errUnprovenDisk):
+	case errors.Is(m.GetDiskRejection(unit.ID), reuselog.ErrUnprovenDisk):
 		return Wait{WaitForTrust, primary}
 	case m.GetDiskRejection(unit.ID) != nil:
 		return Wait{WaitForLogicalUnit, primary}

@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 const (
@@ -29,7 +30,7 @@ func checkEmpty(ctx context.Context, session *initiator.Session, deviceSize uint
 	end := base.DeviceOffset(deviceSize)
 	for offset < end && groupContext.Err() == nil && time.Now().Before(deadline) {
 		if offset < mappedEnd {
-			blocks := base.DeviceRange{Start: offset, End: min(offset+maxReadSize, mappedEnd)}
+			blocks := base.DeviceRange{Start: offset, End: min(offset+reuselog.MaxReadSize, mappedEnd)}
 			group.Go(func() error { return checkBlocksEmpty(ctx, session, blocks) })
 			offset = blocks.End
 		} else if runEnd, isDeallocated := readProvisioningRun(ctx, session, base.DeviceRange{Start: offset, End: end}); isDeallocated {
@@ -60,8 +61,8 @@ func readProvisioningRun(ctx context.Context, session *initiator.Session, blocks
 
 // checkBlocksEmpty also accepts the empty record that an interrupted addition has left.
 func checkBlocksEmpty(ctx context.Context, session *initiator.Session, blocks base.DeviceRange) error {
-	data, err := (&thirdPartyDevice{session: session}).readBlocks(ctx, blocks)
-	for block := range slices.Chunk(data, recordSize) {
+	data, err := NewBlockReader(ctx, session)(blocks)
+	for block := range slices.Chunk(data, reuselog.RecordSize) {
 		if bytes.Count(block, []byte{0}) < len(block) && !isInitialRecord(block) {
 			return fmt.Errorf("it holds data near offset %d; pass --overwrite to erase it", blocks.Start)
 		}
@@ -70,9 +71,9 @@ func checkBlocksEmpty(ctx context.Context, session *initiator.Session, blocks ba
 }
 
 func isInitialRecord(block []byte) bool {
-	if len(block) < recordSize {
+	if len(block) < reuselog.RecordSize {
 		return false
 	}
-	record, isValid := decodeReuseRecord(block)
+	record, isValid := reuselog.DecodeRecord(block)
 	return isValid && record.Sequence == 0 && len(record.Ranges) == 0
 }

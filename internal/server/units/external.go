@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 // additionMutex keeps two additions from probing one logical unit at once.
@@ -48,7 +49,7 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 			return m.config.logIn(ctx, m.leader.Term(), unit, dataInitiatorName)
 		},
 	}
-	p.identity = recordExtension{Incarnation: rand.Uint64() | 1, History: m.leader.GetHistory().ID}
+	p.identity = reuselog.Extension{Incarnation: rand.Uint64() | 1, History: m.leader.GetHistory().ID}
 	unit.Designator, unit.HasEUI64Designator, err = readDesignator(ctx, session)
 	if existing, found := m.findWithOtherCredentials(unit); err == nil && found {
 		_, err = metastore.Propose(m.leader, metadata.SetUnitCredentials{Unit: existing, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})

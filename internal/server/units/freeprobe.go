@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 // CheckFreesAccepted precedes a discard or truncation of fileRange. It fails if a unit of those blocks rejects
@@ -66,7 +67,7 @@ func (l *link) probeZeroing(ctx context.Context) error {
 		return err
 	}
 	defer l.reuseLog.end()
-	zeros := base.NewRange(getRecordOffset(unit, unit.ZeroingCount), recordSize)
+	zeros := base.NewRange(reuselog.GetRecordOffset(unit, unit.ZeroingCount), reuselog.RecordSize)
 	if unit.ThirdParty { // The first sectors hold the stamp and the mark.
 		zeros.Start = zeros.End - base.SectorSize
 	}

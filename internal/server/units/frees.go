@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 // WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
@@ -128,7 +129,7 @@ func (l *link) confirmFreeBatch(ctx context.Context) error {
 	}
 	defer l.reuseLog.end()
 	state := l.leader.Clone()
-	ranges, last := state.ListPendingFrees(l.id, maxRangesPerRecord, math.MaxUint64)
+	ranges, last := state.ListPendingFrees(l.id, reuselog.MaxRangesPerRecord, math.MaxUint64)
 	if batch := (metadata.MarkZeroed{Ranges: ranges, Record: l.selectFreeRecord(state, unit, ranges)}); batch.Record != metadata.RecordNone {
 		recordErr := l.reuseLog.writeSpare(&unit, &batch)
 		if recordErr == nil {
@@ -138,7 +139,7 @@ func (l *link) confirmFreeBatch(ctx context.Context) error {
 			return l.reuseLog.commit(metadata.ConfirmFrees{Unit: l.id, Last: last, Record: batch.Record})
 		}
 	}
-	ranges, last = state.ListPendingFrees(l.id, maxRangesPerRecord, maxZeroingBytes)
+	ranges, last = state.ListPendingFrees(l.id, reuselog.MaxRangesPerRecord, maxZeroingBytes)
 	if err := l.zeroRanges(unit, ranges); err != nil {
 		return err
 	}
@@ -153,9 +154,9 @@ func (l *link) selectFreeRecord(state *metadata.State, unit metadata.Unit, range
 		return metadata.RecordNone
 	case len(l.reuseLog.selectOpenRanges(unit, ranges)) == len(ranges):
 		return metadata.RecordExisting
-	case !hasRecordBudget(state, unit, freeRecordShare, time.Now()):
+	case !reuselog.HasRecordBudget(state, unit, reuselog.FreeRecordShare, time.Now()):
 		return metadata.RecordNone
-	case len(ranges) > maxRangesPerOpenRecord/2:
+	case len(ranges) > reuselog.MaxRangesPerOpenRecord/2:
 		return metadata.RecordClosed
 	default:
 		return metadata.RecordOpen

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -44,7 +45,7 @@ func (m *Manager) AddUnit(ctx context.Context, settings config.LogicalUnit) erro
 			return err
 		}
 	}
-	spec := metadata.UnitSpec{Name: settings.Name, Size: getAllocatableSize(status.SizeBytes), TargetName: status.TargetName, Designator: status.Designator[:]}
+	spec := metadata.UnitSpec{Name: settings.Name, Size: reuselog.GetAllocatableSize(status.SizeBytes), TargetName: status.TargetName, Designator: status.Designator[:]}
 	_, err = metastore.Propose(m.leader, metadata.AddUnit{UnitSpec: spec, Replicas: replicas})
 	return err
 }

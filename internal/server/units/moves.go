@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -19,13 +19,6 @@ import (
 // lastRelocationNumber numbers the relocations at cluster version 1. It is shared by all managers,
 // because a term belongs to one process.
 var lastRelocationNumber atomic.Uint64
-
-var copyChecksumTable = crc32.MakeTable(crc32.Castagnoli)
-
-// UpdateCopyChecksum extends the checksum of a move, which starts at 0, by data.
-func UpdateCopyChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, copyChecksumTable, data)
-}
 
 // IdentifyRelocation returns the id for the records of a relocation that has just begun.
 func (m *Manager) IdentifyRelocation(relocation metadata.Relocation) metadata.RelocationID {
@@ -35,13 +28,13 @@ func (m *Manager) IdentifyRelocation(relocation metadata.Relocation) metadata.Re
 // RecordMoves adds the moves of a relocation, whose copies are durable and have the
 // given checksums, to the reuse logs of their units. It precedes the commit.
 func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation, checksums []uint32) error {
-	locate := func(extent base.Extent) storedLocation {
+	locate := func(extent base.Extent) reuselog.Location {
 		unit, _, _ := m.getUnit(extent.Unit)
-		return storedLocation{getUnitTag(unit), extent.Storage}
+		return reuselog.Location{Tag: reuselog.GetUnitTag(unit), Storage: extent.Storage}
 	}
-	byTarget, bySource := map[base.UnitID][]storedMove{}, map[base.UnitID][]storedMove{}
+	byTarget, bySource := map[base.UnitID][]reuselog.Move{}, map[base.UnitID][]reuselog.Move{}
 	for index, move := range relocation.Moves {
-		stored := storedMove{
+		stored := reuselog.Move{
 			File: relocation.File, Relocation: id, Checksum: checksums[index],
 			Start: move.Source.Range.Start, Length: move.Source.Range.Length(), Source: locate(move.Source), Target: locate(move.Target),
 		}
@@ -54,7 +47,7 @@ func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, rel
 		return err
 	}
 	for source, moves := range bySource {
-		err = m.appendToUnits(ctx, map[base.UnitID][]storedMove{source: moves})
+		err = m.appendToUnits(ctx, map[base.UnitID][]reuselog.Move{source: moves})
 		// A full disk must not prevent the move that relieves it.
 		if errors.Is(err, metadata.ErrNoSpace) {
 			err = m.recordOmissions(ctx, source, relocation.Number, moves)
@@ -67,7 +60,7 @@ func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, rel
 }
 
 // recordOmissions stores the targets of moves outside the reuse log of source. A restore that lacks one then knows that it does.
-func (m *Manager) recordOmissions(ctx context.Context, source base.UnitID, relocationNumber uint64, moves []storedMove) error {
+func (m *Manager) recordOmissions(ctx context.Context, source base.UnitID, relocationNumber uint64, moves []reuselog.Move) error {
 	if relocationNumber == 0 { // At cluster version 1, a unit may not know the call.
 		return nil
 	}
@@ -97,9 +90,9 @@ func (m *Manager) recordOmissions(ctx context.Context, source base.UnitID, reloc
 
 // RecordCommit tells the targets of a relocation that it is committed. A restore then needs nothing from its sources.
 func (m *Manager) RecordCommit(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation) error {
-	commits := map[base.UnitID][]storedMove{}
+	commits := map[base.UnitID][]reuselog.Move{}
 	for _, move := range relocation.Moves {
-		commits[move.Target.Unit] = []storedMove{{Relocation: id}}
+		commits[move.Target.Unit] = []reuselog.Move{{Relocation: id}}
 	}
 	return m.appendToUnits(ctx, commits)
 }
@@ -116,12 +109,12 @@ func (l *link) recordLateCommits(ctx context.Context) {
 }
 
 func (l *link) recordCommits(ctx context.Context, ids []metadata.RelocationID) {
-	var commits []storedMove
+	var commits []reuselog.Move
 	for _, id := range ids {
-		commits = append(commits, storedMove{Relocation: id})
+		commits = append(commits, reuselog.Move{Relocation: id})
 	}
 	if len(commits) > 0 && l.dataSession.Load() != nil {
-		l.logFailure(ctx, "cannot record the commit of a relocation", l.appendToUnits(ctx, map[base.UnitID][]storedMove{l.id: commits}))
+		l.logFailure(ctx, "cannot record the commit of a relocation", l.appendToUnits(ctx, map[base.UnitID][]reuselog.Move{l.id: commits}))
 	}
 }
 
@@ -129,17 +122,17 @@ func (l *link) recordCommits(ctx context.Context, ids []metadata.RelocationID) {
 // that their targets have not recorded within pollInterval. After a failure, a restore reports their outcome as unknown.
 func (z *zeroer) copyUnrecordedCommits(ctx context.Context) {
 	earlier := z.listForeignCommits()
-	maps.DeleteFunc(z.isCommitCopied, func(commit storedMove, _ bool) bool { return !slices.Contains(earlier, commit) })
-	listMissing := func() []storedMove {
-		return slices.DeleteFunc(z.listForeignCommits(), func(commit storedMove) bool { return z.isCommitCopied[commit] || !slices.Contains(earlier, commit) })
+	maps.DeleteFunc(z.isCommitCopied, func(commit reuselog.Move, _ bool) bool { return !slices.Contains(earlier, commit) })
+	listMissing := func() []reuselog.Move {
+		return slices.DeleteFunc(z.listForeignCommits(), func(commit reuselog.Move) bool { return z.isCommitCopied[commit] || !slices.Contains(earlier, commit) })
 	}
 	waitContext, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
 	_ = z.leader.WaitUntil(waitContext, pollInterval, func() bool { // It waits once for each commit.
-		return !slices.ContainsFunc(listMissing(), func(commit storedMove) bool { _, wasAwaited := z.isCommitCopied[commit]; return !wasAwaited })
+		return !slices.ContainsFunc(listMissing(), func(commit reuselog.Move) bool { _, wasAwaited := z.isCommitCopied[commit]; return !wasAwaited })
 	})
 	commits := listMissing()
-	err := z.appendToUnits(ctx, map[base.UnitID][]storedMove{z.id: commits})
+	err := z.appendToUnits(ctx, map[base.UnitID][]reuselog.Move{z.id: commits})
 	for _, commit := range commits {
 		z.isCommitCopied[commit] = err == nil
 	}
@@ -147,25 +140,25 @@ func (z *zeroer) copyUnrecordedCommits(ctx context.Context) {
 }
 
 // listForeignCommits returns the unrecorded commits of the other units.
-func (l *link) listForeignCommits() (commits []storedMove) {
+func (l *link) listForeignCommits() (commits []reuselog.Move) {
 	for _, unit := range l.listUnits() {
 		for _, id := range unit.UnrecordedCommits {
 			if unit.ID != l.id {
-				commits = append(commits, storedMove{Relocation: id, Target: storedLocation{Tag: getUnitTag(unit)}})
+				commits = append(commits, reuselog.Move{Relocation: id, Target: reuselog.Location{Tag: reuselog.GetUnitTag(unit)}})
 			}
 		}
 	}
 	return commits
 }
 
-func (m *Manager) appendToUnits(ctx context.Context, movesByUnit map[base.UnitID][]storedMove) error {
+func (m *Manager) appendToUnits(ctx context.Context, movesByUnit map[base.UnitID][]reuselog.Move) error {
 	for _, id := range slices.Sorted(maps.Keys(movesByUnit)) {
 		l, found := m.links.find(id)
 		if !found {
 			return fmt.Errorf("%w: unit %d", metadata.ErrUnitUnavailable, id)
 		}
-		for moves := range slices.Chunk(movesByUnit[id], maxMovesPerRecord) {
-			err := l.reuseLog.appendRecord(ctx, reuseRecord{Moves: moves})
+		for moves := range slices.Chunk(movesByUnit[id], reuselog.MaxMovesPerRecord) {
+			err := l.reuseLog.appendRecord(ctx, reuselog.Record{Moves: moves})
 			if err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 const (
@@ -29,7 +30,7 @@ type probe struct {
 	session *initiator.Session
 	key     base.Key
 	// identity names this addition. It is zero before cluster version 3.
-	identity recordExtension
+	identity reuselog.Extension
 	// confirmTerm succeeds only if the leader's term was still current after the call began.
 	confirmTerm func(context.Context) error
 	// logInVictim opens a session of another initiator, always with the same name and ISID.
@@ -64,7 +65,7 @@ func (p probe) run(ctx context.Context, overwrite bool) (size uint64, err error)
 	if err == nil {
 		err = p.tryZeroing(ctx)
 	}
-	size = getAllocatableSize(deviceSize)
+	size = reuselog.GetAllocatableSize(deviceSize)
 	if err == nil && p.identity.Incarnation != 0 {
 		err = p.writeIdentity(ctx, size)
 	}
@@ -78,7 +79,7 @@ func (p probe) getSession(context.Context, base.UnitID) (*initiator.Session, err
 // writeIdentity starts the reuse log at logOffset with empty records, after which no earlier user accepts the logical unit.
 func (p probe) writeIdentity(ctx context.Context, logOffset uint64) error {
 	var list extentio.CommandList
-	list.AddWrite(mapDevice(0), base.FileOffset(logOffset), bytes.Repeat(reuseRecord{Extension: p.identity}.encode(), identitySlotCount))
+	list.AddWrite(mapDevice(0), base.FileOffset(logOffset), bytes.Repeat(reuselog.Record{Extension: p.identity}.Encode(), reuselog.IdentitySlotCount))
 	list.AddFlush(0)
 	return extentio.Sessions(p.getSession).Execute(ctx, list.Commands())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -33,7 +34,7 @@ func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
 			if err != nil {
 				return err
 			}
-			record := reuseRecord{Ranges: []base.DeviceRange{{End: base.DeviceOffset(unit.Size)}}, Extension: recordExtension{IsUnitRemoval: true}}
+			record := reuselog.Record{Ranges: []base.DeviceRange{{End: base.DeviceOffset(unit.Size)}}, Extension: reuselog.Extension{IsUnitRemoval: true}}
 			err = l.reuseLog.writeAndCount(unit, record, run)
 		}
 		if err != nil {
@@ -80,7 +81,7 @@ func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 }
 
 func (l *link) appendHostRemoval(ctx context.Context, removal metadata.HostRemoval) error {
-	err := l.reuseLog.appendRecord(ctx, reuseRecord{RemovedHostName: []byte(removal.Name), Extension: recordExtension{SecretGeneration: removal.SecretGeneration}})
+	err := l.reuseLog.appendRecord(ctx, reuselog.Record{RemovedHostName: []byte(removal.Name), Extension: reuselog.Extension{SecretGeneration: removal.SecretGeneration}})
 	if err == nil {
 		_, err = metastore.Propose(l.leader, metadata.ConfirmRemovalRecord{Unit: l.id, Removal: removal})
 	}

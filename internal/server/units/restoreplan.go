@@ -11,6 +11,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 // RiskKind is a way in which a restore can lose data that a disk may still hold.
@@ -78,7 +79,7 @@ func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
 	if err != nil {
 		return RestorePlan{}, err
 	}
-	p.State.AgeRestoredBackups(getMinBackupAge)
+	p.State.AgeRestoredBackups(reuselog.GetMinBackupAge)
 	p.addOmittedMoves()
 	p.assessRisks()
 	if p.backup.GetClusterVersion() == base.ClusterVersion1 {
@@ -100,7 +101,7 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
 	for _, record := range records {
 		for _, move := range record.Moves {
-			if !move.isForeignCommit() {
+			if !move.IsForeignCommit() {
 				p.isRecorded[move.Relocation.Number] = true
 			}
 		}
@@ -137,21 +138,21 @@ func (p *planner) addLaterUnit(unit *surveyedUnit) error {
 }
 
 // isLaterTarget excludes a unit that was removed before the backup, whose records are older than that.
-func (p *planner) isLaterTarget(unit metadata.Unit, records []reuseRecord) bool {
+func (p *planner) isLaterTarget(unit metadata.Unit, records []reuselog.Record) bool {
 	const candidateID = 1
-	ids := map[unitTag]base.UnitID{getUnitTag(unit): candidateID}
-	return slices.ContainsFunc(records, func(record reuseRecord) bool {
-		return slices.ContainsFunc(record.resolveUnits(ids).Moves, func(move metadata.RecordedMove) bool {
+	ids := map[reuselog.UnitTag]base.UnitID{reuselog.GetUnitTag(unit): candidateID}
+	return slices.ContainsFunc(records, func(record reuselog.Record) bool {
+		return slices.ContainsFunc(record.ResolveUnits(ids).Moves, func(move metadata.RecordedMove) bool {
 			_, err := p.backup.GetFile(move.File)
 			return err == nil && move.Target.Unit == candidateID && p.backup.PrecedesEndOf(move)
 		})
 	})
 }
 
-func (p *planner) mapUnitTags() map[unitTag]base.UnitID {
-	ids := map[unitTag]base.UnitID{}
+func (p *planner) mapUnitTags() map[reuselog.UnitTag]base.UnitID {
+	ids := map[reuselog.UnitTag]base.UnitID{}
 	for _, unit := range slices.Concat(p.backup.ListUnits(), p.State.ListUnits()) {
-		ids[getUnitTag(unit)] = unit.ID
+		ids[reuselog.GetUnitTag(unit)] = unit.ID
 	}
 	return ids
 }
@@ -167,8 +168,8 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld, LastChecksum: unit.lastChecksum}
 		restored.LogEnd = unit.end
 		for _, record := range unit.records {
-			resolved := record.resolveUnits(ids)
-			resolved.IsUndated = record.Sequence < unit.countedEnd && !record.isOpen()
+			resolved := record.ResolveUnits(ids)
+			resolved.IsUndated = record.Sequence < unit.countedEnd && !record.IsOpen()
 			restored.Records = append(restored.Records, resolved)
 		}
 		input.Units[id] = restored
@@ -182,12 +183,12 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	}
 	input.ComputeChecksum = func(extent base.Extent) (checksum uint32, err error) {
 		unit := p.present[extent.Unit]
-		for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += maxReadSize {
-			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, maxReadSize)))
+		for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += reuselog.MaxReadSize {
+			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, reuselog.MaxReadSize)))
 			if err != nil {
 				return 0, fmt.Errorf("compare the copies of a relocation on unit %s: %w", unit.Name, err)
 			}
-			checksum = UpdateCopyChecksum(checksum, data)
+			checksum = reuselog.UpdateCopyChecksum(checksum, data)
 		}
 		return checksum, nil
 	}
@@ -204,7 +205,7 @@ func (p *planner) addOmittedMoves() {
 			if p.isRecorded[move.Number] || !p.backup.PrecedesEndOf(move) {
 				continue
 			}
-			target := ids[unitTag(omission.TargetTag)]
+			target := ids[reuselog.UnitTag(omission.TargetTag)]
 			paths := slices.Concat(p.MissingPaths[target], p.backup.ListUnitPaths(source), p.FollowedPaths, p.ClearedPaths)
 			slices.Sort(paths)
 			p.MissingPaths[target] = slices.Compact(paths)

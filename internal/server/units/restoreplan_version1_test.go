@@ -8,6 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 type memoryDevice struct {
@@ -35,11 +36,11 @@ func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
 	mustExecute(t, backup, metadata.BeginTerm{Term: 1})
 	addUnit := func(name string) (data []byte) {
 		id := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: name, Size: unitSize}, Replicas: []metadata.Replica{{}}}).ID
-		record := reuseRecord{Ranges: []base.DeviceRange{{End: unitSize}}}
+		record := reuselog.Record{Ranges: []base.DeviceRange{{End: unitSize}}}
 		mustExecute(t, backup, metadata.ActivateUnit{Unit: id})
 		mustExecute(t, backup, metadata.MarkZeroed{Unit: id, Ranges: record.Ranges})
 		unit, _ := backup.GetUnit(id)
-		data = slices.Concat(make([]byte, unitSize), record.encode(), make([]byte, maxReadSize))
+		data = slices.Concat(make([]byte, unitSize), record.Encode(), make([]byte, reuselog.MaxReadSize))
 		survey.units = append(survey.units, &surveyedUnit{Unit: unit, device: memoryDevice{data: data}})
 		return data
 	}
@@ -80,7 +81,7 @@ func TestThirdPartyUnitThatMayHaveAnotherUserIsARisk(t *testing.T) {
 
 func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
 	const unitSize = 8 << 20
-	backup, record := metadata.NewState(), reuseRecord{Ranges: []base.DeviceRange{{End: unitSize}}}
+	backup, record := metadata.NewState(), reuselog.Record{Ranges: []base.DeviceRange{{End: unitSize}}}
 	mustExecute(t, backup, metadata.BeginTerm{Term: 1})
 	id := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit0", Size: unitSize}, Replicas: []metadata.Replica{{}}}).ID
 	mustExecute(t, backup, metadata.ActivateUnit{Unit: id})
@@ -90,7 +91,7 @@ func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
 	mustExecute(t, backup, metadata.CreateSession{Client: client.ID, Host: client.Host, Sequence: 1, SlotCount: 1})
 	backup.ApplyUnconfirmed(metadata.Encode(metadata.Header{}, metadata.PrepareWrite{Requester: metadata.Requester{Client: client.ID}, File: file.ID, Range: base.FileRange{End: base.BlockSize}}))
 
-	device := memoryDevice{data: slices.Concat(make([]byte, unitSize), record.encode(), make([]byte, maxReadSize))}
+	device := memoryDevice{data: slices.Concat(make([]byte, unitSize), record.Encode(), make([]byte, reuselog.MaxReadSize))}
 	for term, expectedCount := range map[base.Term]int{1: 0, 2: 1, metadata.RestoreTermGap + 1: 0, metadata.RestoreTermGap + 2: 1} {
 		unit := &surveyedUnit{Unit: backup.ListUnits()[0], device: device, found: inspection{term: term}}
 		plan, err := (&Survey{backup: backup, units: []*surveyedUnit{unit}}).Plan(t.Context())

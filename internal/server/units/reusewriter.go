@@ -17,51 +17,9 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/wait"
 )
-
-// A backup is usable until a reuse log has wrapped past it. To give each backup a
-// day, half of the ring is released evenly over that day, and a burst share of it
-// at once. Different kinds of record have different shares, so none starves another.
-
-// burstShare is the part of a ring that may be used at once after a backup.
-type burstShare float64
-
-const (
-	closedRecordShare burstShare = 2.0 / 16
-	openRecordShare   burstShare = 6.0 / 16
-	moveRecordShare   burstShare = 7.0 / 16
-	// freeRecordShare is below openRecordShare, because a pending free needs no record, and an allocation does.
-	freeRecordShare burstShare = 5.5 / 16
-	// overdueRecordShare bounds the records of isRecordOverdue, each term's first of which does not wait.
-	overdueRecordShare burstShare = 7.5 / 16
-	// commitRecordShare is the largest, because a committed relocation cannot be refused. Its moves had a budget, which bounds these records.
-	commitRecordShare burstShare = 7.75 / 16
-	// restoredRecordShare is below openRecordShare, because a restore makes all free space dirty.
-	restoredRecordShare burstShare = 5.0 / 16
-	// minPacedCapacity exempts units below about 1 GiB, which would wait for many minutes per record.
-	minPacedCapacity = 1000
-)
-
-// hasRecordBudget reports whether unit may write another record at now.
-func hasRecordBudget(state *metadata.State, unit metadata.Unit, share burstShare, now time.Time) bool {
-	capacity := getRecordCapacity(unit.Size)
-	return capacity < minPacedCapacity || !slices.ContainsFunc(state.ListProtectedBackups(now), func(backup metadata.Backup) bool {
-		releasedShare := float64(backup.GetAge(now)) / float64(metadata.BackupProtectionTime) / 2
-		return float64(backup.CountLaterRecords(unit)) >= float64(capacity)*(float64(share)+releasedShare)
-	})
-}
-
-// getMinBackupAge returns the age at which backup leaves every unit of state a budget for zeroing.
-func getMinBackupAge(state *metadata.State, backup metadata.Backup) (age time.Duration) {
-	for _, unit := range state.ListUnits() {
-		if capacity := getRecordCapacity(unit.Size); capacity >= minPacedCapacity {
-			usedShare := float64(backup.CountLaterRecords(unit)) / float64(capacity)
-			age = max(age, time.Duration((usedShare-float64(restoredRecordShare))*2*float64(metadata.BackupProtectionTime)))
-		}
-	}
-	return age
-}
 
 // ageBackups counts the time for which the backups have been protected, until ctx ends.
 func (m *Manager) ageBackups(ctx context.Context) {
@@ -74,7 +32,7 @@ func (m *Manager) ageBackups(ctx context.Context) {
 
 // isZeroingPaced reports whether freed space of unit waits in order to keep a backup restorable.
 func isZeroingPaced(state *metadata.State, unit metadata.Unit) bool {
-	return state.GetUnitSpace(unit.ID).Dirty > 0 && !hasRecordBudget(state, unit, openRecordShare, time.Now())
+	return state.GetUnitSpace(unit.ID).Dirty > 0 && !reuselog.HasRecordBudget(state, unit, reuselog.OpenRecordShare, time.Now())
 }
 
 // reuseWriter appends to the reuse log of one unit during one term.
@@ -88,7 +46,7 @@ type reuseWriter struct {
 	// isEndKnown is false while a record may exist that the metadata does not count.
 	isEndKnown bool
 	// openRecord is the latest open record of this term. It may have been closed since.
-	openRecord reuseRecord
+	openRecord reuselog.Record
 }
 
 // runner is Manager.RunWrite, or a function like it.
@@ -117,14 +75,14 @@ func (w *reuseWriter) end() { w.lock.Release(1) }
 func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, error) {
 	var uncountedCount uint64
 	for unit.ZeroingCount > 0 && uncountedCount < 2 { // A new unit can hold the log of an earlier cluster.
-		block, sequence := make([]byte, recordSize), unit.ZeroingCount+uncountedCount
+		block, sequence := make([]byte, reuselog.RecordSize), unit.ZeroingCount+uncountedCount
 		err := run(func(ctx context.Context, sessions extentio.Sessions) error {
-			return sessions.Read(ctx, mapDevice(unit.ID), getRecordOffset(unit, sequence), block)
+			return sessions.Read(ctx, mapDevice(unit.ID), reuselog.GetRecordOffset(unit, sequence), block)
 		})
 		if err != nil && scsi.GetSense(err).Key != scsi.MediumError {
 			return unit, err
 		}
-		if record, isValid := decodeUnitRecord(unit, block); !isValid || record.Sequence < sequence {
+		if record, isValid := reuselog.DecodeUnitRecord(unit, block); !isValid || record.Sequence < sequence {
 			break
 		}
 		uncountedCount++
@@ -143,12 +101,12 @@ func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, er
 }
 
 // write durably stores record, which the caller then commits.
-func (w *reuseWriter) write(unit metadata.Unit, record reuseRecord, run runner) error {
+func (w *reuseWriter) write(unit metadata.Unit, record reuselog.Record, run runner) error {
 	w.isEndKnown = false
 	return run(func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence+1), w.encodeLogEnd(unit))
+		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
+		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, record.Sequence+1), w.encodeLogEnd(unit))
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
 	})
@@ -160,17 +118,17 @@ func (w *reuseWriter) commit(command metadata.Command[metadata.None]) error {
 	return err
 }
 
-func (w *reuseWriter) encodeRecord(unit metadata.Unit, record reuseRecord) []byte {
+func (w *reuseWriter) encodeRecord(unit metadata.Unit, record reuselog.Record) []byte {
 	if unit.Incarnation != 0 || unit.RestoredLog.RecordCount > 0 {
 		record.Extension.Incarnation, record.Extension.History = unit.Incarnation, w.leader.GetHistory().ID
 	}
-	return record.encode()
+	return record.Encode()
 }
 
 // selectOpenRanges returns those of ranges that may be zeroed without a new record.
 func (w *reuseWriter) selectOpenRanges(unit metadata.Unit, ranges []base.DeviceRange) (selected []base.DeviceRange) {
-	if w.openRecord.isOpen() && unit.OpenRecordCount == 1 && w.openRecord.Sequence == unit.GetReuseLogStart() {
-		_, selected = w.openRecord.addBatch(ranges, unit.OpenBatchCount)
+	if w.openRecord.IsOpen() && unit.OpenRecordCount == 1 && w.openRecord.Sequence == unit.GetReuseLogStart() {
+		_, selected = w.openRecord.AddBatch(ranges, unit.OpenBatchCount)
 	}
 	return selected
 }
@@ -180,7 +138,7 @@ func (w *reuseWriter) writeSpare(unit *metadata.Unit, batch *metadata.MarkZeroed
 	if batch.Record != metadata.RecordOpen {
 		return nil
 	}
-	switch err := w.writeAndCount(*unit, reuseRecord{}, w.RunWrite); {
+	switch err := w.writeAndCount(*unit, reuselog.Record{}, w.RunWrite); {
 	case err == nil:
 		unit.ZeroingCount++
 	case errors.Is(err, metadata.ErrNoSpace):
@@ -194,24 +152,24 @@ func (w *reuseWriter) writeSpare(unit *metadata.Unit, batch *metadata.MarkZeroed
 // recordBatch makes the record of batch durable.
 func (w *reuseWriter) recordBatch(unit metadata.Unit, batch metadata.MarkZeroed) error {
 	if batch.Record == metadata.RecordExisting {
-		w.openRecord, _ = w.openRecord.addBatch(batch.Ranges, unit.OpenBatchCount)
+		w.openRecord, _ = w.openRecord.AddBatch(batch.Ranges, unit.OpenBatchCount)
 		return w.rewriteOpenRecord(unit)
 	}
 	if batch.Record == metadata.RecordOpen {
-		w.openRecord, _ = reuseRecord{Sequence: unit.ZeroingCount}.addBatch(batch.Ranges, 0)
+		w.openRecord, _ = reuselog.Record{Sequence: unit.ZeroingCount}.AddBatch(batch.Ranges, 0)
 		return w.write(unit, w.openRecord, w.RunWrite)
 	}
-	return w.write(unit, reuseRecord{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}, w.RunWrite)
+	return w.write(unit, reuselog.Record{Sequence: unit.ZeroingCount, Ranges: batch.Ranges}, w.RunWrite)
 }
 
 // rewriteOpenRecord durably stores openRecord in its spare, and then in its own slot.
 func (w *reuseWriter) rewriteOpenRecord(unit metadata.Unit) error {
 	spare := w.openRecord
 	spare.Sequence, spare.Extension.IsSpare = spare.Sequence-1, true
-	for _, record := range [...]reuseRecord{spare, w.openRecord} {
+	for _, record := range [...]reuselog.Record{spare, w.openRecord} {
 		err := w.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
 			var list extentio.CommandList
-			list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
+			list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, record.Sequence), w.encodeRecord(unit, record))
 			list.AddFlush(unit.ID)
 			return sessions.Execute(ctx, list.Commands())
 		})
@@ -223,19 +181,19 @@ func (w *reuseWriter) rewriteOpenRecord(unit metadata.Unit) error {
 }
 
 // appendRecord adds a record that zeroes nothing. It does not wait for a unit that is down.
-func (w *reuseWriter) appendRecord(ctx context.Context, record reuseRecord) error {
+func (w *reuseWriter) appendRecord(ctx context.Context, record reuselog.Record) error {
 	run := func(operation Operation) error { return w.RunUnsettled(ctx, operation) }
 	unit, err := w.begin(ctx, run)
 	if err != nil {
 		return err
 	}
 	defer w.end()
-	share := moveRecordShare
+	share := reuselog.MoveRecordShare
 	if len(record.Moves) > 0 && record.Moves[0].Length == 0 { // A record has either moves or commits.
-		share = commitRecordShare
+		share = reuselog.CommitRecordShare
 	}
 	var hasBudget bool
-	w.leader.View(func(state *metadata.State) { hasBudget = hasRecordBudget(state, unit, share, time.Now()) })
+	w.leader.View(func(state *metadata.State) { hasBudget = reuselog.HasRecordBudget(state, unit, share, time.Now()) })
 	if !hasBudget {
 		return fmt.Errorf("the reuse log of unit %q has no record to spare for a backup of the last day; try again later", unit.Name)
 	}
@@ -243,7 +201,7 @@ func (w *reuseWriter) appendRecord(ctx context.Context, record reuseRecord) erro
 }
 
 // writeAndCount gives a record that zeroes nothing the next sequence number.
-func (w *reuseWriter) writeAndCount(unit metadata.Unit, record reuseRecord, run runner) error {
+func (w *reuseWriter) writeAndCount(unit metadata.Unit, record reuselog.Record, run runner) error {
 	record.Sequence = unit.ZeroingCount
 	err := w.write(unit, record, run)
 	if err != nil {
@@ -251,7 +209,7 @@ func (w *reuseWriter) writeAndCount(unit metadata.Unit, record reuseRecord, run 
 	}
 	command := metadata.MarkZeroed{Unit: unit.ID}
 	if len(unit.UnrecordedCommits) > 0 {
-		command.Commits = record.resolveUnits(nil).Commits
+		command.Commits = record.ResolveUnits(nil).Commits
 	}
 	return w.commit(command)
 }

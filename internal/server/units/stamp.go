@@ -2,58 +2,14 @@ package units
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/wait"
 )
-
-// A stamp replaces the flush counter that a third-party unit lacks (safety rule 13). It is one
-// sector, which a power loss does not tear, at the start of the reuse log's next slot: stampMagic,
-// the unit's Incarnation, and a metadata.UnitStamp. Readers of the log take it for an interrupted record.
-// From cluster version 4 on, the following slot holds a copy, in case the target cannot read the first.
-
-const stampMagic = "fencefs-stamp-1\n"
-
-type storedStamp struct {
-	Magic       [len(stampMagic)]byte
-	Incarnation uint64
-	metadata.UnitStamp
-}
-
-// encodeStamp returns a whole block, because a target cannot write part of an unreadable one.
-func encodeStamp(unit metadata.Unit, stamp metadata.UnitStamp) []byte {
-	block := make([]byte, recordSize)
-	_, _ = binary.Encode(block, binary.BigEndian, storedStamp{[len(stampMagic)]byte([]byte(stampMagic)), unit.Incarnation, stamp}) // It fits.
-	return block
-}
-
-func decodeStamp(unit metadata.Unit, block []byte) (stamp metadata.UnitStamp, isValid bool) {
-	var stored storedStamp
-	_, err := binary.Decode(block, binary.BigEndian, &stored)
-	return stored.UnitStamp, err == nil && string(stored.Magic[:]) == stampMagic && stored.Incarnation == unit.Incarnation
-}
-
-func isStampOf(unit metadata.Unit, sequence uint64, block []byte) bool {
-	stamp, isValid := decodeStamp(unit, block)
-	return isValid && stamp.Sequence == sequence
-}
-
-// readSlotOrStampCopy returns the slot of sequence. If that is unreadable and held a stamp, it returns the stamp's copy.
-func readSlotOrStampCopy(unit metadata.Unit, sequence uint64, readBlocks blockReader) ([]byte, error) {
-	block, err := readBlocks(getSlotRange(unit, sequence))
-	if err == nil {
-		return block, nil
-	}
-	next, _ := readBlocks(getSlotRange(unit, sequence+1)) // The write of a record at sequence zeroes it.
-	if isStampOf(unit, sequence, next) {
-		return next, nil
-	}
-	return nil, err
-}
 
 // keepStamp advances the stamp of a third-party unit every flushRecordInterval.
 func (l *link) keepStamp(ctx context.Context) {
@@ -94,8 +50,8 @@ func (l *link) advanceStamp(ctx context.Context) error {
 			return err
 		}
 	}
-	block := encodeStamp(unit, stamp)
-	l.addMark(block, unit, mark)
+	block := reuselog.EncodeStamp(unit, stamp)
+	reuselog.AddMark(block, unit, l.leader.GetHistory().ID, mark)
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
 		session, err := sessions(ctx, unit.ID)
 		if err == nil {
@@ -105,12 +61,12 @@ func (l *link) advanceStamp(ctx context.Context) error {
 			return err
 		}
 		var list extentio.CommandList
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence), block)
-		list.AddWrite(mapDevice(unit.ID), getRecordOffset(unit, stamp.Sequence+1), block)
+		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, stamp.Sequence), block)
+		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, stamp.Sequence+1), block)
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
 	})
-	if errors.Is(err, errWrongDisk) {
+	if errors.Is(err, reuselog.ErrWrongDisk) {
 		l.rejectDisk(ctx, err)
 	}
 	if err == nil {

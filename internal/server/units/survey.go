@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -84,7 +85,7 @@ func (c Config) BeginSurvey(ctx context.Context, backup *metadata.State, configu
 	err = inspectUnits(ctx, s.units)
 	var readded []*surveyedUnit
 	for _, unit := range s.units {
-		if errors.Is(unit.failure, errAddedAgain) {
+		if errors.Is(unit.failure, reuselog.ErrAddedAgain) {
 			later := metadata.Unit{UnitSpec: unit.UnitSpec, Replicas: unit.Replicas, Mirror: unit.Mirror}
 			readded = append(readded, &surveyedUnit{Unit: later, device: &thirdPartyDevice{Config: c, backupTerm: backup.Term()}})
 		}

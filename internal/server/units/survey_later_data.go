@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -105,7 +106,7 @@ func (u *surveyedUnit) findHoleReporter() *surveyedReplica {
 func (u *surveyedUnit) findData(ctx context.Context, ranges []base.DeviceRange) (bool, error) {
 	readSize := uint64(control.MaxReadSize)
 	if u.ThirdParty {
-		readSize = maxReadSize
+		readSize = reuselog.MaxReadSize
 	}
 	zeros, reporter := make([]byte, readSize), u.findHoleReporter()
 	var offset base.DeviceOffset

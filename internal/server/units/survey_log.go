@@ -9,6 +9,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -19,7 +20,7 @@ import (
 
 // surveyedLog is what a reuse log says about the time since a backup.
 type surveyedLog struct {
-	records []reuseRecord
+	records []reuselog.Record
 	// end is the sequence number that follows the newest record, or the restored history's first if that is higher.
 	end uint64
 	// countedEnd follows the last of records that the backup has counted.
@@ -67,8 +68,8 @@ func (s *Survey) hasRestoreWithoutPoint(unit *surveyedUnit) bool {
 }
 
 // readForkedLog reads the log of unit, whose backup has backupTerm and position, across the restore points in found.
-func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, position control.BackupPosition, readBlocks blockReader) (log surveyedLog, err error) {
-	segments := []logSegment{{unit: unit, end: math.MaxUint64, mayFollowGap: found.isOld}}
+func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, position control.BackupPosition, readBlocks reuselog.BlockReader) (log surveyedLog, err error) {
+	segments := []reuselog.Segment{{Unit: unit, End: math.MaxUint64, MayFollowGap: found.isOld}}
 	log.end, log.countedEnd = unit.ZeroingCount, unit.ZeroingCount
 	startsAtGap := false
 	for _, point := range found.restorePoints {
@@ -77,18 +78,18 @@ func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, p
 			continue
 		}
 		if point.Sequence < log.countedEnd { // The backup is of a lost branch, and its record numbers were used again.
-			segments, log.countedEnd, log.lacksBackupRecords = []logSegment{newLogSegment(unit, point.Sequence)}, point.Sequence, true
+			segments, log.countedEnd, log.lacksBackupRecords = []reuselog.Segment{newLogSegment(unit, point.Sequence)}, point.Sequence, true
 		} else if point.HasGap {
-			segments[len(segments)-1].end = point.Sequence
+			segments[len(segments)-1].End = point.Sequence
 			segments = append(segments, newLogSegment(unit, point.Sequence))
 		}
 		log.end = max(log.end, point.Sequence)
 		log.isGapRecorded = log.isGapRecorded || point.HasGap && point.Backup == position
 		log.hasForeignGap = log.hasForeignGap || point.HasGap && point.Backup != position
 	}
-	segments[0].mayFollowGap = segments[0].mayFollowGap || startsAtGap || log.isGapRecorded
+	segments[0].MayFollowGap = segments[0].MayFollowGap || startsAtGap || log.isGapRecorded
 	for _, segment := range segments {
-		records, err := segment.readRecords(readBlocks)
+		records, err := segment.ReadRecords(readBlocks)
 		if err != nil {
 			return surveyedLog{}, err
 		}
@@ -101,17 +102,17 @@ func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, p
 }
 
 // lacksCountedRecords reports whether the disk of an own unit lacks the newest record or batch that unit has counted.
-func lacksCountedRecords(unit metadata.Unit, readBlocks blockReader) bool {
-	return !unit.ThirdParty && unit.ZeroingCount > 0 && errors.Is(checkLogIsCurrent(unit, readBlocks), errWrongDisk)
+func lacksCountedRecords(unit metadata.Unit, readBlocks reuselog.BlockReader) bool {
+	return !unit.ThirdParty && unit.ZeroingCount > 0 && errors.Is(reuselog.CheckLogIsCurrent(unit, readBlocks), reuselog.ErrWrongDisk)
 }
 
 // newLogSegment returns the part of the log of unit from a restore point's sequence on.
-func newLogSegment(unit metadata.Unit, sequence uint64) logSegment {
+func newLogSegment(unit metadata.Unit, sequence uint64) reuselog.Segment {
 	unit.ZeroingCount, unit.OpenRecordCount = sequence, 0
-	return logSegment{unit: unit, end: math.MaxUint64, mayFollowGap: true}
+	return reuselog.Segment{Unit: unit, End: math.MaxUint64, MayFollowGap: true}
 }
 
-func (l *surveyedLog) addRecords(records []reuseRecord) {
+func (l *surveyedLog) addRecords(records []reuselog.Record) {
 	for _, record := range records {
 		l.records, l.end = append(l.records, record), max(l.end, record.Sequence+1)
 	}
@@ -119,27 +120,27 @@ func (l *surveyedLog) addRecords(records []reuseRecord) {
 
 // addRecordsAfterGaps searches the whole ring for the records that follow a gap without a restore point, and reports
 // whether it has added any. It continues after a read error, and returns the first.
-func (l *surveyedLog) addRecordsAfterGaps(unit metadata.Unit, readBlocks blockReader) (hasAdded bool, err error) {
+func (l *surveyedLog) addRecordsAfterGaps(unit metadata.Unit, readBlocks reuselog.BlockReader) (hasAdded bool, err error) {
 	isKnown := map[uint64]bool{}
 	for _, record := range l.records {
 		isKnown[record.Sequence] = true
 	}
-	var missed []reuseRecord
-	ring := base.NewRange(base.DeviceOffset(unit.Size), getRecordCapacity(unit.Size)*recordSize)
-	for ; !ring.IsEmpty(); ring.Start += maxReadSize {
-		blocks, readErr := readBlocks(ring.Intersect(base.NewRange(ring.Start, maxReadSize)))
+	var missed []reuselog.Record
+	ring := base.NewRange(base.DeviceOffset(unit.Size), reuselog.GetRecordCapacity(unit.Size)*reuselog.RecordSize)
+	for ; !ring.IsEmpty(); ring.Start += reuselog.MaxReadSize {
+		blocks, readErr := readBlocks(ring.Intersect(base.NewRange(ring.Start, reuselog.MaxReadSize)))
 		if readErr != nil {
 			err = cmp.Or(err, readErr)
 			continue
 		}
-		for block := range slices.Chunk(blocks, recordSize) {
-			if record, isValid := decodeUnitRecord(unit, block); isValid && record.Sequence >= l.countedEnd && !isKnown[record.Sequence] {
+		for block := range slices.Chunk(blocks, reuselog.RecordSize) {
+			if record, isValid := reuselog.DecodeUnitRecord(unit, block); isValid && record.Sequence >= l.countedEnd && !isKnown[record.Sequence] {
 				missed = append(missed, record)
 			}
 		}
 	}
 	l.addRecords(missed)
-	slices.SortFunc(l.records, func(a, b reuseRecord) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	slices.SortFunc(l.records, func(a, b reuselog.Record) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return len(missed) > 0, err
 }
 

@@ -7,17 +7,18 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // newLogWithGap returns a unit whose ring has records 0 to 3, and count more from resumed on.
-func newLogWithGap(resumed, count uint64) (metadata.Unit, blockReader) {
+func newLogWithGap(resumed, count uint64) (metadata.Unit, reuselog.BlockReader) {
 	unit := metadata.Unit{UnitSpec: metadata.UnitSpec{Size: 1 << 20}}
-	device := make([]byte, unit.Size+getRecordCapacity(unit.Size)*recordSize)
+	device := make([]byte, unit.Size+reuselog.GetRecordCapacity(unit.Size)*reuselog.RecordSize)
 	for sequence := range resumed + count {
 		if sequence < 4 || sequence >= resumed {
-			copy(device[getRecordOffset(unit, sequence):], reuseRecord{Sequence: sequence}.encode())
-			copy(device[getRecordOffset(unit, sequence+1):], make([]byte, recordSize))
+			copy(device[reuselog.GetRecordOffset(unit, sequence):], reuselog.Record{Sequence: sequence}.Encode())
+			copy(device[reuselog.GetRecordOffset(unit, sequence+1):], make([]byte, reuselog.RecordSize))
 		}
 	}
 	return unit, func(blocks base.DeviceRange) ([]byte, error) { return device[blocks.Start:blocks.End], nil }
@@ -54,7 +55,7 @@ func TestReadForkedLog(t *testing.T) {
 			found := inspection{restorePoints: []control.RestorePoint{point}}
 			log, err := readForkedLog(unit, found, test.backupTerm, control.BackupPosition{RecordCount: test.recordCount}, readBlocks)
 			if test.isWrapped {
-				require.ErrorIs(t, err, errLogWrapped)
+				require.ErrorIs(t, err, reuselog.ErrLogWrapped)
 				return
 			}
 			require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -82,7 +83,7 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	found.mayBeOld = slices.Contains(d.OldReplicas, d.newest.Name)
 	found.history, found.restorePoints = d.newest.status.History, control.ListServedPoints(d.newest.status.RestorePoints, d.newest.status.NewestTerm)
 	if unit.ID == 0 {
-		unit.Designator, unit.Size = d.newest.status.Designator[:], getAllocatableSize(d.newest.status.SizeBytes)
+		unit.Designator, unit.Size = d.newest.status.Designator[:], reuselog.GetAllocatableSize(d.newest.status.SizeBytes)
 	}
 	epoch := max(unit.Mirror.Epoch, newestEpoch, 1)
 	unit.Replicas = d.selectMembers(unit.Replicas)

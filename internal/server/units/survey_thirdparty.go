@@ -11,7 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -75,7 +75,7 @@ func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	}
 	err = session.Register(ctx, probeKey)
 	if err == nil {
-		found.histories, err = d.checkIncarnation(ctx, unit)
+		found.histories, err = CheckIncarnation(ctx, session, unit)
 	}
 	if err != nil {
 		d.close(ctx)
@@ -84,82 +84,37 @@ func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	return found, nil
 }
 
-// errAddedAgain means that a logical unit holds the data of a later 'unit add', of any cluster.
-var errAddedAgain = errors.New("its logical unit was erased by another 'unit add'")
-
-var errNoReuseLog = errors.New("it holds no reuse log, so it may have another user")
-
-// identitySlotCount slots of a reuse log hold at least one record or stamp: one can be torn, and one can follow the newest record.
-const identitySlotCount = 3
-
-// checkIncarnation fails unless the reuse log of the logical unit is that of unit. A unit
-// that the backup lacks takes the identity that the log has, and its history is returned.
-func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.Unit) ([]base.History, error) {
-	deviceSize, err := d.session.ReadCapacity(ctx)
-	if err != nil {
-		return nil, err
-	}
-	reader := slotReader{readBlocks: func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }}
-	// Each addition starts its log at the first slot, whose offset depends on the device's size at that time.
-	for _, size := range []uint64{max(getAllocatableSize(deviceSize), unit.Size), unit.Size} {
-		for index := range uint64(identitySlotCount) {
-			block, err := reader.readSlot(base.NewRange(base.DeviceOffset(size+index*recordSize), recordSize))
-			if err != nil {
-				return nil, err
-			}
-			_, isOwnStamp := decodeStamp(*unit, block)
-			switch record, isValid := decodeReuseRecord(block); {
-			case isOwnStamp && unit.ID != 0:
-				return nil, nil
-			case !isValid:
-			case unit.ID == 0 && record.Extension.Incarnation != 0:
-				unit.Size, unit.Incarnation = size, record.Extension.Incarnation
-				return []base.History{{ID: record.Extension.History}}, nil
-			case unit.ID == 0 || record.Extension.Incarnation != unit.Incarnation:
-				return nil, errAddedAgain
-			default:
-				return nil, nil
-			}
-		}
-	}
-	if reader.hasMediumError {
-		return nil, errUnprovenDisk
-	}
-	return nil, errNoReuseLog
-}
-
 // identifyCopy follows a read of the reuse log. It returns the checksum of the newest record,
 // or 0 if that is damaged. It fails if the backup, which is of history, has seen a newer disk.
 func (d *thirdPartyDevice) identifyCopy(ctx context.Context, unit *surveyedUnit, history base.History) (uint32, error) {
-	reader := slotReader{readBlocks: func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }}
+	readBlocks := NewBlockReader(ctx, d.session)
 	if unit.ZeroingCount > 0 {
-		if err := d.checkLog(ctx, unit.Unit, history.ID, unit.ZeroingCount); err != nil && !errors.Is(err, errUnprovenDisk) {
+		if err := reuselog.CheckLog(unit.Unit, history.ID, unit.ZeroingCount, readBlocks); err != nil && !errors.Is(err, reuselog.ErrUnprovenDisk) {
 			return 0, err
 		}
-		if err := checkLogIsNotForked(unit.Unit, history, reader.readSlot); err != nil {
+		if err := checkLogIsNotForked(unit.Unit, history, reuselog.IgnoreMediumErrors(readBlocks)); err != nil {
 			return 0, err
 		}
 	}
-	record, isValid, err := readRecord(unit.Unit, unit.GetReuseLogStart()+uint64(len(unit.records))-1, reader.readSlot)
+	record, isValid, err := reuselog.ReadRecord(unit.Unit, unit.GetReuseLogStart()+uint64(len(unit.records))-1, reuselog.IgnoreMediumErrors(readBlocks))
 	if !isValid {
 		return 0, err
 	}
-	return record.computeChecksum(), nil
+	return record.ComputeChecksum(), nil
 }
 
 // checkLogIsNotForked rejects an old disk on which a restored history has reached the position of a backup of the
 // cluster's first history. For the backups of later histories, checkLogWasRestored does that.
-func checkLogIsNotForked(unit metadata.Unit, history base.History, readBlocks blockReader) error {
-	record, isValid, err := readRecord(unit, unit.ZeroingCount-1, readBlocks)
+func checkLogIsNotForked(unit metadata.Unit, history base.History, readBlocks reuselog.BlockReader) error {
+	record, isValid, err := reuselog.ReadRecord(unit, unit.ZeroingCount-1, readBlocks)
 	if isValid && unit.Incarnation != 0 && len(history.Predecessors) == 0 && !history.Includes(record.Extension.History) {
-		return fmt.Errorf("%w: it is older than the backup, and another history has written record %d of its reuse log", errWrongDisk, record.Sequence)
+		return fmt.Errorf("%w: it is older than the backup, and another history has written record %d of its reuse log", reuselog.ErrWrongDisk, record.Sequence)
 	}
 	return err
 }
 
 func (d *thirdPartyDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
-	size := int(blocks.Length())
-	return d.session.Query(ctx, scsi.NewRead(blocks.Start.LBA(), uint32(size/base.SectorSize)), size, size)
+	return NewBlockReader(ctx, d.session)(blocks)
 }
 
 func (d *thirdPartyDevice) takeOver(ctx context.Context, _ base.History, term base.Term, _ control.RestorePoint) (err error) {

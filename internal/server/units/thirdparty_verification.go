@@ -3,7 +3,6 @@ package units
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -14,13 +13,8 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
-
-// errWrongDisk means that the URL of a third-party unit leads to a logical unit that is foreign, or older than the metadata.
-var errWrongDisk = errors.New("the target has the wrong disk")
-
-// errUnprovenDisk means that only unreadable blocks could show whether a logical unit is current.
-var errUnprovenDisk = errors.New("the target cannot read the newest blocks of the reuse log, which would show that its disk is current")
 
 // verifySession precedes every other use of a new session to a third-party unit (safety rule 13).
 // If a reservation forbids its reads, it registers probeKey for them, which displaces no other key.
@@ -42,7 +36,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 			err = errors.Join(verifyDisk(), session.Register(ctx, 0))
 		}
 	}
-	if errors.Is(err, errWrongDisk) || errors.Is(err, errUnprovenDisk) {
+	if errors.Is(err, reuselog.ErrWrongDisk) || errors.Is(err, reuselog.ErrUnprovenDisk) {
 		l.rejectDisk(ctx, err)
 	} else {
 		l.diskRejection.Store(nil)
@@ -55,7 +49,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 // rejectDisk takes the unit out of service until a new session passes verifySession.
 func (l *link) rejectDisk(ctx context.Context, cause error) {
 	l.diskRejection.Store(&cause)
-	if errors.Is(cause, errWrongDisk) {
+	if errors.Is(cause, reuselog.ErrWrongDisk) {
 		l.isDiskTrusted.Store(false)
 	}
 	for _, session := range []*initiator.Session{l.fenceSession.Load(), l.dataSession.Load()} {
@@ -67,7 +61,7 @@ func (l *link) rejectDisk(ctx context.Context, cause error) {
 		_, err := metastore.Propose(l.leader, metadata.SuspendUnit{Unit: l.id, Reason: cause.Error()})
 		l.logFailure(ctx, "cannot suspend the unit", err)
 	}
-	if errors.Is(cause, errWrongDisk) && !l.hasEndedHostSessions.Swap(true) {
+	if errors.Is(cause, reuselog.ErrWrongDisk) && !l.hasEndedHostSessions.Swap(true) {
 		if err := l.endHostSessions(ctx); err != nil {
 			l.hasEndedHostSessions.Store(false)
 			l.logFailure(ctx, "cannot end the sessions to the wrong disk", err)
@@ -85,11 +79,11 @@ func (m *Manager) GetDiskRejection(id base.UnitID) error {
 	return nil
 }
 
-// TrustDisk accepts the disk of a third-party unit that is refused with errUnprovenDisk, until it has a new stamp.
+// TrustDisk accepts the disk of a third-party unit that is refused with reuselog.ErrUnprovenDisk, until it has a new stamp.
 func (m *Manager) TrustDisk(unit metadata.Unit) error {
 	l, found := m.links.find(unit.ID)
 	switch {
-	case found && errors.Is(m.GetDiskRejection(unit.ID), errUnprovenDisk):
+	case found && errors.Is(m.GetDiskRejection(unit.ID), reuselog.ErrUnprovenDisk):
 		l.isDiskTrusted.Store(true)
 	case !unit.ThirdParty || !m.IsReachable(unit.ID):
 		return fmt.Errorf("%w: unit %q is not a third-party unit that waits because of unreadable blocks; see 'fencefs recover'", metadata.ErrInvalid, unit.Name)
@@ -116,112 +110,44 @@ func (l *link) hasLiveSession(ctx context.Context) bool {
 	}
 }
 
-// verifyLogicalUnit only reads. It fails with errWrongDisk unless session leads to the current disk of unit.
-// If unreadable blocks leave that undecided, it fails with errUnprovenDisk unless isTrusted is set.
+// verifyLogicalUnit only reads. It fails with reuselog.ErrWrongDisk unless session leads to the current disk of unit.
+// If unreadable blocks leave that undecided, it fails with reuselog.ErrUnprovenDisk unless isTrusted is set.
 func verifyLogicalUnit(ctx context.Context, session *initiator.Session, unit metadata.Unit, history base.HistoryID, isTrusted bool) error {
 	designators, err := listDesignators(ctx, session)
 	switch {
 	case err != nil:
 		return err
 	case !slices.ContainsFunc(designators, func(designator scsi.Designator) bool { return bytes.Equal(designator.Value, unit.Designator) }):
-		return fmt.Errorf("%w: LUN %d does not have designator %x", errWrongDisk, unit.LUN, unit.Designator)
+		return fmt.Errorf("%w: LUN %d does not have designator %x", reuselog.ErrWrongDisk, unit.LUN, unit.Designator)
 	case unit.Incarnation == 0 && unit.ZeroingCount == 0: // It has neither a log nor data yet.
 		return nil
 	}
-	device := thirdPartyDevice{session: session}
-	_, err = device.checkIncarnation(ctx, &unit)
-	if errors.Is(err, errAddedAgain) || errors.Is(err, errNoReuseLog) {
-		return fmt.Errorf("%w: %w", errWrongDisk, err)
+	_, err = CheckIncarnation(ctx, session, &unit)
+	if errors.Is(err, reuselog.ErrAddedAgain) || errors.Is(err, reuselog.ErrNoReuseLog) {
+		return fmt.Errorf("%w: %w", reuselog.ErrWrongDisk, err)
 	}
-	if unit.ZeroingCount > 0 && (err == nil || errors.Is(err, errUnprovenDisk)) { // The newest blocks name the incarnation too.
-		err = device.checkLog(ctx, unit, history, math.MaxUint64)
+	if unit.ZeroingCount > 0 && (err == nil || errors.Is(err, reuselog.ErrUnprovenDisk)) { // The newest blocks name the incarnation too.
+		err = reuselog.CheckLog(unit, history, math.MaxUint64, NewBlockReader(ctx, session))
 	}
-	if isTrusted && errors.Is(err, errUnprovenDisk) {
+	if isTrusted && errors.Is(err, reuselog.ErrUnprovenDisk) {
 		return nil
 	}
 	return err
 }
 
-// checkLog fails unless the reuse log has all that unit has counted, and history has written its records between the last restore and end.
-func (d *thirdPartyDevice) checkLog(ctx context.Context, unit metadata.Unit, history base.HistoryID, end uint64) error {
-	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return d.readBlocks(ctx, blocks) }
-	if err := checkLogWasRestored(unit, history, end, readBlocks); err != nil {
-		return err
-	}
-	return checkLogIsCurrent(unit, readBlocks)
-}
-
-// checkLogWasRestored rejects a copy of the disk on which another history has reused blocks that the last restore has mapped.
-func checkLogWasRestored(unit metadata.Unit, history base.HistoryID, end uint64, readBlocks blockReader) error {
-	restored, reader := unit.RestoredLog, slotReader{readBlocks: readBlocks}
-	for sequence := unit.ZeroingCount - 1; restored.RecordCount > 0 && sequence <= unit.ZeroingCount; sequence++ {
-		record, isValid, err := readRecord(unit, sequence, reader.readSlot)
-		if err != nil {
-			return err
-		}
-		isRewritten := record.Sequence == restored.RecordCount-1 && restored.LastChecksum != 0 && record.computeChecksum() != restored.LastChecksum
-		isForeign := record.Sequence >= restored.RecordCount && record.Sequence < end && record.Extension.History != history
-		if isValid && (isRewritten || isForeign) {
-			return fmt.Errorf("%w: it is not the copy that the restore used, and has another record %d in the reuse log", errWrongDisk, record.Sequence)
-		}
-	}
-	return nil
-}
-
-// checkLogIsCurrent requires the newest record, zeroing batch and stamp that the metadata has counted. Each was flushed before that.
-func checkLogIsCurrent(unit metadata.Unit, readBlocks blockReader) error {
-	reader := slotReader{readBlocks: readBlocks}
-	next, err := reader.readSlot(getSlotRange(unit, unit.ZeroingCount))
-	if reader.hasMediumError {
-		next, err = reader.readSlot(getSlotRange(unit, unit.ZeroingCount+1))
-	}
+// CheckIncarnation is reuselog.CheckIncarnation for the logical unit behind session.
+func CheckIncarnation(ctx context.Context, session *initiator.Session, unit *metadata.Unit) ([]base.History, error) {
+	deviceSize, err := session.ReadCapacity(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	stamp, isStamp := decodeStamp(unit, next)
-	hasStamp := isStamp && stamp.Sequence >= unit.ZeroingCount && stamp.Counter >= unit.Stamp.Counter
-	lacksStamp := unit.Stamp.Sequence == unit.ZeroingCount && !hasStamp && !startsRecordFrom(next, unit.ZeroingCount)
-	if lacksStamp && (isStamp || !reader.hasMediumError) {
-		return fmt.Errorf("%w: it is older than the metadata, and lacks stamp %d", errWrongDisk, unit.Stamp.Counter)
-	}
-	sequence := unit.ZeroingCount - 1
-	reader.hasMediumError = false
-	record, isValid, err := readRecord(unit, sequence, reader.readSlot)
-	isUnreadable := reader.hasMediumError
-	if err == nil && !isValid {
-		record, isValid, err = replaceTornRecord(unit, sequence, reader.readSlot)
-	}
-	lacksRecord := !isValid && !hasStamp
-	lacksBatch := record.Sequence == sequence && unit.OpenRecordCount == 1 && record.isOpen() && slices.Max(record.BatchNumbers)+1 < unit.OpenBatchCount
-	switch {
-	case err != nil:
-		return err
-	case lacksRecord && !isUnreadable || isValid && (record.Sequence < sequence || lacksBatch):
-		return fmt.Errorf("%w: it is older than the metadata, and lacks record %d of the reuse log", errWrongDisk, sequence)
-	case lacksRecord || lacksStamp:
-		return errUnprovenDisk
-	default:
-		return nil
-	}
+	return reuselog.CheckIncarnation(unit, deviceSize, NewBlockReader(ctx, session))
 }
 
-// slotReader reads single slots of a reuse log, and returns zeros for one that the target cannot read.
-type slotReader struct {
-	readBlocks     blockReader
-	hasMediumError bool
-}
-
-func (r *slotReader) readSlot(slot base.DeviceRange) ([]byte, error) {
-	block, err := r.readBlocks(slot)
-	if scsi.GetSense(err).Key == scsi.MediumError {
-		r.hasMediumError = true
-		return make([]byte, recordSize), nil
+// NewBlockReader returns a reader of the logical unit behind session.
+func NewBlockReader(ctx context.Context, session *initiator.Session) reuselog.BlockReader {
+	return func(blocks base.DeviceRange) ([]byte, error) {
+		size := int(blocks.Length())
+		return session.Query(ctx, scsi.NewRead(blocks.Start.LBA(), uint32(size/base.SectorSize)), size, size)
 	}
-	return block, err
-}
-
-// startsRecordFrom reports whether the first sector of block is that of a record, whole or torn, of at least minSequence.
-func startsRecordFrom(block []byte, minSequence uint64) bool {
-	magic := string(block[:len(recordMagic)])
-	return (magic == recordMagic || magic == extendedRecordMagic) && binary.BigEndian.Uint64(block[len(magic):]) >= minSequence
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/jobs"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 // freed space, which releases it on a thin unit. The never-used end of a unit can
 // be terabytes, and is zeroed only to refill the reserve.
 func (l *link) zeroFreeSpace(ctx context.Context) {
-	z := zeroer{link: l, isCommitCopied: map[storedMove]bool{}}
+	z := zeroer{link: l, isCommitCopied: map[reuselog.Move]bool{}}
 	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
 		if isReady {
 			l.Jobs.Add(zeroingJob, "unit "+unit.Name, func(context.Context) (jobs.Progress, error) { return z.runStep(ctx) })
@@ -71,7 +72,7 @@ type zeroer struct {
 	// hasCheckedLog is set once this term has compared the end of the reuse log with the metadata.
 	hasCheckedLog bool
 	// isCommitCopied has the result of copyUnrecordedCommits for each commit that it has attempted.
-	isCommitCopied map[storedMove]bool
+	isCommitCopied map[reuselog.Move]bool
 }
 
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
@@ -85,7 +86,7 @@ func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange
 func listNextBatch(state *metadata.State, unit metadata.Unit, isReleaseDue bool) []base.DeviceRange {
 	switch {
 	case state.GetUnitSpace(unit.ID).Zeroed < ZeroedReserve || !state.HasZeroedRun(unit.ID, contiguousReserve):
-		return state.ListDirtyRanges(unit.ID, maxRangesPerRecord, maxZeroingBytes)
+		return state.ListDirtyRanges(unit.ID, reuselog.MaxRangesPerRecord, maxZeroingBytes)
 	case isReleaseDue:
 		return listFreedRanges(state, unit)
 	default:
@@ -95,11 +96,11 @@ func listNextBatch(state *metadata.State, unit metadata.Unit, isReleaseDue bool)
 
 // listFreedRanges returns a batch of dirty ranges, without the never-used end of unit.
 func listFreedRanges(state *metadata.State, unit metadata.Unit) []base.DeviceRange {
-	freed := state.ListDirtyRanges(unit.ID, maxRangesPerRecord, unit.Size)
+	freed := state.ListDirtyRanges(unit.ID, reuselog.MaxRangesPerRecord, unit.Size)
 	if last := len(freed) - 1; last >= 0 && uint64(freed[last].End) == unit.Size {
 		freed[last].End = max(freed[last].Start, unit.FreedEnd)
 	}
-	return state.ListDirtyRanges(unit.ID, maxRangesPerRecord, min(sumLengths(freed), maxZeroingBytes))
+	return state.ListDirtyRanges(unit.ID, reuselog.MaxRangesPerRecord, min(sumLengths(freed), maxZeroingBytes))
 }
 
 func sumLengths(ranges []base.DeviceRange) (byteCount uint64) {
@@ -116,25 +117,25 @@ func sumLengths(ranges []base.DeviceRange) (byteCount uint64) {
 func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []base.DeviceRange) metadata.MarkZeroed {
 	batch, now := metadata.MarkZeroed{Unit: unit.ID, Ranges: ranges}, time.Now()
 	covered := z.reuseLog.selectOpenRanges(unit, ranges)
-	if len(covered) < len(ranges) && (hasRecordBudget(state, unit, closedRecordShare, now) || z.isRecordOverdue(state, unit, now)) {
+	if len(covered) < len(ranges) && (reuselog.HasRecordBudget(state, unit, reuselog.ClosedRecordShare, now) || z.isRecordOverdue(state, unit, now)) {
 		return batch
 	}
-	if len(covered) == len(ranges) || now.Sub(z.recordTime) < releaseInterval || !hasRecordBudget(state, unit, openRecordShare, now) {
+	if len(covered) == len(ranges) || now.Sub(z.recordTime) < releaseInterval || !reuselog.HasRecordBudget(state, unit, reuselog.OpenRecordShare, now) {
 		batch.Ranges, batch.Record = covered, metadata.RecordExisting
-	} else if len(ranges) <= maxRangesPerOpenRecord {
+	} else if len(ranges) <= reuselog.MaxRangesPerOpenRecord {
 		batch.Record = metadata.RecordOpen
 	}
 	return batch
 }
 
 // isRecordOverdue reports whether unit is short of zeroed space, and the ring has released a record since the zeroing's
-// last. That record goes to the zeroing even if moves have taken the log beyond openRecordShare, which lasts for hours.
+// last. That record goes to the zeroing even if moves have taken the log beyond reuselog.OpenRecordShare, which lasts for hours.
 func (z *zeroer) isRecordOverdue(state *metadata.State, unit metadata.Unit, now time.Time) bool {
-	recordInterval := 2 * metadata.BackupProtectionTime / time.Duration(getRecordCapacity(unit.Size))
+	recordInterval := 2 * metadata.BackupProtectionTime / time.Duration(reuselog.GetRecordCapacity(unit.Size))
 	earlier := unit
-	earlier.ZeroingCount -= 2 // The zeroing's own open record and its spare can pass openRecordShare.
+	earlier.ZeroingCount -= 2 // The zeroing's own open record and its spare can pass reuselog.OpenRecordShare.
 	return state.GetUnitSpace(unit.ID).Zeroed < contiguousReserve && now.Sub(z.recordTime) >= recordInterval &&
-		!hasRecordBudget(state, earlier, openRecordShare, now) && hasRecordBudget(state, unit, overdueRecordShare, now)
+		!reuselog.HasRecordBudget(state, earlier, reuselog.OpenRecordShare, now) && reuselog.HasRecordBudget(state, unit, reuselog.OverdueRecordShare, now)
 }
 
 // zeroBatch needs no range hold: no file owns dirty space, and only this loop ends that state.

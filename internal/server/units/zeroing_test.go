@@ -7,6 +7,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 func TestMovesDelayZeroingByOneRecord(t *testing.T) {
@@ -16,11 +17,11 @@ func TestMovesDelayZeroingByOneRecord(t *testing.T) {
 	_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now)}, metadata.RecordBackup{})
 	require.NoError(t, err)
 	for _, test := range []struct {
-		usedShare          burstShare
+		usedShare          reuselog.BurstShare
 		recordAge          time.Duration
 		expectedRangeCount int
-	}{{moveRecordShare, time.Second, 0}, {moveRecordShare, 3 * time.Minute, 1}, {overdueRecordShare, time.Hour, 0}} {
-		for ; hasRecordBudget(state, unit, test.usedShare, now.Add(2*time.Minute)); unit.ZeroingCount++ {
+	}{{reuselog.MoveRecordShare, time.Second, 0}, {reuselog.MoveRecordShare, 3 * time.Minute, 1}, {reuselog.OverdueRecordShare, time.Hour, 0}} {
+		for ; reuselog.HasRecordBudget(state, unit, test.usedShare, now.Add(2*time.Minute)); unit.ZeroingCount++ {
 			_, err = metadata.Execute(state, metadata.Header{}, metadata.MarkZeroed{Unit: unit.ID})
 			require.NoError(t, err)
 		}
@@ -40,17 +41,17 @@ func TestRestoreOfAnOldBackupLeavesAZeroingBudget(t *testing.T) {
 			_, err = metadata.Execute(state, metadata.Header{Time: metadata.NewTimestamp(now.Add(-20 * time.Hour))}, metadata.RecordBackup{})
 			require.NoError(t, err)
 		}
-		device := memoryDevice{data: make([]byte, getSlotRange(unit, 1000).End)} // Only the pages of the log are touched.
+		device := memoryDevice{data: make([]byte, reuselog.GetSlotRange(unit, 1000).End)} // Only the pages of the log are touched.
 		for sequence := range uint64(600) {
-			copy(device.data[getRecordOffset(unit, sequence):], reuseRecord{Sequence: sequence}.encode())
+			copy(device.data[reuselog.GetRecordOffset(unit, sequence):], reuselog.Record{Sequence: sequence}.Encode())
 		}
 		plan, err := (&Survey{backup: state, units: []*surveyedUnit{{Unit: unit, device: device}}}).Plan(t.Context())
 		require.NoError(t, err)
 		state = plan.State
-		if !hasRecordBudget(state, state.ListUnits()[0], openRecordShare, now) {
+		if !reuselog.HasRecordBudget(state, state.ListUnits()[0], reuselog.OpenRecordShare, now) {
 			t.Errorf("wasRecorded=%t: no budget for zeroing", wasRecorded)
 		}
-		if hasRecordBudget(state, state.ListUnits()[0], closedRecordShare, now) {
+		if reuselog.HasRecordBudget(state, state.ListUnits()[0], reuselog.ClosedRecordShare, now) {
 			t.Errorf("wasRecorded=%t: the backup is no longer protected", wasRecorded)
 		}
 	}

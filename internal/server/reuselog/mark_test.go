@@ -1,4 +1,4 @@
-package units
+package reuselog
 
 import (
 	"testing"
@@ -11,9 +11,9 @@ func TestStoredMarkIsFoundBeyondUncountedRecords(t *testing.T) {
 	const history = 7
 	unit, mark := metadata.Unit{UnitSpec: metadata.UnitSpec{Size: 1 << 30}, ZeroingCount: 1}, base.Mark{Index: 5, Hash: 6}
 	encodeMark := func(id base.HistoryID) []byte {
-		return newStoredMark(unit, id, mark).encodeInto(make([]byte, recordSize))
+		return newStoredMark(unit, id, mark).encodeInto(make([]byte, RecordSize))
 	}
-	encodeRecord := func(sequence uint64) []byte { return reuseRecord{Sequence: sequence}.encode() }
+	encodeRecord := func(sequence uint64) []byte { return Record{Sequence: sequence}.Encode() }
 	corrupt := encodeMark(history)
 	corrupt[base.SectorSize+40] ^= 1
 	for name, test := range map[string]struct {
@@ -22,13 +22,13 @@ func TestStoredMarkIsFoundBeyondUncountedRecords(t *testing.T) {
 	}{
 		"next slot":         {[][]byte{encodeMark(history)}, mark},
 		"uncounted records": {[][]byte{encodeRecord(1), encodeRecord(2), encodeMark(history)}, mark},
-		"wrapped log":       {[][]byte{encodeRecord(1 + getRecordCapacity(unit.Size)), encodeMark(history)}, mark},
+		"wrapped log":       {[][]byte{encodeRecord(1 + GetRecordCapacity(unit.Size)), encodeMark(history)}, mark},
 		"copy":              {[][]byte{encodeRecord(1), corrupt, encodeMark(history)}, mark},
 		"corrupt":           {[][]byte{corrupt, corrupt}, base.Mark{}},
 		"before a restore":  {[][]byte{encodeMark(history + 1), encodeMark(history + 1)}, base.Mark{}},
 	} {
-		actual, err := readStoredMark(unit, history, func(blocks base.DeviceRange) ([]byte, error) {
-			return test.slots[(uint64(blocks.Start)-unit.Size)/recordSize-1], nil
+		actual, err := ReadStoredMark(unit, history, func(blocks base.DeviceRange) ([]byte, error) {
+			return test.slots[(uint64(blocks.Start)-unit.Size)/RecordSize-1], nil
 		})
 		if err != nil || actual != test.expected {
 			t.Errorf("%s: got %v and error %v, expected %v", name, actual, err, test.expected)

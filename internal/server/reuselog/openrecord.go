@@ -1,4 +1,4 @@
-package units
+package reuselog
 
 import (
 	"github.com/fencefs/fencefs/internal/base"
@@ -12,11 +12,11 @@ import (
 // A power loss can tear a rewrite. The slot before an open record is therefore its spare:
 // each rewrite goes there first, and either of the two is enough.
 
-func (r reuseRecord) isOpen() bool { return len(r.BatchNumbers) > 0 }
+func (r Record) IsOpen() bool { return len(r.BatchNumbers) > 0 }
 
 // addRange returns r with zeroed under batchNumber, in place of the earlier entries for those blocks.
-func (r reuseRecord) addRange(zeroed base.DeviceRange, batchNumber uint32) reuseRecord {
-	updated := reuseRecord{Sequence: r.Sequence}
+func (r Record) addRange(zeroed base.DeviceRange, batchNumber uint32) Record {
+	updated := Record{Sequence: r.Sequence}
 	add := func(blocks base.DeviceRange, number uint32) {
 		if blocks.Start < blocks.End {
 			updated.Ranges, updated.BatchNumbers = append(updated.Ranges, blocks), append(updated.BatchNumbers, number)
@@ -30,10 +30,10 @@ func (r reuseRecord) addRange(zeroed base.DeviceRange, batchNumber uint32) reuse
 	return updated
 }
 
-// addBatch returns r with those of ranges that fit, and those ranges.
-func (r reuseRecord) addBatch(ranges []base.DeviceRange, batchNumber uint32) (updated reuseRecord, added []base.DeviceRange) {
+// AddBatch returns r with those of ranges that fit, and those ranges.
+func (r Record) AddBatch(ranges []base.DeviceRange, batchNumber uint32) (updated Record, added []base.DeviceRange) {
 	for _, zeroed := range ranges {
-		if next := r.addRange(zeroed, batchNumber); len(next.Ranges) <= maxRangesPerOpenRecord {
+		if next := r.addRange(zeroed, batchNumber); len(next.Ranges) <= MaxRangesPerOpenRecord {
 			r, added = next, append(added, zeroed)
 		}
 	}
@@ -41,14 +41,14 @@ func (r reuseRecord) addBatch(ranges []base.DeviceRange, batchNumber uint32) (up
 }
 
 // selectUnknownBatches returns r without the ranges whose last zeroing the state of unit has counted.
-func (r reuseRecord) selectUnknownBatches(unit metadata.Unit) reuseRecord {
+func (r Record) selectUnknownBatches(unit metadata.Unit) Record {
 	if r.Extension.IsSpare {
-		return reuseRecord{Sequence: r.Sequence}
+		return Record{Sequence: r.Sequence}
 	}
-	if !r.isOpen() || r.Sequence >= unit.ZeroingCount {
+	if !r.IsOpen() || r.Sequence >= unit.ZeroingCount {
 		return r
 	}
-	selected := reuseRecord{Sequence: r.Sequence}
+	selected := Record{Sequence: r.Sequence}
 	for index, number := range r.BatchNumbers {
 		if number >= unit.OpenBatchCount {
 			selected = selected.addRange(r.Ranges[index], number)
@@ -58,15 +58,15 @@ func (r reuseRecord) selectUnknownBatches(unit metadata.Unit) reuseRecord {
 }
 
 // replaceTornRecord returns the record of an invalid slot, if that is an open record or its spare and the other is intact.
-func replaceTornRecord(unit metadata.Unit, sequence uint64, readBlocks blockReader) (record reuseRecord, found bool, err error) {
-	next, isValid, err := readRecord(unit, sequence+1, readBlocks)
-	if isValid && next.Sequence == sequence+1 && next.isOpen() && !next.Extension.IsSpare {
-		return reuseRecord{Sequence: sequence}, true, nil
+func replaceTornRecord(unit metadata.Unit, sequence uint64, readBlocks BlockReader) (record Record, found bool, err error) {
+	next, isValid, err := ReadRecord(unit, sequence+1, readBlocks)
+	if isValid && next.Sequence == sequence+1 && next.IsOpen() && !next.Extension.IsSpare {
+		return Record{Sequence: sequence}, true, nil
 	}
 	if err != nil || sequence == 0 {
 		return record, false, err
 	}
-	record, isValid, err = readRecord(unit, sequence-1, readBlocks)
+	record, isValid, err = ReadRecord(unit, sequence-1, readBlocks)
 	found = isValid && record.Sequence == sequence-1 && record.Extension.IsSpare
 	record.Sequence, record.Extension.IsSpare = sequence, false
 	return record, found, err

@@ -1,4 +1,4 @@
-package units
+package reuselog
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ func TestBudgetKeepsEveryBackupForADay(t *testing.T) {
 	state := metadata.NewState()
 	unit, err := metadata.Execute(state, metadata.Header{}, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "unit0", Size: 2 << 30}, Replicas: []metadata.Replica{{}}})
 	require.NoError(t, err)
-	capacity, now := getRecordCapacity(unit.Size), time.Unix(1<<30, 0)
+	capacity, now := GetRecordCapacity(unit.Size), time.Unix(1<<30, 0)
 	var backupStarts []uint64
 	for range 4 * stepsPerDay {
 		now = now.Add(step)
@@ -23,7 +23,7 @@ func TestBudgetKeepsEveryBackupForADay(t *testing.T) {
 		require.NoError(t, err)
 		backupStarts = append(backupStarts, unit.ZeroingCount)
 		oldestStart := backupStarts[max(0, len(backupStarts)-1-stepsPerDay)]
-		for hasRecordBudget(state, unit, commitRecordShare, now) {
+		for HasRecordBudget(state, unit, CommitRecordShare, now) {
 			_, err = metadata.Execute(state, metadata.Header{}, metadata.MarkZeroed{Unit: unit.ID})
 			require.NoError(t, err)
 			if unit.ZeroingCount++; unit.ZeroingCount-oldestStart >= capacity-1 {
@@ -47,4 +47,10 @@ func TestClockJumpEndsNoBackupProtection(t *testing.T) {
 	if backups := state.ListProtectedBackups(later); len(backups) != 0 {
 		t.Fatalf("after %v the protected backups are %+v, expected none", metadata.BackupProtectionTime, backups)
 	}
+}
+
+func mustExecute[Result any](t *testing.T, state *metadata.State, command metadata.Command[Result]) {
+	t.Helper()
+	_, err := metadata.Execute(state, metadata.Header{}, command)
+	require.NoError(t, err)
 }
