@@ -19,7 +19,8 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server"
-	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/server/restore"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -81,7 +82,7 @@ after the backup are lost. Blocks that have been freed since then read as zeros,
 never as another image's data, and the command names the images affected.`,
 		Example: "  fencefs server restore metadata.backup --config /etc/fencefs/server0/config.toml",
 	}
-	var options server.RestoreOptions
+	var options restore.Options
 	command.Flags().StringSliceVar(&options.LostUnits, "lost-unit", nil, "if the unit `NAME` is unusable, remove it; its blocks then read as zeros; repeatable")
 	command.Flags().StringSliceVar(&options.LostReplicas, "lost-replica", nil, "use the mirror of the replica `NAME`, although NAME may be newer; repeatable")
 	command.Flags().StringSliceVar(&options.OldReplicas, "old-replica", nil, "if its unit has no current copy, use the replica `NAME`, although it lacks saved writes; repeatable")
@@ -131,7 +132,7 @@ func parseUnitURLFlags(values []string) (map[string]string, error) {
 	return urlsByName, nil
 }
 
-func printRestorePlan(output io.Writer, plan units.RestorePlan) {
+func printRestorePlan(output io.Writer, plan survey.Plan) {
 	for _, note := range plan.Notes {
 		fmt.Fprintln(output, note)
 	}

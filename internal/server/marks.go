@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/restore"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -60,7 +61,7 @@ func (s *server) captureOwnState(ctx context.Context) (*metadata.State, error) {
 		return nil, err
 	}
 	if s.raft.Status().Leader.Name == "" {
-		err = s.newUnitsConfig().ApplyLogTail(ctx, state, tail)
+		err = restore.ApplyLogTail(ctx, s.newUnitsConfig(), state, tail)
 	}
 	return state, err
 }

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -17,7 +16,8 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/server/restore"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -30,58 +30,18 @@ const (
 	restoreMagic = "fencefs-restore-1\n"
 )
 
-// RestoreOptions lists the losses that an operator accepts. A unit or replica that is usable is used even if it is listed.
-type RestoreOptions struct {
-	LostUnits, LostReplicas, OldReplicas []string
-	AcceptsDataLoss                      bool
-	// UnitURLs has the URL of each third-party unit that was added or changed after the backup, by name.
-	UnitURLs map[string]string
-}
-
-// Restore prepares a backup for the units as they are now, and writes the result to
-// RestoreFileName in the empty data directory of node, which founds a new history from it.
-//
-// It first only reads, and refuses any loss that options does not accept. It then
-// fences every host, deposes every server that still runs, and reads again.
-func Restore(ctx context.Context, settings config.Server, node *daemon.Node, input io.Reader, options RestoreOptions) (plan units.RestorePlan, err error) {
+// Restore writes the metadata of a lost cluster to RestoreFileName in the empty data directory of node, which founds a new history from it.
+func Restore(ctx context.Context, settings config.Server, node *daemon.Node, backup io.Reader, options restore.Options) (plan survey.Plan, err error) {
 	s, err := newServer(settings, node)
+	if err == nil {
+		err = s.checkNoStateRemains(ctx)
+	}
 	if err != nil {
 		return plan, err
 	}
-	err = s.checkNoStateRemains(ctx)
-	if err != nil {
-		return plan, err
-	}
-	backup, err := metadata.ReadSnapshot(bufio.NewReader(input))
-	if err != nil {
-		return plan, fmt.Errorf("%w; give a complete file from 'fencefs backup'", err)
-	}
-	err = options.checkNames(backup, settings.Units)
-	if err != nil {
-		return plan, err
-	}
-	unitsConfig := s.newUnitsConfig()
-	unitsConfig.OldReplicas = options.OldReplicas
-	survey, err := unitsConfig.BeginSurvey(ctx, backup, settings.Units, options.UnitURLs)
-	if err == nil {
-		defer survey.Close(ctx)
-		plan, err = options.makePlan(ctx, survey)
-	}
-	if err != nil {
-		return plan, fmt.Errorf("nothing was changed: %w", err)
-	}
-	err = survey.TakeOver(ctx, plan)
-	if err == nil {
-		plan, err = options.makePlan(ctx, survey)
-	}
-	if err == nil {
-		plan.Notes = append(plan.Notes, survey.DescribeLaterData(ctx, plan)...)
-		err = writeStateFile(s.getRestorePath(), restoreMagic, plan.State)
-	}
-	if err != nil {
-		return plan, fmt.Errorf("the old cluster may have lost its units, so repeat the restore: %w", err)
-	}
-	return plan, nil
+	return restore.Run(ctx, s.newUnitsConfig(), settings.Units, backup, options, func(state *metadata.State) error {
+		return writeStateFile(s.getRestorePath(), restoreMagic, state)
+	})
 }
 
 // checkNoStateRemains refuses to restore while a server's disk may be newer than the backup.
@@ -108,51 +68,6 @@ func (s *server) checkNoStateRemains(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (o RestoreOptions) checkNames(backup *metadata.State, configured []config.LogicalUnit) error {
-	for _, name := range o.LostUnits {
-		if _, err := backup.LookupUnit(name); err != nil {
-			return fmt.Errorf("--lost-unit %q is not a unit in the backup", name)
-		}
-	}
-	isReplica := map[string]bool{}
-	for _, unit := range backup.ListUnits() {
-		for _, replica := range unit.Replicas {
-			isReplica[replica.Name] = true
-		}
-	}
-	for _, unit := range configured {
-		for _, replica := range unit.Replicas {
-			isReplica[replica.Name] = true
-		}
-	}
-	for flag, names := range map[string][]string{"--lost-replica": o.LostReplicas, "--old-replica": o.OldReplicas} {
-		for _, name := range names {
-			if !isReplica[name] {
-				return fmt.Errorf("%s %q is not a replica in the backup or in the configuration", flag, name)
-			}
-		}
-	}
-	return nil
-}
-
-// makePlan fails if the plan has a risk that o does not accept.
-func (o RestoreOptions) makePlan(ctx context.Context, survey *units.Survey) (units.RestorePlan, error) {
-	plan, err := survey.Plan(ctx)
-	for _, risk := range plan.Risks {
-		flag, isAccepted := "--accept-data-loss", o.AcceptsDataLoss
-		switch risk.Kind {
-		case units.RiskLostUnit:
-			flag, isAccepted = "--lost-unit "+risk.Name, slices.Contains(o.LostUnits, risk.Name)
-		case units.RiskLostReplica:
-			flag, isAccepted = "--lost-replica "+risk.Name, slices.Contains(o.LostReplicas, risk.Name)
-		}
-		if !isAccepted {
-			err = errors.Join(err, fmt.Errorf("%s; correct that, or pass %s to risk the data of images %q", risk.Cause, flag, risk.Paths))
-		}
-	}
-	return plan, err
 }
 
 func (s *server) getRestorePath() string { return filepath.Join(s.node.DataDirectory, RestoreFileName) }

@@ -15,7 +15,8 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/server/restore/inference"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -181,11 +182,11 @@ func TestRelocationRelievesAFullDisk(t *testing.T) {
 	})
 }
 
-func (f *fixture) planRestore(backup *metadata.State) units.RestorePlan {
-	survey, err := f.config.Units.BeginSurvey(f.t.Context(), backup, nil, nil)
+func (f *fixture) planRestore(backup *metadata.State) survey.Plan {
+	s, err := survey.Config{Config: f.config.Units}.Begin(f.t.Context(), backup, nil, nil)
 	f.check(err)
-	defer survey.Close(f.t.Context())
-	plan, err := survey.Plan(f.t.Context())
+	defer s.Close(f.t.Context())
+	plan, err := inference.NewPlanner(s).MakePlan(f.t.Context())
 	f.check(err)
 	return plan
 }
@@ -204,10 +205,10 @@ func TestRestoreNamesAnImageThatLeftAFullDiskForALostUnit(t *testing.T) {
 	f.check(<-f.startRelocation(image, destination.ID))
 	f.endTerm()
 
-	requireRisks := func(backup *metadata.State, expected ...units.RiskKind) {
+	requireRisks := func(backup *metadata.State, expected ...survey.RiskKind) {
 		t.Helper()
 		risks := f.planRestore(backup).Risks
-		isExpected := func(risk units.Risk, kind units.RiskKind) bool {
+		isExpected := func(risk survey.Risk, kind survey.RiskKind) bool {
 			return risk.Kind == kind && slices.Equal(risk.Paths, []string{"image"})
 		}
 		if !slices.EqualFunc(risks, expected, isExpected) {
@@ -215,12 +216,12 @@ func TestRestoreNamesAnImageThatLeftAFullDiskForALostUnit(t *testing.T) {
 		}
 	}
 	requireRisks(backup)
-	requireRisks(backupWithoutDestination, units.RiskOther)
+	requireRisks(backupWithoutDestination, survey.RiskOther)
 	destinationNode.Kill()
 	source.Kill()
 	f.check(source.Start())
 	testcluster.WaitUntil(t, "the source answers", func() bool { return len(f.readMarks()) == 1 })
-	requireRisks(backup, units.RiskLostUnit)
+	requireRisks(backup, survey.RiskLostUnit)
 }
 
 // The destination stops between the commit and its record, and the source is zeroed meanwhile.
@@ -243,7 +244,7 @@ func TestRestoreFollowsACommitThatItsDestinationHasNotRecorded(t *testing.T) {
 			f.waitUntil("the source is zeroed", func(state *metadata.State) bool { return state.GetUnitSpace(source.ID).Dirty == 0 })
 			f.endTerm()
 
-			if risks := f.planRestore(backup).Risks; len(risks) != 1 || risks[0].Kind != units.RiskLostUnit {
+			if risks := f.planRestore(backup).Risks; len(risks) != 1 || risks[0].Kind != survey.RiskLostUnit {
 				t.Fatalf("the risks without the destination are %+v, expected its loss", risks)
 			}
 			f.check(node.Start())
@@ -265,7 +266,7 @@ func TestRestoreNamesTheImagesOfAUnitWhoseLogIsShort(t *testing.T) {
 	_, err := metadata.Execute(backup, metadata.Header{}, metadata.MarkZeroed{Unit: f.getHomeUnit(image).ID})
 	f.check(err)
 	f.endTerm()
-	if risks := f.planRestore(backup).Risks; len(risks) != 1 || risks[0].Kind != units.RiskOther || !slices.Equal(risks[0].Paths, []string{"image"}) {
+	if risks := f.planRestore(backup).Risks; len(risks) != 1 || risks[0].Kind != survey.RiskOther || !slices.Equal(risks[0].Paths, []string{"image"}) {
 		t.Fatalf("the risks are %+v, expected one of kind RiskOther for the image", risks)
 	}
 }

@@ -18,7 +18,7 @@ func (c Config) CheckUnused(ctx context.Context, units []config.LogicalUnit) err
 	for _, unit := range units {
 		for _, replica := range unit.Replicas {
 			group.Go(func() error {
-				client := c.newControlClient(0, NewReplica(replica))
+				client := c.NewControlClient(0, NewReplica(replica))
 				defer client.HTTP.CloseIdleConnections()
 				status, _ := client.GetStatus(ctx) // A silent replica is inspected when its unit is added.
 				if status.NewestTerm == 0 {

@@ -47,7 +47,7 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 func (m *Manager) fetchStatus(ctx context.Context, unit metadata.Unit, address metadata.Replica) *control.Status {
 	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
 	defer cancel()
-	client := m.config.newControlClient(m.leader.Term(), address)
+	client := m.config.NewControlClient(m.leader.Term(), address)
 	defer client.HTTP.CloseIdleConnections()
 	status, err := client.GetStatus(ctx)
 	if err != nil || explainRefusal(status, unit.TargetName, m.leader.GetHistory()) != "" {

@@ -29,7 +29,7 @@ func TestUnansweredDialOfAControlPortEnds(t *testing.T) {
 			},
 		}
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://127.0.0.1:1/", nil) // The URL is valid.
-		response, err := config.newControlClient(1, metadata.Replica{}).HTTP.Do(request)
+		response, err := config.NewControlClient(1, metadata.Replica{}).HTTP.Do(request)
 		if err == nil {
 			response.Body.Close()
 			t.Fatal("the request succeeded without a connection")

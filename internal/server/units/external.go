@@ -28,7 +28,7 @@ var additionMutex sync.Mutex
 // iscsi://[USER%SECRET@]HOST[:PORT]/TARGET/LUN. Without overwrite, it refuses a
 // device that has data or registrations. For a unit that it has already added, it only replaces the CHAP credentials.
 func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwrite bool) error {
-	unit, err := parseUnitURL(url)
+	unit, err := ParseUnitURL(url)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (m *Manager) AddExternalUnit(ctx context.Context, name, url string, overwri
 		},
 	}
 	p.identity = reuselog.Extension{Incarnation: rand.Uint64() | 1, History: m.leader.GetHistory().ID}
-	unit.Designator, unit.HasEUI64Designator, err = readDesignator(ctx, session)
+	unit.Designator, unit.HasEUI64Designator, err = ReadDesignator(ctx, session)
 	if existing, found := m.findWithOtherCredentials(unit); err == nil && found {
 		_, err = metastore.Propose(m.leader, metadata.SetUnitCredentials{Unit: existing, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})
 		return err
@@ -94,7 +94,8 @@ func (m *Manager) checkAddable(unit metadata.Unit) error {
 
 var unitURLPattern = regexp.MustCompile(`^iscsi://(?:([^%@/]+)%(.+)@)?(?:\[([^]]+)\]|([^:/@]+))(?::(\d+))?/([^/]+)/(\d{1,4})$`)
 
-func parseUnitURL(url string) (metadata.Unit, error) {
+// ParseUnitURL returns the third-party unit that url names, without its name and identity.
+func ParseUnitURL(url string) (metadata.Unit, error) {
 	match := unitURLPattern.FindStringSubmatch(url)
 	if match == nil { // The URL may contain a secret, so the message does not repeat it.
 		return metadata.Unit{}, fmt.Errorf("%w: the URL must have the form iscsi://[USER%%SECRET@]HOST[:PORT]/TARGET/LUN", metadata.ErrInvalid)

@@ -16,31 +16,22 @@ func TestParseUnitURL(t *testing.T) {
 		"iscsi://192.0.2.1:99/iqn.a:b/12":     "192.0.2.1:99 iqn.a:b 12  ",
 		"iscsi://user%s3cret@[::1]/iqn.a:b/1": "[::1]:3260 iqn.a:b 1 user s3cret",
 	} {
-		unit, err := parseUnitURL(url)
+		unit, err := ParseUnitURL(url)
 		require.NoError(t, err)
 		if parsed := fmt.Sprintf("%s %s %d %s %s", unit.GetPrimary().Portal, unit.TargetName, unit.LUN, unit.CHAPUser, unit.CHAPSecret); parsed != expected {
 			t.Errorf("%s gave %q, expected %q", url, parsed, expected)
 		}
 	}
 	for _, url := range []string{"", "http://san/iqn.a/0", "iscsi://san/iqn.a", "iscsi://user%s3cret@san/iqn.a/x"} {
-		if _, err := parseUnitURL(url); !errors.Is(err, metadata.ErrInvalid) || strings.Contains(err.Error(), "s3cret") {
+		if _, err := ParseUnitURL(url); !errors.Is(err, metadata.ErrInvalid) || strings.Contains(err.Error(), "s3cret") {
 			t.Errorf("%q gave %v, expected ErrInvalid without the secret", url, err)
 		}
 	}
 }
 
-func TestUnitURLReplacesTheCredentialsOfTheBackup(t *testing.T) {
-	unit, _ := parseUnitURL("iscsi://user%old@192.0.2.1/iqn.2027-01.test:san/0")
-	unit.ID, unit.Name = 1, "san0"
-	units, err := applyUnitURLs([]metadata.Unit{unit}, map[string]string{"san0": "iscsi://user%new@192.0.2.1/iqn.2027-01.test:san/0"})
-	if err != nil || len(units) != 1 || units[0].ID != 1 || units[0].CHAPSecret != "new" {
-		t.Fatalf("got %+v, %v; expected unit 1 with the new secret", units, err)
-	}
-}
-
 func TestSecretMayContainPunctuation(t *testing.T) {
 	const secret = "P@ss/w%rd:1"
-	unit, err := parseUnitURL("iscsi://user%" + secret + "@192.0.2.1/target/0")
+	unit, err := ParseUnitURL("iscsi://user%" + secret + "@192.0.2.1/target/0")
 	if err != nil || unit.CHAPSecret != secret || unit.Replicas[0].Portal != "192.0.2.1:3260" {
 		t.Fatalf("got %+v and error %v, expected secret %q", unit, err, secret)
 	}

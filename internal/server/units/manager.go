@@ -47,8 +47,6 @@ type Config struct {
 	SuspendTimeout time.Duration
 	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
 	WitnessTime time.Duration
-	// OldReplicas are those that a restore may use although their disks lack saved writes.
-	OldReplicas []string
 	Logger      *slog.Logger
 	// SwapSeconds receives the time that each swap takes, with its retries.
 	SwapSeconds prometheus.Observer

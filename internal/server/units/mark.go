@@ -185,14 +185,14 @@ func (l *link) selectNextMark(ctx context.Context, expected base.Mark) (base.Mar
 	}
 }
 
-// holdsDataOf reports whether status is that of a disk of unit. The mark of any other disk says nothing about unit.
-func holdsDataOf(status control.Status, unit metadata.Unit) bool {
+// HoldsDataOf reports whether status is that of a disk of unit. The mark of any other disk says nothing about unit.
+func HoldsDataOf(status control.Status, unit metadata.Unit) bool {
 	return bytes.Equal(status.Designator[:], unit.Designator)
 }
 
 // checkMark fails, and ends the term, if the log lacks the mark of a replica.
 func (l *link) checkMark(ctx context.Context, unit metadata.Unit, status control.Status) error {
-	if !holdsDataOf(status, unit) {
+	if !HoldsDataOf(status, unit) {
 		return nil
 	}
 	return l.verifyMark(ctx, status.Mark)

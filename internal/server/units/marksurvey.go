@@ -61,7 +61,7 @@ func (c Config) readMark(ctx context.Context, unit metadata.Unit, history base.H
 	statuses := make(chan *control.Status, len(unit.Replicas)) // Nil for a replica that does not answer.
 	for _, address := range unit.Replicas {
 		go func() {
-			client := c.newControlClient(0, address)
+			client := c.NewControlClient(0, address)
 			defer client.HTTP.CloseIdleConnections()
 			status, err := client.GetStatus(ctx)
 			if err != nil {
@@ -78,7 +78,7 @@ func (c Config) readMark(ctx context.Context, unit metadata.Unit, history base.H
 		case status == nil:
 			outcome = markOnSilentReplica
 			continue
-		case !holdsDataOf(*status, unit) || !history.IsSameAs(status.History):
+		case !HoldsDataOf(*status, unit) || !history.IsSameAs(status.History):
 			outcome = max(outcome, markOnMissingDisk)
 			continue
 		}

@@ -69,7 +69,7 @@ func (m *Manager) inspectNewReplica(ctx context.Context, replica metadata.Replic
 			return control.Status{}, fmt.Errorf("%w: replica %q belongs to unit %q", metadata.ErrInvalid, replica.Name, other.Name)
 		}
 	}
-	client := m.config.newControlClient(m.leader.Term(), replica)
+	client := m.config.NewControlClient(m.leader.Term(), replica)
 	defer client.HTTP.CloseIdleConnections()
 	status, err := client.GetStatus(ctx)
 	if err != nil {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// probeKey is the victim of the trial fence. No host is ever issued a key this high.
-	probeKey base.Key = 1 << 62
+	// ProbeKey is the victim of the trial fence. No host is ever issued a key this high.
+	ProbeKey base.Key = 1 << 62
 	// minDeviceSize is a little over 16 MiB, which leaves space for the reuse log.
 	minDeviceSize = 65 * 256 << 10
 )
@@ -148,7 +148,7 @@ func (p probe) tryFencing(ctx context.Context) error {
 		return err
 	}
 	defer victim.Close()
-	err = p.register(ctx, victim, probeKey)
+	err = p.register(ctx, victim, ProbeKey)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (p probe) tryFencing(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("it refuses a READ of no sectors from a registered initiator: %w", err)
 	}
-	err = p.session.PreemptAndAbort(ctx, p.key, probeKey)
+	err = p.session.PreemptAndAbort(ctx, p.key, ProbeKey)
 	if err != nil {
 		return fmt.Errorf("it does not support PREEMPT AND ABORT: %w", err)
 	}
@@ -212,8 +212,8 @@ func listDesignators(ctx context.Context, session *initiator.Session) ([]scsi.De
 	return scsi.ListUnitDesignators(page), nil
 }
 
-// readDesignator returns the first of listDesignators.
-func readDesignator(ctx context.Context, session *initiator.Session) (designator []byte, isEUI64 bool, err error) {
+// ReadDesignator returns the first of listDesignators.
+func ReadDesignator(ctx context.Context, session *initiator.Session) (designator []byte, isEUI64 bool, err error) {
 	designators, err := listDesignators(ctx, session)
 	if err != nil {
 		return nil, false, err

@@ -40,7 +40,8 @@ type observation struct {
 	requestTime, restartTime time.Time
 }
 
-func (c Config) newControlClient(term base.Term, address metadata.Replica) control.Client {
+// NewControlClient returns a client of one replica. With term 0 it can only read.
+func (c Config) NewControlClient(term base.Term, address metadata.Replica) control.Client {
 	transport := &http.Transport{DialContext: c.dialControlPort, TLSClientConfig: c.NewTLSConfig(address.Name), TLSHandshakeTimeout: requestTimeout, MaxConnsPerHost: 4}
 	return control.Client{HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}, Address: address.ControlAddress, Term: term, GetHistory: c.GetHistory}
 }
@@ -48,7 +49,7 @@ func (c Config) newControlClient(term base.Term, address metadata.Replica) contr
 func (l *link) newReplica(address metadata.Replica) *replica {
 	now := time.Now()
 	return &replica{
-		link: l, address: address, client: l.config.newControlClient(l.leader.Term(), address),
+		link: l, address: address, client: l.config.NewControlClient(l.leader.Term(), address),
 		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime),
 	}
 }
@@ -95,7 +96,7 @@ func (r *replica) pollStatus(ctx context.Context) {
 
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.
 func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
-	if unit, _, _ := r.link.getUnit(r.link.id); holdsDataOf(status, unit) {
+	if unit, _, _ := r.link.getUnit(r.link.id); HoldsDataOf(status, unit) {
 		r.link.raiseFlushCounter(status.FlushCounter)
 	}
 	r.mutex.Lock()

@@ -270,3 +270,8 @@ func (l fenceLog) Propose(_ context.Context, command metadata.Command[metadata.N
 	_, err := metastore.Propose(l.Leader, command)
 	return err
 }
+
+// OpenFenceSession logs in to unit as the leader of term does for its fences.
+func (c Config) OpenFenceSession(ctx context.Context, term base.Term, unit metadata.Unit) (*initiator.Session, error) {
+	return c.logIn(ctx, term, unit, fenceInitiatorName)
+}

@@ -83,7 +83,7 @@ func (l *link) endHostSessions(ctx context.Context) error {
 }
 
 // removeDeposedKeys preempts the keys that a deposed leader has registered on a third-party unit
-// since the takeover. It never uses them. While there is a data session, this leader has no probeKey.
+// since the takeover. It never uses them. While there is a data session, this leader has no ProbeKey.
 func (l *link) removeDeposedKeys(ctx context.Context, session *initiator.Session) error {
 	if unit, _, _ := l.getUnit(l.id); !unit.ThirdParty || l.dataSession.Load() == nil {
 		return nil
@@ -91,13 +91,29 @@ func (l *link) removeDeposedKeys(ctx context.Context, session *initiator.Session
 	l.fenceRequestTime.CompareAndSwap(nil, new(time.Now())) // The next probe clears it.
 	keys, err := session.ReadKeys(ctx)
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		if term, isLeader := key.LeaderTerm(); key != probeKey && (!isLeader || term >= l.leader.Term()) {
+		if term, isLeader := key.LeaderTerm(); key != ProbeKey && (!isLeader || term >= l.leader.Term()) {
 			continue
 		}
-		if err := l.leader.ReadIndex(ctx); err != nil { // A probeKey could be the next leader's.
+		if err := l.leader.ReadIndex(ctx); err != nil { // A ProbeKey could be the next leader's.
 			return err
 		}
 		err = errors.Join(err, session.PreemptAndAbort(ctx, base.LeaderKey(l.leader.Term()), key))
 	}
 	return err
+}
+
+// PreemptAllKeys makes key the only registration of a third-party unit, and the holder of its reservation.
+func PreemptAllKeys(ctx context.Context, session *initiator.Session, key base.Key) error {
+	device := fenceDevice{session, key}
+	err := device.Register(ctx)
+	if err != nil {
+		return err
+	}
+	keys, err := device.ReadKeys(ctx)
+	for _, victim := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		if victim != device.key {
+			err = errors.Join(err, device.PreemptAndAbort(ctx, victim))
+		}
+	}
+	return errors.Join(err, device.Reserve(ctx), device.Flush(ctx))
 }

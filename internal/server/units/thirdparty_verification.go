@@ -17,7 +17,7 @@ import (
 )
 
 // verifySession precedes every other use of a new session to a third-party unit (safety rule 13).
-// If a reservation forbids its reads, it registers probeKey for them, which displaces no other key.
+// If a reservation forbids its reads, it registers ProbeKey for them, which displaces no other key.
 func (l *link) verifySession(ctx context.Context, session *initiator.Session) error {
 	unit, _, err := l.getUnit(l.id)
 	if err != nil || !unit.ThirdParty {
@@ -32,7 +32,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 	}
 	err = verifyDisk()
 	if scsi.HasStatus(err, scsi.StatusReservationConflict) {
-		if err = session.Register(ctx, probeKey); err == nil {
+		if err = session.Register(ctx, ProbeKey); err == nil {
 			err = errors.Join(verifyDisk(), session.Register(ctx, 0))
 		}
 	}

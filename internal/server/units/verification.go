@@ -24,7 +24,7 @@ func (l *link) verifyReplicaSet(ctx context.Context) {
 func (m *Manager) diagnoseVerification(unit metadata.Unit) (wait Wait) {
 	for _, address := range unit.Replicas {
 		switch status := m.GetReplicaStatus(unit.ID, address.Name); {
-		case status != nil && holdsDataOf(*status, unit):
+		case status != nil && HoldsDataOf(*status, unit):
 			if status.Mirror.Epoch > unit.Mirror.Epoch {
 				return Wait{WaitForRestore, address}
 			}

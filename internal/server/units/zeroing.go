@@ -77,13 +77,13 @@ type zeroer struct {
 
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
 	z.leader.View(func(state *metadata.State) {
-		ranges = listNextBatch(state, unit, time.Since(z.batchTime) > releaseInterval)
+		ranges = ListNextBatch(state, unit, time.Since(z.batchTime) > releaseInterval)
 	})
 	return ranges
 }
 
-// listNextBatch returns no range if the reserve is full and no release is due.
-func listNextBatch(state *metadata.State, unit metadata.Unit, isReleaseDue bool) []base.DeviceRange {
+// ListNextBatch returns no range if the reserve is full and no release is due.
+func ListNextBatch(state *metadata.State, unit metadata.Unit, isReleaseDue bool) []base.DeviceRange {
 	switch {
 	case state.GetUnitSpace(unit.ID).Zeroed < ZeroedReserve || !state.HasZeroedRun(unit.ID, contiguousReserve):
 		return state.ListDirtyRanges(unit.ID, reuselog.MaxRangesPerRecord, maxZeroingBytes)

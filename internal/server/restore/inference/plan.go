@@ -1,4 +1,6 @@
-package units
+// Package inference restores a backup of a cluster that had no metadata archive. It infers from the units' reuse logs
+// what happened to the backup's blocks afterwards. Only backups from before the archive need it.
+package inference
 
 import (
 	"cmp"
@@ -7,98 +9,87 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
-// RiskKind is a way in which a restore can lose data that a disk may still hold.
-type RiskKind uint8
-
-const (
-	// RiskLostUnit is a unit that cannot be read. The restore removes it.
-	RiskLostUnit RiskKind = iota
-	// RiskLostReplica is a replica that may be newer than the one that the restore uses.
-	RiskLostReplica
-	// RiskOther concerns no single node.
-	RiskOther
-)
-
-// Risk is a loss that an operator must accept.
-type Risk struct {
-	Kind RiskKind
-	// Name is that of the unit or the replica.
-	Name  string
-	Cause string
-	Paths []string
+// Planner plans the restore of the backup of one survey.
+type Planner struct {
+	*survey.Survey
+	units []*surveyedUnit
 }
 
-// RestorePlan is the outcome of a restore, for the reuse logs as they were when it was made.
-type RestorePlan struct {
-	State *metadata.State
-	metadata.RestoreReport
-	Risks []Risk
-	// Notes say which copies are used, and which units are added or removed.
-	Notes []string
-	// keptUnits are the units of State.
-	keptUnits []*surveyedUnit
+// surveyedUnit is a unit with what its reuse log says.
+type surveyedUnit struct {
+	*survey.Unit
+	// surveyedLog, lastChecksum and logFailure are the outcome of the latest read of the reuse log.
+	surveyedLog
+	lastChecksum uint32
+	logFailure   error
+	// hasLaterData caches planner.mayHoldLaterData, which reads gigabytes.
+	hasLaterData *bool
 }
 
-// planner makes one RestorePlan.
+// NewPlanner returns the planner for the backup that is the base of s.
+func NewPlanner(s *survey.Survey) *Planner {
+	p := &Planner{Survey: s}
+	for _, unit := range s.Units {
+		p.units = append(p.units, &surveyedUnit{Unit: unit})
+	}
+	return p
+}
+
+// planner makes one survey.Plan.
 type planner struct {
-	*Survey
-	RestorePlan
+	*Planner
+	survey.Plan
 	present map[base.UnitID]*surveyedUnit
 	absent  map[base.UnitID]error
 	// isRecorded has the number of each relocation that a readable reuse log names.
 	isRecorded map[uint64]bool
 }
 
-// Plan reads the reuse logs, and applies them to a copy of the backup.
-func (s *Survey) Plan(ctx context.Context) (RestorePlan, error) {
-	p := planner{Survey: s, present: map[base.UnitID]*surveyedUnit{}, absent: map[base.UnitID]error{}}
-	p.State, p.isRecorded = s.backup.Clone(), map[uint64]bool{}
-	versions := []base.ClusterVersion{base.NewestClusterVersion}
-	for _, unit := range s.units {
-		if unit.failure == nil {
-			versions = append(versions, unit.found.versions...)
-		}
+// MakePlan reads the reuse logs, and applies them to a copy of the backup.
+func (s *Planner) MakePlan(ctx context.Context) (survey.Plan, error) {
+	p := planner{Planner: s, present: map[base.UnitID]*surveyedUnit{}, absent: map[base.UnitID]error{}}
+	p.isRecorded = map[uint64]bool{}
+	var err error
+	if p.Plan, err = s.BeginPlan(); err != nil {
+		return survey.Plan{}, err
 	}
-	_, err := metadata.Execute(p.State, newHeader(), metadata.RaiseClusterVersion{Version: slices.Min(versions)})
 	for _, unit := range s.units {
 		err = errors.Join(err, p.addUnit(ctx, unit))
 	}
 	err = cmp.Or(ctx.Err(), err)
 	if err != nil {
-		return RestorePlan{}, err
+		return survey.Plan{}, err
 	}
-	p.State.SetHistory(s.history)
+	p.State.SetHistory(s.History)
 	p.RestoreReport, err = p.State.PrepareRestore(p.buildInput(ctx))
 	if err != nil {
-		return RestorePlan{}, err
+		return survey.Plan{}, err
 	}
 	p.State.AgeRestoredBackups(reuselog.GetMinBackupAge)
 	p.addOmittedMoves()
 	p.assessRisks()
-	if p.backup.GetClusterVersion() == base.ClusterVersion1 {
+	if p.Base.GetClusterVersion() == base.ClusterVersion1 {
 		err = p.assessUnrecordedMoves(ctx)
 	}
-	return p.RestorePlan, err
+	return p.Plan, err
 }
-
-func newHeader() metadata.Header { return metadata.Header{Time: metadata.NewTimestamp(time.Now())} }
 
 // addUnit reads the reuse log of unit. One that the backup lacks is added if a file of the backup has moved to it.
 func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
-	if unit.failure == nil && !unit.isLeftOut {
+	if unit.Failure == nil && !unit.IsLeftOut {
 		unit.surveyedLog, unit.logFailure = p.readLog(ctx, unit)
-		if device, isThirdParty := unit.device.(*thirdPartyDevice); isThirdParty && unit.logFailure == nil {
-			unit.lastChecksum, unit.logFailure = device.identifyCopy(ctx, unit, p.backup.GetHistory())
+		if unit.ThirdParty && unit.logFailure == nil {
+			unit.lastChecksum, unit.logFailure = unit.identifyCopy(ctx, p.Base.GetHistory())
 		}
 	}
-	id, records, failure := unit.ID, unit.records, cmp.Or(unit.failure, unit.logFailure)
+	id, records, failure := unit.ID, unit.records, cmp.Or(unit.Failure, unit.logFailure)
 	for _, record := range records {
 		for _, move := range record.Moves {
 			if !move.IsForeignCommit() {
@@ -111,14 +102,10 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 		p.absent[id] = failure
 	case id != 0:
 		p.present[id] = unit
-		if recorded, _ := p.backup.GetUnit(id); recorded.CHAPUser != unit.CHAPUser || recorded.CHAPSecret != unit.CHAPSecret {
-			_, err := metadata.Execute(p.State, newHeader(), metadata.SetUnitCredentials{Unit: id, CHAPUser: unit.CHAPUser, CHAPSecret: unit.CHAPSecret})
-			return err
-		}
-	case p.isLaterTarget(unit.Unit, records):
+	case p.isLaterTarget(unit.Unit.Unit, records):
 		return p.addLaterUnit(unit)
 	default:
-		if _, err := p.backup.LookupUnit(unit.Name); err != nil {
+		if _, err := p.Base.LookupUnit(unit.Name); err != nil {
 			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is not in the backup, and is left out unchanged: %v.", unit.Name, cmp.Or(failure, errors.New("no image has moved to it"))))
 		}
 	}
@@ -127,7 +114,7 @@ func (p *planner) addUnit(ctx context.Context, unit *surveyedUnit) error {
 
 // addLaterUnit adds a unit that the backup lacks. One of the backup that has its name was removed before.
 func (p *planner) addLaterUnit(unit *surveyedUnit) error {
-	if earlier, err := p.backup.LookupUnit(unit.Name); err == nil {
+	if earlier, err := p.Base.LookupUnit(unit.Name); err == nil {
 		delete(p.present, earlier.ID)
 		p.absent[earlier.ID] = errors.New("a later unit has replaced it")
 	}
@@ -143,15 +130,15 @@ func (p *planner) isLaterTarget(unit metadata.Unit, records []reuselog.Record) b
 	ids := map[reuselog.UnitTag]base.UnitID{reuselog.GetUnitTag(unit): candidateID}
 	return slices.ContainsFunc(records, func(record reuselog.Record) bool {
 		return slices.ContainsFunc(record.ResolveUnits(ids).Moves, func(move metadata.RecordedMove) bool {
-			_, err := p.backup.GetFile(move.File)
-			return err == nil && move.Target.Unit == candidateID && p.backup.PrecedesEndOf(move)
+			_, err := p.Base.GetFile(move.File)
+			return err == nil && move.Target.Unit == candidateID && p.Base.PrecedesEndOf(move)
 		})
 	})
 }
 
 func (p *planner) mapUnitTags() map[reuselog.UnitTag]base.UnitID {
 	ids := map[reuselog.UnitTag]base.UnitID{}
-	for _, unit := range slices.Concat(p.backup.ListUnits(), p.State.ListUnits()) {
+	for _, unit := range slices.Concat(p.Base.ListUnits(), p.State.ListUnits()) {
 		ids[reuselog.GetUnitTag(unit)] = unit.ID
 	}
 	return ids
@@ -163,9 +150,9 @@ func (u *surveyedUnit) isRemoved() bool {
 
 func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	ids := p.mapUnitTags()
-	input := metadata.RestoreInput{Term: p.term, HighestKey: p.highestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
+	input := metadata.RestoreInput{Term: p.Term, HighestKey: p.HighestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
-		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.found.isOld, LastChecksum: unit.lastChecksum}
+		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.Found.IsOld, LastChecksum: unit.lastChecksum}
 		restored.LogEnd = unit.end
 		for _, record := range unit.records {
 			resolved := record.ResolveUnits(ids)
@@ -184,7 +171,7 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	input.ComputeChecksum = func(extent base.Extent) (checksum uint32, err error) {
 		unit := p.present[extent.Unit]
 		for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += reuselog.MaxReadSize {
-			data, err := unit.readBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, reuselog.MaxReadSize)))
+			data, err := unit.ReadBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, reuselog.MaxReadSize)))
 			if err != nil {
 				return 0, fmt.Errorf("compare the copies of a relocation on unit %s: %w", unit.Name, err)
 			}
@@ -200,13 +187,13 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 func (p *planner) addOmittedMoves() {
 	ids := p.mapUnitTags()
 	for source, unit := range p.present {
-		for _, omission := range unit.found.omissions {
+		for _, omission := range unit.Found.Omissions {
 			move := metadata.RecordedMove{RelocationID: metadata.RelocationID{Number: omission.RelocationNumber}}
-			if p.isRecorded[move.Number] || !p.backup.PrecedesEndOf(move) {
+			if p.isRecorded[move.Number] || !p.Base.PrecedesEndOf(move) {
 				continue
 			}
 			target := ids[reuselog.UnitTag(omission.TargetTag)]
-			paths := slices.Concat(p.MissingPaths[target], p.backup.ListUnitPaths(source), p.FollowedPaths, p.ClearedPaths)
+			paths := slices.Concat(p.MissingPaths[target], p.Base.ListUnitPaths(source), p.FollowedPaths, p.ClearedPaths)
 			slices.Sort(paths)
 			p.MissingPaths[target] = slices.Compact(paths)
 		}
@@ -215,9 +202,9 @@ func (p *planner) addOmittedMoves() {
 
 func (p *planner) assessRisks() {
 	for _, id := range slices.Sorted(maps.Keys(p.absent)) {
-		unit, _ := p.backup.GetUnit(id)
+		unit, _ := p.Base.GetUnit(id)
 		if paths := p.MissingPaths[id]; len(paths) > 0 || len(p.present) == 0 {
-			p.Risks = append(p.Risks, Risk{RiskLostUnit, unit.Name, fmt.Sprintf("unit %s cannot be used: %v", unit.Name, p.absent[id]), paths})
+			p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskLostUnit, Name: unit.Name, Cause: fmt.Sprintf("unit %s cannot be used: %v", unit.Name, p.absent[id]), Paths: paths})
 		}
 		p.Notes = append(p.Notes, fmt.Sprintf("Unit %s is removed, and its data is left unchanged: %v.", unit.Name, p.absent[id]))
 	}
@@ -226,22 +213,22 @@ func (p *planner) assessRisks() {
 		if unit.isRemoved() {
 			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was removed after the backup, and is left out unchanged.", unit.Name))
 		} else {
-			p.keptUnits = append(p.keptUnits, unit)
-			if cause := p.explainPossibleReassignment(unit); cause != "" {
+			p.KeptUnits[unit.Unit] = p.newRestorePoint(unit)
+			if cause := p.ExplainPossibleReassignment(unit.Unit); cause != "" {
 				cause = fmt.Sprintf("unit %s may have had another user, whose data the restore would expose or erase: %s", unit.Name, cause)
-				p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.State.ListUnitPaths(id)})
+				p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: p.State.ListUnitPaths(id)})
 			}
 		}
 		if paths := p.MissingPaths[id]; len(paths) > 0 {
-			p.Risks = append(p.Risks, Risk{RiskOther, "", fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), paths})
+			p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), Paths: paths})
 		}
 		if p.mayHaveReplacedTail(unit) {
 			cause := fmt.Sprintf("the cluster has continued after a backup without a leader, and may have given the last blocks that the backup allocates on unit %s to another image", unit.Name)
-			p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.State.ListUnitPaths(id)})
+			p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: p.State.ListUnitPaths(id)})
 		}
-		risks := unit.listRisks()
+		risks := unit.ListRisks()
 		if cause := unit.explainLogGap(); cause != "" {
-			risks = append(risks, Risk{Kind: RiskOther, Cause: fmt.Sprintf("blocks of unit %s may hold another image's data: %s", unit.Name, cause)})
+			risks = append(risks, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("blocks of unit %s may hold another image's data: %s", unit.Name, cause)})
 		}
 		for _, risk := range risks {
 			risk.Paths = p.State.ListUnitPaths(id)
@@ -249,7 +236,7 @@ func (p *planner) assessRisks() {
 				p.Risks = append(p.Risks, risk)
 			}
 		}
-		if unit.found.isOld {
+		if unit.Found.IsOld {
 			const format = "Unit %s continues from an old disk. Images %q may lack writes, and their newer extents may hold another image's data."
 			p.Notes = append(p.Notes, fmt.Sprintf(format, unit.Name, p.State.ListUnitPaths(id)))
 		}
@@ -259,13 +246,19 @@ func (p *planner) assessRisks() {
 	}
 	if paths := p.MissingPaths[0]; len(paths) > 0 {
 		const cause = "data was moved to a unit that is not in the backup; start that unit, and restore with a server configuration that lists it, or with its --unit-url"
-		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, paths})
+		p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: paths})
 	}
 	if len(p.UncertainPaths) > 0 {
-		p.Risks = append(p.Risks, Risk{RiskOther, "", "no record says which of the two copies of an interrupted relocation is the newer", p.UncertainPaths})
+		p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: "no record says which of the two copies of an interrupted relocation is the newer", Paths: p.UncertainPaths})
 	}
 	if len(p.UndatedPaths) > 0 {
 		const cause = "a cluster of version 2 did not record whether blocks were freed before this state or after it, so they would read as zeros"
-		p.Risks = append(p.Risks, Risk{RiskOther, "", cause, p.UndatedPaths})
+		p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: p.UndatedPaths})
 	}
+}
+
+// mayHaveReplacedTail reports whether the backup allocates on unit in entries that a later leader may have replaced.
+// A restore adds RestoreTermGap to the highest term, so the remainder still shows a leader before it.
+func (p *planner) mayHaveReplacedTail(unit *surveyedUnit) bool {
+	return unit.HasUnconfirmedAllocations && unit.Found.Term > p.Base.Term() && (unit.Found.Term-p.Base.Term())%metadata.RestoreTermGap != 0
 }

@@ -1,4 +1,4 @@
-package units
+package survey
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -41,30 +42,30 @@ type surveyedReplica struct {
 	status *control.Status // nil if the replica is silent.
 	// hasUnitData reports that its disk is the unit's, of any age.
 	hasUnitData bool
-	// failure says why the replica cannot be the unit's copy.
-	failure error
-	// isOld reports that the operator accepts its disk, which lacks saved writes.
-	isOld bool
+	// Failure says why the replica cannot be the unit's copy.
+	Failure error
+	// IsOld reports that the operator accepts its disk, which lacks saved writes.
+	IsOld bool
 }
 
-func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (found inspection, err error) {
+func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (found Inspection, err error) {
 	d.pollReplicas(ctx, *unit)
 	var failures []string
 	var newestEpoch control.Epoch
 	for _, r := range d.replicas {
-		if r.failure != nil {
-			failures = append(failures, fmt.Sprintf("replica %s: %v", r.Name, r.failure))
+		if r.Failure != nil {
+			failures = append(failures, fmt.Sprintf("replica %s: %v", r.Name, r.Failure))
 		}
-		if errors.Is(r.failure, errUpgradeRequired) {
-			return found, fmt.Errorf("replica %s: %w", r.Name, r.failure)
+		if errors.Is(r.Failure, errUpgradeRequired) {
+			return found, fmt.Errorf("replica %s: %w", r.Name, r.Failure)
 		}
 		if r.status == nil {
 			continue
 		}
 		newestEpoch = max(newestEpoch, r.status.Mirror.Epoch)
-		if r.failure == nil || r.hasUnitData {
-			found.histories = append(found.histories, r.status.History)
-			found.term, found.highestKey = max(found.term, r.status.NewestTerm), max(found.highestKey, r.status.HighestKey)
+		if r.Failure == nil || r.hasUnitData {
+			found.Histories = append(found.Histories, r.status.History)
+			found.Term, found.HighestKey = max(found.Term, r.status.NewestTerm), max(found.HighestKey, r.status.HighestKey)
 		}
 	}
 	if selectNewestReplica(d.replicas) == nil {
@@ -75,13 +76,13 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 		return found, errors.New(strings.Join(failures, ", "))
 	}
 	for _, r := range d.replicas {
-		if r.status != nil && r.failure == nil {
-			found.versions = append(found.versions, r.status.SupportedVersion)
+		if r.status != nil && r.Failure == nil {
+			found.Versions = append(found.Versions, r.status.SupportedVersion)
 		}
 	}
-	found.omissions, found.isOld = d.newest.status.Omissions, d.newest.isOld
-	found.mayBeOld = slices.Contains(d.OldReplicas, d.newest.Name)
-	found.history, found.restorePoints = d.newest.status.History, control.ListServedPoints(d.newest.status.RestorePoints, d.newest.status.NewestTerm)
+	found.Omissions, found.IsOld = d.newest.status.Omissions, d.newest.IsOld
+	found.MayBeOld = slices.Contains(d.OldReplicas, d.newest.Name)
+	found.History, found.RestorePoints = d.newest.status.History, control.ListServedPoints(d.newest.status.RestorePoints, d.newest.status.NewestTerm)
 	if unit.ID == 0 {
 		unit.Designator, unit.Size = d.newest.status.Designator[:], reuselog.GetAllocatableSize(d.newest.status.SizeBytes)
 	}
@@ -100,13 +101,13 @@ func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit)
 		if slices.ContainsFunc(d.replicas, func(r *surveyedReplica) bool { return r.Replica == address }) {
 			continue
 		}
-		r := &surveyedReplica{Replica: address, client: d.newControlClient(0, address)}
+		r := &surveyedReplica{Replica: address, client: d.NewControlClient(0, address)}
 		d.replicas = append(d.replicas, r)
 		group.Go(func() {
 			status, err := r.client.GetStatus(ctx)
-			r.failure = err
+			r.Failure = err
 			if err == nil {
-				r.status, r.hasUnitData, r.failure = &status, holdsDataOf(status, unit), d.checkCopy(unit, r.Name, status)
+				r.status, r.hasUnitData, r.Failure = &status, units.HoldsDataOf(status, unit), d.checkCopy(unit, r.Name, status)
 			}
 		})
 	}
@@ -122,9 +123,9 @@ func (d *replicatedDevice) checkCopy(unit metadata.Unit, replicaName string, sta
 		return errUpgradeRequired
 	case status.TargetName != unit.TargetName:
 		return fmt.Errorf("it serves target %q, not %q", status.TargetName, unit.TargetName)
-	case status.NewestTerm == 0 || unit.ID != 0 && !holdsDataOf(status, unit):
+	case status.NewestTerm == 0 || unit.ID != 0 && !units.HoldsDataOf(status, unit):
 		return errors.New("its disk is empty or another unit's")
-	case slices.ContainsFunc(d.excluded, func(other metadata.Unit) bool { return holdsDataOf(status, other) }):
+	case slices.ContainsFunc(d.excluded, func(other metadata.Unit) bool { return units.HoldsDataOf(status, other) }):
 		return errors.New("its disk is that of a unit in the backup")
 	case !status.History.IsSameAs(d.backupHistory) && d.backupHistory.Succeeds(status.History.ID),
 		!wasInSync && (precedesRestore(status.Mirror.Epoch, unit.Mirror.Epoch) || status.Mirror.LocalFlushCounter < unit.FlushCounter):
@@ -139,7 +140,7 @@ func (d *replicatedDevice) checkCopy(unit metadata.Unit, replicaName string, sta
 // selectNewestReplica returns the usable replica that has the newest data, or nil. Only
 // the counters of one epoch are comparable, since each primary skips a random range of them.
 func selectNewestReplica(replicas []*surveyedReplica) *surveyedReplica {
-	usable := slices.DeleteFunc(slices.Clone(replicas), func(r *surveyedReplica) bool { return r.failure != nil })
+	usable := slices.DeleteFunc(slices.Clone(replicas), func(r *surveyedReplica) bool { return r.Failure != nil })
 	if len(usable) == 0 {
 		return nil
 	}
@@ -177,7 +178,7 @@ func (d *replicatedDevice) selectMembers(recorded []metadata.Replica) []metadata
 	return recorded
 }
 
-func (d *replicatedDevice) listRisks() (risks []Risk) {
+func (d *replicatedDevice) ListRisks() (risks []Risk) {
 	if d.newest.status.Mirror.IsResynchronizing {
 		cause := fmt.Sprintf("replica %s has not finished a resynchronization, so its blocks may be old or another image's", d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
@@ -202,7 +203,7 @@ func (d *replicatedDevice) describeSuccessor() string {
 		return "replica " + newest.PeerName
 	}
 	for _, r := range d.replicas {
-		if r.failure != nil && !r.hasUnitData {
+		if r.Failure != nil && !r.hasUnitData {
 			continue
 		}
 		const epochsPerReplacement = 2
@@ -232,9 +233,9 @@ func isUnreplacedPrimary(mirror control.MirrorStatus) bool {
 func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 	newest := d.newest.status
 	switch {
-	case r == d.newest, errors.Is(r.failure, errSuperseded):
+	case r == d.newest, errors.Is(r.Failure, errSuperseded):
 		return ""
-	case r.failure == nil && !r.status.Mirror.IsResynchronizing &&
+	case r.Failure == nil && !r.status.Mirror.IsResynchronizing &&
 		(precedesRestore(r.status.Mirror.Epoch, newest.Mirror.Epoch) || !isRelated([]base.History{r.status.History}, []base.History{newest.History})):
 		return "was left out by an earlier restore"
 	case isUnreplacedPrimary(newest.Mirror):
@@ -244,8 +245,8 @@ func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 			return "" // It answers at another address.
 		}
 		return "does not answer"
-	case r.failure != nil: // Its own disk may only be unmounted.
-		return fmt.Sprintf("does not run on its newest disk (%v)", r.failure)
+	case r.Failure != nil: // Its own disk may only be unmounted.
+		return fmt.Sprintf("does not run on its newest disk (%v)", r.Failure)
 	case !newest.Mirror.IsProvenCurrent && r.status.Mirror.LocalFlushCounter > newest.Mirror.LocalFlushCounter:
 		return "has not finished a resynchronization"
 	default:
@@ -253,22 +254,22 @@ func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 	}
 }
 
-// readBlocks takes blocks that the newest replica cannot read from one that has had the same flushes.
-func (d *replicatedDevice) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
-	data, err := d.newest.readBlocks(ctx, blocks)
+// ReadBlocks takes blocks that the newest replica cannot read from one that has had the same flushes.
+func (d *replicatedDevice) ReadBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
+	data, err := d.newest.ReadBlocks(ctx, blocks)
 	for _, r := range d.replicas {
-		if err == nil || r == d.newest || r.failure != nil {
+		if err == nil || r == d.newest || r.Failure != nil {
 			continue
 		}
 		own, newest := r.status.Mirror, d.newest.status.Mirror
 		if own.Epoch == newest.Epoch && !own.IsResynchronizing && (own.IsProvenCurrent || own.LocalFlushCounter >= newest.LocalFlushCounter) {
-			data, err = r.readBlocks(ctx, blocks)
+			data, err = r.ReadBlocks(ctx, blocks)
 		}
 	}
 	return data, err
 }
 
-func (r *surveyedReplica) readBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
+func (r *surveyedReplica) ReadBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
 	return r.client.ReadBlocks(ctx, control.ReadRequest{ProcessID: r.status.ProcessID, Range: blocks})
 }
 
@@ -295,4 +296,12 @@ func (d *replicatedDevice) close(context.Context) {
 	for _, r := range d.replicas {
 		r.client.HTTP.CloseIdleConnections()
 	}
+}
+
+// SeekData returns the end of the hole that starts at offset. That is empty on a third-party unit, which reports none.
+func (u *Unit) SeekData(ctx context.Context, offset base.DeviceOffset) (base.DeviceOffset, error) {
+	if replicated, isOwn := u.Device.(*replicatedDevice); isOwn {
+		return replicated.newest.client.SeekData(ctx, control.SeekRequest{ProcessID: replicated.newest.status.ProcessID, Offset: offset})
+	}
+	return offset, nil
 }

@@ -1,20 +1,18 @@
-package units
+package survey
 
 import (
 	"testing"
 
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 func TestRemovedReplicaWithThePeerNameIsARisk(t *testing.T) {
 	for address, expectedCount := range map[string]int{"old:1": 1, "new:1": 0} {
 		newest := &surveyedReplica{status: &control.Status{Mirror: control.MirrorStatus{Epoch: 3, PeerName: "peer", PeerAddress: "new:1"}}}
-		other := &surveyedReplica{Replica: metadata.Replica{Name: "peer", ControlAddress: address}, status: &control.Status{}, failure: errSuperseded}
+		other := &surveyedReplica{Replica: metadata.Replica{Name: "peer", ControlAddress: address}, status: &control.Status{}, Failure: errSuperseded}
 		device := replicatedDevice{replicas: []*surveyedReplica{newest, other}, newest: newest}
-		if risks := device.listRisks(); len(risks) != expectedCount {
+		if risks := device.ListRisks(); len(risks) != expectedCount {
 			t.Errorf("with a replica at %s the risks are %v, expected %d", address, risks, expectedCount)
 		}
 	}
@@ -33,18 +31,8 @@ func TestEpochsShowAnUnknownSuccessor(t *testing.T) {
 		newest := &surveyedReplica{Replica: metadata.Replica{Name: "b"}, status: &control.Status{Mirror: test.newest}}
 		other := &surveyedReplica{Replica: metadata.Replica{Name: "a"}, status: &control.Status{Mirror: test.other}}
 		device := replicatedDevice{replicas: []*surveyedReplica{newest, other}, newest: newest}
-		if risks := device.listRisks(); len(risks) > 0 != test.isRisk {
+		if risks := device.ListRisks(); len(risks) > 0 != test.isRisk {
 			t.Errorf("%s: the risks are %v, expected isRisk = %v", name, risks, test.isRisk)
 		}
-	}
-}
-
-func TestRestoreKeepsTheVersionOfItsUnits(t *testing.T) {
-	unit := &surveyedUnit{isLeftOut: true, found: inspection{versions: []base.ClusterVersion{base.MinClusterVersion}}}
-	survey := Survey{backup: metadata.NewVersion1State(), units: []*surveyedUnit{unit}}
-	plan, err := survey.Plan(t.Context())
-	require.NoError(t, err)
-	if version := plan.State.GetClusterVersion(); version != base.MinClusterVersion {
-		t.Fatalf("the restored cluster has version %d, expected 6", version)
 	}
 }

@@ -1,4 +1,4 @@
-package units
+package survey
 
 import (
 	"errors"
@@ -33,14 +33,14 @@ func checkDiskAge(unit metadata.Unit, replicaName string, status control.Status)
 // acceptOldDisks makes the replicas in OldReplicas usable, if only their age excludes them.
 func (d *replicatedDevice) acceptOldDisks() {
 	for _, r := range d.replicas {
-		if errors.Is(r.failure, errOldDisk) && slices.Contains(d.OldReplicas, r.Name) {
-			r.failure, r.isOld = nil, true
+		if errors.Is(r.Failure, errOldDisk) && slices.Contains(d.OldReplicas, r.Name) {
+			r.Failure, r.IsOld = nil, true
 		}
 	}
 }
 
 func (r *surveyedReplica) getAcceptedProcessID() uint64 {
-	if r.isOld {
+	if r.IsOld {
 		return r.status.ProcessID
 	}
 	return 0

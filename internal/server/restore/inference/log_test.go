@@ -1,4 +1,4 @@
-package units
+package inference
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -52,7 +53,7 @@ func TestReadForkedLog(t *testing.T) {
 			unit, readBlocks := newLogWithGap(test.resumed, test.count)
 			unit.ZeroingCount = test.recordCount
 			point := control.RestorePoint{Term: restoreTerm, Sequence: test.resumed, Backup: control.BackupPosition{RecordCount: test.resumed}, HasGap: true}
-			found := inspection{restorePoints: []control.RestorePoint{point}}
+			found := survey.Inspection{RestorePoints: []control.RestorePoint{point}}
 			log, err := readForkedLog(unit, found, test.backupTerm, control.BackupPosition{RecordCount: test.recordCount}, readBlocks)
 			if test.isWrapped {
 				require.ErrorIs(t, err, reuselog.ErrLogWrapped)
@@ -69,7 +70,7 @@ func TestReadForkedLog(t *testing.T) {
 func TestRecordsAfterAGapAreFoundWithoutARestorePoint(t *testing.T) {
 	unit, readBlocks := newLogWithGap(8, 2)
 	unit.ZeroingCount = 3
-	log, err := readForkedLog(unit, inspection{}, 0, control.BackupPosition{}, readBlocks)
+	log, err := readForkedLog(unit, survey.Inspection{}, 0, control.BackupPosition{}, readBlocks)
 	require.NoError(t, err)
 	hasAdded, err := log.addRecordsAfterGaps(unit, readBlocks)
 	if expected := []uint64{3, 8, 9}; err != nil || !hasAdded || !slices.Equal(listSequences(log), expected) || log.end != 10 {

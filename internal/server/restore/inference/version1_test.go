@@ -1,4 +1,4 @@
-package units
+package inference
 
 import (
 	"context"
@@ -8,19 +8,20 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
 type memoryDevice struct {
-	device
+	survey.Device
 	data []byte
 }
 
-func (d memoryDevice) readBlocks(_ context.Context, blocks base.DeviceRange) ([]byte, error) {
+func (d memoryDevice) ReadBlocks(_ context.Context, blocks base.DeviceRange) ([]byte, error) {
 	return d.data[blocks.Start:blocks.End], nil
 }
 
-func (memoryDevice) listRisks() []Risk { return nil }
+func (memoryDevice) ListRisks() []survey.Risk { return nil }
 
 func mustExecute[Result any](t *testing.T, state *metadata.State, command metadata.Command[Result]) Result {
 	t.Helper()
@@ -32,7 +33,7 @@ func mustExecute[Result any](t *testing.T, state *metadata.State, command metada
 func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
 	const unitSize = 8 << 20
 	backup := metadata.NewVersion1State()
-	survey := &Survey{backup: backup, term: metadata.RestoreTermGap, history: base.NewSuccessorHistory()}
+	s := &survey.Survey{Base: backup, Term: metadata.RestoreTermGap, History: base.NewSuccessorHistory()}
 	mustExecute(t, backup, metadata.BeginTerm{Term: 1})
 	addUnit := func(name string) (data []byte) {
 		id := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: name, Size: unitSize}, Replicas: []metadata.Replica{{}}}).ID
@@ -41,7 +42,7 @@ func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
 		mustExecute(t, backup, metadata.MarkZeroed{Unit: id, Ranges: record.Ranges})
 		unit, _ := backup.GetUnit(id)
 		data = slices.Concat(make([]byte, unitSize), record.Encode(), make([]byte, reuselog.MaxReadSize))
-		survey.units = append(survey.units, &surveyedUnit{Unit: unit, device: memoryDevice{data: data}})
+		s.Units = append(s.Units, &survey.Unit{Unit: unit, Device: memoryDevice{data: data}})
 		return data
 	}
 	addUnit("source")
@@ -52,8 +53,8 @@ func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
 	target := addUnit("target")
 
 	for _, firstByte := range []byte{0, 1} {
-		target[0], survey.units[1].hasLaterData = firstByte, nil
-		plan, err := survey.Plan(t.Context())
+		target[0] = firstByte
+		plan, err := NewPlanner(s).MakePlan(t.Context())
 		require.NoError(t, err)
 		if len(plan.Risks) != int(firstByte) || firstByte == 1 && !slices.Equal(plan.Risks[0].Paths, []string{"vm1"}) {
 			t.Errorf("with the byte %d on the other unit, the risks are %+v", firstByte, plan.Risks)
@@ -70,8 +71,8 @@ func TestThirdPartyUnitThatMayHaveAnotherUserIsARisk(t *testing.T) {
 		backup := metadata.NewVersion1State()
 		mustExecute(t, backup, metadata.RaiseClusterVersion{Version: test.version})
 		unit := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "san0", Size: 1 << 20, ThirdParty: true}, Replicas: []metadata.Replica{{}}})
-		surveyed := &surveyedUnit{Unit: unit, device: memoryDevice{data: make([]byte, 2<<20)}, found: inspection{term: test.keyTerm}}
-		plan, err := (&Survey{backup: backup, units: []*surveyedUnit{surveyed}}).Plan(t.Context())
+		surveyed := &survey.Unit{Unit: unit, Device: memoryDevice{data: make([]byte, 2<<20)}, Found: survey.Inspection{Term: test.keyTerm}}
+		plan, err := NewPlanner(&survey.Survey{Base: backup, Units: []*survey.Unit{surveyed}}).MakePlan(t.Context())
 		require.NoError(t, err)
 		if len(plan.Risks) > 0 != test.isRisk {
 			t.Errorf("%s: the risks are %v, expected isRisk = %v", name, plan.Risks, test.isRisk)
@@ -93,11 +94,21 @@ func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
 
 	device := memoryDevice{data: slices.Concat(make([]byte, unitSize), record.Encode(), make([]byte, reuselog.MaxReadSize))}
 	for term, expectedCount := range map[base.Term]int{1: 0, 2: 1, metadata.RestoreTermGap + 1: 0, metadata.RestoreTermGap + 2: 1} {
-		unit := &surveyedUnit{Unit: backup.ListUnits()[0], device: device, found: inspection{term: term}}
-		plan, err := (&Survey{backup: backup, units: []*surveyedUnit{unit}}).Plan(t.Context())
+		unit := &survey.Unit{Unit: backup.ListUnits()[0], Device: device, Found: survey.Inspection{Term: term}}
+		plan, err := NewPlanner(&survey.Survey{Base: backup, Units: []*survey.Unit{unit}}).MakePlan(t.Context())
 		require.NoError(t, err)
 		if len(plan.Risks) != expectedCount {
 			t.Errorf("with term %d on the unit the risks are %v, expected %d", term, plan.Risks, expectedCount)
 		}
+	}
+}
+
+func TestRestoreKeepsTheVersionOfItsUnits(t *testing.T) {
+	unit := &survey.Unit{IsLeftOut: true, Found: survey.Inspection{Versions: []base.ClusterVersion{base.MinClusterVersion}}}
+	s := &survey.Survey{Base: metadata.NewVersion1State(), Units: []*survey.Unit{unit}}
+	plan, err := NewPlanner(s).MakePlan(t.Context())
+	require.NoError(t, err)
+	if version := plan.State.GetClusterVersion(); version != base.MinClusterVersion {
+		t.Fatalf("the restored cluster has version %d, expected 6", version)
 	}
 }

@@ -1,4 +1,4 @@
-package units
+package inference
 
 import (
 	"bytes"
@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -20,19 +22,22 @@ const laterDataTimeout = 3 * time.Second
 
 // DescribeLaterData returns notes for each unit of plan that has data in extents that the backup lacks or has not committed,
 // or cannot be searched. Only the lost metadata named the files of the former. It is the last use of s before Close.
-func (s *Survey) DescribeLaterData(ctx context.Context, plan RestorePlan) []string {
+func (s *Planner) DescribeLaterData(ctx context.Context, plan survey.Plan) []string {
 	boundedContext, cancel := context.WithTimeout(ctx, laterDataTimeout)
 	defer cancel()
-	notes := make([][]string, len(plan.keptUnits))
+	notes := make([][]string, len(s.units))
 	var group sync.WaitGroup
-	for index, unit := range plan.keptUnits {
+	for index, unit := range s.units {
+		if _, isKept := plan.KeptUnits[unit.Unit]; !isKept {
+			continue
+		}
 		restored, _ := plan.State.LookupUnit(unit.Name)
 		unmapped := plan.State.SelectDirtyRanges(restored.ID, s.listAllocatableRanges(unit))
 		paths, searchContext := plan.State.ListUnitPaths(restored.ID), boundedContext
-		if unit.findHoleReporter() != nil {
+		if !unit.ThirdParty {
 			searchContext = ctx
 		}
-		provisional := s.backup.GroupProvisionalRanges(unit.ID)
+		provisional := s.Base.GroupProvisionalRanges(unit.ID)
 		for filePath, ranges := range provisional {
 			provisional[filePath] = plan.State.SelectDirtyRanges(restored.ID, ranges)
 		}
@@ -75,10 +80,10 @@ func (u *surveyedUnit) describeProvisionalData(ctx context.Context, rangesByPath
 }
 
 // listAllocatableRanges returns the blocks of unit that have been allocatable at some time since the backup, sorted and disjoint.
-func (s *Survey) listAllocatableRanges(unit *surveyedUnit) (merged []base.DeviceRange) {
-	ranges := s.backup.ListZeroedRanges(unit.ID)
-	if s.backup.GetClusterVersion() >= base.ClusterVersion5 { // The backup counts the record of the batch that was running.
-		ranges = append(ranges, listNextBatch(s.backup, unit.Unit, true)...)
+func (s *Planner) listAllocatableRanges(unit *surveyedUnit) (merged []base.DeviceRange) {
+	ranges := s.Base.ListZeroedRanges(unit.ID)
+	if s.Base.GetClusterVersion() >= base.ClusterVersion5 { // The backup counts the record of the batch that was running.
+		ranges = append(ranges, units.ListNextBatch(s.Base, unit.Unit.Unit, true)...)
 	}
 	for _, record := range unit.records {
 		ranges = append(ranges, record.Ranges...)
@@ -94,33 +99,23 @@ func (s *Survey) listAllocatableRanges(unit *surveyedUnit) (merged []base.Device
 	return merged
 }
 
-// findHoleReporter returns the replica that the restore uses, or nil for a third-party unit.
-func (u *surveyedUnit) findHoleReporter() *surveyedReplica {
-	if replicated, isOwn := u.device.(*replicatedDevice); isOwn {
-		return replicated.newest
-	}
-	return nil
-}
-
 // findData reports whether a byte of the sorted ranges is not zero.
 func (u *surveyedUnit) findData(ctx context.Context, ranges []base.DeviceRange) (bool, error) {
 	readSize := uint64(control.MaxReadSize)
 	if u.ThirdParty {
 		readSize = reuselog.MaxReadSize
 	}
-	zeros, reporter := make([]byte, readSize), u.findHoleReporter()
+	zeros := make([]byte, readSize)
 	var offset base.DeviceOffset
 	for _, r := range ranges {
 		for offset = max(offset, r.Start); offset < r.End; {
 			blocks := r.Intersect(base.NewRange(offset, readSize))
-			data, err := u.readBlocks(ctx, blocks)
+			data, err := u.ReadBlocks(ctx, blocks)
 			if err != nil || !bytes.HasPrefix(zeros, data) {
 				return err == nil, err
 			}
-			if offset = blocks.End; reporter != nil {
-				if offset, err = reporter.client.SeekData(ctx, control.SeekRequest{ProcessID: reporter.status.ProcessID, Offset: offset}); err != nil {
-					return false, err
-				}
+			if offset, err = u.SeekData(ctx, blocks.End); err != nil {
+				return false, err
 			}
 		}
 	}

@@ -1,14 +1,16 @@
-package units
+package inference
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/restore/survey"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -33,46 +35,46 @@ type surveyedLog struct {
 	hasForeignGap bool
 }
 
-func (s *Survey) getBackupPosition(unit metadata.Unit) control.BackupPosition {
-	return control.BackupPosition{History: s.backup.GetHistory().ID, RecordCount: unit.ZeroingCount, BatchCount: unit.OpenBatchCount}
+func (s *Planner) getBackupPosition(unit metadata.Unit) control.BackupPosition {
+	return control.BackupPosition{History: s.Base.GetHistory().ID, RecordCount: unit.ZeroingCount, BatchCount: unit.OpenBatchCount}
 }
 
 // newRestorePoint describes this restore, for the latest read of the log of unit.
-func (s *Survey) newRestorePoint(unit *surveyedUnit) control.RestorePoint {
+func (s *Planner) newRestorePoint(unit *surveyedUnit) control.RestorePoint {
 	return control.RestorePoint{
-		Term: s.term, History: s.history.ID, Sequence: unit.end, Backup: s.getBackupPosition(unit.Unit),
+		Term: s.Term, History: s.History.ID, Sequence: unit.end, Backup: s.getBackupPosition(unit.Unit.Unit),
 		HasGap: unit.hasForeignGap || unit.lacksBackupRecords && !unit.isGapRecorded,
 	}
 }
 
 // readLog returns the records of unit that the backup has to apply.
-func (s *Survey) readLog(ctx context.Context, unit *surveyedUnit) (log surveyedLog, err error) {
-	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return unit.readBlocks(ctx, blocks) }
-	found := unit.found
-	found.isOld = found.isOld || lacksCountedRecords(unit.Unit, readBlocks) // The backup's flush counter can lag.
-	log, err = readForkedLog(unit.Unit, found, s.backup.Term(), s.getBackupPosition(unit.Unit), readBlocks)
-	if hasUnknownRestore := s.hasRestoreWithoutPoint(unit); err == nil && (hasUnknownRestore || unit.found.isOld || log.lacksBackupRecords) {
-		hasMore, scanErr := log.addRecordsAfterGaps(unit.Unit, readBlocks)
+func (s *Planner) readLog(ctx context.Context, unit *surveyedUnit) (log surveyedLog, err error) {
+	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return unit.ReadBlocks(ctx, blocks) }
+	found := unit.Found
+	found.IsOld = found.IsOld || lacksCountedRecords(unit.Unit.Unit, readBlocks) // The backup's flush counter can lag.
+	log, err = readForkedLog(unit.Unit.Unit, found, s.Base.Term(), s.getBackupPosition(unit.Unit.Unit), readBlocks)
+	if hasUnknownRestore := s.hasRestoreWithoutPoint(unit); err == nil && (hasUnknownRestore || unit.Found.IsOld || log.lacksBackupRecords) {
+		hasMore, scanErr := log.addRecordsAfterGaps(unit.Unit.Unit, readBlocks)
 		log.hasForeignGap = log.hasForeignGap || hasUnknownRestore && (hasMore || scanErr != nil)
 	}
 	return log, err
 }
 
 // hasRestoreWithoutPoint reports whether a restore since the backup has left no point, as none did up to release 0.3.0~pre4.
-func (s *Survey) hasRestoreWithoutPoint(unit *surveyedUnit) bool {
-	known, current := s.backup.GetHistory(), unit.found.history
+func (s *Planner) hasRestoreWithoutPoint(unit *surveyedUnit) bool {
+	known, current := s.Base.GetHistory(), unit.Found.History
 	return !unit.ThirdParty && !current.IsSameAs(known) && slices.ContainsFunc(append(slices.Clone(current.Predecessors), current.ID), func(id base.HistoryID) bool {
 		hasID := func(point control.RestorePoint) bool { return point.History == id }
-		return !known.Includes(id) && !known.Succeeds(id) && !slices.ContainsFunc(unit.found.restorePoints, hasID)
+		return !known.Includes(id) && !known.Succeeds(id) && !slices.ContainsFunc(unit.Found.RestorePoints, hasID)
 	})
 }
 
 // readForkedLog reads the log of unit, whose backup has backupTerm and position, across the restore points in found.
-func readForkedLog(unit metadata.Unit, found inspection, backupTerm base.Term, position control.BackupPosition, readBlocks reuselog.BlockReader) (log surveyedLog, err error) {
-	segments := []reuselog.Segment{{Unit: unit, End: math.MaxUint64, MayFollowGap: found.isOld}}
+func readForkedLog(unit metadata.Unit, found survey.Inspection, backupTerm base.Term, position control.BackupPosition, readBlocks reuselog.BlockReader) (log surveyedLog, err error) {
+	segments := []reuselog.Segment{{Unit: unit, End: math.MaxUint64, MayFollowGap: found.IsOld}}
 	log.end, log.countedEnd = unit.ZeroingCount, unit.ZeroingCount
 	startsAtGap := false
-	for _, point := range found.restorePoints {
+	for _, point := range found.RestorePoints {
 		if point.Term <= backupTerm {
 			startsAtGap = startsAtGap || point.HasGap && point.Sequence == unit.ZeroingCount
 			continue
@@ -149,9 +151,38 @@ func (u *surveyedUnit) explainLogGap() string {
 	switch {
 	case u.hasForeignGap:
 		return "another backup has been restored onto an old disk of it, and that backup or a later one avoids this"
-	case u.lacksBackupRecords && !u.found.mayBeOld:
+	case u.lacksBackupRecords && !u.Found.MayBeOld:
 		return "its disk lacks records of the reuse log that the backup has counted"
 	default:
 		return ""
 	}
+}
+
+// identifyCopy follows a read of the reuse log. It returns the checksum of the newest record,
+// or 0 if that is damaged. It fails if the backup, which is of history, has seen a newer disk.
+func (unit *surveyedUnit) identifyCopy(ctx context.Context, history base.History) (uint32, error) {
+	readBlocks := func(blocks base.DeviceRange) ([]byte, error) { return unit.ReadBlocks(ctx, blocks) }
+	if unit.ZeroingCount > 0 {
+		if err := reuselog.CheckLog(unit.Unit.Unit, history.ID, unit.ZeroingCount, readBlocks); err != nil && !errors.Is(err, reuselog.ErrUnprovenDisk) {
+			return 0, err
+		}
+		if err := checkLogIsNotForked(unit.Unit.Unit, history, reuselog.IgnoreMediumErrors(readBlocks)); err != nil {
+			return 0, err
+		}
+	}
+	record, isValid, err := reuselog.ReadRecord(unit.Unit.Unit, unit.GetReuseLogStart()+uint64(len(unit.records))-1, reuselog.IgnoreMediumErrors(readBlocks))
+	if !isValid {
+		return 0, err
+	}
+	return record.ComputeChecksum(), nil
+}
+
+// checkLogIsNotForked rejects an old disk on which a restored history has reached the position of a backup of the
+// cluster's first history. For the backups of later histories, checkLogWasRestored does that.
+func checkLogIsNotForked(unit metadata.Unit, history base.History, readBlocks reuselog.BlockReader) error {
+	record, isValid, err := reuselog.ReadRecord(unit, unit.ZeroingCount-1, readBlocks)
+	if isValid && unit.Incarnation != 0 && len(history.Predecessors) == 0 && !history.Includes(record.Extension.History) {
+		return fmt.Errorf("%w: it is older than the backup, and another history has written record %d of its reuse log", reuselog.ErrWrongDisk, record.Sequence)
+	}
+	return err
 }
