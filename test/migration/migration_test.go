@@ -97,7 +97,13 @@ func (s *scenario) startMachine(agentIndex int, isIncoming bool) *guest.Machine 
 	if isIncoming {
 		arguments = append(arguments, "-S") // As libvirt does.
 	}
-	return guest.Start(s.t, s.image, guest.Options{Arguments: arguments, IsIncoming: isIncoming})
+	machine := guest.Start(s.t, s.image, guest.Options{Arguments: arguments, IsIncoming: isIncoming})
+	s.t.Cleanup(func() { // It precedes the clean-up that kills machine.
+		if s.t.Failed() && machine == s.machine {
+			s.logDiagnostics()
+		}
+	})
+	return machine
 }
 
 func (s *scenario) bootGuest() {

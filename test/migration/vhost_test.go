@@ -30,13 +30,18 @@ const backgroundScript = `for worker in 1 2 3; do
 	) > /dev/null 2>&1 &
 done`
 
+const (
+	vhostDeviceID   = "vhost-disk"
+	vhostQueueCount = 2
+)
+
 // blockedMonitorTimeout is how long a query must stay unanswered to show that QEMU waits for its agent.
 const blockedMonitorTimeout = 2 * time.Second
 
 func formatVhostArguments(socketPath string) []string {
 	return []string{
 		"-object", "memory-backend-memfd,id=memory,share=on,size=" + memorySize, "-machine", "memory-backend=memory",
-		"-chardev", "socket,id=disk,reconnect=1,path=" + socketPath, "-device", "vhost-user-blk-pci,chardev=disk,num-queues=2",
+		"-chardev", "socket,id=disk,reconnect=1,path=" + socketPath, "-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=disk,num-queues=%d", vhostDeviceID, vhostQueueCount),
 	}
 }
 
@@ -112,6 +117,11 @@ func (s *scenario) waitForBlockedMonitor() <-chan error {
 func TestVhostUserLiveMigration(t *testing.T) {
 	s := bootVhostScenario(t)
 	s.migrateAndAbort()
+	indices, err := s.readRingIndices(0)
+	require.NoError(t, err)
+	if indices == (ringIndices{}) {
+		t.Error("the diagnostics read only zeros from a ring that has served requests")
+	}
 	s.checkVhostFileSystem()
 }
 

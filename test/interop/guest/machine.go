@@ -84,7 +84,8 @@ func Start(t testing.TB, image Image, options Options) *Machine {
 func buildArguments(image Image, options Options) []string {
 	serialArguments := fmt.Sprintf("console=%[1]s0 script_port=/dev/%[1]s1", image.architecture.serialDevice)
 	arguments := []string{
-		"-accel", "tcg", "-smp", "1", "-m", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)),
+		// With maxcpus=1, QEMU before 8.1 omits the guest's memory barriers, on which a vhost-user ring's notifications depend.
+		"-accel", "tcg", "-smp", "1,maxcpus=2", "-m", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)),
 		"-nodefaults", "-display", "none", "-no-reboot",
 		"-kernel", image.kernelPath, "-initrd", image.initramfsPath,
 		// The timer check panics the kernel if the emulator is descheduled during it.

@@ -3,7 +3,7 @@ import socket
 import subprocess
 
 from hypervisors import DOMAIN_UUID, SHARED_MEMORY_XML, Hypervisors
-from guests import LAB_DIRECTORY, GuestCluster, LineChannel, Machine
+from guests import LAB_DIRECTORY, GuestCluster, LineChannel, Machine, get_max_cpu_count
 
 
 class LinuxHypervisors(Hypervisors):
@@ -12,7 +12,7 @@ class LinuxHypervisors(Hypervisors):
     def write_linux_domain(self, devices_xml, outer_xml="", cpu_count=1):
         kernel_path = self.write_shared_file("kernel", next((LAB_DIRECTORY / "kernel612/boot").glob("vmlinuz*")).read_bytes())
         return self.write_shared_file("vm.xml", f"""<domain type='qemu'><name>vm</name><uuid>{DOMAIN_UUID}</uuid><memory unit='MiB'>256</memory>
-            <vcpu>{cpu_count}</vcpu>{SHARED_MEMORY_XML}<os><type arch='x86_64' machine='pc'>hvm</type><kernel>{kernel_path}</kernel>
+            <vcpu current='{cpu_count}'>{get_max_cpu_count(cpu_count)}</vcpu>{SHARED_MEMORY_XML}<os><type arch='x86_64' machine='pc'>hvm</type><kernel>{kernel_path}</kernel>
             <initrd>{self.get_initramfs()}</initrd><cmdline>console=ttyS0 loglevel=5 no_timer_check mitigations=off cryptomgr.notests</cmdline></os>
             <features><acpi/></features><devices><serial type='file'><source path='/run/console' append='on'/></serial>
             <serial type='unix'><source mode='bind' path='/run/scripts.sock'/></serial>
