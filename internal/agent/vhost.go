@@ -79,18 +79,10 @@ func (b *vhostBackend) MustCompleteInOrder() bool {
 	return !b.hasAttachment || b.disk.isRequired.Load()
 }
 
-// Submit saves each write to such a disk before it completes, for the same reason.
 func (b *vhostBackend) Submit(requests []*block.Request) {
 	if b.isOutdated {
 		failRequests(requests)
 		return
-	}
-	if !b.hasAttachment {
-		for _, request := range requests {
-			if isModifying(request) {
-				request.Flags |= block.FUA
-			}
-		}
 	}
 	b.device.Submit(requests)
 }
