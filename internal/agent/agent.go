@@ -70,6 +70,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	node.Logger.Info("exporting images", "nbd_socket", settings.NBDSocket)
 	sockets.finishDetaches()
 	server.startAccepting()
+	server.goroutines.Go(func() { attachments.watchStalls(ctx) })
 	<-ctx.Done()
 	server.wait()
 	attachments.suspend()

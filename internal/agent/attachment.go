@@ -42,6 +42,7 @@ type attachment struct {
 	isBarred    atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
 	isRefused   atomic.Bool                 // That of record, for the data path.
 	counters    [len(operationLabels)]requestCounters
+	pending     pendingRequests
 	faultLog    rate.Sometimes
 	fetchedSize atomic.Pointer[int64]
 	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.

@@ -65,11 +65,10 @@ func newDevice(a *attachment, observeFirstWrite func()) *device {
 // task carries one block request as client requests: the operation or one for each buffer, an
 // allocation, and a sync for FUA. Completions of one file never overlap, so it needs no lock.
 type task struct {
+	pendingRequest
 	device          *device
-	source          *block.Request
 	operation, sync client.Request
 	staging         *[]byte // Replaces source.Buffers, unless it is nil.
-	startTime       time.Time
 	pendingCount    int
 	err             error
 }
@@ -77,7 +76,7 @@ type task struct {
 func (d *device) getTask(source *block.Request) *task {
 	t, ok := source.DeviceState.(*task)
 	if !ok {
-		t = &task{device: d, source: source}
+		t = &task{pendingRequest: pendingRequest{source: source}, device: d}
 		t.operation.OnComplete = t.completeRequest
 		t.sync = client.Request{Operation: client.OperationSync, IsPartial: true, OnComplete: t.operation.OnComplete}
 		source.DeviceState = t
@@ -138,7 +137,8 @@ func (d *device) Submit(requests []*block.Request) {
 			t.sync.Offset, t.sync.Length = source.Offset, source.Length
 			batch = append(batch, &t.sync)
 		}
-		t.startTime, t.pendingCount, t.err = now, len(batch)-previousCount, nil
+		t.pendingCount, t.err = len(batch)-previousCount, nil
+		d.attachment.pending.add(&t.pendingRequest, now)
 	}
 	d.file.Submit(batch...)
 }
@@ -195,6 +195,7 @@ func (t *task) completeRequest(request *client.Request, err error) {
 		t.releaseStaging()
 	}
 	a := t.device.attachment
+	a.pending.remove(&t.pendingRequest)
 	a.counters[t.source.Operation].addRequest(t.source.Length, time.Since(t.startTime))
 	if a.isBarred.Load() && t.err == nil && isModifying(t.source) {
 		a.isBarred.Store(false) // An operator has given the image back.

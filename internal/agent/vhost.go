@@ -37,6 +37,7 @@ type vhostDisk struct {
 	fetchedSize      atomic.Int64
 	initialSize      atomic.Int64 // The vhostuser.Options.InitialSize of the first connection.
 	sizeRequests     chan struct{}
+	backlogs         ringBacklogs // Used only by watchStalls.
 }
 
 func newVhostDisk(markerPath, stopPath string) *vhostDisk {
@@ -124,6 +125,7 @@ func (b *vhostBackend) watchImage(ctx context.Context) {
 // refreshBases makes the QEMU of a guest that seems paused reconnect, because only then does it read the used indices again.
 func (b *vhostBackend) refreshBases() {
 	if activity, isOutdated := b.disk.hasOutdatedBases(); isOutdated && activity.IsDrained && !activity.IsLogging {
+		b.attachment.table.logger.Info("making the QEMU of a paused guest reconnect", "image", b.attachment.key.Image, "pid", b.peer.PID)
 		_ = b.conn.CloseRead() // It fails only if the connection has ended.
 	}
 }

@@ -9,10 +9,10 @@ type RingIndices struct {
 	AvailableEvent, UsedEvent uint16
 }
 
-// ListRingIndices describes the running rings. It does not wait for the handling of a message, during which isKnown is false.
-func (s *Session) ListRingIndices() (rings []RingIndices, isKnown bool) {
+// ListRingIndices describes the running rings. It does not wait for the handling of a message, during which it returns none.
+func (s *Session) ListRingIndices() (rings []RingIndices) {
 	if !s.mutex.TryLock() {
-		return nil, false
+		return nil
 	}
 	defer s.mutex.Unlock()
 	for _, r := range s.rings {
@@ -20,7 +20,7 @@ func (s *Session) ListRingIndices() (rings []RingIndices, isKnown bool) {
 			rings = append(rings, r.queue.getIndices(r.index))
 		}
 	}
-	return rings, true
+	return rings
 }
 
 func (q *queue) getIndices(ringIndex int) RingIndices {

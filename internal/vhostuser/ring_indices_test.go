@@ -14,7 +14,7 @@ func TestRingIndicesShowALostKick(t *testing.T) {
 		t.Helper()
 		for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
 			expected.UsedEvent = g.ring.UsedEvent.Load()
-			if rings, _ := g.session.ListRingIndices(); slices.Equal(rings, []RingIndices{expected}) {
+			if rings := g.session.ListRingIndices(); slices.Equal(rings, []RingIndices{expected}) {
 				return
 			} else if time.Now().After(deadline) {
 				t.Fatalf("the rings have indices %+v, expected %+v", rings, expected)
