@@ -24,7 +24,7 @@ const (
 )
 
 // attachment is what one File knows about its part in the ownership of an image
-// (safety rule 8). The servers decide; only ROLE_REVOKED and ROLE_READ_ONLY are final.
+// (safety rule 8). The servers decide; only ROLE_REVOKED is final.
 type attachment struct {
 	id   base.AttachmentID
 	role companion.Role
@@ -84,7 +84,9 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 		return fs.ErrClosed
 	}
 	var result companion.RoleResult
-	if kind == kindUnknown {
+	if kind == kindUnknown && options.RequireConsistentReads {
+		result, err = session.Companion.OpenConsistent(ctx, session.ClientID, n.id, []byte(f.owner), options.newIntent())
+	} else if kind == kindUnknown {
 		result, err = f.callOpenAttachment(ctx, session, options)
 	}
 

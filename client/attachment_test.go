@@ -190,19 +190,21 @@ func testImplicitDestination(t *testing.T, cluster *testcluster.Cluster) {
 func testMoveGivesImageBack(t *testing.T, cluster *testcluster.Cluster) {
 	host, source := startGuest(t, cluster, client.Config{})
 	other := startHost(t, cluster, client.Config{})
-	for _, moveFlags := range [][]string{nil, {"--force"}} {
+	for _, hasEnded := range []bool{true, false} {
 		source.save(0, firstData)
 		destination := other.openDestination(source.Name())
 		destination.save(blockSize, secondData)
 		require.ErrorIs(t, source.tryWrite(0, thirdData), client.ErrOwnershipLost)
-		if moveFlags == nil {
-			cluster.RunCLI("image", "move", source.Name(), "--to", host.name)
-			require.ErrorIs(t, source.tryWrite(0, thirdData), client.ErrOwnershipLost) // The destination has not ended.
+		if hasEnded {
 			require.NoError(t, destination.Close(newContext(t)))
 		}
-		cluster.RunCLI(append([]string{"image", "move", source.Name(), "--to", host.name}, moveFlags...)...)
+		if _, err := cluster.TryCLI("image", "move", source.Name(), "--to", host.name); err == nil {
+			t.Error("a move without --force has succeeded after the destination's write")
+		}
+		require.ErrorIs(t, source.tryWrite(0, thirdData), client.ErrOwnershipLost)
+		cluster.RunCLI("image", "move", source.Name(), "--to", host.name, "--force")
 		source.save(0, thirdData)
-		if moveFlags != nil {
+		if !hasEnded {
 			require.ErrorIs(t, destination.tryRead(), client.ErrOwnershipLost)
 		}
 	}
@@ -275,7 +277,7 @@ func testEmptySyncNeedsALiveKey(t *testing.T, cluster *testcluster.Cluster) {
 		other.openWithOptions(old.Name(), guestOptions)
 		waits = append(waits, old.start(client.Request{Operation: client.OperationSync}))
 	}
-	other.openWithOptions(onlyReads.Name(), guestOptions)
+	other.openWithOptions(onlyReads.Name(), guestOptions).write(blockSize, secondData)
 	host.serverGate.Release()
 	for _, waitForSync := range waits {
 		require.ErrorIs(t, waitForSync(), client.ErrOwnershipLost)

@@ -28,7 +28,7 @@ func overwriteAndMoveBack(t *testing.T, host *testHost, name string) {
 	destination := startHost(t, host.cluster, client.Config{}).openDestination(name)
 	destination.save(0, secondData)
 	require.NoError(t, destination.Close(newContext(t)))
-	host.cluster.RunCLI("image", "move", name, "--to", host.name)
+	host.cluster.RunCLI("image", "move", name, "--to", host.name, "--force")
 }
 
 func TestWidenedDiscardFreesOnlyItsOwnRangeAfterAFence(t *testing.T) {

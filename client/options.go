@@ -48,6 +48,9 @@ type OpenOptions struct {
 	MayBeIncoming bool
 	// RequireWritable fails with ErrInUse or ErrPinned where the File would be read-only.
 	RequireWritable bool
+	// RequireConsistentReads fails with ErrInUse beside a live member that has written. If the File is read-only, its reads fail
+	// with ErrOwnershipLost from the image's next write on. It is for tools, and is ignored before cluster version 7.
+	RequireConsistentReads bool
 	// Exclusive fails with ErrInUse if the image has a member, even on a silent host.
 	Exclusive bool
 	// RequireHandoff is for a guest that continues from migrated or saved memory, over an interface that sends no flush
@@ -82,6 +85,8 @@ func (o OpenOptions) validate(id uint64) error {
 		return fmt.Errorf("%w: OpensByID requires ReadOnly", fs.ErrInvalid)
 	case o.ReadOnly && (o.Incoming || o.RequireWritable):
 		return fmt.Errorf("%w: ReadOnly excludes Incoming and RequireWritable", fs.ErrInvalid)
+	case o.RequireConsistentReads && (o.ReadOnly || o.Guest || o.Incoming || o.MayBeIncoming):
+		return fmt.Errorf("%w: RequireConsistentReads excludes ReadOnly, Guest, Incoming and MayBeIncoming", fs.ErrInvalid)
 	case o.ExpectedID != 0 && o.ExpectedID != id:
 		return fmt.Errorf("%w: its ID is %d, expected %d", errReplaced, id, o.ExpectedID)
 	default:

@@ -96,7 +96,7 @@ func testDiscardRunEndsWithTheLayout(t *testing.T, cluster *testcluster.Cluster)
 		destination := startHost(t, cluster, client.Config{}).openDestination(source.Name())
 		destination.save(0, secondData)
 		require.NoError(t, destination.Close(newContext(t)))
-		cluster.RunCLI("image", "move", source.Name(), "--to", host.name)
+		cluster.RunCLI("image", "move", source.Name(), "--to", host.name, "--force")
 
 		require.NoError(t, source.Discard(newContext(t), half, 4*mebibyte))
 		source.requireData(0, secondData)

@@ -179,6 +179,9 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 		err = a.checkUnattachedSave(request.connection)
 	}
 	if err == nil && a.disk != nil {
+		err = a.fetchSerialLocked()
+	}
+	if err == nil && a.disk != nil {
 		err = a.initializeDiskLocked(request)
 	}
 	if err != nil {
@@ -187,6 +190,7 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	opened := a.record
 	opened.ImageID, opened.IsReadOnly, opened.HasRetentionProof = a.imageID, a.file.Load().IsReadOnly(), true
 	opened.Generation, opened.ReportsRun = new(a.file.Load().Generation()), request.options.ReportsRun && a.file.Load().HasAttachment()
+	opened.RequiresConsistentReads = request.options.RequireConsistentReads
 	if opened.ReportsRun {
 		a.openRunClock()
 	}
@@ -209,8 +213,9 @@ func (a *attachment) reopenLocked() error {
 		return fmt.Errorf("unsynced writes of pid %d to image %q were lost from the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
 	}
 	imageID, err := a.table.cluster.LookUpID(a.table.ctx, a.key.Image)
-	// A rename revokes no reader. An ID identifies its image only within a known history.
-	opensByID := a.record.IsReadOnly && a.record.History != nil && (err == nil || errors.Is(err, fs.ErrNotExist)) && imageID != a.imageID
+	isUnattached := a.record.IsReadOnly && !a.record.RequiresConsistentReads // Otherwise a write must still revoke it.
+	// A rename revokes no such reader. An ID identifies its image only within a known history.
+	opensByID := isUnattached && a.record.History != nil && (err == nil || errors.Is(err, fs.ErrNotExist)) && imageID != a.imageID
 	switch {
 	case err != nil && !opensByID:
 		return err
@@ -221,7 +226,7 @@ func (a *attachment) reopenLocked() error {
 	}
 	mayHaveWrites := !a.record.IsReadOnly && !a.table.wasSynced
 	err = a.openFileLocked(client.OpenOptions{
-		Resume: !a.record.IsReadOnly, ResumeWrites: mayHaveWrites && a.record.HasRetentionProof, ReadOnly: a.record.IsReadOnly,
+		Resume: !isUnattached, ResumeWrites: mayHaveWrites && a.record.HasRetentionProof, ReadOnly: isUnattached,
 		ExpectedGeneration: a.record.Generation, OpensByID: opensByID,
 	})
 	if errors.Is(err, client.ErrDataLost) {

@@ -35,7 +35,6 @@ type vhostDisk struct {
 	// hasOutdatedGuest is attachmentRecord.IsOutdated.
 	hasOutdatedGuest atomic.Bool
 	fetchedSize      atomic.Int64
-	initialSize      atomic.Int64 // The vhostuser.Options.InitialSize of the first connection.
 	sizeRequests     chan struct{}
 	backlogs         ringBacklogs // Used only by watchStalls.
 }
@@ -64,9 +63,6 @@ type vhostBackend struct {
 	lastStop     vhostuser.StopKind
 	// mayBePaused holds until the first start of a reconnection.
 	mayBePaused bool
-	// guestSize is the last size that the front end has read on this connection, or 0.
-	guestSize         atomic.Int64
-	guestSizeRequests chan struct{}
 }
 
 func (b *vhostBackend) GetProperties() block.Properties {
@@ -165,7 +161,7 @@ func (s *server) serveVhostConnection(conn, channel *net.UnixConn, settings []pr
 	}
 	c, err := s.admitConnection(conn, socket)
 	if err == nil {
-		options := vhostuser.Options{Serial: socket.Image, Channel: channel, Settings: settings}
+		options := vhostuser.Options{Channel: channel, Settings: settings}
 		if c.peer.isSystemQEMU {
 			options.Keeper = kept
 			kept.Hold(channel, settings)
@@ -231,21 +227,19 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
 		conn: conn, peer: c.peer, guests: c.server.guests, hasAttachment: a.file.Load().HasAttachment(),
 		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
-		guestSizeRequests: make(chan struct{}, 1),
 	}
 	options.WereRingsOrdered = a.disk.hadMarker
 	if c.isAdopted && options.Settings == nil {
 		a.disk.stop.markComplete()
 		options.Bases = a.disk.stop.getRecord().Bases
 	}
-	options.InitialSize, options.ObserveSize = a.disk.initialSize.Swap(0), b.observeSize
+	options.Serial, options.MayHaveOutdatedGuestSize = a.getSerial(), c.peer.hasIncoming
 	options.GetBlockedReadBytes = b.file.BlockedReadBytes
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { b.watchImage(watchContext) })
 	watcher.Go(func() { b.watchSource(watchContext) })
-	watcher.Go(func() { b.recordGuestSizes(watchContext) })
 	err = b.session.Serve(b.ctx)
 	stopWatching()
 	watcher.Wait()

@@ -42,11 +42,6 @@ func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
 	case request.options.RequireHandoff && !file.IsDestination():
 		fingerprint, err = file.FetchFingerprint(a.table.ctx)
 	}
-	if err == nil && file.HasAttachment() && request.options.RequireHandoff && request.connection.peer.isSystemQEMU {
-		var guestSize int64
-		guestSize, err = file.FetchGuestSize(a.table.ctx)
-		a.disk.initialSize.Store(guestSize)
-	}
 	if err != nil {
 		return err
 	}
@@ -191,7 +186,6 @@ func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
 	}
 	b.disk.recordStart(b.session, b.mayBePaused, b.peer.isSystemQEMU)
 	b.mayBePaused = false
-	sendSignal(b.guestSizeRequests) // A destination has become the holder.
 	return nil
 }
 

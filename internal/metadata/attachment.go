@@ -36,6 +36,10 @@ type Attachment struct {
 	ReportsRun bool `since:"5"`
 	// HasRestartedSource means that a holder's client from before cluster version 3 has restarted since this destination joined.
 	HasRestartedSource bool `since:"5"`
+	// IsUnwritten means that it has never been allowed to write. It is false for an attachment of an earlier version.
+	IsUnwritten bool `since:"7"`
+	// IsRevokedByWrite means that it may read only until the image's next write.
+	IsRevokedByWrite bool `since:"7"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.

@@ -2,7 +2,7 @@ package metadata
 
 import "github.com/fencefs/fencefs/internal/base"
 
-// RecordGuestSize sets Image.GuestSize. It does nothing unless Attachment is the holder.
+// RecordGuestSize sets Image.GuestSize. It does nothing unless Attachment is the holder. Only logs of release 0.3.0 have it.
 type RecordGuestSize struct {
 	File       base.FileID
 	Attachment base.AttachmentID
@@ -16,12 +16,4 @@ func (c RecordGuestSize) apply(s *State) (None, error) {
 		s.storeOwnership(c.File, ownership)
 	}
 	return None{}, nil
-}
-
-// GetInheritedGuestSize returns the GuestSize of the holder whose guest attachment id continues. A restore has taken the image at its open.
-func (o *Ownership) GetInheritedGuestSize(id base.AttachmentID) uint64 {
-	if o.GetRole(id) == RoleHolder {
-		return o.PreviousGuestSize
-	}
-	return o.GuestSize
 }

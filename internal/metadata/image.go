@@ -43,15 +43,16 @@ type Image struct {
 	LastRun   GuestRun          `since:"5"`
 	// HasReportedRuns means that all those guests report their runs, so LastRun replaces FirstWriteTime and NamingTime.
 	HasReportedRuns bool `since:"5"`
-	// GuestSize is the size that the last holder's guest knows, or 0 if that holder has not recorded one.
-	GuestSize uint64 `since:"6"`
-	// PreviousGuestSize is the GuestSize of the holder before it.
+	// GuestSize and PreviousGuestSize are read only by servers of release 0.3.0, whose logs must replay to the same state.
+	GuestSize         uint64 `since:"6"`
 	PreviousGuestSize uint64 `since:"6"`
+	// IsSourceCurrent means that nobody has written since Source yielded.
+	IsSourceCurrent bool `since:"7"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.
 func (f *File) inheritSettings(replaced File) {
-	f.Placement = replaced.Placement
+	f.Placement, f.HasHashedSerial = replaced.Placement, replaced.HasHashedSerial
 	if f.IsImage && replaced.Image.Pinned {
 		f.Image.Pinned, f.Image.Host = true, replaced.Image.Host
 	}
@@ -230,12 +231,12 @@ func (c PinImage) apply(s *State) (File, error) {
 
 // MoveImage assigns an image, and its pin, to Host. The layouts of other hosts
 // conflict; once they are gone, those hosts' attachments are revoked. A source on
-// Host whose destination has ended becomes the holder again. An empty Host leaves
+// Host whose destination has ended without a write becomes the holder again. An empty Host leaves
 // the image with no host, like a new one.
 type MoveImage struct {
 	File base.FileID
 	Host string
-	// Force gives the image back to a source although its destination has not ended.
+	// Force gives the image back to a source although its destination has written, or has not ended.
 	Force bool `since:"2"`
 }
 
@@ -248,7 +249,10 @@ func (c MoveImage) apply(s *State) (File, error) {
 		return file, err
 	}
 	ownership := s.GetOwnership(c.File)
-	isGivenBack := ownership.move(c.Host, c.Force)
+	isGivenBack, err := ownership.move(c.Host, c.Force)
+	if err != nil {
+		return file, err
+	}
 	s.storeOwnership(c.File, ownership)
 	file, _ = s.files.Get(c.File)
 	return file, s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {

@@ -30,7 +30,9 @@ func (c Create) apply(s *State) (CreateResult, error) {
 		AccessTime: s.now, ModifyTime: s.now, CreateTime: s.now,
 	}
 	switch c.Type {
-	case TypeRegular, TypeSocket, TypeFIFO:
+	case TypeRegular:
+		file.HasHashedSerial = s.GetClusterVersion() >= base.ClusterVersion7
+	case TypeSocket, TypeFIFO:
 	case TypeDirectory:
 		file.Mode, file.LinkCount, file.Parent = 0o755, 2, c.Directory
 	case TypeBlockDevice, TypeCharacterDevice:

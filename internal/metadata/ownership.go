@@ -23,9 +23,9 @@ const (
 	RoleDestination
 	// RoleHolder has taken the image.
 	RoleHolder
-	// RoleReadOnly was opened beside a live member, or against a pin. No take revokes it.
+	// RoleReadOnly was opened beside a live member, or against a pin. Only Attachment.IsRevokedByWrite lets a writer revoke it.
 	RoleReadOnly
-	// RoleYielded was displaced by a migration or a move, with all its writes saved. It may read.
+	// RoleYielded was displaced by a migration or a move with all its writes saved, or by a guest before any write. It may read.
 	RoleYielded
 	// RoleRevoked may neither write nor read.
 	RoleRevoked
@@ -69,6 +69,8 @@ type Intent struct {
 	SaveTime        Timestamp `since:"4"`
 	ReportsRun      bool      `since:"5"`
 	Save            GuestSave `since:"5"`
+
+	RequireConsistentReads bool `since:"7"`
 }
 
 // Answers is what the leader learned when it asked the members of an image.
@@ -96,7 +98,7 @@ const (
 // RevocationCauses lists every RevocationCause.
 var RevocationCauses = []RevocationCause{
 	CauseGuestOpen, CauseMigration, CauseFirstWrite, CauseHolderWrite, CauseSilentDestination, CauseMove, CauseForce, CauseShrink, CauseRestore,
-	CauseNoHandoff,
+	CauseNoHandoff, CauseMirror,
 }
 
 var (
@@ -119,6 +121,7 @@ type Ownership struct {
 	cause        RevocationCause // Of the last transition.
 	tracksGuests bool            // From cluster version 3.
 	tracksRuns   bool            // From cluster version 4.
+	tracksWrites bool            // From cluster version 7.
 }
 
 func (o *Ownership) findAttachment(id base.AttachmentID) *Attachment {
@@ -175,8 +178,12 @@ func (o *Ownership) CheckPin(host string) error {
 }
 
 // checkNoLiveMember succeeds if every member is silent, by answers.
-func (o *Ownership) checkNoLiveMember(answers Answers) (err error) {
-	for _, member := range o.ListAttachments(Role.MayRunGuest) {
+func (o *Ownership) checkNoLiveMember(answers Answers) error {
+	return o.checkAllSilent(o.ListAttachments(Role.MayRunGuest), answers)
+}
+
+func (o *Ownership) checkAllSilent(members []Attachment, answers Answers) (err error) {
+	for _, member := range members {
 		if slices.Contains(answers.Live, member.ID) {
 			return o.newLiveMemberError(member)
 		}
@@ -222,10 +229,12 @@ func (o *Ownership) admit(opener *Attachment, intent Intent, answers Answers) er
 		return fmt.Errorf("%w: image %q may have been written since the guest's memory was saved", ErrNoHandoff, o.Name)
 	case refusal != nil && intent.RequireWritable:
 		return refusal
+	case refusal != nil && intent.RequireConsistentReads:
+		return o.admitConsistentReader(opener, answers)
 	case refusal != nil:
 		opener.Role = RoleReadOnly
 	case intent.IsGuest:
-		o.take(opener, CauseGuestOpen)
+		o.takeForGuest(opener)
 	}
 	return nil
 }
@@ -257,13 +266,14 @@ func isDisplaced(other, taker Attachment) bool {
 // needsTake reports whether a write by an attachment that passed checkWrite changes o.
 func (o *Ownership) needsTake(id base.AttachmentID) bool {
 	taker := *o.findAttachment(id)
-	return taker.Role != RoleHolder || taker.WasFenced ||
+	return taker.Role != RoleHolder || taker.WasFenced || o.needsRecordWrite(taker) ||
 		slices.ContainsFunc(o.Attachments, func(other Attachment) bool { return isDisplaced(other, taker) })
 }
 
 // takeForWrite precedes a write by an attachment that passed checkWrite.
 func (o *Ownership) takeForWrite(id base.AttachmentID) {
-	switch taker := o.findAttachment(id); taker.Role {
+	taker := o.findAttachment(id)
+	switch taker.Role {
 	case RoleHolder:
 		o.take(taker, CauseHolderWrite)
 	case RoleDestination:
@@ -271,6 +281,7 @@ func (o *Ownership) takeForWrite(id base.AttachmentID) {
 	default:
 		o.take(taker, CauseFirstWrite)
 	}
+	o.recordWrite(taker)
 }
 
 // take makes taker the holder.
@@ -279,11 +290,12 @@ func (o *Ownership) take(taker *Attachment, cause RevocationCause) {
 	o.revoke(cause, isMigration, func(other Attachment) bool { return isDisplaced(other, *taker) })
 	if taker.Role != RoleHolder {
 		o.recordRun(*taker)
-		o.PreviousGuestSize, o.GuestSize = o.GuestSize, 0 // The agent of an earlier release records none.
+		o.PreviousGuestSize, o.GuestSize = o.GuestSize, 0
 		o.Source, o.Successor = 0, 0
 		if isMigration && o.GetRole(previousHolder) == RoleYielded {
 			o.Source, o.Successor = previousHolder, taker.ID
 		}
+		o.IsSourceCurrent = o.Source != 0 && o.tracksWrites
 	}
 	taker.Role, taker.WasFenced = RoleHolder, false
 	o.Writer, o.Host = taker.ID, taker.Host
@@ -339,17 +351,21 @@ func (o *Ownership) IsSourceOn(host string) bool {
 }
 
 // move assigns the image to host, and reports whether it gave it back to a source there.
-// That is safe only if the source's successor never ran the guest, which the operator has to know.
-func (o *Ownership) move(host string, force bool) (isGivenBack bool) {
+// After a write of the source's successor, that is safe only if it never ran the guest, which the operator has to know.
+func (o *Ownership) move(host string, force bool) (isGivenBack bool, err error) {
+	if o.IsSourceOn(host) && o.tracksWrites && !o.IsSourceCurrent && !force {
+		return false, fmt.Errorf("%w: host %q has the source of a migration of image %q, whose destination has written; "+
+			"end that source, or use --force to give the image back to it if the destination never ran the guest", ErrInvalid, host, o.Name)
+	}
 	successor := o.findAttachment(o.Successor)
 	hasSuccessorEnded := successor == nil || successor.Role == RoleCandidate
 	if o.IsSourceOn(host) && (hasSuccessorEnded || force) {
 		o.take(o.findAttachment(o.Source), CauseMove)
-		return true
+		return true, nil
 	}
 	o.revoke(CauseMove, true, func(other Attachment) bool { return other.Host != host && other.Role.IsWritable() })
 	if o.Host != host {
 		o.Writer, o.Host = 0, host
 	}
-	return false
+	return false, nil
 }

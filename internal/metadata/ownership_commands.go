@@ -61,6 +61,7 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 	existing, found := s.findOwnedAttachment(c.File, client.Host, c.Owner)
 	if !found && !c.MustResume && !s.isEvicted(c.File, client.Host, c.Owner) {
 		existing = Attachment{ID: s.last.Attachment + 1, File: c.File, Host: client.Host, Owner: c.Owner, AttachTime: s.now, Role: RoleCandidate}
+		existing.IsUnwritten = ownership.tracksWrites
 		ownership.Attachments = append(ownership.Attachments, existing)
 	}
 	if ownership.GetRole(existing.ID) == RoleRevoked {
@@ -87,7 +88,7 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 		err = s.checkNoLayouts(c.File, base.WholeFile())
 	case opener.Role == RoleDestination:
 		err = s.checkNoWriteLayouts(c.File, func(Layout) bool { return true })
-	case opener.Role == RoleCandidate: // Until its fence is confirmed, a former writer can still save writes.
+	case opener.Role == RoleCandidate, opener.IsRevokedByWrite: // Until its fence is confirmed, a former writer can still save writes.
 		err = s.checkSettled(c.File, base.WholeFile())
 	}
 	return ownership, *opener, err
@@ -247,6 +248,7 @@ func (s *State) GetOwnership(id base.FileID) Ownership {
 	file, _ := s.files.Get(id)
 	ownership := Ownership{Image: file.Image, Attachments: s.attachments.Values(id), tracksGuests: s.GetClusterVersion() >= base.ClusterVersion3}
 	ownership.tracksRuns = s.GetClusterVersion() >= base.ClusterVersion4
+	ownership.tracksWrites = s.GetClusterVersion() >= base.ClusterVersion7
 	for index := range ownership.Attachments {
 		ownership.Attachments[index].deriveRole(file.Image)
 	}

@@ -204,12 +204,15 @@ func TestImageIsGivenBackOnlyToASourceThatYielded(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		beforeTake, afterTake func(*imageFixture)
-		force                 bool
+		isUnwritten, force    bool
 		expected              Role
+		expectedError         error
 	}{
-		"destination has ended": {afterTake: func(f *imageFixture) { forget(f, "owner2") }, expected: RoleHolder},
-		"destination is live":   {expected: RoleYielded},
-		"forced":                {force: true, expected: RoleHolder},
+		"destination has ended without a write": {isUnwritten: true, afterTake: func(f *imageFixture) { forget(f, "owner2") }, expected: RoleHolder},
+		"destination has written and ended":     {afterTake: func(f *imageFixture) { forget(f, "owner2") }, expected: RoleYielded, expectedError: ErrInvalid},
+		"destination is live":                   {isUnwritten: true, expected: RoleYielded},
+		"destination has written":               {expected: RoleYielded, expectedError: ErrInvalid},
+		"forced":                                {force: true, expected: RoleHolder},
 		"source was fenced": {force: true, expected: RoleRevoked, beforeTake: func(f *imageFixture) {
 			mustApply(f.fixture, f.newWrite(f.holder))
 			f.fenceHost(0)
@@ -225,9 +228,17 @@ func TestImageIsGivenBackOnlyToASourceThatYielded(t *testing.T) {
 			if test.beforeTake != nil {
 				test.beforeTake(f)
 			}
-			mustApply(f.fixture, newMediatedWrite(destination, f.image, 0, 1))
+			mustApply(f.fixture, StartDestination{f.image, destination.Attachment})
+			if !test.isUnwritten {
+				mustApply(f.fixture, newMediatedWrite(destination, f.image, 0, 1))
+			}
 			if test.afterTake != nil {
 				test.afterTake(f)
+			}
+			if test.expectedError != nil {
+				requireError(f.fixture, MoveImage{f.image, "host0", test.force}, test.expectedError)
+				f.requireRole(f.holder, test.expected)
+				return
 			}
 			mustApply(f.fixture, MoveImage{f.image, "host0", test.force})
 			f.requireRole(f.holder, test.expected)
@@ -383,10 +394,13 @@ func (m *viewModel) openUser(t *rapid.T) {
 	if m.isSilent[hostIndex] {
 		t.Skip("a silent host opens nothing")
 	}
-	command := m.newOpen(hostIndex, rapid.SampledFrom([]Intent{{}, guestIntent, incomingIntent}).Draw(t, "intent"), answers)
+	command := m.newOpen(hostIndex, rapid.SampledFrom([]Intent{{}, toolIntent, guestIntent, incomingIntent}).Draw(t, "intent"), answers)
 	if errors.Is(m.CheckOpenAttachment(command), ErrNoHandoff) {
 		holder, _ := m.FindAttachment(m.image, m.GetOwnership(m.image).Writer)
 		requireEqual(m.fixture, "the refused opener continues a guest that a tool has displaced", command.Intent == incomingIntent && holder.Kind == UserTool, true)
+		return
+	}
+	if command.Intent == toolIntent && errors.Is(m.CheckOpenAttachment(command), ErrLiveMember) {
 		return
 	}
 	m.users = append(m.users, &modelUser{Requester: Requester{Client: command.Client, Attachment: mustApply(m.fixture, command).ID}, hostIndex: hostIndex})
@@ -413,6 +427,8 @@ func (m *viewModel) writeAsUser(t *rapid.T) {
 	for _, other := range m.users {
 		isWaiting := role.IsMember() && other.Attachment > writer.Attachment && before.GetRole(other.Attachment) == RoleDestination
 		other.isOutdated = other != writer && !isWaiting
+		after, _ := m.FindAttachment(m.image, other.Attachment)
+		requireEqual(m.fixture, "a reader outlasts the write that ends it", after.IsRevokedByWrite && after.Role != RoleRevoked, false)
 		isDisplaced := slices.Contains(answers.Live, other.Attachment) && !slices.Contains(m.askMembers().Live, other.Attachment)
 		requireEqual(m.fixture, "displaces a live member outside a migration", isDisplaced && role != RoleDestination, false)
 	}

@@ -192,6 +192,7 @@ func (g *commandGenerator) listImageCommands(client Client, file File) []weighte
 	if g.hasRoles() {
 		legacyWeight = 5
 	}
+	intent.RequireConsistentReads = !intent.IsGuest && !intent.IsIncoming && g.GetClusterVersion() >= base.ClusterVersion7 && g.isDrawn(2)
 	return append(commands,
 		weighCommand(g, legacyWeight, AttachImage{Client: client.ID, File: file.ID, Owner: owner, Open: open.StateID}),
 		weighCommand(g, 80, OpenAttachment{Client: client.ID, File: file.ID, Owner: owner, Open: open.StateID, MustResume: g.isDrawn(4), Intent: intent, Answers: answers}),

@@ -24,6 +24,9 @@ const (
 	physicalBlockExponent = 3
 	sectorsPerBlock       = base.BlockSize / virtio.SectorSize
 
+	// unreportedSize differs from every size.
+	unreportedSize = -1
+
 	// sendTimeout bounds a write to a front end that has stopped reading.
 	sendTimeout = time.Second
 )
@@ -43,10 +46,7 @@ func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
 	if header.Offset > maxConfigSize || header.Size > maxConfigSize-header.Offset {
 		return nil, fmt.Errorf("%d bytes at offset %d exceed the configuration space of %d bytes", header.Size, header.Offset, maxConfigSize)
 	}
-	size := s.properties.Size
-	if s.options.InitialSize != 0 && !s.wasStarted {
-		size = min(size, s.options.InitialSize)
-	}
+	size := s.reportSize()
 	space := protocol.NewMessage(protocol.GetConfig, 0, virtio.BlockConfig{
 		CapacitySectors: uint64(size) / virtio.SectorSize,
 		MaxSegmentBytes: maxSegmentBytes, MaxSegmentCount: maxSegmentCount,
@@ -55,11 +55,24 @@ func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
 		MaxDiscardSectors: maxRangeSectors, MaxDiscardRangeCount: 1, DiscardSectorAlignment: sectorsPerBlock,
 		MaxZeroSectors: maxRangeSectors, MaxZeroRangeCount: 1,
 	}, [maxConfigSize]byte{}).Payload
-	s.reportedSize, s.readSize = size, size
-	if s.options.ObserveSize != nil {
-		s.options.ObserveSize(size)
-	}
 	return space[header.Offset:][:header.Size], nil
+}
+
+// reportSize returns the size that the front end reads now.
+//
+// QEMU 7.2 interrupts its guest only if that differs from the size that it has read before, so a restored guest would keep an
+// outdated one. Hence the first answer to an announcement has one more sector. Its correction is announced before that answer, so
+// QEMU has normally read it before the guest asks, and a driver that is still probing reads the true size before it starts its rings.
+func (s *Session) reportSize() int64 {
+	s.reportedSize = s.properties.Size
+	if !s.mustForceResize || !s.isStarted || s.channel == nil {
+		return s.properties.Size
+	}
+	s.mustForceResize, s.reportedSize = false, unreportedSize
+	if s.announceSize(); s.channel == nil {
+		return s.properties.Size
+	}
+	return s.properties.Size + virtio.SectorSize
 }
 
 func (s *Session) replaceChannel(channel *net.UnixConn) {
@@ -69,7 +82,8 @@ func (s *Session) replaceChannel(channel *net.UnixConn) {
 	s.channel = channel
 }
 
-// announceSize makes the front end read the size, if it may have an old one. QEMU does not read it when it reconnects.
+// announceSize makes the front end read the size at each start of the rings, and after each change.
+// QEMU does not read it when it reconnects, and ignores an announcement while the rings are stopped.
 func (s *Session) announceSize() {
 	if s.channel == nil || !s.isStarted || s.options.IsSizeUnknown || s.reportedSize == s.properties.Size {
 		return

@@ -78,10 +78,8 @@ type Options struct {
 	GetBlockedReadBytes func() int64
 	// IsSizeUnknown leaves the front end with the size that it has read on an earlier connection. A new device is refused.
 	IsSizeUnknown bool
-	// InitialSize, unless it is 0, limits the size that the front end reads before its rings have started.
-	InitialSize int64
-	// ObserveSize, unless nil, gets each size that the front end reads. It must not block.
-	ObserveSize func(size int64)
+	// MayHaveOutdatedGuestSize means that the guest's memory has come from another front end, whose size may have been smaller.
+	MayHaveOutdatedGuestSize bool
 }
 
 // Session is one connection of a front end.
@@ -111,9 +109,10 @@ type Session struct {
 	heldFingerprint Fingerprint
 	// mappingMessages has the last message of each of mappingRequests, with its files.
 	mappingMessages [len(mappingRequests)]protocol.Message
-	// reportedSize is the size that the front end has read, or has been told to read, on this connection.
+	// reportedSize is the size that the front end has read, or has been told to read, since the rings started, or unreportedSize.
 	reportedSize int64
-	readSize     int64 // The last one that it has read.
+	// mustForceResize holds from Options.MayHaveOutdatedGuestSize until the front end has read a size under running rings.
+	mustForceResize bool
 }
 
 // ring is what the front end has said about one virtqueue.
@@ -136,7 +135,7 @@ type ring struct {
 func NewSession(connection *net.UnixConn, backend Backend, options Options) *Session {
 	return &Session{
 		connection: connection, backend: backend, options: options, budget: transferBudget{getBlockedBytes: options.GetBlockedReadBytes},
-		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, isHeld: true, reportedSize: -1, readSize: -1,
+		properties: backend.GetProperties(), channel: options.Channel, isIdle: true, isHeld: true, mustForceResize: options.MayHaveOutdatedGuestSize,
 	}
 }
 
@@ -260,7 +259,7 @@ func (s *Session) synchronizeQueues(ctx context.Context) error {
 		if s.isOrderedLocked() {
 			kind = StopOrdered
 		}
-		s.isStarted, s.reportedSize = false, s.readSize // QEMU ignores an announcement that it receives after the stop.
+		s.isStarted = false
 		s.backend.HandleStop(kind, s.getRingState())
 		for _, r := range s.rings {
 			r.isInUse = false
@@ -304,7 +303,7 @@ func (s *Session) runQueue(r *ring) error {
 		if s.isLogging() && !s.wasStarted {
 			s.markLostPages()
 		}
-		s.isStarted, s.wasStarted = true, true
+		s.isStarted, s.wasStarted, s.reportedSize = true, true, unreportedSize
 	}
 	failure := r.failure
 	reportFault := func(err error) {

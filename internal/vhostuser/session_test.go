@@ -328,29 +328,6 @@ func TestDirtyLogHasEveryWrittenPage(t *testing.T) {
 	}
 }
 
-func TestResizeReachesTheFrontEnd(t *testing.T) {
-	g, descriptors := newGuest(t), newSocketPair(t)
-	channel, err := protocol.NewConnection(descriptors[0])
-	require.NoError(t, err)
-	defer func() { _, _ = channel.Close(), unix.Close(descriptors[1]) }()
-	require.NoError(t, channel.SetDeadline(time.Now().Add(testTimeout)))
-	g.connect()
-	g.callBackend(protocol.SetBackendChannel, descriptors[1:])
-	g.startRing() // As after a reconnection, the front end has not read the size.
-	for _, size := range []int64{diskSize, 2 * diskSize} {
-		g.backend.size.Store(size)
-		g.session.UpdateSize()
-		message, err := protocol.ReadMessage(channel)
-		require.NoError(t, err)
-		var config virtio.BlockConfig
-		reply := g.callBackend(protocol.GetConfig, nil, protocol.ConfigHeader{Size: uint32(binary.Size(config))})
-		require.NoError(t, reply.Decode(new(protocol.ConfigHeader), &config))
-		if message.Request != protocol.BackendConfigChange || int64(config.CapacitySectors)*virtio.SectorSize != size {
-			t.Errorf("got request %d and %d sectors, expected a change to %d bytes", message.Request, config.CapacitySectors, size)
-		}
-	}
-}
-
 // testKeeper records whether the connection is held, and keeps its last settings as the agent does.
 type testKeeper struct {
 	isHeld         atomic.Bool

@@ -159,7 +159,9 @@ func TestSourceResumesAfterAFailedMigrationWithAPersistentBitmap(t *testing.T) {
 				source.waitForStatus("query-status", "io-error")
 				s.restartAgent(0)
 			}
-			s.RunCLI("image", "move", imageName, "--to", s.Agents[0].Name)
+			_, err := s.TryCLI("image", "move", imageName, "--to", s.Agents[0].Name)
+			requireErrorText(t, err, "use --force")
+			s.RunCLI("image", "move", imageName, "--to", s.Agents[0].Name, "--force")
 			source.resume()
 			source.kill()
 			runTool(t, "qemu-img", "check", "-r", "leaks", formatURL(s.Agents[1], imageName))

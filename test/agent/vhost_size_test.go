@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -11,35 +12,49 @@ import (
 	"github.com/fencefs/fencefs/internal/virtio"
 )
 
-var diskPortPattern = regexp.MustCompile(`(?s)1af4:1001.*?BAR0: I/O at (0x[0-9a-f]+)`)
+var (
+	diskPortPattern   = regexp.MustCompile(`(?s)1af4:1001.*?BAR0: I/O at (0x[0-9a-f]+)`)
+	diskMemoryPattern = regexp.MustCompile(`(?s)1af4:1001.*?BAR4: 64 bit prefetchable memory at (0x[0-9a-f]+)`)
+)
+
+// readDiskRegister runs a monitor command that prints the value at offset from the address that pattern finds.
+func (m *machine) readDiskRegister(command string, pattern *regexp.Regexp, offset int64) (value int64) {
+	m.t.Helper()
+	address, err := strconv.ParseInt(pattern.FindStringSubmatch(m.executeMonitorCommand("info pci"))[1], 0, 64)
+	require.NoError(m.t, err)
+	fields := strings.Fields(m.executeMonitorCommand(fmt.Sprintf("%s %#x", command, address+offset)))
+	value, err = strconv.ParseInt(fields[len(fields)-1], 0, 64)
+	require.NoError(m.t, err)
+	return value
+}
+
+// readConfigGeneration returns config_generation (virtio 1.2, section 4.1.4.3), which QEMU advances with each interrupt for a new size.
+func (m *machine) readConfigGeneration() int64 {
+	return m.readDiskRegister("xp /1bx", diskMemoryPattern, 0x15)
+}
 
 // readDiskSize returns the capacity in the legacy configuration space of the guest's disk.
 func (m *machine) readDiskSize() int64 {
 	m.t.Helper()
 	const capacityOffset = 0x14
-	port, err := strconv.ParseInt(diskPortPattern.FindStringSubmatch(m.executeMonitorCommand("info pci"))[1], 0, 64)
-	require.NoError(m.t, err)
-	var name string
-	var sectorCount int64
-	_, err = fmt.Sscanf(m.executeMonitorCommand(fmt.Sprintf("i /w %#x", port+capacityOffset)), "%s = %v", &name, &sectorCount)
-	require.NoError(m.t, err)
-	return sectorCount * virtio.SectorSize
+	return m.readDiskRegister("i /w", diskPortPattern, capacityOffset) * virtio.SectorSize
 }
 
 // QEMU interrupts its guest only if the size changes while that runs.
 func TestStoppedVhostUserGuestSeesAResizeAtItsResume(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	guest := s.bootVhostGuest()
-	oldSize := guest.readDiskSize()
 	requireChangeAtResume := func(newSize int64) {
 		t.Helper()
-		if size := guest.readDiskSize(); size != oldSize {
-			t.Fatalf("before the resume, the disk has %d bytes, expected %d", size, oldSize)
+		if size := guest.readDiskSize(); size != newSize {
+			t.Fatalf("before the resume, a driver that probes the disk reads %d bytes, expected %d", size, newSize)
 		}
+		generation := guest.readConfigGeneration()
 		guest.resume()
-		testcluster.WaitUntil(t, "QEMU has the new size", func() bool { return guest.readDiskSize() == newSize })
+		testcluster.WaitUntil(t, "the guest is told to read the new size", func() bool {
+			return guest.readConfigGeneration() != generation && guest.readDiskSize() == newSize
+		})
 		guest.serial.requireProgress(t)
-		oldSize = newSize
 	}
 
 	restoreArguments := guest.saveMemory()

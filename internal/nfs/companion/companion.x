@@ -309,15 +309,15 @@ struct fingerprint_result {
     unsigned hyper fingerprint;
 };
 
-struct guest_size_arguments {
-    attachment_reference reference;
-    unsigned hyper size;
+struct disk_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
 };
 
-struct guest_size_result {
+/* The fields of client.DiskProperties. */
+struct disk_result {
     status status;
-    /* 0 if the guest has recorded none. */
-    unsigned hyper size;
+    bool has_hashed_serial;
 };
 
 const MAX_CHALLENGE_LENGTH = 1024;
@@ -429,8 +429,9 @@ program COMPANION_PROGRAM {
         status_result RECORD_RUN(record_run_arguments) = 30;
         status_result CHECK_NAMING(naming_arguments) = 31;
         role_result CHECK_SOURCE(attachment_reference) = 32;
-        guest_size_result GET_GUEST_SIZE(attachment_reference) = 33;
-        role_result RECORD_GUEST_SIZE(guest_size_arguments) = 34;
+        role_result OPEN_CONSISTENT(open_arguments) = 35;
+        role_result WAIT_FOR_SOURCE_END(attachment_reference) = 36;
+        disk_result GET_DISK(disk_arguments) = 37;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         status_result SET_RETENTION(retention_arguments) = 60;

@@ -3067,25 +3067,27 @@ done:
 
 const FingerprintResultEncodedSizeBytes = 12
 
-// Type definition "guest_size_arguments".
+// Type definition "disk_arguments".
 
-type GuestSizeArguments struct {
-	Reference AttachmentReference
-	Size      uint64
+type DiskArguments struct {
+	Client uint64
+	File   uint64
 }
 
-func (m *GuestSizeArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+func (m *DiskArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
 	var nField int64
 	{
-		m := &m.Reference
-		nField, err = m.ReadFrom(r)
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
 		nTotal += nField
 		if err != nil {
 			goto done
 		}
+		*mSave = m
 	}
 	{
-		mSave := &m.Size
+		mSave := &m.File
 		var m uint64
 		m, nField, err = runtime.ReadUnsignedHyper(r)
 		nTotal += nField
@@ -3098,18 +3100,18 @@ done:
 	return
 }
 
-func (m *GuestSizeArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+func (m *DiskArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
 	var nField int64
 	{
-		m := &m.Reference
-		nField, err = m.WriteTo(w)
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
 		nTotal += nField
 		if err != nil {
 			goto done
 		}
 	}
 	{
-		m := m.Size
+		m := m.File
 		nField, err = runtime.WriteUnsignedHyper(w, m)
 		nTotal += nField
 		if err != nil {
@@ -3120,16 +3122,16 @@ done:
 	return
 }
 
-const GuestSizeArgumentsEncodedSizeBytes = 40
+const DiskArgumentsEncodedSizeBytes = 16
 
-// Type definition "guest_size_result".
+// Type definition "disk_result".
 
-type GuestSizeResult struct {
-	Status Status
-	Size   uint64
+type DiskResult struct {
+	Status          Status
+	HasHashedSerial bool
 }
 
-func (m *GuestSizeResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+func (m *DiskResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
 	var nField int64
 	{
 		mSave := &m.Status
@@ -3142,9 +3144,9 @@ func (m *GuestSizeResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		*mSave = m
 	}
 	{
-		mSave := &m.Size
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
+		mSave := &m.HasHashedSerial
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
 		nTotal += nField
 		if err != nil {
 			goto done
@@ -3155,7 +3157,7 @@ done:
 	return
 }
 
-func (m *GuestSizeResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+func (m *DiskResult) WriteTo(w io.Writer) (nTotal int64, err error) {
 	var nField int64
 	{
 		m := m.Status
@@ -3166,8 +3168,8 @@ func (m *GuestSizeResult) WriteTo(w io.Writer) (nTotal int64, err error) {
 		}
 	}
 	{
-		m := m.Size
-		nField, err = runtime.WriteUnsignedHyper(w, m)
+		m := m.HasHashedSerial
+		nField, err = runtime.WriteBool(w, m)
 		nTotal += nField
 		if err != nil {
 			goto done
@@ -3177,7 +3179,7 @@ done:
 	return
 }
 
-const GuestSizeResultEncodedSizeBytes = 12
+const DiskResultEncodedSizeBytes = 8
 
 const MAX_CHALLENGE_LENGTH = 1024
 
@@ -4206,8 +4208,9 @@ type CompanionProgram interface {
 	CompanionV1RecordRun(context.Context, *RecordRunArguments) (*StatusResult, error)
 	CompanionV1CheckNaming(context.Context, *NamingArguments) (*StatusResult, error)
 	CompanionV1CheckSource(context.Context, *AttachmentReference) (*RoleResult, error)
-	CompanionV1GetGuestSize(context.Context, *AttachmentReference) (*GuestSizeResult, error)
-	CompanionV1RecordGuestSize(context.Context, *GuestSizeArguments) (*RoleResult, error)
+	CompanionV1OpenConsistent(context.Context, *OpenArguments) (*RoleResult, error)
+	CompanionV1WaitForSourceEnd(context.Context, *AttachmentReference) (*RoleResult, error)
+	CompanionV1GetDisk(context.Context, *DiskArguments) (*DiskResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1SetRetention(context.Context, *RetentionArguments) (*StatusResult, error)
@@ -4791,7 +4794,35 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 						goto done
 					}
 				}
-			case 33:
+			case 35:
+				var a0 OpenArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1OpenConsistent(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 36:
 				var a0 AttachmentReference
 				{
 					m := &a0
@@ -4804,11 +4835,13 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				}
 				r.Close()
 				r = nil
-				m, errProc := p.CompanionV1GetGuestSize(ctx, &a0)
+				m, errProc := p.CompanionV1WaitForSourceEnd(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}
-				w := newReturnValue(12)
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)
@@ -4817,8 +4850,8 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 						goto done
 					}
 				}
-			case 34:
-				var a0 GuestSizeArguments
+			case 37:
+				var a0 DiskArguments
 				{
 					m := &a0
 					var nField, nTotal int64
@@ -4830,13 +4863,11 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				}
 				r.Close()
 				r = nil
-				m, errProc := p.CompanionV1RecordGuestSize(ctx, &a0)
+				m, errProc := p.CompanionV1GetDisk(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}
-				var nTotal int
-				nTotal += m.GetEncodedSizeBytes()
-				w := newReturnValue(nTotal)
+				w := newReturnValue(8)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

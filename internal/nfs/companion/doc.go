@@ -65,7 +65,11 @@
 // CHECK_NAMING, for a disk without an attachment, fails with ERR_NO_HANDOFF if the file has got its name or was shrunk within save_age.
 // CHECK_SOURCE revokes a destination, with ERR_NO_HANDOFF, if a restart of its source's client would make GET_FINGERPRINT do so.
 //
-// A holder sends RECORD_GUEST_SIZE with the size that its guest knows. GET_GUEST_SIZE returns it to the guest's next attachment.
+// # Tools and block jobs
+//
+// From cluster version 7, OPEN_CONSISTENT is OPEN_ATTACHMENT that fails with ERR_IN_USE beside a live member that has
+// written. If it makes the attachment read-only, the image's next write revokes that. WAIT_FOR_SOURCE_END precedes a
+// destination's first modification if that may be a block job's, and revokes the destination if an older member stays.
 //
 // # First write
 //

@@ -19,8 +19,7 @@ const (
 	procedureRecordRun
 	procedureCheckNaming
 	procedureCheckSource
-	procedureGetGuestSize
-	procedureRecordGuestSize
+	// Release 0.3.0 used the next two numbers.
 )
 
 // The calls that the leader sends on a client's back channel, besides GetUsageProcedure.
@@ -80,18 +79,5 @@ func (c Client) CheckNaming(ctx context.Context, client base.ClientID, file base
 // CheckSource anticipates a refusal by GetFingerprint.
 func (c Client) CheckSource(ctx context.Context, reference AttachmentReference) error {
 	_, err := c.callForRole(ctx, procedureCheckSource, &reference)
-	return err
-}
-
-// GetGuestSize returns the size of the preceding holder's last RecordGuestSize, or 0.
-func (c Client) GetGuestSize(ctx context.Context, reference AttachmentReference) (uint64, error) {
-	var result GuestSizeResult
-	err := c.call(ctx, procedureGetGuestSize, &reference, &result, &result.Status)
-	return result.Size, err
-}
-
-// RecordGuestSize reports the size that a holder's guest knows.
-func (c Client) RecordGuestSize(ctx context.Context, reference AttachmentReference, size uint64) error {
-	_, err := c.callForRole(ctx, procedureRecordGuestSize, &GuestSizeArguments{reference, size})
 	return err
 }

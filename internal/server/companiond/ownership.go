@@ -91,6 +91,9 @@ func (s *service) openAttachment(
 	intent.IsIncoming, intent.MayBeIncoming, intent.RequireHandoff = requested.IsIncoming, requested.MayBeIncoming, requested.RequireHandoff
 	intent.RequireWritable, intent.IsExclusive = requested.RequireWritable, requested.IsExclusive
 	return s.serveRole(arguments.Client, file, func(c caller) (base.AttachmentID, error) {
+		if intent.RequireConsistentReads && c.GetClusterVersion() < base.ClusterVersion7 {
+			return 0, companion.ERR_UNSUPPORTED
+		}
 		open, err := c.findOpenForWriting(file, owner)
 		if err == nil && !intent.IsExclusive && intent.Save.ClockTime != 0 { // A file without a clock may be an argument of a live migration's command.
 			err = c.CheckSave(ctx, file, intent.Save)

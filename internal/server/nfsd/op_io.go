@@ -3,6 +3,7 @@ package nfsd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -101,6 +102,10 @@ func (c *compound) readFile(arguments *nfsv4.Read4args) error {
 	c.results = slices.Grow(c.results, headerSize+maxCount+wordSize)
 	data := c.results[len(c.results)+headerSize : len(c.results)+headerSize+maxCount]
 	count, isAtEnd, err := c.coordinator.ReadFile(c.session.lifetime, c.current.file, base.FileOffset(arguments.Offset), data)
+	// The data may be that of a write that has revoked the reader meanwhile.
+	if _, lateError := c.authorizeIO(arguments.Stateid, metadata.ShareRead); errors.Is(lateError, metadata.ErrOwnershipLost) {
+		return lateError
+	}
 	c.results.PutBool(isAtEnd)
 	c.results.PutOpaque(data[:count]) // The source is the destination, so nothing is copied.
 	return err

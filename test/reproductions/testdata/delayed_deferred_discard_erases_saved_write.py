@@ -43,7 +43,7 @@ def main(is_control):
         destination.pwrite(SAVED_DATA, 0)
         destination.flush()
         destination.shutdown()
-        cluster.run_command("image", "move", "vm", "--to", "host0")
+        cluster.run_command("image", "move", "vm", "--to", "host0", "--force")
         reader = cluster.connect_export("host1", "vm//readonly")
         print("after the move, the saved write is intact:", reader.pread(len(SAVED_DATA), 0) == SAVED_DATA)
         cluster.start_node("unit0")

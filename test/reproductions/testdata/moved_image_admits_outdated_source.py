@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """'image move' lets a migration's source write again, although its destination has run the guest.
 
-Steps: a destination takes the image, saves a block and ends. 'image move' returns the image to the source, which writes that block.
+Steps: a destination takes the image, saves a block and ends. 'image move' without --force names the source's host, and the source writes that block.
 Expected: the destination's block is intact. --control leaves out the command.
 """
 import nbd
@@ -18,7 +18,7 @@ def main(is_control):
         destination.pwrite(b"2" * 4096, 0, nbd.CMD_FLAG_FUA)
         destination.shutdown()
         if not is_control:
-            cluster.run_command("image", "move", "vm", "--to", "host0", "--force")
+            cluster.run_command("image", "move", "vm", "--to", "host0", check=False)
         result = write_with_timeout(source, b"3" * 4096, 0, 30, nbd.CMD_FLAG_FUA)
         assert result in ("ok", "EPERM"), result
         data = cluster.connect_export("host1", "vm//readonly").pread(4096, 0)
