@@ -157,7 +157,11 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 		return nil, explainMissingImage(key.Image, err)
 	}
 	c.opened.drainHalfClosedConnections(c)
-	return nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}, nil
+	device := nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}
+	if c.mayBeMirrorTarget() {
+		return newMirrorGuard(ctx, device), nil
+	}
+	return device, nil
 }
 
 func (c *connection) parseName(name string) (attachmentKey, error) {

@@ -100,6 +100,7 @@ type machineOptions struct {
 	leadingArguments               []string // They precede the disk.
 	socketPath, format, exportName string
 	errorAction                    string // QEMU's werror; "report" by default.
+	discardMode                    string // "ignore" by default.
 	isVhostUser                    bool
 	arguments                      []string
 }
@@ -113,8 +114,8 @@ func (options machineOptions) formatDiskArguments() []string {
 	}
 	return []string{
 		"-device", "virtio-blk-pci,drive=disk,werror=" + cmp.Or(options.errorAction, "report"),
-		"-blockdev", fmt.Sprintf("driver=%s,node-name=disk,file.driver=nbd,file.export=%s,file.reconnect-delay=90,file.server.type=unix,file.server.path=%s",
-			options.format, cmp.Or(options.exportName, imageName), options.socketPath),
+		"-blockdev", fmt.Sprintf("driver=%s,node-name=disk,discard=%s,file.driver=nbd,file.export=%s,file.reconnect-delay=90,file.server.type=unix,file.server.path=%s",
+			options.format, cmp.Or(options.discardMode, "ignore"), cmp.Or(options.exportName, imageName), options.socketPath),
 	}
 }
 
