@@ -31,7 +31,8 @@ type Network interface {
 	SetDeliveryTimeout(conn net.Conn, timeout time.Duration) error
 }
 
-func newRealMachine() Machine {
+// NewRealMachine returns the machine of this process.
+func NewRealMachine() Machine {
 	return Machine{
 		Network:     realNetwork{},
 		NewRandom:   func() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) },

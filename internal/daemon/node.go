@@ -41,7 +41,7 @@ func Open(settings config.Node, role pki.Role, logOutput io.Writer) (*Node, erro
 	log := &logQueue{output: logOutput}
 	node := &Node{
 		Node:      settings,
-		Machine:   newRealMachine(),
+		Machine:   NewRealMachine(),
 		Logger:    newLogger(settings, log),
 		Registry:  prometheus.NewRegistry(),
 		Mux:       http.NewServeMux(),

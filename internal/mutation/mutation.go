@@ -28,4 +28,6 @@ const (
 	ZeroBeforeReuse Protection = "zero-before-reuse"
 	// ConfirmLocalReads proves the key live before a read is answered from memory.
 	ConfirmLocalReads Protection = "confirm-local-reads"
+	// ReconcileServingPrimary gives a serving primary its next epoch, even if it was never reconciled. Without it, a pair can stay down.
+	ReconcileServingPrimary Protection = "reconcile-serving-primary"
 )

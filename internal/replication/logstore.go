@@ -59,8 +59,9 @@ func openLogStore(config Config) (*logStore, error) {
 		options.FS = volatileFS{options.FS}
 	}
 	directory := filepath.Join(config.DataDirectory, "log")
-	// Entries hold CHAP secrets, and Pebble creates files that every user can read.
-	if err := cmp.Or(atomicfile.CreateDirectory(directory), os.Chmod(directory, 0o700)); err != nil {
+	if config.LogFS != nil {
+		options.FS, directory = config.LogFS, "/log"
+	} else if err := createPrivateDirectory(directory); err != nil {
 		return nil, err
 	}
 	database, err := pebble.Open(directory, options)
@@ -72,6 +73,11 @@ func openLogStore(config Config) (*logStore, error) {
 		return nil, errors.Join(err, database.Close())
 	}
 	return &logStore{database: database, proofs: proofs}, nil
+}
+
+// createPrivateDirectory protects the CHAP secrets in entries, since Pebble creates files that every user can read.
+func createPrivateDirectory(path string) error {
+	return cmp.Or(atomicfile.CreateDirectory(path), os.Chmod(path, 0o700))
 }
 
 // loadValue leaves message unchanged if key is absent.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
@@ -65,6 +66,10 @@ type Config struct {
 	// DropUnsynced keeps unsynced log writes in the process, so that killing it
 	// loses them as a power loss would. It is for fault tests and gains nothing else.
 	DropUnsynced bool
+	// LogFS, unless it is nil, holds the log instead of DataDirectory, and DropUnsynced has no effect.
+	LogFS vfs.FS
+	// Random decides the election timeouts. The default has a random seed.
+	Random *rand.Rand
 }
 
 // Node is one running server.
@@ -140,7 +145,7 @@ func (n *Node) loadCore(config Config) error {
 		RetainedEntryCount: cmp.Or(config.RetainedEntryCount, defaultRetainedEntryCount),
 		OpenSnapshot:       n.snapshots.openState,
 		ObserveCommit:      func(mark base.Mark) { n.committedMark.Store(&mark) },
-		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random:             cmp.Or(config.Random, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		Logger:             config.Logger,
 	}, disk, n.log.proofs.load())
 	return err

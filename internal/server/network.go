@@ -5,9 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/netfault"
-	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
@@ -23,20 +21,24 @@ const (
 // thread for each would cost more than the message. Its sockets avoid that.
 
 func (s *server) listen(key, address string) (net.Listener, error) {
-	listener, err := daemon.Listen(key, address)
+	listener, err := s.node.Listen(key, address)
 	if err != nil {
 		return nil, err
 	}
 	return s.gate.WrapListener(rawListener{listener}), nil
 }
 
+func (s *server) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return s.gate.WrapDialer(s.node.Machine.Network.DialContext)(ctx, network, address)
+}
+
 func (s *server) newPeerDialer(deliveryTimeout time.Duration) netfault.DialFunc {
 	return s.gate.WrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := pathmtu.Dial(ctx, network, address)
+		conn, err := s.node.Machine.Network.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		err = pathmtu.SetDeliveryTimeout(conn.(*net.TCPConn), deliveryTimeout)
+		err = s.node.Machine.Network.SetDeliveryTimeout(conn, deliveryTimeout)
 		if err != nil {
 			conn.Close()
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -15,7 +16,8 @@ func TestSnapshotConnectionOutlastsAStallOfItsRecipient(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	sender, err := new(server).newPeerDialer(snapshotDeliveryTimeout)(t.Context(), "tcp", listener.Addr().String())
+	s := &server{node: &daemon.Node{Machine: daemon.NewRealMachine()}}
+	sender, err := s.newPeerDialer(snapshotDeliveryTimeout)(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
 	recipient, err := listener.Accept()
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 
 // newUnitDialer returns a dialer that reaches a unit through another server if this one cannot.
 func (s *server) newUnitDialer() *tunnel.Dialer {
-	return &tunnel.Dialer{DialDirect: s.gate.DialContext, TLS: s.node.Credentials.NewClientConfig(pki.RoleServer, ""), ListRelays: s.listRelays}
+	return &tunnel.Dialer{DialDirect: s.dial, TLS: s.node.Credentials.NewClientConfig(pki.RoleServer, ""), ListRelays: s.listRelays}
 }
 
 func (s *server) listRelays(string) (addresses []string) {
@@ -52,7 +52,7 @@ func (s *server) dialForPeer(ctx context.Context, peer pki.Identity, destination
 	if !isAllowed {
 		return nil, fmt.Errorf("destination %q is not allowed", destination)
 	}
-	return s.gate.DialContext(ctx, "tcp", destination)
+	return s.dial(ctx, "tcp", destination)
 }
 
 func (s *server) findUnitAt(address string) (metadata.Unit, bool) {

@@ -112,6 +112,7 @@ func (s *server) openReplica(listener net.Listener) error {
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
 		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
 		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,
+		LogFS: s.node.Machine.LogFS, Random: s.node.Machine.NewRandom(),
 	})
 	return err
 }
@@ -120,7 +121,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	relay := &tunnel.Relay{DialDestination: s.dialForPeer, Logger: s.node.Logger}
 	s.nfs = nfsd.New(nfsd.Config{
 		ClusterID: s.deriveClusterID(), Credentials: s.node.Credentials, Store: s.store,
-		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.gate.DialContext,
+		GetLeaderAddress: s.getRemoteLeaderAddress, Dial: s.dial,
 		Relay:        relay,
 		NewCompanion: func(peer nfsd.Peer) oncrpc.Program { return companiond.NewProgram(s, peer.Host) },
 		Logger:       s.node.Logger, Registerer: s.node.Registry,

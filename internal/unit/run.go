@@ -16,13 +16,19 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // Run serves a unit until ctx ends or its disk fails.
 func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
+	return RunOnDisk(ctx, settings, node, nil)
+}
+
+// RunOnDisk is Run with the store on simulatedDisk, unless that is nil.
+func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, simulatedDisk *ring.SimulatedDisk) error {
 	runContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	u, err := openUnit(settings, node, stop)
+	u, err := openUnit(settings, node, simulatedDisk, stop)
 	if err != nil {
 		return err
 	}
@@ -41,7 +47,7 @@ func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
 }
 
 func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
-	listener, err := daemon.Listen("iscsi_address", u.settings.ISCSIAddress)
+	listener, err := u.node.Listen("iscsi_address", u.settings.ISCSIAddress)
 	if err != nil {
 		return err
 	}
@@ -62,13 +68,13 @@ func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
 }
 
 func (u *unit) startClusterServices(ctx context.Context, group *errgroup.Group) error {
-	mirrorListener, err := daemon.Listen("mirror_address", u.settings.MirrorAddress)
+	mirrorListener, err := u.node.Listen("mirror_address", u.settings.MirrorAddress)
 	if err != nil {
 		return err
 	}
 	group.Go(func() error { return u.volume.Serve(ctx, mirrorListener) })
 
-	listener, err := daemon.Listen("control_address", u.settings.ControlAddress)
+	listener, err := u.node.Listen("control_address", u.settings.ControlAddress)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
 func TestOnlyAnUnchangedStateIsSkipped(t *testing.T) {
-	u := &unit{}
+	u := &unit{node: &daemon.Node{Machine: daemon.NewRealMachine()}}
 	u.settings.DataDirectory = t.TempDir()
 	isWrittenBy := func(save func() error) bool { // A save exchanges the file with its spare.
 		before, _ := os.Stat(filepath.Join(u.settings.DataDirectory, stateFileName))

@@ -24,6 +24,7 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // unit is one process of a logical unit. Locks are taken in the order
@@ -73,7 +74,7 @@ type unit struct {
 	writableRanges map[base.Key]rangeSet
 }
 
-func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseFunc) (*unit, error) {
+func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.SimulatedDisk, stop context.CancelCauseFunc) (*unit, error) {
 	state, isNew, err := loadState(settings)
 	if err != nil {
 		return nil, err
@@ -100,6 +101,7 @@ func openUnit(settings config.Unit, node *daemon.Node, stop context.CancelCauseF
 		IsSizeFixed: state.Shared.Keys.Term != 0,
 		// Only a mirror can replace the lost changes.
 		AllowsCorruptLog: state.Epoch > 0,
+		SimulatedDisk:    simulatedDisk,
 	})
 	if err != nil {
 		return nil, err
@@ -129,6 +131,7 @@ func (u *unit) initialize(isNew bool) error {
 		Owner:                u,
 		TargetName:           u.settings.TargetName,
 		Credentials:          u.node.Credentials,
+		Dial:                 u.node.Machine.Network.DialContext,
 		Gate:                 u.faults.mirrorGate,
 		Logger:               u.node.Logger,
 		Watchdog:             &u.watchdog,

@@ -4,22 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
-
-var landingKinds = map[control.LandingKind]history.LandingKind{
-	control.LandingWrite:             history.Change,
-	control.LandingCopy:              history.Change,
-	control.LandingZero:              history.Change,
-	control.LandingPreempt:           history.Preempt,
-	control.LandingPromotion:         history.Promotion,
-	control.LandingResynchronization: history.Resynchronization,
-}
 
 // landingRecord accumulates the records of the successive processes of one unit
 // replica. It belongs to whoever has claimed the replica.
@@ -40,12 +30,7 @@ func (r *landingRecord) fetchLandings(ctx context.Context, unit *node) error {
 		}
 		r.hadFault = r.hadFault || page.FirstIndex != nextIndex
 		nextIndex = page.FirstIndex + len(page.Landings)
-		for _, landing := range page.Landings {
-			r.landings = append(r.landings, history.Landing{
-				Kind: landingKinds[landing.Kind], Time: time.Unix(0, landing.UnixNanos), Key: landing.Key,
-				MirrorEpoch: uint64(landing.Epoch), IsCopy: landing.Kind == control.LandingCopy, DataPrefix: landing.DataPrefix,
-			})
-		}
+		r.landings = append(r.landings, page.ConvertLandings()...)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -25,7 +26,8 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
 			// A primary whose reconciliation waits for a lost secondary serves with ReconciledTerm 0. Each of its
 			// statuses extends witnessDeadline, so mayResume would withhold the next epoch from it for ever.
-			if hasRestarted := status.ReconciledTerm == 0 && !status.IsServing; !hasRestarted || r.mayResume(unit) {
+			isServing := status.IsServing && !mutation.IsDisabled(mutation.ReconcileServingPrimary)
+			if hasRestarted := status.ReconciledTerm == 0 && !isServing; !hasRestarted || r.mayResume(unit) {
 				err := r.callWithRisingTimeout(ctx, &timeout, func(client control.Client, ctx context.Context) error {
 					return r.reconcile(ctx, client, unit, status.ProcessID)
 				})

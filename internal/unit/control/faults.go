@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/history"
 )
 
 // URL paths of the fault controls. They are on a unit's metrics listener, and
@@ -91,6 +93,26 @@ type LandingPage struct {
 	// if the bounded record has dropped its oldest entries.
 	FirstIndex int       `json:"first_index"`
 	Landings   []Landing `json:"landings"`
+}
+
+var landingKinds = map[LandingKind]history.LandingKind{
+	LandingWrite:             history.Change,
+	LandingCopy:              history.Change,
+	LandingZero:              history.Change,
+	LandingPreempt:           history.Preempt,
+	LandingPromotion:         history.Promotion,
+	LandingResynchronization: history.Resynchronization,
+}
+
+// ConvertLandings returns the entries of p for the promise checker.
+func (p LandingPage) ConvertLandings() (landings []history.Landing) {
+	for _, landing := range p.Landings {
+		landings = append(landings, history.Landing{
+			Kind: landingKinds[landing.Kind], Time: time.Unix(0, landing.UnixNanos), Key: landing.Key,
+			MirrorEpoch: uint64(landing.Epoch), IsCopy: landing.Kind == LandingCopy, DataPrefix: landing.DataPrefix,
+		})
+	}
+	return landings
 }
 
 // FaultClient drives the fault controls of one unit process. Each call returns

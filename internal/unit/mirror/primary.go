@@ -11,7 +11,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -102,7 +101,7 @@ func (p *primary) runEpoch(ctx context.Context) {
 func (p *primary) runStream(ctx context.Context) error {
 	v, assignment := p.volume, p.assignment
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	conn, err := pathmtu.Dial(dialContext, "tcp", assignment.Peer.MirrorAddress)
+	conn, err := v.options.Dial(dialContext, "tcp", assignment.Peer.MirrorAddress)
 	cancelDial()
 	if err != nil {
 		return err

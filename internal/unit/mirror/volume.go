@@ -25,6 +25,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -55,8 +56,9 @@ type Options struct {
 	Owner       Owner
 	TargetName  string // Both replicas must have the same one.
 	Credentials *pki.Credentials
-	Gate        *netfault.Gate  // Optional.
-	Watchdog    *store.Watchdog // Optional.
+	Dial        netfault.DialFunc // The default is pathmtu.Dial.
+	Gate        *netfault.Gate    // Optional.
+	Watchdog    *store.Watchdog   // Optional.
 	Logger      *slog.Logger
 	// AllowsCleartext ends TLS after the handshake, if the peer allows that too.
 	AllowsCleartext bool
@@ -123,6 +125,9 @@ func (unassigned) end(error)                     {}
 
 // NewVolume returns a volume with no role.
 func NewVolume(options Options) *Volume {
+	if options.Dial == nil {
+		options.Dial = pathmtu.Dial
+	}
 	return &Volume{
 		options: options, store: options.Store, role: unassigned{}, readErrorLog: rate.Sometimes{Interval: time.Minute},
 		lowestPeerCounter: math.MaxUint64,
