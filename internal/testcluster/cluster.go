@@ -44,7 +44,7 @@ func Open(t testing.TB, options Options) *Cluster {
 	options.ServerCount = cmp.Or(options.ServerCount, 3)
 	options.UnitCount = max(cmp.Or(options.UnitCount, 2), 0)
 	options.UnitSize = cmp.Or(options.UnitSize, 4*config.GiB)
-	options.FaultInjection = true
+	options.FaultInjection, options.ConfigureUnit = true, selectStoreEngine(options.ConfigureUnit)
 	if options.Binary == "" {
 		options.Binary = BuildBinary(t)
 	}

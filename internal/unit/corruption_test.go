@@ -16,16 +16,31 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
-func skipWithoutLogEngine(t *testing.T, process *unittest.Process) {
-	if store.IsMemoryBacked(process.Settings.DataDirectory) {
+func skipWithInPlaceEngine(t *testing.T, process *unittest.Process) {
+	if !isRingSelected() && store.IsMemoryBacked(process.Settings.DataDirectory) {
 		t.Skip("the temporary directory is on tmpfs")
 	}
 }
 
-// zeroSector damages a file of the log engine.
+// skipWithoutLogEngine is for the proofs that the log engine needs after damage to two tables. ring_damage_test.go has the ring's equivalents.
+func skipWithoutLogEngine(t *testing.T) {
+	if isRingSelected() || store.IsMemoryBacked(t.TempDir()) {
+		t.Skip("the test damages the tables of the log engine")
+	}
+}
+
+// listCheckpointFiles returns the files that start with a copy of the checkpoint.
+func listCheckpointFiles() []string {
+	if isRingSelected() {
+		return []string{"checkpoint-0", "checkpoint-1"}
+	}
+	return []string{"log"}
+}
+
+// zeroSector damages a file of the store.
 func zeroSector(t *testing.T, process *unittest.Process, fileName string, offset int64) {
-	skipWithoutLogEngine(t, process)
-	file, err := os.OpenFile(filepath.Join(process.Settings.DataDirectory, "store", fileName), os.O_WRONLY, 0)
+	skipWithInPlaceEngine(t, process)
+	file, err := os.OpenFile(getStorePath(process, fileName), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = file.WriteAt(make([]byte, base.SectorSize), offset)
 	require.NoError(t, errors.Join(err, file.Close()))
@@ -33,7 +48,6 @@ func zeroSector(t *testing.T, process *unittest.Process, fileName string, offset
 
 // zeroUncopiedSector damages a table as if before an upgrade, so that only the peer can repair it.
 func zeroUncopiedSector(t *testing.T, process *unittest.Process, fileName string, offset int64) {
-	skipWithoutLogEngine(t, process)
 	copies, err := os.OpenFile(filepath.Join(process.Settings.DataDirectory, "store", "copies.v1"), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = copies.Write(make([]byte, 1<<17))
@@ -47,7 +61,9 @@ func TestReplicaWithACorruptLogIsResynchronized(t *testing.T) {
 		registerKey(t, u, 1).saveBlocks(0, 2000, 1)
 		damaged := u.Processes[damagedIndex]
 		damaged.Stop()
-		zeroSector(t, damaged, "log", 0)
+		for _, fileName := range listCheckpointFiles() {
+			zeroSector(t, damaged, fileName, 0)
+		}
 		damaged.Start()
 		if damagedIndex == 1 {
 			waitUntilBlocked(t, u)
@@ -65,6 +81,7 @@ func TestReplicaWithACorruptLogIsResynchronized(t *testing.T) {
 }
 
 func TestDamagedTableOfAPromotedReplicaIsRepaired(t *testing.T) {
+	skipWithoutLogEngine(t)
 	for _, fileName := range []string{"index", "tags"} {
 		u := unittest.StartUnit(t, 2)
 		registerKey(t, u, 1).saveBlocks(0, 300, 1)
@@ -80,6 +97,7 @@ func TestDamagedTableOfAPromotedReplicaIsRepaired(t *testing.T) {
 }
 
 func TestDamagedTableOfAReturningSecondaryIsRepaired(t *testing.T) {
+	skipWithoutLogEngine(t)
 	u := unittest.StartUnit(t, 2)
 	registerKey(t, u, 1).saveBlocks(0, 300, 1)
 	u.Processes[1].Stop()
@@ -99,6 +117,7 @@ func TestSecondaryStopsAfterAFailedFlush(t *testing.T) {
 }
 
 func TestDamagedTableOfARestartedPrimaryIsRepaired(t *testing.T) {
+	skipWithoutLogEngine(t)
 	for _, isOrderly := range []bool{false, true} {
 		u := unittest.StartUnit(t, 2)
 		registerKey(t, u, 1).saveBlocks(0, 300, 1)
@@ -129,11 +148,12 @@ func TestOnlyReplicaInSyncServesOnceItsLogIsReadable(t *testing.T) {
 	registerKey(t, u, 1).saveBlocks(0, 1, 1)
 	primary := getPrimary(u)
 	primary.Stop()
-	path := filepath.Join(primary.Settings.DataDirectory, "store", "log")
-	skipWithoutLogEngine(t, primary)
+	skipWithInPlaceEngine(t, primary)
 	for _, changeProcess := range []func(){primary.Start, u.Converge} {
-		testcluster.FlipBit(t, path, 200) // The second round restores the checkpoint.
-		testcluster.FlipBit(t, path, 201)
+		for _, fileName := range listCheckpointFiles() { // The second round restores the checkpoint.
+			testcluster.FlipBit(t, getStorePath(primary, fileName), 200)
+			testcluster.FlipBit(t, getStorePath(primary, fileName), 201)
+		}
 		changeProcess()
 	}
 	logIn(t, u, 1).requireBlocks(0, 1, 1)
@@ -158,6 +178,7 @@ func crashProcess(t *testing.T, process *unittest.Process) {
 }
 
 func TestDamagedTableOfACrashedPrimaryIsRepaired(t *testing.T) {
+	skipWithoutLogEngine(t)
 	u := unittest.StartUnit(t, 2)
 	primary := u.Processes[0]
 	registerKey(t, u, 1).saveBlocks(0, 300, 1)
@@ -179,6 +200,7 @@ func TestDamagedTableOfACrashedPrimaryIsRepaired(t *testing.T) {
 }
 
 func TestPeerThatLacksAFlushIsUsedForRepairsUnlessItIsOld(t *testing.T) {
+	skipWithoutLogEngine(t)
 	for _, witness := range []string{"None", "Leader", "RuntimeDirectory"} {
 		t.Run(witness, func(t *testing.T) {
 			u := unittest.StartUnit(t, 2)
@@ -219,6 +241,7 @@ func TestPeerThatLacksAFlushIsUsedForRepairsUnlessItIsOld(t *testing.T) {
 }
 
 func TestPartlyResynchronizedEmptyPeerIsNotUsedForRepairs(t *testing.T) {
+	skipWithoutLogEngine(t)
 	const blockCount = 8192
 	u := unittest.StartUnit(t, 2)
 	primary, secondary := u.Processes[0], u.Processes[1]
@@ -243,6 +266,7 @@ func TestPartlyResynchronizedEmptyPeerIsNotUsedForRepairs(t *testing.T) {
 
 // Each case leaves an unflushed write of block 0 on one replica. Block 256 has the same damage, and no such write.
 func TestRepairNeitherAddsNorRemovesAnUnflushedWrite(t *testing.T) {
+	skipWithoutLogEngine(t)
 	for name, test := range map[string]struct{ holderIndex, survivorIndex int }{
 		"OnDeposedPrimary": {0, 1}, "OnRestartedPrimary": {0, 0}, "OnPromotedSecondary": {1, 1}, "OnReturningSecondary": {1, 0},
 	} {
@@ -280,6 +304,7 @@ func TestRepairNeitherAddsNorRemovesAnUnflushedWrite(t *testing.T) {
 }
 
 func TestScatteredChangesStayExactAcrossARestart(t *testing.T) {
+	skipWithoutLogEngine(t)
 	u := unittest.StartUnit(t, 2)
 	registerKey(t, u, 1).saveBlocks(0, 4, 1)
 	u.Processes[1].Stop()

@@ -17,11 +17,15 @@ func TestFullPrimaryIsReplaced(t *testing.T) {
 		t.Skip("a mount needs root")
 	}
 	const blockCount = 4096
+	smallSize, largeSize := "size=12m", "size=64m"
+	if isRingSelected() { // Its log takes 32 MiB more.
+		smallSize, largeSize = "size=44m", "size=96m"
+	}
 	u := unittest.StartUnit(t, 2)
 	small := u.Processes[1]
 	small.Stop()
 	u.Converge()
-	require.NoError(t, unix.Mount("tmpfs", small.Settings.DataDirectory, "tmpfs", 0, "size=12m"))
+	require.NoError(t, unix.Mount("tmpfs", small.Settings.DataDirectory, "tmpfs", 0, smallSize))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(small.Settings.DataDirectory, unix.MNT_DETACH)) })
 	small.Start()
 	failOver(u)
@@ -33,7 +37,7 @@ func TestFullPrimaryIsReplaced(t *testing.T) {
 	require.NoError(t, u.Reconcile(u.Record.PrimaryIndex))
 	logIn(t, u, 1).saveBlocks(0, blockCount, 2)
 
-	require.NoError(t, unix.Mount("", small.Settings.DataDirectory, "", unix.MS_REMOUNT, "size=64m"))
+	require.NoError(t, unix.Mount("", small.Settings.DataDirectory, "", unix.MS_REMOUNT, largeSize))
 	failOver(u)
 	logIn(t, u, 1).requireBlocks(0, blockCount, 2)
 }

@@ -48,7 +48,9 @@ type pairModel struct {
 	// damagedTables has the one table of each replica that is ever damaged.
 	damagedTables [2]storeTable
 	oldTables     [2][]byte
-	lastValue     byte
+	// damagesBothTables makes the model damage both copies of the ring's table, and no data.
+	damagesBothTables bool
+	lastValue         byte
 }
 
 func TestPairMatchesItsModel(t *testing.T) {
@@ -56,7 +58,7 @@ func TestPairMatchesItsModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &pairModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), unit: unittest.StartUnit(t, 2)}
-			skipWithoutLogEngine(t, getPrimary(m.unit))
+			skipWithInPlaceEngine(t, getPrimary(m.unit))
 			reserveUnit(t, m.unit)
 			m.host = registerKey(t, m.unit, 1)
 			for index := range m.blocks {
@@ -67,9 +69,17 @@ func TestPairMatchesItsModel(t *testing.T) {
 			}
 			m.changeRange(0, modelBlockCount-32, false)
 			m.flushChanges()
+			damageData := m.damageData
+			if m.damagesBothTables = isRingSelected() && seed%2 == 1; m.damagesBothTables {
+				damageData = m.damageTable
+			}
 			steps := []func(){
 				m.changeBlocks, m.changeBlocks, m.changeBlocks, m.flushChanges, m.verifyBlocks, m.fenceHost, m.damageTable, m.damageTable, m.damageTable,
-				m.damageData, m.breakStream, m.fillSecondary, m.stopPrimary, m.stopSecondary, m.startSecondary,
+				damageData, m.breakStream, m.fillSecondary, m.stopPrimary, m.stopSecondary, m.startSecondary,
+			}
+			if isRingSelected() {
+				m.host.destageFirstBlock(t, getPrimary(m.unit), m.lastValue)
+				steps = append(steps, func() { m.host.ageLog() })
 			}
 			for range 60 {
 				index := m.random.IntN(len(steps))
@@ -155,6 +165,10 @@ func (m *pairModel) fenceHost() {
 // damageTable zeroes or reverts one sector of a replica, or flips a bit in each of its entries.
 func (m *pairModel) damageTable() {
 	replicaIndex := m.random.IntN(2)
+	if isRingSelected() {
+		m.damageRingTable(replicaIndex)
+		return
+	}
 	table := m.damagedTables[replicaIndex]
 	file, err := os.OpenFile(filepath.Join(m.unit.Processes[replicaIndex].Settings.DataDirectory, "store", table.fileName), os.O_RDWR, 0)
 	require.NoError(m.t, err)
@@ -180,6 +194,19 @@ func (m *pairModel) damageTable() {
 	for index := offset / table.entrySize; index < (offset+base.SectorSize)/table.entrySize; index++ {
 		block := &m.blocks[index] // A hole whose copy names data needs the peer's confirmation.
 		block.mayBeLost = block.mayBeLost || slices.Contains(block.values, 0)
+	}
+}
+
+// damageRingTable zeroes the first page of the table, or reverts it.
+func (m *pairModel) damageRingTable(replicaIndex int) {
+	process, page := m.unit.Processes[replicaIndex], make([]byte, base.BlockSize)
+	if m.random.IntN(2) == 0 {
+		copy(page, m.oldTables[replicaIndex])
+	}
+	m.oldTables[replicaIndex] = readFirstPage(m.t, process, ringTableFileNames[0])
+	writeFirstPage(m.t, process, ringTableFileNames[0], page)
+	if m.damagesBothTables {
+		writeFirstPage(m.t, process, ringTableFileNames[1], page)
 	}
 }
 

@@ -27,6 +27,7 @@ var (
 	flushDepth    = flag.Int("flush-depth", 64, "flushes in progress on each store, each after 8 writes")
 	passCount     = flag.Float64("passes", 3, "working sets to write before the measurement, and during it")
 	zipfExponent  = flag.Float64("zipf", 0.9, "skew across 4 MiB ranges, below 1; 0 is uniform")
+	engineName    = flag.String("engine", "", "Options.Engine")
 	spareRatio    = flag.Float64("spare-ratio", 0, "Options.SpareRatio")
 )
 
@@ -87,7 +88,7 @@ func evictPages(b *testing.B, directory string) {
 func BenchmarkSteadyState(b *testing.B) {
 	stores, size, directory := make([]Store, *unitCount), *workingSetMiB<<20, b.TempDir()
 	getOptions := func(index int) Options {
-		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, SpareRatio: *spareRatio}
+		return Options{Directory: filepath.Join(directory, fmt.Sprint(index)), Size: size, Engine: Engine(*engineName), SpareRatio: *spareRatio}
 	}
 	measureSeconds := func(action func(index int)) float64 {
 		var group sync.WaitGroup

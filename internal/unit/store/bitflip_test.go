@@ -77,6 +77,9 @@ func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
 		entries, err := os.ReadDir(root)
 		require.NoError(t, err)
 		for _, entry := range entries {
+			if entry.Name() == "reserve" { // It has no content.
+				continue
+			}
 			for range 4 {
 				options.Directory = filepath.Join(root, "copy")
 				contents, path := writeVersions(t, options), filepath.Join(options.Directory, entry.Name())

@@ -19,14 +19,18 @@ func createMemoryDirectory(t testing.TB) string {
 	return directory
 }
 
-// runOnEachEngine runs test for both engines on tmpfs, and for the log engine in the temporary directory.
+// runOnEachEngine runs test for every engine on tmpfs, and for those that work on a disk in the temporary directory.
 func runOnEachEngine(t *testing.T, size uint64, test func(*testing.T, Options)) {
 	t.Parallel()
-	for _, engine := range []Engine{EngineInPlace, EngineLog} {
+	for _, engine := range []Engine{EngineInPlace, EngineLog, EngineRing} {
 		t.Run(string(engine)+"/memory", func(t *testing.T) { test(t, Options{Directory: createMemoryDirectory(t), Size: size, Engine: engine}) })
 	}
-	t.Run("log/disk", func(t *testing.T) { test(t, Options{Directory: t.TempDir(), Size: size, Engine: EngineLog}) })
+	for _, engine := range diskEngines {
+		t.Run(string(engine)+"/disk", func(t *testing.T) { test(t, Options{Directory: t.TempDir(), Size: size, Engine: engine}) })
+	}
 }
+
+var diskEngines = []Engine{EngineLog, EngineRing}
 
 // withStore opens a store for the duration of use.
 func withStore(t testing.TB, options Options, use func(Store)) {

@@ -43,27 +43,78 @@ func fillFileSystem(t *testing.T, options Options) {
 	require.NoError(t, filler.close())
 }
 
-func TestStoreOpensOnAFullXFS(t *testing.T) {
+// runOnEachDiskEngine runs test with a new file system for each engine.
+func runOnEachDiskEngine(t *testing.T, mkfsCommand string, test func(*testing.T, Options)) {
 	t.Parallel()
-	options, extent := mountFileSystem(t, "mkfs.xfs -q"), base.DeviceRange{End: 2 * segmentSize}
-	withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
-	fillFileSystem(t, options)
-	withStore(t, options, func(store Store) {
-		saveVersion(t, store, extent, 2)
-		requireVersion(t, store, extent, 2)
+	for _, engine := range diskEngines {
+		t.Run(string(engine), func(t *testing.T) {
+			options := mountFileSystem(t, mkfsCommand)
+			options.Engine = engine
+			test(t, options)
+		})
+	}
+}
+
+// requireOverwrites saves more than the log holds.
+func requireOverwrites(t *testing.T, store Store, extent base.DeviceRange) {
+	for version := uint32(2); version < 12; version++ {
+		saveVersion(t, store, extent, version)
+		requireVersion(t, store, extent, version)
+	}
+}
+
+func TestStoreOpensOnAFullXFS(t *testing.T) {
+	runOnEachDiskEngine(t, "mkfs.xfs -q", func(t *testing.T, options Options) {
+		extent := base.DeviceRange{End: 2 * segmentSize}
+		withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
+		fillFileSystem(t, options)
+		withStore(t, options, func(store Store) { requireOverwrites(t, store, extent) })
 	})
 }
 
 func TestCopiedStoreAcceptsOverwritesOnAFullFileSystem(t *testing.T) {
-	t.Parallel()
-	options, extent := mountFileSystem(t, "mkfs.ext4 -q -m0 -b4096"), base.DeviceRange{End: 2 * segmentSize}
-	withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
-	runShell(t, `cp -a --sparse=always "$0" "$0.copy"; rm -r "$0"; mv "$0.copy" "$0"; sync -f "$0"`, options.Directory)
-	withStore(t, options, func(store Store) {
-		fillFileSystem(t, options)
-		saveVersion(t, store, extent, 2)
-		requireVersion(t, store, extent, 2)
+	runOnEachDiskEngine(t, "mkfs.ext4 -q -m0 -b4096", func(t *testing.T, options Options) {
+		extent := base.DeviceRange{End: 2 * segmentSize}
+		withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
+		runShell(t, `cp -a --sparse=always "$0" "$0.copy"; rm -r "$0"; mv "$0.copy" "$0"; sync -f "$0"`, options.Directory)
+		withStore(t, options, func(store Store) {
+			fillFileSystem(t, options)
+			requireOverwrites(t, store, extent)
+		})
 	})
+}
+
+// The writes are scattered, so that the file system needs much space for its own extent maps.
+func TestRingFillsAFileSystemAndAcceptsOverwrites(t *testing.T) {
+	t.Parallel()
+	for _, mkfsCommand := range []string{"mkfs.ext4 -q -m0 -b4096", "mkfs.xfs -q"} {
+		t.Run(mkfsCommand, func(t *testing.T) {
+			t.Parallel()
+			options, block := mountFileSystem(t, mkfsCommand), make([]byte, blockSize)
+			options.Engine = EngineRing
+			withStore(t, options, func(store Store) {
+				const stride = 3 * blockSize
+				var end base.DeviceOffset
+				for ; ; end += stride {
+					if err := store.Write(fillSectors(block, end, 1), end); err != nil {
+						require.ErrorIs(t, err, ErrNoSpace)
+						break
+					}
+				}
+				if storedBytes := uint64(end) / stride * blockSize; storedBytes < 150<<20 {
+					t.Errorf("the file system is full with %d bytes of data", storedBytes)
+				}
+				for offset := base.DeviceOffset(0); offset < end; offset += stride {
+					require.NoError(t, store.Write(fillSectors(block, offset, 2), offset))
+				}
+				for offset := base.DeviceOffset(0); offset < end; offset += 16 * stride {
+					requireVersion(t, store, base.NewRange(offset, blockSize), 2)
+				}
+				require.NoError(t, store.Deallocate(base.DeviceRange{End: end / 2}))
+				saveVersion(t, store, base.NewRange(end, 2*segmentSize), 3)
+			})
+		})
+	}
 }
 
 func TestStoreWhoseTablesWereReadAcceptsOverwritesOnAFullFileSystem(t *testing.T) {

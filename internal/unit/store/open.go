@@ -27,7 +27,7 @@ const (
 	EngineRing Engine = "ring"
 )
 
-// DefaultSpareRatio is the default of Options.SpareRatio.
+// DefaultSpareRatio is the default of Options.SpareRatio for EngineLog.
 const DefaultSpareRatio = 2
 
 // MaxSize is the largest capacity of a store, in bytes.
@@ -43,9 +43,8 @@ type Options struct {
 	// IsSizeFixed makes Open refuse a Size above that of an existing store.
 	IsSizeFixed bool
 	Engine      Engine
-	// SpareRatio is the obsolete data that EngineLog may keep, as a multiple
-	// of the live data, while the file system has space. Less space means more
-	// cleaning. 0 selects DefaultSpareRatio.
+	// SpareRatio bounds, as a multiple of the live data, the obsolete data of EngineLog and the log of
+	// EngineRing, while the file system has space. Less space means more copying. 0 selects the engine's default.
 	SpareRatio float64
 	// AllowsCorruptLog opens a store that lacks durable records; see Store.GetLogCorruption.
 	AllowsCorruptLog bool
@@ -80,7 +79,6 @@ func openDirectory(options Options) (Store, error) {
 	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
 		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, base.BlockSize, MaxSize)
 	}
-	options.SpareRatio = cmp.Or(options.SpareRatio, DefaultSpareRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.SimulatedDisk != nil {
 		return openRingStore(options, options.SimulatedDisk.IsEmpty())
@@ -141,6 +139,7 @@ func openEngine(options Options, previousSize uint64) (Store, error) {
 	case options.Engine == EngineInPlace:
 		return openInPlaceStore(options, previousSize)
 	default:
+		options.SpareRatio = cmp.Or(options.SpareRatio, DefaultSpareRatio)
 		return openLogStore(options, previousSize, options.Watchdog.wrapOperations(selectFileOperations(options.Directory)))
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
@@ -10,26 +11,50 @@ import (
 const ringFileName = "ring"
 
 // ringStore implements Store with package ring.
-type ringStore struct{ engine *sequencer }
+type ringStore struct {
+	options ring.Options
+	state   atomic.Pointer[ringState]
+}
+
+// ringState is an open engine, or else one that fails each access because of logCorruption.
+type ringState struct {
+	engine        *sequencer
+	logCorruption error
+}
 
 // openRingStore creates the store if isNew is set.
 func openRingStore(options Options, isNew bool) (Store, error) {
-	ringOptions := ring.Options{
-		Directory: options.Directory, Size: options.Size, IsNew: isNew,
+	s := &ringStore{options: ring.Options{
+		Directory: options.Directory, Size: options.Size, LogRatio: options.SpareRatio,
 		SpaceLimit: options.SpaceLimit, SimulatedDisk: options.SimulatedDisk, Logger: options.Logger,
-	}
+	}}
 	if options.Watchdog != nil {
-		ringOptions.BeginAccess = func() func() { return options.Watchdog.BeginAccess().End }
+		s.options.BeginAccess = func() func() { return options.Watchdog.BeginAccess().End }
 	}
-	engine, err := openSequencer(ringOptions)
-	if err != nil {
+	first := s.options
+	first.IsNew = isNew
+	err := s.replaceEngine(first)
+	if options.AllowsCorruptLog && errors.Is(err, ring.ErrLogCorrupt) {
+		unavailable := &sequencer{Store: ring.NewUnavailableStore(s.options, err)}
+		unavailable.writer = ring.NewWriter(unavailable.Store, unavailable.appendChanges)
+		s.state.Store(&ringState{unavailable, err})
+	} else if err != nil {
 		return nil, err
 	}
-	return &ringStore{engine}, nil
+	return s, nil
+}
+
+// replaceEngine requires that no engine has the files open.
+func (s *ringStore) replaceEngine(options ring.Options) error {
+	engine, err := openSequencer(options)
+	if err == nil {
+		s.state.Store(&ringState{engine: engine})
+	}
+	return err
 }
 
 // getEngine returns the current engine. The recovery of a corrupt log replaces it, so callers do not keep it.
-func (s *ringStore) getEngine() *sequencer { return s.engine }
+func (s *ringStore) getEngine() *sequencer { return s.state.Load().engine }
 
 func (s *ringStore) Size() uint64 { return s.getEngine().Size() }
 
@@ -67,8 +92,7 @@ func (s *ringStore) MatchesChecksum(content []byte, offset base.DeviceOffset, _ 
 	return sum != UnknownChecksum && sum == uint32(ring.ComputeChecksum(content)), err
 }
 
-// ListDamagedRanges returns none, because Open does not read the table.
-func (*ringStore) ListDamagedRanges() []base.DeviceRange { return nil }
+func (s *ringStore) ListDamagedRanges() []base.DeviceRange { return s.getEngine().ListDamagedRanges() }
 
 func (s *ringStore) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
 	return s.getEngine().AllocationStatus(extent)
@@ -84,12 +108,15 @@ func (s *ringStore) RaiseFlushCounter(minimum base.FlushCounter) {
 	s.getEngine().RaiseFlushCounter(minimum)
 }
 
-// GetLogCorruption returns nil, because Open refuses a corrupt log even with Options.AllowsCorruptLog.
-func (*ringStore) GetLogCorruption() error { return nil }
+func (s *ringStore) GetLogCorruption() error { return s.state.Load().logCorruption }
 
-func (*ringStore) RetryLogRecovery() error { return errors.ErrUnsupported }
+func (s *ringStore) RetryLogRecovery() error { return s.replaceEngine(s.options) }
 
-func (*ringStore) DiscardCorruptLog() error { return errors.ErrUnsupported }
+func (s *ringStore) DiscardCorruptLog() error {
+	options := s.options
+	options.DiscardsCorruptLog = true
+	return s.replaceEngine(options)
+}
 
 func (s *ringStore) Statistics() Statistics { return s.getEngine().Statistics() }
 

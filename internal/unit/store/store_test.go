@@ -166,11 +166,11 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 		require.NoError(t, os.Rename(manifestPath, manifestPath+".saved"))
 		requireError(options, "is missing")
 		require.NoError(t, os.Rename(manifestPath+".saved", manifestPath))
-		for _, name := range []string{"index", "checksums"} {
+		for _, name := range []string{"index", "checksums", ringFileName} {
 			require.NoError(t, os.WriteFile(filepath.Join(options.Directory, name), nil, 0o600))
 		}
 		requireError(options, "truncated")
-		for _, name := range []string{"log", "data"} {
+		for _, name := range []string{"log", "data", ringFileName} {
 			require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
 		}
 		requireError(options, "no such file")

@@ -29,7 +29,10 @@ var tableCorruptions = map[string]func(table file) error{
 
 func TestCorruptTableEntryGivesChecksumError(t *testing.T) {
 	runOnEachEngine(t, 80*regionSize, func(t *testing.T, options Options) {
-		tableName := map[Engine]string{EngineLog: "index", EngineInPlace: "checksums"}[options.Engine]
+		tableName, hasTable := tableFileNames[options.Engine]
+		if !hasTable {
+			t.Skip("the ring rebuilds such entries; package ring tests that")
+		}
 		for name, corruptTable := range tableCorruptions {
 			t.Run(name, func(t *testing.T) {
 				require.NoError(t, os.RemoveAll(options.Directory))

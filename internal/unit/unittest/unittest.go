@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"syscall"
 	"testing"
 
@@ -53,6 +54,7 @@ func newProcess(t testing.TB) *Process {
 	settings := config.NewUnit()
 	settings.TargetName, settings.Size = TargetName, 512*config.MiB
 	settings.DataDirectory, settings.FaultInjection = t.TempDir(), true
+	settings.StoreEngine = os.Getenv(testcluster.StoreEngineVariable)
 	settings.ISCSIAddress, settings.ControlAddress = host+":3261", host+":3262"
 	settings.MirrorAddress, settings.MetricsAddress = host+":3263", host+":3264"
 	return &Process{Settings: settings, Faults: control.FaultClient{MetricsURL: "http://" + settings.MetricsAddress}, t: t}

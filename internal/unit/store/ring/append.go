@@ -6,8 +6,12 @@ import (
 	"fmt"
 )
 
-// stagingSlotCount bounds the slots that are not yet durable.
-const stagingSlotCount = 4 * slotsPerSegment
+const (
+	// stagingSlotCount bounds the slots that are not yet durable.
+	stagingSlotCount = 4 * slotsPerSegment
+	// counterSlotCount slots are left to records without changes, so that flushes continue while a full log refuses writes.
+	counterSlotCount = 256
+)
 
 func (e *engine) Append(record Record) error {
 	err := record.validate(e.options.Size)
@@ -31,7 +35,7 @@ func (e *engine) Append(record Record) error {
 		number := cmp.Or(change.Number, record.Sequence, InitialSequence)
 		p, added := e.appendEntry(newEntry(change.Kind, change.Block, change.BlockCount, number, change.selectChecksum()))
 		copy(e.getSlotMemory(p), change.Data)
-		e.log.indexChange(p, added)
+		e.indexNewChange(p, added)
 	}
 	if head != e.appendedHead && e.log.sealed == e.log.head {
 		e.openFrame()
@@ -41,6 +45,19 @@ func (e *engine) Append(record Record) error {
 		e.sealFrame(frameEndsRecord)
 	}
 	return nil
+}
+
+// indexNewChange completes added with what its block was before, and charges it to the reserve.
+func (e *engine) indexNewChange(p position, added *entry) {
+	block := added.block()
+	if replaced := e.log.indexChange(p, added); replaced != nil && hasRule(ruleKeepTabledChecksum) {
+		added.previousChecksum = replaced.checksum
+	} else if replaced == nil && added.kind() != ChangeDeallocate {
+		if _, isFreed := e.log.deallocations.getPosition(block); isFreed || !e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion()) {
+			added.target |= firstWriteFlag
+		}
+	}
+	e.chargeChange(added)
 }
 
 func (c *Change) selectChecksum() Checksum {
@@ -77,31 +94,50 @@ func (r *Record) validate(size uint64) error {
 	return nil
 }
 
-// lockWithSpace returns an error, or holds e.mutex while changes have space both in the log and at home (rule 9a).
+// lockWithSpace returns an error, or holds e.mutex while changes have space both in the log and in the reserve (rule 9a).
 func (e *engine) lockWithSpace(changes []Change) error {
-	// Headers: one for each full frame, the first, and two at the end of a segment.
-	slotCount := position(len(changes) + len(changes)/maxFrameEntries + 3)
-	for {
-		e.mutex.Lock()
-		for e.failure == nil && e.log.head+slotCount > min(e.log.limit, e.log.durable+stagingSlotCount) {
-			e.destageRequests.notify()
-			e.spaceFreed.Wait()
-		}
-		err := e.failure
-		if err == nil && e.home.isReserved(changes) {
-			return nil
-		}
-		e.mutex.Unlock()
+	for mayHaveSpace := true; ; {
+		err := e.createShards(changes)
 		if err == nil {
-			err = e.reserveHomeSpace(changes)
+			if err = e.lockWithSlots(len(changes)); err != nil {
+				return err
+			}
+			cost := e.computeUncoveredCost(changes)
+			if cost == 0 {
+				return nil
+			}
+			e.mutex.Unlock()
+			err = e.growReserve(cost)
 		}
-		for errors.Is(err, ErrNoSpace) && e.releaseSpace() {
-			err = e.reserveHomeSpace(changes)
-		}
-		if err != nil {
+		if errors.Is(err, ErrNoSpace) && mayHaveSpace {
+			mayHaveSpace = e.releaseSpace() // One more attempt follows, because a round in the background may have released the rest.
+		} else if err != nil {
 			return err
 		}
 	}
+}
+
+// lockWithSlots returns an error, or holds e.mutex while the log has slots for changeCount changes.
+func (e *engine) lockWithSlots(changeCount int) error {
+	// Headers: one for each full frame, the first, and two at the end of a segment.
+	slotCount := position(changeCount + changeCount/maxFrameEntries + 3)
+	if changeCount > 0 {
+		slotCount += counterSlotCount
+	}
+	e.mutex.Lock()
+	for e.failure == nil && e.log.head+slotCount > min(e.log.limit, e.log.durable+stagingSlotCount) {
+		if changeCount > 0 && e.reserve.isExhausted && e.log.head+slotCount > e.log.limit {
+			e.mutex.Unlock()
+			return fmt.Errorf("the log is full, and its blocks have no space at home: %w", ErrNoSpace)
+		}
+		e.destageRequests.notify()
+		e.spaceFreed.Wait()
+	}
+	err := e.failure
+	if err != nil {
+		e.mutex.Unlock()
+	}
+	return err
 }
 
 // getSlotMemory returns the content of a slot, or nil if that is no longer in memory.

@@ -9,7 +9,7 @@ import (
 
 // checkpointer writes the two copies of the checkpoint.
 type checkpointer struct {
-	// files has the older copy first.
+	// files has the older copy first. Only Open changes their order.
 	files [2]deviceFile
 
 	mutex  sync.Mutex
@@ -25,7 +25,10 @@ func (c *checkpointer) loadNewest() (checkpoint, error) {
 		size, _ := file.measureSize()
 		encoded := make([]byte, min(size, computeCheckpointCapacity(MaxSize/homeFileSize)))
 		readErrors = errors.Join(readErrors, file.readAt(encoded, 0))
-		copies[index] = decodeCheckpoint(encoded)
+		var err error
+		if copies[index], err = decodeCheckpoint(encoded); err != nil {
+			return checkpoint{}, err
+		}
 	}
 	newest := copies[1]
 	if copies[0].Generation > newest.Generation {
@@ -35,7 +38,7 @@ func (c *checkpointer) loadNewest() (checkpoint, error) {
 		}
 	}
 	if newest.Generation == 0 {
-		return newest, errors.Join(errors.New("both copies of the checkpoint are corrupt"), readErrors)
+		return newest, errors.Join(fmt.Errorf("%w: both copies of the checkpoint are damaged", ErrLogCorrupt), readErrors)
 	}
 	return newest, nil
 }
@@ -44,7 +47,7 @@ func (c *checkpointer) loadNewest() (checkpoint, error) {
 func (c *checkpointer) reserveSpace(shardCount int) (err error) {
 	for _, file := range c.files {
 		capacity := computeCheckpointCapacity(shardCount)
-		if size, _ := file.measureSize(); size < capacity {
+		if size, usedBytes := file.measureSize(); min(size, int64(usedBytes)) < capacity {
 			err = errors.Join(err, file.allocate(0, capacity), file.sync())
 		}
 	}
@@ -114,6 +117,9 @@ func (e *engine) writeCheckpoint(change func(*checkpointHeader)) error {
 	}
 	e.mutex.Unlock()
 
+	for listed := range e.home.listShards() {
+		next.shards = append(next.shards, shardState{listed.number, listed.roots})
+	}
 	c.buffer = next.encode(c.buffer)
 	if err == nil {
 		err = c.writeCopies(c.buffer)
@@ -139,8 +145,5 @@ func (e *engine) describeState(c *checkpoint) {
 	c.Tail, c.Swept, c.Durable = log.tail, log.swept, log.durable
 	for _, listed := range log.segments.list {
 		c.segments = append(c.segments, listed.number)
-	}
-	for listed := range e.home.listShards() {
-		c.shards = append(c.shards, shardState{listed.number, listed.freedNumber, slices.Clone(listed.tabledRegions.Words())})
 	}
 }

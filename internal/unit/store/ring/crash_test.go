@@ -2,7 +2,6 @@ package ring
 
 import (
 	"bytes"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
-const simulatedBlockCount = 2 * BlocksPerRegion
+const simulatedBlockCount = 3 * BlocksPerRegion
 
 // simulatedStore is an engine on a SimulatedDisk, with no background work but the flusher. The data of a write identifies its record.
 type simulatedStore struct {
@@ -24,16 +23,18 @@ type simulatedStore struct {
 	// history has the range of each record, and savedCount counts the flushed ones.
 	history    []Change
 	savedCount atomic.Int64
+	// mayHaveRebuiltEntries lets a change number exceed that of the last change.
+	mayHaveRebuiltEntries bool
 }
 
 func newSimulatedStore(t *testing.T) *simulatedStore {
 	disk := NewSimulatedDisk()
-	require.NoError(t, createEngineFiles(disk, checkpointHeader{}))
+	require.NoError(t, createEngineFiles(disk))
 	return (&simulatedStore{t: t}).reopen(disk)
 }
 
 func openSimulatedEngine(disk *SimulatedDisk) (*engine, error) {
-	return openEngine(Options{Size: simulatedBlockCount * blockSize, Logger: slog.New(slog.DiscardHandler)}, disk)
+	return openEngine(Options{Size: simulatedBlockCount * blockSize, Logger: slog.New(slog.DiscardHandler)}, disk, recoverExactly)
 }
 
 // reopen returns a new store on disk, with the part of the history that it has kept.
@@ -49,7 +50,7 @@ func (s *simulatedStore) reopen(disk *SimulatedDisk) *simulatedStore {
 	if keptCount := int(e.GetHead().Sequence); keptCount > len(s.history) {
 		s.t.Fatalf("the store has %d records of %d", keptCount, len(s.history))
 	}
-	return &simulatedStore{engine: e, t: s.t, disk: disk, history: slices.Clone(s.history[:e.GetHead().Sequence])}
+	return &simulatedStore{engine: e, t: s.t, disk: disk, history: slices.Clone(s.history[:e.GetHead().Sequence]), mayHaveRebuiltEntries: s.mayHaveRebuiltEntries}
 }
 
 func (s *simulatedStore) tryAppend(kind ChangeKind, first BlockNumber, count int) error {
@@ -86,6 +87,15 @@ func (s *simulatedStore) destageDurable() {
 	require.NoError(s.t, s.reclaimWhile(func(cursors logCursors) bool { return cursors.tail < cursors.durable }))
 }
 
+// destageAll is destageDurable, and requires that no step is postponed.
+func (s *simulatedStore) destageAll() {
+	s.t.Helper()
+	s.destageDurable()
+	if cursors, _ := s.getLogSnapshot(); cursors.tail < cursors.durable {
+		s.t.Fatalf("destaging has stopped at position %d of %d", cursors.tail, cursors.durable)
+	}
+}
+
 // verifyPrefix requires at least minCount records, and exactly their data, change numbers and list of changes, except for corruptBlocks.
 func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumber) {
 	s.t.Helper()
@@ -108,7 +118,8 @@ func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumb
 		if last.Kind == ChangeDeallocate {
 			dataVersion = 0
 		}
-		isCorrect := actual.Kind == last.Kind && actual.Number == last.Number && isListed[index] == (last.Number > since) &&
+		hasNumber := actual.Number == last.Number || s.mayHaveRebuiltEntries && actual.Number > last.Number && actual.Number <= Sequence(len(s.history))
+		isCorrect := actual.Kind == last.Kind && hasNumber && isListed[index] == (actual.Number > since) &&
 			bytes.Equal(sliceBlock(buffer, index), fillSectors(content, actual.Block.Offset(), dataVersion))
 		if slices.Contains(corruptBlocks, actual.Block) {
 			isCorrect = actual.Kind == ChangeInvalidate
@@ -156,7 +167,7 @@ func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 				recovered := (&simulatedStore{t: t, history: s.history}).reopen(crashed.disk.KillProcess())
 				recovered.verifyPrefix(crashed.savedCount)
 				recovered.disk.SetAvailableBytes(0)
-				recovered.destageDurable()
+				recovered.destageAll()
 				recovered.verifyPrefix(crashed.savedCount)
 			})
 		}
@@ -165,44 +176,6 @@ func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 	if s.log.head < minSegmentCount*slotsPerSegment {
 		t.Errorf("the log has not wrapped around at position %d", s.log.head)
 	}
-}
-
-func TestFullDiskRefusesOnlyFirstWrites(t *testing.T) {
-	t.Parallel()
-	s := newSimulatedStore(t)
-	s.saveChange(ChangeWrite, 0, 128)
-	s = s.reopen(s.disk.applyCrash(dropBlock))
-	s.disk.SetAvailableBytes(0)
-	for s.log.head < 2*minSegmentCount*slotsPerSegment {
-		s.saveChange(ChangeWrite, BlockNumber(len(s.history)%32), 96)
-		require.NoError(t, s.reclaimWhile(func(logCursors) bool { return false }))
-	}
-	for _, block := range []BlockNumber{127, BlocksPerRegion} {
-		if err := s.tryAppend(ChangeWrite, block, 2); !errors.Is(err, ErrNoSpace) {
-			t.Errorf("a write from block %d returned %v, expected ErrNoSpace", block, err)
-		}
-	}
-	s.saveChange(ChangeDeallocate, 0, 64)
-	s.destageDurable()
-	s.verifyPrefix(s.savedCount.Load())
-}
-
-func TestLogGrowsWithTheDataAndShrinksOnAFullDisk(t *testing.T) {
-	t.Parallel()
-	s := newSimulatedStore(t)
-	s.options.LogRatio = 50
-	for s.log.tail == 0 {
-		s.saveChange(ChangeWrite, 0, BlocksPerRegion)
-		require.NoError(t, s.reclaimWhile(func(logCursors) bool { return false }))
-	}
-	s = s.reopen(s.disk.applyCrash(dropBlock))
-	grownBytes := s.Statistics().UsedBytes
-	s.disk.SetAvailableBytes(0)
-	s.saveChange(ChangeWrite, BlocksPerRegion, 1)
-	if usedBytes := s.Statistics().UsedBytes; usedBytes >= grownBytes {
-		t.Errorf("the store has grown from %d to %d bytes on a full disk", grownBytes, usedBytes)
-	}
-	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
 }
 
 func TestAnnotationIsDurableAfterEveryEarlierRecord(t *testing.T) {

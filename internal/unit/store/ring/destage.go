@@ -45,13 +45,17 @@ func (b *destageBatch) addBlock(logFile deviceFile, logOffset int64, homeFile de
 }
 
 // copyBlocks runs and empties the batch.
-func (b *destageBatch) copyBlocks(target device) error {
+func (e *engine) copyBlocks() error {
+	b := &e.destager.destageBatch
 	reads, writes := b.reads, b.writes
 	b.reads, b.writes, b.bufferedSize = reads[:0], writes[:0], 0
-	target.readBatch(reads)
-	err := getFirstError(reads)
-	if err != nil {
-		rereadBlocks(target, reads)
+	for _, failed := range readWithRetry(e.device, reads) {
+		// A read may include unneeded blocks.
+		if slices.ContainsFunc(writes, func(write transfer) bool { return &write.buffer[0] == &failed.buffer[0] }) {
+			if err := e.checkReadError(&e.destager.readFailure, failed.err); err != nil {
+				return err
+			}
+		}
 	}
 	if b.buffer != nil {
 		slices.SortStableFunc(writes, func(first, second transfer) int { return cmp.Compare(first.offset, second.offset) })
@@ -61,38 +65,23 @@ func (b *destageBatch) copyBlocks(target device) error {
 		}
 		writes = merged
 	}
-	target.writeBatch(writes)
-	return getFirstError(writes)
-}
-
-// rereadBlocks repeats the failed transfers block by block. It fills an unreadable block with
-// a pattern, so that the block fails its checksum and can be repaired, and its neighbours stay readable.
-func rereadBlocks(source device, transfers []transfer) {
-	for _, failed := range transfers {
-		for index := 0; failed.err != nil && index < len(failed.buffer)/blockSize; index++ {
-			single := []transfer{{file: failed.file, offset: failed.offset + int64(index)*blockSize, buffer: sliceBlock(failed.buffer, index)}}
-			source.readBatch(single)
-			if single[0].err != nil {
-				copy(single[0].buffer, "fencefs: unreadable block")
-			}
-		}
-	}
+	return e.runWithReserve(func() error {
+		e.device.writeBatch(writes)
+		return getFirstError(writes)
+	})
 }
 
 // destageChanges writes the changes in [start, end) to their homes, and makes that durable (rule 6a).
 func (e *engine) destageChanges(start, end position) error {
 	d := &e.destager
-	cursors, segments := e.getLogSnapshot()
-	d.lastDurable = cursors.durable
+	_, segments := e.getLogSnapshot()
 	var changedFiles []deviceFile
 	var deallocations []deallocation
 	for partStart := start; partStart < end; partStart = partStart.segmentEnd() {
 		d.survivors = d.survivors[:0]
 		e.mutex.Lock()
 		for p, change := range segments.listChanges(partStart, min(end, partStart.segmentEnd())) {
-			owner := e.home.getShard(change.block())
-			owner.freedNumber = max(owner.freedNumber, change.number)
-			if !change.isSuperseded(p, d.lastDurable) {
+			if e.log.needsDestaging(p, change) {
 				d.survivors = append(d.survivors, p)
 			}
 		}
@@ -111,7 +100,7 @@ func (e *engine) destageChanges(start, end position) error {
 			}
 			writtenBytes += blockSize
 			for !d.addBlock(e.logFile, segments.getOffset(p), file, change.block().homeOffset()) {
-				err := d.copyBlocks(e.device)
+				err := e.copyBlocks()
 				if err != nil {
 					return err
 				}
@@ -120,18 +109,19 @@ func (e *engine) destageChanges(start, end position) error {
 		e.destagedBytes.Add(writtenBytes)
 		e.writtenBytes.Add(writtenBytes)
 	}
-	err := d.copyBlocks(e.device)
+	err := e.copyBlocks()
 	if err != nil {
 		return err
 	}
 	e.forEachSegmentLocked(start, end, func(_, partEnd position) { e.log.advanceDestaged(partEnd) })
-	for _, emptied := range deallocations {
-		e.logReleaseError(e.punchChunks(emptied.first, emptied.end))
+	d.readFailure = readFailure{}
+	for _, destaged := range deallocations {
+		e.logReleaseError(e.punchBlocks(destaged))
 	}
-	if !hasRule(ruleSyncHomeFirst) || e.device.isMapped() {
+	if !hasRule(ruleSyncHomeFirst) {
 		return nil
 	}
-	return syncFiles(changedFiles)
+	return e.syncDiskFiles(changedFiles)
 }
 
 // logReleaseError reports space that stays allocated. Splitting an extent can fail on a full file system.

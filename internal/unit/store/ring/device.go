@@ -32,7 +32,11 @@ type deviceFile interface {
 	// startReadahead requests a range for the page cache, without waiting for it.
 	startReadahead(offset, length int64)
 	writeAt(data []byte, offset int64) error
+	// writeBack waits until the disk has the dirty pages of the file. That does not make them durable.
+	writeBack() error
 	getMemory(offset, length int64) []byte
+	// getDirectFile returns the descriptor with O_DIRECT of a file on a diskDevice.
+	getDirectFile() osFile
 	// allocate reserves space, and extends the file if necessary.
 	allocate(offset, length int64) error
 	punchHole(offset, length int64) error
@@ -159,6 +163,10 @@ func (f osFile) punchHole(offset, length int64) error {
 
 func (f osFile) truncate(size int64) error {
 	return f.wrapError("truncate", unix.Ftruncate(f.descriptor, size))
+}
+
+func (f osFile) writeBack() error {
+	return f.wrapError("sync_file_range", unix.SyncFileRange(f.descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 }
 
 func (f osFile) sync() error { return f.wrapError("fdatasync", unix.Fdatasync(f.descriptor)) }

@@ -91,7 +91,7 @@ func (c *aioContext) submitRequests(transfers []transfer, firstIndex int, opcode
 	for index, next := range transfers[firstIndex:] {
 		c.pointers[index] = &c.requests[index]
 		c.requests[index] = aioRequest{
-			transferIndex: uint64(firstIndex + index), opcode: opcode, descriptor: uint32(next.file.(*diskFile).direct.descriptor),
+			transferIndex: uint64(firstIndex + index), opcode: opcode, descriptor: uint32(next.file.getDirectFile().descriptor),
 			address: uint64(uintptr(unsafe.Pointer(&next.buffer[0]))), count: uint64(len(next.buffer)), offset: next.offset,
 		}
 	}
@@ -120,7 +120,7 @@ func (c *aioContext) collectEvents(transfers []transfer, minCount int) int {
 		} else if int(event.result) < len(completed.buffer) {
 			err = io.ErrUnexpectedEOF
 		}
-		completed.err = completed.file.(*diskFile).wrapError("transfer", err)
+		completed.err = completed.file.getDirectFile().wrapError("transfer", err)
 	}
 	return int(count)
 }

@@ -42,7 +42,7 @@ func (diskDevice) writeBatch(transfers []transfer) {
 func runDirectBatch(transfers []transfer, opcode aioOpcode, runOne func(osFile, []byte, int64) error) {
 	if len(transfers) == 1 {
 		only := &transfers[0]
-		only.err = runOne(only.file.(*diskFile).direct, only.buffer, only.offset)
+		only.err = runOne(only.file.getDirectFile(), only.buffer, only.offset)
 	} else if len(transfers) > 1 {
 		runAsynchronously(transfers, opcode)
 	}
@@ -61,5 +61,7 @@ func (f *diskFile) startReadahead(offset, length int64) {
 }
 
 func (*diskFile) getMemory(int64, int64) []byte { return nil }
+
+func (f *diskFile) getDirectFile() osFile { return f.direct }
 
 func (f *diskFile) close() error { return errors.Join(f.osFile.close(), f.direct.close()) }

@@ -88,12 +88,14 @@ func (f *memoryFile) getMemory(offset, length int64) []byte { return f.mapping[o
 // allocate fills the page tables too, which is cheaper than one fault for each page.
 func (f *memoryFile) allocate(offset, length int64) error {
 	err := f.osFile.allocate(offset, length)
-	if err == nil && length > blockSize {
+	if err == nil && length > blockSize && offset+length <= int64(len(f.mapping)) {
 		_ = unix.Madvise(f.mapping[offset:][:length], unix.MADV_POPULATE_WRITE) // Only a hint.
 	}
 	return err
 }
 
-func (*memoryFile) sync() error { return nil }
+func (*memoryFile) writeBack() error      { return nil }
+func (*memoryFile) sync() error           { return nil }
+func (*memoryFile) getDirectFile() osFile { return osFile{} }
 
 func (f *memoryFile) close() error { return errors.Join(unix.Munmap(f.mapping), f.osFile.close()) }

@@ -271,4 +271,6 @@ func (f *simulatedFile) measureSize() (int64, uint64) {
 func (*simulatedFile) tryReadAt([]byte, int64) bool  { return false }
 func (*simulatedFile) startReadahead(int64, int64)   {}
 func (*simulatedFile) getMemory(int64, int64) []byte { return nil }
+func (*simulatedFile) writeBack() error              { return nil }
+func (*simulatedFile) getDirectFile() osFile         { return osFile{} }
 func (*simulatedFile) close() error                  { return nil }

@@ -6,6 +6,9 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/time/rate"
 )
 
 // engine is a circular log in front of home locations.
@@ -19,7 +22,11 @@ import (
 // sweep and destaging touch only blocks that the log covers, and a crash during either
 // loses nothing: recovery repeats them from the checkpoint.
 //
-// Locks are taken in the order destager.mutex, sweeper.mutex, home.spaceMutex, checkpoints.mutex, readers, mutex.
+// Each page of the table has a record in the directory, and each page of the directory has
+// a root in the checkpoint. A parent shows that a page is outdated, and verifies its rebuild.
+//
+// Locks are taken in the order destager.mutex, sweeper.mutex, readers, home.pageMutexes,
+// home.allocationMutex, reserve.mutex, checkpoints.mutex, mutex.
 type engine struct {
 	localChanges
 
@@ -34,6 +41,7 @@ type engine struct {
 	firstStaged position
 
 	home        home
+	reserve     spaceReserve
 	checkpoints checkpointer
 	sweeper     sweeper
 	destager    destager
@@ -44,6 +52,9 @@ type engine struct {
 	readbackCredit    atomic.Int64 // In bytes.
 
 	syncCount, writtenBytes, destagedBytes atomic.Uint64
+
+	// damageLog limits the messages about the table.
+	damageLog rate.Sometimes
 
 	destageRequests, sweepRequests signal
 	stopped                        chan struct{}
@@ -57,9 +68,11 @@ type engine struct {
 	incarnation             uint64
 	// The heads at the cursors head, sealed and durable.
 	appendedHead, sealedHead, durableHead Head
-	flushWaiters                          []FlushWaiter
-	failure                               error
-	isClosing                             bool
+	// damagedRegions may have a block without a valid entry.
+	damagedRegions roaring.Bitmap
+	flushWaiters   []FlushWaiter
+	failure        error
+	isClosing      bool
 }
 
 // signal wakes one goroutine. Requests that it has not yet received merge.
@@ -114,11 +127,14 @@ func (e *engine) waitForReaders() {
 	defer e.readers.Unlock()
 }
 
+// listFiles includes nil for the files that a partly open engine lacks.
+func (e *engine) listFiles() []deviceFile {
+	return append(e.home.listFiles(), e.logFile, e.reserve.file, e.checkpoints.files[0], e.checkpoints.files[1])
+}
+
 // measureSpace returns the space of all files, and what the file system has left for them.
 func (e *engine) measureSpace() (usedBytes, availableBytes uint64) {
-	homeBytes, tableBytes := e.home.measureUsedBytes()
-	usedBytes = homeBytes + tableBytes
-	for _, file := range [...]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]} {
+	for _, file := range e.listFiles() {
 		_, fileBytes := file.measureSize()
 		usedBytes += fileBytes
 	}
@@ -161,7 +177,7 @@ func (e *engine) Close() error {
 	e.maintenance.Wait()
 	_, err := Sync(e)
 	if err == nil {
-		err = errors.Join(e.writeSummaries(), e.writeCheckpoint(nil))
+		err = errors.Join(e.summarizeLog(), e.reserve.file.sync(), e.writeCheckpoint(nil))
 	}
 	e.mutex.Lock()
 	e.isClosing = true
@@ -173,12 +189,7 @@ func (e *engine) Close() error {
 
 // closeFiles also releases an engine that is partly open.
 func (e *engine) closeFiles() error {
-	err := errors.Join(e.home.closeFiles(), unmapBuffer(e.staging), unmapBuffer(e.destager.buffer))
-	for _, file := range [...]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]} {
-		if file != nil {
-			err = errors.Join(err, file.close())
-		}
-	}
+	err := errors.Join(closeFiles(e.listFiles()...), unmapBuffer(e.staging), unmapBuffer(e.destager.buffer))
 	if e.directoryLock != nil {
 		err = errors.Join(err, e.directoryLock.Close())
 	}

@@ -66,11 +66,11 @@ func (e *engine) runFlusher() {
 			e.sealFrame(frameEndsRecord)
 		}
 		transfers = e.listSealedTransfers(transfers[:0])
-		end, head, reservations, err := e.log.sealed, e.sealedHead, e.home.takeUnsyncedReservations(), e.failure
+		end, head, err := e.log.sealed, e.sealedHead, e.failure
 		e.mutex.Unlock()
 
 		if err == nil && len(transfers) > 0 {
-			err = e.recordFailure(e.writeFrames(transfers, reservations))
+			err = e.recordFailure(e.writeFrames(transfers))
 		}
 		if err == nil {
 			e.advanceDurable(end, head)
@@ -89,16 +89,7 @@ func (e *engine) listSealedTransfers(transfers []transfer) []transfer {
 	return transfers
 }
 
-func (e *engine) writeFrames(transfers []transfer, reservations []deviceFile) error {
-	if e.options.BeginAccess != nil {
-		defer e.options.BeginAccess()()
-	}
-	if hasRule(ruleSyncReservation) {
-		err := syncFiles(reservations)
-		if err != nil {
-			return err
-		}
-	}
+func (e *engine) writeFrames(transfers []transfer) error {
 	for index := range transfers {
 		e.device.writeBatch(transfers[index : index+1])
 		written := transfers[index]

@@ -2,13 +2,19 @@ package ring
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 )
 
 const (
-	// checkpointPrefixSize covers the checksum and the length.
-	checkpointPrefixSize = crc32.Size + 4
-	maxShardStateSize    = 16 + regionsPerShard/8
+	// checkpointPrefixSize covers the checksum, the length, the version and the features, which keep their offsets in every version.
+	checkpointPrefixSize = crc32.Size + 3*4
+	formatVersion        = 1
+	// knownFeatures has the feature flags that this release implements. A store that uses any other is refused.
+	knownFeatures = 0
+
+	groupRootSize     = 12
+	maxShardStateSize = 8 + groupsPerShard*groupRootSize
 	// MaxAnnotationSize bounds the argument of Store.SetAnnotation, in bytes.
 	MaxAnnotationSize = 2048
 )
@@ -43,9 +49,9 @@ type checkpointHeader struct {
 }
 
 type shardState struct {
-	number      shardNumber
-	freedNumber Sequence
-	tabledWords []uint64
+	number shardNumber
+	// roots end with the last group that has a page.
+	roots []groupRoot
 }
 
 func (c *checkpoint) encode(buffer []byte) []byte {
@@ -56,40 +62,45 @@ func (c *checkpoint) encode(buffer []byte) []byte {
 		encoded = byteOrder.AppendUint32(encoded, uint32(number))
 	}
 	for _, state := range c.shards {
-		encoded = byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, uint32(state.number)), uint32(len(state.tabledWords)))
-		encoded = byteOrder.AppendUint64(encoded, uint64(state.freedNumber))
-		for _, word := range state.tabledWords {
-			encoded = byteOrder.AppendUint64(encoded, word)
+		encoded = byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, uint32(state.number)), uint32(len(state.roots)))
+		for _, root := range state.roots {
+			encoded = byteOrder.AppendUint32(byteOrder.AppendUint64(encoded, uint64(root.position)), uint32(root.digest))
 		}
 	}
-	byteOrder.PutUint32(encoded[crc32.Size:], uint32(len(encoded)))
+	byteOrder.PutUint32(encoded[4:], uint32(len(encoded)))
+	byteOrder.PutUint32(encoded[8:], formatVersion)
 	putLeadingChecksum(encoded)
 	return encoded
 }
 
-// decodeCheckpoint returns a checkpoint of generation 0 unless encoded starts with an intact one.
-func decodeCheckpoint(encoded []byte) (c checkpoint) {
-	headerEnd := checkpointPrefixSize + binary.Size(&c.checkpointHeader)
-	if len(encoded) < headerEnd {
-		return c
+// decodeCheckpoint returns a checkpoint of generation 0 unless encoded starts with an intact one. It fails for a later format.
+func decodeCheckpoint(encoded []byte) (c checkpoint, err error) {
+	if len(encoded) < checkpointPrefixSize {
+		return c, nil
 	}
-	length := int(byteOrder.Uint32(encoded[crc32.Size:]))
-	if length < headerEnd || length > len(encoded) || !hasLeadingChecksum(encoded[:length]) {
-		return c
+	length := int(byteOrder.Uint32(encoded[4:]))
+	if length < checkpointPrefixSize || length > len(encoded) || !hasLeadingChecksum(encoded[:length]) {
+		return c, nil
 	}
-	_, err := binary.Decode(encoded[checkpointPrefixSize:], byteOrder, &c.checkpointHeader)
-	assert(err == nil, "checkpointHeader has a fixed size")
-	encoded = encoded[headerEnd:length]
+	if version, features := byteOrder.Uint32(encoded[8:]), byteOrder.Uint32(encoded[12:]); version != formatVersion || features&^knownFeatures != 0 {
+		return c, fmt.Errorf("%w: the checkpoint has version %d and features %#x, but this release knows version %d and features %#x",
+			errUnknownFormat, version, features, formatVersion, knownFeatures)
+	}
+	headerSize, err := binary.Decode(encoded[checkpointPrefixSize:length], byteOrder, &c.checkpointHeader)
+	if err != nil {
+		return checkpoint{}, fmt.Errorf("%w: decode a checkpoint of %d bytes: %w", errUnknownFormat, length, err)
+	}
+	encoded = encoded[checkpointPrefixSize+headerSize : length]
 	for range c.SegmentCount {
 		c.segments, encoded = append(c.segments, segmentNumber(byteOrder.Uint32(encoded))), encoded[4:]
 	}
 	for range c.ShardCount {
-		state := shardState{shardNumber(byteOrder.Uint32(encoded)), Sequence(byteOrder.Uint64(encoded[8:])), make([]uint64, byteOrder.Uint32(encoded[4:]))}
-		encoded = encoded[16:]
-		for index := range state.tabledWords {
-			state.tabledWords[index], encoded = byteOrder.Uint64(encoded), encoded[8:]
+		state := shardState{shardNumber(byteOrder.Uint32(encoded)), make([]groupRoot, byteOrder.Uint32(encoded[4:]))}
+		encoded = encoded[8:]
+		for index := range state.roots {
+			state.roots[index], encoded = groupRoot{position(byteOrder.Uint64(encoded)), Checksum(byteOrder.Uint32(encoded[8:]))}, encoded[groupRootSize:]
 		}
 		c.shards = append(c.shards, state)
 	}
-	return c
+	return c, nil
 }

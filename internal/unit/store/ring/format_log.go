@@ -13,10 +13,10 @@ const (
 	// A segment is slotsPerSegment slots of one block each, and then its summary.
 	slotsPerSegment = 1024
 	segmentSize     = slotsPerSegment * blockSize
-	summarySize     = 5 * blockSize
+	summarySize     = 6 * blockSize
 	segmentStride   = segmentSize + summarySize
 
-	encodedEntrySize = 20
+	encodedEntrySize = 24
 	// A frame is a header slot and one slot for each entry. The header slot holds the header twice.
 	frameHeaderSize = 48
 	frameCopySize   = blockSize / 2
@@ -39,18 +39,24 @@ func (n segmentNumber) offset() int64 { return int64(n) * segmentStride }
 
 // entry describes one slot of the log. That of a header slot is zero. Only the slot of a ChangeWrite has data.
 type entry struct {
-	target   uint64 // The kind (low 8 bits), block count (16) and block (40).
+	target   uint64 // The kind (low 7 bits), firstWriteFlag, block count (16) and block (40).
 	number   Sequence
 	checksum Checksum
+	// previousChecksum is that of the version which this one replaced in the log, or 0 (rule 5c).
+	previousChecksum Checksum
 	// successorDistance is 0, or how many slots later the block changes again. It is not stored, and unused for ChangeDeallocate.
 	successorDistance uint32
 }
+
+// firstWriteFlag marks a change that fills a hole, and so has a claim on the reserve.
+const firstWriteFlag = 0x80
 
 func newEntry(kind ChangeKind, first BlockNumber, blockCount uint16, number Sequence, checksum Checksum) entry {
 	return entry{target: uint64(first)<<24 | uint64(blockCount)<<8 | uint64(kind), number: number, checksum: checksum}
 }
 
-func (e *entry) kind() ChangeKind      { return ChangeKind(e.target) }
+func (e *entry) kind() ChangeKind      { return ChangeKind(e.target &^ firstWriteFlag) }
+func (e *entry) isFirstWrite() bool    { return e.target&firstWriteFlag != 0 }
 func (e *entry) block() BlockNumber    { return BlockNumber(e.target >> 24) }
 func (e *entry) endBlock() BlockNumber { return e.block() + BlockNumber(uint16(e.target>>8)) }
 func (e *entry) isChange() bool        { return e.target != 0 }
@@ -61,7 +67,7 @@ func appendEntries(encoded []byte, entries []entry) []byte {
 	for index := range entries {
 		next := &entries[index]
 		encoded = byteOrder.AppendUint64(byteOrder.AppendUint64(encoded, next.target), uint64(next.number))
-		encoded = byteOrder.AppendUint32(encoded, uint32(next.checksum))
+		encoded = byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, uint32(next.checksum)), uint32(next.previousChecksum))
 	}
 	return encoded
 }
@@ -69,7 +75,10 @@ func appendEntries(encoded []byte, entries []entry) []byte {
 func decodeEntries(entries []entry, encoded []byte) {
 	for index := range entries {
 		next := encoded[index*encodedEntrySize:]
-		entries[index] = entry{target: byteOrder.Uint64(next), number: Sequence(byteOrder.Uint64(next[8:])), checksum: Checksum(byteOrder.Uint32(next[16:]))}
+		entries[index] = entry{
+			target: byteOrder.Uint64(next), number: Sequence(byteOrder.Uint64(next[8:])),
+			checksum: Checksum(byteOrder.Uint32(next[16:])), previousChecksum: Checksum(byteOrder.Uint32(next[20:])),
+		}
 	}
 }
 

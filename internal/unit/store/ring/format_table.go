@@ -1,8 +1,9 @@
 package ring
 
-import "bytes"
-
-const tableEntrySize = blockSize / BlocksPerRegion
+const (
+	tableEntrySize        = 12
+	tableEntriesPerSector = BlocksPerRegion / sectorsPerPage
+)
 
 // version is the state of one block. The checksum is 0 for a hole.
 type version struct {
@@ -14,7 +15,7 @@ type version struct {
 var (
 	// unwrittenVersion is that of a block that has never changed.
 	unwrittenVersion = version{kind: ChangeDeallocate}
-	// unknownVersion is that of a block whose table entry is destroyed.
+	// unknownVersion is that of a block whose table entry is lost.
 	unknownVersion = version{kind: ChangeInvalidate, number: MaxSequence}
 )
 
@@ -22,45 +23,55 @@ func (v version) toChange(block BlockNumber) Change {
 	return Change{Kind: v.kind, BlockCount: 1, Checksum: v.checksum, Block: block, Number: v.number}
 }
 
-// computeEntryChecksum depends on block, so that a misdirected page is not valid.
-// As the seed of the CRC, a wrong block would look like a flipped bit, and be corrected.
-func computeEntryChecksum(encoded []byte, block BlockNumber) uint32 {
-	return uint32(ComputeChecksum(encoded[:12])) ^ uint32(uint64(block)*goldenRatio>>32)
+// tablePage has the versions of the blocks of one region.
+type tablePage []byte
+
+func (n regionNumber) getPageAddress() pageAddress { return pageAddress{pageOfTable, uint64(n)} }
+
+func (p tablePage) sliceEntry(index int) []byte {
+	return sliceSector(p, index/tableEntriesPerSector)[sectorHeaderSize+index%tableEntriesPerSector*tableEntrySize:][:tableEntrySize]
 }
 
-// encodeTableEntry gives each entry its own checksum (rule 7a). Its kind is never 0, so neither is a hole's entry (rule 7b).
-func encodeTableEntry(encoded []byte, block BlockNumber, stored version) {
-	byteOrder.PutUint64(encoded, uint64(stored.number)<<8|uint64(stored.kind))
-	byteOrder.PutUint32(encoded[8:], uint32(stored.checksum))
-	byteOrder.PutUint32(encoded[12:], computeEntryChecksum(encoded, block))
-}
-
-func decodeTableEntry(encoded []byte, block BlockNumber) version {
-	encoded = encoded[:tableEntrySize]
-	isZeroed := bytes.Equal(encoded, zeroBlock[:tableEntrySize])
-	switch {
-	case isZeroed && !hasRule(ruleEncodeHoles):
-		return unwrittenVersion
-	case isZeroed || hasRule(ruleChecksumPerEntry) && !correctTableEntry(encoded, block):
-		return unknownVersion
-	}
+func (p tablePage) getVersion(index int) version {
+	encoded := p.sliceEntry(index)
 	word := byteOrder.Uint64(encoded)
 	return version{ChangeKind(word), Checksum(byteOrder.Uint32(encoded[8:])), Sequence(word >> 8)}
 }
 
-// correctTableEntry reports whether encoded is valid after it has undone at most one flipped bit.
-// Valid entries of a block differ in at least 8 bits, so that cannot turn a few flips into another entry.
-func correctTableEntry(encoded []byte, block BlockNumber) bool {
-	isValid := func() bool { return byteOrder.Uint32(encoded[12:]) == computeEntryChecksum(encoded, block) }
-	if isValid() {
-		return true
+// setVersions gives stored to count blocks from the one with index first.
+func (p tablePage) setVersions(first, count int, stored version) {
+	for index := first; index < first+count; index++ {
+		encoded := p.sliceEntry(index)
+		byteOrder.PutUint64(encoded, uint64(stored.number)<<8|uint64(stored.kind))
+		byteOrder.PutUint32(encoded[8:], uint32(stored.checksum))
 	}
-	for bit := range 8 * tableEntrySize {
-		encoded[bit/8] ^= 1 << (bit % 8)
-		if isValid() {
-			return true
+}
+
+// restoreHoles makes the blocks [first, end) holes if they are in record. A page differs from its record
+// after an interrupted sweep, and the log may have been discarded since.
+func (p tablePage) restoreHoles(first, end int, record *regionRecord) {
+	for index := first; index < end; index++ {
+		if !record.allocated.hasBlock(index) && ChangeKind(p.sliceEntry(index)[0]) != ChangeDeallocate {
+			p.setVersions(index, 1, version{ChangeDeallocate, 0, record.maxNumber})
 		}
-		encoded[bit/8] ^= 1 << (bit % 8)
 	}
-	return false
+}
+
+// computeRecord returns the directory's record of a page that reflects every change before reflected.
+func (p tablePage) computeRecord(reflected position) regionRecord {
+	record := regionRecord{position: reflected}
+	var checksums regionChecksums
+	for index := range BlocksPerRegion {
+		stored := p.getVersion(index)
+		if stored.kind != ChangeDeallocate {
+			record.allocated.addBlock(index)
+			checksums[index] = stored.checksum
+		}
+		if stored.number != MaxSequence {
+			record.maxNumber = max(record.maxNumber, stored.number)
+		}
+		record.hasInvalidBlock = record.hasInvalidBlock || stored.kind == ChangeInvalidate
+	}
+	record.digest = checksums.computeDigest()
+	return record
 }

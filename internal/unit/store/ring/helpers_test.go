@@ -1,11 +1,8 @@
 package ring
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -18,24 +15,6 @@ func createMemoryDirectory(t testing.TB) string {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	return directory
-}
-
-// runOnEachDevice runs test on tmpfs, and in the temporary directory.
-func runOnEachDevice(t *testing.T, size uint64, test func(*testing.T, Options)) {
-	t.Parallel()
-	t.Run("memory", func(t *testing.T) { test(t, Options{Directory: createMemoryDirectory(t), Size: size}) })
-	t.Run("disk", func(t *testing.T) { test(t, Options{Directory: t.TempDir(), Size: size}) })
-}
-
-// withStore opens a store for the duration of use.
-func withStore(t testing.TB, options Options, use func(Store)) {
-	t.Helper()
-	_, err := os.Stat(filepath.Join(options.Directory, logFileName))
-	options.IsNew = err != nil
-	store, err := Open(options)
-	require.NoError(t, err)
-	use(store)
-	require.NoError(t, store.Close())
 }
 
 func syncStore(t testing.TB, store Store) base.FlushCounter {
@@ -56,103 +35,6 @@ func fillSectors(data []byte, offset base.DeviceOffset, version uint32) []byte {
 		offset += base.SectorSize
 	}
 	return data
-}
-
-// model applies random changes to a range of a store, and knows what each sector may hold.
-type model struct {
-	t      testing.TB
-	random *rand.Rand
-	extent base.DeviceRange
-	// versions lists, for each sector, its last durable version and all later ones.
-	versions    [][]uint32
-	unsynced    []int
-	lastVersion uint32
-	counter     base.FlushCounter
-	buffer      []byte
-}
-
-func newModel(t testing.TB, seed uint64, extent base.DeviceRange) *model {
-	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), extent: extent, buffer: make([]byte, extent.Length())}
-	m.versions = make([][]uint32, extent.Length()/base.SectorSize)
-	for index := range m.versions {
-		m.versions[index] = []uint32{0}
-	}
-	return m
-}
-
-// drawChange records a random change, and returns its range and version.
-func (m *model) drawChange() (base.DeviceRange, uint32) {
-	m.lastVersion++
-	version, count := m.lastVersion, 1+m.random.IntN(8<<m.random.IntN(8))
-	if m.random.IntN(40) == 0 {
-		version, count = 0, 1+m.random.IntN(8<<m.random.IntN(11))
-	}
-	first := m.random.IntN(1 + m.random.IntN(len(m.versions)))
-	if m.random.IntN(8) > 0 {
-		first, count = first&^7, (count+7)&^7
-	}
-	count = min(count, len(m.versions)-first)
-	for index := first; index < first+count; index++ {
-		m.versions[index], m.unsynced = append(m.versions[index], version), append(m.unsynced, index)
-	}
-	return base.NewRange(m.extent.Start+base.LBA(first).Offset(), uint64(count)*base.SectorSize), version
-}
-
-func (m *model) applyChange(store Store) error {
-	extent, version := m.drawChange()
-	if version == 0 {
-		return NewLocalWriter(store).Deallocate(extent)
-	}
-	return NewLocalWriter(store).Write(fillSectors(m.buffer[:extent.Length()], extent.Start, version), extent.Start)
-}
-
-func (m *model) applyChanges(store Store, count int) {
-	m.t.Helper()
-	for range count {
-		require.NoError(m.t, m.applyChange(store))
-	}
-}
-
-func (m *model) markDurable() {
-	for _, index := range m.unsynced {
-		m.versions[index] = append(m.versions[index][:0], m.versions[index][len(m.versions[index])-1])
-	}
-	m.unsynced = m.unsynced[:0]
-}
-
-func (m *model) syncChanges(store Store) {
-	store.RaiseFlushCounter(m.counter + 1)
-	m.counter = syncStore(m.t, store)
-	m.markDurable()
-}
-
-// verifyAfterCrash requires permitted contents, adopts them, and returns how many sectors lost their last change.
-func (m *model) verifyAfterCrash(store Store) (lostCount int) {
-	m.t.Helper()
-	if store.FlushCounter() < m.counter {
-		m.t.Fatalf("flush counter fell from %d to %d", m.counter, store.FlushCounter())
-	}
-	require.NoError(m.t, store.Read(m.buffer, m.extent.Start))
-	expected := make([]byte, base.SectorSize)
-	for index, versions := range m.versions {
-		sector, offset := m.buffer[index*base.SectorSize:][:base.SectorSize], m.extent.Start+base.LBA(index).Offset()
-		version := binary.LittleEndian.Uint32(sector)
-		if !slices.Contains(versions, version) || !bytes.Equal(sector, fillSectors(expected, offset, version)) {
-			m.t.Fatalf("the sector at %d has version %d or is damaged; expected one of %v", offset, version, versions)
-		}
-		if version != versions[len(versions)-1] {
-			lostCount++
-		}
-		m.versions[index] = append(versions[:0], version)
-	}
-	return lostCount
-}
-
-func (m *model) verifyLatest(store Store) {
-	m.t.Helper()
-	if lostCount := m.verifyAfterCrash(store); lostCount > 0 {
-		m.t.Fatalf("%d sectors are stale", lostCount)
-	}
 }
 
 // drainLog moves every change to its home.

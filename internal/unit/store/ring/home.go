@@ -10,7 +10,6 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,10 +17,7 @@ const (
 	blocksPerShard  = 1 << 24
 	regionsPerShard = blocksPerShard / BlocksPerRegion
 	homeFileSize    = blocksPerShard * blockSize
-	tableFileSize   = blocksPerShard * tableEntrySize
 
-	// blocksPerDiskChunk is the unit in which home space is reserved on a disk. See journal/circular-log.md.
-	blocksPerDiskChunk = 16
 	// maxParallelCalls bounds the blocking system calls of one background step.
 	maxParallelCalls = 16
 )
@@ -30,50 +26,92 @@ type shardNumber uint32
 
 func (n BlockNumber) shard() shardNumber  { return shardNumber(n / blocksPerShard) }
 func (n BlockNumber) homeOffset() int64   { return int64(n%blocksPerShard) * blockSize }
-func (n BlockNumber) tableOffset() int64  { return int64(n%blocksPerShard) * tableEntrySize }
-func (n BlockNumber) regionInShard() uint { return uint(n.region() % regionsPerShard) }
+func (n BlockNumber) indexInRegion() int  { return int(n % BlocksPerRegion) }
+func (n regionNumber) indexInShard() uint { return uint(n % regionsPerShard) }
+func (n regionNumber) tableOffset() int64 { return int64(n.indexInShard()) * blockSize }
 
-// countBlocks returns the size of the shard, in whole regions, in a store of storeSize bytes.
-func (n shardNumber) countBlocks(storeSize uint64) int64 {
-	return min(blocksPerShard, int64(storeSize+regionSize-1)/regionSize*BlocksPerRegion-int64(n)*blocksPerShard)
+func (n groupNumber) directoryOffset() int64 { return int64(n) * blockSize }
+
+func (n shardNumber) firstRegion() regionNumber { return regionNumber(n) * regionsPerShard }
+
+// countRegions returns the size of the shard in a store of storeSize bytes.
+func (n shardNumber) countRegions(storeSize uint64) int64 {
+	return min(regionsPerShard, int64(storeSize+regionSize-1)/regionSize-int64(n)*regionsPerShard)
 }
 
-// shard is two sparse files: the blocks in address order, and their table entries.
+func (n shardNumber) getHomeFileName() string { return fmt.Sprintf("home-%05d", n) }
+
+func (n shardNumber) getTableFileNames() [2]string {
+	return [2]string{fmt.Sprintf("table-%05d-0", n), fmt.Sprintf("table-%05d-1", n)}
+}
+
+// shard is three sparse files: the blocks in address order, and both copies of their table.
 type shard struct {
-	number      shardNumber
-	data, table deviceFile
+	number shardNumber
+	data   deviceFile
+	tables filePair
+
+	// roots is the shard's part of the checkpoint. checkpointer.mutex guards it.
+	roots []groupRoot
 
 	// engine.mutex guards the fields below.
 
-	// tabledRegions have a durable page of valid entries. The other pages mean nothing.
-	tabledRegions bitset.BitSet
-	// reservedRegions have space for their page. They include each region that the table or the log names.
-	reservedRegions bitset.BitSet
-	// reservedChunks are known to have space in data. Others may have it too.
-	reservedChunks bitset.BitSet
-	// freedNumber is the highest change number that has left the log.
-	freedNumber Sequence
+	// groups is the shard's part of the directory. Only the sweep changes it, so that reads it without the mutex.
+	groups [groupsPerShard]*groupRecords
+	// changedRegions have a page in the table, or a change in the log.
+	changedRegions bitset.BitSet
 }
 
-// home is the set of shards. Each is created at its first change.
+var emptyRecord regionRecord
+
+// getRecord returns the record of region, which the caller must not change. It accepts a nil receiver.
+func (s *shard) getRecord(region regionNumber) *regionRecord {
+	if s == nil || s.groups[region.group()%groupsPerShard] == nil {
+		return &emptyRecord
+	}
+	return &s.groups[region.group()%groupsPerShard][region%regionsPerGroup]
+}
+
+func (s *shard) setRecord(region regionNumber, record regionRecord) {
+	group := &s.groups[region.group()%groupsPerShard]
+	if *group == nil {
+		*group = new(groupRecords)
+	}
+	(*group)[region%regionsPerGroup] = record
+}
+
+func (s *shard) setRoot(group groupNumber, root groupRoot) {
+	index := int(group % groupsPerShard)
+	s.roots = append(s.roots, make([]groupRoot, max(0, index+1-len(s.roots)))...)
+	s.roots[index] = root
+}
+
+// home is the set of shards, each of which is created at its first change, and their directory.
 type home struct {
-	device device
-	// size is the capacity, and checkpointedSize one that every existing shard covers.
-	size, checkpointedSize uint64
-	shards                 []atomic.Pointer[shard]
-	// blocksPerChunk is a power of 2.
-	blocksPerChunk BlockNumber
+	device    device
+	size      uint64
+	shards    []atomic.Pointer[shard]
+	directory filePair
 
-	// spaceMutex serializes the creation of shards, reservations and the punching of holes.
-	spaceMutex sync.Mutex
-	shardCount int
-
-	// unsyncedReservations must be synced before the next frame is written (rule 9b). engine.mutex guards it.
-	unsyncedReservations []deviceFile
+	// creationMutex serializes the creation of shards.
+	creationMutex sync.Mutex
+	shardCount    int
+	// allocationMutex keeps the sweep from allocating a block between the decision to punch it and the punch.
+	allocationMutex sync.Mutex
+	// pageMutexes, selected by region, are held while a page of the table and its record are replaced or recovered.
+	pageMutexes [64]sync.Mutex
 }
 
 // getShard returns nil if no block of the shard has ever changed.
 func (h *home) getShard(block BlockNumber) *shard { return h.shards[block.shard()].Load() }
+
+func (h *home) getOwner(region regionNumber) *shard { return h.getShard(region.firstBlock()) }
+
+func (h *home) lockPage(region regionNumber) *sync.Mutex {
+	mutex := &h.pageMutexes[int(region)%len(h.pageMutexes)]
+	mutex.Lock()
+	return mutex
+}
 
 func (h *home) listShards() iter.Seq[*shard] {
 	return func(yield func(*shard) bool) {
@@ -85,86 +123,44 @@ func (h *home) listShards() iter.Seq[*shard] {
 	}
 }
 
-func (h *home) getChunkIndex(block BlockNumber) uint {
-	return uint(uint32(block%blocksPerShard) / uint32(h.blocksPerChunk))
+func (h *home) openDirectory() (err error) {
+	h.directory, err = openFilePair(h.device, directoryFileNames, (BlockNumber(h.size/blockSize-1).region().group() + 1).directoryOffset())
+	return err
 }
 
-func (h *home) getChunkStart(block BlockNumber) BlockNumber { return block &^ (h.blocksPerChunk - 1) }
-
-// openShard opens the files of a shard. With O_CREAT in flags it creates them durably.
+// openShard opens the files of a shard. With O_CREAT in flags it creates them durably. It extends
+// a home file that was truncated, whose missing blocks then fail their checksums.
 func (h *home) openShard(number shardNumber, flags int) (*shard, error) {
-	data, err := h.openShardFile(fmt.Sprintf("home-%05d", number), number, flags, blockSize)
+	regionCount := number.countRegions(h.size)
+	data, err := openSparseFile(h.device, number.getHomeFileName(), flags, regionCount*regionSize)
 	if err != nil {
 		return nil, err
 	}
-	table, err := h.openShardFile(fmt.Sprintf("table-%05d", number), number, flags, tableEntrySize)
+	tables, err := openFilePair(h.device, number.getTableFileNames(), regionCount*blockSize)
 	if err != nil {
 		return nil, errors.Join(err, data.close())
 	}
-	opened := &shard{number: number, data: data, table: table}
+	opened := &shard{number: number, data: data, tables: tables}
 	h.shards[number].Store(opened)
 	h.shardCount++
 	return opened, nil
 }
 
-func (h *home) openShardFile(name string, number shardNumber, flags int, bytesPerBlock int64) (deviceFile, error) {
-	size := number.countBlocks(h.size) * bytesPerBlock
-	file, err := h.device.openFile(name, flags, size)
-	if err != nil {
-		return nil, err
+// listFiles includes nil for a directory that is not open.
+func (h *home) listFiles() []deviceFile {
+	files := slices.Clone(h.directory[:])
+	for listed := range h.listShards() {
+		files = append(files, listed.data, listed.tables[0], listed.tables[1])
 	}
-	isNew := flags&unix.O_CREAT != 0
-	if !isNew {
-		err = checkFileSize(file, name, number.countBlocks(h.checkpointedSize)*bytesPerBlock)
-	}
-	if err == nil && (isNew || h.size > h.checkpointedSize) {
-		err = errors.Join(file.truncate(size), file.sync(), h.device.syncDirectory())
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.close())
-	}
-	return file, nil
-}
-
-func checkFileSize(file deviceFile, name string, minSize int64) error {
-	if size, _ := file.measureSize(); size < minSize {
-		return fmt.Errorf("%s was truncated from %d to %d bytes", name, minSize, size)
-	}
-	return nil
-}
-
-// isReserved reports whether the sweep and destaging of changes are known to need no space. The caller holds engine.mutex.
-func (h *home) isReserved(changes []Change) bool {
-	for index := range changes {
-		change := &changes[index]
-		owner := h.getShard(change.Block)
-		if owner == nil || !owner.reservedRegions.Test(change.Block.regionInShard()) ||
-			change.Kind == ChangeWrite && !owner.reservedChunks.Test(h.getChunkIndex(change.Block)) {
-			return false
-		}
-	}
-	return true
-}
-
-func (h *home) takeUnsyncedReservations() (files []deviceFile) {
-	files, h.unsyncedReservations = h.unsyncedReservations, nil
 	return files
 }
 
-func (h *home) measureUsedBytes() (dataBytes, tableBytes uint64) {
+func (h *home) measureDataBytes() (dataBytes uint64) {
 	for measured := range h.listShards() {
-		_, usedData := measured.data.measureSize()
-		_, usedTable := measured.table.measureSize()
-		dataBytes, tableBytes = dataBytes+usedData, tableBytes+usedTable
+		_, usedBytes := measured.data.measureSize()
+		dataBytes += usedBytes
 	}
-	return dataBytes, tableBytes
-}
-
-func (h *home) closeFiles() (err error) {
-	for closed := range h.listShards() {
-		err = errors.Join(err, closed.data.close(), closed.table.close())
-	}
-	return err
+	return dataBytes
 }
 
 func addFile(files []deviceFile, added deviceFile) []deviceFile {
@@ -174,19 +170,22 @@ func addFile(files []deviceFile, added deviceFile) []deviceFile {
 	return append(files, added)
 }
 
-func syncFiles(files []deviceFile) error {
-	return runInParallel(len(files), func(index int) error { return files[index].sync() })
+// closeFiles skips nil.
+func closeFiles(files ...deviceFile) (err error) {
+	for _, file := range files {
+		if file != nil {
+			err = errors.Join(err, file.close())
+		}
+	}
+	return err
 }
 
-// runInParallel calls run for each index below count, and returns the first error.
-func runInParallel(count int, run func(index int) error) error {
-	if count == 1 {
-		return run(0)
-	}
+// syncFiles returns the first error.
+func syncFiles(files []deviceFile) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelCalls)
-	for index := range count {
-		group.Go(func() error { return run(index) })
+	for _, file := range files {
+		group.Go(file.sync)
 	}
 	return group.Wait()
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	// positionBits low bits identify a position of a log that is shorter than 1<<positionBits slots. A block number has the other bits.
-	positionBits = 26
+	positionBits = 25
 	positionMask = 1<<positionBits - 1
 	// goldenRatio is the multiplier of Fibonacci hashing, which spreads regular values over the high bits.
 	goldenRatio = 0x9e3779b97f4a7c15
@@ -116,7 +116,12 @@ func (x deallocationIndex) removeOldest(region regionNumber, oldest position) {
 }
 
 func (x deallocationIndex) getPosition(block BlockNumber) (position, bool) {
-	for _, candidate := range slices.Backward(x[block.region()]) {
+	return findDeallocation(x[block.region()], block)
+}
+
+// findDeallocation returns the position of the last of deallocations that covers block.
+func findDeallocation(deallocations []deallocation, block BlockNumber) (position, bool) {
+	for _, candidate := range slices.Backward(deallocations) {
 		if candidate.first <= block && block < candidate.end {
 			return candidate.position, true
 		}

@@ -55,14 +55,15 @@ func (e *engine) findCandidates(since Sequence, bounds blockSpan) *changeCandida
 		if listed.number < bounds.first.shard() || listed.number > (bounds.end-1).shard() {
 			continue
 		}
-		e.mutex.Lock()
-		regions, hasChanged := listed.tabledRegions.Clone(), listed.freedNumber > since
-		e.mutex.Unlock()
-		if !hasChanged {
-			continue
-		}
-		for region := range regions.EachSet() {
-			candidates.wholeRegions.Add(uint32(listed.number)*regionsPerShard + uint32(region))
+		for index := range listed.groups {
+			e.mutex.Lock()
+			for offset := 0; listed.groups[index] != nil && offset < regionsPerGroup; offset++ {
+				region := listed.number.firstRegion() + regionNumber(index*regionsPerGroup+offset)
+				if record := listed.getRecord(region); record.maxNumber > since || record.hasInvalidBlock {
+					candidates.wholeRegions.Add(uint32(region))
+				}
+			}
+			e.mutex.Unlock()
 		}
 	}
 	return candidates
@@ -111,17 +112,13 @@ func mergeLeadingHoles(versions []Change) Change {
 	return merged
 }
 
-func (e *engine) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
-	return describeAllocation(e, extent, e.skipUnchangedRegions)
-}
-
 // skipUnchangedRegions returns the first block from first whose region has ever changed, or one beyond the store.
 func (e *engine) skipUnchangedRegions(first BlockNumber) BlockNumber {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for ; int(first.shard()) < len(e.home.shards); first += blocksPerShard - first%blocksPerShard {
 		if owner := e.home.getShard(first); owner != nil {
-			region, isFound := owner.reservedRegions.NextSet(first.regionInShard())
+			region, isFound := owner.changedRegions.NextSet(first.region().indexInShard())
 			if isFound {
 				return max(first, first-first%blocksPerShard+regionNumber(region).firstBlock())
 			}
@@ -130,9 +127,9 @@ func (e *engine) skipUnchangedRegions(first BlockNumber) BlockNumber {
 	return first
 }
 
-// describeAllocation implements Store.AllocationStatus. skipHoles returns a block before which, from its argument on, all are holes.
-func describeAllocation(source Store, extent base.DeviceRange, skipHoles func(BlockNumber) BlockNumber) (Allocation, error) {
-	err := validateRange(extent, source.Size())
+// AllocationStatus needs no I/O.
+func (e *engine) AllocationStatus(extent base.DeviceRange) (Allocation, error) {
+	err := validateRange(extent, e.options.Size)
 	if err == nil && extent.IsEmpty() {
 		err = fmt.Errorf("%w: the extent at offset %d is empty", ErrInvalidRange, extent.Start)
 	}
@@ -140,14 +137,14 @@ func describeAllocation(source Store, extent base.DeviceRange, skipHoles func(Bl
 		return Allocation{}, err
 	}
 	span := getCoveringSpan(extent)
-	end, isAllocated := skipHoles(span.first), false
+	end, isAllocated := e.skipUnchangedRegions(span.first), false
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	if end == span.first {
-		versions := make([]Change, min(int(span.end-span.first), span.first.countToRegionEnd()))
-		err = source.ReadVersions(nil, span.first, versions)
-		isAllocated = versions[0].Kind != ChangeDeallocate
-		for len(versions) > 0 && (versions[0].Kind != ChangeDeallocate) == isAllocated {
-			end, versions = end+1, versions[1:]
+		isAllocated, span = e.isAllocated(end), span.intersect(end.region().getSpan())
+		for end < span.end && e.isAllocated(end) == isAllocated {
+			end++
 		}
 	}
-	return Allocation{Length: uint64(min(end.Offset(), extent.End) - extent.Start), IsAllocated: isAllocated}, err
+	return Allocation{Length: uint64(min(end.Offset(), extent.End) - extent.Start), IsAllocated: isAllocated}, e.failure
 }

@@ -82,14 +82,15 @@ func (l *logState) findChange(block BlockNumber) (position, bool) {
 	return l.deallocations.getPosition(block)
 }
 
-// indexChange makes added, which is at p, the last change of its blocks.
-func (l *logState) indexChange(p position, added *entry) {
+// indexChange makes added, which is at p, the last change of its blocks. Unless added is a deallocation,
+// it returns the write or invalidation that was the last change, if any.
+func (l *logState) indexChange(p position, added *entry) (replaced *entry) {
 	if added.kind() != ChangeDeallocate {
-		previous, isFound := l.blocks.swapPosition(added.block(), p)
-		if isFound {
-			l.segments.getEntry(previous).successorDistance = uint32(p - previous)
+		if previous, isFound := l.blocks.swapPosition(added.block(), p); isFound {
+			replaced = l.segments.getEntry(previous)
+			replaced.successorDistance = uint32(p - previous)
 		}
-		return
+		return replaced
 	}
 	for block := added.block(); block < added.endBlock(); block++ {
 		previous, isFound := l.blocks.getPosition(block, p)
@@ -100,6 +101,7 @@ func (l *logState) indexChange(p position, added *entry) {
 	}
 	l.deallocations.addDeallocation(deallocation{added.block(), added.endBlock(), p})
 	l.deallocatedBlockCount += uint64(added.endBlock() - added.block())
+	return nil
 }
 
 // advanceDestaged removes the changes before end from the indexes.
@@ -127,7 +129,18 @@ func (l *logState) buildIndexes() {
 	}
 }
 
-// isSuperseded reports whether the change at p need not reach its home, because no crash can lose a later one (rule 5b).
-func (e *entry) isSuperseded(p, durable position) bool {
-	return e.successorDistance != 0 && (p+position(e.successorDistance) < durable || !hasRule(ruleSkipOnlyForDurable))
+// isSuperseded reports whether the block of the change at p changes again before end.
+func (e *entry) isSuperseded(p, end position) bool {
+	return e.successorDistance != 0 && p+position(e.successorDistance) < end
+}
+
+// needsDestaging reports false if the change at p has a successor that no crash can lose (rule 5b). Until a sweep has
+// applied that successor, a rebuild of the table needs this change's checksum, which a deallocation does not keep (rule 5c).
+func (l *logState) needsDestaging(p position, change *entry) bool {
+	durable := l.durable
+	if !hasRule(ruleSkipOnlyForDurable) {
+		durable = l.head
+	}
+	return !change.isSuperseded(p, durable) ||
+		!change.isSuperseded(p, l.swept) && l.segments.getEntry(p+position(change.successorDistance)).kind() == ChangeDeallocate
 }

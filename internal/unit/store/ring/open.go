@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// DefaultLogRatio is the default of Options.LogRatio. With the table and partly used chunks, a store then takes under 1.25 times its data.
+	// DefaultLogRatio is the default of Options.LogRatio. With the table, a store then takes under 1.25 times its data.
 	DefaultLogRatio = 0.19
-	// MaxSize is the largest capacity of a store, in bytes.
-	MaxSize = 1 << 50
+	// MaxSize is the largest capacity of a store, in bytes: 2 PiB, which is twice that of the largest unit.
+	MaxSize = blockSize << (64 - positionBits)
 )
 
 // directoryLockTimeout bounds the wait for the last writes of a killed process.
@@ -33,7 +33,10 @@ type Options struct {
 	LogRatio float64
 	// IsNew makes Open create the files, and replace any that exist. The caller keeps the manifest.
 	IsNew bool
-	// BeginAccess, which is optional, is called before each commit to a disk. Its result is called after the commit.
+	// DiscardsCorruptLog makes Open give up the changes that it cannot find. Any block may then be
+	// old or corrupt, so the flush counter becomes 0 and the annotation empty, even if nothing was lost.
+	DiscardsCorruptLog bool
+	// BeginAccess, which is optional, is called before each access that can wait for a disk. Its result is called after the access.
 	BeginAccess func() (endAccess func()) `json:"-"`
 	// SpaceLimit, unless it is 0, makes the file system appear to have at most this many bytes for the store. No write fails at it.
 	SpaceLimit uint64
@@ -74,12 +77,22 @@ func openDirectory(options Options) (*engine, error) {
 }
 
 func startEngine(options Options, target device) (*engine, error) {
+	if options.BeginAccess != nil && !target.isMapped() {
+		target = timedDevice{target, options.BeginAccess}
+	}
 	if options.IsNew {
-		if err := createEngineFiles(target, checkpointHeader{}); err != nil {
+		if err := createEngineFiles(target); err != nil {
 			return nil, err
 		}
 	}
-	e, err := openEngine(options, target)
+	mode := recoverExactly
+	if options.DiscardsCorruptLog {
+		mode = recoverIntactFrames
+	}
+	e, err := openEngine(options, target, mode)
+	if options.DiscardsCorruptLog && errors.Is(err, ErrLogCorrupt) {
+		e, err = openEngine(options, target, recoverWithoutCheckpoint)
+	}
 	if err == nil {
 		e.startGoroutines()
 	}
@@ -108,8 +121,4 @@ func lockDirectory(path string, timeout time.Duration) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("lock the directory, which another process may have open: %w", err), directory.Close())
 	}
 	return directory, nil
-}
-
-func newShrinkError(size, smallerSize uint64) error {
-	return fmt.Errorf("size cannot shrink from %d to %d bytes", size, smallerSize)
 }

@@ -6,7 +6,7 @@ const (
 	// minSegmentCount leaves room for destaging to run beside new writes.
 	minSegmentCount = 8
 	// maxSegmentCount, 128 GiB, bounds the index and the time that Open takes to build it.
-	maxSegmentCount = 1 << 15
+	maxSegmentCount = 1<<positionBits/slotsPerSegment - 1
 
 	// maintenanceInterval is the longest time for which no checkpoint calls a flushed frame durable.
 	maintenanceInterval = time.Second

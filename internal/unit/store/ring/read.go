@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,7 +40,7 @@ type location struct {
 // blockReader reads blocks of one region. It holds the memory for that, and is pooled.
 type blockReader struct {
 	locations [BlocksPerRegion]location
-	entries   [blockSize]byte
+	page      [blockSize]byte
 	partial   [blockSize]byte
 }
 
@@ -96,7 +97,9 @@ func (e *engine) ReadVersions(buffer []byte, first BlockNumber, versions []Chang
 		err = r.readBlocks(e, buffer, first, locations, readBlocking)
 		for index, found := range locations {
 			versions[index] = found.toChange(first + BlockNumber(index))
-			if found.err != nil {
+			if found.err != nil && buffer == nil { // The entry may be readable later.
+				err = found.err
+			} else if found.err != nil {
 				versions[index].Kind = ChangeInvalidate
 			} else if found.kind == ChangeWrite && buffer != nil {
 				versions[index].Data = sliceBlock(buffer, index)
@@ -129,7 +132,7 @@ func (r *blockReader) readBlocks(e *engine, buffer []byte, first BlockNumber, lo
 		found, block := &locations[index], sliceBlock(buffer, index)
 		switch {
 		case found.kind == ChangeInvalidate:
-			found.err = &ChecksumError{Offset: (first + BlockNumber(index)).Offset()}
+			found.err = cmp.Or(found.err, &ChecksumError{Offset: (first + BlockNumber(index)).Offset()})
 		case found.kind == ChangeDeallocate:
 			clear(block)
 			if found.file != nil && !hasRule(ruleTableDefinesHoles) {
@@ -164,14 +167,14 @@ func (l *location) verifyBlock(content []byte, block BlockNumber, readError erro
 func (r *blockReader) locateBlocks(e *engine, buffer []byte, first BlockNumber, locations []location, mode readMode) error {
 	e.mutex.Lock()
 	owner, err := e.home.getShard(first), e.failure
-	isTabled, needsTable := owner != nil && owner.tabledRegions.Test(first.regionInShard()), false
+	record, needsTable := *owner.getRecord(first.region()), false
 	for index := range locations {
 		block := first + BlockNumber(index)
 		p, isLogged := e.log.findChange(block)
 		switch {
 		case isLogged:
 			locations[index] = e.locateChange(p, buffer, index)
-		case isTabled:
+		case record.position > 0:
 			locations[index], needsTable = location{file: owner.data, offset: block.homeOffset()}, true
 		default:
 			locations[index] = location{version: unwrittenVersion}
@@ -182,17 +185,31 @@ func (r *blockReader) locateBlocks(e *engine, buffer []byte, first BlockNumber, 
 		return err
 	}
 
-	entries := r.entries[:len(locations)*tableEntrySize]
-	isRead := owner.table.tryReadAt(entries, first.tableOffset())
-	if !isRead && mode == readCachedOnly {
-		return errNotCached
+	return r.loadVersions(e, first, locations, &record, mode)
+}
+
+// loadVersions completes the locations at home. It reads the sectors that it needs from the first copy of the table.
+// Those may also seem damaged because the sweep is replacing them.
+func (r *blockReader) loadVersions(e *engine, first BlockNumber, locations []location, record *regionRecord, mode readMode) error {
+	region, owner, page := first.region(), e.home.getShard(first), tablePage(r.page[:])
+	firstSector, endSector := first.indexInRegion()/tableEntriesPerSector, (first.indexInRegion()+len(locations)-1)/tableEntriesPerSector+1
+	sectors, offset := page[firstSector*base.SectorSize:endSector*base.SectorSize], region.tableOffset()+int64(firstSector)*base.SectorSize
+	isRead := owner.tables[0].tryReadAt(sectors, offset) || mode == readBlocking && owner.tables[0].readAt(sectors, offset) == nil
+	var readError error
+	if !isRead || !region.getPageAddress().areSectorsCurrent(page, firstSector, endSector, record.position) {
+		if mode == readCachedOnly {
+			return errNotCached
+		}
+		mutex := e.home.lockPage(region)
+		readError = e.recoverPage(region, page)
+		mutex.Unlock()
 	}
-	isRead = isRead || owner.table.readAt(entries, first.tableOffset()) == nil
+	page.restoreHoles(first.indexInRegion(), first.indexInRegion()+len(locations), record)
 	for index := range locations {
 		if found := &locations[index]; found.file == owner.data {
-			found.version = unknownVersion
-			if isRead {
-				found.version = decodeTableEntry(entries[index*tableEntrySize:], first+BlockNumber(index))
+			found.version = page.getVersion(first.indexInRegion() + index)
+			if readError != nil && found.version == unknownVersion {
+				found.err = &ChecksumError{Offset: (first + BlockNumber(index)).Offset(), ReadError: readError}
 			}
 		}
 	}
@@ -245,9 +262,7 @@ func readDirectBlocks(e *engine, buffer []byte, first BlockNumber, locations []l
 	if homeStart >= 0 {
 		reads = slices.Insert(reads, 0, homeRead)
 	}
-	e.device.readBatch(reads)
-	readError := getFirstError(reads)
-	rereadBlocks(e.device, reads)
+	readError := getFirstError(readWithRetry(e.device, reads))
 	for index := range locations {
 		found, source := &locations[index], homeBlocks
 		if found.file == nil || found.kind != ChangeWrite {
@@ -285,7 +300,7 @@ func (e *engine) prefetchBlock(block BlockNumber) {
 	found := &r.locations[0]
 	err := r.locateBlocks(e, nil, block, r.locations[:1], readCachedOnly)
 	if errors.Is(err, errNotCached) {
-		e.home.getShard(block).table.startReadahead(block.tableOffset(), tableEntrySize)
+		e.home.getShard(block).tables[0].startReadahead(block.region().tableOffset(), blockSize)
 	} else if found.file != nil && found.kind == ChangeWrite && !found.file.tryReadAt(r.partial[:1], found.offset) {
 		found.file.startReadahead(found.offset, blockSize)
 	}

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -8,16 +9,19 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
+// summaryBatchSize summaries are encoded with engine.mutex held.
+const summaryBatchSize = 8
+
 // destager keeps free slots ahead of the head, by growing the log or by freeing its tail.
 type destager struct {
 	mutex sync.Mutex
 	destageBatch
 	survivors         []position
 	allocatedSegments bitset.BitSet
-	// lastDurable is the cursor durable that the last round used.
-	lastDurable position
+	readFailure       readFailure
 	// summarized is the end of the segments that have a summary.
 	summarized position
+	summaries  []byte
 }
 
 func (e *engine) runDestager() {
@@ -52,11 +56,12 @@ func (e *engine) runPeriodicWork(initial logCursors, isIdle bool) error {
 		e.sealFrame(frameEndsRecord)
 	}
 	e.mutex.Unlock()
-	if e.checkpoints.getLast().Durable < initial.durable {
-		err := e.writeCheckpoint(nil)
-		if err != nil {
-			return err
-		}
+	err := e.maintainReserve()
+	if last := e.checkpoints.getLast(); err == nil && (last.Durable < initial.durable || last.Swept < initial.swept) {
+		err = e.writeCheckpoint(nil)
+	}
+	if err != nil {
+		return err
 	}
 	return e.reclaimWhile(func(current logCursors) bool {
 		return current.tail < initial.head && (releasesSpace || isIdle && current.head == initial.head)
@@ -71,7 +76,7 @@ func (e *engine) reclaimWhile(isDraining func(logCursors) bool) error {
 			return nil
 		default:
 		}
-		err := e.writeSummaries()
+		err := e.summarizeLog()
 		if err != nil {
 			return err
 		}
@@ -109,7 +114,7 @@ func (e *engine) measureSegmentTarget(segmentCount int) int {
 	if e.device.isMapped() {
 		return minSegmentCount
 	}
-	homeBytes, _ := e.home.measureUsedBytes()
+	homeBytes := e.home.measureDataBytes()
 	_, availableBytes := e.measureSpace()
 	return computeSegmentTarget(spaceUsage{homeBytes, uint64(segmentCount) * segmentStride, availableBytes}, e.options.LogRatio)
 }
@@ -162,24 +167,27 @@ func (e *engine) freeTail(targetCount int) (hasProgress bool, err error) {
 	d := &e.destager
 	cursors, segments := e.getLogSnapshot()
 	end := cursors.tail.segmentStart() + computeRoundLength(len(segments.list))
-	if cursors.swept == cursors.tail {
+	if cursors.swept == cursors.tail && cursors.swept < cursors.durable {
 		err = e.sweepTable(cursors.swept)
 		cursors, _ = e.getLogSnapshot()
 	} else if isSweepDue(cursors, len(segments.list)) {
 		e.sweepRequests.notify()
 	}
-	end = min(end, cursors.swept)
+	if end = min(end, cursors.swept); err == nil {
+		err = e.destageChanges(cursors.tail, end)
+	}
+	if errors.Is(err, errPostponed) {
+		end, err = cursors.tail, nil
+	}
 	canShrink := len(segments.list) > targetCount && cursors.limit > cursors.head.segmentEnd()+computeFreeTarget(targetCount)
 	if err != nil || end == cursors.tail && !canShrink {
-		return false, err
-	}
-	err = e.destageChanges(cursors.tail, end)
-	if err != nil {
 		return false, e.recordFailure(err)
 	}
 	e.waitForReaders()
 	var released []*segment
-	err = e.writeCheckpoint(func(*checkpointHeader) { released = e.log.advanceTail(end, targetCount) })
+	err = e.writeCheckpoint(func(*checkpointHeader) {
+		released, e.reserve.isExhausted = e.log.advanceTail(end, targetCount), false
+	})
 	if err != nil {
 		return false, err
 	}
@@ -202,26 +210,40 @@ func (l *logState) advanceTail(end position, targetCount int) (released []*segme
 	return list[keptCount:]
 }
 
-// writeSummaries covers the durable segments that have none. A mapped log is short, and needs none.
+// summarizeLog is writeSummaries unless the log is mapped. That one is short, and needs none.
+func (e *engine) summarizeLog() error {
+	if e.device.isMapped() {
+		return nil
+	}
+	e.destager.mutex.Lock()
+	defer e.destager.mutex.Unlock()
+	return e.writeSummaries()
+}
+
+// writeSummaries covers the durable segments that have none.
 func (e *engine) writeSummaries() error {
 	d := &e.destager
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if err := e.getFailure(); err != nil {
-		return err
+	if d.summaries == nil {
+		d.summaries = newAlignedBuffer(summaryBatchSize * summarySize)
 	}
-	var writes []transfer
-	e.mutex.Lock()
-	log := &e.log
-	d.summarized = max(d.summarized, log.segments.start)
-	for d.summarized.segmentEnd() <= log.durable && (len(writes)+1)*summarySize <= len(d.buffer) {
-		summary := d.buffer[len(writes)*summarySize:][:summarySize]
-		encodeSummary(summary, d.summarized, &log.segments.getSegment(d.summarized).entries)
-		writes = append(writes, transfer{file: e.logFile, offset: log.segments.getOffset(d.summarized) + segmentSize, buffer: summary})
-		d.summarized += slotsPerSegment
+	for {
+		var writes []transfer
+		e.mutex.Lock()
+		log, err := &e.log, e.failure
+		d.summarized = max(d.summarized, log.segments.start)
+		for ; d.summarized.segmentEnd() <= log.durable && len(writes) < summaryBatchSize; d.summarized += slotsPerSegment {
+			summary := d.summaries[len(writes)*summarySize:][:summarySize]
+			encodeSummary(summary, d.summarized, &log.segments.getSegment(d.summarized).entries)
+			writes = append(writes, transfer{file: e.logFile, offset: log.segments.getOffset(d.summarized) + segmentSize, buffer: summary})
+		}
+		e.mutex.Unlock()
+		if err != nil || len(writes) == 0 {
+			return err
+		}
+		e.device.writeBatch(writes)
+		e.writtenBytes.Add(uint64(len(writes)) * summarySize)
+		if err = getFirstError(writes); err != nil {
+			return err
+		}
 	}
-	e.mutex.Unlock()
-	e.device.writeBatch(writes)
-	e.writtenBytes.Add(uint64(len(writes)) * summarySize)
-	return getFirstError(writes)
 }

@@ -2,47 +2,72 @@ package ring
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
-	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sys/unix"
 )
 
-// createEngineFiles makes an empty store on target, with the head and the source of initial.
-func createEngineFiles(target device, initial checkpointHeader) error {
+// recoveryMode says what Open may give up.
+type recoveryMode uint8
+
+const (
+	// recoverExactly fails with ErrLogCorrupt unless it finds every durable change.
+	recoverExactly recoveryMode = iota
+	// recoverIntactFrames drops a damaged frame, and those after it in its segment.
+	recoverIntactFrames
+	// recoverWithoutCheckpoint drops the log, and keeps the intact pages of the directory.
+	recoverWithoutCheckpoint
+)
+
+// restartDistance is how far beyond the directory's last position a log restarts. No interrupted sweep has come that far.
+const restartDistance = 1 << 32
+
+var errUnknownFormat = errors.New("the store was written by a later release")
+
+// createEngineFiles makes an empty store on target.
+func createEngineFiles(target device) error {
 	e := &engine{device: target}
 	err := e.openFiles(unix.O_CREAT | unix.O_TRUNC)
 	if err == nil {
 		err = errors.Join(e.logFile.allocate(0, minSegmentCount*segmentStride), e.logFile.sync(), e.checkpoints.reserveSpace(0))
 	}
-	first := checkpoint{checkpointHeader: initial}
-	first.Generation, first.Incarnation = 1, rand.Uint64()
-	for number := range segmentNumber(minSegmentCount) {
-		first.segments = append(first.segments, number)
-	}
-	if err == nil {
+	if first := newCheckpoint(); err == nil {
 		err = errors.Join(e.checkpoints.writeCopies(first.encode(nil)), target.syncDirectory())
 	}
 	return errors.Join(err, e.closeFiles())
 }
 
+// newCheckpoint describes an empty log of the minimum size.
+func newCheckpoint() checkpoint {
+	first := checkpoint{checkpointHeader: checkpointHeader{Generation: 1, Incarnation: rand.Uint64()}}
+	for number := range segmentNumber(minSegmentCount) {
+		first.segments = append(first.segments, number)
+	}
+	return first
+}
+
 // openEngine recovers the store on source. The caller starts its goroutines.
-func openEngine(options Options, source device) (*engine, error) {
-	e := &engine{options: options, device: source, destageRequests: make(signal, 1), sweepRequests: make(signal, 1), stopped: make(chan struct{})}
-	e.localChanges, e.diskReadSemaphore = newLocalChanges(e), make(chan struct{}, maxDiskReadCount)
+func openEngine(options Options, source device, mode recoveryMode) (*engine, error) {
+	e := &engine{
+		options: options, device: source, diskReadSemaphore: make(chan struct{}, maxDiskReadCount),
+		destageRequests: make(signal, 1), sweepRequests: make(signal, 1), stopped: make(chan struct{}),
+	}
+	e.localChanges, e.damageLog.Interval = newLocalChanges(e), time.Second
 	e.flushNeeded.L, e.spaceFreed.L = &e.mutex, &e.mutex
-	e.home.device, e.home.shards, e.home.blocksPerChunk = source, make([]atomic.Pointer[shard], (options.Size-1)/homeFileSize+1), 1
+	e.home.device, e.home.size, e.home.shards = source, options.Size, make([]atomic.Pointer[shard], (options.Size-1)/homeFileSize+1)
 	err := e.openFiles(0)
 	if err == nil && !source.isMapped() {
 		var stagingError error
-		e.home.blocksPerChunk = blocksPerDiskChunk
 		e.staging, stagingError = mapBuffer(stagingSlotCount * blockSize)
 		e.destager.buffer, err = mapBuffer(destageBufferSize)
 		err = errors.Join(err, stagingError)
 	}
 	if err == nil {
-		err = e.recoverState()
+		err = e.recoverState(mode)
 	}
 	if err != nil {
 		return nil, errors.Join(err, e.closeFiles())
@@ -50,55 +75,137 @@ func openEngine(options Options, source device) (*engine, error) {
 	return e, nil
 }
 
+// openFiles applies flags to the log. A missing checkpoint counts as a damaged one.
 func (e *engine) openFiles(flags int) (err error) {
-	for index, name := range checkpointFileNames {
-		e.checkpoints.files[index], err = e.device.openFile(name, flags, computeCheckpointCapacity(MaxSize/homeFileSize))
-		if err != nil {
-			return err
-		}
-	}
 	e.logFile, err = e.device.openFile(logFileName, flags, maxSegmentCount*segmentStride)
+	if err == nil {
+		e.reserve.file, err = e.device.openFile(reserveFileName, flags|unix.O_CREAT, blockSize)
+	}
+	for index := 0; index < len(checkpointFileNames) && err == nil; index++ {
+		e.checkpoints.files[index], err = e.device.openFile(checkpointFileNames[index], flags|unix.O_CREAT, computeCheckpointCapacity(MaxSize/homeFileSize))
+	}
 	return err
 }
 
-func (e *engine) recoverState() error {
+func (e *engine) recoverState(mode recoveryMode) error {
 	// A killed process leaves writes that are readable but not durable. Those to home and the table are repeated.
 	if hasRule(ruleSyncBeforeRecovery) {
-		err := syncFiles([]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]})
+		err := errors.Join(syncFiles([]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]}), e.device.syncDirectory())
 		if err != nil {
 			return err
 		}
 	}
-	last, err := e.checkpoints.loadNewest()
-	if err == nil {
-		err = e.restoreCheckpoint(last)
+	load := e.loadCheckpointAndLog
+	if mode == recoverWithoutCheckpoint {
+		load = e.loadDirectoryAlone
 	}
-	if err == nil {
-		err = (&logScanner{engine: e, slots: newAlignedBuffer(segmentSize)}).scanLog()
-	}
+	loader := directoryLoader{engine: e, mode: mode}
+	err := load(&loader)
 	if err == nil {
 		err = e.replayLog()
+	}
+	if err == nil && loader.hasRepairs {
+		err = syncFiles(e.home.directory[:])
 	}
 	if err != nil {
 		return err
 	}
-	e.firstStaged = e.log.head
-	if hasRule(ruleCheckpointAfterRecovery) {
-		e.incarnation = rand.Uint64()
-		err = e.writeCheckpoint(nil)
+	e.releaseUnlistedSegments()
+	if err = e.restoreAllocations(); err == nil && mode != recoverExactly {
+		err = e.forgetHistory()
+	}
+	if err != nil {
+		return err
+	}
+	// A full file system refuses only first writes.
+	_, _ = e.checkpoints.reserveSpace(e.home.shardCount), e.growReserve(0)
+	e.firstStaged, e.sealedHead, e.appendedHead = e.log.head, e.durableHead, e.durableHead
+	if !hasRule(ruleCheckpointAfterRecovery) {
+		return nil
+	}
+	e.incarnation = rand.Uint64()
+	return e.writeCheckpoint(nil)
+}
+
+func (e *engine) loadCheckpointAndLog(loader *directoryLoader) error {
+	last, err := e.checkpoints.loadNewest()
+	if err != nil {
+		return err
+	}
+	if e.options.Size < last.Size {
+		return fmt.Errorf("size cannot shrink from %d to %d bytes", last.Size, e.options.Size)
+	}
+	e.restoreCheckpoint(last)
+	err = e.home.openDirectory()
+	for index := 0; index < len(last.shards) && err == nil; index++ {
+		var opened *shard
+		if opened, err = e.home.openShard(last.shards[index].number, 0); err == nil {
+			opened.roots = last.shards[index].roots
+			err = loader.loadShard(opened)
+		}
 	}
 	if err == nil {
-		e.releaseUnlistedSegments()
+		err = e.checkLogSize(loader.mode)
+	}
+	if err == nil {
+		err = (&logScanner{engine: e, mode: loader.mode, slots: newAlignedBuffer(segmentSize)}).scanLog()
+	}
+	if err == nil && loader.maxPosition > e.log.durable {
+		err = fmt.Errorf("%w: it ends at position %d, but the directory has position %d", ErrLogCorrupt, e.log.durable, loader.maxPosition)
+	}
+	if err == nil && loader.mode == recoverIntactFrames {
+		e.closeDamagedLog()
 	}
 	return err
 }
 
-func (e *engine) restoreCheckpoint(last checkpoint) error {
-	if e.options.Size < last.Size {
-		return newShrinkError(last.Size, e.options.Size)
+// checkLogSize extends a truncated log only if its missing frames may be dropped.
+func (e *engine) checkLogSize(mode recoveryMode) error {
+	size, _ := e.logFile.measureSize()
+	switch expectedSize := int64(e.destager.allocatedSegments.Len()) * segmentStride; {
+	case size >= expectedSize:
+		return nil
+	case mode == recoverExactly:
+		return fmt.Errorf("%w: %s was truncated from %d to %d bytes", ErrLogCorrupt, logFileName, expectedSize, size)
+	default:
+		return e.logFile.truncate(expectedSize)
 	}
+}
+
+// closeDamagedLog ends the log with a segment, so that summaries can describe all of it. The next sweep
+// starts at the tail, because the table may have the successor of a change, which the log has lost.
+func (e *engine) closeDamagedLog() {
 	log := &e.log
-	e.home.size, e.home.checkpointedSize = e.options.Size, last.Size
+	if log.durable.slot() > 0 {
+		clear(log.segments.getSegment(log.durable).entries[log.durable.slot():])
+		log.durable = log.durable.segmentEnd()
+	}
+	log.swept = log.tail
+}
+
+// loadDirectoryAlone starts an empty log over the shards that exist.
+func (e *engine) loadDirectoryAlone(loader *directoryLoader) error {
+	err := e.home.openDirectory()
+	for number := 0; number < len(e.home.shards) && err == nil; number++ {
+		var opened *shard
+		if opened, err = e.home.openShard(shardNumber(number), 0); err == nil {
+			err = loader.loadShard(opened)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	first, start := newCheckpoint(), loader.maxPosition.segmentStart()+restartDistance
+	first.Tail, first.Swept, first.Durable = start, start, start
+	e.restoreCheckpoint(first)
+	e.destager.summarized = start
+	return errors.Join(e.logFile.truncate(0), e.logFile.allocate(0, minSegmentCount*segmentStride))
+}
+
+func (e *engine) restoreCheckpoint(last checkpoint) {
+	log := &e.log
 	e.checkpoints.last, e.incarnation, e.durableHead = last.checkpointHeader, last.Incarnation, last.DurableHead
 	log.segments.start = last.Tail.segmentStart()
 	for _, number := range last.segments {
@@ -106,35 +213,50 @@ func (e *engine) restoreCheckpoint(last checkpoint) error {
 		e.destager.allocatedSegments.Set(uint(number))
 	}
 	log.logCursors = logCursors{tail: last.Tail, destaged: last.Tail, swept: last.Swept, durable: last.Durable, limit: log.segments.end()}
-	for _, state := range last.shards {
-		opened, err := e.home.openShard(state.number, 0)
-		if err != nil {
-			return err
-		}
-		opened.freedNumber, opened.tabledRegions = state.freedNumber, *bitset.From(state.tabledWords)
-		opened.reservedRegions = *opened.tabledRegions.Clone()
-	}
-	return checkFileSize(e.logFile, logFileName, int64(e.destager.allocatedSegments.Len())*segmentStride)
 }
 
 // replayLog derives the state in memory from the entries that the scan found.
 func (e *engine) replayLog() (err error) {
 	log := &e.log
-	log.sealed, log.head, e.sealedHead, e.appendedHead = log.durable, log.durable, e.durableHead, e.durableHead
+	log.sealed, log.head = log.durable, log.durable
 	for p, logged := range log.segments.listChanges(log.tail, log.head) {
+		if kind := logged.kind(); kind < ChangeWrite || kind > ChangeInvalidate || uint64(logged.endBlock()) > e.options.Size/blockSize {
+			return fmt.Errorf("%w: the entry at position %d has kind %d and ends at block %d", errUnknownFormat, p, kind, logged.endBlock())
+		}
 		holder := log.segments.getSegment(p)
 		holder.maxNumber = max(holder.maxNumber, logged.number)
-		owner := e.home.getShard(logged.block())
-		if owner == nil {
-			owner, err = e.home.openShard(logged.block().shard(), 0)
+		if e.home.getShard(logged.block()) == nil {
+			if _, err = e.home.openShard(logged.block().shard(), 0); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
+		if p >= log.swept {
+			e.chargeChange(logged)
 		}
-		owner.reservedRegions.Set(logged.block().regionInShard())
+		if logged.kind() == ChangeInvalidate {
+			e.damagedRegions.Add(uint32(logged.block().region()))
+		}
 	}
 	log.buildIndexes()
 	return nil
+}
+
+// forgetHistory prepares the first checkpoint of a store that has lost changes. It has no flush counter and no annotation,
+// its Sequence is not below any change number, and summaries take the place of the damaged frames.
+func (e *engine) forgetHistory() error {
+	head := Head{Sequence: e.durableHead.Sequence}
+	for _, logged := range e.log.segments.listChanges(e.log.tail, e.log.head) {
+		if logged.number != MaxSequence {
+			head.Sequence = max(head.Sequence, logged.number)
+		}
+	}
+	for owner := range e.home.listShards() {
+		for index := range owner.changedRegions.EachSet() {
+			head.Sequence = max(head.Sequence, owner.getRecord(owner.number.firstRegion()+regionNumber(index)).maxNumber)
+		}
+	}
+	e.durableHead, e.checkpoints.last.AnnotationSize = head, 0
+	return errors.Join(e.writeSummaries(), e.logFile.sync())
 }
 
 // releaseUnlistedSegments frees what a crash left of a change of the log's size.

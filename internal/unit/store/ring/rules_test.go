@@ -2,6 +2,7 @@ package ring
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,9 +31,65 @@ func cutPowerAtCheckpoint(disk *SimulatedDisk) **SimulatedDisk {
 func saveAndCutPower(s *simulatedStore) {
 	s.saveChange(ChangeWrite, 0, 1)
 	s = s.reopen(s.disk.applyCrash(dropBlock))
-	s.disk.SetAvailableBytes(0)
-	s.destageDurable()
+	s.destageAll()
 	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(1)
+}
+
+// saveAll writes every block, which is more than the slack of the reserve.
+func (s *simulatedStore) saveAll() {
+	for first := BlockNumber(0); first < simulatedBlockCount; first += BlocksPerRegion {
+		s.saveChange(ChangeWrite, first, BlocksPerRegion)
+	}
+}
+
+func (s *simulatedStore) sweepDurable() {
+	s.t.Helper()
+	cursors, _ := s.getLogSnapshot()
+	require.NoError(s.t, s.sweepTable(cursors.swept))
+}
+
+// damagePages applies damage to the first page of each of the files.
+func (s *simulatedStore) damagePages(names [2]string, damage func(page []byte)) {
+	for _, name := range names {
+		s.disk.damageBlock(name, 0, damage)
+	}
+	s.mayHaveRebuiltEntries = true
+}
+
+// savePages returns a function that restores the first page of each of the files, as a lost write would leave it.
+func (s *simulatedStore) savePages(names ...string) (restore func()) {
+	pages := map[string][]byte{}
+	for _, name := range names {
+		pages[name] = s.disk.copyBlock(name, 0)
+	}
+	return func() {
+		for name, saved := range pages {
+			s.disk.damageBlock(name, 0, func(page []byte) { copy(page, saved) })
+		}
+		s.mayHaveRebuiltEntries = true
+	}
+}
+
+var (
+	tableFileNames = shardNumber(0).getTableFileNames()
+	homeFileName   = shardNumber(0).getHomeFileName()
+)
+
+// loseWritesToFiles overwrites block 0, and then reverts the first page of the files.
+func (s *simulatedStore) loseWritesToFiles(names ...string) {
+	s.saveChange(ChangeWrite, 0, 1)
+	s.destageAll()
+	restore := s.savePages(names...)
+	s.saveChange(ChangeWrite, 0, 1)
+	s.destageAll()
+	restore()
+}
+
+func (s *simulatedStore) requireCorrupt(block BlockNumber) {
+	s.t.Helper()
+	if _, isCorrupt := errors.AsType[*ChecksumError](s.Read(make([]byte, blockSize), block.Offset())); !isCorrupt {
+		s.t.Errorf("block %d does not give a ChecksumError", block)
+	}
 }
 
 func destageBesideAnUnflushedOverwrite(s *simulatedStore) {
@@ -53,14 +110,49 @@ func (s *simulatedStore) saveUntil(end position) {
 var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleAcknowledgeDurable: saveAndCutPower,
 	ruleSyncHomeFirst:      saveAndCutPower,
-	ruleSyncTableFirst:     saveAndCutPower,
-	ruleReserveBeforeWrite: saveAndCutPower,
-	ruleSyncReservation:    saveAndCutPower,
 	ruleDestageOnlyDurable: destageBesideAnUnflushedOverwrite,
 	ruleSkipOnlyForDurable: destageBesideAnUnflushedOverwrite,
 	ruleCheckIncarnation:   replaceALostFrame,
 
 	ruleCheckpointAfterRecovery: replaceALostFrame,
+	ruleSyncTableFirst:          saveAndCutPower,
+	ruleSyncDirectoryFirst: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1)
+		s.destageAll()
+		s.damagePages(tableFileNames, zeroBytes)
+		s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(1)
+	},
+	ruleReserveBeforeWrite: func(s *simulatedStore) {
+		s.saveAll()
+		s.disk.SetAvailableBytes(0)
+		s.destageAll()
+	},
+	ruleSyncAllocation: func(s *simulatedStore) {
+		s.saveAll()
+		s.sweepDurable()
+		require.NoError(s.t, errors.Join(s.maintainReserve(), s.maintainReserve(), s.reserve.file.sync(), s.writeCheckpoint(nil)))
+		s = s.reopen(s.disk.applyCrash(dropBlock))
+		s.disk.SetAvailableBytes(0)
+		s.destageAll()
+	},
+	ruleKeepTabledChecksum: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 3)
+		s.sweepDurable()
+		s.saveChange(ChangeWrite, 0, 1)
+		s.saveChange(ChangeDeallocate, 1, 1)
+		_, err := s.freeTail(minSegmentCount)
+		require.NoError(s.t, err)
+		s.damagePages(tableFileNames, zeroBytes)
+		s.reopen(s.disk.KillProcess()).verifyPrefix(3)
+	},
+	ruleKeepUnreadable: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1)
+		s.failReads(logFileName)
+		s.destageDurable()
+		s.disk.SetAccessHook(nil)
+		s.destageAll()
+		s.verifyPrefix(1)
+	},
 	ruleCheckPosition: func(s *simulatedStore) {
 		s.saveUntil(4 * slotsPerSegment)
 		s.destageDurable()
@@ -127,20 +219,32 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		crashed := cutPowerAtCheckpoint(killed)
 		s.reopen(killed).reopen(*crashed).verifyPrefix(1)
 	},
-	ruleChecksumPerEntry: func(s *simulatedStore) {
+	ruleChecksumPerSector: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 2)
-		s.destageDurable()
-		s.disk.damageBlock("table-00000", 0, func(page []byte) { copy(page[:tableEntrySize], page[2*tableEntrySize:]) })
-		s.verifyPrefix(1, 0)
+		s.destageAll()
+		s.disk.damageBlock(tableFileNames[0], 0, func(page []byte) { tablePage(page).setVersions(0, 1, unwrittenVersion) })
+		s.verifyPrefix(1)
 	},
-	ruleEncodeHoles: func(s *simulatedStore) {
+	ruleCheckSectorAddress: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 2)
-		s.destageDurable()
-		s.disk.damageBlock("table-00000", 0, func(page []byte) { clear(page[:tableEntrySize]) })
-		s.verifyPrefix(1, 0)
-		if allocated := listAllocatedRanges(s.t, s); allocated[0].Start != 0 {
-			s.t.Errorf("allocated ranges are %v, so a scrub would skip the corrupt block", allocated)
-		}
+		s.saveChange(ChangeDeallocate, BlocksPerRegion, 1)
+		s.destageAll()
+		misdirected := s.disk.copyBlock(tableFileNames[0], 1)
+		s.disk.damageBlock(tableFileNames[0], 0, func(page []byte) { copy(page, misdirected) })
+		s.verifyPrefix(2)
+	},
+	ruleCheckSectorPosition: func(s *simulatedStore) {
+		s.loseWritesToFiles(tableFileNames[0], tableFileNames[1], homeFileName)
+		s.requireCorrupt(0)
+	},
+	ruleVerifyRebuiltPage: func(s *simulatedStore) {
+		s.loseWritesToFiles(homeFileName)
+		s.damagePages(tableFileNames, zeroBytes)
+		s.requireCorrupt(0)
+	},
+	ruleVerifyRebuiltRecords: func(s *simulatedStore) {
+		s.loseWritesToFiles(tableFileNames[0], tableFileNames[1], homeFileName, directoryFileNames[0], directoryFileNames[1])
+		s.reopen(s.disk.KillProcess()).requireCorrupt(0)
 	},
 	ruleKeepOriginalChecksum: func(s *simulatedStore) {
 		require.NoError(s.t, s.Append(Record{Changes: []Change{{Kind: ChangeWrite, BlockCount: 1, Data: zeroBlock[:], Checksum: 1}}}))
@@ -151,16 +255,20 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		s.saveChange(ChangeWrite, 0, 2)
 		s.destageDurable()
 		s.saveChange(ChangeDeallocate, 0, 1)
-		s.destageDurable()
+		s.disk.SetAccessHook(func(access SimulatedAccess) error {
+			if access.Kind == AccessAllocate { // A punch can fail on a full file system.
+				return ErrNoSpace
+			}
+			return nil
+		})
+		s.destageAll()
 		s.verifyPrefix(2)
 	},
 	rulePunchOnlyIfLast: func(s *simulatedStore) {
-		s.appendChange(ChangeWrite, 0, 1)
+		s.saveChange(ChangeWrite, 0, 1)
 		s.saveChange(ChangeDeallocate, 0, 1)
-		s.appendChange(ChangeWrite, 0, 1)
-		s.destageDurable()
-		s.disk.SetAvailableBytes(0)
-		drainLog(s.t, s.engine)
+		s.saveChange(ChangeWrite, 0, 1)
+		s.destageAll()
 		s.verifyPrefix(3)
 	},
 }

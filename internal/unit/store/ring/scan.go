@@ -9,6 +9,7 @@ import (
 // logScanner fills the entries of the log at Open, and finds its end.
 type logScanner struct {
 	*engine
+	mode recoveryMode
 	// slots has the content of the segment that ends at loadedEnd.
 	slots     []byte
 	loadedEnd position
@@ -24,7 +25,7 @@ func (s *logScanner) scanLog() error {
 	for index, isLoaded := range slices.Backward(hasSummary) {
 		if start := log.segments.start + position(index)*slotsPerSegment; !isLoaded {
 			s.destager.summarized = start
-			err := s.scanDurableFrames(start, min(start.segmentEnd(), log.durable))
+			err := s.scanDurableFrames(max(start, log.tail), min(start.segmentEnd(), log.durable))
 			if err != nil {
 				return err
 			}
@@ -53,9 +54,7 @@ func (s *logScanner) loadSummaries() (hasSummary []bool) {
 func (s *logScanner) getSlot(p position) []byte {
 	if s.loadedEnd != p.segmentEnd() {
 		reads := []transfer{{file: s.logFile, offset: s.log.segments.getOffset(p.segmentStart()), buffer: s.slots}}
-		s.device.readBatch(reads)
-		rereadBlocks(s.device, reads)
-		s.loadedEnd, s.readError = p.segmentEnd(), reads[0].err
+		s.loadedEnd, s.readError = p.segmentEnd(), getFirstError(readWithRetry(s.device, reads))
 	}
 	return sliceBlock(s.slots, p.slot())
 }
@@ -76,8 +75,11 @@ func (s *logScanner) loadFrame(p position) (frameHeader, bool) {
 }
 
 func (s *logScanner) scanDurableFrames(p, end position) error {
-	for p < end && s.log.tail < end {
+	for p < end {
 		header, isFound := s.loadFrame(p)
+		if !isFound && s.mode == recoverIntactFrames {
+			return nil
+		}
 		if !isFound {
 			return s.newCorruptionError(p)
 		}
@@ -87,7 +89,7 @@ func (s *logScanner) scanDurableFrames(p, end position) error {
 }
 
 func (s *logScanner) newCorruptionError(p position) error {
-	return errors.Join(fmt.Errorf("%s is corrupt: the frame at offset %d was durable, or cannot be read", logFileName, s.log.segments.getOffset(p)), s.readError)
+	return errors.Join(fmt.Errorf("%w: the frame at offset %d of %s was durable, or cannot be read", ErrLogCorrupt, s.log.segments.getOffset(p), logFileName), s.readError)
 }
 
 // scanNewFrames reads the frames after the checkpoint. A bad one ends the log, unless a later
@@ -120,13 +122,16 @@ func (s *logScanner) scanNewFrames() error {
 		}
 		p, scanEnd, knownDurable = header.end(), header.end()+stagingSlotCount, max(knownDurable, header.durable)
 	}
-	if knownDurable > end || endError != nil {
+	if (knownDurable > end || endError != nil) && s.mode == recoverExactly {
 		s.readError = endError
 		return s.newCorruptionError(end)
 	}
 	for _, frame := range frames {
 		if frame.end() > knownDurable && !frame.isIntact && hasRule(ruleVerifyTailPayload) {
-			return frame.readError
+			if s.readError = frame.readError; s.readError != nil && s.mode == recoverExactly {
+				return s.newCorruptionError(frame.start)
+			}
+			break
 		}
 		if frame.boundary == frameEndsRecord {
 			log.durable, s.durableHead = frame.end(), frame.head

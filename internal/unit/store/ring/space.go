@@ -1,136 +1,212 @@
 package ring
 
 import (
-	"slices"
+	"errors"
+	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// Home space is reserved before a write enters the log, so that a full file system fails that
-// write and never destaging. A chunk has space as long as the log or the table has a write to it.
+// A first write needs space at home, which the sweep allocates later, block by block and in address order. Until then the
+// file "reserve" holds that space, so that a full file system fails the write and never the sweep or destaging (rule 9a).
+const (
+	reserveFileName = "reserve"
+	// newRegionCost covers both copies of a page of the table, and of one of the directory.
+	newRegionCost = 4 * blockSize
+	// The reserve exceeds what is owed by minReserveSlack and a part in reserveSlackDivisor, for the file system's own metadata.
+	minReserveSlack     = 1 << 20
+	reserveSlackDivisor = 64
+	// The reserve grows by an eighth, within these bounds.
+	minReserveStep, maxReserveStep = 4 << 20, 64 << 20
+)
 
-// reserveHomeSpace allocates the table pages and chunks of changes.
-func (e *engine) reserveHomeSpace(changes []Change) error {
-	e.home.spaceMutex.Lock()
-	defer e.home.spaceMutex.Unlock()
-	for len(changes) > 0 {
-		first, count := changes[0].Block, 1
-		for count < min(len(changes), first.countToRegionEnd()) && changes[count].Kind == changes[0].Kind && changes[count].Block == first+BlockNumber(count) {
-			count++
-		}
-		owner, err := e.reserveRegion(first)
-		if err == nil && changes[0].Kind == ChangeWrite {
-			err = e.reserveChunks(owner, e.home.getChunkStart(first), e.home.getChunkStart(first+BlockNumber(count-1))+e.home.blocksPerChunk)
-		}
-		if err != nil {
-			return err
-		}
-		changes = changes[count:]
-	}
-	return nil
+type spaceReserve struct {
+	file deviceFile
+
+	// mutex serializes changes of the file's size.
+	mutex sync.Mutex
+	// hasGrown says that the file has grown since its last sync.
+	hasGrown bool
+
+	// engine.mutex guards the fields below. A change of size needs mutex too.
+	size int64
+	// owedBytes is the cost of the changes that the sweep has not applied.
+	owedBytes int64
+	// isExhausted is set while the sweep or destaging has no space even without the reserve.
+	isExhausted bool
 }
 
-func (e *engine) reserveRegion(block BlockNumber) (owner *shard, err error) {
-	owner = e.home.getShard(block)
-	if owner == nil {
-		err = e.checkpoints.reserveSpace(e.home.shardCount + 1)
-		if err == nil {
-			owner, err = e.home.openShard(block.shard(), unix.O_CREAT)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	e.mutex.Lock()
-	isReserved := owner.reservedRegions.Test(block.regionInShard())
-	e.mutex.Unlock()
-	if isReserved {
-		return owner, nil
-	}
-	err = e.allocateRange(owner.table, block.region().firstBlock().tableOffset(), blockSize)
-	if err == nil {
-		e.mutex.Lock()
-		owner.reservedRegions.Set(block.regionInShard())
-		e.mutex.Unlock()
-	}
-	return owner, err
+// computeNeededSize returns the size that the reserve must have before changes that cost addedBytes.
+func (r *spaceReserve) computeNeededSize(addedBytes int64) int64 {
+	owedBytes := r.owedBytes + addedBytes
+	return (owedBytes + owedBytes/reserveSlackDivisor + minReserveSlack) &^ (blockSize - 1)
 }
 
-// reserveChunks allocates only if it must: on a full XFS, fallocate fails even for a range that has space.
-func (e *engine) reserveChunks(owner *shard, first, end BlockNumber) error {
-	for start := first; start < end && hasRule(ruleReserveBeforeWrite); start += e.home.blocksPerChunk {
-		if !e.hasSpace(owner, start) {
-			err := e.allocateRange(owner.data, start.homeOffset(), int64(end-start)*blockSize)
-			if err != nil {
+// computeUncoveredCost returns the cost of changes, or 0 if the reserve covers it. The caller holds e.mutex.
+func (e *engine) computeUncoveredCost(changes []Change) (cost int64) {
+	if e.reserve.computeNeededSize(int64(len(changes))*(blockSize+newRegionCost)) <= e.reserve.size || !hasRule(ruleReserveBeforeWrite) {
+		return 0
+	}
+	var deallocations []deallocation
+	for index := range changes {
+		change := &changes[index]
+		if !e.home.getShard(change.Block).changedRegions.Test(change.Block.region().indexInShard()) && (index == 0 || changes[index-1].Block.region() != change.Block.region()) {
+			cost += newRegionCost
+		}
+		if change.Kind == ChangeDeallocate {
+			deallocations = append(deallocations, deallocation{first: change.Block, end: change.Block + BlockNumber(change.BlockCount)})
+		} else if _, isFreed := findDeallocation(deallocations, change.Block); isFreed || !e.isAllocated(change.Block) {
+			cost += blockSize
+		}
+	}
+	if e.reserve.computeNeededSize(cost) <= e.reserve.size {
+		return 0
+	}
+	return cost
+}
+
+// isAllocated reports whether block is not a hole. Such a block has space at home or in the reserve. The caller holds e.mutex.
+func (e *engine) isAllocated(block BlockNumber) bool {
+	if p, isLogged := e.log.findChange(block); isLogged {
+		return e.log.segments.getEntry(p).kind() != ChangeDeallocate
+	}
+	return e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion())
+}
+
+// chargeChange adds the cost of a change that the sweep has not applied. The caller holds e.mutex.
+func (e *engine) chargeChange(logged *entry) {
+	region, changedRegions := logged.block().region(), &e.home.getShard(logged.block()).changedRegions
+	if !changedRegions.Test(region.indexInShard()) {
+		changedRegions.Set(region.indexInShard())
+		e.reserve.owedBytes += newRegionCost
+	}
+	if logged.isFirstWrite() {
+		e.reserve.owedBytes += blockSize
+	}
+}
+
+// createShards creates the files that changes need.
+func (e *engine) createShards(changes []Change) error {
+	for index := range changes {
+		if block := changes[index].Block; e.home.getShard(block) == nil {
+			if err := e.createShard(block.shard()); err != nil {
 				return err
 			}
-			break
 		}
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for ; first < end; first += e.home.blocksPerChunk {
-		owner.reservedChunks.Set(e.home.getChunkIndex(first))
 	}
 	return nil
 }
 
-func (e *engine) allocateRange(file deviceFile, offset, length int64) error {
-	err := file.allocate(offset, length)
-	if err == nil && !e.device.isMapped() {
-		e.mutex.Lock()
-		e.home.unsyncedReservations = addFile(e.home.unsyncedReservations, file)
-		e.mutex.Unlock()
+func (e *engine) createShard(number shardNumber) error {
+	e.home.creationMutex.Lock()
+	defer e.home.creationMutex.Unlock()
+	if e.home.shards[number].Load() != nil {
+		return nil
+	}
+	err := e.checkpoints.reserveSpace(e.home.shardCount + 1)
+	if err == nil {
+		_, err = e.home.openShard(number, unix.O_CREAT)
 	}
 	return err
 }
 
-// hasSpace reports whether the chunk that starts at first is certain to have space.
-func (e *engine) hasSpace(owner *shard, first BlockNumber) bool {
+// growReserve makes the reserve cover addedBytes more than is owed. If there is space, it covers the next writes too.
+func (e *engine) growReserve(addedBytes int64) error {
+	r := &e.reserve
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	e.mutex.Lock()
-	isKnown := owner.reservedChunks.Test(e.home.getChunkIndex(first)) ||
-		e.isChunkLogged(first, func(logged *entry) bool { return logged.kind() == ChangeWrite })
-	isTabled := owner.tabledRegions.Test(first.regionInShard())
+	neededSize := r.computeNeededSize(addedBytes)
 	e.mutex.Unlock()
-	return isKnown || isTabled && slices.ContainsFunc(e.readChunkVersions(owner, first), func(stored version) bool { return stored.kind == ChangeWrite })
+	if neededSize <= r.size {
+		return nil
+	}
+	if addedBytes > 0 && e.resizeReserve(neededSize+min(max(neededSize/8, minReserveStep), maxReserveStep)&^(blockSize-1)) == nil {
+		return nil
+	}
+	return e.resizeReserve(neededSize)
 }
 
-// isChunkLogged reports whether the last change in the log of a block of the chunk matches. The caller holds e.mutex.
-func (e *engine) isChunkLogged(first BlockNumber, isMatch func(*entry) bool) bool {
-	for block := first; block < first+e.home.blocksPerChunk; block++ {
-		if p, isFound := e.log.findChange(block); isFound && isMatch(e.log.segments.getEntry(p)) {
-			return true
+// resizeReserve leaves the size as it is if the reserve cannot grow. The caller holds reserve.mutex.
+func (e *engine) resizeReserve(size int64) (err error) {
+	r := &e.reserve
+	if size > r.size {
+		if err = r.file.allocate(r.size, size-r.size); err != nil {
+			e.logReleaseError(r.file.truncate(r.size)) // A failed call may have allocated a part.
+			return err
 		}
+		r.hasGrown = true
 	}
-	return false
+	e.mutex.Lock()
+	previousSize := r.size
+	r.size = size
+	e.mutex.Unlock()
+	if size < previousSize {
+		err = r.file.truncate(size)
+	}
+	return err
 }
 
-func (e *engine) readChunkVersions(owner *shard, first BlockNumber) []version {
-	encoded := make([]byte, e.home.blocksPerChunk*tableEntrySize)
-	if owner.table.readAt(encoded, first.tableOffset()) != nil {
-		return []version{unknownVersion}
+// maintainReserve syncs a reserve that is growing, and otherwise trims it or restores its slack.
+func (e *engine) maintainReserve() error {
+	r := &e.reserve
+	r.mutex.Lock()
+	hasGrown := r.hasGrown
+	r.hasGrown = false
+	e.mutex.Lock()
+	size, keptBytes := r.size, int64(0)
+	if hasGrown {
+		keptBytes = maxReserveStep
 	}
-	versions := make([]version, e.home.blocksPerChunk)
-	for index := range versions {
-		versions[index] = decodeTableEntry(encoded[index*tableEntrySize:], first+BlockNumber(index))
+	// Lowered before the file shrinks, so that no Append relies on the difference.
+	r.size = min(size, r.computeNeededSize(keptBytes))
+	e.mutex.Unlock()
+	if r.size < size {
+		e.logReleaseError(r.file.truncate(r.size))
 	}
-	return versions
+	r.mutex.Unlock()
+	_ = e.growReserve(0) // First writes report a full file system.
+	if !hasGrown {
+		return nil
+	}
+	return r.file.sync()
 }
 
-// punchChunks releases the chunks that a destaged deallocation has emptied.
-func (e *engine) punchChunks(first, end BlockNumber) error {
-	e.home.spaceMutex.Lock()
-	defer e.home.spaceMutex.Unlock()
-	owner := e.home.getShard(first)
-	for first = e.home.getChunkStart(first); first < end; first += e.home.blocksPerChunk {
-		start := first
-		for first < end && e.unreserveChunk(owner, first) {
-			first += e.home.blocksPerChunk
+// runWithReserve repeats action with more and more of the reserve given back, as long as it finds the file system full.
+// If another program takes that space, or the file system needs new space for each write, the result is errPostponed.
+func (e *engine) runWithReserve(action func() error) error {
+	err := action()
+	if !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	r := &e.reserve
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for step := int64(regionSize); errors.Is(err, ErrNoSpace) && r.size > 0; step *= 2 {
+		// A file system may reuse freed space only once that is durable.
+		if err = errors.Join(e.resizeReserve(max(0, r.size-step)), r.file.sync()); err == nil {
+			err = action()
 		}
-		if first == start {
-			continue
-		}
-		err := owner.data.punchHole(start.homeOffset(), int64(first-start)*blockSize)
+	}
+	if !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	r.isExhausted = true
+	e.spaceFreed.Broadcast()
+	return fmt.Errorf("%w: %w", errPostponed, err)
+}
+
+// allocateBlocks gives space at home to the selected blocks of region.
+func (e *engine) allocateBlocks(region regionNumber, selected *blockSet) error {
+	e.home.allocationMutex.Lock()
+	defer e.home.allocationMutex.Unlock()
+	for first, count := range selected.listRuns() {
+		err := e.runWithReserve(func() error {
+			return e.home.getOwner(region).data.allocate((region.firstBlock() + BlockNumber(first)).homeOffset(), int64(count)*blockSize)
+		})
 		if err != nil {
 			return err
 		}
@@ -138,16 +214,51 @@ func (e *engine) punchChunks(first, end BlockNumber) error {
 	return nil
 }
 
-// unreserveChunk reports whether the chunk has only holes in the table, and no change in the log (rule 9c).
-func (e *engine) unreserveChunk(owner *shard, first BlockNumber) bool {
-	if slices.ContainsFunc(e.readChunkVersions(owner, first), func(stored version) bool { return stored.kind != ChangeDeallocate }) {
-		return false
-	}
+// punchBlocks releases the blocks of a destaged deallocation that have no later change (rule 9c).
+func (e *engine) punchBlocks(destaged deallocation) error {
+	e.home.allocationMutex.Lock()
+	defer e.home.allocationMutex.Unlock()
+	var freed blockSet
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isChunkLogged(first, func(*entry) bool { return hasRule(rulePunchOnlyIfLast) }) {
-		return false
+	for block := destaged.first; block < destaged.end; block++ {
+		if _, isLogged := e.log.findChange(block); !isLogged && !e.isAllocated(block) || !hasRule(rulePunchOnlyIfLast) {
+			freed.addBlock(block.indexInRegion())
+		}
 	}
-	owner.reservedChunks.Clear(e.home.getChunkIndex(first))
-	return true
+	e.mutex.Unlock()
+	regionStart := destaged.first.region().firstBlock()
+	for first, count := range freed.listRuns() {
+		err := e.home.getShard(regionStart).data.punchHole((regionStart + BlockNumber(first)).homeOffset(), int64(count)*blockSize)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreAllocations allocates again what a sparse copy of the store's files has left out: unwritten space, and blocks of zeros.
+// It allocates only then, because on a full XFS fallocate fails even for a range that has space.
+func (e *engine) restoreAllocations() error {
+	reserveSize, reserveBytes := e.reserve.file.measureSize()
+	_, logBytes := e.logFile.measureSize()
+	isLogSparse := logBytes < uint64(len(e.log.segments.list))*segmentStride
+	if reserveBytes >= uint64(reserveSize) && !isLogSparse {
+		e.reserve.size = reserveSize
+		return nil
+	}
+	for owner := range e.home.listShards() {
+		for index := range owner.changedRegions.EachSet() {
+			region := owner.number.firstRegion() + regionNumber(index)
+			for first, count := range owner.getRecord(region).allocated.listRuns() {
+				// Destaging copes with a block that has no space.
+				_ = owner.data.allocate((region.firstBlock() + BlockNumber(first)).homeOffset(), int64(count)*blockSize)
+			}
+		}
+	}
+	for index := 0; index < len(e.log.segments.list) && isLogSparse; index++ {
+		if err := e.logFile.allocate(e.log.segments.list[index].number.offset(), segmentStride); err != nil {
+			return fmt.Errorf("allocate the holes that a copy has left in the log of %d MiB: %w", len(e.log.segments.list)*segmentStride>>20, err)
+		}
+	}
+	return errors.Join(syncFiles(append(e.home.listFiles(), e.logFile)), e.reserve.file.truncate(0))
 }

@@ -29,16 +29,19 @@ type Store interface {
 	TryRead(buffer []byte, offset base.DeviceOffset) bool
 	// ReadVersions fills versions with the current version of each block from first. Their Data is
 	// in buffer. A corrupt block is a ChangeInvalidate with the Number and Checksum that it should
-	// have, or with MaxSequence if those are lost too. With a nil buffer, no data is read or verified.
+	// have, or with MaxSequence if those are lost too. With a nil buffer, no data is verified, and
+	// an entry that cannot be read gives a *ChecksumError. The Number of a rebuilt entry is only an upper bound.
 	ReadVersions(buffer []byte, first BlockNumber, versions []Change) error
 	// Prefetch announces partial writes to extents, which need not be valid. It has no other effect than on speed.
 	Prefetch(extents []base.DeviceRange)
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
 	AllocationStatus(extent base.DeviceRange) (Allocation, error)
 	// ListChanges visits in address order, without Data, each version in extent whose Number is above
-	// since. It may miss changes that are appended meanwhile. It reads the table only if the log
-	// does not reach back to since.
+	// since. It may miss changes that are appended meanwhile. It reads only the pages of the table
+	// that have such a version.
 	ListChanges(since Sequence, extent base.DeviceRange, visit func(Change) error) error
+	// ListDamagedRanges returns the regions that had an invalid block at Open, or have lost an entry since. The last may exceed Size.
+	ListDamagedRanges() []base.DeviceRange
 
 	// Append applies record, or nothing if it fails. It blocks while the log is full.
 	// The last change of a block wins, whatever its Number.
@@ -57,12 +60,9 @@ type Store interface {
 	// SetAnnotation makes every Append that has returned durable, and then up to MaxAnnotationSize opaque bytes. It needs no free space.
 	SetAnnotation(annotation []byte) error
 
-	// Write, Deallocate and InvalidateBlock append a record with the next Sequence.
+	// Write and Deallocate append a record with the next Sequence.
 	Write(data []byte, offset base.DeviceOffset) error
 	Deallocate(extent base.DeviceRange) error
-	InvalidateBlock(offset base.DeviceOffset) error
-	// MatchesChecksum reports whether content is the current version of the block at offset.
-	MatchesChecksum(content []byte, offset base.DeviceOffset) (bool, error)
 	// FlushCounter returns that of GetDurableHead.
 	FlushCounter() base.FlushCounter
 	// RaiseFlushCounter makes every later Flush report at least minimum.
@@ -133,6 +133,8 @@ var (
 	ErrNoSpace error = syscall.ENOSPC
 	// ErrInvalidRange matches the error of a misaligned or out-of-bounds request.
 	ErrInvalidRange = errors.New("invalid sector range")
+	// ErrLogCorrupt matches the error of an Open that cannot find every durable change. See Options.DiscardsCorruptLog.
+	ErrLogCorrupt = errors.New("the log is corrupt")
 	// ErrFailed matches every error of a store that could not make writes
 	// durable. It stays failed until it is opened again.
 	ErrFailed = errors.New("store has failed")

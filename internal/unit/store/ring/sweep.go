@@ -1,18 +1,25 @@
 package ring
 
 import (
+	"errors"
 	"slices"
 	"sync"
+	"time"
 )
 
-// sweepPartSize is the number of changes that one goroutine of a sweep takes at a time.
-const sweepPartSize = 16384
+// sweepBatchSize is the number of pages that the sweep requests from the disk at a time.
+const sweepBatchSize = 32
 
-// sweeper puts durable changes in the table, far ahead of destaging, so that each
-// page is written once for each pass of the log and not once for each block.
+// sweeper puts durable changes in the table, far ahead of destaging, so that each page is written
+// once for each pass of the log and not once for each block. It also allocates their home blocks.
 type sweeper struct {
 	mutex sync.Mutex
-	keys  []sweepKey
+	// The sweep in progress covers [start, end), and has applied keys[:appliedCount]. keys is nil between sweeps.
+	start, end   position
+	keys         []sweepKey
+	appliedCount int
+	page         [blockSize]byte
+	readFailure  readFailure
 }
 
 // sweepKey is a region and the distance of a change from the start of the sweep. It sorts by page, and then by age.
@@ -21,23 +28,31 @@ type sweepKey uint64
 func (k sweepKey) region() regionNumber { return regionNumber(k >> 32) }
 func (k sweepKey) distance() position   { return position(uint32(k)) }
 
-// countRegionKeys returns the length of the shortest prefix of keys that has minCount keys, or all, and splits no region.
-func countRegionKeys(keys []sweepKey, minCount int) int {
-	count := min(minCount, len(keys))
-	for count < len(keys) && keys[count].region() == keys[count-1].region() {
-		count++
+// countRegionKeys returns the length of the prefix of keys that covers regionCount regions, or all.
+func countRegionKeys(keys []sweepKey, regionCount int) (count int) {
+	for ; count < len(keys); count++ {
+		if count > 0 && keys[count].region() != keys[count-1].region() {
+			if regionCount--; regionCount == 0 {
+				break
+			}
+		}
 	}
 	return count
 }
 
 func (e *engine) runSweeper() {
-	for {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	verifier := tableVerifier{passStart: time.Now()}
+	for e.getFailure() == nil {
 		select {
 		case <-e.stopped:
 			return
+		case <-ticker.C:
+			e.verifyNextPages(&verifier)
 		case <-e.sweepRequests:
 			if cursors, segments := e.getLogSnapshot(); isSweepDue(cursors, len(segments.list)) {
-				_ = e.recordFailure(e.sweepTable(cursors.swept)) // Every later call returns it.
+				_ = e.sweepTable(cursors.swept) // Destaging gets the error from its own call.
 			}
 		}
 	}
@@ -49,107 +64,189 @@ func isSweepDue(cursors logCursors, segmentCount int) bool {
 }
 
 // sweepTable advances swept to the last durable change, unless another sweep has advanced it from start.
+// After errPostponed, the next call continues the same sweep. Any other error fails the store.
 func (e *engine) sweepTable(start position) error {
 	s := &e.sweeper
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := e.getFailure(); err != nil {
+	err := e.getFailure()
+	if cursors, _ := e.getLogSnapshot(); err != nil || cursors.swept != start {
 		return err
 	}
-	cursors, segments := e.getLogSnapshot()
-	end := cursors.durable // Rule 5a.
-	if !hasRule(ruleDestageOnlyDurable) {
-		end = cursors.head
+	if s.keys == nil {
+		err = e.beginSweep(start)
 	}
-	if cursors.swept != start || end == start {
-		return nil
+	for err == nil && s.appliedCount < len(s.keys) {
+		err = e.updateNextPages()
+	}
+	if err == nil {
+		err = e.finishSweep()
+	}
+	if errors.Is(err, errPostponed) {
+		return err
+	}
+	return e.recordFailure(err) // A second sync would not report the error again.
+}
+
+// beginSweep takes only changes that a checkpoint calls durable, so no recovery can end the log before a position in the table (rule 5a).
+func (e *engine) beginSweep(start position) error {
+	s := &e.sweeper
+	cursors, _ := e.getLogSnapshot()
+	if e.checkpoints.getLast().Durable < cursors.durable {
+		if err := e.writeCheckpoint(nil); err != nil {
+			return err
+		}
+	}
+	s.start, s.end, s.appliedCount = start, cursors.durable, 0
+	if !hasRule(ruleDestageOnlyDurable) {
+		s.end = cursors.head
 	}
 	e.waitForReaders()
-
-	s.keys = s.keys[:0]
-	e.forEachSegmentLocked(start, end, func(partStart, partEnd position) {
-		for p, change := range segments.listChanges(partStart, partEnd) {
-			if !change.isSuperseded(p, end) {
+	s.keys = make([]sweepKey, 0, s.end-start)
+	e.forEachSegmentLocked(start, s.end, func(partStart, partEnd position) {
+		for p, change := range e.log.segments.listChanges(partStart, partEnd) {
+			if change.isFirstWrite() || !change.isSuperseded(p, s.end) {
 				s.keys = append(s.keys, sweepKey(change.block().region())<<32|sweepKey(p-start))
 			}
 		}
 	})
 	slices.Sort(s.keys)
-	var parts [][]sweepKey
-	for keys := s.keys; len(keys) > 0; {
-		count := countRegionKeys(keys, sweepPartSize)
-		parts, keys = append(parts, keys[:count]), keys[count:]
-	}
-	err := runInParallel(len(parts), func(index int) error { return e.updatePages(parts[index], segments, start) })
-	if err == nil {
-		err = e.finishSweep(s.keys, end)
-	}
-	return e.recordFailure(err) // A second sync would not report the error again.
+	return nil
 }
 
-// updatePages writes the changes of keys to the table. Only the sweep changes tabledRegions, so it reads them without e.mutex.
-func (e *engine) updatePages(keys []sweepKey, segments segmentList, start position) error {
-	page := make([]byte, blockSize)
-	for len(keys) > 0 {
-		count, regionStart := countRegionKeys(keys, 1), keys[0].region().firstBlock()
-		owner := e.home.getShard(regionStart)
-		getSpan := func(first, end BlockNumber) []byte {
-			return page[(first-regionStart)*tableEntrySize : (end-regionStart)*tableEntrySize]
+func (e *engine) updateNextPages() error {
+	select {
+	case <-e.stopped:
+		return errPostponed
+	default:
+	}
+	s := &e.sweeper
+	_, segments := e.getLogSnapshot()
+	batch := s.keys[s.appliedCount:]
+	batch = batch[:countRegionKeys(batch, sweepBatchSize)]
+	for keys := batch; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
+		if region, owner := keys[0].region(), e.home.getOwner(keys[0].region()); owner.getRecord(region).position > 0 {
+			owner.tables[0].startReadahead(region.tableOffset(), blockSize)
 		}
-		fillSpan := func(first, end BlockNumber, stored version) {
-			for block := first; block < end; block++ {
-				encodeTableEntry(getSpan(block, block+1), block, stored)
-			}
-		}
-		first, end := regionStart+BlocksPerRegion, regionStart
-		for _, key := range keys[:count] {
-			change := segments.getEntry(start + key.distance())
-			first, end = min(first, change.block()), max(end, change.endBlock())
-		}
-		if !owner.tabledRegions.Test(regionStart.regionInShard()) {
-			first, end = regionStart, regionStart+BlocksPerRegion
-			fillSpan(first, end, unwrittenVersion)
-		} else if owner.table.readAt(getSpan(first, end), first.tableOffset()) != nil {
-			first, end = regionStart, regionStart+BlocksPerRegion // Writing the whole page replaces a bad sector.
-			fillSpan(first, end, unknownVersion)
-		}
-		for _, key := range keys[:count] {
-			change := segments.getEntry(start + key.distance())
-			fillSpan(change.block(), change.endBlock(), change.getVersion())
-		}
-		err := owner.table.writeAt(getSpan(first, end), first.tableOffset())
-		if err != nil {
+	}
+	for len(batch) > 0 {
+		count := countRegionKeys(batch, 1)
+		if err := e.updatePage(batch[:count], segments); err != nil {
 			return err
 		}
-		e.writtenBytes.Add(blockSize)
-		keys = keys[count:]
+		batch, s.appliedCount = batch[count:], s.appliedCount+count
 	}
 	return nil
 }
 
-// finishSweep syncs the table before any checkpoint can call it swept (rule 6b).
-func (e *engine) finishSweep(keys []sweepKey, end position) error {
-	var tables []deviceFile
-	var newRegions []regionNumber
-	for ; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
-		block := keys[0].region().firstBlock()
-		owner := e.home.getShard(block)
-		if hasRule(ruleSyncTableFirst) && !e.device.isMapped() {
-			tables = addFile(tables, owner.table)
-		}
-		if !owner.tabledRegions.Test(block.regionInShard()) {
-			newRegions = append(newRegions, block.region())
+// updatePage applies the changes of one region to its page and to its record in memory.
+func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
+	s, region := &e.sweeper, keys[0].region()
+	page, owner, address := tablePage(s.page[:]), e.home.getOwner(region), region.getPageAddress()
+	defer e.home.lockPage(region).Unlock()
+	var settledBytes int64
+	previous, hasSpace := owner.getRecord(region).position, false
+	switch {
+	case previous == 0:
+		clear(page)
+		page.setVersions(0, BlocksPerRegion, unwrittenVersion)
+		settledBytes = newRegionCost
+	case owner.tables[0].readAt(page, region.tableOffset()) == nil && address.areSectorsCurrent(page, 0, sectorsPerPage, previous):
+		hasSpace = true
+	default:
+		if err := e.checkReadError(&s.readFailure, e.recoverPage(region, page)); err != nil {
+			return err
 		}
 	}
-	err := syncFiles(tables)
+	page.restoreHoles(0, BlocksPerRegion, owner.getRecord(region))
+	var firstWrites blockSet
+	for _, key := range keys {
+		change := segments.getEntry(s.start + key.distance())
+		page.setVersions(change.block().indexInRegion(), int(change.endBlock()-change.block()), change.getVersion())
+		if change.isFirstWrite() {
+			firstWrites.addBlock(change.block().indexInRegion())
+			settledBytes += blockSize
+		}
+	}
+	record := page.computeRecord(s.end)
+	for index := range firstWrites {
+		firstWrites[index] &= record.allocated[index]
+	}
+	address.sealSectors(page, allSectors, s.end)
+	err := e.allocateBlocks(region, &firstWrites)
+	if err == nil && !hasSpace {
+		err = e.runWithReserve(func() error { return owner.tables.allocatePage(region.tableOffset()) })
+	}
+	if err == nil {
+		err = e.runWithReserve(func() error { return owner.tables.writePage(page, region.tableOffset()) })
+	}
 	if err != nil {
 		return err
 	}
+	e.writtenBytes.Add(2 * blockSize)
+
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, region := range newRegions {
-		e.home.getShard(region.firstBlock()).tabledRegions.Set(region.firstBlock().regionInShard())
+	owner.setRecord(region, record)
+	s.readFailure = readFailure{}
+	e.reserve.owedBytes -= settledBytes
+	if !record.hasInvalidBlock {
+		e.damagedRegions.Remove(uint32(region))
 	}
-	e.log.swept = end
 	return nil
+}
+
+// finishSweep makes the table and the allocations durable (rules 6b and 9b), and then the directory (rule 6f).
+// Only then may a checkpoint have the new roots and the new cursor.
+func (e *engine) finishSweep() error {
+	s := &e.sweeper
+	var files []deviceFile
+	var groups []groupNumber
+	for _, key := range s.keys {
+		if group := key.region().group(); len(groups) == 0 || groups[len(groups)-1] != group {
+			groups = append(groups, group)
+			owner := e.home.getOwner(key.region())
+			if hasRule(ruleSyncTableFirst) {
+				files = addFile(addFile(files, owner.tables[0]), owner.tables[1])
+			}
+			if hasRule(ruleSyncAllocation) {
+				files = addFile(files, owner.data)
+			}
+		}
+	}
+	err := e.syncDiskFiles(files)
+	for index := 0; index < len(groups) && err == nil; index++ {
+		err = e.runWithReserve(func() error {
+			if e.device.isMapped() { // A store to a hole in a mapping does not give ErrNoSpace.
+				if err := e.home.directory.allocatePage(groups[index].directoryOffset()); err != nil {
+					return err
+				}
+			}
+			return e.writeGroup(groups[index], s.end)
+		})
+	}
+	if err == nil && len(groups) > 0 && hasRule(ruleSyncDirectoryFirst) {
+		err = e.syncDiskFiles(e.home.directory[:])
+	}
+	if err != nil {
+		return err
+	}
+	e.checkpoints.mutex.Lock()
+	defer e.checkpoints.mutex.Unlock()
+	for _, group := range groups {
+		owner := e.home.getOwner(group.firstRegion())
+		owner.setRoot(group, owner.groups[group%groupsPerShard].computeRoot(s.end))
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.log.swept, s.keys = s.end, nil
+	return nil
+}
+
+// syncDiskFiles is syncFiles without the goroutines on tmpfs, where it has no effect.
+func (e *engine) syncDiskFiles(files []deviceFile) error {
+	if e.device.isMapped() {
+		return nil
+	}
+	return syncFiles(files)
 }

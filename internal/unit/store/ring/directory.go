@@ -1,0 +1,127 @@
+package ring
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// directoryBatchSize pages of the directory are read at a time.
+const directoryBatchSize = 1024
+
+// directoryLoader reads the directory at Open.
+type directoryLoader struct {
+	*engine
+	mode        recoveryMode
+	maxPosition position
+	hasRepairs  bool
+}
+
+// loadShard fills the records of owner. Without a checkpoint it reads every page, and takes what is intact.
+func (l *directoryLoader) loadShard(owner *shard) error {
+	var groups []groupNumber
+	firstGroup := owner.number.firstRegion().group()
+	for index := range int(owner.number.countRegions(l.options.Size)+regionsPerGroup-1) / regionsPerGroup {
+		if l.mode == recoverWithoutCheckpoint || index < len(owner.roots) && owner.roots[index].position > 0 {
+			groups = append(groups, firstGroup+groupNumber(index))
+		}
+	}
+	for batch := range slices.Chunk(groups, directoryBatchSize) {
+		offsets := make([]int64, len(batch))
+		for index, group := range batch {
+			offsets[index] = group.directoryOffset()
+		}
+		for index, copies := range l.home.directory.readCopies(l.device, offsets...) {
+			if err := l.loadGroup(owner, batch[index], copies); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies pageCopies) error {
+	page, address, records := make([]byte, blockSize), group.getPageAddress(), new(groupRecords)
+	var root groupRoot
+	if l.mode != recoverWithoutCheckpoint {
+		root = owner.roots[group%groupsPerShard]
+	}
+	lost := address.mergeCopies(page, copies.contents, root.position)
+	records.decode(page)
+	reflected := root.position
+	for index := range records {
+		reflected = max(reflected, records[index].position)
+	}
+	l.maxPosition = max(l.maxPosition, reflected)
+	isComplete := true
+	switch {
+	case reflected == 0:
+		return nil
+	case l.mode == recoverWithoutCheckpoint:
+		root = records.computeRoot(reflected)
+		owner.setRoot(group, root)
+	case lost != 0:
+		var readError error
+		isComplete, readError = l.rebuildRecords(owner, group, records, lost, root)
+		if readError = errors.Join(copies.readError, readError); !isComplete && readError != nil && l.mode == recoverExactly {
+			return fmt.Errorf("%w: page %d of the directory cannot be read: %w", ErrLogCorrupt, group, readError)
+		}
+	}
+	owner.groups[group%groupsPerShard] = records
+	for index := range records {
+		if region := group.firstRegion() + regionNumber(index); records[index].position > 0 {
+			owner.changedRegions.Set(region.indexInShard())
+			if records[index].hasInvalidBlock {
+				l.damagedRegions.Add(uint32(region))
+			}
+		}
+	}
+	if !isComplete {
+		l.options.Logger.Error("both copies of a page of the store's directory are damaged, and so is its table", "offset", group.firstRegion().firstBlock().Offset())
+	} else if lost != 0 || l.mode == recoverWithoutCheckpoint || !bytes.Equal(copies.contents[0], copies.contents[1]) {
+		l.hasRepairs = true
+		if err := l.writeGroup(group, root.position); err != nil {
+			l.options.Logger.Warn("cannot restore a page of the store's directory", "page", group, "error", err)
+		}
+	}
+	return nil
+}
+
+// rebuildRecords computes the records in the lost sectors from the table. They count only if they have the root's digest (rule 7f).
+func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, records *groupRecords, lost sectorSet, root groupRoot) (isRebuilt bool, readError error) {
+	page := make(tablePage, blockSize)
+	regionCount := int(min(regionsPerGroup, owner.number.countRegions(l.options.Size)-int64(group.firstRegion().indexInShard())))
+	for index := range regionCount {
+		if region := group.firstRegion() + regionNumber(index); lost.hasSector(index / regionRecordsPerSector) {
+			copies, address := owner.tables.readCopies(l.device, region.tableOffset())[0], region.getPageAddress()
+			readError = errors.Join(readError, copies.readError)
+			address.mergeCopies(page, copies.contents, 0)
+			reflected := address.getSectorPosition(page, 0)
+			for sector := range sectorsPerPage {
+				reflected = min(reflected, address.getSectorPosition(page, sector))
+			}
+			if reflected > 0 {
+				records[index] = page.computeRecord(reflected)
+			}
+		}
+	}
+	if records.computeRoot(root.position) == root || !hasRule(ruleVerifyRebuiltRecords) {
+		return true, nil
+	}
+	for index := range regionCount {
+		if lost.hasSector(index / regionRecordsPerSector) {
+			records[index] = newLostRecord(root.position)
+		}
+	}
+	return false, readError
+}
+
+// writeGroup writes both copies of a page of the directory. Only the sweep and Open call it.
+func (e *engine) writeGroup(group groupNumber, reflected position) error {
+	page := make([]byte, blockSize)
+	e.home.getOwner(group.firstRegion()).groups[group%groupsPerShard].encode(page)
+	group.getPageAddress().sealSectors(page, allSectors, reflected)
+	e.writtenBytes.Add(2 * blockSize)
+	return e.home.directory.writePage(page, group.directoryOffset())
+}

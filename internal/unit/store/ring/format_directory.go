@@ -1,0 +1,130 @@
+package ring
+
+import (
+	"iter"
+	"math"
+)
+
+const (
+	regionRecordSize       = 56
+	regionRecordsPerSector = 8
+	// regionsPerGroup regions have their records in one page of the directory.
+	regionsPerGroup = regionRecordsPerSector * sectorsPerPage
+	groupsPerShard  = regionsPerShard / regionsPerGroup
+)
+
+var directoryFileNames = [2]string{"directory-0", "directory-1"}
+
+// groupNumber is the index of a page of the directory.
+type groupNumber uint32
+
+func (n regionNumber) group() groupNumber { return groupNumber(n / regionsPerGroup) }
+
+func (n groupNumber) firstRegion() regionNumber { return regionNumber(n) * regionsPerGroup }
+
+func (n groupNumber) getPageAddress() pageAddress { return pageAddress{pageOfDirectory, uint64(n)} }
+
+// blockSet has one bit for each block of a region.
+type blockSet [BlocksPerRegion / 64]uint64
+
+func (s *blockSet) addBlock(index int)      { s[index/64] |= 1 << (index % 64) }
+func (s *blockSet) removeBlock(index int)   { s[index/64] &^= 1 << (index % 64) }
+func (s *blockSet) hasBlock(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
+
+// listRuns yields the first index and the length of each run of blocks.
+func (s *blockSet) listRuns() iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for end := 0; end < BlocksPerRegion && *s != (blockSet{}); end++ {
+			first := end
+			for end < BlocksPerRegion && s.hasBlock(end) {
+				end++
+			}
+			if end > first && !yield(first, end-first) {
+				return
+			}
+		}
+	}
+}
+
+// regionChecksums has the checksum of each block of a region, or 0 for a hole.
+type regionChecksums [BlocksPerRegion]Checksum
+
+// computeDigest is FNV-1a over words. Each step is a bijection, so a change of one checksum always changes the result.
+func (c *regionChecksums) computeDigest() uint32 {
+	const offsetBasis, prime = 2166136261, 16777619
+	digest := uint32(offsetBasis)
+	for _, checksum := range c {
+		digest = (digest ^ uint32(checksum)) * prime
+	}
+	return digest
+}
+
+// regionRecord is the parent of a page of the table. It has what is needed to rebuild that page from the data, and to verify the result.
+type regionRecord struct {
+	// position is that of the page's last write, or 0 if the region has no page.
+	position position
+	// maxNumber is the highest known change number in the page.
+	maxNumber Sequence
+	// digest is that of the regionChecksums of the page.
+	digest          uint32
+	hasInvalidBlock bool
+	// allocated has the blocks that are not holes.
+	allocated blockSet
+}
+
+// newLostRecord stands in for a record in a page whose last write had position latest. It accepts no older page of the table, and knows of no hole.
+func newLostRecord(latest position) regionRecord {
+	return regionRecord{position: latest, hasInvalidBlock: true, allocated: blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+}
+
+// groupRecords are the content of a page of the directory.
+type groupRecords [regionsPerGroup]regionRecord
+
+func sliceRegionRecord(page []byte, index int) []byte {
+	return sliceSector(page, index/regionRecordsPerSector)[sectorHeaderSize+index%regionRecordsPerSector*regionRecordSize:][:regionRecordSize]
+}
+
+func (g *groupRecords) encode(page []byte) {
+	clear(page)
+	for index, record := range g {
+		encoded := sliceRegionRecord(page, index)
+		byteOrder.PutUint64(encoded, uint64(record.position))
+		byteOrder.PutUint64(encoded[8:], uint64(record.maxNumber))
+		byteOrder.PutUint32(encoded[16:], record.digest)
+		if record.hasInvalidBlock {
+			encoded[20] = 1
+		}
+		for wordIndex, word := range record.allocated {
+			byteOrder.PutUint64(encoded[24+8*wordIndex:], word)
+		}
+	}
+}
+
+func (g *groupRecords) decode(page []byte) {
+	for index := range g {
+		encoded := sliceRegionRecord(page, index)
+		g[index] = regionRecord{
+			position: position(byteOrder.Uint64(encoded)), maxNumber: Sequence(byteOrder.Uint64(encoded[8:])),
+			digest: byteOrder.Uint32(encoded[16:]), hasInvalidBlock: encoded[20] != 0,
+		}
+		for wordIndex := range g[index].allocated {
+			g[index].allocated[wordIndex] = byteOrder.Uint64(encoded[24+8*wordIndex:])
+		}
+	}
+}
+
+// groupRoot is the parent of a page of the directory, in the checkpoint.
+type groupRoot struct {
+	// position is that of the page's last write, or 0 if the group has no page.
+	position position
+	// digest covers the positions of the records, each of which identifies the content of a page of the table.
+	digest Checksum
+}
+
+func (g *groupRecords) computeRoot(reflected position) groupRoot {
+	encoded := make([]byte, 0, 8*regionsPerGroup)
+	for index := range g {
+		encoded = byteOrder.AppendUint64(encoded, uint64(g[index].position))
+	}
+	return groupRoot{reflected, ComputeChecksum(encoded)}
+}
