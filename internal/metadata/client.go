@@ -225,6 +225,8 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 		reference, _ := s.stateIDs.Get(id, number)
 		if reference.Kind == KindLock {
 			s.markLockLost(client)
+		} else if open, isOpen := s.opens.Get(reference.File, number); isOpen {
+			s.markOpenLost(client, open)
 		}
 		s.deleteOpenOrLock(id, reference.File, number)
 		s.deleteIfUnreferenced(reference.File)

@@ -28,7 +28,7 @@ type Open struct {
 	Attachment   base.AttachmentID
 	// OutdatedSize is the lowest size that a stock client may have cached, if another has grown the file during this open.
 	OutdatedSize *uint64 `since:"3"`
-	// IsBuffered is set by OpenFile.IsBuffered. IsMediated follows once the client also locks the file.
+	// IsBuffered is set by OpenFile.IsBuffered. IsMediated follows once mediateBufferedWrites has ended the client's write layout.
 	IsBuffered bool `since:"3"`
 	IsMediated bool `since:"3"`
 	// IsDirect means that an open with IsBuffered also stands for a descriptor with O_DIRECT.

@@ -35,7 +35,7 @@ func (s *State) checkStockGrant(c GetLayout) error {
 	case isOtherLayout:
 		return fmt.Errorf("%w: another inode of the client may hold layout %d", ErrBadLayout, layout.StateID.Number)
 	case c.Mode == base.IOModeReadWrite && s.hasMediatedOpen(client.ID, c.File):
-		return fmt.Errorf("%w: the client locks a file that it writes through its page cache", ErrBadLayout)
+		return fmt.Errorf("%w: the client writes the file through its page cache", ErrBadLayout)
 	case c.Mode == base.IOModeRead && !s.isCommitted(c.File, c.Required):
 		return fmt.Errorf("%w: a stock client gets no layout of a hole", ErrBadLayout)
 	case c.Mode == base.IOModeReadWrite && !file.getWholeBlocks().Covers(c.Required):
@@ -92,10 +92,10 @@ func (s *State) findLockedBounds(client base.ClientID, file base.FileID, r base.
 	return bounds
 }
 
-// mediateBufferedWrites ends the direct writes of a client that both locks a file and writes it through its page
-// cache. The lock can drop a page between its read and its partial change, and Linux then writes all of that page.
+// mediateBufferedWrites ends the direct writes of a client that writes a file through its page cache. Under a layout, Linux
+// writes a whole page even if only a part of it is valid. Before cluster version 7, the client must also lock the file.
 func (s *State) mediateBufferedWrites(client base.ClientID, file base.FileID) error {
-	if !slices.ContainsFunc(s.locks.Values(file), func(lock lockState) bool { return lock.Client == client }) {
+	if !s.mediatesAllBufferedWrites() && !slices.ContainsFunc(s.locks.Values(file), func(lock lockState) bool { return lock.Client == client }) {
 		return nil
 	}
 	hasChanged := false
@@ -108,8 +108,15 @@ func (s *State) mediateBufferedWrites(client base.ClientID, file base.FileID) er
 	return s.checkNoWriteLayouts(file, func(layout Layout) bool { return hasChanged && layout.Client == client })
 }
 
+func (s *State) mediatesAllBufferedWrites() bool {
+	return s.GetClusterVersion() >= base.ClusterVersion7
+}
+
+// hasMediatedOpen includes the buffered opens that precede cluster version 7.
 func (s *State) hasMediatedOpen(client base.ClientID, file base.FileID) bool {
-	return slices.ContainsFunc(s.opens.Values(file), func(open Open) bool { return open.Client == client && open.IsMediated })
+	return slices.ContainsFunc(s.opens.Values(file), func(open Open) bool {
+		return open.Client == client && (open.IsMediated || open.IsBuffered && s.mediatesAllBufferedWrites())
+	})
 }
 
 // trimToPages returns the longest prefix of extents that consists of whole pages outside

@@ -41,6 +41,7 @@ func (c RevokeFileState) apply(s *State) (None, error) {
 	}
 	for _, open := range s.opens.Values(c.File) {
 		if open.Client == c.Client {
+			s.markOpenLost(client, open)
 			s.deleteOpenOrLock(c.Client, c.File, open.StateID.Number)
 		}
 	}
@@ -56,6 +57,14 @@ func (c RevokeFileState) apply(s *State) (None, error) {
 // markLockLost ends the direct I/O of a stock client, because Linux checks for a lost lock only before READ and WRITE.
 func (s *State) markLockLost(client Client) {
 	if client.Stock && s.hasStockRecovery() {
+		s.markIncarnationFenced(client)
+	}
+}
+
+// markOpenLost ends the direct I/O of a stock client that loses an open for writing. Linux recovers
+// it with the request of a new open with O_DIRECT, even if it writes through its page cache.
+func (s *State) markOpenLost(client Client, open Open) {
+	if host, _ := s.hosts.Get(client.Host); client.Stock && host.InitiatorName != "" && open.Access&ShareWrite != 0 && s.mediatesAllBufferedWrites() {
 		s.markIncarnationFenced(client)
 	}
 }

@@ -109,7 +109,7 @@ func TestLayoutOperationsValidateTheirStateID(t *testing.T) {
 
 	// The return of the last range leaves no current stateid.
 	reply := c.expect(nfsv4.NFS4ERR_BAD_STATEID,
-		newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}), newLayoutReturn(held.LogrStateid), newRead(currentStateID, 0, 1))
+		newOpen("file", shareDirect, 0, &nfsv4.Createhow4_UNCHECKED4{}), newLayoutReturn(held.LogrStateid), newRead(currentStateID, 0, 1))
 	expectEqual(t, "result count", len(reply.Resarray), 5)
 
 	reader := mount(t, address)
@@ -133,7 +133,7 @@ func TestQueuedLayoutRequestRespectsALaterDenyMode(t *testing.T) {
 	_, address := startCluster(t)
 	holder, requester, file := mount(t, address), mount(t, address), newLookup("file")
 	holder.acquireLayout()
-	outcome := requester.startRequest(file, newLayoutGet(requester.openFileWith(shareWrite, 0).Stateid, nil))
+	outcome := requester.startRequest(file, newLayoutGet(requester.openFileWith(shareDirect&^shareRead, 0).Stateid, nil))
 	<-holder.callbacks
 	holder.openFile(shareRead)
 	holder.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))

@@ -256,10 +256,10 @@ func (c *testClient) startRequest(operations ...nfsv4.NfsArgop4) <-chan error {
 	return outcome
 }
 
-// openFile opens or creates "file" in the root directory.
+// openFile opens or creates "file" in the root directory, for direct I/O.
 func (c *testClient) openFile(deny uint32) nfsv4.Stateid4 {
 	c.t.Helper()
-	return c.openFileWith(shareBoth, deny).Stateid
+	return c.openFileWith(shareDirect, deny).Stateid
 }
 
 func (c *testClient) openFileWith(access, deny uint32) nfsv4.Open4resok {

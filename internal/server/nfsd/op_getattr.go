@@ -107,7 +107,7 @@ type attributeEncoder struct {
 	state     *metadata.State
 	file      *metadata.File
 	leaseTime time.Duration
-	isStock   bool
+	client    *metadata.Client
 }
 
 // newAttributeEncoder reports a file that a native client may write as modified
@@ -125,7 +125,7 @@ func (c *compound) newAttributeEncoder(encoder *xdr.Encoder, state *metadata.Sta
 	} else if slices.ContainsFunc(layouts, isOtherWriter) {
 		file.Change = rand.Uint64() // A stock client's writes are saved before its LAYOUTCOMMIT, which sets the times.
 	}
-	return attributeEncoder{encoder, state, &file, c.coordinator.LeaseTime(), c.client.Stock}
+	return attributeEncoder{encoder, state, &file, c.coordinator.LeaseTime(), &c.client}
 }
 
 func (e attributeEncoder) encodeValues(selected nfs.Bitmap) {
@@ -146,7 +146,7 @@ func (e attributeEncoder) encodeFileValue(number int) {
 	case nfsv4.FATTR4_RDATTR_ERROR:
 		e.PutUint32(uint32(nfsv4.NFS4_OK))
 	case nfsv4.FATTR4_FILEHANDLE:
-		e.PutOpaque(encodeFilehandle(e.state, file.ID, e.isStock))
+		e.PutOpaque(encodeFilehandle(e.state, file.ID, e.client.Stock))
 	case nfsv4.FATTR4_FILEID, nfsv4.FATTR4_MOUNTED_ON_FILEID:
 		e.PutUint64(uint64(file.ID))
 	case nfsv4.FATTR4_MODE:
@@ -214,10 +214,19 @@ func (e attributeEncoder) encodeFileSystemValue(number int) {
 	case nfsv4.FATTR4_TIME_DELTA:
 		e.encodeTime(metadata.Timestamp(time.Nanosecond))
 	case nfsv4.FATTR4_FS_LAYOUT_TYPES:
-		e.PutUint32s([]uint32{uint32(nfs.LayoutTypeSCSI)})
+		e.PutUint32s(e.listLayoutTypes())
 	case nfsv4.FATTR4_LAYOUT_BLKSIZE:
 		e.PutUint32(base.BlockSize)
 	}
+}
+
+// listLayoutTypes offers none to a stock host without an initiator name. Linux would load
+// its layout driver, whose error handling differs even if every layout is refused.
+func (e attributeEncoder) listLayoutTypes() []uint32 {
+	if host, _ := e.state.GetHost(e.client.Host); e.client.Stock && host.InitiatorName == "" {
+		return nil
+	}
+	return []uint32{uint32(nfs.LayoutTypeSCSI)}
 }
 
 func (e attributeEncoder) encodeTime(timestamp metadata.Timestamp) {

@@ -184,7 +184,7 @@ func TestRefusedRecallEndsAQueuedRequestOnAnotherFile(t *testing.T) {
 	_, address := startCluster(t)
 	draining, other := mount(t, address), mount(t, address)
 	draining.acquireLayout()
-	other.run(newOpen("other", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}), newSetAttribute(nfsv4.FATTR4_SIZE, 0, base.BlockSize), newLayoutGet(currentStateID, nil))
+	other.run(newOpen("other", shareDirect, 0, &nfsv4.Createhow4_UNCHECKED4{}), newSetAttribute(nfsv4.FATTR4_SIZE, 0, base.BlockSize), newLayoutGet(currentStateID, nil))
 	queued := draining.startRequest(newLookup("other"), newWrite(anonymousStateID, 0, "a"))
 	<-other.callbacks
 	draining.isDraining.Store(true)

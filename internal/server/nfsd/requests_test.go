@@ -12,6 +12,8 @@ const (
 	shareRead  = nfsv4.OPEN4_SHARE_ACCESS_READ
 	shareWrite = nfsv4.OPEN4_SHARE_ACCESS_WRITE
 	shareBoth  = nfsv4.OPEN4_SHARE_ACCESS_BOTH
+	// shareDirect is what Linux sends for O_RDWR with O_DIRECT.
+	shareDirect = shareBoth | nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG
 )
 
 func newExchangeID(owner string, flags uint32) nfsv4.NfsArgop4 {

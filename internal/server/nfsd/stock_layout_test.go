@@ -8,7 +8,9 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -113,7 +115,7 @@ func TestOnlyOneClientOfAHostGetsDevices(t *testing.T) {
 	first, second := mount(t, address), mount(t, address)
 	// newDeviceRequest takes a write layout of name, and returns the GETDEVICEINFO of its device.
 	newDeviceRequest := func(c *testClient, name string) nfsv4.NfsArgop4 {
-		open := newOpen(name, shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{})
+		open := newOpen(name, shareDirect, 0, &nfsv4.Createhow4_UNCHECKED4{})
 		reply := c.run(open, newSetAttribute(nfsv4.FATTR4_SIZE, 0, base.BlockSize), newLayoutGet(currentStateID, nil))
 		grant := getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
 		key, extents, err := nfs.DecodeLayout(grant.LogrLayout[0].LoContent.LocBody)
@@ -154,21 +156,40 @@ func TestReturnAfterADeviceFailureReleasesNothingBeforeARecall(t *testing.T) {
 	})
 }
 
-func TestLockEndsTheDirectWritesOfABufferedOpen(t *testing.T) {
+func TestBufferedOpenEndsDirectWrites(t *testing.T) {
 	_, address := startCluster(t)
 	c, file := mount(t, address), newLookup("file")
 	c.callbackStatus.Store(int32(nfsv4.NFS4ERR_NOMATCHING_LAYOUT))
 	open, grant := c.acquireLayout()
-	c.run(file, newWriteLock(open, 0, base.BlockSize))
+	c.run(file, newWrite(open, 0, strings.Repeat("a", base.BlockSize)))
+	c.openFileWith(shareRead, 0) // It cannot dirty a page.
+	c.run(file, newLayoutGet(grant.LogrStateid, nil))
+
+	open = c.openFileWith(shareBoth, 0).Stateid
 	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
+	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
+	c.run(file, newLayoutGet(open, func(a *nfsv4.Layoutget4args) { a.LogaIomode = nfsv4.LAYOUTIOMODE4_READ }))
+	open = c.openFile(0)
 	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))
 	c.run(file, newClose(open))
 
-	open = c.openFileWith(shareBoth|nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG, 0).Stateid
-	reply := c.run(file, newWriteLock(open, 0, base.BlockSize), newLayoutGet(open, nil))
-	grant = getLastResult[*nfsv4.NfsResop4_OP_LAYOUTGET](reply).Oplayoutget.(*nfsv4.Layoutget4res_NFS4_OK).LogrResok4
-	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(c.openFile(0), nil))
-	c.expect(nfsv4.NFS4ERR_BAD_STATEID, file, newLayoutGet(grant.LogrStateid, nil))
+	open = c.openFile(0)
+	c.run(file, newWriteLock(open, 0, base.BlockSize), newLayoutGet(open, nil))
+}
+
+func TestOnlyAHostWithAnInitiatorNameIsOfferedALayoutType(t *testing.T) {
+	server := startTestServer(t)
+	c := mount(t, server.address)
+	expectLayoutTypes := func(expected ...uint32) {
+		t.Helper()
+		reply := c.run(newGetAttributes(nfs.NewBitmap(nfsv4.FATTR4_FS_LAYOUT_TYPES)))
+		var encoded xdr.Encoder
+		encoded.PutUint32s(expected)
+		expectEqual(t, "fs_layout_types", getLastResult[*nfsv4.NfsResop4_OP_GETATTR](reply).Opgetattr.(*nfsv4.Getattr4res_NFS4_OK).Resok4.ObjAttributes.AttrVals, []byte(encoded))
+	}
+	expectLayoutTypes()
+	applyCommand(server, metadata.PutHost{Name: "127.0.0.1", Stock: true, Addresses: []string{"127.0.0.1/32"}, InitiatorName: "iqn.2027-01.test:stock"})
+	expectLayoutTypes(uint32(nfs.LayoutTypeSCSI))
 }
 
 func TestChangeAttributeVariesBesideAStockWriter(t *testing.T) {

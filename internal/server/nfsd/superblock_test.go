@@ -16,7 +16,7 @@ func (c *testClient) openInSuperblock(deviceNumber byte) nfsv4.Stateid4 {
 }
 
 func newLinuxOpen(deviceNumber byte) *nfsv4.NfsArgop4_OP_OPEN {
-	request := newOpen("file", shareBoth, 0, &nfsv4.Createhow4_UNCHECKED4{}).(*nfsv4.NfsArgop4_OP_OPEN)
+	request := newOpen("file", shareDirect, 0, &nfsv4.Createhow4_UNCHECKED4{}).(*nfsv4.NfsArgop4_OP_OPEN)
 	request.Opopen.Owner.Owner = append([]byte("open id:"), 0, 0, 0, deviceNumber)
 	return request
 }
@@ -65,7 +65,6 @@ func TestTruncationMayLeaveTheCachedSizeUnchanged(t *testing.T) {
 		t.Run(fmt.Sprint("isGrownByAnother=", isGrownByAnother), func(t *testing.T) {
 			_, address := startCluster(t)
 			c, file, request := mount(t, address), newLookup("file"), newLinuxOpen(1)
-			request.Opopen.ShareAccess |= nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG
 			other := mount(t, address)
 			other.run(file, newWrite(other.openFile(0), 0, "a"))
 			open := c.runOpen(request)
@@ -86,10 +85,7 @@ func TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, address := startCluster(t)
 			c, file := mount(t, address), newLookup("file")
-			c.openInSuperblock(1)
-			request := newLinuxOpen(1)
-			request.Opopen.ShareAccess |= nfsv4.OPEN4_SHARE_ACCESS_WANT_NO_DELEG
-			open := c.runOpen(request)
+			open := c.openInSuperblock(1)
 			for _, write := range writes {
 				c.run(file, newWrite(open, uint64(write[0]), strings.Repeat("a", write[1]-write[0])))
 			}
@@ -102,8 +98,9 @@ func TestDirectAppendWithholdsThePagesInWhichACachedSizeMayEnd(t *testing.T) {
 // fcntl(2) can set O_DIRECT after the open.
 func TestAppendThroughABufferedOpenWithholdsItsPages(t *testing.T) {
 	_, address := startCluster(t)
-	c, file := mount(t, address), newLookup("file")
-	open := c.runOpen(newLinuxOpen(1))
+	c, file, request := mount(t, address), newLookup("file"), newLinuxOpen(1)
+	request.Opopen.ShareAccess = shareBoth
+	open := c.runOpen(request)
 	c.run(file, newWrite(open, 0, strings.Repeat("a", 512)))
 	c.run(file, newWrite(open, 512, strings.Repeat("a", 2*base.BlockSize-512)))
 	c.expect(nfsv4.NFS4ERR_BADLAYOUT, file, newLayoutGet(open, nil))

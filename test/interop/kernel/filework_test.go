@@ -19,6 +19,7 @@ import (
 func TestFileWork(t *testing.T) {
 	runOnEachKernel(t, newClusterOptions(2, time.Minute), map[guest.Kernel]string{guest.Linux61: "4.2", guest.Linux612: "4.2"}, func(h *linuxHost) {
 		h.runSubtest("DirectIO", testDirectIO)
+		h.runSubtest("BufferedOpenBesideDirectWrites", testBufferedOpenBesideDirectWrites)
 		h.runSubtest("MixedPaths", testMixedPaths)
 		h.runSubtest("UnalignedReads", testUnalignedReads)
 		h.runSubtest("TruncateAndPunchHole", testTruncateAndPunchHole)
@@ -48,20 +49,43 @@ func TestFileWork(t *testing.T) {
 func testDirectIO(h *linuxHost) {
 	for mode, flags := range ioModes {
 		name, data := "direct-"+mode, generateData(1, 2*mebibyte)
-		h.expectDirectIO(2*uint64(len(data)), func() {
-			file := h.openFile(name, flags)
-			defer file.close()
+		file := h.openFile(name, flags)
+		h.expectWritePath(flags, uint64(len(data)), func() {
 			file.truncate(64 * mebibyte)
 			file.write(31*mebibyte, data)
 			file.sync()
-			h.run("echo 1 > /proc/sys/vm/drop_caches; echo 0 > /sys/class/bdi/0:$(stat -c %%d /mnt)/read_ahead_kb")
-			file.expectData(31*mebibyte, data)
 		})
+		h.run("echo 1 > /proc/sys/vm/drop_caches; echo 0 > /sys/class/bdi/0:$(stat -c %%d /mnt)/read_ahead_kb")
+		h.expectDirectIO(uint64(len(data)), func() { file.expectData(31*mebibyte, data) })
+		file.close()
 		h.expectSavedData(name, 31*mebibyte, data)
 	}
 	h.run("echo 128 > /sys/class/bdi/0:$(stat -c %%d /mnt)/read_ahead_kb")
 	if h.getOperationCounts()["LAYOUTCOMMIT"] == 0 {
 		h.t.Error("the guest sent no LAYOUTCOMMIT")
+	}
+}
+
+// testBufferedOpenBesideDirectWrites makes an OPEN wait for the recall of its own sender's layout, which is in use.
+func testBufferedOpenBesideDirectWrites(h *linuxHost) {
+	const name, writeCount = "reopened", 20
+	for round := range byte(5) {
+		direct, data := h.openFile(name, unix.O_DIRECT), generateData(round, 2*blockSize)
+		direct.truncate(mebibyte)
+		h.expectDirectIO(blockSize, func() { direct.write(0, data[:blockSize]) })
+		var writes errgroup.Group
+		for range writeCount {
+			writes.Go(func() error {
+				_, err := direct.tryCall("Write", fileservice.Call{Data: data[:blockSize]})
+				return err
+			})
+		}
+		buffered := h.openFile(name, 0)
+		require.NoError(h.t, writes.Wait())
+		direct.sync()
+		h.expectWritePath(0, blockSize, func() { buffered.write(blockSize, data[blockSize:]); buffered.close() })
+		direct.close()
+		h.expectSavedData(name, 0, data)
 	}
 }
 

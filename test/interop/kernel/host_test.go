@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
@@ -243,6 +245,20 @@ func (h *linuxHost) expectDirectIO(byteCount uint64, work func()) {
 	if after["READ"] != before["READ"] || after["WRITE"] != before["WRITE"] || after["LAYOUTGET"] == 0 || unitBytes < byteCount {
 		h.t.Errorf("I/O was not direct: the units moved %d of %d bytes; operation counts went\nfrom %v\nto   %v\nerrors: %v",
 			unitBytes, byteCount, before, after, h.getStatusCounts())
+	}
+}
+
+// expectWritePath is expectDirectIO for work that writes a file which was opened with flags. Buffered writes must use only the server.
+func (h *linuxHost) expectWritePath(flags int, byteCount uint64, work func()) {
+	h.t.Helper()
+	if flags&unix.O_DIRECT != 0 {
+		h.expectDirectIO(byteCount, work)
+		return
+	}
+	before := h.getOperationCounts()
+	work()
+	if after := h.getOperationCounts(); after["WRITE"] == before["WRITE"] || after["LAYOUTCOMMIT"] != before["LAYOUTCOMMIT"] {
+		h.t.Errorf("buffered writes did not all go through the server; operation counts went\nfrom %v\nto   %v", before, after)
 	}
 }
 

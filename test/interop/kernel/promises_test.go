@@ -65,25 +65,26 @@ func TestExpiredGuestCannotWriteMovedFiles(t *testing.T) {
 	runOnEachKernel(t, options, map[guest.Kernel]string{guest.Linux612: "4.1"}, func(h *linuxHost) { testPauseWithQueuedWrites(h, true) })
 }
 
-// testFaultBeforeSync injects a fault between direct writes to new blocks and
-// their fsync. The kernel does not repeat such writes, and never flushes a unit.
+// testFaultBeforeSync injects a fault between writes to new blocks and
+// their fsync. The kernel does not repeat direct writes, and never flushes a unit.
 func testFaultBeforeSync(h *linuxHost, namePrefix string, injectFault func()) {
 	data := generateData(1, 64*blockSize)
 	files := map[string]guestFile{}
-	h.expectDirectIO(uint64(len(data)), func() {
-		for mode, flags := range ioModes {
+	for mode, flags := range ioModes {
+		h.expectWritePath(flags, uint64(len(data)), func() {
 			file := h.openFile(namePrefix+mode, flags)
 			file.truncate(mebibyte)
 			file.write(0, data)
 			file.call("WriteBack", fileservice.Call{})
-			files[namePrefix+mode] = file
-		}
-	})
+			files[mode] = file
+		})
+	}
 	injectFault()
-	for name, file := range files {
+	for mode, file := range files {
+		name := namePrefix + mode
 		file.sync()
 		h.expectSavedData(name, 0, data)
-		h.expectDirectIO(uint64(len(data)), func() { file.write(mebibyte/2, data); file.close() })
+		h.expectWritePath(ioModes[mode], uint64(len(data)), func() { file.write(mebibyte/2, data); file.close() })
 		h.expectSavedData(name, mebibyte/2, data)
 	}
 }

@@ -4,14 +4,17 @@
 Steps: hv0 writes a file with O_DIRECT. It is paused, removed and added again. hv1 writes the file. hv0 continues, and writes (--read: reads) its old descriptor,
 at an offset for which it has no layout.
 Expected: an error, or the complete length. With --control hv1 does not write. --fence replaces the removal with the fence that hv1's write causes.
+With --no-initiator, hv0 never has an initiator name, and the file is an image, whose lost open is refused even then.
 """
 import traceback
 from lab import *
 
 try:
     with Lab(f"lost_open_{os.getpid()}", mirrored=False) as lab:
-        guests = lab.start_guests(True, False)
+        guests = lab.start_guests("--no-initiator" not in sys.argv, False)
         host, other_host = map(Application, guests)
+        if "--no-initiator" in sys.argv:
+            lab.admin("image create file --size 2GiB")
         open_file = "fd = os.open('/mnt/file', os.O_RDWR | os.O_CREAT | os.O_DIRECT); "
         host.call(open_file + "os.ftruncate(fd, 2 << 30), write_direct(fd, b'1' * 4096, 0), os.fsync(fd)")
         guests[0].send_signal(signal.SIGSTOP)

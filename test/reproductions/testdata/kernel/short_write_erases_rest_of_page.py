@@ -4,6 +4,7 @@
 Steps: a descriptor is opened with O_DIRECT, which fcntl(F_SETFL) then clears. It writes one page from a buffer of which only 16 bytes are
 readable, and syncs. The server gets the same requests as for a write of the whole page.
 Expected: every other byte stays "A". With --control, the host has no initiator name, so the same I/O goes through the server.
+With --buffered, the file is opened again without O_DIRECT, which the server does see.
 """
 import traceback
 from lab import *
@@ -16,6 +17,8 @@ try:
                     "ctypes.CDLL(None).mprotect(ctypes.c_void_p(address + 4096), 4096, 0)")
         for name, count in {"first": 4096, "whole": 4096, "short": 16}.items():
             writer.call(f"fd = os.open('/mnt/{name}', os.O_RDWR | os.O_CREAT | os.O_DIRECT); write_direct(fd, b'A' * 8192, 0), fcntl.fcntl(fd, fcntl.F_SETFL, 0)")
+            if "--buffered" in sys.argv:
+                writer.call(f"os.close(fd); fd = os.open('/mnt/{name}', os.O_RDWR);")
             previous_counts = guest.get_operation_counts()
             if (result := writer.call(f"os.pwrite(fd, memoryview(buffer)[{4096 - count}:{8192 - count}], 0), os.fsync(fd)")) != (count, None):
                 raise RuntimeError(f"the {name} write returned {result!r}")
