@@ -68,7 +68,7 @@ func (a Attachment) CheckRetentionID(client Client) error {
 // maxExpiredSessionsPerHost bounds the sessions for which GetOutcome answers.
 const maxExpiredSessionsPerHost = 128
 
-// expiredSession is what remains of a session that was deleted with its native client.
+// expiredSession is what remains of a session that was deleted with its client.
 type expiredSession struct {
 	Requests []appliedRequest // The latest of each slot.
 	// Writes are the pending writes that remain of the session. The deletion of a file removes its own from State.pendingWrites.
@@ -81,7 +81,11 @@ type appliedRequest struct {
 
 // recordExpiredSession precedes the deletion of a session whose client may not have received its last replies.
 func (s *State) recordExpiredSession(client Client, id SessionID) {
-	if client.Stock || s.GetClusterVersion() < base.ClusterVersion3 {
+	if client.Stock {
+		s.recordExpiredStockSession(client, id)
+		return
+	}
+	if s.GetClusterVersion() < base.ClusterVersion3 {
 		return
 	}
 	var expired expiredSession
@@ -94,14 +98,19 @@ func (s *State) recordExpiredSession(client Client, id SessionID) {
 			s.pendingWritesBySlot.Delete(id.getNumber(), index)
 		}
 	}
-	if numbers := s.expiredSessions.Keys(client.Host); len(numbers) >= maxExpiredSessionsPerHost {
-		oldest, _ := s.expiredSessions.Get(client.Host, numbers[0])
+	s.addExpiredSession(client.Host, id, expired)
+}
+
+// addExpiredSession evicts the oldest record of a host that has maxExpiredSessionsPerHost.
+func (s *State) addExpiredSession(host string, id SessionID, expired expiredSession) {
+	if numbers := s.expiredSessions.Keys(host); len(numbers) >= maxExpiredSessionsPerHost {
+		oldest, _ := s.expiredSessions.Get(host, numbers[0])
 		for _, write := range oldest.Writes {
 			s.pendingWrites.Delete(write.File, write.Number)
 		}
-		s.expiredSessions.Delete(client.Host, numbers[0])
+		s.expiredSessions.Delete(host, numbers[0])
 	}
-	s.expiredSessions.Set(client.Host, id.getNumber(), expired)
+	s.expiredSessions.Set(host, id.getNumber(), expired)
 }
 
 // GetOutcome reports whether the latest request on a slot of an expired session of host has changed the state.

@@ -158,6 +158,9 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 	if errors.Is(err, metadata.ErrQuarantined) && c.client.Host == pki.AdminIdentity.Name {
 		status = nfsv4.NFS4ERR_IO // The operator's tools must not wait for the operator.
 	}
+	if err != nil && c.wasAppliedBeforeExpiry() {
+		status = nfsv4.NFS4ERR_IO // Linux would repeat the request after NFS4ERR_BADSESSION or NFS4ERR_DELAY.
+	}
 	if err != nil {
 		c.results = c.results[:statusOffset]
 		c.results.PutUint32(uint32(status))
@@ -165,6 +168,16 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 	}
 	c.recordOutcome(opcode, status, err)
 	return status, nil
+}
+
+// wasAppliedBeforeExpiry reports whether this request of a stock client may have changed a file before its session expired.
+func (c *compound) wasAppliedBeforeExpiry() (isApplied bool) {
+	if c.sequence == nil || c.peer.isNative {
+		return false
+	}
+	request := metadata.RequestID{Session: c.sequence.SaSessionid, Slot: c.sequence.SaSlotid, Sequence: c.sequence.SaSequenceid}
+	c.coordinator.View(func(state *metadata.State) { isApplied, _ = state.GetOutcome(c.peer.Host, request) }) // Most sessions have no record.
+	return isApplied
 }
 
 // beginResult appends the head of a successful result and returns the offset of its status.

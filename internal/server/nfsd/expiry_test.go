@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -71,6 +72,47 @@ func TestRecoveryByNameIsRefusedForEachOwner(t *testing.T) {
 	c.expect(nfsv4.NFS4ERR_STALE, first)
 	c.expect(nfsv4.NFS4ERR_STALE, second)
 	c.run(first) // Only a new open is repeated.
+}
+
+func TestRetransmissionOnAnExpiredSessionFailsIfItHasChangedAFile(t *testing.T) {
+	file, create := newLookup("file"), &nfsv4.Createhow4_UNCHECKED4{}
+	for name, test := range map[string]struct {
+		operations []nfsv4.NfsArgop4
+		expected   nfsv4.Nfsstat4
+	}{
+		"truncation": {[]nfsv4.NfsArgop4{file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 0)}, nfsv4.NFS4ERR_IO},
+		"removal":    {[]nfsv4.NfsArgop4{newRemove("file")}, nfsv4.NFS4ERR_IO},
+		"creation":   {[]nfsv4.NfsArgop4{newOpen("new", shareBoth, 0, create)}, nfsv4.NFS4ERR_IO},
+		"lock":       {[]nfsv4.NfsArgop4{newOpen("file", shareBoth, 0, create), newWriteLock(currentStateID, 0, 1)}, nfsv4.NFS4ERR_BADSESSION},
+		"lookup":     {[]nfsv4.NfsArgop4{file}, nfsv4.NFS4ERR_BADSESSION},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startTestServer(t)
+			c := mount(t, server.address)
+			c.openFile(0)
+			request := c.newRequest(test.operations...)
+			c.send(nfsv4.NFS4_OK, request...)
+			applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
+			c.send(test.expected, request...)
+			newTestClient(t, dialFrom(t, "127.0.0.2", server.address)).send(nfsv4.NFS4ERR_BADSESSION, request...)
+			c.expect(nfsv4.NFS4ERR_BADSESSION, test.operations...) // The slot's next request has had no effect.
+		})
+	}
+}
+
+func TestRetransmissionOfAnInterruptedWriteFailsAfterAnExpiry(t *testing.T) {
+	server := startTestServer(t)
+	c, file := mount(t, server.address), applyCommand(server, metadata.CreateImage{Directory: metadata.RootID, Name: "file", Shared: true})
+	request := c.newRequest(newLookup("file"), newWrite(anonymousStateID, 0, "a"))
+	id := metadata.RequestID{Session: c.sequence.SaSessionid, Slot: c.sequence.SaSlotid, Sequence: c.sequence.SaSequenceid, OperationIndex: uint32(len(request) - 1)}
+	_, err := coordinator.Propose(server.getTerm().coordinator, id, metadata.BeginWrite{File: file.ID, Remaining: metadata.RangeSet{{End: 1}}})
+	require.NoError(t, err)
+	server.failOver()
+	applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
+	c.attach(dialFrom(t, "127.0.0.1", server.address))
+	for range 2 { // Its reply can be lost too.
+		c.send(nfsv4.NFS4ERR_IO, request...)
+	}
 }
 
 func TestFilehandleOfAnotherHistoryIsStale(t *testing.T) {

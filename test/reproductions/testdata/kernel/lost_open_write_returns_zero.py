@@ -13,10 +13,12 @@ try:
     with Lab(f"lost_open_{os.getpid()}", mirrored=False) as lab:
         guests = lab.start_guests("--no-initiator" not in sys.argv, False)
         host, other_host = map(Application, guests)
+        open_file = "fd = os.open('/mnt/file', os.O_RDWR | os.O_CREAT | os.O_DIRECT); "
         if "--no-initiator" in sys.argv:
             lab.admin("image create file --size 2GiB")
-        open_file = "fd = os.open('/mnt/file', os.O_RDWR | os.O_CREAT | os.O_DIRECT); "
-        host.call(open_file + "os.ftruncate(fd, 2 << 30), write_direct(fd, b'1' * 4096, 0), os.fsync(fd)")
+            host.call(open_file)  # After one refused layout, Linux would request none for two minutes.
+        else:
+            host.call(open_file + "os.ftruncate(fd, 2 << 30), write_direct(fd, b'1' * 4096, 0), os.fsync(fd)")
         guests[0].send_signal(signal.SIGSTOP)
         if "--fence" not in sys.argv:
             lab.admin("host remove hv0")
