@@ -33,6 +33,7 @@
 | [iscsi-target](decisions/iscsi-target.md) | The unit's command path |
 | [linux-client-pages-and-probes](decisions/linux-client-pages-and-probes.md) | Whole pages, probes, times and errors of the stock Linux client |
 | [linux-client](decisions/linux-client.md) | Keeping the promises for the stock Linux client |
+| [linux-write-layouts](decisions/linux-write-layouts.md) | Write layouts for Linux only on direct opens |
 | [load-balancing](decisions/load-balancing.md) | Moving images by load: built, measured and removed |
 | [load-generator](decisions/load-generator.md) | The load generator |
 | [local-cluster](decisions/local-cluster.md) | Ports, sockets and processes of a local cluster |

@@ -1,4 +1,4 @@
-# A partial write erases its page after O_DIRECT is cleared (open; no server can fix it)
+# A partial write erases its page after O_DIRECT is cleared (in the fault model)
 
 A model tester of the fixes found it. It is [the partial write's race](partial-write-erases-rest-of-page.md) on a descriptor that was opened with
 `O_DIRECT` and lost the flag by `fcntl`: 4 of 60 pages, and then 1 of 200.
@@ -19,7 +19,7 @@ grants no layout, and the script then passes. The kernel's fix would be for `is_
 |---|---|---|
 | Mediate a file that is locked and open without `O_DIRECT` | The race with a lock | Done. It misses a cleared flag, and a recovered open, which `_nfs4_open_expired` always sends as `O_DIRECT` |
 | Mediate every file that the host locks | Those two as well | Rejected: QEMU locks each image, so it would lose all direct writes, and the ways without a lock remain |
-| Mediate every open without `O_DIRECT` | All but those two | Rejected: buffered writes of whole pages are promised to be direct |
+| Mediate every open without `O_DIRECT` | All but those two | Rejected at first, because buffered writes of whole pages were promised to be direct. [Done in 0.4.0](../../decisions/linux-write-layouts.md), together with recovered opens |
 | A layout block size above the page size | Nothing | `bl_set_layoutdriver` refuses it, and the write path reads no block size |
 | Invalid extents over readable ones, so that the server merges at LAYOUTCOMMIT | Nothing | `bl_write_pagelist` ignores the state and commits whole pages. `loca_last_write_offset` shows only the end of the highest write |
 | `mdsthreshold` | Nothing | It compares the file's size and total I/O, never one request |

@@ -1,4 +1,4 @@
-# A write on a lost open returns 0 bytes (open)
+# A write on a lost open returns 0 bytes (in the fault model)
 
 Found by a model tester of the recent fixes.
 
@@ -27,4 +27,5 @@ open, so its writes got EACCES too, where they now succeed. That false error is 
 
 ## Test
 
-The script `kernel/lost_open_write_returns_zero` is an expected failure. A program that repeats a short write gets the error.
+A host without an initiator name is [offered no layout type](../../decisions/linux-write-layouts.md), so it never reaches step 2: the script `kernel/lost_open_write_returns_zero`
+passes with `--no-initiator`, and is an expected failure without. A program that repeats a short write gets the error.

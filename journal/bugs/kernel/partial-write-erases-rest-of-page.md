@@ -18,7 +18,7 @@ open for writing gets no write layout of that file until it closes it. The LOCK 
 
 ## Test
 
-`TestLockEndsTheDirectWritesOfABufferedOpen` in `internal/server/nfsd`.
+`TestBufferedOpenGetsWriteLayoutsOnlyBeforeVersion7` in `internal/metadata`. From cluster version 7, [no buffered open gets a write layout](../../decisions/linux-write-layouts.md).
 
 ## Cost
 

@@ -25,7 +25,7 @@ The invariant is unchanged: a byte is omitted only if the file durably held it w
 
 **Cost.** One call after a failed mutation of an ordinary file, and the records of 128 sessions per host.
 
-**Limit.** A stock client cannot ask. If its session expires first, it repeats the whole request as a new one.
+A stock client cannot ask, so [its retransmission fails](../kernel/expired-session-repeats-write.md).
 
 ## Across a truncation
 
