@@ -118,17 +118,17 @@ func TestRingFillsAFileSystemAndAcceptsOverwrites(t *testing.T) {
 }
 
 func TestStoreWhoseTablesWereReadAcceptsOverwritesOnAFullFileSystem(t *testing.T) {
-	t.Parallel()
-	options, extent := mountFileSystem(t, "mkfs.ext4 -q -m0 -b4096"), base.NewRange[base.DeviceOffset](8<<30, regionSize)
-	withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
-	for _, name := range []string{indexFileName, "tags"} {
-		table, err := openFile(filepath.Join(options.Directory, name), 0)
-		require.NoError(t, errors.Join(err, unix.Fadvise(table.descriptor, 0, 0, unix.FADV_DONTNEED), table.close()))
-		runShell(t, `head -c 32M "$0" | cksum`, table.path)
-	}
-	withStore(t, options, func(store Store) {
-		fillFileSystem(t, options)
-		saveVersion(t, store, extent, 2)
-		requireVersion(t, store, extent, 2)
+	runOnEachDiskEngine(t, "mkfs.ext4 -q -m0 -b4096", func(t *testing.T, options Options) {
+		extent := base.NewRange[base.DeviceOffset](8<<30, 2*segmentSize)
+		withStore(t, options, func(store Store) { requireOverwrites(t, store, extent) })
+		for _, name := range map[Engine][]string{EngineLog: {indexFileName, "tags"}, EngineRing: {"table-00000-0", "table-00000-1", "directory-0"}}[options.Engine] {
+			table, err := openFile(filepath.Join(options.Directory, name), 0)
+			require.NoError(t, errors.Join(err, unix.Fadvise(table.descriptor, 0, 0, unix.FADV_DONTNEED), table.close()))
+			runShell(t, `head -c 40M "$0" | cksum`, table.path)
+		}
+		withStore(t, options, func(store Store) {
+			fillFileSystem(t, options)
+			requireOverwrites(t, store, extent)
+		})
 	})
 }
