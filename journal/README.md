@@ -52,6 +52,7 @@
 | [request-shapes](decisions/request-shapes.md) | Requests other than 4 KiB overwrites |
 | [restore-and-recover](decisions/restore-and-recover.md) | A restore that keeps the newest copy, and `fencefs recover` |
 | [reverted-servers](decisions/reverted-servers.md) | Reverted servers |
+| [ring-engine](decisions/ring-engine.md) | The ring engine returns, with a table that can be verified |
 | [separate-machines](decisions/separate-machines.md) | 4, 16 and 64 units on separate machines |
 | [server-recovery](decisions/server-recovery.md) | Recovering a server whose disk may be old |
 | [simulation](decisions/simulation.md) | Deterministic simulation |
