@@ -27,8 +27,8 @@ func (s *State) CheckEnabled(command any) error {
 	return nil
 }
 
-// RaiseClusterVersion enables Version. Its proposer has seen that every server
-// and every unit replica supports it.
+// RaiseClusterVersion enables Version. Its proposer has seen that every server,
+// unit replica and native client supports it.
 type RaiseClusterVersion struct {
 	Version base.ClusterVersion
 }
@@ -50,6 +50,9 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 	}
 	if previous < base.ClusterVersion4 {
 		s.queueHostRemovals(s.listHostRemovals()...)
+	}
+	if previous < base.ClusterVersion7 && c.Version >= base.ClusterVersion7 {
+		s.migrateToVersion7()
 	}
 	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
 	return None{}, nil

@@ -59,7 +59,7 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	defer group.Wait()
 	group.Go(c.Run)
 	group.Go(func() { s.nfs.Lead(c) })
-	group.Go(func() { upgrade.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
+	group.Go(func() { upgrade.Run(c.Context(), c, s.raft, s.node.Logger) })
 	group.Go(func() { identity.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
 	group.Go(func() { c.Units.FollowAddresses(c.Context(), s.settings.Units) })
 	s.coordinator.Store(c)

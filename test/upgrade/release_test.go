@@ -15,6 +15,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -37,6 +38,16 @@ func buildRelease(t *testing.T, release string) (binary string) {
 	testcluster.RunTool(t, extract)
 	testcluster.RunTool(t, build)
 	return filepath.Join(directory, "fencefs")
+}
+
+// shortenIdleFenceTimeout applies from the next start of each server. A stopped client holds the cluster version for that long.
+func (c *cluster) shortenIdleFenceTimeout() {
+	for _, name := range serverNames {
+		settings, path := config.NewServer(), c.findNode(name).ConfigPath
+		require.NoError(c.t, config.Load(path, &settings))
+		settings.IdleFenceTimeout = settings.LeaseTime
+		require.NoError(c.t, config.Save(path, &settings))
+	}
 }
 
 // cluster is one of 'fencefs up', whose nodes can be restarted with this release.

@@ -27,7 +27,7 @@ func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 			for index, node := range strings.Fields(order) {
 				c.upgradeNode(node)
 				remaining = remaining[1:]
-				if pending := strings.Join(remaining, " "); strings.Contains(pending, "server") || strings.Contains(pending, "unit") {
+				if len(remaining) > 0 {
 					c.waitForStatus("it stays at its version", func(status admin.Status) bool { return status.ClusterVersion == base.ClusterVersion6 })
 				} else {
 					c.waitForNewestVersion()
@@ -75,16 +75,4 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestStatusNamesAReplicaOfAnUnsupportedRelease(t *testing.T) {
-	t.Parallel()
-	earlier := testcluster.NewCLI(t, buildRelease(t, "0.3.0~pre4"))
-	c := startCluster(t, testcluster.BuildBinary(t), t.TempDir())
-	c.stopNode("unit0b")
-	c.wipeNode("unit0b")
-	c.startNode(earlier, "unit0b")
-	c.waitForStatus("it names the replica", func(status admin.Status) bool {
-		return strings.Contains(strings.Join(status.Warnings, "\n"), "replica unit0b is refused: it runs a release before 0.3.0")
-	})
 }

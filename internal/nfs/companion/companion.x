@@ -389,6 +389,11 @@ struct remainder_result {
     byte_range ranges<>;
 };
 
+struct version_arguments {
+    /* The highest cluster version of the client's release. */
+    unsigned int supported_version;
+};
+
 struct version_result {
     status status;
     unsigned int cluster_version;
@@ -442,5 +447,6 @@ program COMPANION_PROGRAM {
         range_result FIND_CLAIM(regrant_arguments) = 65;
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
         version_result GET_CLUSTER_VERSION(void) = 67;
+        status_result DECLARE_VERSION(version_arguments) = 68;
     } = 1;
 } = 543581542;

@@ -3993,6 +3993,44 @@ func (m *RemainderResult) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "version_arguments".
+
+type VersionArguments struct {
+	SupportedVersion uint32
+}
+
+func (m *VersionArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.SupportedVersion
+		var m uint32
+		m, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *VersionArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.SupportedVersion
+		nField, err = runtime.WriteUnsignedInt(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const VersionArgumentsEncodedSizeBytes = 4
+
 // Type definition "version_result".
 
 type VersionResult struct {
@@ -4221,6 +4259,7 @@ type CompanionProgram interface {
 	CompanionV1FindClaim(context.Context, *RegrantArguments) (*RangeResult, error)
 	CompanionV1GetRemainder(context.Context, *RemainderArguments) (*RemainderResult, error)
 	CompanionV1GetClusterVersion(context.Context) (*VersionResult, error)
+	CompanionV1DeclareVersion(context.Context, *VersionArguments) (*StatusResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -5126,6 +5165,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					return nil, errProc
 				}
 				w := newReturnValue(8)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 68:
+				var a0 VersionArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1DeclareVersion(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

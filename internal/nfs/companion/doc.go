@@ -11,7 +11,8 @@
 //
 // # Start-up
 //
-//  1. GET_LEADER on the configured servers until one is the leader, GET_CLUSTER_VERSION,
+//  1. DECLARE_VERSION on each new connection. Without it, the leader of a cluster of the newest version answers
+//     every call with PROG_MISMATCH. Then GET_LEADER on the configured servers until one is the leader, GET_CLUSTER_VERSION,
 //     which must be at least base.MinClusterVersion, and EXCHANGE_HISTORY with it.
 //     Once a client has joined a history, it ignores the
 //     leader of any other, except of a restore that names that one as a predecessor.

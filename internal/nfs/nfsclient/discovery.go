@@ -130,7 +130,11 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
 		}, c.newUsageProgram())
 	}
-	err := c.checkLeadership(ctx, newCompanionClient(transport.Call))
+	server := newCompanionClient(transport.Call)
+	err := server.DeclareVersion(ctx)
+	if err == nil || errors.Is(err, oncrpc.ErrProcedureUnavailable) { // Release 0.3.0 lacks it, and serves every client.
+		err = c.checkLeadership(ctx, server)
+	}
 	if follower, isFollower := errors.AsType[notLeaderError](err); isFollower {
 		c.servers.recordFollower(address, follower.leaderAddress)
 	}

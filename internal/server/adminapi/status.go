@@ -8,11 +8,9 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/units"
-	"github.com/fencefs/fencefs/internal/server/upgrade"
 )
 
 const poolWarningPercent = 80
@@ -56,13 +54,7 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, l.listStallWarnings()...)
 	}
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
-	if status.ClusterVersion < base.NewestClusterVersion {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster stays at version %d until these nodes run this release: %s",
-			status.ClusterVersion, strings.Join(upgrade.ListPendingNodes(l.state, l.raft, l.Units), ", ")))
-	}
-	for _, name := range upgrade.ListOutdatedReplicas(l.state, l.Units) {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("replica %s runs a release from before cluster version %d; upgrade it", name, status.ClusterVersion))
-	}
+	status.Warnings = append(status.Warnings, l.listVersionWarnings()...)
 	status.Warnings = append(status.Warnings, l.listUsageWarnings()...)
 	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
 	status.Warnings = append(status.Warnings, l.listPathWarnings()...)

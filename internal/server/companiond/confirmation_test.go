@@ -68,6 +68,11 @@ func TestLeaderWithoutQuorumAnswersOnlyHeartbeats(t *testing.T) {
 	require.NoError(t, err)
 
 	program := companiond.NewProgram(fixedLeader{leader: leader}, "host")
+	declaration := oncrpc.Request{Procedure: companion.DeclareVersionProcedure, Arguments: binary.BigEndian.AppendUint32(nil, uint32(base.NewestClusterVersion))}
+	_, err = program.Handle(t.Context(), &oncrpc.Request{Procedure: heartbeatProcedure})
+	require.ErrorIs(t, err, oncrpc.ErrProgramMismatch)
+	_, err = program.Handle(t.Context(), &declaration)
+	require.NoError(t, err)
 	callProcedure := func(procedure uint32, key base.Key) (status companion.Status, isDecoded bool) {
 		arguments := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(client.ID)), uint64(key))
 		reply, err := program.Handle(t.Context(), &oncrpc.Request{Procedure: procedure, Arguments: append(arguments, make([]byte, 256)...)})

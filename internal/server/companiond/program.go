@@ -32,9 +32,13 @@ type Leadership interface {
 
 // NewProgram returns the program for one connection, whose peer is the authenticated host.
 func NewProgram(leadership Leadership, host string) oncrpc.Program {
-	dispatch := companion.NewCompanionProgramService(&service{leadership, host})
+	s := &service{leadership: leadership, host: host}
+	dispatch := companion.NewCompanionProgramService(s)
 	var callCount atomic.Int32
 	handle := func(ctx context.Context, request *oncrpc.Request) ([]byte, error) {
+		if s.refuseOlderClient(request.Procedure) {
+			return nil, oncrpc.ErrProgramMismatch
+		}
 		defer callCount.Add(-1)
 		if callCount.Add(1) > companion.MaxWaitingCalls {
 			cancelled, cancel := context.WithCancel(ctx)

@@ -3,6 +3,7 @@ package companiond
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -17,10 +18,12 @@ import (
 // allUnitsWait bounds how long a silent unit delays GET_UNITS of all units.
 const allUnitsWait = 500 * time.Millisecond
 
-// service implements companion.CompanionProgram for one host.
+// service implements companion.CompanionProgram for one connection.
 type service struct {
 	leadership Leadership
 	host       string
+	// isCurrent is set once the peer has declared base.NewestClusterVersion on this connection.
+	isCurrent atomic.Bool
 }
 
 // caller is a client that has been authenticated at the leader.
@@ -39,6 +42,9 @@ func (s *service) runAsClient(c *coordinator.Coordinator, id uint64, handle func
 		return companion.ERR_ACCESS
 	}
 	c.RenewLease(client.ID)
+	if s.isCurrent.Load() {
+		c.RecordCurrentClient(client.ID)
+	}
 	return handle(caller{c, client})
 }
 

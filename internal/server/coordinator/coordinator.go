@@ -91,6 +91,7 @@ type Coordinator struct {
 	// relocationSlots bounds the memory of concurrent copies.
 	relocationSlots *semaphore.Weighted
 
+	clientVersions   clientVersions
 	stockWaiters     waiterIndex
 	contentionShards [contentionShardCount]contentionShard
 }

@@ -1,5 +1,5 @@
-// Package upgrade raises the cluster version once every server and every unit
-// replica supports it, so that nodes can be upgraded one at a time in any order.
+// Package upgrade raises the cluster version once every server, every unit replica
+// and every connected client supports it, so that nodes can be upgraded one at a time in any order.
 package upgrade
 
 import (
@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -48,20 +49,18 @@ func listReplicas(state *metadata.State, manager *units.Manager, isSelected func
 	return names
 }
 
-// Run returns when the cluster has the newest version, or the term of leader has ended.
-func Run(ctx context.Context, leader *metastore.Leader, raft *replication.Node, manager *units.Manager, logger *slog.Logger) {
-	_ = leader.WaitUntil(ctx, pollInterval, func() bool { // It fails only because the term has ended.
-		state := leader.Clone()
-		if state.GetClusterVersion() == base.NewestClusterVersion {
-			return true
-		}
-		if len(ListPendingNodes(state, raft, manager)) > 0 {
-			return false
-		}
-		_, err := metastore.Propose(leader, metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
+// Run returns when the cluster has the newest version, or the term of c has ended.
+func Run(ctx context.Context, c *coordinator.Coordinator, raft *replication.Node, logger *slog.Logger) {
+	raise := func() error {
+		_, err := metastore.Propose(c.Leader, metadata.RaiseClusterVersion{Version: base.NewestClusterVersion})
 		if err == nil {
 			logger.Info("raised the cluster version", "version", base.NewestClusterVersion)
 		}
-		return err == nil
+		return err
+	}
+	_ = c.WaitUntil(ctx, pollInterval, func() bool { // It fails only because the term has ended.
+		state := c.Clone()
+		return state.GetClusterVersion() == base.NewestClusterVersion ||
+			len(ListPendingNodes(state, raft, c.Units)) == 0 && c.RunWithoutOlderClients(raise)
 	})
 }

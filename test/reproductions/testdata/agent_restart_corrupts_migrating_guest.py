@@ -7,15 +7,13 @@
 4. The source's agent restarts (SIGTERM, as in an upgrade; SIGKILL with --kill; --keeper also kills 'keep-connections'; --dead leaves both down). The guest's disk works again.
 5. The migration completes. On the destination, the guest writes the content of the pipe to area 2 with fsync.
 
-Expected: area 2 equals area 1, or the migration is refused. --control leaves out step 4. With --old-agent, the source's agent is of 0.3.0~pre1.
+Expected: area 2 equals area 1, or the migration is refused. --control leaves out step 4.
 """
 import contextlib
 import glob
 import os
 import signal
-import subprocess
 import sys
-import tempfile
 
 from cluster import MIB, wait_until
 from guests import IS_CONTROL, GuestCluster, Machine, format_vhost_disk, run_main
@@ -25,12 +23,6 @@ AREA_MIB = 96
 
 def is_reproduced():
     with GuestCluster("--units", "1", "--unit-size", "2GiB") as cluster:
-        if "--old-agent" in sys.argv:
-            build = tempfile.TemporaryDirectory()
-            subprocess.run(f"git archive 855ef70 | tar -x -C {build.name} && go build -C {build.name} -trimpath ./cmd/fencefs", shell=True, check=True)
-            cluster.nodes["host0"]["argv"][0] = f"{build.name}/fencefs"
-            cluster.restart_node("host0", signal.SIGTERM)
-            assert wait_until(lambda: cluster.read_log("host0", 100).count("exporting images") == 2, 60)
         cluster.run_command("image", "create", "disk", "--size", "512MiB")
         areas = [os.urandom(AREA_MIB * MIB) for _ in range(2)]
         handle = cluster.connect_export("host0", "disk")

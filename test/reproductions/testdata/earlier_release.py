@@ -1,8 +1,10 @@
 """Builds an earlier release from the repository's history."""
 import atexit
 import shutil
+import signal
 import subprocess
 import tempfile
+import time
 
 
 def build_release(commit):
@@ -11,3 +13,13 @@ def build_release(commit):
     atexit.register(shutil.rmtree, directory)
     subprocess.run(f"git archive {commit} | tar -x -C {directory} && go build -C {directory} -trimpath ./cmd/fencefs", shell=True, check=True)
     return f"{directory}/fencefs"
+
+
+def restart_with_binary(cluster, binary: str) -> None:
+    """Stop the nodes that still run, and start all with binary. The replicas start last, 2 s apart, in the order of their names."""
+    for name in list(cluster.pidfds):
+        cluster.stop_node(name, signal.SIGTERM)
+    for name in sorted(cluster.nodes):
+        cluster.nodes[name]["argv"][0] = binary
+        cluster.start_node(name)
+        time.sleep(2 * name.startswith("unit"))

@@ -2,7 +2,7 @@
 """After an orderly upgrade of a stopped pair, one damaged table sector of the primary destroys the secondary's intact blocks.
 
 Steps: a cluster runs 0.3.0~pre3. A guest saves 8 MiB twice and is idle. Both replicas get SIGTERM. One sector of the primary's 'tags' gets
-random bytes. Both start with the new binary. --lost-write instead reverts one sector of 'index' to its content before the second write.
+random bytes. All nodes restart with the new binary. --lost-write instead reverts one sector of 'index' to its content before the second write.
 --aged overwrites another image many times before the stop, so that the log no longer has every later record.
 --alone does that after the secondary has stopped. --kill ends both replicas with SIGKILL.
 Expected: every block is read, also after a failover. --control leaves out the damage.
@@ -15,7 +15,7 @@ from pathlib import Path
 
 import nbd
 from cluster import BINARY, MIB, Cluster, read_with_timeout
-from earlier_release import build_release
+from earlier_release import build_release, restart_with_binary
 from go_client import run_main
 
 DATA_SIZE = 8 * MIB
@@ -48,11 +48,9 @@ def main(is_control):
             with path.open("r+b") as table:
                 offset = offsets[len(offsets) // 2]
                 os.pwrite(table.fileno(), old_content[offset:offset + 512] if is_lost_write else os.urandom(512), offset)
-        for name in ("unit0a", "unit0b"):
-            cluster.nodes[name]["argv"][0] = BINARY
-            cluster.start_node(name)
-            time.sleep(2)
+        restart_with_binary(cluster, BINARY)
         assert cluster.wait_for_health()
+        guest = cluster.connect_export("host0", "vm")
 
         def count_failures():
             results = [(read_with_timeout(guest, 4096, offset), offset) for offset in range(0, DATA_SIZE, 4096)]

@@ -3,7 +3,7 @@
 
 Steps: a cluster runs 0.3.0~pre3. A guest saves 16 MiB. The secondary stops, and the image is deleted. A new image saves one block in each MiB.
 One sector of the primary's 'index' reverts to its content before the deletion, as after a lost write.
-The primary restarts with the new binary, and then the secondary starts with it.
+All nodes restart with the new binary, the secondary last.
 --first-write instead saves 128 MiB in the new image, and zeroes 256 KiB of 'index', as after a lost write of its new pages.
 --two-tables is --first-write with only the new binary, and also zeroes those blocks' 'tags'.
 Expected: each block reads as saved or gives an error. --control leaves out the lost write.
@@ -17,7 +17,7 @@ from pathlib import Path
 
 import nbd
 from cluster import BINARY, KIB, MIB, Cluster, read_with_timeout
-from earlier_release import build_release
+from earlier_release import build_release, restart_with_binary
 from go_client import run_main
 
 BLOCK_SIZE, DELETED_BLOCK = 4096, b"deleted!" * 512
@@ -59,11 +59,9 @@ def main(is_control):
             if damages_tags:
                 with path.with_name("tags").open("r+b") as table:
                     os.pwrite(table.fileno(), bytes(64 * KIB), 4096 + (offset - 4096) // 4)
-        for name in ("unit0a", "unit0b"):
-            cluster.nodes[name]["argv"][0] = BINARY
-            cluster.start_node(name)
-            time.sleep(2)
+        restart_with_binary(cluster, BINARY)
         print("healthy:", cluster.wait_for_health(20))
+        guest = cluster.connect_export("host0", "vm")
         outcomes = Counter()
         for offset in range(0, len(data), BLOCK_SIZE):
             result, block = read_with_timeout(guest, BLOCK_SIZE, offset)

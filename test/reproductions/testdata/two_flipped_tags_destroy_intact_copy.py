@@ -2,7 +2,7 @@
 """After an orderly upgrade of a stopped pair, two flipped bits in the primary's 'tags' destroy the secondary's intact blocks.
 
 Steps: a cluster runs 0.3.0~pre3. A guest saves 8 MiB twice and is idle. Both replicas get SIGTERM. Two neighboring tags of the primary
-get one flipped bit each. Both replicas start with the new binary.
+get one flipped bit each. All nodes restart with the new binary.
 Expected: every block is read, also after a failover. --control flips only one bit.
 """
 import os
@@ -13,7 +13,7 @@ from pathlib import Path
 
 import nbd
 from cluster import BINARY, MIB, Cluster, read_with_timeout
-from earlier_release import build_release
+from earlier_release import build_release, restart_with_binary
 from go_client import run_main
 
 DATA_SIZE = 8 * MIB
@@ -37,11 +37,9 @@ def main(is_control):
             for index in range(1 if is_control else 2):
                 offset = offsets[len(offsets) // 2] + 2 * index
                 os.pwrite(table.fileno(), bytes([os.pread(table.fileno(), 1, offset)[0] ^ 1]), offset)
-        for name in ("unit0a", "unit0b"):
-            cluster.nodes[name]["argv"][0] = BINARY
-            cluster.start_node(name)
-            time.sleep(2)
+        restart_with_binary(cluster, BINARY)
         assert cluster.wait_for_health()
+        guest = cluster.connect_export("host0", "vm")
 
         def count_failures():
             results = [(read_with_timeout(guest, 4096, offset), offset) for offset in range(0, DATA_SIZE, 4096)]

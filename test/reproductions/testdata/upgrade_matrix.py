@@ -6,6 +6,7 @@ Steps of each case: guests write, trim, zero, flush, verify and change hosts. A 
   reboot         after SIGKILL of all nodes and guests, with empty runtime directories and new boot ids
   servers-first, units-first, agents-first, shuffled    one node at a time, with SIGTERM, waiting for a healthy status
   shuffled-reboots    as shuffled, and each server and replica gets an empty runtime directory and a new boot id
+Releases before 0.3.0 have only the first two modes.
 Every image is then read through each replica, the servers are destroyed, the old backup is restored, and every image is read again.
 Expected: no guest gets an error or wrong data, the cluster version rises, and 'check' passes. After the restore, extents that were
 never discarded hold their last data, and other blocks hold that or zeros.
@@ -32,7 +33,8 @@ from disaster import SERVERS, destroy_node, empty_directories, restore_backup
 from earlier_release import build_release
 from go_client import run_main
 
-RELEASES = ["7c75350", "ae63efc", "855ef70"]
+OFFLINE_RELEASES = ["7c75350", "ae63efc", "855ef70"]  # They cannot run beside this release.
+RELEASES = [*OFFLINE_RELEASES, "23bc6d2"]
 ROLE_ORDERS = {"servers-first": ["server", "unit", "host"], "units-first": ["unit", "host", "server"], "agents-first": ["host", "server", "unit"]}
 MODES = ["crash", "reboot", *ROLE_ORDERS, "shuffled", "shuffled-reboots"]
 SECTOR_SIZE, IMAGE_SIZE, UNDISCARDED_SIZE = 512, 48 * MIB, 16 * MIB
@@ -344,7 +346,8 @@ def main(is_control):
     releases = ["control"] if is_control else options.releases
     with ThreadPoolExecutor(options.jobs) as executor:
         binaries = dict(zip(releases, executor.map(find_binary, releases)))
-        statuses = list(executor.map(run_case_in_namespace, [(release, mode) for mode in options.modes for release in releases]))
+        cases = [(release, mode) for mode in options.modes for release in releases if mode in ("crash", "reboot") or release not in OFFLINE_RELEASES]
+        statuses = list(executor.map(run_case_in_namespace, cases))
     if set(statuses) - {0, 1}:
         raise RuntimeError("a case could not run")
     return any(statuses)
