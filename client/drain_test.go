@@ -42,28 +42,6 @@ func TestRejectedWritesOutlastTheirFile(t *testing.T) {
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, secondData)
 }
 
-func TestRecallDropsOnlyOverwrittenRejectedWrites(t *testing.T) {
-	cluster := startOneUnit(t)
-	host := startHost(t, cluster, holdingConfig)
-	name := host.createFile(sharedOptions)
-	kept, overwritten, other := host.openFile(name), host.openFile(name), startHost(t, cluster, client.Config{}).openFile(name)
-	kept.save(0, firstData)
-	overwritten.save(blockSize, firstData)
-	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
-	kept.write(0, secondData)
-	overwritten.write(blockSize, secondData)
-	require.ErrorIs(t, kept.Sync(newContext(t)), client.ErrWriteRejected)
-
-	require.NoError(t, other.Discard(newContext(t), 2*blockSize, blockSize))
-	overwritten.requireData(blockSize, secondData)
-	require.NoError(t, other.Discard(newContext(t), blockSize, blockSize))
-	setUnitFaults(t, cluster, control.Faults{})
-	kept.sync()
-	require.ErrorIs(t, overwritten.Sync(newContext(t)), client.ErrDataLost)
-	other.requireData(0, secondData)
-	other.requireData(blockSize, make([]byte, blockSize))
-}
-
 func TestRejectedWritesAreNotReadAfterATakeover(t *testing.T) {
 	cluster := startOneUnit(t)
 	host := startHost(t, cluster, client.Config{})
@@ -135,22 +113,6 @@ func TestClosedFileWithRejectedWritesRevokesNoTool(t *testing.T) {
 		tool.save(blockSize, thirdData)
 		tool.requireData(0, firstData)
 	}
-}
-
-func TestAnotherFileDiscardsBesideRejectedWrites(t *testing.T) {
-	cluster := startOneUnit(t)
-	host := startHost(t, cluster, client.Config{})
-	closed := host.openFile(host.createFile(sharedOptions))
-	rejectOverwrite(t, cluster, closed)
-	require.ErrorIs(t, closed.Close(newContext(t)), client.ErrWriteRejected)
-
-	file := host.openFile(closed.Name())
-	require.NoError(t, file.Discard(newContext(t), mebibyte, mebibyte))
-	file.requireData(0, secondData)
-	require.NoError(t, file.Discard(newContext(t), 0, blockSize))
-	require.NoError(t, host.Close(newContext(t))) // Nothing is left to save.
-	setUnitFaults(t, cluster, control.Faults{})
-	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, make([]byte, blockSize))
 }
 
 func TestReplayAfterARestartRevokesNoDetachedTool(t *testing.T) {

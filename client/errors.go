@@ -28,19 +28,20 @@ var (
 	// ErrNoHandoff means that the guest's previous attachment may have left writes or requests behind, or still runs it.
 	ErrNoHandoff = errors.New("the guest's previous attachment has not handed the image over")
 	// ErrDataLost means that an administrator's client needs a quarantined unit, or that completed writes
-	// cannot be saved, for example because another host wrote their range while
-	// this one was fenced. Once writes are lost, every request on the File fails.
+	// cannot be saved, for example because a unit has returned with an old disk.
+	// Once writes are lost, every request on the File fails.
 	ErrDataLost = errors.New("data was lost")
 	// ErrPinned refuses a write, or a destination, on a host that the image is not pinned to.
 	ErrPinned = errors.New("image is pinned to another host")
 	// ErrNoSpace means that the pool has no space for a write. The File stays usable.
 	ErrNoSpace = errors.New("no space left in the storage pool")
-	// ErrWriteRejected means that a sync cannot save completed writes, because the disk
+	// ErrWriteRejected means that a sync cannot save completed writes to an image, because the disk
 	// under a unit is full (it also matches ErrNoSpace) or has a bad block. The client
 	// keeps them, and syncs fail until they are saved, overwritten or discarded.
 	ErrWriteRejected = errors.New("completed writes cannot be saved yet")
-	// ErrOutcomeUnknown means that a request may or may not have taken effect: its reply was lost with the
-	// client's session, and so many later sessions of the host have expired that the servers have forgotten it.
+	// ErrOutcomeUnknown means that a request may or may not have taken effect, and cannot be repeated safely. Either a fence
+	// has interrupted a mutation of an ordinary file, and another host has had write access to its blocks since, or the reply was
+	// lost with the client's session, which the servers have forgotten. The File stays usable.
 	ErrOutcomeUnknown = nfsclient.ErrOutcomeUnknown
 	// ErrOutOfRange means a negative offset or length, or a write past the end of an image.
 	ErrOutOfRange = errors.New("range is outside the file")

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"runtime"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/retention"
 )
 
 // IsDeallocating reports whether the server is being asked to free deferred discards of file.
@@ -78,7 +80,23 @@ func StartOpenAfterLookup(f *File, options OpenOptions) <-chan error {
 	return result
 }
 
-var ErrRegrantRejected = errRegrantRejected
+// LeavePersistentLog replaces the sync markers of files, whose Client has ended, by a log with records.
+func LeavePersistentLog(files []*File, records []retention.Record) error {
+	n := files[0].inode
+	label := logLabel{File: n.id, Name: files[0].name, RetentionID: n.client.retentionID}
+	for _, file := range files {
+		label.Owners = append(label.Owners, []byte(file.owner))
+		if err := n.client.removeSyncMarker(n.id, file.owner); err != nil {
+			return err
+		}
+	}
+	encodedLabel, _ := json.Marshal(label)
+	log, err := retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel)
+	for index := 0; err == nil && index < len(records); index++ {
+		err = log.Append(records[index])
+	}
+	return errors.Join(err, log.Close())
+}
 
 // FreeAsDeferredRange frees the first size bytes of an idle file as a deferred discard does.
 func FreeAsDeferredRange(file *File, size base.FileOffset) {

@@ -44,13 +44,13 @@ func testRevokedWriterCannotUseItsSuccessorsLayout(t *testing.T, cluster *testcl
 func testRevokedWriterReplaysNothing(t *testing.T, cluster *testcluster.Cluster) {
 	host := startHost(t, cluster, client.Config{HoldTimeout: time.Hour})
 	revoked := openSharedImage(host)
-	revoked.write(0, secondData)
 	host.isolate()
+	waitForWrite := revoked.startWrite(0, secondData)
 	host.fence()
 	shrinkByForce(cluster, revoked)
 	host.reconnect()
-	if revoked.Sync(newContext(t)) == nil {
-		t.Error("the revoked writer has synced")
+	if waitForWrite() == nil {
+		t.Error("the revoked writer has written")
 	}
 	host.openFile(revoked.Name()).requireData(0, firstData)
 }

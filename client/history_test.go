@@ -54,7 +54,9 @@ func TestRestoreFailsEveryOpenFile(t *testing.T) {
 	var files []*client.File
 	for _, name := range names {
 		writer := h.openFile(name)
-		writer.write(0, newRandomBytes(2, blockSize))
+		if name == names[0] { // A write to the ordinary file would be saved.
+			writer.write(0, newRandomBytes(2, blockSize))
+		}
 		reader, err := h.Open(newContext(t), name, client.OpenOptions{ReadOnly: true})
 		require.NoError(t, err)
 		files = append(files, writer.File, reader)
@@ -80,7 +82,7 @@ func TestRestoreVoidsTheRetainedWritesOfAnEarlierProcess(t *testing.T) {
 	var filesOpenAtBackup []testFile
 	var names []string
 	for index := range 4 {
-		name := h.createFile(client.CreateOptions{Size: mebibyte, Shared: index%2 == 0})
+		name := h.createFile(client.CreateOptions{Size: mebibyte})
 		file := h.openFileAs(name, "guest")
 		file.save(0, saved)
 		names = append(names, name)

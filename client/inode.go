@@ -83,7 +83,7 @@ type inode struct {
 	rejection               error         // Why the mediated log cannot be saved: see rejection.go.
 	// writers are the Files that may have records in the log. An image has at most one.
 	writers []*File
-	// mustRegrant is set while the log has records from an earlier epoch.
+	// mustRegrant is set from a change of epoch to the end of the recovery, if the log has records.
 	mustRegrant bool
 	regranted   extentio.Map // Those of their ranges that are held again.
 
@@ -260,7 +260,6 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 // complete queues the callback of a request that is in no queue.
 func (n *inode) complete(request *Request, err error) {
 	if err != nil {
-		n.markFailedRecords(request)
 		request.file.run = sequentialRun{} // A later discard must not be widened to a failed one.
 		err = newPathError(request.Operation.String(), request.file.name, request.file.detectBarring(err))
 	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {

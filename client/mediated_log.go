@@ -74,17 +74,8 @@ func (n *inode) saveIfDue(now time.Time) {
 
 // saveMediatedLog is the step that makes the records durable. It leaves the loss of the file to a recovery.
 func (n *inode) saveMediatedLog(request *Request) (err error) {
-	if n.mustRegrant && request == nil && n.hasRecall() { // The server would delay the regrant until the layout is returned.
-		return n.resolveRejection(nil)
-	}
-	if n.mustRegrant {
-		if err = n.retryRegrant(); errors.Is(err, ErrWriteRejected) {
-			return n.resolveRejection(request)
-		}
-		return err
-	}
 	file := n.writers[0]
-	if file.isImage() && n.holder != file && file.hasUserEnded() { // A WRITE would take the image from a live candidate.
+	if n.holder != file && file.hasUserEnded() { // A WRITE would take the image from a live candidate.
 		err = n.retakeImage(file)
 	}
 	if err == nil {
@@ -124,18 +115,20 @@ func (n *inode) writeLogThroughServer(file *File) error {
 	if !file.isImage() { // The server refuses a late write to an image by its attachment.
 		options.Key = n.epoch.key
 	}
-	isRejection := func(err error) bool {
-		_, isStatus := errors.AsType[nfs.Error](err)
-		return isStatus && !isTransient(err) && mayReplaySucceedLater(err)
-	}
 	err := n.writeRecordsThroughServer(file, n.log.All(), options)
-	if isRejection(err) { // A later record may replace the block that failed.
-		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file, false)), options)
+	if isServerRejection(err) { // A later record may replace the block that failed.
+		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file)), options)
 	}
-	if isRejection(err) {
+	if isServerRejection(err) {
 		return fmt.Errorf("%w: %w", ErrWriteRejected, err)
 	}
 	return err
+}
+
+// isServerRejection reports whether the server has failed a write, but not because the file is gone or has another writer.
+func isServerRejection(err error) bool {
+	_, isStatus := errors.AsType[nfs.Error](err)
+	return isStatus && !isTransient(err) && mayReplaySucceedLater(err)
 }
 
 func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention.Record], options nfsclient.MutationOptions) error {

@@ -147,16 +147,15 @@ func testIgnoredRecallIsPreempted(t *testing.T, cluster *testcluster.Cluster) {
 	successor.save(0, secondData)
 
 	// The holder has received nothing from the servers, so only the unit can stop it.
-	file.write(0, thirdData)
-	waitForSync := file.start(client.Request{Operation: client.OperationSync})
+	waitForWrite := file.startWrite(0, thirdData)
 	testcluster.WaitUntil(t, "the unit refuses the key", func() bool { return holder.Statistics().RejoinCount > 0 })
 	successor.requireData(0, secondData)
 
 	holder.serverGate.Release()
-	require.ErrorIs(t, waitForSync(), client.ErrDataLost)
-	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, waitForWrite(), client.ErrOutcomeUnknown)
+	file.sync()
 	successor.requireData(0, secondData)
-	holder.openFile(file.Name()).requireData(0, secondData)
+	file.requireData(0, secondData)
 }
 
 func testHandoffRevokesOtherAttachments(t *testing.T, cluster *testcluster.Cluster) {

@@ -43,9 +43,8 @@ func TestUnsyncedWritesOutlastAQuarantine(t *testing.T) {
 			t.Errorf("%v completed during the quarantine, with error %v", request.Operation, err)
 		}
 	}
-	for _, file := range files[:2] {
-		waits = append(waits, file.start(client.Request{Operation: client.OperationSync, OnComplete: requireDisk}))
-	}
+	waits = append(waits, files[0].start(client.Request{Operation: client.OperationSync, OnComplete: requireDisk}),
+		files[1].start(client.Request{Operation: client.OperationWrite, Offset: blockSize, Data: secondData, OnComplete: requireDisk}))
 	reader, data := startHost(t, cluster, client.Config{}), make([]byte, blockSize)
 	waits = append(waits, reader.openReadOnly(idle.Name()).start(client.Request{Operation: client.OperationRead, Data: data, OnComplete: requireDisk}))
 	time.Sleep(time.Second) // The requests reach the server.

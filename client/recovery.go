@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -188,153 +187,31 @@ func (n *inode) hasRecall() bool {
 	return len(n.recalls) > 0
 }
 
-func (n *inode) replayThroughServer() error {
+func (n *inode) replayThroughServer() (err error) {
 	file := n.writers[0]
-	err := n.regrantRetainedRanges(file)
+	if file.isImage() || n.mustRegrant {
+		err = file.open() // It also learns the kind of a recovered log's file.
+	}
+	if err == nil && file.isImage() {
+		err = n.retakeImage(file)
+	}
 	if errors.Is(err, companion.ERR_QUARANTINED) && file.isImage() { // Its records need no layout to be refused after a takeover.
 		return fmt.Errorf("%w: a unit of the image is quarantined", ErrWriteRejected)
 	} else if err != nil {
 		return err
 	}
 	n.client.counters.replayCount.Add(1)
-	if !n.log.IsEmpty() && !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) { // Every record may have been dropped.
-		if err := n.writeLogThroughServer(file); err != nil {
-			return file.detectBarring(err)
-		}
+	if !file.isImage() {
+		err = n.replayOrdinaryLog(file)
+	} else if !mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
+		err = n.writeLogThroughServer(file)
+	}
+	if err != nil {
+		return file.detectBarring(err)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.releaseAllRecords(nil)
-	return nil
-}
-
-// regrantRetainedRanges gets back, under the new key, the ranges of the records of an earlier epoch.
-func (n *inode) regrantRetainedRanges(file *File) error {
-	if !file.isImage() && !n.mustRegrant {
-		return nil
-	}
-	err := file.open()
-	if err != nil {
-		return err
-	}
-	if file.isImage() {
-		return n.retakeImage(file)
-	}
-	return n.regrantRecords(file)
-}
-
-// listRecordRuns returns the runs of adjacent blocks that have records inside bounds.
-func (n *inode) listRecordRuns(bounds base.FileRange) (runs extentio.Map) {
-	for record := range n.log.All() {
-		if record.Range.Overlaps(bounds) {
-			runs.Insert(base.Extent{Range: extentio.AlignOutward(record.Range.Intersect(bounds), base.BlockSize), State: base.NoneData})
-		}
-	}
-	return runs
-}
-
-// listLostBlocks returns those of listRecordRuns that another writer has touched since the fence.
-func (n *inode) listLostBlocks(bounds base.FileRange) (lost extentio.Map, _ error) {
-	session, runs := n.epoch.session, n.listRecordRuns(bounds)
-	var claimed base.FileRange // The first that ends after the blocks that have been examined.
-	for _, run := range runs {
-		for blocks, end := run.Range, runs[len(runs)-1].Range.End; !blocks.IsEmpty(); blocks.Start = min(claimed.End, blocks.End) {
-			if claimed.End <= blocks.Start {
-				var err error
-				claimed, err = session.Companion.FindClaim(n.client.lifetime, session.ClientID, n.epoch.key, n.id, base.FileRange{Start: blocks.Start, End: end})
-				if err != nil {
-					return nil, err
-				} else if claimed.IsEmpty() {
-					claimed = base.FileRange{Start: end, End: end}
-				}
-			}
-			if blocks.Start < claimed.Start {
-				lost.Insert(base.Extent{Range: base.FileRange{Start: blocks.Start, End: min(claimed.Start, blocks.End)}, State: base.NoneData})
-			}
-		}
-	}
-	return lost, nil
-}
-
-// dropLostBlocks removes those blocks from the records. A full log cannot split a record, and drops all of it.
-func (n *inode) dropLostBlocks() error {
-	lost, err := n.listLostBlocks(base.WholeFile())
-	if len(lost) == 0 {
-		return err
-	}
-	var kept, dropped []retention.Record
-	spareCount := retention.MaxRecordCount - int(n.log.End()-n.log.Start())
-	for record := range n.log.All() {
-		parts := appendRemainder(nil, record, lost)
-		if len(parts) != 1 || parts[0].Range != record.Range {
-			dropped = append(dropped, record)
-		}
-		if spareCount++; len(parts) <= spareCount {
-			kept, spareCount = append(kept, parts...), spareCount-len(parts)
-		}
-	}
-	return n.dropRecords(dropped, kept, fmt.Errorf("bytes %d to %d: %w", lost[0].Range.Start, lost[0].Range.End, companion.ERR_RANGE_LOST))
-}
-
-// errRegrantRejected keeps records like rejected ones. A grant past the size first zeroes what lies there, which a unit can reject.
-var errRegrantRejected = fmt.Errorf("%w: their range cannot be granted again", ErrWriteRejected)
-
-// regrantRuns asks for each run of adjacent records, and skips those that another writer has touched.
-func (n *inode) regrantRuns(file *File) error {
-	for _, extent := range n.listRecordRuns(base.WholeFile()) {
-		switch err := n.regrantBlocks(file, extent.Range); {
-		case errors.Is(err, companion.ERR_NO_SPACE):
-			return fmt.Errorf("%w: %w", errRegrantRejected, ErrNoSpace)
-		case errors.Is(err, companion.ERR_INVALID):
-			return errRegrantRejected
-		case err != nil && !errors.Is(err, companion.ERR_RANGE_LOST):
-			return err
-		}
-	}
-	return nil
-}
-
-// retryRegrant replaces any use of the records after errRegrantRejected, since another
-// host may have overwritten them. Unless it fails, a recovery follows, which decides that.
-func (n *inode) retryRegrant() error {
-	err := n.regrantRuns(n.writers[0])
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if errors.Is(err, errRegrantRejected) {
-		n.recordRejection(err)
-	} else if !isTransient(err) {
-		n.mustRecover, err = true, nil
-	}
-	return err
-}
-
-// regrantRecords gets the ranges of all records again, after it has dropped what another writer has touched.
-func (n *inode) regrantRecords(file *File) error {
-	isRefused := func(run base.Extent) bool {
-		_, hasGap := n.regranted.FindGap(run.Range)
-		return hasGap
-	}
-	for {
-		if err := n.regrantRuns(file); err != nil || !slices.ContainsFunc(n.listRecordRuns(base.WholeFile()), isRefused) {
-			return err
-		}
-		if err := n.dropLostBlocks(); err != nil {
-			return err
-		}
-	}
-}
-
-// regrantBlocks does not ask again for what it has got, because a recall that waits for the replay would block that.
-func (n *inode) regrantBlocks(file *File, blocks base.FileRange) error {
-	if _, hasGap := n.regranted.FindGap(blocks); !hasGap {
-		return nil
-	}
-	session := n.epoch.session
-	if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, blocks); err != nil {
-		return fmt.Errorf("regrant bytes %d to %d: %w", blocks.Start, blocks.End, err)
-	}
-	n.regranted.Insert(base.Extent{Range: blocks, State: base.NoneData})
-	n.unnamedGrant = &unnamedGrant{file, blocks.Start}
 	return nil
 }
 
@@ -351,10 +228,10 @@ func (n *inode) releaseAllRecords(result error) {
 	}
 }
 
-// completeAll completes requests with result, except those of a File that has lost writes.
+// completeAll completes requests with result, except those that have failed, or whose File has lost writes.
 func (n *inode) completeAll(requests *requestQueue, result error) {
 	for request := requests.pop(); request != nil; request = requests.pop() {
-		n.complete(request, cmp.Or(request.file.lossError, result))
+		n.complete(request, cmp.Or(request.file.lossError, request.err, result))
 	}
 }
 
@@ -370,8 +247,30 @@ func (n *inode) dropRetainedWrites(cause error) error {
 	return nil
 }
 
-// dropRecords leaves only kept in the log, and permanently fails the Files that have written dropped. Its error is transient.
-func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) error {
+// dropRecords leaves only kept in the log, and reports dropped to those who have written it. Its error is transient.
+func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) (err error) {
+	if n.writers[0].isImage() || n.isLogPersistent() {
+		err = n.failWriters(dropped, cause)
+	} else {
+		for _, record := range dropped {
+			n.failMutations(record.Range, cause)
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err == nil {
+		err = n.rewriteLog(kept)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errTransient, err)
+	}
+	n.size = n.committedSize
+	n.extendSizeToRecords()
+	return nil
+}
+
+// failWriters permanently fails the Files whose completed writes are among dropped.
+func (n *inode) failWriters(dropped []retention.Record, cause error) error {
 	if cause = translateError(cause); !errors.Is(cause, ErrOwnershipLost) && !errors.Is(cause, ErrDataLost) {
 		cause = fmt.Errorf("%w: %w", ErrDataLost, cause)
 	}
@@ -387,16 +286,11 @@ func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) error
 		n.client.config.Logger.Warn("dropping unsynced writes", "file", file.name, "cause", cause)
 		if !file.hasRole(companion.ROLE_REVOKED) { // Otherwise the server keeps the owner from resuming.
 			if err := file.createLossMarker(); err != nil {
-				return fmt.Errorf("%w: %w", errTransient, err)
+				return err
 			}
 		}
 		file.lossError = cause
 	}
-	if err := n.rewriteLog(kept); err != nil {
-		return fmt.Errorf("%w: %w", errTransient, err)
-	}
-	n.size = n.committedSize
-	n.extendSizeToRecords()
 	return nil
 }
 

@@ -81,22 +81,20 @@ func testRestartReplaysWrites(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func testRestartAfterOtherWriter(t *testing.T, cluster *testcluster.Cluster) {
-	for options, expected := range map[client.CreateOptions]error{imageOptions: client.ErrOwnershipLost, sharedOptions: client.ErrDataLost} {
-		host := startRetainingHost(t, cluster)
-		name := host.createFile(options)
-		host.openFileAs(name, "vm").write(0, firstData)
-		host.crash()
-		successor := startHost(t, cluster, client.Config{}).openFile(name)
-		successor.save(0, secondData)
+	host := startRetainingHost(t, cluster)
+	name := host.createFile(imageOptions)
+	host.openFileAs(name, "vm").write(0, firstData)
+	host.crash()
+	successor := startHost(t, cluster, client.Config{}).openFile(name)
+	successor.save(0, secondData)
 
-		for range 2 { // A further restart must still report the loss.
-			host.connect()
-			_, err := host.Open(newContext(t), name, client.OpenOptions{Owner: "vm"})
-			require.ErrorIs(t, err, expected)
-			require.NoError(t, host.Close(newContext(t)))
-		}
-		successor.requireData(0, secondData)
+	for range 2 { // A further restart must still report the loss.
+		host.connect()
+		_, err := host.Open(newContext(t), name, client.OpenOptions{Owner: "vm"})
+		require.ErrorIs(t, err, client.ErrOwnershipLost)
+		require.NoError(t, host.Close(newContext(t)))
 	}
+	successor.requireData(0, secondData)
 }
 
 // observedConn calls beforeFileData before it sends a message that is large enough to be a WRITE.
@@ -123,6 +121,8 @@ func testFenceDuringReplay(t *testing.T, cluster *testcluster.Cluster) {
 	host.connect()
 	file := host.openFile(host.createFile(sharedOptions))
 	file.write(0, newRandomBytes(1, 3*mebibyte))
+	host.unitGate.Hold()
+	waitForWrite := file.startWrite(0, newRandomBytes(2, 3*mebibyte))
 	host.fence()
 	testcluster.WaitUntil(t, "the replay has its regrant and starts to write", host.serverGate.IsHeld)
 
@@ -130,7 +130,7 @@ func testFenceDuringReplay(t *testing.T, cluster *testcluster.Cluster) {
 	successor.save(0, secondData)
 	host.dropConnections() // So the WRITE is retransmitted while the host rejoins.
 	host.reconnect()
-	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, waitForWrite(), client.ErrOutcomeUnknown)
 	successor.requireData(0, secondData)
 }
 
@@ -139,6 +139,7 @@ func testDuplicateInstance(t *testing.T, cluster *testcluster.Cluster) {
 	file := paused.openFile(paused.createFile(sharedOptions))
 	file.write(0, firstData)
 	paused.isolate()
+	waitForWrite := file.startWrite(0, thirdData)
 
 	duplicate := &testHost{t: t, config: paused.config}
 	duplicate.config.DialServer, duplicate.config.DialUnit = nil, nil
@@ -148,7 +149,7 @@ func testDuplicateInstance(t *testing.T, cluster *testcluster.Cluster) {
 	require.NoError(t, duplicate.Close(newContext(t)))
 
 	paused.reconnect()
-	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
+	require.ErrorIs(t, waitForWrite(), client.ErrOutcomeUnknown)
 	paused.openFile(file.Name()).requireData(0, secondData)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
-// A unit can reject a write that has already completed: its disk is full, or the
+// A unit can reject a completed write to an image: its disk is full, or the
 // write covers part of a corrupt block. Repeating it would hang the file. Dropping
 // it would let a repeated sync succeed without it. So the records stay in the log,
 // which becomes a mediated one, and inode.rejection is set. Until the server has saved them:
@@ -19,14 +19,12 @@ import (
 //   - A sync tries them again, and fails with the rejection.
 //   - A mutation goes through the server at once, so it gets its own result and
 //     the log does not grow. It removes what it overwrites from the log.
-//   - A read of their ranges gets their data, once the server has confirmed that they can still be saved.
-//     In an image only their own File does, since they may never be.
+//   - A read of their ranges by their own File gets their data, once the server has confirmed
+//     that they can still be saved. Other Files do not see them, since they may never be.
 //   - They outlast the close of their File: see drain.go.
-//   - An image's layout is still returned on a recall, so that its unit can be drained.
+//   - The layout is still returned on a recall, so that its unit can be drained.
 //     The server accepts the records later only if the attachment still has the image.
 //     Such a recall saves nothing, so only the source's failed sync stops a migration.
-//   - A recall of their ranges in an ordinary file makes the client retire its key. That leaves a
-//     claim, so only the records that another host then overwrites are dropped (safety rule 9).
 
 const (
 	// rejectionRetryInterval is the time between attempts that no request causes.
@@ -63,7 +61,7 @@ func (n *inode) keepRejectedRecords(cause error) {
 	defer n.mutex.Unlock()
 	syncs, _ := n.mergeBatches()
 	n.completeAll(&syncs, cause)
-	n.mustRecover, n.mustRegrant = false, errors.Is(cause, errRegrantRejected)
+	n.mustRecover, n.mustRegrant = false, false
 	n.extendSizeToRecords() // After a restart, nothing else knows how far they extend the file.
 	n.recordRejection(cause)
 }
@@ -91,7 +89,6 @@ func (n *inode) recordRejection(cause error) {
 func (n *inode) resolveRejection(request *Request) error {
 	n.mutex.Lock()
 	cause, hasRecall, isReading := n.rejection, len(n.recalls) > 0, n.inFlightCount > 0
-	areRecordsRecalled := hasRecall && n.overlapsLog(n.recalls[0].Range)
 	n.mutex.Unlock()
 	switch {
 	case request == nil && !hasRecall:
@@ -100,11 +97,8 @@ func (n *inode) resolveRejection(request *Request) error {
 		return cause
 	case isReading:
 		return errTransient
-	case request == nil && (n.writers[0].isImage() || !areRecordsRecalled):
-		return n.returnRecalledLayout(nil)
 	case request == nil:
-		n.epoch.revoke(cause)
-		return errTransient
+		return n.returnRecalledLayout(nil)
 	case !slices.Contains(n.writers, request.file):
 		return n.closeFile(request)
 	case n.startDrainingFile(request, cause):
@@ -122,22 +116,17 @@ func (n *inode) overlapsLog(fileRange base.FileRange) bool {
 	return hasOverlap
 }
 
-// canSupersede reports whether a mutation makes earlier records of its range unnecessary.
-// A zeroing does not in an ordinary file, whose size they may extend.
-func canSupersede(file *File, isZeroing bool) bool { return !isZeroing || file.isImage() }
-
 // planImmediateMutation returns the step for a mutation while the log has rejected records.
 func (n *inode) planImmediateMutation(request *Request) step {
 	isAligned := extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
-	isRemovable := isAligned && (canSupersede(request.file, request.isZeroing()) || request.remaining.End <= n.committedSize)
-	conflictsWithLog := request.Operation != OperationAllocate && !isRemovable && n.overlapsLog(request.remaining)
+	conflictsWithLog := request.Operation != OperationAllocate && !isAligned && n.overlapsLog(request.remaining)
 	switch {
 	case n.ignoresRejectedRecords(request.file) && n.writers[0].isDraining && n.holder != request.file:
 		if n.inFlightCount > 0 {
 			return nil
 		}
 		return (*inode).takeImageForWrite // The next attempt to save the records then drops them.
-	case conflictsWithLog || request.file.isImage() && !slices.Contains(n.writers, request.file):
+	case conflictsWithLog || !slices.Contains(n.writers, request.file):
 		return (*inode).saveMediatedLog
 	case n.inFlightCount > 0: // A discard must not free the storage under a read.
 		return nil
@@ -162,7 +151,7 @@ func (n *inode) mutateImmediately(request *Request) error {
 		return err
 	}
 	var records []retention.Record
-	for _, record := range n.listLiveRecords(request.file, true) {
+	for _, record := range n.listLiveRecords(request.file) {
 		records = appendRemainder(records, record, superseded)
 	}
 	if err := n.rewriteLog(records); err != nil {
@@ -171,26 +160,19 @@ func (n *inode) mutateImmediately(request *Request) error {
 		return errors.Join(n.rejection, err)
 	}
 	if n.log.IsEmpty() {
-		n.rejection, n.isLogMediated, n.mustRegrant = nil, false, false
+		n.rejection, n.isLogMediated = nil, false
 	}
 	return err
 }
 
 // listLiveRecords returns the records in order, without the whole blocks that later ones replace.
-// With isForRewrite, only a record whose loss would be reported to the same File replaces another.
-func (n *inode) listLiveRecords(file *File, isForRewrite bool) (records []retention.Record) {
-	supersededByWriter := map[uint16]extentio.Map{}
+// A zeroing replaces nothing in an ordinary file, whose size an earlier record may extend.
+func (n *inode) listLiveRecords(file *File) (records []retention.Record) {
+	var superseded extentio.Map
 	for _, record := range slices.Backward(slices.Collect(n.log.All())) {
-		var writer uint16
-		if isForRewrite {
-			writer = record.Writer
-		}
-		superseded := supersededByWriter[writer]
 		records = appendRemainder(records, record, superseded)
-		blocks := extentio.AlignInward(record.Range, base.BlockSize)
-		if !blocks.IsEmpty() && (!isForRewrite || !record.IsFailed) && canSupersede(file, record.Data == nil) {
+		if blocks := extentio.AlignInward(record.Range, base.BlockSize); !blocks.IsEmpty() && (record.Data != nil || file.isImage()) {
 			superseded.Insert(base.Extent{Range: blocks, State: base.NoneData})
-			supersededByWriter[writer] = superseded
 		}
 	}
 	slices.Reverse(records)
@@ -210,7 +192,7 @@ func appendRemainder(records []retention.Record, record retention.Record, supers
 
 // ignoresRejectedRecords reports whether the log has rejected records that belong to another File of the image.
 func (n *inode) ignoresRejectedRecords(file *File) bool {
-	return n.rejection != nil && n.writers[0].isImage() && n.writers[0] != file
+	return n.rejection != nil && n.writers[0] != file
 }
 
 // readOverRejectedRecords is the step for a read or a listing that depends on the rejected records.
@@ -219,48 +201,21 @@ func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 		request.regions = []Region{{Offset: int64(requested.Start), Length: int64(requested.Length())}}
 	} else if err := n.overlayRecords(request); err != nil {
 		return err
-	} else if isIntact, err := n.checkClaim(requested); !isIntact {
-		return err
 	}
 
 	// No read is answered from memory alone (safety rule 12).
-	file, e := request.file, n.epoch
-	if file.isImage() {
-		err = n.checkRole(request)
-	} else {
-		err = e.session.Companion.ConfirmKey(n.client.lifetime, e.session.ClientID, e.key)
-	}
+	file := request.file
+	err = n.checkRole(request)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch {
 	case err != nil:
-	case file.isImage() && !file.hasRole(companion.ROLE_HOLDER) && !file.hasRole(companion.ROLE_CANDIDATE):
+	case !file.hasRole(companion.ROLE_HOLDER) && !file.hasRole(companion.ROLE_CANDIDATE):
 		n.mustRecover = true
 	default:
 		request.finish(nil)
 	}
 	return err
-}
-
-// checkClaim reports whether the records in fileRange can still be saved. If not, it fails, or drops them and starts a recovery.
-func (n *inode) checkClaim(fileRange base.FileRange) (isIntact bool, _ error) {
-	if !n.mustRegrant {
-		return true, nil
-	}
-	lost, err := n.listLostBlocks(fileRange)
-	if len(lost) > 0 {
-		err = n.dropLostBlocks()
-	}
-	switch {
-	case err != nil && mayReplaySucceedLater(err):
-		return false, err
-	case err == nil && len(lost) == 0:
-		return true, nil
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.mustRecover = true
-	return false, nil
 }
 
 // overlayRecords fills a read from the records. Only the rest is read through the server, since the blocks under them may be corrupt.
@@ -280,7 +235,7 @@ func (n *inode) overlayRecords(request *Request) error {
 			return err
 		}
 		n.client.counters.mediatedReadBytes.Add(uint64(byteCount))
-		clear(gap.Data[byteCount:]) // The records may extend the file.
+		clear(gap.Data[byteCount:])
 	}
 	return nil
 }

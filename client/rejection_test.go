@@ -39,35 +39,33 @@ func rejectPartialWrite(t *testing.T, host *testHost, tap *commandTap, file test
 
 func TestWriteToACorruptBlockFailsSyncsUntilItIsReplaced(t *testing.T) {
 	cluster := startOneUnit(t)
-	for _, options := range []client.CreateOptions{imageOptions, sharedOptions} {
-		host, tap := startTappedHost(t, cluster, client.Config{Instance: "agent", RetentionDirectory: t.TempDir()})
-		file, neighbor := host.openFile(host.createFile(options)), host.openFile(host.createFile(imageOptions))
-		neighbor.save(0, firstData)
-		loginCount := tap.getLoginCount()
-		rejectPartialWrite(t, host, tap, file)
+	host, tap := startTappedHost(t, cluster, client.Config{Instance: "agent", RetentionDirectory: t.TempDir()})
+	file, neighbor := host.openFile(host.createFile(imageOptions)), host.openFile(host.createFile(imageOptions))
+	neighbor.save(0, firstData)
+	loginCount := tap.getLoginCount()
+	rejectPartialWrite(t, host, tap, file)
 
-		neighbor.save(0, secondData)
-		file.write(3*blockSize, firstData)
-		file.write(blockSize+512, thirdData[:512])
-		expected := slices.Concat(secondData[:512], thirdData[:512], secondData[1024:], thirdData, firstData)
-		file.requireData(blockSize, expected)
-		if file.tryWrite(1024, thirdData[:512]) == nil {
-			t.Error("a further write to a part of the corrupt block succeeded")
-		}
-		if count := tap.getLoginCount() - loginCount; count != 0 {
-			t.Errorf("the rejection cost the host's other files %d new sessions", count)
-		}
-		host.fence()
-		require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
-
-		file.save(0, thirdData)
-		mediatedBytes := host.Statistics().MediatedWriteBytes
-		file.save(4*blockSize, firstData)
-		if host.Statistics().MediatedWriteBytes != mediatedBytes {
-			t.Error("writes still go through the server")
-		}
-		startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, slices.Concat(thirdData, expected, firstData))
+	neighbor.save(0, secondData)
+	file.write(3*blockSize, firstData)
+	file.write(blockSize+512, thirdData[:512])
+	expected := slices.Concat(secondData[:512], thirdData[:512], secondData[1024:], thirdData, firstData)
+	file.requireData(blockSize, expected)
+	if file.tryWrite(1024, thirdData[:512]) == nil {
+		t.Error("a further write to a part of the corrupt block succeeded")
 	}
+	if count := tap.getLoginCount() - loginCount; count != 0 {
+		t.Errorf("the rejection cost the host's other files %d new sessions", count)
+	}
+	host.fence()
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
+
+	file.save(0, thirdData)
+	mediatedBytes := host.Statistics().MediatedWriteBytes
+	file.save(4*blockSize, firstData)
+	if host.Statistics().MediatedWriteBytes != mediatedBytes {
+		t.Error("writes still go through the server")
+	}
+	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, slices.Concat(thirdData, expected, firstData))
 }
 
 func TestClosingAClientWithRejectedWritesReportsTheirLoss(t *testing.T) {
@@ -80,11 +78,9 @@ func TestClosingAClientWithRejectedWritesReportsTheirLoss(t *testing.T) {
 
 func TestRejectedWriteToACorruptBlockIsReadable(t *testing.T) {
 	host, tap := startTappedHost(t, startOneUnit(t), client.Config{})
-	for _, options := range []client.CreateOptions{imageOptions, sharedOptions} {
-		file := host.openFile(host.createFile(options))
-		rejectPartialWrite(t, host, tap, file)
-		file.requireData(512, secondData[:512])
-	}
+	file := host.openFile(host.createFile(imageOptions))
+	rejectPartialWrite(t, host, tap, file)
+	file.requireData(512, secondData[:512])
 }
 
 func TestRejectedWritesNeverLandAfterATakeover(t *testing.T) {
@@ -103,13 +99,8 @@ func TestRejectedWritesNeverLandAfterATakeover(t *testing.T) {
 
 func TestRejectedWritesSurviveARestart(t *testing.T) {
 	cluster := startOneUnit(t)
-	testRejectedWritesSurviveARestart(t, cluster, imageOptions)
-	testRejectedWritesSurviveARestart(t, cluster, sharedOptions)
-}
-
-func testRejectedWritesSurviveARestart(t *testing.T, cluster *testcluster.Cluster, options client.CreateOptions) {
 	host, tap := startTappedHost(t, cluster, client.Config{Instance: "agent", RetentionDirectory: t.TempDir()})
-	file := host.openFileAs(host.createFile(options), "vm")
+	file := host.openFileAs(host.createFile(imageOptions), "vm")
 	rejectPartialWrite(t, host, tap, file)
 	file.write(blockSize, firstData) // It rewrites the log.
 	closeHost := func() { require.ErrorIs(t, host.Close(newContext(t)), client.ErrWriteRejected) }
@@ -232,72 +223,6 @@ func requireAllocatedBytes(t *testing.T, cluster *testcluster.Cluster, name stri
 	testcluster.WaitUntil(t, fmt.Sprint(expected, " bytes are allocated"), func() bool {
 		return testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name}).AllocatedBytes == expected
 	})
-}
-
-func TestRejectedRegrantFailsOnlySyncsAndOverwritesNobody(t *testing.T) {
-	cluster := startOneUnit(t)
-	host, other := startHost(t, cluster, client.Config{HoldTimeout: time.Hour}), startHost(t, cluster, client.Config{})
-	kept, overwritten := host.openFile(host.createFile(client.CreateOptions{Shared: true})), host.openFile(host.createFile(client.CreateOptions{Shared: true}))
-	for _, file := range []testFile{kept, overwritten} {
-		file.save(0, firstData[:1000])
-		file.write(blockSize, secondData)
-	}
-	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
-	host.fence()
-	for _, file := range []testFile{kept, overwritten} {
-		require.ErrorIs(t, file.Sync(newContext(t)), client.ErrNoSpace)
-	}
-	kept.requireData(0, firstData[:1000])
-	setUnitFaults(t, cluster, control.Faults{})
-	successor := other.openFile(overwritten.Name())
-	successor.save(blockSize, thirdData)
-	require.ErrorIs(t, overwritten.Sync(newContext(t)), client.ErrDataLost)
-	successor.requireData(blockSize, thirdData)
-	kept.sync()
-	other.openFile(kept.Name()).requireData(blockSize, secondData)
-}
-
-func TestRejectedRegrantSurvivesARecallAndARestart(t *testing.T) {
-	const tailOffset, appendOffset = 4 * blockSize, 6 * blockSize
-	for name, test := range map[string]struct{ isRecalled, isRestarted, isOverwritten bool }{
-		"recall":                {isRecalled: true},
-		"restart":               {isRestarted: true},
-		"restart and recall":    {isRestarted: true, isRecalled: true},
-		"overwrite":             {isOverwritten: true},
-		"restart and overwrite": {isRestarted: true, isOverwritten: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster := startOneUnit(t)
-			host := startHost(t, cluster, newAgentConfig(t, new(atomic.Bool)))
-			file := host.openFileAs(host.createFile(client.CreateOptions{Shared: true}), "vm")
-			other := startHost(t, cluster, client.Config{}).openFile(file.Name())
-			file.save(0, firstData)
-			file.save(tailOffset, firstData[:1000])
-			file.write(0, secondData) // Its regrant succeeds, so the client has a layout to recall.
-			file.write(appendOffset, thirdData)
-			setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
-			host.fence()
-			require.ErrorIs(t, file.Sync(newContext(t)), client.ErrRegrantRejected)
-			if test.isRestarted {
-				host.crash()
-				host.connect()
-				file = host.openWithOptions(file.Name(), resumeOptions)
-			}
-			if test.isRecalled {
-				other.requireData(0, firstData)
-			}
-			require.ErrorIs(t, file.Sync(newContext(t)), client.ErrRegrantRejected)
-			expectedData, expectedError := secondData, error(nil)
-			if test.isOverwritten {
-				require.NoError(t, other.Discard(newContext(t), 0, blockSize))
-				expectedData, expectedError = make([]byte, blockSize), client.ErrDataLost
-			}
-			setUnitFaults(t, cluster, control.Faults{})
-			require.ErrorIs(t, file.Sync(newContext(t)), expectedError)
-			other.requireData(0, expectedData)
-			other.requireData(appendOffset, thirdData)
-		})
-	}
 }
 
 type writeHookConn struct {

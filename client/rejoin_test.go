@@ -38,12 +38,16 @@ func testReplacedProcessDoesNotReplay(t *testing.T, cluster *testcluster.Cluster
 	}{
 		{client.Config{}, imageOptions, client.ErrOwnershipLost},
 		{client.Config{Instance: "service"}, imageOptions, client.ErrOwnershipLost},
-		{client.Config{Instance: "service", RetentionDirectory: t.TempDir()}, sharedOptions, client.ErrDataLost},
+		{client.Config{Instance: "service", RetentionDirectory: t.TempDir()}, sharedOptions, client.ErrOutcomeUnknown},
 	} {
 		paused := startHost(t, cluster, test.config)
 		file := paused.openWithOptions(paused.createFile(test.options), guestOptions)
 		file.write(0, firstData)
 		paused.isolate()
+		waitForResult := func() error { return file.Sync(newContext(t)) }
+		if test.options.Shared {
+			waitForResult = file.startWrite(0, thirdData)
+		}
 		paused.fence()
 		successor := paused.startSuccessor()
 		successor.openWithOptions(file.Name(), guestOptions).save(0, secondData)
@@ -51,7 +55,7 @@ func testReplacedProcessDoesNotReplay(t *testing.T, cluster *testcluster.Cluster
 		require.NoError(t, paused.startSuccessor().Close(newContext(t)))
 
 		paused.reconnect()
-		require.ErrorIs(t, file.Sync(newContext(t)), test.expected)
+		require.ErrorIs(t, waitForResult(), test.expected)
 		paused.openReadOnly(file.Name()).requireData(0, secondData)
 	}
 }
@@ -126,38 +130,6 @@ func TestRequestsRunOnceAcrossTheLossOfTheirSession(t *testing.T) {
 	}
 	_, err := other.Stat(ctx, unsentName)
 	require.ErrorIs(t, err, fs.ErrNotExist)
-}
-
-func TestLostRangeFailsOnlyItsWriter(t *testing.T) {
-	cluster := startOneUnit(t)
-	for _, isRestarted := range []bool{false, true} {
-		host := startHost(t, cluster, client.Config{Instance: "agent", RetentionDirectory: t.TempDir(), HoldTimeout: time.Hour})
-		name := host.createFile(sharedOptions)
-		overwritten, adjacent, synced := host.openFileAs(name, "overwritten"), host.openFileAs(name, "adjacent"), host.openFileAs(name, "synced")
-		synced.save(12*mebibyte, firstData)
-		adjacent.save(mebibyte, firstData)
-		overwritten.write(mebibyte-blockSize, firstData)
-		adjacent.write(mebibyte, secondData)
-		host.isolate()
-		host.fence()
-		other := startHost(t, cluster, client.Config{DisableDirectIO: true}).openFile(name)
-		other.save(mebibyte-blockSize, thirdData)
-
-		if isRestarted {
-			host.crash()
-			host.connect()
-			_, err := host.Open(newContext(t), name, client.OpenOptions{Owner: "overwritten"})
-			require.ErrorIs(t, err, client.ErrDataLost)
-			adjacent, synced = host.openFileAs(name, "adjacent"), host.openFileAs(name, "synced")
-		} else {
-			host.reconnect()
-			require.ErrorIs(t, overwritten.Sync(newContext(t)), client.ErrDataLost)
-		}
-		adjacent.sync()
-		synced.save(0, firstData)
-		other.requireData(mebibyte-blockSize, thirdData)
-		other.requireData(mebibyte, secondData)
-	}
 }
 
 func TestCancelledRemovePrecedesLaterCalls(t *testing.T) {

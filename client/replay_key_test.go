@@ -32,14 +32,16 @@ func TestReplayAtAFailedUnitDoesNotDelayTheNextKey(t *testing.T) {
 	waitForPoolZeroing(t, cluster)
 
 	require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), control.Faults{AreWritesHeld: true}))
-	shared.write(0, secondData)
+	host.isolate()
+	waitForWrite := shared.startWrite(0, secondData)
 	host.fence()
+	host.reconnect()
 	testcluster.WaitUntil(t, "the replay is held", func() bool { return getCounters(t, unit).HeldCommandCount > 0 })
 	unit.Kill()
 	host.fence()
 	image.save(0, secondData)
 
 	cluster.StartNode(unit)
-	shared.sync()
+	require.NoError(t, waitForWrite())
 	shared.requireData(0, secondData)
 }

@@ -22,8 +22,8 @@ const (
 	// completed before it was submitted. A read that reaches past the end of
 	// the file completes with io.EOF, and ByteCount tells how much it read.
 	OperationRead Operation = iota + 1
-	// OperationWrite writes Data at Offset. It completes once space is allocated
-	// and the client has retained a copy; only a later sync makes it durable.
+	// OperationWrite writes Data at Offset. In an image it completes once space is allocated and the client
+	// has retained a copy; only a later sync makes it durable. In an ordinary file it completes once it is durable.
 	OperationWrite
 	// OperationSync completes once every write, discard and zeroing that was
 	// submitted before it, and that did not fail, is durable.

@@ -93,56 +93,44 @@ func (n *inode) closeLog() error {
 	return n.log.Close()
 }
 
-// setWriters replaces the log, which must be empty, by one whose label names writers. The
-// first ones are left out if they do not fit, and are added again at their next write.
+// setWriters replaces the log, which must be empty, by one whose label names writers. That of an ordinary
+// file has no completed write, so it has no label, ends with the process, and leaves the sync markers.
 func (n *inode) setWriters(writers []*File) error {
 	if err := errors.Join(n.closeLog(), n.client.restoreRetentionDirectory()); err != nil {
 		return err
 	}
-	name := writers[0].name
-	label := logLabel{File: n.id, Name: name[:min(len(name), maxLabelNameLength)], RetentionID: n.client.retentionID}
-	for _, file := range writers {
-		label.Owners = append(label.Owners, []byte(file.owner))
+	var directory string
+	var label []byte
+	if file := writers[0]; file.isImage() {
+		directory = n.client.config.RetentionDirectory
+		label, _ = json.Marshal(logLabel{ // Its fields always encode.
+			File: n.id, Name: file.name[:min(len(file.name), maxLabelNameLength)], Owners: [][]byte{[]byte(file.owner)}, RetentionID: n.client.retentionID,
+		})
 	}
-	encodedLabel, err := json.Marshal(label)
-	for len(encodedLabel) > retention.MaxLabelSize && len(writers) > 1 {
-		writers, label.Owners = writers[1:], label.Owners[1:]
-		encodedLabel, err = json.Marshal(label)
-	}
+	log, err := retention.Create(directory, n.id, n.client.config.MaxRetainedBytes, label)
 	if err != nil {
 		return err
 	}
-	n.log, err = retention.Create(n.client.config.RetentionDirectory, n.id, n.client.config.MaxRetainedBytes, encodedLabel)
-	if err != nil {
-		return err
-	}
-	n.writers = writers
-	for _, file := range writers {
-		if err := n.client.removeSyncMarker(n.id, file.owner); err != nil {
+	n.log, n.writers = log, writers
+	if label != nil {
+		if err := n.client.removeSyncMarker(n.id, writers[0].owner); err != nil {
 			return errors.Join(err, n.closeLog())
 		}
+	}
+	for _, file := range writers {
 		file.isWriter = true
 	}
 	return nil
 }
+
+// isLogPersistent reports whether the log, which must exist, has a label for a later process.
+func (n *inode) isLogPersistent() bool { return len(n.log.Label()) > 0 }
 
 // appendRecord appends a record of file, which is a writer.
 func (n *inode) appendRecord(file *File, record retention.Record) error {
 	record.Writer = uint16(slices.Index(n.writers, file) + 1)
 	n.rollback.forgetRange(record.Range)
 	return n.log.Append(record)
-}
-
-// markFailedRecords follows the failure of a request. Its records may have reached a unit, so they are saved
-// like any other, but dropping them loses nothing. In an ordinary file no mutation passes another, so those
-// that remain are the last of the log. An image drops records only together with the File's right to write.
-func (n *inode) markFailedRecords(request *Request) {
-	if request.recordCount == 0 || request.file.isImage() || request.file.lossError != nil {
-		return
-	}
-	for index := range min(retention.Sequence(request.recordCount), n.log.End()-n.log.Start()) {
-		n.log.MarkFailed(n.log.End() - 1 - index)
-	}
 }
 
 // rewriteLog replaces the records of a log that has no command in flight.

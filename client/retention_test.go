@@ -43,24 +43,6 @@ func TestOwnerWithoutItsLogCannotResume(t *testing.T) {
 	}
 }
 
-func TestOwnerWithoutItsLossMarkerCannotResume(t *testing.T) {
-	cluster := startOneUnit(t)
-	host := startRetainingHost(t, cluster)
-	file := host.openFileAs(host.createFile(sharedOptions), "vm")
-	file.write(0, firstData)
-	host.isolate()
-	host.fence()
-	startHost(t, cluster, client.Config{}).openFile(file.Name()).save(0, secondData)
-	host.reconnect()
-	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrDataLost)
-	host.crash()
-	require.NoError(t, os.Remove(host.findRetentionFile("*.lost")))
-
-	host.connect()
-	_, err := host.Open(newContext(t), file.Name(), resumeOptions)
-	require.ErrorIs(t, err, client.ErrDataLost)
-}
-
 func TestDeletedRetentionDirectoryIsCreatedAgain(t *testing.T) {
 	host := startRetainingHost(t, startOneUnit(t))
 	closed, lost := host.openFile(host.createFile(imageOptions)), host.openFileAs(host.createFile(imageOptions), "vm")

@@ -9,20 +9,23 @@ import (
 // write that it has seen complete. So the holder is write-through: it completes a
 // mutation only once that is saved (safety rule 8). The destination's open recalls the
 // holder's layout, which saves the earlier writes, and the next take reports the mode.
+// An ordinary file is always write-through: see ordinary.go.
 
 // destinationCheckInterval is how often a write-through holder that writes asks whether it still has a destination.
 const destinationCheckInterval = time.Second
 
+func (f *File) isWriteThrough() bool { return !f.isImage() || f.attachment.isWriteThrough }
+
 // mustSaveRetainedPart reports whether a write-through mutation may have records that no flush will save.
 // It can neither continue nor complete before the server has saved them.
 func (n *inode) mustSaveRetainedPart(request *Request) bool {
-	return request.recordCount > 0 && n.isLogMediated && request.file.attachment.isWriteThrough
+	return request.recordCount > 0 && n.isLogMediated && request.file.isWriteThrough()
 }
 
 // acknowledgeMutation completes a mutation that is wholly in the log, or makes it wait for the next flush.
 func (n *inode) acknowledgeMutation(request *Request) {
 	switch {
-	case !request.file.attachment.isWriteThrough || n.log.IsEmpty() || request.recordCount == 0:
+	case !request.file.isWriteThrough() || n.log.IsEmpty() || request.recordCount == 0:
 		n.complete(request, nil)
 	case n.flushedEnd == n.log.End():
 		n.startSync(request)

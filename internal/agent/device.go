@@ -47,15 +47,12 @@ type device struct {
 	file       *client.File
 	errorLog   rate.Sometimes
 	stagedSize atomic.Int64
-	// isWriteThrough saves each modification of a shared image before it completes, because its other hosts read from the units.
-	isWriteThrough bool
 	// observeWrite, unless nil, is called before modifying requests.
 	observeWrite func()
 }
 
 func newDevice(a *attachment, observeFirstWrite func()) *device {
 	d := &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
-	d.isWriteThrough = !d.file.HasAttachment()
 	if observeFirstWrite != nil {
 		d.observeWrite = sync.OnceFunc(observeFirstWrite)
 	}
@@ -133,7 +130,7 @@ func (d *device) Submit(requests []*block.Request) {
 				Operation: client.OperationAllocate, Offset: source.Offset, Length: source.Length, OnComplete: t.operation.OnComplete,
 			})
 		}
-		if source.Flags&block.FUA != 0 || d.isWriteThrough && isModifying(source) {
+		if source.Flags&block.FUA != 0 {
 			t.sync.Offset, t.sync.Length = source.Offset, source.Length
 			batch = append(batch, &t.sync)
 		}

@@ -8,8 +8,11 @@ import (
 
 // A claim is what remains of a write layout after its key has been fenced. It
 // blocks nobody. It records which of the ranges no other writer has touched
-// since, which is where the owner may still replay unsynced writes (safety
-// rule 9). It belongs to the client owner and its base.RetentionID, so it outlives a client restart.
+// since, which is where the owner may still repeat its writes (safety
+// rule 9). It belongs to the client owner and its base.RetentionID, so it outlives the client's session.
+//
+// From cluster version 7, no completed write depends on a native client's claim. It may therefore
+// shrink or end at any time, which only fails a write that the fence has interrupted.
 //
 // A stock client resends fenced writes without marking them as replays, so its
 // claim covers the whole file, and is kept empty once broken in order to refuse
@@ -17,6 +20,8 @@ import (
 type claim struct {
 	Ranges RangeSet // They may include broken blocks: see claim_bitmap.go.
 	Stock  bool
+	// Key is the latest key whose fence has added to a native client's claim.
+	Key base.Key `since:"7"`
 }
 
 func (s *State) addClaim(client Client, layout Layout) {
@@ -31,6 +36,9 @@ func (s *State) addClaim(client Client, layout Layout) {
 		updated = claim{Ranges: RangeSet{allBlocks}, Stock: true}
 	} else {
 		s.abandonTail(file, layout.Write)
+		if s.writesThrough() {
+			updated.Key = layout.Key
+		}
 		key := newClaimKey(file.ID, owner)
 		for _, blocks := range layout.Write {
 			s.clearBrokenBlocks(key, GetWholeBlocks(blocks))
@@ -76,10 +84,10 @@ func (s *State) breakClaims(id base.FileID, r base.FileRange, writer ownerID) {
 			s.claims.Set(id, owner, claim{Stock: true})
 		case len(remaining) > len(broken.Ranges) && !s.canSplitClaim(owner, broken) && !s.canSplitFullClaim(owner, broken, r):
 			if !s.markBrokenBlocks(newClaimKey(id, owner), r) {
-				s.claims.Set(id, owner, claim{Ranges: remaining[1:]}) // The owner can no longer replay there.
+				s.claims.Set(id, owner, claim{Ranges: remaining[1:], Key: broken.Key}) // The owner can no longer replay there.
 			}
 		case len(remaining) > 0:
-			s.claims.Set(id, owner, claim{Ranges: remaining})
+			s.claims.Set(id, owner, claim{Ranges: remaining, Key: broken.Key})
 		default:
 			s.deleteClaim(id, owner)
 		}

@@ -10,6 +10,8 @@ import (
 
 // Once a claim may not be split any further, bitmaps mark the blocks that other writers touch in its
 // Ranges. What it still claims is then Ranges without the marked blocks. Bits outside Ranges have no meaning.
+//
+// Only cluster versions 4 to 6 mark blocks. This file serves their logs, their rows, and clients of release 0.3.0 during an upgrade.
 
 const (
 	claimBitmapSize = 4096
@@ -48,7 +50,7 @@ func exceedsBitmapsPerBreak(r base.FileRange) bool {
 
 // canSplitFullClaim reports whether r may split claimed although canSplitClaim is false.
 func (s *State) canSplitFullClaim(owner ownerID, claimed claim, r base.FileRange) bool {
-	return s.GetClusterVersion() >= base.ClusterVersion6 && exceedsBitmapsPerBreak(r) &&
+	return s.GetClusterVersion() == base.ClusterVersion6 && exceedsBitmapsPerBreak(r) &&
 		len(claimed.Ranges) < MaxRangesPerStateID+maxExtraClaimRanges &&
 		s.GetHostUsage(owner.getHost(), ResourceRanges) < ResourceRanges.Limit()+maxExtraClaimRanges
 }
@@ -97,7 +99,7 @@ func (b claimBitmap) findBit(first, end int, value byte) int {
 func (s *State) markBrokenBlocks(key claimKey, r base.FileRange) bool {
 	blocks := AlignToBlocks(r)
 	first, newCount := getBitmapStart(blocks.Start), 0
-	if s.GetClusterVersion() < base.ClusterVersion4 || exceedsBitmapsPerBreak(blocks) {
+	if s.GetClusterVersion() < base.ClusterVersion4 || s.writesThrough() || exceedsBitmapsPerBreak(blocks) {
 		return false
 	}
 	for start := first; start < blocks.End; start += claimBitmapSpan {

@@ -26,7 +26,7 @@ func (f *fixture) canReplay(client Client, file base.FileID, blocks base.FileRan
 
 func TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks(t *testing.T) {
 	const blockCount, firstBlock = 600, claimBitmapSize*8 - 300 // They lie in two bitmaps.
-	f, random := newFixture(t, 1), rand.New(rand.NewPCG(1, 2))
+	f, random := newVersion6Fixture(t, 1), rand.New(rand.NewPCG(1, 2))
 	writer, file := f.connectNative("host1"), f.createSharedFile("file")
 	owner := f.claimBlocks(file, firstBlock, firstBlock+blockCount)
 	isBroken := make([]bool, blockCount)
@@ -61,7 +61,7 @@ func TestClaimAtItsRangeLimitLosesOnlyTouchedBlocks(t *testing.T) {
 
 func TestClaimWithoutRoomForBitmapsAdmitsNoReplayOverAnotherWriter(t *testing.T) {
 	const endBlock = (maxClaimBitmapsPerBreak + 1) * claimBitmapSize * 8
-	f := newFixture(t, 1)
+	f := newVersion6Fixture(t, 1)
 	f.last.ClusterVersion = base.ClusterVersion5
 	file := f.createSharedFile("file")
 	owner := f.claimBlocks(file, 0, 8)
@@ -74,7 +74,7 @@ func TestClaimWithoutRoomForBitmapsAdmitsNoReplayOverAnotherWriter(t *testing.T)
 
 func TestRestoreClaimsUndoesOnlyItsOwnWrite(t *testing.T) {
 	for _, remainingRangeCount := range []int64{0, 100} {
-		f := newFixture(t, 1)
+		f := newVersion6Fixture(t, 1)
 		writer, file := f.connectNative("host1"), f.createSharedFile("file")
 		owner := f.claimBlocks(file, 0, 8)
 		f.setRemainingUsage(ResourceRanges, remainingRangeCount)
@@ -95,7 +95,7 @@ func TestRestoreClaimsUndoesOnlyItsOwnWrite(t *testing.T) {
 
 func TestClaimAtTheBitmapLimitDropsOnlyItsLowestRange(t *testing.T) {
 	const blocksPerBitmap, endBlock = claimBitmapSize * 8, (maxClaimBitmaps + 1) * claimBitmapSize * 8
-	f := newFixture(t, 1)
+	f := newVersion6Fixture(t, 1)
 	f.last.ClusterVersion = base.ClusterVersion5
 	file := f.createSharedFile("file")
 	owner := f.claimBlocks(file, 0, 8)
@@ -117,7 +117,7 @@ const blocksPerClaimBitmap = claimBitmapSize * 8
 
 func TestLayoutsAndClaimsReserveNoBitmaps(t *testing.T) {
 	endBlock := 2 * int(ResourceClaimBitmaps.Limit()) * blocksPerClaimBitmap
-	f := newFixture(t, 1)
+	f := newVersion6Fixture(t, 1)
 	file, other := f.createSharedFile("file"), f.createSharedFile("other")
 	owner := f.claimBlocks(file, 0, endBlock)
 	f.grantWithoutAllocation(owner, file, 0, endBlock)
@@ -128,7 +128,7 @@ func TestLayoutsAndClaimsReserveNoBitmaps(t *testing.T) {
 
 func TestClaimLosesOnlyTouchedBlocksUpToTheBitmapLimitOfItsHost(t *testing.T) {
 	spanCount := int(ResourceClaimBitmaps.Limit())
-	f := newFixture(t, 1)
+	f := newVersion6Fixture(t, 1)
 	file := f.createSharedFile("file")
 	f.claimBlocks(file, 0, 1)
 	owner := f.claimBlocks(file, 2, (spanCount+1)*blocksPerClaimBitmap)
@@ -149,7 +149,7 @@ func TestClaimLosesOnlyTouchedBlocksUpToTheBitmapLimitOfItsHost(t *testing.T) {
 func TestLargeAccessesAddABoundedNumberOfRanges(t *testing.T) {
 	const stride, accessCount = (maxClaimBitmapsPerBreak + 2) * blocksPerClaimBitmap, 2 * maxExtraClaimRanges
 	for _, initialCount := range []int{1, MaxRangesPerStateID} {
-		f := newFixture(t, 1)
+		f := newVersion6Fixture(t, 1)
 		file := f.createSharedFile("file")
 		owner := f.claimBlocks(file, 0, 8)
 		var ranges RangeSet
@@ -173,7 +173,7 @@ func TestLargeAccessesAddABoundedNumberOfRanges(t *testing.T) {
 
 func TestLargeAccessSplitsAFullClaim(t *testing.T) {
 	const endBlock = (maxClaimBitmapsPerBreak + 1) * blocksPerClaimBitmap
-	f := newFixture(t, 1)
+	f := newVersion6Fixture(t, 1)
 	file := f.createSharedFile("file")
 	owner := f.claimBlocks(file, 0, endBlock)
 	f.setRemainingUsage(ResourceRanges, 0)

@@ -8,6 +8,8 @@ import (
 
 // PrepareWrite breaks claims before any data is written, so that a write with an unknown outcome
 // counts as done (safety rule 9). The leader restores them where it knows that nothing was written.
+//
+// Only cluster versions 5 and 6 do that. This file serves their logs, and clients of release 0.3.0 during an upgrade.
 
 // maxRestoredSize bounds the ranges of RestoreClaims, which the leader may read. It exceeds the blocks of the largest NFS record.
 const maxRestoredSize = 4 << 20
@@ -29,7 +31,7 @@ type RestoreClaims struct {
 // AppendBrokenClaims adds to undo what command would break. command has no conflict, so no claim can arise there first.
 func (s *State) AppendBrokenClaims(undo RestoreClaims, command PrepareWrite) RestoreClaims {
 	file, _ := s.files.Get(command.File)
-	if file.IsImage || s.GetClusterVersion() < base.ClusterVersion5 {
+	if file.IsImage || s.GetClusterVersion() < base.ClusterVersion5 || s.writesThrough() {
 		return undo
 	}
 	if len(undo.Ranges) == 0 {

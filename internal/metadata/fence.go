@@ -91,6 +91,9 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 		layout.Revoked = true
 		s.layouts.Set(layout.File, layout.Key, layout)
 	}
+	if s.writesThrough() && len(layouts) > 0 {
+		s.evictOldestClaims(client.Host)
+	}
 	s.advanceFence(fence)
 }
 

@@ -21,6 +21,8 @@ func (s *State) leavesOrphans(layout Layout, r base.FileRange) bool {
 		return false
 	case file.IsImage:
 		return layout.Attachment == file.Image.Writer
+	case s.writesThrough() && !layout.Stock: // No write into them has completed.
+		return false
 	default:
 		return s.isClaimed(file.ID, r)
 	}

@@ -6,6 +6,14 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+// newOrphanFixture returns the newest version at which a native client leaves orphans in such a file.
+func newOrphanFixture(t *testing.T, unitCount int, isImage bool) *fixture {
+	if isImage {
+		return newFixture(t, unitCount)
+	}
+	return newVersion6Fixture(t, unitCount)
+}
+
 // fenceWriter leaves an orphan under block 5 of a new image or ordinary file, and returns its storage.
 func (f *fixture) fenceWriter(isImage bool) (file base.FileID, writer Requester, storage base.DeviceOffset) {
 	client := f.connectNative("host0")
@@ -27,7 +35,7 @@ func (f *fixture) fenceWriter(isImage bool) (file base.FileID, writer Requester,
 
 func TestFencedWriterResumesInItsOwnExtent(t *testing.T) {
 	for _, isImage := range []bool{false, true} {
-		f := newFixture(t, 1)
+		f := newOrphanFixture(t, 1, isImage)
 		file, writer, storage := f.fenceWriter(isImage)
 		writer.Resume = true
 		extent := mustApply(f, newWriteLayout(writer, file, 5, 6)).Extents[0].Clip(newBlockRange(5, 6))
@@ -44,7 +52,7 @@ func TestOrphanIsNeverGivenToAnotherWriter(t *testing.T) {
 				mustApply(f, Deallocate{other, file, newBlockRange(1<<20, 1<<20+1)}) // It takes an image.
 			},
 		} {
-			f := newFixture(t, 1)
+			f := newOrphanFixture(t, 1, isImage)
 			file, _, storage := f.fenceWriter(isImage)
 			client := f.connectNative("host1")
 			other := newRequester(client)
@@ -87,7 +95,7 @@ func TestHolderThatReplaysNothingNeverSeesItsOrphans(t *testing.T) {
 
 func TestRelocationKeepsTheSpaceOfAnOrphan(t *testing.T) {
 	for _, isImage := range []bool{false, true} {
-		f := newFixture(t, 2)
+		f := newOrphanFixture(t, 2, isImage)
 		file, _, _ := f.fenceWriter(isImage)
 		allocatedBytes, destination := f.GetAllocatedBytes(file), 3-f.mustGetFile(file).HomeUnit
 		mustApply(f, BeginRelocation{File: file, Destination: destination})

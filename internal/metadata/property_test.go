@@ -84,6 +84,7 @@ func (b modelBlock) isHole() bool { return b.address.unit == 0 }
 func TestStorageMatchesBlockModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &storageModel{fixture: newFixture(t, 0), isZeroed: make(map[modelAddress]bool)}
+		m.last.ClusterVersion = rapid.SampledFrom([]base.ClusterVersion{base.ClusterVersion6, base.NewestClusterVersion}).Draw(t, "version")
 		for range 2 {
 			blockCount := rapid.IntRange(4, modelBlockCount).Draw(t, "unitBlockCount")
 			unit := m.addUnit(uint64(blockCount) * base.BlockSize)
@@ -192,6 +193,9 @@ func (m *storageModel) fenceWriter(t *rapid.T) {
 	mustApply(m.fixture, RenewKey{client.ID, client.Key})
 	m.confirmFences()
 	mustApply(m.fixture, CleanTail{File: m.file, Tail: m.mustGetFile(m.file).Tail}) // As the leader does before the next grant.
+	if m.writesThrough() {
+		m.releaseBlocks(client, m.blocks[:])
+	}
 	for index := range m.blocks {
 		if block := &m.blocks[index]; block.writer == client.ID {
 			block.writer = 0

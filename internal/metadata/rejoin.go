@@ -18,6 +18,9 @@ func (c SetRetentionID) apply(s *State) (None, error) {
 	if err == nil {
 		client.RetentionID = c.ID
 		s.clients.Set(c.Client, client)
+		if s.writesThrough() {
+			s.evictReplacedClaims(client)
+		}
 	}
 	return None{}, err
 }

@@ -13,7 +13,7 @@ every older server at the first entry, although the manual promised rolling upgr
 The encoder looks at the bytes that it has just written instead.
 
 **Who must agree.** Servers and unit replicas. Hosts do not hold the version back: a fleet always has a hypervisor that is switched
-off, and programs link the client. They negotiate each call instead.
+off, and programs link the client. They negotiate each call instead. [Version 7 changed that](minimum-release.md).
 
 **The cost** is that apply keeps the old rules beside the new ones, because a log of version 1 must replay to the same state.
 

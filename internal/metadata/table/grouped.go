@@ -94,6 +94,11 @@ func (t *Grouped[G, K, V]) Ceiling(group G, key K) (Row[G, K, V], bool) {
 	return ceiling, true
 }
 
+// FindNext is Ceiling that continues with the later groups.
+func (t *Grouped[G, K, V]) FindNext(group G, key K) (Row[G, K, V], bool) {
+	return t.tree.findCeiling(Row[G, K, V]{Group: group, Key: key})
+}
+
 // HasGroup reports whether group has a row.
 func (t *Grouped[G, K, V]) HasGroup(group G) bool {
 	var minimum K

@@ -11,7 +11,8 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 )
 
-// A fenced host loses an unsynced write only to data that replaces it. access.restorableClaims
+// At cluster version 6, a client of release 0.3.0 may have completed writes under a claim, and must lose them only to
+// data that replaces them. access.restorableClaims, which stays empty at later versions,
 // has the claims that the current attempt has broken on blocks that are known to be unchanged.
 
 // runAttempt runs a.attempt under its hold, and restores those claims if it fails.

@@ -22,7 +22,11 @@ type pendingWriteFixture struct {
 }
 
 func newPendingWriteFixture(t *testing.T) pendingWriteFixture {
-	f := pendingWriteFixture{fixture: newDefaultFixture(t)}
+	return newPendingWriteFixtureWithState(t, metadata.NewState())
+}
+
+func newPendingWriteFixtureWithState(t *testing.T, state *metadata.State) pendingWriteFixture {
+	f := pendingWriteFixture{fixture: newFixtureWithState(t, testcluster.Options{}, nil, state)}
 	f.file, f.writer, f.other = f.createOrdinaryFile(), f.addHost("writer"), f.addHost("other")
 	f.requester = Requester{Requester: f.writer.Requester, Request: metadata.RequestID{Session: f.writer.session, Sequence: 1, OperationIndex: 2}}
 	f.check(f.writer.writeMediated(f.file, Segment{0, newBlocks(1, 1)}))

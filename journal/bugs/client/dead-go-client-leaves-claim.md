@@ -1,4 +1,4 @@
-# A dead Go client leaves its claims (open)
+# A dead Go client leaves its claims
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,6 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** A claim lets a fenced client replay its unsynced writes, and the servers cannot tell a dead client from a paused one.
 
-**Why it is open.** Expiring claims would drop the writes of a client that returns. No fix was attempted when the script was written.
+**Fix.** Once [ordinary files write through](../../decisions/write-through-files.md), a claim may end at any time. A host keeps its newest 4,096, an eighth of its limit.
 
-**Test.** The script `dead_go_client_leaves_claim`, as an expected failure.
+**Test.** `TestHostKeepsOnlyItsNewestClaims`, which replaces the script.

@@ -1,4 +1,4 @@
-# A write layout that is never used drops another host's unsynced write (open)
+# A write layout that is never used drops another host's unsynced write
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,6 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** The grant removes its range from the first host's claim, because the servers do not see which blocks a layout's holder writes.
 
-**Why it is open.** A replay could otherwise overwrite a saved write; see [the earlier fix](failed-write-drops-other-hosts-write.md). No fix was attempted when the script was written.
+**Fix.** [Ordinary files write through](../../decisions/write-through-files.md), so no completed write needs a replay.
 
-**Test.** The script `unused_write_layout_drops_other_hosts_write`, as an expected failure.
+**Test.** `TestWriteAccessOfAnotherHostDropsNoCompletedWrite` and `TestCompletedWriteToAnOrdinaryFileNeedsNoReplay`, which replace the script.

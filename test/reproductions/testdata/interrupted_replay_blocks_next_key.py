@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A replay that a failover has interrupted waits for a dead unit without a limit, and its fenced host gets no new key for any other image.
 
-1. host0 runs a guest on the image vm on unit1, and has an unsynced write in a shared image on unit0.
+1. host0 runs a guest on the image vm on unit1, and has an unfinished write to a shared image on unit0.
 2. host0 is fenced, and replays that write through the server. The machine with the leader and unit0 fails meanwhile. Only the server returns.
 3. host0 is fenced again.
 Expected: the guest of vm, which has no data on unit0, saves a write within 60 s. With --control, the replay ends before the failure.
@@ -26,10 +26,12 @@ def reproduce_fault(is_control):
             guests[name].pwrite(b"s" * 4096, 0, nbd.CMD_FLAG_FUA)
         leader = cluster.query_json("status")["leader"]
         set_writes_held(cluster, not is_control)
-        guests["shared"].pwrite(b"A" * 4096, 0)
-        cluster.run_command("host", "fence", "host0")
-        guests["shared"].aio_flush()
+        cluster.set_gate("host0", "units", True)  # So the write reaches the unit only as a replay.
+        guests["shared"].aio_pwrite(b"A" * 4096, 0)
         guests["shared"].poll(0)
+        time.sleep(0.1)
+        cluster.run_command("host", "fence", "host0")
+        cluster.set_gate("host0", "units", False)
         time.sleep(0.7)
         if "--unit-only" not in sys.argv:
             cluster.stop_node(leader)

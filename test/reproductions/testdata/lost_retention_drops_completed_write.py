@@ -11,8 +11,8 @@ import sys
 import nbd
 from cluster import Cluster, flush_with_timeout
 from disaster import empty_directories
-from failed_write_drops_other_hosts_write import set_disk_full
 from go_client import dial_host, run_main
+from unit_faults import set_disk_full
 
 BLOCK = b"x" * 4096
 

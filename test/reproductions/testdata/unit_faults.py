@@ -15,6 +15,10 @@ def set_writes_held(cluster, are_held):
     call_fault_api(cluster.nodes["unit0"]["metrics_url"], "/faults/unit", {"are_writes_held": are_held})
 
 
+def set_disk_full(cluster, is_full: bool) -> None:
+    call_fault_api(cluster.nodes["unit0"]["metrics_url"], "/faults/unit", {"is_disk_full": is_full})
+
+
 def hold_next_write(metrics_url, start_write):
     """Call start_write, and return once the unit holds a write."""
     call_fault_api(metrics_url, "/faults/unit", {"are_writes_held": True})
