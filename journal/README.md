@@ -40,6 +40,7 @@
 | [mediated-io](decisions/mediated-io.md) | Mediated I/O is write-through |
 | [metadata-restore](decisions/metadata-restore.md) | Restoring old metadata without exposing another file's blocks |
 | [metadata-state](decisions/metadata-state.md) | Metadata in memory, at 50 million extents |
+| [minimum-release](decisions/minimum-release.md) | A minimum release for running programs |
 | [mirror-promotion](decisions/mirror-promotion.md) | Deciding a promotion from cached statuses |
 | [mirroring](decisions/mirroring.md) | Mirroring |
 | [nfs-server](decisions/nfs-server.md) | The NFS front end |
@@ -68,3 +69,4 @@
 | [vhost-user-handoff](decisions/vhost-user-handoff.md) | Migrating a guest whose agent may be dead |
 | [vhost-user-reconnection](decisions/vhost-user-reconnection.md) | QEMU loses its reconnection while a guest is paused |
 | [withdrawn-store-and-replication](decisions/withdrawn-store-and-replication.md) | The circular log and record replication are withdrawn |
+| [write-through-files](decisions/write-through-files.md) | Ordinary files write through |
