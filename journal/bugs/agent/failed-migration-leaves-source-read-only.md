@@ -2,7 +2,7 @@
 
 Known from the code or the design, and reproduced by a model.
 
-**Symptom.** A destination writes and ends. The source gets `EPERM` until `image move`.
+**Symptom.** A destination writes and ends. The source gets `EPERM` until `image move --force`.
 
 **Cause.** The destination's first write took the image, and nothing shows whether it ran the guest.
 

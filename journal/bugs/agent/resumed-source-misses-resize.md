@@ -9,3 +9,5 @@ Found by a model tester of the agent's fixes. A destination took the image and d
 **Test.** The script `resumed_source_misses_resize`.
 
 **Cost.** One log entry at each start, in the background.
+
+Release 0.4.0 [records no size](vhost-guest-misses-resize.md), and has none of this code.

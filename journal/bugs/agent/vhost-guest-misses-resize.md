@@ -1,4 +1,4 @@
-# A vhost-user guest misses a resize during its save (partly open)
+# A vhost-user guest missed a resize during its save
 
 Found by a model tester of the connectors. An image grew while its guest was saved, or paused before a migration. The guest kept the old size until the next resize or its reboot. No data is lost.
 
@@ -6,16 +6,12 @@ Found by a model tester of the connectors. An image grew while its guest was sav
 
 | Attempt | Result |
 |---|---|
-| Announce a change whenever rings start | Built, with no effect: QEMU 7.2 interrupts the guest only if the size differs from the one that it has read |
-| Report another size first | Rejected: after every migration, a guest could act on a false size |
-| Give the new QEMU the size that its source knew | The fix |
+| Announce a change whenever rings start | No effect by itself: QEMU 7.2 interrupts the guest only if the size differs from the one that it has read |
+| Give the new QEMU the size that its source knew | Release 0.3.0 did, with two stored fields, a command, two procedures and a log entry at each start. It caused [two](stale-guest-size-hides-partition.md) [bugs](resumed-source-misses-resize.md), and a shared or read-only disk has no attachment to keep a size for |
+| Give the new QEMU a false size until its rings start | Rejected: a driver that probes the disk after a migration would read it |
+| **Announce at each start, and answer the first announcement to a QEMU with `-incoming` with one more sector, then with the true size** | The fix. It needs no state |
 
-**Fix.** A holder's agent tells the servers each size that QEMU reads (`RecordGuestSize`). A QEMU that continues the guest reads that size until its rings start, and is then told the present one.
-The guest so never sees a size that it has not had. A record that lags only gives the next QEMU an earlier size until that start. An announcement that QEMU has ignored, because a stop overtook it, is repeated at the next start.
+**Cost.** The correction is already queued when QEMU gets the false size, but a guest could read between the two. The false size is the larger one, so no valid request fails, and a request for the extra sector gets an I/O error.
+In 100 live migrations of a Linux guest under TCG, on a busy machine, the guest read the size 100 times and always got the true one. KVM was not available.
 
-**Test.** `TestStoppedVhostUserGuestSeesAResizeAtItsResume` in `test/agent`, and the script `vhost_guest_misses_resize`.
-
-**Cost.** One stored field, one command and two procedures at cluster version 6. A log entry for each connection of a vhost-user disk, and for each resize.
-
-**Still open** (`--shared`): a shared or read-only disk has no attachment and any number of guests, so the servers have no record to keep a guest's size in.
-QEMU reads the size before it loads the guest's memory, so that cannot carry it either.
+**Test.** `TestStoppedVhostUserGuestSeesAResizeAtItsResume` in `test/agent`, `TestMigratedGuestGetsOneForcedResize` in `internal/vhostuser`, and the script `vhost_guest_misses_resize`, also with `--shared`.

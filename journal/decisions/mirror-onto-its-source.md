@@ -1,0 +1,33 @@
+# Refusing a block job whose target is its own source
+
+**Problem.** `drive-mirror` into a migration's destination that had the same image zeroed 64 of 64 MiB, and reported success. The job zeroes its target first. That write took the image from the
+running source, which then copied the zeros. With one local file, QEMU's lock refuses the export.
+
+The missing fact is whether the source has stopped. NBD does not show it, so every option judges requests, and the question is which mistake it can make.
+
+| Option | Result |
+|---|---|
+| Every first write of a destination waits for the source's end | Rejected by reading: it adds management's delay to each handoff, and QEMU writes a qcow2 bitmap before `cont` returns, which management awaits before it ends the source |
+| Read vCPU threads or sockets in `/proc`, or libvirt's status file | Rejected: more guesses about a process, and none covers a paused source |
+| Acknowledge the zeroing, defer it, and refuse once the source reads | Exact for a raw image, but acknowledged requests would have to survive a crash outside the retention log. Not built |
+| Refuse a first modification that zeroes sector 0 | Covers only a raw image with `discard=unmap`, and refuses a guest whose first request after a migration is `mkfs` |
+| **Recognize the start of a job, wait 5 s for the source's end, and otherwise revoke the destination** | Chosen |
+
+**What a job's start looks like**, with QEMU 7.2:
+
+| Job | First requests |
+|---|---|
+| With `discard=unmap` | A zeroing from offset 0. In qcow2 it arrives as a discard of the guest's first cluster, so the agent reads three short parts of the tables |
+| Without | A write of the disk's first chunk, with the data that is there. Zeroings of later holes can overtake it, because they need no read. So a first modification of 64 KiB or more that changes nothing is held for 1 s |
+
+A first write below 64 KiB passes without a read. The refusal is final, because qcow2 ignores a failed discard and would write its cleared tables at exit.
+The same test applies to a second connection of one QEMU, as for a block copy onto the disk itself.
+
+**Measured.** Refused with the data intact, and the source still the writer: raw and qcow2 under `virsh migrate --copy-storage-all`, with and without `discard='unmap'`, and 8 of 9 combinations of format,
+discard modes, size and a persistent bitmap under `drive-mirror`. The ninth still erases the image: a sparse qcow2 of 20 GiB whose source has `discard=unmap` and whose destination does not.
+Its first request is a write of qcow2 metadata, as any guest's can be. It is a known issue.
+
+**Cost.** A guest whose first modification after a migration erases the start of its disk waits for the source's end, and loses the disk if that takes over 5 s.
+If the source is killed within those 5 s and the destination is not, the held zeroing takes effect. An immediate refusal would avoid that, but would hit a guest under libvirt, which ends the source just after the resume.
+
+**Test.** `TestMirrorIntoItsOwnImageIsRefused`, `TestMirrorIntoAnotherImageMigratesTheGuest`, `TestMigratedGuestModifiesItsDiskBesideTheSource` and `TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded` in `test/agent`.
