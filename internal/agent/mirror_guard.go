@@ -126,8 +126,8 @@ func (g *mirrorGuard) listHeldRequests() []*block.Request {
 // detectMirror reports whether a held request starts a job. Others can precede that only if they copy the image onto itself.
 func (g *mirrorGuard) detectMirror() bool {
 	inspector := requestInspector{g.readImage}
-	diskStart := inspector.findDiskStart()
-	isJobStart := func(request *block.Request) bool { return inspector.isJobStart(request, diskStart) }
+	start := inspector.findDiskStart()
+	isJobStart := func(request *block.Request) bool { return inspector.isJobStart(request, start) }
 	held := g.listHeldRequests()
 	var timeout <-chan time.Time
 	for inspectedCount := 0; ; held = g.listHeldRequests() {

@@ -12,57 +12,89 @@ const mirrorChunkSize = 64 << 10
 
 // The layout of qcow2, from QEMU's docs/interop/qcow2.txt.
 const (
-	qcow2Magic          = "QFI\xfb"
-	qcow2L1OffsetOffset = 40
-	qcow2EntrySize      = 8
-	qcow2OffsetMask     = 0x00ff_ffff_ffff_fe00
+	qcow2Magic             = "QFI\xfb"
+	qcow2ClusterBitsOffset = 20
+	qcow2L1OffsetOffset    = 40
+	qcow2EntrySize         = 8
+	qcow2OffsetMask        = 0x00ff_ffff_ffff_fe00
+	qcow2ZeroFlag          = 1
+	qcow2CompressedBit     = 62
 	// qcow2TablePrefixSize is the smallest cluster, and so the smallest table.
 	qcow2TablePrefixSize = 512
 )
+
+// noOffset lies in no request.
+const noOffset = -1
+
+// diskStart locates a guest's first data in its image.
+type diskStart struct {
+	dataOffset int64
+	// entryOffset is that of the data's entry in a qcow2 L2 table.
+	entryOffset int64
+}
 
 // requestInspector compares requests with the image's contents. read returns nil after an error.
 type requestInspector struct {
 	read func(offset, length int64) []byte
 }
 
-// findDiskStart returns the offset of the guest's first data: that of its first cluster in qcow2, and otherwise 0.
-func (i requestInspector) findDiskStart() int64 {
+func (i requestInspector) findDiskStart() diskStart {
 	header := i.read(0, qcow2L1OffsetOffset+qcow2EntrySize)
 	if !bytes.HasPrefix(header, []byte(qcow2Magic)) {
-		return 0
+		return diskStart{0, noOffset}
 	}
-	return i.findFirstEntry(i.findFirstEntry(decodeQCOW2Offset(header[qcow2L1OffsetOffset:])))
+	l1Entry, _ := i.findFirstEntry(binary.BigEndian.Uint64(header[qcow2L1OffsetOffset:]))
+	entry, entryOffset := i.findFirstEntry(l1Entry)
+	switch clusterBits := binary.BigEndian.Uint32(header[qcow2ClusterBitsOffset:]); {
+	case entryOffset == noOffset:
+		return diskStart{noOffset, noOffset}
+	case isCompressedEntry(entry): // The clusterBits-8 bits below the flag are a length.
+		return diskStart{int64(entry & (1<<(qcow2CompressedBit-(clusterBits-8)) - 1)), entryOffset}
+	default:
+		return diskStart{int64(entry & qcow2OffsetMask), entryOffset}
+	}
 }
 
-// findFirstEntry returns the first offset in the prefix of a qcow2 table, or 0.
-func (i requestInspector) findFirstEntry(tableOffset int64) int64 {
-	if tableOffset == 0 {
-		return 0
-	}
-	for entries := i.read(tableOffset, qcow2TablePrefixSize); len(entries) > 0; entries = entries[qcow2EntrySize:] {
-		if offset := decodeQCOW2Offset(entries); offset != 0 {
-			return offset
+func isCompressedEntry(entry uint64) bool { return entry&(1<<qcow2CompressedBit) != 0 }
+
+func isDataEntry(entry uint64) bool {
+	return isCompressedEntry(entry) || entry&qcow2OffsetMask != 0 && entry&qcow2ZeroFlag == 0
+}
+
+// findFirstEntry returns the first entry with data in the prefix of the qcow2 table that parent points to, or 0 and noOffset.
+func (i requestInspector) findFirstEntry(parent uint64) (entry uint64, entryOffset int64) {
+	if tableOffset := int64(parent & qcow2OffsetMask); tableOffset != 0 {
+		table := i.read(tableOffset, qcow2TablePrefixSize)
+		for offset := 0; offset < len(table); offset += qcow2EntrySize {
+			if entry = binary.BigEndian.Uint64(table[offset:]); isDataEntry(entry) {
+				return entry, tableOffset + int64(offset)
+			}
 		}
 	}
-	return 0
+	return 0, noOffset
 }
 
-func decodeQCOW2Offset(entry []byte) int64 {
-	return int64(binary.BigEndian.Uint64(entry) & qcow2OffsetMask)
-}
-
-// isJobStart reports whether a modification erases the data at diskStart, or copies it onto itself.
-func (i requestInspector) isJobStart(request *block.Request, diskStart int64) bool {
-	coversStart := request.Offset <= diskStart && diskStart < request.Offset+request.Length
-	return coversStart && (request.Operation != block.Write || i.isIdenticalCopy(request))
+// isJobStart reports whether a modification erases the data at start or its entry, or copies that data onto itself.
+func (i requestInspector) isJobStart(request *block.Request, start diskStart) bool {
+	coversData := request.Offset <= start.dataOffset && start.dataOffset < request.Offset+request.Length
+	switch {
+	case request.Operation != block.Write:
+		return coversData
+	case request.Offset == start.entryOffset/qcow2TablePrefixSize*qcow2TablePrefixSize && start.entryOffset != noOffset:
+		return !isDataEntry(binary.BigEndian.Uint64(copyPrefix(request, qcow2TablePrefixSize)[start.entryOffset-request.Offset:]))
+	default:
+		return coversData && i.isIdenticalCopy(request)
+	}
 }
 
 // isIdenticalCopy reports whether a modification has at least one chunk, and does not change the first.
 func (i requestInspector) isIdenticalCopy(request *block.Request) bool {
-	if request.Length < mirrorChunkSize {
-		return false
-	}
-	chunk := make([]byte, mirrorChunkSize)
-	block.GatherBuffers(chunk, request.Buffers)
-	return bytes.Equal(chunk, i.read(request.Offset, mirrorChunkSize))
+	return request.Length >= mirrorChunkSize && bytes.Equal(copyPrefix(request, mirrorChunkSize), i.read(request.Offset, mirrorChunkSize))
+}
+
+// copyPrefix returns the first length bytes that a modification stores, padded with zeros.
+func copyPrefix(request *block.Request, length int) []byte {
+	prefix := make([]byte, length)
+	block.GatherBuffers(prefix, request.Buffers)
+	return prefix
 }

@@ -17,15 +17,23 @@ The missing fact is whether the source has stopped. NBD does not show it, so eve
 
 | Job | First requests |
 |---|---|
-| With `discard=unmap` | A zeroing from offset 0. In qcow2 it arrives as a discard of the guest's first cluster, so the agent reads three short parts of the tables |
+| With `discard=unmap` | A zeroing from offset 0. In qcow2 it arrives as a discard of the guest's first cluster, so the agent reads three short parts of the tables. If that frees nothing, as with compressed clusters that share storage, it is a write that clears the cluster's L2 entry |
 | Without | A write of the disk's first chunk, with the data that is there. Zeroings of later holes can overtake it, because they need no read. So a first modification of 64 KiB or more that changes nothing is held for 1 s |
 
 A first write below 64 KiB passes without a read. The refusal is final, because qcow2 ignores a failed discard and would write its cleared tables at exit.
 The same test applies to a second connection of one QEMU, as for a block copy onto the disk itself.
 
-**Measured.** Refused with the data intact, and the source still the writer: raw and qcow2 under `virsh migrate --copy-storage-all`, with and without `discard='unmap'`, and 8 of 9 combinations of format,
-discard modes, size and a persistent bitmap under `drive-mirror`. The ninth still erases the image: a sparse qcow2 of 20 GiB whose source has `discard=unmap` and whose destination does not.
-Its first request is a write of qcow2 metadata, as any guest's can be. It is a known issue.
+**Measured** with QEMU 7.2 and libvirt 9.0:
+
+| Disk | Result |
+|---|---|
+| Raw and qcow2 under `virsh migrate --copy-storage-all`, with and without `discard='unmap'` | Refused; the guest keeps running |
+| Under `drive-mirror`: raw; qcow2 with equal discard modes, or with a persistent bitmap; compressed qcow2 with `discard=unmap` | Refused; the source stays the writer |
+| qcow2 with an internal snapshot; compressed qcow2 without `discard=unmap` | Not recognized. The data is intact, but the source loses the image |
+| Sparse qcow2 of 20 GiB, and only the source has `discard=unmap` | Not recognized, and erased |
+
+In the last two rows the first request allocates a qcow2 cluster, as any guest's can. They are known issues, and so is a shared image, for which the servers know no source.
+A wrong guess: the first version took a discard for the only start in qcow2, and a compressed image of 20 GiB was still erased.
 
 **Cost.** A guest whose first modification after a migration erases the start of its disk waits for the source's end, and loses the disk if that takes over 5 s.
 If the source is killed within those 5 s and the destination is not, the held zeroing takes effect. An immediate refusal would avoid that, but would hit a guest under libvirt, which ends the source just after the resume.

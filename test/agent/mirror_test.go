@@ -162,3 +162,22 @@ func TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded(t *testing.T) {
 	destination.requireNoDiskError()
 	s.requireDiskContents(imageName, make([]byte, mirrorDiskSize))
 }
+
+// The first request of this job writes an L2 table, because the compressed clusters of the disk's two ends share their storage.
+func TestMirrorIntoItsOwnCompressedImageIsRefused(t *testing.T) {
+	s := &guestScenario{startCluster(t, 64*config.MiB), t, "qcow2"}
+	path, url := filepath.Join(t.TempDir(), "disk"), formatURL(s.Agents[0], imageName)
+	runTool(t, "qemu-img", "create", "-f", "qcow2", path, "20G")
+	runTool(t, "qemu-io", "-c", "write -c -P 7 0 1M", "-c", "write -c -P 7 19G 1M", path)
+	copyToExport(t, path, url)
+	options := s.describeMachine(0, "-S")
+	options.discardMode = "unmap"
+	source := startMachine(t, options)
+	destination, targetURL := s.startMirrorDestination(imageName)
+	if source.mirrorDisk(targetURL, "raw") {
+		t.Fatal("the mirror is ready, expected it to fail")
+	}
+	source.quit()
+	destination.quit()
+	runTool(t, "qemu-io", "-r", "-f", "qcow2", "-c", "read -P 7 0 1M", "-c", "read -P 7 19G 1M", url)
+}
