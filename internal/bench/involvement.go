@@ -10,7 +10,7 @@ import (
 
 // loadHomeUnits fills r.imagesByUnit before the load, because a fault may leave no leader to ask.
 func (r *runner) loadHomeUnits(ctx context.Context) error {
-	if r.cluster == nil || len(r.Workload.Events) == 0 {
+	if r.cluster == nil {
 		return nil
 	}
 	listed, err := admin.ListImages.Call(ctx, r.admin, admin.Empty{})

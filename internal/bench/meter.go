@@ -17,11 +17,14 @@ import (
 
 // The counters that a result is computed from.
 const (
-	cpuMetric             = "process_cpu_seconds_total"
-	writtenBytesMetric    = "fencefs_unit_bytes_total" // With operation="write".
-	abortedCommandsMetric = "fencefs_unit_aborted_commands_total"
-	mediatedBytesMetric   = "fencefs_server_mediated_bytes_total"
-	fencesMetric          = "fencefs_server_fences_total"
+	cpuMetric               = "process_cpu_seconds_total"
+	writtenBytesMetric      = "fencefs_unit_bytes_total" // With operation="write".
+	abortedCommandsMetric   = "fencefs_unit_aborted_commands_total"
+	mediatedBytesMetric     = "fencefs_server_mediated_bytes_total"
+	fencesMetric            = "fencefs_server_fences_total"
+	storeWrittenBytesMetric = "fencefs_unit_store_written_bytes_total"
+	// kernelWrittenBytesMetric is not scraped; see readWrittenBytes.
+	kernelWrittenBytesMetric = "write_bytes"
 
 	// roleGenerator stands for the host processes. Agents have pki.RoleHost.
 	roleGenerator pki.Role = "generator"
@@ -72,6 +75,11 @@ func (m *meter) sampleLocalNode(ctx context.Context, node *localcluster.Node) {
 		_ = m.sampleProcess(pki.RoleHost, node.PID()) // A node that is down keeps its previous sample.
 	} else {
 		m.sampleNode(ctx, strings.TrimPrefix(node.BaseURL, "http://"))
+	}
+	if pid := node.PID(); node.Role == localcluster.RoleUnit {
+		if byteCount, err := readWrittenBytes(pid); err == nil {
+			m.setSample(fmt.Sprint("io ", pid), map[counterID]float64{{string(pki.RoleUnit), kernelWrittenBytesMetric}: float64(byteCount)})
+		}
 	}
 }
 

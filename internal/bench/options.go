@@ -75,6 +75,8 @@ func (o *Options) validate() error {
 		return errors.New("--agent-socket and --agent-config need --config")
 	case o.UnitEngine != store.EngineAutomatic && !o.startsCluster():
 		return errors.New("--unit-engine needs a cluster that the run starts itself")
+	case w.UnitSpaceRatio > 0 && !o.startsCluster():
+		return errors.New("unit_space_ratio needs a cluster that the run starts itself; set it to 0")
 	case o.UseVhostUser && !o.startsCluster() && len(o.Machine.VhostUserAgents)+len(o.Machine.PeerURLs) == 0:
 		return errors.New("--interface vhost-user on a running cluster needs --agent-config")
 	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():

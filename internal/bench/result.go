@@ -44,6 +44,9 @@ type Result struct {
 		Servers    float64 `json:"servers"`
 	} `json:"cpu_us_per_op"`
 	UnitFilesystem string `json:"unit_filesystem"`
+	// DiskSpaceRatio and WriteAmplification are 0 unless the run started the cluster.
+	DiskSpaceRatio     float64 `json:"disk_space_ratio"`
+	WriteAmplification float64 `json:"write_amplification"`
 	history.Report
 	Timeline struct {
 		IntervalSeconds      float64   `json:"interval_s"`
@@ -102,6 +105,7 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 		result.AddError(failure)
 	}
 	r.addRates(result, &all)
+	result.DiskSpaceRatio, result.WriteAmplification = r.diskSpaceRatio, r.computeWriteAmplification(result.UnitFilesystem, all.SavedBytes)
 	result.RefusedMigrationCount = r.placement.refusedMigrationCount
 	all.Sync.Add(&all.InvolvedSync)
 	latency := &result.Latency

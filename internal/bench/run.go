@@ -60,8 +60,9 @@ type runner struct {
 	// origin is the end of the warm-up, and endTime the end of the load.
 	origin, endTime time.Time
 	// period is the measured period; in a search, that of the latest step.
-	period       load.Period
-	searchResult *SearchResult
+	period         load.Period
+	searchResult   *SearchResult
+	diskSpaceRatio float64
 	// tasks holds the goroutines of the load phase.
 	tasks errgroup.Group
 }
@@ -179,6 +180,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	}
 	r.logger.Printf("running for %v s after %v s of warm-up", w.Duration, w.Warmup)
 	r.startTask(func() error { return r.measureUsage(ctx) })
+	r.startTask(func() error { return r.measureDiskSpace(ctx) })
 	r.startTask(func() error { return r.writeProfiles(ctx) })
 	for index := range w.Events {
 		r.startTask(func() error { return r.runEvent(ctx, index) })

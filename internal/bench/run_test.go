@@ -2,15 +2,19 @@ package bench
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 func newTestOptions(t *testing.T, overrides ...string) Options {
@@ -77,5 +81,28 @@ func TestAgedImagesKeepTheirColdData(t *testing.T) {
 	require.NoError(t, err)
 	if expected := uint64(12 * (1 + 3) << 20 / 512); result.VerifiedSectorCount < expected {
 		t.Errorf("%d sectors were verified, expected at least the %d of the working sets and the cold data", result.VerifiedSectorCount, expected)
+	}
+}
+
+func TestSpaceIsLimitedAndMeasuredOnEachEngine(t *testing.T) {
+	const spaceRatio = 1.25
+	for _, engine := range []store.Engine{store.EngineLog, store.EngineRing} {
+		for filesystem, directory := range map[string]string{"disk": t.TempDir(), "memory": "/dev/shm"} {
+			t.Run(string(engine)+"/"+filesystem, func(t *testing.T) {
+				options := newTestOptions(t, "units=1", "duration_s=2", "cold_data_mib=3", fmt.Sprint("unit_space_ratio=", spaceRatio), `operations=[{"op": "write"}]`)
+				options.Machine.Binary, options.UnitReplicaCount, options.UnitEngine, options.UnitDirectory = testcluster.BuildBinary(t), 2, engine, directory
+				var spaceLimit atomic.Uint64
+				options.ConfigureUnit = func(unit *config.Unit) { spaceLimit.Store(uint64(unit.StoreSpaceLimit)) }
+				result, err := Run(t.Context(), options)
+				require.NoError(t, err)
+				if actual := float64(spaceLimit.Load()) / (12 * (1 + 3) << 20); actual < spaceRatio || actual > 1.01*spaceRatio {
+					t.Errorf("store_space_limit is %.3f times the live data, expected %v", actual, spaceRatio)
+				}
+				// A replica holds all of its live data. Only overwrites within one sync can spare it a write.
+				if result.DiskSpaceRatio < 0.99 || result.WriteAmplification < 0.9 {
+					t.Errorf("disk_space_ratio is %.2f and write_amplification %.2f, expected about 1 or more", result.DiskSpaceRatio, result.WriteAmplification)
+				}
+			})
+		}
 	}
 }

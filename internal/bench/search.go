@@ -133,7 +133,7 @@ func (r *runner) runStep(ctx context.Context, rate float64, isConfirmation bool)
 		})
 	}}
 	if isConfirmation { // Sampling every node disturbs a short step.
-		parts = append(parts, r.measureUsage, r.writeProfiles)
+		parts = append(parts, r.measureUsage, r.measureDiskSpace, r.writeProfiles)
 	}
 	err := forEachConcurrently(parts, func(_ int, part func(context.Context) error) error { return part(ctx) })
 	if err != nil {

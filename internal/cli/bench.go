@@ -150,6 +150,9 @@ func printBenchResult(t *table, result *bench.Result) {
 	cost, latency := result.CPUMicrosecondsPerOp, result.Latency
 	t.addRow("Saved writes:", fmt.Sprintf("%.0f/s of %.0f requests/s", result.SavedWritesPerSecond, result.OpsPerSecond))
 	t.addRow("Units:", fmt.Sprintf("%s/s written %s", formatBytes(result.DeviceWriteBytesPerSecond), result.UnitFilesystem))
+	if result.DiskSpaceRatio > 0 {
+		t.addRow("Per replica:", fmt.Sprintf("space %.2f times the live data, write amplification %.2f", result.DiskSpaceRatio, result.WriteAmplification))
+	}
 	t.addRow("Through servers:", fmt.Sprintf("%.2f%% of bytes", 100*result.MediatedBytesFraction))
 	t.addRow("Allocations:", fmt.Sprintf("%.0f/min", result.AllocationsPerMinute))
 	t.addRow("Fences:", fmt.Sprintf("%d, with %d aborted commands and %d takeovers confirmed by the units", result.FenceCount, result.AbortedCommandCount, result.OrderedTakeoverCount))

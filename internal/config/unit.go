@@ -20,6 +20,8 @@ type Unit struct {
 	StoreEngine string `toml:"store_engine,omitempty"`
 	// StoreSpareRatio is the obsolete data that the log engine keeps per byte of live data. 0 selects the default.
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
+	// StoreSpaceLimit makes the store size its log as if its file system had only that size. 0 selects the real size.
+	StoreSpaceLimit Size `toml:"store_space_limit,omitempty"`
 	// MirrorCleartext, set on both replicas, uses TLS only to authenticate the mirror
 	// stream. That saves some of the units' CPU time.
 	// It is off because the stream is then as open to reading and tampering as

@@ -20,6 +20,7 @@ const powerLossWindow = 100 * time.Millisecond
 // faultState is the state of fault injection. Without it, every field stays zero.
 type faultState struct {
 	injector                         *store.FaultInjector
+	disk                             *slowDisk
 	landings                         *landingRecord
 	hostGate, serverGate, mirrorGate *netfault.Gate
 
@@ -36,7 +37,8 @@ func (u *unit) enableFaults(isNew bool) error {
 		serverGate: new(netfault.Gate),
 		mirrorGate: new(netfault.Gate),
 	}
-	u.store = u.faults.injector
+	u.faults.disk = newSlowDisk(u.faults.injector, &u.watchdog)
+	u.store = u.faults.disk
 	if !isNew {
 		return nil
 	}
@@ -82,6 +84,7 @@ func (u *unit) mountFaultControls() {
 }
 
 func (u *unit) setFaults(faults *control.Faults) error {
+	u.faults.disk.setLatency(faults.DiskLatency)
 	u.faults.injector.SetFaults(store.Faults{
 		TrackUnflushed: faults.IsCacheVolatile,
 		HoldWrites:     faults.AreWritesHeld,

@@ -88,6 +88,7 @@ func (u *unit) collectStorageMetrics(sink metricSink) {
 	sink.emitCount("used_bytes", "Space that the store occupies.", space.UsedBytes)
 	sink.emitCount("available_bytes", "Free space of the store's file system.", space.AvailableBytes)
 	sink.emitCount("disk_syncs_total", "Group flushes that reached the disk.", space.SyncCount)
+	sink.emitCount("store_written_bytes_total", "Data that the store wrote to its file system.", space.WrittenBytes)
 	sink.emitCount("relocated_bytes_total", "Data copied by log cleaning.", space.RelocatedBytes)
 	sink.emitCount("scrubbed_bytes_total", "Data verified by scrubs.", integrity.ScrubbedBytes.Load())
 	sink.emitCount("corrupt_blocks_total", "Checksum failures.", integrity.CorruptBlockCount.Load())

@@ -38,6 +38,7 @@ func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, sim
 		stop(err)
 	}
 	<-runContext.Done()
+	u.faults.disk.setLatency(0)
 	u.shutDown()
 	err = errors.Join(group.Wait(), u.closeStorage())
 	if ctx.Err() == nil {

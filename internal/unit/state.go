@@ -175,6 +175,7 @@ func (u *unit) writeState(skipsUnchanged bool) error {
 		return nil
 	}
 	defer u.watchdog.BeginAccess().End()
+	u.faults.disk.waitForAccess()
 	u.node.Machine.WaitForDisk()
 	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
 	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))

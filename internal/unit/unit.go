@@ -94,6 +94,7 @@ func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.Simul
 		Directory:  filepath.Join(settings.DataDirectory, "store"),
 		Size:       uint64(settings.Size),
 		Engine:     store.Engine(settings.StoreEngine),
+		SpaceLimit: uint64(settings.StoreSpaceLimit),
 		SpareRatio: settings.StoreSpareRatio,
 		Logger:     node.Logger,
 		Watchdog:   &u.watchdog,

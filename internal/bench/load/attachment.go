@@ -35,6 +35,7 @@ type Attachment struct {
 type acknowledgedWrite struct {
 	write        history.Write
 	dueTime      time.Duration
+	dataSize     uint32
 	isAllocation bool
 }
 
@@ -184,6 +185,7 @@ func (a *Attachment) endRequest(r *request) error {
 		}
 	default:
 		a.recorder.AcknowledgeWrite(r.write)
+		r.dataSize = uint32(len(r.Data))
 		a.unsynced = append(a.unsynced, r.acknowledgedWrite)
 	}
 	return nil

@@ -272,7 +272,11 @@ func (e *Engine) measureRequest(r *request) {
 func (e *Engine) measureSavedWrites(writes []acknowledgedWrite) {
 	for _, write := range writes {
 		e.statistics.Save.Record(e.now - write.dueTime)
-		if write.isAllocation && e.now < e.period.End {
+		if e.now >= e.period.End {
+			continue
+		}
+		e.statistics.SavedBytes += uint64(write.dataSize)
+		if write.isAllocation {
 			e.statistics.AllocationCount++
 		}
 	}

@@ -24,7 +24,9 @@ const (
 type Statistics struct {
 	OperationCount, SavedWriteCount, AllocationCount uint64
 	// PayloadBytes is the number of bytes read and written.
-	PayloadBytes      uint64
+	PayloadBytes uint64
+	// SavedBytes is the data of the writes in SavedWriteCount.
+	SavedBytes        uint64
 	Write, Read, Save Histogram
 	// InvolvedSync takes the syncs for which Attachment.IsInvolved holds, and Sync the others.
 	Sync, InvolvedSync Histogram
@@ -43,6 +45,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.SavedWriteCount += other.SavedWriteCount
 	s.AllocationCount += other.AllocationCount
 	s.PayloadBytes += other.PayloadBytes
+	s.SavedBytes += other.SavedBytes
 	s.Write.Add(&other.Write)
 	s.Read.Add(&other.Read)
 	s.Sync.Add(&other.Sync)

@@ -64,7 +64,7 @@ func (i *Injector) RunEvent(ctx context.Context, event workload.Event, endTime t
 				i.logger.Printf("skipped %s: %v", event.Action, err)
 				return context.Cause(ctx)
 			}
-			heal, err := i.injectClaimed(ctx, event.Action, claimed)
+			heal, err := i.injectClaimed(ctx, event, claimed)
 			if err == nil {
 				err = wait.UntilTime(ctx, event.GetHealTime(endTime))
 			}
@@ -83,7 +83,7 @@ func (i *Injector) InjectFault(ctx context.Context, action workload.Action, vict
 	if err != nil {
 		return nil, err
 	}
-	return i.injectClaimed(ctx, action, claimed)
+	return i.injectClaimed(ctx, workload.Event{Action: action}, claimed)
 }
 
 // RunWithoutFault runs action while protected has no fault.
@@ -96,9 +96,9 @@ func (i *Injector) RunWithoutFault(ctx context.Context, protected *localcluster.
 	return action()
 }
 
-// injectClaimed applies action to the first of claimed. Healing releases them all.
-func (i *Injector) injectClaimed(ctx context.Context, action workload.Action, claimed []*node) (heal func() error, err error) {
-	victim, steps := claimed[0], i.getFaultSteps(action)
+// injectClaimed applies event to the first of claimed. Healing releases them all.
+func (i *Injector) injectClaimed(ctx context.Context, event workload.Event, claimed []*node) (heal func() error, err error) {
+	action, victim, steps := event.Action, claimed[0], i.getFaultSteps(event)
 	i.beforeFault(ctx, victim)
 	if record := i.landings[victim]; record != nil && action != workload.StallUnitQueue {
 		record.hadFault = true

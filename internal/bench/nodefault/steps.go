@@ -19,8 +19,9 @@ type step func(context.Context, *node) error
 
 type faultSteps struct{ inject, heal []step }
 
-// getFaultSteps returns what action does to a node. The node of a host fault is the host's agent.
-func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
+// getFaultSteps returns what event does to a node. The node of a host fault is the host's agent.
+func (i *Injector) getFaultSteps(event workload.Event) faultSteps {
+	action := event.Action
 	start, reboot := newStep((*node).Start), newStep((*node).ClearRuntimeDirectory)
 	waitUntilReady := func(ctx context.Context, victim *node) error { return victim.WaitUntilReady(ctx) }
 	switch action {
@@ -41,9 +42,13 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 	case workload.PartitionUnitFromMirror:
 		return newPartition("mirror")
 	case workload.StallUnitQueue:
-		return faultSteps{[]step{setUnitFaults(control.Faults{IsQueueHeld: true})}, []step{setUnitFaults(control.Faults{})}}
+		return newUnitFault(control.Faults{IsQueueHeld: true})
 	case workload.FillUnitDisk:
-		return faultSteps{[]step{setUnitFaults(control.Faults{IsDiskFull: true})}, []step{setUnitFaults(control.Faults{})}}
+		return newUnitFault(control.Faults{IsDiskFull: true})
+	case workload.SlowUnitDisk:
+		return newUnitFault(control.Faults{DiskLatency: event.GetLatency()})
+	case workload.HangUnitDisk:
+		return newUnitFault(control.Faults{DiskLatency: control.HungDiskLatency})
 	case workload.RemoveUnitReplica:
 		return i.newReplicaRemoval()
 	case workload.FlipUnitReplicaBits:
@@ -61,6 +66,8 @@ func (i *Injector) getFaultSteps(action workload.Action) faultSteps {
 			i.repeatForAllServers(append([]step{i.killNode, newStep((*node).HideDisk)}, restart...)),
 			i.repeatForAllServers(append([]step{i.killNode, newStep((*node).RevealDisk)}, restart...)),
 		}
+	case workload.StopUnit:
+		return faultSteps{[]step{i.stopNode}, restart}
 	case workload.PowerCycleUnit:
 		return faultSteps{[]step{i.cutPower, i.killNode, reboot}, restart}
 	case workload.WipeFollower, workload.WipeUnitReplica:
@@ -119,6 +126,10 @@ func waitUntilListening(ctx context.Context, victim *node) error {
 	return wait.UntilSuccess(ctx, func() error { return runSteps(ctx, victim, newPartition(gateName).heal) })
 }
 
+func newUnitFault(faults control.Faults) faultSteps {
+	return faultSteps{[]step{setUnitFaults(faults)}, []step{setUnitFaults(control.Faults{})}}
+}
+
 func setUnitFaults(faults control.Faults) step {
 	return func(ctx context.Context, unit *node) error {
 		return control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(ctx, faults)
@@ -137,6 +148,11 @@ func (i *Injector) cutPower(ctx context.Context, victim *node) error {
 
 func (i *Injector) killNode(ctx context.Context, victim *node) error {
 	defer victim.Kill()
+	return i.saveLandings(ctx, victim)
+}
+
+func (i *Injector) stopNode(ctx context.Context, victim *node) error {
+	defer victim.Stop()
 	return i.saveLandings(ctx, victim)
 }
 

@@ -55,7 +55,7 @@ func (g *Geometry) chooseColdOffsets() {
 func (g *Geometry) getColdSize() int64 { return int64(len(g.coldOffsets)) * coldRunSize }
 
 func (g *Geometry) listColdSpans() (spans []history.Span) {
-	position := g.writableSize() - g.getColdSize()
+	position := g.GetWritableSize() - g.getColdSize()
 	for _, offset := range g.coldOffsets {
 		for end := offset + coldRunSize; offset < end; offset, position = offset+bulkRequestSize, position+bulkRequestSize {
 			spans = append(spans, g.newSpan(offset, position, bulkRequestSize))

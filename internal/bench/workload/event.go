@@ -27,6 +27,7 @@ const (
 	PowerCycleAllServers     Action = "power_cycle_all_servers"
 	BootAllServersEmpty      Action = "boot_all_servers_empty"
 	KillUnit                 Action = "kill_unit"
+	StopUnit                 Action = "stop_unit"
 	PowerCycleUnit           Action = "power_cycle_unit"
 	PauseUnit                Action = "pause_unit"
 	StallUnitQueue           Action = "stall_unit_queue"
@@ -37,6 +38,8 @@ const (
 	RollBackUnitReplica      Action = "roll_back_unit_replica"
 	KillAgent                Action = "kill_agent"
 	FillUnitDisk             Action = "fill_unit_disk"
+	SlowUnitDisk             Action = "slow_unit_disk"
+	HangUnitDisk             Action = "hang_unit_disk"
 	FlipUnitReplicaBits      Action = "flip_unit_replica_bits"
 	DropLeaderPackets        Action = "drop_leader_packets"
 	DropUnitPackets          Action = "drop_unit_packets"
@@ -66,7 +69,9 @@ var (
 	mediumActions = []Action{FillUnitDisk, FlipUnitReplicaBits, DropLeaderPackets, DropUnitPackets, DropAgentPackets} // Faults of disks and links.
 	commonActions = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
 	adminActions  = []Action{FenceHost, RemoveUnitReplica}
-	allActions    = slices.Concat(commonActions, mediumActions, adminActions)
+	// scriptedActions are not drawn by AddRandomFaults.
+	scriptedActions = []Action{StopUnit, SlowUnitDisk, HangUnitDisk}
+	allActions      = slices.Concat(commonActions, mediumActions, adminActions, scriptedActions)
 )
 
 // IsHostFault reports whether a disables hosts, whose images other hosts may then take.
@@ -102,7 +107,12 @@ type Event struct {
 	HostCount int `json:"hosts,omitempty"`
 	// IsOnSecondary applies a fault of a mirrored unit to its secondary instead of its primary.
 	IsOnSecondary bool `json:"secondary,omitempty"`
+	// LatencyMilliseconds is what SlowUnitDisk adds to each access.
+	LatencyMilliseconds float64 `json:"latency_ms,omitempty"`
 }
+
+// GetLatency converts LatencyMilliseconds.
+func (e Event) GetLatency() time.Duration { return Seconds(e.LatencyMilliseconds / 1000).Duration() }
 
 // UnmarshalJSON applies the defaults of omitted fields.
 func (e *Event) UnmarshalJSON(data []byte) error {
@@ -119,6 +129,13 @@ func (e Event) validate(v *validator, prefix string, w *Workload) {
 		checkRange(v, prefix+"images", *e.ImageCount, 0, int64(w.ImageCount))
 	}
 	v.require(e.Action != FlipUnitReplicaBits || !e.IsOnSecondary, "%ssecondary is true, but %s applies only to a primary", prefix, e.Action)
+	if e.Action == SlowUnitDisk {
+		const maxLatencyMilliseconds = 3600_000
+		v.require(e.LatencyMilliseconds > 0 && e.LatencyMilliseconds <= maxLatencyMilliseconds,
+			"%slatency_ms is %v, expected more than 0 and at most %d", prefix, e.LatencyMilliseconds, maxLatencyMilliseconds)
+	} else {
+		v.require(e.LatencyMilliseconds == 0, "%slatency_ms is set, but applies only to %s", prefix, SlowUnitDisk)
+	}
 	maxVictimCount, otherHostCount := w.UnitCount, w.HostCount
 	switch {
 	case e.Action.IsHostFault() || e.Action.NeedsAgents() || e.Action == FenceHost:

@@ -77,12 +77,13 @@ func (g *Geometry) chooseAllocationOffsets(random *rand.Rand, count int) {
 
 func (g *Geometry) workingSetSize() int64 { return g.regionSize * int64(len(g.regionOffsets)) }
 
-func (g *Geometry) writableSize() int64 {
+// GetWritableSize returns the number of bytes that a run may write.
+func (g *Geometry) GetWritableSize() int64 {
 	return g.workingSetSize() + int64(len(g.allocationOffsets))*base.BlockSize + g.getColdSize()
 }
 
 // WritableGranuleCount returns the number of granules that a run may write.
-func (g *Geometry) WritableGranuleCount() int { return int(g.writableSize() / g.GranuleSize) }
+func (g *Geometry) WritableGranuleCount() int { return int(g.GetWritableSize() / g.GranuleSize) }
 
 // CountAllocationsBefore returns how many allocating writes are due before
 // runTime, which counts from the end of the warm-up.
@@ -121,7 +122,7 @@ func (g *Geometry) ListReadBackSpans() []history.Span {
 	spans := append(g.ListWorkingSetSpans(), g.listColdSpans()...)
 	for index, offset := range g.allocationOffsets {
 		written, _ := g.GetAllocation(index)
-		spans = append(spans, written, g.newSpan(offset+base.BlockSize, g.writableSize()+int64(index)*unwrittenSize, unwrittenSize))
+		spans = append(spans, written, g.newSpan(offset+base.BlockSize, g.GetWritableSize()+int64(index)*unwrittenSize, unwrittenSize))
 	}
 	return spans
 }

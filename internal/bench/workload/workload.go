@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	mebibyte       = 1 << 20
-	maxRequestSize = 32 * mebibyte
+	mebibyte          = 1 << 20
+	maxRequestSize    = 32 * mebibyte
+	maxUnitSpaceRatio = 10_000
 )
 
 // Seconds is a duration in a workload file.
@@ -46,6 +47,7 @@ type Workload struct {
 	PrefillFraction float64 `json:"prefill_fraction"`
 	ColdDataMiB     int64   `json:"cold_data_mib"`
 	ExtentsPerImage int     `json:"extents_per_image"`
+	UnitSpaceRatio  float64 `json:"unit_space_ratio"`
 
 	ImageZipf            float64     `json:"image_zipf"`
 	BlockZipf            float64     `json:"block_zipf"`
@@ -153,6 +155,8 @@ func (w *Workload) Validate() error {
 	checkRange(v, "prefill_fraction", w.PrefillFraction, 0, 1)
 	checkRange(v, "cold_data_mib", w.ColdDataMiB, 0, min(w.ImageSizeMiB, 256<<10))
 	checkRange(v, "extents_per_image", w.ExtentsPerImage, 0, w.ImageSize()/ExtentSize)
+	v.require(w.UnitSpaceRatio == 0 || w.UnitSpaceRatio >= 1 && w.UnitSpaceRatio <= maxUnitSpaceRatio,
+		"unit_space_ratio is %v, expected 0 (unlimited) or 1 to %d", w.UnitSpaceRatio, maxUnitSpaceRatio)
 	checkRange(v, "image_zipf", w.ImageZipf, 0, 20)
 	checkRange(v, "block_zipf", w.BlockZipf, 0, 20)
 	checkRange(v, "sequential_fraction", w.SequentialFraction, 0, 1)

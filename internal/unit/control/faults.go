@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"time"
@@ -43,7 +44,12 @@ type Faults struct {
 	HasFlushErrors bool `json:"has_flush_errors"`
 	// IsDiskFull makes writes fail with SPACE ALLOCATION FAILED.
 	IsDiskFull bool `json:"is_disk_full"`
+	// DiskLatency is added to each read, each group of flushes and each save of the state.
+	DiskLatency time.Duration `json:"disk_latency_ns"`
 }
+
+// HungDiskLatency is the Faults.DiskLatency of a disk that completes no access until its fault is cleared.
+const HungDiskLatency time.Duration = math.MaxInt64
 
 const (
 	// LandingRegionSize is the granularity, in bytes, at which the landing record tracks the writer.

@@ -165,6 +165,7 @@ func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
 func (p *primary) requireSecondary(ctx context.Context, link *link) error {
 	v := p.volume
 	v.requiredLink.Store(link)
+	v.options.Logger.Info("resynchronized; waiting for the secondary from now on", "epoch", p.assignment.Epoch)
 	p.workers.Go(func() {
 		<-ctx.Done()
 		<-link.ended
