@@ -84,7 +84,7 @@ func (u *unit) getStatus() control.Status {
 	defer u.mutex.Unlock()
 	status.Designator, status.History, status.DiskID = u.state.Shared.Designator, u.state.History, u.state.DiskID
 	status.ReconciledTerm, status.Mark, status.Omissions = u.reconciledTerm, u.state.Shared.Mark, u.state.Shared.Omissions
-	status.RestorePoints = u.state.Shared.RestorePoints
+	status.RestorePoints, status.AssignedDesignator = u.state.Shared.RestorePoints, u.state.AssignedDesignator
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason, status.SkippedCounters = u.getQuarantineReasonLocked(), u.state.Shared.SkippedCounters
 	status.IsIntactOldCopy = u.isIntactOldCopyLocked()

@@ -26,7 +26,7 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 	case next != current:
 		u.resign()
 		u.setAssignment(next)
-		if err := u.prepareForStream(); err != nil {
+		if err := u.prepareForStream(request.Identity.Designator); err != nil {
 			u.failStorage(err)
 			return err
 		}
@@ -37,8 +37,9 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 
 // prepareForStream saves a secondary's role, so that a disk that hangs accepts no stream. It
 // discards a corrupt log, but only once the leader has left the replica out of the in-sync set.
-func (u *unit) prepareForStream() error {
+func (u *unit) prepareForStream(designator control.Designator) error {
 	u.mutex.Lock()
+	u.state.AssignedDesignator = designator
 	discardsLog := u.logCorruption != "" && u.state.IsResynchronizing
 	if discardsLog {
 		u.state.RollbackEvidence, u.logCorruption = u.logCorruption, ""

@@ -67,6 +67,8 @@ type durableState struct {
 	PeerAddress string `json:"peer_address,omitempty"`
 	// IsResynchronizing is set from a secondary's assignment to Epoch until its primary has synchronized it.
 	IsResynchronizing bool `json:"is_resynchronizing,omitempty"`
+	// AssignedDesignator is that of the unit whose secondary the replica last was. It becomes its own only with all of the data.
+	AssignedDesignator control.Designator `json:"assigned_designator,omitzero"`
 	// RollbackEvidence is set once the data is known to be old.
 	RollbackEvidence string `json:"rollback_evidence,omitempty"`
 	// MissingCounter is the flush counter that RollbackEvidence rests on, while

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyAnUnchangedStateIsSkipped(t *testing.T) {
-	u := &unit{node: &daemon.Node{Machine: daemon.NewRealMachine()}}
+	u := &unit{faults: new(faultState), node: &daemon.Node{Machine: daemon.NewRealMachine()}}
 	u.settings.DataDirectory = t.TempDir()
 	isWrittenBy := func(save func() error) bool { // A save exchanges the file with its spare.
 		before, _ := os.Stat(filepath.Join(u.settings.DataDirectory, stateFileName))

@@ -54,6 +54,8 @@ type Status struct {
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
 	AllocatedBytes uint64     `json:"allocated_bytes"`
+	// AssignedDesignator is that of the unit whose secondary a leader last made it, so that unit may overwrite it.
+	AssignedDesignator Designator `json:"assigned_designator,omitzero"`
 	// History is that of the leaders that the unit obeys. It means nothing while NewestTerm is 0.
 	History base.History `json:"history,omitzero"`
 	DiskID  base.DiskID  `json:"disk_id,omitempty"`

@@ -1,0 +1,62 @@
+package faults
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/netfault"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+func startPair(t *testing.T) (cluster *testcluster.Cluster, primary, secondary *localcluster.Node) {
+	t.Parallel()
+	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2})
+	return cluster, cluster.Units[0], cluster.Units[1]
+}
+
+func countLogRecords(node *localcluster.Node, message string) int {
+	return bytes.Count(node.ReadLogTail(math.MaxInt), []byte(message))
+}
+
+// waitForLogRecord runs action, and waits until node has logged message once more.
+func waitForLogRecord(t *testing.T, node *localcluster.Node, message string, action func()) {
+	t.Helper()
+	count := countLogRecords(node, message)
+	action()
+	testcluster.WaitUntil(t, node.Name+" logs "+message, func() bool { return countLogRecords(node, message) > count })
+}
+
+func TestReplicaRemovedBeforeItsFirstSynchronizationIsAddedAgain(t *testing.T) {
+	cluster, primary, secondary := startPair(t)
+	mirrorGate := primary.BaseURL + control.MirrorGatePath
+	secondary.Kill()
+	require.NoError(t, errors.Join(secondary.Wipe(), netfault.SetHeld(t.Context(), mirrorGate, true)))
+	waitForLogRecord(t, secondary, "assuming a role", func() { require.NoError(t, secondary.Start()) })
+	testcluster.WaitUntil(t, "the replica is removed", func() bool {
+		_, err := cluster.TryCLI("unit", "remove-replica", secondary.Name)
+		return err == nil
+	})
+	cluster.RunCLI("unit", "add-replica", secondary.Name)
+	require.NoError(t, netfault.SetHeld(t.Context(), mirrorGate, false))
+	cluster.RequireHealthy()
+}
+
+// The primary serves, but its reconciliation waits first for its own disk and then for the lost secondary.
+func TestPrimaryThatWasNeverReconciledGetsTheNextEpoch(t *testing.T) {
+	cluster, primary, secondary := startPair(t)
+	waitForLogRecord(t, primary, "assuming a role", func() { cluster.RunCLI("unit", "remove-replica", secondary.Name) })
+	cluster.RequireHealthy()
+
+	faults := control.FaultClient{MetricsURL: primary.MetricsURL}
+	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{DiskLatency: control.HungDiskLatency}))
+	waitForLogRecord(t, primary, "waiting for the secondary from now on", func() { cluster.RunCLI("unit", "add-replica", secondary.Name) })
+	waitForLogRecord(t, primary, "lost the secondary", secondary.Kill)
+	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
+	cluster.StartNode(secondary)
+	cluster.RequireHealthy()
+}
