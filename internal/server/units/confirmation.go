@@ -34,7 +34,7 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		pending = append(pending, pendingSwap{id: id})
 	}
 	var timeout <-chan time.Time
-	isOverdue, isCounted := false, false
+	isOverdue, isCounted, mayAskUnits := false, false, false
 	defer func() {
 		if isCounted {
 			m.witnessWaiterCount.Add(-1)
@@ -43,7 +43,8 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 	for {
 		pending = slices.DeleteFunc(pending, m.isSettled)
 		agreement, changed := m.leader.WatchAgreement(start.Round, committed.Index)
-		mayAskUnits := isOverdue || agreement >= replication.AgreementDegraded
+		// It stays set, because only witnesses.request removes a completed swap from the select below.
+		mayAskUnits = mayAskUnits || isOverdue || agreement >= replication.AgreementDegraded
 		switch {
 		case agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap),
 			len(pending) == 0 && agreement != replication.AgreementNone && mayAskUnits && witnesses.isSettled():
