@@ -1,0 +1,95 @@
+package cluster
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/mutation"
+)
+
+var (
+	seedCount      = flag.Uint64("seeds", 24, "number of seeds that TestSeeds runs")
+	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	operationNames = flag.String("operations", "", "comma-separated operations for TestSeeds, instead of a random subset per seed")
+)
+
+func TestMain(m *testing.M) { Main(m) }
+
+func findOperations(t *testing.T, names string) (operations []Operation) {
+	for name := range strings.SplitSeq(names, ",") {
+		index := slices.IndexFunc(Operations, func(operation Operation) bool { return operation.Name == name })
+		if index < 0 {
+			t.Fatalf("no operation is named %q", name)
+		}
+		operations = append(operations, Operations[index])
+	}
+	return operations
+}
+
+func TestSeeds(t *testing.T) {
+	MarkParallel(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			MarkParallel(t)
+			operations := DrawOperations(seed)
+			if *operationNames != "" {
+				operations = findOperations(t, *operationNames)
+			}
+			Run(t, DrawOptions(seed), NewRandomScenario(operations))
+		})
+	}
+}
+
+// TestSeedReplays compares the traces of two runs.
+func TestSeedReplays(t *testing.T) {
+	MarkParallel(t)
+	run := func() []string {
+		return strings.Split(Run(t, Options{Seed: 1}, NewRandomScenario(Operations)).Trace, "\n")
+	}
+	first, second := run(), run()
+	for index := range min(len(first), len(second)) {
+		if first[index] != second[index] {
+			t.Fatalf("line %d differs:\n%s\n%s", index+1, first[index], second[index])
+		}
+	}
+}
+
+// TestRemovedProtections requires that random runs notice each removed protection. Every change
+// of the product changes what a seed does, so each case searches seeds until one fails.
+func TestRemovedProtections(t *testing.T) {
+	MarkParallel(t)
+	const maxSeed = 200
+	for protection, test := range map[mutation.Protection]struct {
+		replicaCount                int
+		operations, expectedFailure string
+	}{
+		mutation.AbortOnPreempt:          {1, "take-over", "violation of"},
+		mutation.RetirePreemptedKey:      {1, "take-over", "violation of"},
+		mutation.FenceBeforeReissue:      {1, "take-over", "violation of"},
+		mutation.BarOlderAttachments:     {1, "migrate", "violation of single-writer"},
+		mutation.TakeAtOpen:              {1, "take-over", "violation of"},
+		mutation.ReplayUnsyncedWrites:    {1, "power-loss", "violation of (durability|latest-read)"},
+		mutation.ZeroBeforeReuse:         {1, "replace-image", "violation of latest-read"},
+		mutation.ConfirmLocalReads:       {1, "take-over", "violation of latest-read"},
+		mutation.ReconcileServingPrimary: {2, "crash-loop", "no progress.*unit0 is out of service"},
+	} {
+		t.Run(string(protection), func(t *testing.T) {
+			MarkParallel(t)
+			if protection == mutation.ReconcileServingPrimary && *seedCount < maxSeed {
+				t.Skipf("about one seed in 20 finds it; run with -seeds=%d or more. A scripted test finds it at once", maxSeed)
+			}
+			for seed := uint64(1); seed <= maxSeed; seed++ {
+				result := Try(t, Options{Seed: seed, ReplicaCounts: []int{test.replicaCount}, DisabledProtection: protection}, NewRandomScenario(findOperations(t, test.operations)))
+				t.Logf("seed %d: %.200s", seed, result.Failure)
+				if regexp.MustCompile(test.expectedFailure).MatchString(result.Failure) {
+					return
+				}
+			}
+			t.Errorf("no seed up to %d failed with %q", maxSeed, test.expectedFailure)
+		})
+	}
+}
