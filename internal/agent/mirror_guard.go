@@ -135,7 +135,7 @@ func (g *mirrorGuard) detectMirror() bool {
 			return true
 		}
 		if inspectedCount == 0 {
-			if !inspector.isIdenticalCopy(held[0]) {
+			if !inspector.isSelfCopy(held[0]) {
 				return false
 			}
 			timeout = time.After(reorderTimeout)

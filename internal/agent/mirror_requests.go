@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
 )
 
@@ -83,13 +84,23 @@ func (i requestInspector) isJobStart(request *block.Request, start diskStart) bo
 	case request.Offset == start.entryOffset/qcow2TablePrefixSize*qcow2TablePrefixSize && start.entryOffset != noOffset:
 		return !isDataEntry(binary.BigEndian.Uint64(copyPrefix(request, qcow2TablePrefixSize)[start.entryOffset-request.Offset:]))
 	default:
-		return coversData && i.isIdenticalCopy(request)
+		return coversData && i.isSelfCopy(request)
 	}
 }
 
-// isIdenticalCopy reports whether a modification has at least one chunk, and does not change the first.
-func (i requestInspector) isIdenticalCopy(request *block.Request) bool {
-	return request.Length >= mirrorChunkSize && bytes.Equal(copyPrefix(request, mirrorChunkSize), i.read(request.Offset, mirrorChunkSize))
+// isSelfCopy reports whether a modification has at least one chunk, and leaves most sectors of the first unchanged.
+// The source's guest may have written the others since the job read them.
+func (i requestInspector) isSelfCopy(request *block.Request) bool {
+	if request.Length < mirrorChunkSize {
+		return false
+	}
+	written, stored, unchangedSize := copyPrefix(request, mirrorChunkSize), i.read(request.Offset, mirrorChunkSize), 0
+	for offset := 0; offset < len(stored); offset += base.SectorSize {
+		if bytes.Equal(written[offset:][:base.SectorSize], stored[offset:][:base.SectorSize]) {
+			unchangedSize += base.SectorSize
+		}
+	}
+	return unchangedSize > mirrorChunkSize/2
 }
 
 // copyPrefix returns the first length bytes that a modification stores, padded with zeros.

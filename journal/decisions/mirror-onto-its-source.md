@@ -33,7 +33,8 @@ The same test applies to a second connection of one QEMU, as for a block copy on
 | Sparse qcow2 of 20 GiB, and only the source has `discard=unmap` | Not recognized, and erased |
 
 In the last two rows the first request allocates a qcow2 cluster, as any guest's can. They are known issues, and so is a shared image, for which the servers know no source.
-A wrong guess: the first version took a discard for the only start in qcow2, and a compressed image of 20 GiB was still erased.
+Two wrong guesses: the first version took a discard for the only start in qcow2, and a compressed image of 20 GiB was still erased.
+It also required an identical first chunk, and missed 2 jobs of 5 under load, whose guest kept writing a sector there. Most of its sectors now suffice.
 
 **Cost.** A guest whose first modification after a migration erases the start of its disk waits for the source's end, and loses the disk if that takes over 5 s.
 If the source is killed within those 5 s and the destination is not, the held zeroing takes effect. An immediate refusal would avoid that, but would hit a guest under libvirt, which ends the source just after the resume.
