@@ -12,37 +12,37 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // applier is the secondary's end of one stream.
 type applier struct {
 	volume      *Volume
-	outbox      *outbox
+	outbox      *stream.Outbox
 	comparisons errgroup.Group
-	role        *secondary
 	// damagedBlocks are reported in the reply to the next flush.
 	damagedBlocks blockSet
 	// hasCaughtUp is set at the last flush of a resynchronization, after which the primary may ignore those reports.
 	hasCaughtUp bool
-	// prefetchedCount records after the current one have been seen by prefetchWrites.
+	// prefetchedCount messages after the current one have been seen by prefetchWrites.
 	prefetchedCount int
 	prefetchExtents [32]base.DeviceRange
 }
 
-// run applies records in order. Any error ends the stream, so that the secondary
+// run applies messages in order. Any error ends the stream, so that the secondary
 // never acknowledges anything after a change that it failed to make.
 func (a *applier) run() error {
 	a.comparisons.SetLimit(2 * concurrentChunkCount) // Of a resynchronization and a scrub.
 	defer func() {
-		_ = a.outbox.socket.Close()
+		_ = a.outbox.Socket.Close()
 		_ = a.comparisons.Wait()
 	}()
 	for {
-		message, err := a.outbox.reader.readRecord()
+		message, err := a.outbox.Reader.ReadMessage()
 		if err == nil {
 			a.prefetchWrites()
-			err = a.applyRecord(&message)
+			err = a.applyMessage(&message)
 		}
 		if err == nil {
 			continue
@@ -61,53 +61,61 @@ const fetchOnlyDuration = 2 * time.Second
 // safe because the primary verifies every copy until a flush is answered, and none will be.
 func (a *applier) answerOnlyFetches() {
 	for deadline := time.Now().Add(fetchOnlyDuration); time.Now().Before(deadline); {
-		message, err := a.outbox.reader.readRecord()
-		if err != nil || message.recordType == recordFetch && a.applyRecord(&message) != nil {
+		message, err := a.outbox.Reader.ReadMessage()
+		if err != nil || message.Type == stream.TypeFetch && a.applyMessage(&message) != nil {
 			return
 		}
 	}
 }
 
-// prefetchWrites is called for each record. It announces the writes that follow
+// prefetchWrites is called for each message. It announces the writes that follow
 // to the store, which would otherwise read partly written blocks one at a time.
 func (a *applier) prefetchWrites() {
 	a.prefetchedCount--
 	if a.prefetchedCount <= 0 {
 		var extents []base.DeviceRange
-		extents, a.prefetchedCount = a.outbox.reader.peekWrites(a.prefetchExtents[:])
+		extents, a.prefetchedCount = a.outbox.Reader.PeekWrites(a.prefetchExtents[:])
 		a.volume.store.Prefetch(extents)
 	}
 }
 
-func (a *applier) applyRecord(message *record) error {
-	switch message.recordType {
-	case recordHeartbeat:
-	case recordWrite, recordDeallocate:
+func (a *applier) applyMessage(message *stream.Message) error {
+	switch message.Type {
+	case stream.TypeHeartbeat:
+	case stream.TypeWrite, stream.TypeDeallocate:
 		return a.applyChange(message)
-	case recordInvalidate:
+	case stream.TypeInvalidate:
 		return a.invalidateBlock(message)
-	case recordState:
+	case stream.TypeState:
 		a.hasCaughtUp = true
-		return a.volume.options.Owner.AdoptState(message.payload)
-	case recordFlush:
-		a.startFlush(message.id, base.FlushCounter(message.value))
-	case recordConfirm:
-		a.sendReply(record{id: message.id})
-	case recordCompare:
-		a.startComparison(message.id, message.getRange(), bytes.Clone(message.payload))
-	case recordFetch:
+		return a.volume.options.Owner.AdoptState(message.Payload)
+	case stream.TypeFlush:
+		a.startFlush(message.ID, base.FlushCounter(message.Value))
+	case stream.TypeConfirm:
+		a.sendReply(stream.Message{ID: message.ID})
+	case stream.TypeCompare:
+		a.startComparison(message.ID, message.GetRange(), bytes.Clone(message.Payload))
+	case stream.TypeFetch:
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		a.sendReply(record{id: message.id, value: unverifiedCopy, payload: a.readRange(message.getRange(), buffer)})
+		a.sendReply(stream.Message{ID: message.ID, Value: unverifiedCopy, Payload: a.readRange(message.GetRange(), buffer)})
 	default:
-		return fmt.Errorf("unknown mirror record type %d", message.recordType)
+		return fmt.Errorf("unknown mirror message type %d", message.Type)
 	}
 	return nil
 }
 
+// applyToStore runs a stream.TypeWrite or a stream.TypeDeallocate.
+func applyToStore(destination store.Store, change *stream.Message) error {
+	if change.Type == stream.TypeWrite {
+		return destination.Write(change.Payload, change.Offset)
+	}
+	return destination.Deallocate(change.GetRange())
+}
+
 // applyChange leaves a corrupt block, of which change covers only a part, to the resynchronization in progress.
-func (a *applier) applyChange(change *record) error {
-	err := change.applyTo(a.volume.store)
+func (a *applier) applyChange(change *stream.Message) error {
+	err := applyToStore(a.volume.store, change)
 	if err == nil || a.hasCaughtUp {
 		return err
 	}
@@ -117,45 +125,45 @@ func (a *applier) applyChange(change *record) error {
 	}
 	block := base.NewRange(corruption.Offset, base.BlockSize)
 	a.damagedBlocks.addRanges(block)
-	skippedLength := uint64(block.End - change.offset)
-	if err := a.volume.store.InvalidateBlock(block.Start, store.UnknownChecksum); err != nil || skippedLength >= change.value {
+	skippedLength := uint64(block.End - change.Offset)
+	if err := a.volume.store.InvalidateBlock(block.Start, store.UnknownChecksum); err != nil || skippedLength >= change.Value {
 		return err
 	}
-	change.offset, change.value = block.End, change.value-skippedLength
-	if change.recordType == recordWrite {
-		change.payload = change.payload[skippedLength:]
+	change.Offset, change.Value = block.End, change.Value-skippedLength
+	if change.Type == stream.TypeWrite {
+		change.Payload = change.Payload[skippedLength:]
 	}
 	return a.applyChange(change)
 }
 
-func (a *applier) invalidateBlock(message *record) error {
+func (a *applier) invalidateBlock(message *stream.Message) error {
 	var expected uint32 = store.UnknownChecksum
-	hasPayload := len(message.payload) == crc32.Size
+	hasPayload := len(message.Payload) == crc32.Size
 	if hasPayload {
-		expected = binary.BigEndian.Uint32(message.payload)
+		expected = binary.BigEndian.Uint32(message.Payload)
 	}
 	if expected == store.UnknownChecksum { // Only releases 0.3.0~pre2 and 0.3.0~pre3 send that as payload.
-		if err := a.volume.prepareUnprovenInvalidation(message.getRange(), hasPayload); err != nil {
+		if err := a.volume.prepareUnprovenInvalidation(message.GetRange(), hasPayload); err != nil {
 			return err
 		}
 	}
-	if uint64(message.offset) < a.volume.store.Size() && expected != store.UnknownChecksum {
-		if actual, err := a.volume.store.GetChecksum(message.offset); err != nil || actual == expected {
+	if uint64(message.Offset) < a.volume.store.Size() && expected != store.UnknownChecksum {
+		if actual, err := a.volume.store.GetChecksum(message.Offset); err != nil || actual == expected {
 			return err
 		}
 	}
-	return a.volume.store.InvalidateBlock(message.offset, expected)
+	return a.volume.store.InvalidateBlock(message.Offset, expected)
 }
 
-// startComparison reads while later records are applied, which cannot hide a
+// startComparison reads while later messages are applied, which cannot hide a
 // stale byte (see resynchronize). In order, each read would stall all writes.
 func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected []byte) {
 	a.comparisons.Go(func() error {
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		reply := record{id: id}
+		reply := stream.Message{ID: id}
 		if digest := sha256.Sum256(a.readRange(extent, buffer)); bytes.Equal(digest[:], expected) {
-			reply.value = 1
+			reply.Value = 1
 		}
 		a.sendReply(reply)
 		return nil
@@ -163,17 +171,17 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 }
 
 func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
-	damaged := encodeRanges(a.damagedBlocks.takeRanges())
+	damaged := stream.EncodeRanges(a.damagedBlocks.takeRanges())
 	a.hasCaughtUp = a.hasCaughtUp || minimumCounter == 0 && len(damaged) == 0
 	acknowledge := func(_ base.FlushCounter, err error) {
 		if err != nil {
 			a.volume.options.Logger.Error("cannot flush the primary's writes", "error", err)
-			_ = a.outbox.socket.Close()
+			_ = a.outbox.Socket.Close()
 			a.volume.options.Owner.FailStorage(err)
 			return
 		}
 		a.volume.options.AcknowledgedCounter.Raise(uint64(minimumCounter))
-		a.sendReply(record{id: id, payload: damaged})
+		a.sendReply(stream.Message{ID: id, Payload: damaged})
 	}
 	a.volume.store.RaiseFlushCounter(minimumCounter)
 	if counter, isComplete := a.volume.store.Flush(store.FlushWaiterFunc(acknowledge)); isComplete {
@@ -191,8 +199,8 @@ func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte) []
 	return data
 }
 
-func (a *applier) sendReply(reply record) {
-	reply.recordType = recordReply
-	a.outbox.enqueue(reply)
-	a.outbox.wakeSender()
+func (a *applier) sendReply(reply stream.Message) {
+	reply.Type = stream.TypeReply
+	a.outbox.Enqueue(reply)
+	a.outbox.WakeSender()
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -36,9 +37,9 @@ func (v *Volume) synchronizeChunk(link *link, chunk base.DeviceRange, buffer []b
 // copyChunkIfDifferent makes the secondary's copy of a chunk equal to the primary's. It may overwrite content.data.
 func (v *Volume) copyChunkIfDifferent(link *link, content chunkContent) error {
 	digest := sha256.Sum256(content.data)
-	comparison := newRangeRecord(recordCompare, content.extent)
-	comparison.payload = digest[:]
-	if reply, err := link.call(comparison); err != nil || reply.value == 1 {
+	comparison := stream.NewRangeMessage(stream.TypeCompare, content.extent)
+	comparison.Payload = digest[:]
+	if reply, err := link.call(comparison); err != nil || reply.Value == 1 {
 		return err
 	}
 	defer v.locks.excludeChanges(content.extent)()
@@ -98,11 +99,11 @@ func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, may
 	}
 	sum, err := v.store.GetChecksum(block.Start)
 	if err == nil {
-		invalidation := newRangeRecord(recordInvalidate, block)
+		invalidation := stream.NewRangeMessage(stream.TypeInvalidate, block)
 		if sum != store.UnknownChecksum {
-			invalidation.payload = binary.BigEndian.AppendUint32(nil, sum)
+			invalidation.Payload = binary.BigEndian.AppendUint32(nil, sum)
 		}
-		link.enqueue(invalidation)
+		link.Enqueue(invalidation)
 	}
 	return err
 }
@@ -114,7 +115,7 @@ func (v *Volume) sendHoles(ctx context.Context, link *link, extent base.DeviceRa
 		if candidate := base.NewRange(extent.Start, run.Length); err == nil && !run.IsAllocated {
 			unlock := v.locks.excludeChanges(candidate)
 			if run, err = v.store.AllocationStatus(candidate); err == nil && !run.IsAllocated {
-				link.enqueue(newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length)))
+				link.Enqueue(stream.NewRangeMessage(stream.TypeDeallocate, base.NewRange(extent.Start, run.Length)))
 			}
 			unlock()
 		}
@@ -133,13 +134,13 @@ func (v *Volume) sendContent(link *link, extent base.DeviceRange, data []byte) e
 		if err != nil {
 			return err
 		}
-		change := newRangeRecord(recordDeallocate, base.NewRange(extent.Start, run.Length))
+		change := stream.NewRangeMessage(stream.TypeDeallocate, base.NewRange(extent.Start, run.Length))
 		if run.IsAllocated {
-			change = newWriteRecord(data[:run.Length], extent.Start)
+			change = stream.NewWriteMessage(data[:run.Length], extent.Start)
 		}
-		link.enqueue(change)
-		v.copiedBytes.Add(uint64(len(change.payload)))
-		extent.Start, data = change.getRange().End, data[run.Length:]
+		link.Enqueue(change)
+		v.copiedBytes.Add(uint64(len(change.Payload)))
+		extent.Start, data = change.GetRange().End, data[run.Length:]
 	}
 	return nil
 }

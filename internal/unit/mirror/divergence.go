@@ -4,9 +4,10 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 )
 
-// unverifiedCopy is the value of every reply to recordFetch. Supported primaries ignore it. One of release 0.3.0~pre2
+// unverifiedCopy is the value of every reply to stream.TypeFetch. Supported primaries ignore it. One of release 0.3.0~pre2
 // or 0.3.0~pre3, whose hello is the same, would take 0 as proof that the copy is current.
 const unverifiedCopy = 1
 
@@ -18,7 +19,7 @@ type Divergence struct {
 	PeerName string `json:"peer_name"`
 	// PeerFlushCounter is the least that the peer's disk has, unless it is old.
 	PeerFlushCounter uint64 `json:"peer_flush_counter"`
-	// ChangedRanges, from encodeRanges, cover the changes that its peer may lack.
+	// ChangedRanges, from stream.EncodeRanges, cover the changes that its peer may lack.
 	ChangedRanges []byte `json:"changed_ranges"`
 }
 
@@ -37,9 +38,9 @@ func (v *Volume) GetDivergence() *Divergence {
 	for group := range slices.Chunk(changed, len(changed)/maxDivergenceRangeCount+1) {
 		covering = append(covering, base.DeviceRange{Start: group[0].Start, End: group[len(group)-1].End})
 	}
-	return &Divergence{peer.peerName, peer.flushCounter, encodeRanges(covering)}
+	return &Divergence{peer.peerName, peer.flushCounter, stream.EncodeRanges(covering)}
 }
 
 func (d *Divergence) coversBlock(block base.DeviceRange) bool {
-	return len(decodeRanges(d.ChangedRanges, block)) > 0
+	return len(stream.DecodeRanges(d.ChangedRanges, block)) > 0
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 )
 
 // encodeIdentity returns the payload of a hello: the target name and, once the
@@ -20,9 +21,9 @@ func (v *Volume) encodeIdentity() []byte {
 }
 
 // checkHello refuses the primary of another unit or another history.
-func (v *Volume) checkHello(hello record) error {
-	targetName, encoded, hasHistory := bytes.Cut(hello.payload, []byte{0})
-	if hello.recordType != recordHello || string(targetName) != v.options.TargetName {
+func (v *Volume) checkHello(hello stream.Message) error {
+	targetName, encoded, hasHistory := bytes.Cut(hello.Payload, []byte{0})
+	if hello.Type != stream.TypeHello || string(targetName) != v.options.TargetName {
 		return fmt.Errorf("this replica belongs to target_name %s", v.options.TargetName)
 	}
 	var primaryHistory base.History

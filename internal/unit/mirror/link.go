@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 )
 
 // replyTimeout ends a stream whose secondary sends heartbeats but does not answer, as with a hung disk.
@@ -18,7 +20,7 @@ var errLinkLost = errors.New("mirror stream ended")
 
 // link is the primary's end of one stream.
 type link struct {
-	*outbox
+	*stream.Outbox
 	volume *Volume
 	// peerCounter is the flush counter in the reply to the hello.
 	peerCounter uint64
@@ -26,10 +28,11 @@ type link struct {
 	ended chan struct{}
 	err   error
 
-	// Guarded by outbox.mutex.
+	// mutex follows that of Outbox.
+	mutex        sync.Mutex
 	lastID       uint64
 	requestsByID map[uint64]request
-	// The barriers that the next batch will carry, as one record per list.
+	// The barriers that the next batch will carry, as one message per list.
 	flushBarriers   []*Barrier
 	confirmBarriers []*Barrier
 	// Once isResolved, barriers complete with resolution instead of waiting.
@@ -37,27 +40,27 @@ type link struct {
 	resolution error
 }
 
-// request is a record that awaits its reply.
+// request is a message that awaits its reply.
 type request struct {
 	startTime    time.Time
 	barriers     []*Barrier
 	flushCounter uint64
-	reply        chan record
+	reply        chan stream.Message
 }
 
-func startLink(volume *Volume, transport transport) *link {
+func startLink(volume *Volume, transport stream.Transport) *link {
 	l := &link{
-		outbox:       newOutbox(transport),
+		Outbox:       stream.NewOutbox(transport),
 		volume:       volume,
 		ended:        make(chan struct{}),
 		requestsByID: make(map[uint64]request),
 	}
 	go func() {
 		var group sync.WaitGroup
-		group.Go(func() { l.runSender(l.sealBatchLocked) })
-		group.Go(func() { l.socket.repeatUntilClosed(l.closeIfUnanswered) })
+		group.Go(func() { l.RunSender(l.sealBatch) })
+		group.Go(func() { l.Socket.RepeatUntilClosed(l.closeIfUnanswered) })
 		l.err = fmt.Errorf("%w: %w", errLinkLost, l.receiveReplies())
-		_ = l.socket.Close()
+		_ = l.Socket.Close()
 		group.Wait()
 		close(l.ended)
 	}()
@@ -65,13 +68,13 @@ func startLink(volume *Volume, transport transport) *link {
 }
 
 // call sends message after everything enqueued so far, and waits for its reply.
-func (l *link) call(message record) (record, error) {
-	reply := make(chan record, 1)
+func (l *link) call(message stream.Message) (stream.Message, error) {
+	reply := make(chan stream.Message, 1)
 	l.mutex.Lock()
-	message.id = l.addRequestLocked(request{reply: reply})
+	message.ID = l.addRequestLocked(request{reply: reply})
 	l.mutex.Unlock()
-	l.enqueue(message)
-	l.wakeSender()
+	l.Enqueue(message)
+	l.WakeSender()
 	select {
 	case answer := <-reply:
 		return answer, nil
@@ -79,7 +82,7 @@ func (l *link) call(message record) (record, error) {
 		if len(reply) > 0 {
 			return <-reply, nil
 		}
-		return record{}, l.err
+		return stream.Message{}, l.err
 	}
 }
 
@@ -102,7 +105,7 @@ func (l *link) enqueueBarrier(barrier *Barrier) {
 		l.confirmBarriers = append(l.confirmBarriers, barrier)
 	}
 	if len(l.flushBarriers)+len(l.confirmBarriers) == 1 {
-		l.wakeSender()
+		l.WakeSender()
 	}
 	l.mutex.Unlock()
 	if isResolved {
@@ -110,38 +113,41 @@ func (l *link) enqueueBarrier(barrier *Barrier) {
 	}
 }
 
-func (l *link) sealBatchLocked() {
+func (l *link) sealBatch(batch []byte) []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if len(l.confirmBarriers) > 0 {
-		message := record{recordType: recordConfirm, id: l.addRequestLocked(request{barriers: l.confirmBarriers})}
-		l.unsent, l.confirmBarriers = message.appendTo(l.unsent), nil
+		message := stream.Message{Type: stream.TypeConfirm, ID: l.addRequestLocked(request{barriers: l.confirmBarriers})}
+		batch, l.confirmBarriers = message.AppendTo(batch), nil
 	}
 	if len(l.flushBarriers) > 0 {
 		counter := l.volume.issuedCounter.Load()
-		message := record{recordType: recordFlush, value: counter}
-		message.id = l.addRequestLocked(request{barriers: l.flushBarriers, flushCounter: counter})
-		l.unsent, l.flushBarriers = message.appendTo(l.unsent), nil
+		message := stream.Message{Type: stream.TypeFlush, Value: counter}
+		message.ID = l.addRequestLocked(request{barriers: l.flushBarriers, flushCounter: counter})
+		batch, l.flushBarriers = message.AppendTo(batch), nil
 	}
+	return batch
 }
 
 func (l *link) receiveReplies() error {
 	for {
-		reply, err := l.reader.readRecord()
+		reply, err := l.Reader.ReadMessage()
 		if err != nil {
 			return err
 		}
 		l.mutex.Lock()
-		request := l.requestsByID[reply.id] // Zero for a heartbeat.
-		delete(l.requestsByID, reply.id)
+		request := l.requestsByID[reply.ID] // Zero for a heartbeat.
+		delete(l.requestsByID, reply.ID)
 		l.mutex.Unlock()
 
 		if request.flushCounter != 0 {
-			l.volume.changes.Load().advanceCheckpoint(checkpoint{l.peerName, request.flushCounter})
+			l.volume.changes.Load().advanceCheckpoint(checkpoint{l.PeerName, request.flushCounter})
 		}
 		for _, barrier := range request.barriers {
 			barrier.completeRemotePart(nil)
 		}
 		if request.reply != nil {
-			reply.payload = bytes.Clone(reply.payload)
+			reply.Payload = bytes.Clone(reply.Payload)
 			request.reply <- reply
 		}
 	}
@@ -150,9 +156,9 @@ func (l *link) receiveReplies() error {
 // measureDelay returns how long the secondary has left a request unanswered, or a batch
 // unread. Of the requests, streamDelay counts only confirm barriers.
 func (l *link) measureDelay() (delay, streamDelay time.Duration) {
+	streamDelay = l.MeasureSendDelay()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	streamDelay = time.Since(l.batchTime)
 	for _, request := range l.requestsByID {
 		delay = max(delay, time.Since(request.startTime))
 		if request.flushCounter == 0 && request.reply == nil {
@@ -173,7 +179,7 @@ func (l *link) delaysLogins() bool {
 
 func (l *link) closeIfUnanswered() {
 	if delay, _ := l.measureDelay(); delay > replyTimeout {
-		_ = l.socket.Close()
+		_ = l.Socket.Close()
 	}
 }
 

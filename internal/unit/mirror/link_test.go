@@ -5,23 +5,23 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 )
 
 // A secondary whose disk hangs sends heartbeats, but reads nothing. No request is sent after the write, so none can time out.
 func TestStreamEndsIfTheSecondaryStopsReading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conn, peerConn := net.Pipe()
-		own, peer := transport{socket: newMonitoredSocket(conn, nil)}, transport{socket: newMonitoredSocket(peerConn, nil)}
-		own.useByteStream(own.socket)
-		peer.useByteStream(peer.socket)
-		go newOutbox(peer).runSender(func() {})
+		own, peer := stream.NewCleartextTransport(stream.NewSocket(conn, nil), ""), stream.NewCleartextTransport(stream.NewSocket(peerConn, nil), "")
+		go stream.NewOutbox(peer).RunSender(nil)
 		l := startLink(NewVolume(Options{}), own)
-		l.enqueue(newWriteRecord(make([]byte, maxFramePlaintextSize), 0))
+		l.Enqueue(stream.NewWriteMessage(make([]byte, 256<<10), 0))
 		select {
 		case <-l.ended:
 		case <-time.After(replyTimeout + time.Second):
 			t.Errorf("the stream is open after %v", replyTimeout)
 		}
-		_, _ = own.socket.Close(), peer.socket.Close()
+		_, _ = own.Socket.Close(), peer.Socket.Close()
 	})
 }

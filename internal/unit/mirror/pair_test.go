@@ -19,6 +19,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -316,7 +317,7 @@ func TestUnreadableBlockIsRetriedByTheNextStream(t *testing.T) {
 		case 1, 2:
 			return &store.ChecksumError{Offset: block.Start, ReadError: syscall.EIO}
 		case 3:
-			_ = primary.volume.link.Load().socket.Close()
+			_ = primary.volume.link.Load().Socket.Close()
 		}
 		return nil
 	}))
@@ -330,12 +331,12 @@ func TestFullSecondaryAnswersFetchesButNoFlush(t *testing.T) {
 	primary, secondary := startSynchronizedPair(t, block)
 	secondary.beforeWrite.Store(new(func(base.DeviceRange) error { return store.ErrNoSpace }))
 	link := primary.holdNextStream(secondary)
-	link.enqueue(newWriteRecord(make([]byte, base.BlockSize), block.End))
-	reply, err := link.call(newRangeRecord(recordFetch, block))
-	if err != nil || len(reply.payload) != base.BlockSize {
-		t.Errorf("fetch returned %d bytes and error %v, expected a block", len(reply.payload), err)
+	link.Enqueue(stream.NewWriteMessage(make([]byte, base.BlockSize), block.End))
+	reply, err := link.call(stream.NewRangeMessage(stream.TypeFetch, block))
+	if err != nil || len(reply.Payload) != base.BlockSize {
+		t.Errorf("fetch returned %d bytes and error %v, expected a block", len(reply.Payload), err)
 	}
-	_, err = link.call(record{recordType: recordFlush})
+	_, err = link.call(stream.Message{Type: stream.TypeFlush})
 	require.ErrorIs(t, err, errLinkLost)
 }
 
@@ -379,7 +380,7 @@ func TestUnprovenCopyBeyondTheFileSizeLimitIsSaved(t *testing.T) {
 
 func TestPeerHasSavedBlockOnlyIfItsLowestCounterShowsIt(t *testing.T) {
 	changed, unchanged := newBlockRange(0, 1), newBlockRange(1, 1)
-	stored := &Divergence{PeerName: "b", PeerFlushCounter: 5, ChangedRanges: encodeRanges([]base.DeviceRange{changed})}
+	stored := &Divergence{PeerName: "b", PeerFlushCounter: 5, ChangedRanges: stream.EncodeRanges([]base.DeviceRange{changed})}
 	for _, test := range []struct {
 		peerName    string
 		peerCounter uint64
@@ -418,8 +419,8 @@ func TestEarlierPrimaryCannotInvalidateAnIntactBlockWithoutAChecksum(t *testing.
 	block := newBlockRange(0, 1)
 	primary, secondary := startSynchronizedPair(t, block)
 	link := primary.holdNextStream(secondary)
-	link.enqueue(record{recordType: recordInvalidate, value: base.BlockSize, payload: make([]byte, crc32.Size)})
-	_, err := link.call(record{recordType: recordFlush})
+	link.Enqueue(stream.Message{Type: stream.TypeInvalidate, Value: base.BlockSize, Payload: make([]byte, crc32.Size)})
+	_, err := link.call(stream.Message{Type: stream.TypeFlush})
 	require.ErrorIs(t, err, errLinkLost)
 	secondary.requireValue(block, 1)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -70,8 +71,8 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 // SendState queues the unit's state for a secondary that has caught up.
 func (v *Volume) SendState(state []byte) {
 	if link := v.requiredLink.Load(); link != nil {
-		link.enqueue(record{recordType: recordState, payload: state})
-		link.wakeSender()
+		link.Enqueue(stream.Message{Type: stream.TypeState, Payload: state})
+		link.WakeSender()
 	}
 }
 
@@ -106,10 +107,10 @@ func (p *primary) runStream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	socket := newMonitoredSocket(conn, v.options.Gate)
+	socket := stream.NewSocket(conn, v.options.Gate)
 	closeSocket := func() { _ = socket.Close() }
 	defer context.AfterFunc(ctx, closeSocket)()
-	transport, err := openTransport(socket, rolePrimary, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), v.listProtocols())
+	transport, err := stream.OpenTransport(socket, stream.RolePrimary, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), stream.ListProtocols(v.options.AllowsCleartext))
 	if err != nil {
 		closeSocket()
 		return err
@@ -134,7 +135,7 @@ func (p *primary) runStream(ctx context.Context) error {
 	if err := p.requireSecondary(ctx, link); err != nil {
 		return err
 	}
-	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.peerName,
+	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.PeerName,
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
 	p.setState(control.MirrorSynchronized)
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
@@ -144,20 +145,20 @@ func (p *primary) runStream(ctx context.Context) error {
 
 func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
 	v := p.volume
-	hello := record{recordType: recordHello, offset: v.getBounds().End, value: uint64(p.assignment.Epoch), payload: v.encodeIdentity()}
+	hello := stream.Message{Type: stream.TypeHello, Offset: v.getBounds().End, Value: uint64(p.assignment.Epoch), Payload: v.encodeIdentity()}
 	reply, err := link.call(hello)
-	if len(reply.payload) > 0 {
-		return 0, fmt.Errorf("secondary refused the stream: %s", reply.payload)
+	if len(reply.Payload) > 0 {
+		return 0, fmt.Errorf("secondary refused the stream: %s", reply.Payload)
 	}
 	if err != nil {
 		return 0, err
 	}
 	v.mutex.Lock()
-	v.lowestPeerCounter = min(v.lowestPeerCounter, reply.value)
+	v.lowestPeerCounter = min(v.lowestPeerCounter, reply.Value)
 	v.mutex.Unlock()
 	v.crossCounterGap()
-	base.RaiseCounter(&v.issuedCounter, reply.value) // A former primary may be ahead.
-	return reply.value, nil
+	base.RaiseCounter(&v.issuedCounter, reply.Value) // A former primary may be ahead.
+	return reply.Value, nil
 }
 
 // requireSecondary makes barriers wait for link for the rest of the epoch. It

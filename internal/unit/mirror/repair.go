@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -35,7 +36,7 @@ func (v *Volume) readWithRepair(buffer []byte, offset base.DeviceOffset, repair 
 }
 
 // recoverChange handles the failure of change with err. Changing part of a block fails if that block is corrupt.
-func (v *Volume) recoverChange(change record, err error) error {
+func (v *Volume) recoverChange(change stream.Message, err error) error {
 	const maxPartialBlockCount = 2
 	err = v.repairAndRetry(err, maxPartialBlockCount, v.repairBlockForHost, func() error { return v.attemptChange(change) })
 	link := v.link.Load()
@@ -44,9 +45,9 @@ func (v *Volume) recoverChange(change record, err error) error {
 	}
 	// The secondary gets the sectors that were changed, or a promotion would revert data that
 	// a host has read. What cannot be read here has not been read by a host either.
-	extent, buffer := change.getRange(), make([]byte, base.BlockSize)
+	extent, buffer := change.GetRange(), make([]byte, base.BlockSize)
 	first, last, stride := extent.Start/base.BlockSize, (extent.End-1)/base.BlockSize, base.DeviceOffset(1)
-	if change.recordType == recordDeallocate { // It writes only to its first and last block.
+	if change.Type == stream.TypeDeallocate { // It writes only to its first and last block.
 		_ = v.sendHoles(context.Background(), link, extent)
 		stride = max(1, last-first)
 	}
@@ -108,14 +109,14 @@ func (v *Volume) repairBlock(offset base.DeviceOffset) error {
 // fetchLastVersion returns the secondary's copy of a corrupt block. It is valid only while changes are excluded.
 func (v *Volume) fetchLastVersion(link *link, offset base.DeviceOffset) ([]byte, error) {
 	isInSync := link == v.requiredLink.Load()
-	reply, err := link.call(newRangeRecord(recordFetch, base.NewRange(offset, base.BlockSize)))
+	reply, err := link.call(stream.NewRangeMessage(stream.TypeFetch, base.NewRange(offset, base.BlockSize)))
 	if err == nil && !isInSync {
-		err = v.checkVersion(link, reply.payload, offset)
+		err = v.checkVersion(link, reply.Payload, offset)
 	}
-	if err == nil && len(reply.payload) != base.BlockSize {
+	if err == nil && len(reply.Payload) != base.BlockSize {
 		err = errNoIntactCopy
 	}
-	return reply.payload, err
+	return reply.Payload, err
 }
 
 // restoreBlock overwrites a corrupt block with the secondary's copy. The caller excludes changes.
@@ -159,7 +160,7 @@ func isSameHistory(peerCounter, counter uint64) bool {
 // an unflushed one of a fenced host, so the history of the pair never suffices: the store must also recognize the content.
 func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffset) error {
 	if len(content) == base.BlockSize {
-		peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.peerName, offset)}
+		peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.PeerName, offset)}
 		if isMatch, err := v.store.MatchesChecksum(content, offset, peer); isMatch || err != nil {
 			return err
 		}

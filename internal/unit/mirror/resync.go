@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -45,7 +46,7 @@ func (v *Volume) resynchronize(ctx context.Context, link *link) error {
 	}
 	unlock := v.locks.excludeChanges(v.getBounds())
 	// The marks are below the issued counter, so that copyChunkIfDifferent does not take them for changes.
-	stale := changes.markStaleRanges(v.getBounds(), checkpoint{link.peerName, link.peerCounter}, v.issuedCounter.Add(1)-1)
+	stale := changes.markStaleRanges(v.getBounds(), checkpoint{link.PeerName, link.peerCounter}, v.issuedCounter.Add(1)-1)
 	v.changes.Store(changes)
 	v.link.Store(link)
 	unlock()
@@ -84,7 +85,7 @@ func (v *Volume) copyRanges(ctx context.Context, link *link, ranges []base.Devic
 	walk := chunkWalk{
 		volume:         v,
 		bytesPerSecond: v.options.ResyncBytesPerSecond,
-		visitHole:      func(hole base.DeviceRange) { link.enqueue(newRangeRecord(recordDeallocate, hole)) }, // For reported ranges.
+		visitHole:      func(hole base.DeviceRange) { link.Enqueue(stream.NewRangeMessage(stream.TypeDeallocate, hole)) }, // For reported ranges.
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
 			base.RaiseCounter(&v.resyncOffset, uint64(chunk.Start))
 			return v.synchronizeChunk(link, chunk, buffer)
@@ -108,14 +109,14 @@ func (v *Volume) copyRanges(ctx context.Context, link *link, ranges []base.Devic
 		}
 		ranges = append(damaged, ranges...)
 		changes.markRanges(ranges, counter)
-		changes.advanceCheckpoint(checkpoint{link.peerName, counter})
+		changes.advanceCheckpoint(checkpoint{link.PeerName, counter})
 	}
 }
 
 // flushSecondary returns the ranges in which the secondary has found corrupt blocks.
 func (v *Volume) flushSecondary(link *link, counter uint64) ([]base.DeviceRange, error) {
-	reply, err := link.call(record{recordType: recordFlush, value: counter})
-	return decodeRanges(reply.payload, v.getBounds()), err
+	reply, err := link.call(stream.Message{Type: stream.TypeFlush, Value: counter})
+	return stream.DecodeRanges(reply.Payload, v.getBounds()), err
 }
 
 // retryUnreadableBlocks copies those that have become readable, until link ends.

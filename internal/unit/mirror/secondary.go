@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -34,9 +35,9 @@ type secondary struct {
 	assignment control.MirrorAssignment
 	streams    sync.WaitGroup
 
-	mutex  sync.Mutex
-	state  secondaryState
-	stream net.Conn // In state secondaryStreaming.
+	mutex sync.Mutex
+	state secondaryState
+	conn  net.Conn // In state secondaryStreaming.
 }
 
 func (*secondary) getState() control.MirrorState { return control.MirrorSecondary }
@@ -44,15 +45,15 @@ func (*secondary) getState() control.MirrorState { return control.MirrorSecondar
 func (s *secondary) end(error) {
 	s.mutex.Lock()
 	if s.state == secondaryStreaming {
-		s.stream.Close()
+		s.conn.Close()
 	}
 	s.state = secondaryEnded
 	s.mutex.Unlock()
 	s.streams.Wait()
 }
 
-// claimStream makes stream the current one until releaseStream.
-func (s *secondary) claimStream(stream net.Conn) error {
+// claimStream makes conn the current stream until releaseStream.
+func (s *secondary) claimStream(conn net.Conn) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch s.state {
@@ -61,7 +62,7 @@ func (s *secondary) claimStream(stream net.Conn) error {
 	case secondaryEnded:
 		return fmt.Errorf("epoch %d has ended on this replica", s.assignment.Epoch)
 	default:
-		s.state, s.stream = secondaryStreaming, stream
+		s.state, s.conn = secondaryStreaming, conn
 		s.streams.Add(1)
 		return nil
 	}
@@ -104,7 +105,7 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 		default:
 			slot, release := handshakes.Reserve(ctx, maxHandshakeCount)
 			group.Go(func() error {
-				socket := newMonitoredSocket(conn, v.options.Gate)
+				socket := stream.NewSocket(conn, v.options.Gate)
 				if err := v.serveStream(slot, release, socket); err != nil {
 					v.options.Logger.Debug("refused a mirror stream", "address", conn.RemoteAddr(), "error", err)
 				}
@@ -116,36 +117,36 @@ func (v *Volume) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // serveStream returns an error if it did not accept the stream. It calls releaseSlot after the handshake.
-func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *monitoredSocket) error {
+func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *stream.Socket) error {
 	handshake, cancel := context.WithTimeout(slot, helloTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(handshake, func() { _ = socket.Close() })
-	transport, err := openTransport(socket, roleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), v.listProtocols())
-	var hello record
+	transport, err := stream.OpenTransport(socket, stream.RoleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), stream.ListProtocols(v.options.AllowsCleartext))
+	var hello stream.Message
 	if err == nil {
-		hello, err = transport.reader.readRecord()
+		hello, err = transport.Reader.ReadMessage()
 	}
 	keepOpen()
 	releaseSlot()
 	if err != nil {
 		return err
 	}
-	s, err := v.findSecondary(transport.peerName, hello)
+	s, err := v.findSecondary(transport.PeerName, hello)
 	if err == nil {
 		err = s.claimStream(socket)
 	}
 	if err != nil {
-		refusal := record{recordType: recordReply, id: hello.id, payload: []byte(err.Error())}
-		return errors.Join(err, transport.send(refusal.appendTo(nil)))
+		refusal := stream.Message{Type: stream.TypeReply, ID: hello.ID, Payload: []byte(err.Error())}
+		return errors.Join(err, transport.Send(refusal.AppendTo(nil)))
 	}
 	defer s.releaseStream()
 
-	applier := applier{volume: v, outbox: newOutbox(transport), role: s}
+	applier := applier{volume: v, outbox: stream.NewOutbox(transport)}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
-	go applier.outbox.runSender(func() {})
-	applier.sendReply(record{id: hello.id, value: uint64(v.store.FlushCounter())})
+	go applier.outbox.RunSender(nil)
+	applier.sendReply(stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())})
 	err = applier.run()
-	v.options.Logger.Info("stream from the primary ended", "epoch", hello.value, "error", err)
+	v.options.Logger.Info("stream from the primary ended", "epoch", hello.Value, "error", err)
 	if errors.Is(err, store.ErrFailed) {
 		v.options.Owner.FailStorage(err)
 	}
@@ -153,7 +154,7 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *m
 }
 
 // findSecondary returns the current role, if it is the one that hello addresses.
-func (v *Volume) findSecondary(peerName string, hello record) (*secondary, error) {
+func (v *Volume) findSecondary(peerName string, hello stream.Message) (*secondary, error) {
 	err := v.checkHello(hello)
 	if err != nil {
 		return nil, err
@@ -163,10 +164,10 @@ func (v *Volume) findSecondary(peerName string, hello record) (*secondary, error
 	switch s, isSecondary := v.role.(*secondary); {
 	case v.options.Watchdog.IsHung(): // The stream would fill up, and stall the primary's writes.
 		return nil, errors.New("the disk of this replica hangs")
-	case uint64(hello.offset) > v.store.Size():
-		return nil, fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.offset)
-	case !isSecondary || s.assignment.Epoch != control.Epoch(hello.value) || s.assignment.Peer.Name != peerName:
-		return nil, fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, hello.value)
+	case uint64(hello.Offset) > v.store.Size():
+		return nil, fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.Offset)
+	case !isSecondary || s.assignment.Epoch != control.Epoch(hello.Value) || s.assignment.Peer.Name != peerName:
+		return nil, fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, hello.Value)
 	default:
 		return s, nil
 	}

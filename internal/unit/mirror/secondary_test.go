@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -15,19 +16,19 @@ import (
 func TestSecondaryHasOneStreamAtATimeAndNoneAfterItsEnd(t *testing.T) {
 	t.Parallel()
 	s := new(secondary)
-	stream, peer := net.Pipe()
-	require.NoError(t, s.claimStream(stream))
-	if s.claimStream(stream) == nil {
+	conn, peer := net.Pipe()
+	require.NoError(t, s.claimStream(conn))
+	if s.claimStream(conn) == nil {
 		t.Fatal("a second stream was accepted beside the first")
 	}
 	s.releaseStream()
-	require.NoError(t, s.claimStream(stream))
+	require.NoError(t, s.claimStream(conn))
 	go func() {
 		_, _ = io.ReadAll(peer) // Until end closes the stream.
 		s.releaseStream()
 	}()
 	s.end(ErrNotPrimary)
-	if s.claimStream(stream) == nil {
+	if s.claimStream(conn) == nil {
 		t.Error("a stream was accepted after the end of the epoch")
 	}
 }
@@ -57,13 +58,18 @@ func TestSecondaryAnnouncesEachWriteAfterTheFirstOnce(t *testing.T) {
 	const writeCount = 100
 	var encoded []byte
 	for index := range base.DeviceOffset(writeCount) {
-		write := newWriteRecord(make([]byte, base.SectorSize), index*base.BlockSize)
-		encoded = (&record{recordType: recordHeartbeat}).appendTo(write.appendTo(encoded))
+		write := stream.NewWriteMessage(make([]byte, base.SectorSize), index*base.BlockSize)
+		encoded = (&stream.Message{Type: stream.TypeHeartbeat}).AppendTo(write.AppendTo(encoded))
 	}
 	conn, _ := net.Pipe()
-	reader := &recordReader{unparsed: encoded, readChunk: func() ([]byte, error) { return nil, io.EOF }}
+	reader := stream.NewReader(func() (chunk []byte, err error) {
+		if chunk, encoded = encoded, nil; chunk == nil {
+			err = io.EOF
+		}
+		return chunk, err
+	})
 	recorder := new(prefetchRecorder)
-	a := applier{volume: NewVolume(Options{Store: recorder}), outbox: newOutbox(transport{socket: newMonitoredSocket(conn, nil), reader: reader})}
+	a := applier{volume: NewVolume(Options{Store: recorder}), outbox: stream.NewOutbox(stream.Transport{Socket: stream.NewSocket(conn, nil), Reader: reader})}
 	if err := a.run(); len(recorder.announced) != writeCount-1 || recorder.unannouncedCount != 1 {
 		t.Errorf("%d writes were announced and %d were not, until %v; expected %d and 1", len(recorder.announced), recorder.unannouncedCount, err, writeCount-1)
 	}

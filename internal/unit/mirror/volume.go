@@ -28,6 +28,7 @@ import (
 	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -174,15 +175,15 @@ func (v *Volume) replaceRole(next role, cause error) {
 
 // Write stores data and queues it for the secondary.
 func (v *Volume) Write(data []byte, offset base.DeviceOffset) error {
-	return v.applyChange(newWriteRecord(data, offset))
+	return v.applyChange(stream.NewWriteMessage(data, offset))
 }
 
 // Deallocate zeroes extent and queues that for the secondary.
 func (v *Volume) Deallocate(extent base.DeviceRange) error {
-	return v.applyChange(newRangeRecord(recordDeallocate, extent))
+	return v.applyChange(stream.NewRangeMessage(stream.TypeDeallocate, extent))
 }
 
-func (v *Volume) applyChange(change record) error {
+func (v *Volume) applyChange(change stream.Message) error {
 	v.crossCounterGap()
 	if err := v.attemptChange(change); err != nil {
 		return v.recoverChange(change, err)
@@ -190,13 +191,13 @@ func (v *Volume) applyChange(change record) error {
 	return nil
 }
 
-func (v *Volume) attemptChange(change record) error {
-	extent := change.getRange()
+func (v *Volume) attemptChange(change stream.Message) error {
+	extent := change.GetRange()
 	v.locks.forEach(extent, (*sync.RWMutex).RLock)
 	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
-	err := change.applyTo(v.store)
+	err := applyToStore(v.store, &change)
 	if link := v.link.Load(); link != nil && err == nil {
-		link.enqueue(change)
+		link.Enqueue(change)
 	}
 	if changes := v.changes.Load(); changes != nil {
 		changes.markRange(extent, v.issuedCounter.Load())

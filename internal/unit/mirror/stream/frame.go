@@ -1,4 +1,4 @@
-package mirror
+package stream
 
 import (
 	"crypto/cipher"
@@ -36,7 +36,7 @@ type frameCipher struct {
 }
 
 // exportFrameCipher returns the state of the frames that sender sends (RFC 8446 §7.5).
-func exportFrameCipher(state *tls.ConnectionState, sender replicaRole) (frameCipher, error) {
+func exportFrameCipher(state *tls.ConnectionState, sender Role) (frameCipher, error) {
 	secret, err := state.ExportKeyingMaterial(exporterLabel, []byte(sender), sha256.Size)
 	return frameCipher{secret: secret}, err
 }

@@ -1,4 +1,4 @@
-package mirror
+package stream
 
 import (
 	"bufio"
@@ -27,8 +27,8 @@ const (
 	maxSilentIntervalCount = 6
 )
 
-// monitoredSocket closes itself when the peer is silent.
-type monitoredSocket struct {
+// Socket closes itself when the peer is silent.
+type Socket struct {
 	net.Conn
 	raw    *rawsocket.Conn
 	reader *bufio.Reader // For the handshake. Large reads bypass its buffer.
@@ -40,16 +40,17 @@ type monitoredSocket struct {
 	closed              chan struct{}
 }
 
-func newMonitoredSocket(conn net.Conn, gate *netfault.Gate) *monitoredSocket {
+// NewSocket takes over conn. gate is optional.
+func NewSocket(conn net.Conn, gate *netfault.Gate) *Socket {
 	raw := rawsocket.New(conn)
-	socket := &monitoredSocket{
+	socket := &Socket{
 		Conn:   conn,
 		reader: bufio.NewReader(raw),
 		raw:    raw,
 		gate:   gate,
 		closed: make(chan struct{}),
 	}
-	go socket.repeatUntilClosed(func() {
+	go socket.RepeatUntilClosed(func() {
 		if socket.silentIntervalCount.Load() > 0 && socket.silentIntervalCount.Add(1) > maxSilentIntervalCount {
 			_ = socket.Close()
 		}
@@ -57,7 +58,8 @@ func newMonitoredSocket(conn net.Conn, gate *netfault.Gate) *monitoredSocket {
 	return socket
 }
 
-func (s *monitoredSocket) repeatUntilClosed(action func()) {
+// RepeatUntilClosed calls action at the interval of heartbeats.
+func (s *Socket) RepeatUntilClosed(action func()) {
 	for ticks := time.Tick(heartbeatInterval); ; action() {
 		select {
 		case <-ticks:
@@ -68,7 +70,7 @@ func (s *monitoredSocket) repeatUntilClosed(action func()) {
 }
 
 // Read counts silence only while it waits, so a slow local disk is not taken for a dead peer.
-func (s *monitoredSocket) Read(buffer []byte) (int, error) {
+func (s *Socket) Read(buffer []byte) (int, error) {
 	s.silentIntervalCount.Store(1)
 	defer s.silentIntervalCount.Store(-1)
 	if !s.isEstablished {
@@ -79,84 +81,86 @@ func (s *monitoredSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (s *monitoredSocket) Write(data []byte) (int, error) {
+func (s *Socket) Write(data []byte) (int, error) {
 	s.gate.Wait(s.closed)
 	return s.raw.Write(data)
 }
 
-func (s *monitoredSocket) writeBuffers(buffers [][]byte) error {
+func (s *Socket) writeBuffers(buffers [][]byte) error {
 	s.gate.Wait(s.closed)
 	return s.raw.WriteBuffers(buffers)
 }
 
-func (s *monitoredSocket) Close() error {
+// Close may be called repeatedly.
+func (s *Socket) Close() error {
 	err := s.Conn.Close()
 	s.closeOnce.Do(func() { close(s.closed) })
 	return err
 }
 
-// replicaRole is the end of a stream. It is part of the derivation of keys.
-type replicaRole string
+// Role is the end of a stream. It is part of the derivation of keys.
+type Role string
 
+// The two ends.
 const (
-	rolePrimary   replicaRole = "primary" // The TLS client.
-	roleSecondary replicaRole = "secondary"
+	RolePrimary   Role = "primary" // The TLS client.
+	RoleSecondary Role = "secondary"
 )
 
-// transport is one end of a stream, after the TLS handshake.
-type transport struct {
-	socket   *monitoredSocket
-	peerName string
-	reader   *recordReader
-	// send writes encoded records. It may overwrite them and their spare capacity.
-	send func(records []byte) error
+// Transport is one end of a stream, after the TLS handshake.
+type Transport struct {
+	Socket   *Socket
+	PeerName string
+	Reader   *Reader
+	// Send writes encoded messages. It may overwrite them and their spare capacity.
+	Send func(messages []byte) error
 }
 
-// listProtocols returns the protocols that this replica accepts, in order of preference.
-func (v *Volume) listProtocols() []string {
-	if v.options.AllowsCleartext {
+// ListProtocols returns the protocols that a replica accepts, in order of preference.
+func ListProtocols(allowsCleartext bool) []string {
+	if allowsCleartext {
 		return []string{cleartextProtocol, framedProtocol}
 	}
 	return []string{framedProtocol}
 }
 
-// openTransport runs the handshake.
-func openTransport(socket *monitoredSocket, role replicaRole, config *tls.Config, protocols []string) (transport, error) {
+// OpenTransport runs the handshake.
+func OpenTransport(socket *Socket, role Role, config *tls.Config, protocols []string) (Transport, error) {
 	config.NextProtos, config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = protocols, true, true
-	newConn, peerRole := tls.Client, roleSecondary
-	if role == roleSecondary {
-		newConn, peerRole = tls.Server, rolePrimary
+	newConn, peerRole := tls.Client, RoleSecondary
+	if role == RoleSecondary {
+		newConn, peerRole = tls.Server, RolePrimary
 	}
 	conn := newConn(socket, config)
 	if err := conn.Handshake(); err != nil {
-		return transport{}, err
+		return Transport{}, err
 	}
 	socket.isEstablished = true
 	state := conn.ConnectionState()
-	opened := transport{socket: socket, peerName: pki.GetPeerIdentity(&state).Name}
+	opened := Transport{Socket: socket, PeerName: pki.GetPeerIdentity(&state).Name}
 	switch state.NegotiatedProtocol {
 	case framedProtocol:
 		sending, sendingErr := exportFrameCipher(&state, role)
 		receiving, receivingErr := exportFrameCipher(&state, peerRole)
-		opened.send = (&frameWriter{frameCipher: sending, writeBuffers: socket.writeBuffers}).writeFrames
-		opened.reader = &recordReader{readChunk: (&frameReader{frameCipher: receiving, source: socket}).readFrame}
+		opened.Send = (&frameWriter{frameCipher: sending, writeBuffers: socket.writeBuffers}).writeFrames
+		opened.Reader = NewReader((&frameReader{frameCipher: receiving, source: socket}).readFrame)
 		return opened, errors.Join(sendingErr, receivingErr)
 	case cleartextProtocol:
-		opened.useByteStream(socket)
+		return NewCleartextTransport(socket, opened.PeerName), nil
 	default:
-		return transport{}, fmt.Errorf("replica %s offers none of the protocols %q", opened.peerName, protocols)
+		return Transport{}, fmt.Errorf("replica %s offers none of the protocols %q", opened.PeerName, protocols)
 	}
-	return opened, nil
 }
 
-func (t *transport) useByteStream(stream io.ReadWriter) {
+// NewCleartextTransport returns a transport that leaves the messages on socket as they are.
+func NewCleartextTransport(socket *Socket, peerName string) Transport {
 	buffer := make([]byte, maxFramePlaintextSize)
-	t.reader = &recordReader{readChunk: func() ([]byte, error) {
-		count, err := io.ReadAtLeast(stream, buffer, 1)
+	readChunk := func() ([]byte, error) {
+		count, err := io.ReadAtLeast(socket, buffer, 1)
 		return buffer[:count], err
-	}}
-	t.send = func(records []byte) error {
-		_, err := stream.Write(records)
-		return err
 	}
+	return Transport{Socket: socket, PeerName: peerName, Reader: NewReader(readChunk), Send: func(messages []byte) error {
+		_, err := socket.Write(messages)
+		return err
+	}}
 }

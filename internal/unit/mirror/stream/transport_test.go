@@ -1,4 +1,4 @@
-package mirror
+package stream
 
 import (
 	"bytes"
@@ -31,7 +31,7 @@ func (c *recordingConn) Write(data []byte) (int, error) {
 }
 
 // connectTransports returns the primary's and the secondary's end, and what each writes.
-func connectTransports(t *testing.T, protocols [2][]string) (ends [2]transport, conns *[2]recordingConn) {
+func connectTransports(t *testing.T, protocols [2][]string) (ends [2]Transport, conns *[2]recordingConn) {
 	authority := pkitest.NewAuthority(t)
 	configs := []*tls.Config{
 		authority.IssueCredentials(pki.RoleUnit, "a").NewClientConfig(pki.RoleUnit, "b"),
@@ -40,11 +40,11 @@ func connectTransports(t *testing.T, protocols [2][]string) (ends [2]transport, 
 	conns = new([2]recordingConn)
 	conns[0].Conn, conns[1].Conn = net.Pipe()
 	var group errgroup.Group
-	for index, role := range []replicaRole{rolePrimary, roleSecondary} {
-		socket := newMonitoredSocket(&conns[index], nil)
+	for index, role := range []Role{RolePrimary, RoleSecondary} {
+		socket := NewSocket(&conns[index], nil)
 		t.Cleanup(func() { _ = socket.Close() })
 		group.Go(func() (err error) {
-			ends[index], err = openTransport(socket, role, configs[index], protocols[index])
+			ends[index], err = OpenTransport(socket, role, configs[index], protocols[index])
 			return err
 		})
 	}
@@ -52,39 +52,39 @@ func connectTransports(t *testing.T, protocols [2][]string) (ends [2]transport, 
 	return ends, conns
 }
 
-func drawWriteRecords(count int) (records []record, encoded []byte) {
+func drawWriteMessages(count int) (messages []Message, encoded []byte) {
 	source := rand.NewChaCha8([32]byte{})
 	for index := range count {
 		data := make([]byte, rand.New(source).IntN(2<<(index%20)))
 		_, _ = source.Read(data) // It never fails.
-		records = append(records, newWriteRecord(data, base.DeviceOffset(index)))
-		encoded = records[index].appendTo(encoded)
+		messages = append(messages, NewWriteMessage(data, base.DeviceOffset(index)))
+		encoded = messages[index].AppendTo(encoded)
 	}
-	return records, encoded
+	return messages, encoded
 }
 
-func requireRecords(t *testing.T, reader *recordReader, records []record) {
+func requireMessages(t *testing.T, reader *Reader, messages []Message) {
 	t.Helper()
-	for index, expected := range records {
-		actual, err := reader.readRecord()
+	for index, expected := range messages {
+		actual, err := reader.ReadMessage()
 		require.NoError(t, err)
-		if !bytes.Equal(actual.appendTo(nil), expected.appendTo(nil)) {
-			t.Fatalf("record %d of %d bytes was changed", index, len(expected.payload))
+		if !bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil)) {
+			t.Fatalf("message %d of %d bytes was changed", index, len(expected.Payload))
 		}
 	}
 }
 
-func TestEveryPairOfProtocolListsExchangesRecords(t *testing.T) {
+func TestEveryPairOfProtocolListsExchangesMessages(t *testing.T) {
 	t.Parallel()
-	current := new(Volume).listProtocols()
-	cleartext := (&Volume{options: Options{AllowsCleartext: true}}).listProtocols()
-	records, encoded := drawWriteRecords(60)
+	current := ListProtocols(false)
+	cleartext := ListProtocols(true)
+	messages, encoded := drawWriteMessages(60)
 	for _, protocols := range [][2][]string{{current, current}, {cleartext, current}, {cleartext, cleartext}} {
 		ends, _ := connectTransports(t, protocols)
 		for index := range ends {
 			var group errgroup.Group
-			group.Go(func() error { return ends[index].send(bytes.Clone(encoded)) })
-			requireRecords(t, ends[1-index].reader, records)
+			group.Go(func() error { return ends[index].Send(bytes.Clone(encoded)) })
+			requireMessages(t, ends[1-index].Reader, messages)
 			require.NoError(t, group.Wait())
 		}
 	}
@@ -152,15 +152,15 @@ func TestKeyChangesAfterFramesPerKey(t *testing.T) {
 // Equal bytes for equal plaintexts would show that a key and a nonce were used twice.
 func TestEachDirectionOfEachStreamHasItsOwnKey(t *testing.T) {
 	t.Parallel()
-	records, encoded := drawWriteRecords(1)
+	messages, encoded := drawWriteMessages(1)
 	seen := map[string]bool{string(encoded): true}
 	for range 2 {
-		ends, conns := connectTransports(t, [2][]string{new(Volume).listProtocols(), new(Volume).listProtocols()})
+		ends, conns := connectTransports(t, [2][]string{ListProtocols(false), ListProtocols(false)})
 		for index := range ends {
 			var group errgroup.Group
 			conns[index].written = nil
-			group.Go(func() error { return ends[index].send(bytes.Clone(encoded)) })
-			requireRecords(t, ends[1-index].reader, records)
+			group.Go(func() error { return ends[index].Send(bytes.Clone(encoded)) })
+			requireMessages(t, ends[1-index].Reader, messages)
 			require.NoError(t, group.Wait())
 			ciphertext := string(conns[index].written[frameHeaderSize:][:len(encoded)])
 			if seen[ciphertext] {
