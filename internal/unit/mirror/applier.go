@@ -156,7 +156,7 @@ func (a *applier) invalidateBlock(message *stream.Message) error {
 }
 
 // startComparison reads while later messages are applied, which cannot hide a
-// stale byte (see resynchronize). In order, each read would stall all writes.
+// stale byte (see writeProtocol.copyStaleData). In order, each read would stall all writes.
 func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected []byte) {
 	a.comparisons.Go(func() error {
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)

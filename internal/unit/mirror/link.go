@@ -21,7 +21,8 @@ var errLinkLost = errors.New("mirror stream ended")
 // link is the primary's end of one stream.
 type link struct {
 	*stream.Outbox
-	volume *Volume
+	volume   *Volume
+	protocol protocol
 	// peerCounter is the flush counter in the reply to the hello.
 	peerCounter uint64
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
@@ -55,6 +56,7 @@ func startLink(volume *Volume, transport stream.Transport) *link {
 		ended:        make(chan struct{}),
 		requestsByID: make(map[uint64]request),
 	}
+	l.protocol = writeProtocol{volume, l}
 	go func() {
 		var group sync.WaitGroup
 		group.Go(func() { l.RunSender(l.sealBatch) })
@@ -141,7 +143,7 @@ func (l *link) receiveReplies() error {
 		l.mutex.Unlock()
 
 		if request.flushCounter != 0 {
-			l.volume.changes.Load().advanceCheckpoint(checkpoint{l.PeerName, request.flushCounter})
+			l.protocol.noteFlush(request.flushCounter)
 		}
 		for _, barrier := range request.barriers {
 			barrier.completeRemotePart(nil)

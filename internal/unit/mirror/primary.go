@@ -119,6 +119,7 @@ func (p *primary) runStream(ctx context.Context) error {
 	defer func() {
 		closeSocket()
 		<-link.ended
+		link.protocol.end()
 		if v.link.Load() != nil {
 			p.streamEndTime.Store(new(time.Now()))
 		}

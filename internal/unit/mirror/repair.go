@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -39,20 +38,8 @@ func (v *Volume) readWithRepair(buffer []byte, offset base.DeviceOffset, repair 
 func (v *Volume) recoverChange(change stream.Message, err error) error {
 	const maxPartialBlockCount = 2
 	err = v.repairAndRetry(err, maxPartialBlockCount, v.repairBlockForHost, func() error { return v.attemptChange(change) })
-	link := v.link.Load()
-	if err == nil || link == nil {
-		return err
-	}
-	// The secondary gets the sectors that were changed, or a promotion would revert data that
-	// a host has read. What cannot be read here has not been read by a host either.
-	extent, buffer := change.GetRange(), make([]byte, base.BlockSize)
-	first, last, stride := extent.Start/base.BlockSize, (extent.End-1)/base.BlockSize, base.DeviceOffset(1)
-	if change.Type == stream.TypeDeallocate { // It writes only to its first and last block.
-		_ = v.sendHoles(context.Background(), link, extent)
-		stride = max(1, last-first)
-	}
-	for index := first; index <= last; index += stride {
-		_ = v.copyRange(link, base.NewRange(index*base.BlockSize, base.BlockSize), buffer)
+	if link := v.link.Load(); err != nil && link != nil {
+		link.protocol.forwardFailedChange(change)
 	}
 	return err
 }

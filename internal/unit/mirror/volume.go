@@ -197,7 +197,7 @@ func (v *Volume) attemptChange(change stream.Message) error {
 	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
 	err := applyToStore(v.store, &change)
 	if link := v.link.Load(); link != nil && err == nil {
-		link.Enqueue(change)
+		link.protocol.forwardChange(change)
 	}
 	if changes := v.changes.Load(); changes != nil {
 		changes.markRange(extent, v.issuedCounter.Load())

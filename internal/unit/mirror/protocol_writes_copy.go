@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
@@ -11,44 +10,6 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
-
-// chunkContent is the result of a read that did not exclude changes.
-type chunkContent struct {
-	extent base.DeviceRange
-	data   []byte
-	// startCounter is the issued flush counter before the read.
-	startCounter uint64
-}
-
-func (v *Volume) readChunk(extent base.DeviceRange, buffer []byte) (chunkContent, error) {
-	content := chunkContent{extent, buffer, v.issuedCounter.Load()}
-	return content, v.readWithRepair(buffer, extent.Start, v.repairBlock)
-}
-
-// synchronizeChunk is copyChunkIfDifferent for a chunk that has yet to be read, and may have corrupt blocks.
-func (v *Volume) synchronizeChunk(link *link, chunk base.DeviceRange, buffer []byte) error {
-	read, err := v.readChunk(chunk, buffer)
-	if err != nil {
-		return v.copyRange(link, chunk, buffer)
-	}
-	return v.copyChunkIfDifferent(link, read)
-}
-
-// copyChunkIfDifferent makes the secondary's copy of a chunk equal to the primary's. It may overwrite content.data.
-func (v *Volume) copyChunkIfDifferent(link *link, content chunkContent) error {
-	digest := sha256.Sum256(content.data)
-	comparison := stream.NewRangeMessage(stream.TypeCompare, content.extent)
-	comparison.Payload = digest[:]
-	if reply, err := link.call(comparison); err != nil || reply.Value == 1 {
-		return err
-	}
-	defer v.locks.excludeChanges(content.extent)()
-	if changes := v.changes.Load(); changes == nil || changes.hasChangedSince(content.extent, content.startCounter) {
-		return v.readAndSendRange(link, content.extent, content.data)
-	}
-	// Reading again would hold the lock, which hosts and neighboring chunks wait for, across disk reads.
-	return v.sendContent(link, content.extent, content.data)
-}
 
 // copyRange sends the content of extent to the secondary. buffer has the length of extent.
 func (v *Volume) copyRange(link *link, extent base.DeviceRange, buffer []byte) error {
@@ -86,14 +47,7 @@ func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []
 // cannot read. The secondary keeps the checksum, which identifies a copy that is readable later.
 func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, mayBeStale bool) error {
 	block := base.NewRange(corruption.Offset, base.BlockSize)
-	if corruption.ReadError != nil {
-		v.unreadableBlocks.addRanges(block)
-		v.readErrorLog.Do(func() {
-			v.options.Logger.Error("cannot read a block that the secondary lacks; retrying", "error", corruption)
-		})
-	} else {
-		v.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", block.Start, "error", errNoIntactCopy)
-	}
+	v.reportUncopiedBlock(corruption)
 	if !mayBeStale {
 		return nil // The secondary's own error may be transient.
 	}
