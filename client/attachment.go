@@ -87,7 +87,7 @@ func (f *File) attachOnce(ctx context.Context, options OpenOptions) (err error) 
 	if kind == kindUnknown && options.RequireConsistentReads {
 		result, err = session.Companion.OpenConsistent(ctx, session.ClientID, n.id, []byte(f.owner), options.newIntent())
 	} else if kind == kindUnknown {
-		result, err = f.callOpenAttachment(ctx, session, options)
+		result, err = session.Companion.OpenAttachment(ctx, session.ClientID, n.id, []byte(f.owner), options.newIntent())
 	}
 
 	n.mutex.Lock()

@@ -60,8 +60,6 @@ type Config struct {
 	//
 	// It may be called concurrently, before Dial returns, and during any request.
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
-	// GetOwnerRun, if not nil, returns the run up to now of an Owner with OpenOptions.ReportsRun, or the zero value. It must not block.
-	GetOwnerRun func(imageID uint64, owner string) GuestRun
 	// DialServer and DialUnit open connections. The default avoids large packets on a path that drops them.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.

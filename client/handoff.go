@@ -127,13 +127,6 @@ func (f *File) FetchFingerprint(ctx context.Context) (fingerprint uint64, err er
 	return fingerprint, newPathError("fetch fingerprint", f.name, err)
 }
 
-// CheckSource fails with ErrNoHandoff if FetchFingerprint is certain to. A destination may call it while the source still has the guest.
-func (f *File) CheckSource(ctx context.Context) error {
-	return newPathError("check source", f.name, f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) error {
-		return server.CheckSource(ctx, reference)
-	}))
-}
-
 // HasAttachment is false for an ordinary file, and for a File with OpenOptions.ReadOnly. Neither takes part in a handoff.
 func (f *File) HasAttachment() bool {
 	f.inode.mutex.Lock()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
@@ -56,16 +55,6 @@ type OpenOptions struct {
 	// RequireHandoff is for a guest that continues from migrated or saved memory, over an interface that sends no flush
 	// first. It fails with ErrNoHandoff unless the guest's previous attachment is ready, or ended with RecordHandoff.
 	RequireHandoff bool
-	// SaveTime, if not zero, is when the memory that the guest may continue from was saved. Unless a member is live, Open
-	// fails with ErrNoHandoff if the image was created since, or a successor of a guest has begun to write it. A time before 1970 means
-	// unknown: any such writer then refuses a File that is no destination. It is ignored before cluster version 4.
-	SaveTime time.Time
-	// SaveClockTime, if not zero, is a time from the content of that memory that follows the guest's stop
-	// by at most a second. SaveTime may then be the modification time of a copy.
-	SaveClockTime time.Time
-	// ReportsRun promises a Client.RecordRun for Owner. From cluster version 5, if every guest since the image's last write
-	// has promised that, the save must be from between that write and the end of those runs. A run that is not recorded has no save.
-	ReportsRun bool
 }
 
 // validate checks the options of an Open of the file with the given ID.
@@ -77,8 +66,6 @@ func (o OpenOptions) validate(id uint64) error {
 		return fmt.Errorf("%w: GuestID has %d bytes, limit is %d", fs.ErrInvalid, len(o.GuestID), companion.MAX_NAME_LENGTH)
 	case o.ResumeWrites && (o.Owner == "" || o.ReadOnly):
 		return fmt.Errorf("%w: ResumeWrites requires Owner and excludes ReadOnly", fs.ErrInvalid)
-	case o.ReportsRun && o.Owner == "":
-		return fmt.Errorf("%w: ReportsRun requires Owner", fs.ErrInvalid)
 	case o.Resume && o.Owner == "":
 		return fmt.Errorf("%w: Resume requires Owner", fs.ErrInvalid)
 	case o.OpensByID && !o.ReadOnly:

@@ -54,6 +54,7 @@
 | [restore-and-recover](decisions/restore-and-recover.md) | A restore that keeps the newest copy, and `fencefs recover` |
 | [reverted-servers](decisions/reverted-servers.md) | Reverted servers |
 | [ring-engine](decisions/ring-engine.md) | The ring engine returns, with a table that can be verified |
+| [saved-memory](decisions/saved-memory.md) | Admitting saved memory on exact evidence |
 | [separate-machines](decisions/separate-machines.md) | 4, 16 and 64 units on separate machines |
 | [server-recovery](decisions/server-recovery.md) | Recovering a server whose disk may be old |
 | [simulation](decisions/simulation.md) | Deterministic simulation |

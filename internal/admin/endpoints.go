@@ -41,6 +41,8 @@ var (
 	PinImage    = Endpoint[PinImageRequest, Empty]{"/v1/image/pin", true}
 	// RelocateImage moves one batch of extents. Repeat it until no bytes remain.
 	RelocateImage = Endpoint[RelocateImageRequest, RelocationProgress]{"/v1/image/relocate", true}
+	// AllowRestore admits the next restore of saved memory on an image.
+	AllowRestore = Endpoint[NameRequest, LastChange]{"/v1/image/allow-restore", true}
 	// WatchImage makes the image's writers save their writes and return their layouts.
 	WatchImage = Endpoint[NameRequest, ImageVersion]{"/v1/image/watch", true}
 

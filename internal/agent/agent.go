@@ -44,16 +44,16 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	if err != nil {
 		return err
 	}
-	attachments, err := loadAttachmentTable(ctx, records, limits, node.Logger)
+	attachments, err := loadAttachmentTable(ctx, records, loadGuestTable(node), limits, node.Logger)
 	if err != nil {
 		return err
 	}
 
 	// The sockets exist before the cluster answers, so that clients wait instead of failing.
-	server := newServer(ctx, attachments, newGuestTable(node), limits, node.Logger)
+	server := newServer(ctx, attachments, limits, node.Logger)
 	sockets, err := server.listen(settings, node)
 	if err == nil {
-		clientConfig.IsOwnerLive, clientConfig.GetOwnerRun = attachments.isOwnerLive, attachments.getOwnerRun
+		clientConfig.IsOwnerLive = attachments.isOwnerLive
 		err = joinCluster(ctx, clientConfig, attachments)
 	}
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -40,7 +41,7 @@ type attachment struct {
 
 	file        atomic.Pointer[client.File] // Set once, under mutex.
 	isBarred    atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
-	isRefused   atomic.Bool                 // That of record, for the data path.
+	access      atomic.Uint32               // That of record, for the data path.
 	counters    [len(operationLabels)]requestCounters
 	pending     pendingRequests
 	faultLog    rate.Sometimes
@@ -48,9 +49,6 @@ type attachment struct {
 	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.
 	// If the leader learned of the guest's exit meanwhile, it would refuse the guest's destination or restore.
 	hasUnreportedStop atomic.Bool
-	// hasUnreportedRun means that the guest ended before this agent started. Its restore is refused until the servers have its run.
-	hasUnreportedRun atomic.Bool
-	runClock         runClock
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
 	// connectionSnapshot is a copy of connections for the data path.
@@ -68,17 +66,12 @@ type attachment struct {
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, faultLog: rate.Sometimes{Interval: errorLogInterval}}
-	a.isRefused.Store(record.IsRefused)
+	a.access.Store(uint32(record.Access))
 	if record.IsEnding {
 		a.phase = phaseEnding
 	}
-	if record.ReportsRun && isCurrentBoot(a.key.Peer.BootID) {
-		a.openRunClock()
-	}
-	a.hasUnreportedRun.Store(record.ReportsRun && (record.IsEnding || a.key.Peer.hasExited()))
 	if a.key.Protocol == ProtocolVhostUser {
-		a.disk = newVhostDisk(table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
-		a.disk.hasOutdatedGuest.Store(record.IsOutdated)
+		a.disk = newVhostDisk(a.getAccess, table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
 		if stop := a.disk.stop.getRecord(); record.ExpectedFingerprint != 0 && !stop.IsComplete && stop.Bases == nil {
 			a.disk.stop.saveFingerprint(record.ExpectedFingerprint)
 		}
@@ -107,7 +100,6 @@ func (a *attachment) isLive(ctx context.Context) bool {
 			if time.Now().After(deadline) || ctx.Err() != nil {
 				return true
 			}
-		case a.hasUnreportedRun.Load() && time.Now().Before(deadline) && ctx.Err() == nil:
 		case phase != phaseActive:
 			return false
 		case slices.ContainsFunc(connections, (*connection).isOpen):
@@ -125,14 +117,13 @@ func (a *attachment) isLive(ctx context.Context) bool {
 func (a *attachment) resumeAndUnlock() {
 	defer a.mutex.Unlock()
 	t := a.table
-	if a.hasUnreportedRun.Load() {
-		a.recordRunLocked()
-		a.hasUnreportedRun.Store(false)
-	}
 	if a.imageID != 0 {
 		// The open waits for the replay of retained writes, which must precede a detach.
 		err := a.reopenLocked()
 		a.logFailure("cannot resume an attachment", ignoreIfDone(t.ctx, err))
+		if err == nil && !a.record.IsEnding {
+			go a.resumeGuest()
+		}
 	}
 	a.hasUnreportedStop.Store(false)
 	if a.record.IsEnding {
@@ -172,28 +163,20 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	}
 	a.record.History = new(a.table.cluster.HistoryID())
 	err := a.table.records.save(a.record)
-	if err == nil {
-		err = a.openFileLocked(request.options)
-	}
-	if err == nil && !a.file.Load().HasAttachment() {
-		err = a.checkUnattachedSave(request.connection)
+	if c := request.connection; err == nil && c.peer.isSystemQEMU {
+		err = a.openForGuestLocked(c, request.options)
+	} else if err == nil {
+		_, err = a.openByVerdictLocked(c, request.options, guest.OpenFresh)
 	}
 	if err == nil && a.disk != nil {
 		err = a.fetchSerialLocked()
-	}
-	if err == nil && a.disk != nil {
-		err = a.initializeDiskLocked(request)
 	}
 	if err != nil {
 		return err
 	}
 	opened := a.record
 	opened.ImageID, opened.IsReadOnly, opened.HasRetentionProof = a.imageID, a.file.Load().IsReadOnly(), true
-	opened.Generation, opened.ReportsRun = new(a.file.Load().Generation()), request.options.ReportsRun && a.file.Load().HasAttachment()
-	opened.RequiresConsistentReads = request.options.RequireConsistentReads
-	if opened.ReportsRun {
-		a.openRunClock()
-	}
+	opened.Generation, opened.RequiresConsistentReads = new(a.file.Load().Generation()), request.options.RequireConsistentReads
 	err = a.table.records.save(opened)
 	if err != nil {
 		return err
@@ -302,7 +285,7 @@ func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) 
 		return
 	}
 	if a.record.ImageID != 0 {
-		a.record.EndedRun, a.record.IsEnding = a.runClock.getRun(), true
+		a.record.IsEnding = true
 		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
 	}
 	a.endLocked()
@@ -314,8 +297,6 @@ func (a *attachment) endLocked() {
 	if a.stopWatching != nil {
 		a.stopWatching()
 	}
-	a.recordRunLocked()
-	a.runClock.close()
 	if file := a.file.Load(); file != nil {
 		if a.disk != nil && isCurrentBoot(a.key.Peer.BootID) {
 			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
@@ -330,7 +311,6 @@ func (a *attachment) endLocked() {
 		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
 		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getStopPath(a.key)))
 	}
-	a.logFailure("cannot remove the times of a run", os.RemoveAll(t.records.getRunPath(a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getOrderMarkerPath(a.key)))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +30,7 @@ type attachmentTable struct {
 	ctx     context.Context // Ends with the agent.
 	cluster *client.Client  // Set by resume.
 	records attachmentRecords
+	guests  *guestTable
 	limits  limits
 	logger  *slog.Logger
 	// wasSynced means that the previous agent left no unsynced write.
@@ -41,12 +41,10 @@ type attachmentTable struct {
 }
 
 // loadAttachmentTable reads the records, so that isOwnerLive can answer before the client has joined.
-func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits limits, logger *slog.Logger) (*attachmentTable, error) {
-	t := &attachmentTable{ctx: ctx, records: records, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
-	marker, markerError := os.ReadFile(records.getSyncMarkerPath())
+func loadAttachmentTable(ctx context.Context, records attachmentRecords, guests *guestTable, limits limits, logger *slog.Logger) (*attachmentTable, error) {
+	t := &attachmentTable{ctx: ctx, records: records, guests: guests, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
+	_, markerError := os.Stat(records.getSyncMarkerPath())
 	t.wasSynced = markerError == nil
-	var suspendedRuns map[string]client.GuestRun
-	_ = json.Unmarshal(marker, &suspendedRuns) // A guest without a run only has its saves refused.
 	loaded, corruptions, err := records.list()
 	for _, corruption := range corruptions {
 		logger.Error("refusing the process of a corrupt attachment record; restart that guest, then delete the file", "error", corruption)
@@ -54,11 +52,7 @@ func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits 
 	for _, record := range loaded {
 		// A first open that did not finish was never reported to its client, which opens the image again.
 		record.IsEnding = record.IsEnding || record.ImageID == 0
-		if run, found := suspendedRuns[record.getStoreKey()]; found && record.EndedRun.EndTime.IsZero() && !isCurrentBoot(record.Peer.BootID) {
-			record.EndedRun = run
-			_ = records.save(record) // It matters only if this agent also ends before it has reported the run.
-		}
-		t.byKey[record.attachmentKey] = newAttachment(t, record, record.ImageID)
+		t.byKey[record.attachmentKey] = newAttachment(t, record.convertFlags(), record.ImageID)
 	}
 	return t, err
 }
@@ -66,6 +60,11 @@ func loadAttachmentTable(ctx context.Context, records attachmentRecords, limits 
 // resume reopens the loaded attachments in the background, and ends those that are over.
 func (t *attachmentTable) resume(cluster *client.Client) {
 	t.cluster = cluster
+	t.guests.recordDisks = func(guestID string, disks []client.GuestDisk) {
+		if err := ignoreIfDone(t.ctx, cluster.RecordGuestDisks(t.ctx, guestID, disks)); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			t.logger.Warn("cannot record the disks of a guest", "uuid", guestID, "error", err)
+		}
+	}
 	for _, a := range t.listAttachments() {
 		a.mutex.Lock()
 		go a.resumeAndUnlock()
@@ -215,18 +214,13 @@ func (t *attachmentTable) suspend() {
 		}
 	}
 	var syncs errgroup.Group
-	runs := map[string]client.GuestRun{}
 	for _, a := range attachments {
 		syncs.Go(func() error { return syncBeforeExit(ctx, a) })
-		if run := a.runClock.getRun(); !run.EndTime.IsZero() {
-			runs[a.key.getStoreKey()] = run
-		}
 	}
 	if syncs.Wait() != nil {
 		return
 	}
-	marker, _ := json.Marshal(runs) // The type can be encoded.
-	err := os.WriteFile(t.records.getSyncMarkerPath(), marker, 0o600)
+	err := os.WriteFile(t.records.getSyncMarkerPath(), nil, 0o600)
 	if err != nil {
 		t.logger.Warn("cannot record the final sync", "error", err)
 	}

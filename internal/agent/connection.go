@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -135,20 +134,8 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	if err != nil {
 		return nil, err
 	}
-	guests := c.server.guests
-	options := guests.chooseOpenOptions(c.peer, key.Tag)
-	options.ReportsRun = c.peer.isSystemQEMU && !options.ReadOnly
-	if options.MayBeIncoming {
-		save, err := guests.findSaveTimes(c.peer, key, c.conn.LocalAddr().String(), readProvenSaveTimes)
-		if err != nil {
-			return nil, err
-		}
-		options.SaveTime, options.SaveClockTime = save.SaveTime, save.SaveClockTime
-	}
+	options := newOpenOptions(c.peer, key.Tag)
 	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, options})
-	if errors.Is(err, client.ErrNoHandoff) {
-		return nil, explainRefusedRestore(key.Image, SaveTimes{options.SaveTime, options.SaveClockTime})
-	}
 	if lost := c.server.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume an NBD disk; its requests fail", err)
 		return revokedDevice{}, nil
@@ -157,7 +144,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 		return nil, explainMissingImage(key.Image, err)
 	}
 	c.opened.drainHalfClosedConnections(c)
-	device := nbdDevice{newDevice(c.opened, guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}
+	device := nbdDevice{newDevice(c.opened, c.server.guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}
 	if c.mayBeMirrorTarget() {
 		return newMirrorGuard(ctx, device), nil
 	}

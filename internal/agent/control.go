@@ -7,7 +7,6 @@ import (
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"os"
-	"time"
 )
 
 // The control socket carries JSON-RPC calls of controlService. Only root and the agent's user can connect.
@@ -24,8 +23,20 @@ const (
 	DomainMigrating DomainEvent = "migrate"
 	DomainRestoring DomainEvent = "restore"
 	DomainStarting  DomainEvent = "start"
-	DomainReleased  DomainEvent = "release"
+	// DomainStarted means that QEMU has opened the disks of its command line.
+	DomainStarted DomainEvent = "started"
+	// DomainReconnected means that libvirt has restarted beside the running domain.
+	DomainReconnected DomainEvent = "reconnect"
+	DomainReleased    DomainEvent = "release"
 )
+
+// PrecedesLaunch reports whether libvirt is about to run the domain's QEMU.
+func (e DomainEvent) PrecedesLaunch() bool {
+	return e == DomainMigrating || e == DomainRestoring || e == DomainStarting
+}
+
+// IsRunning reports whether the domain's QEMU runs.
+func (e DomainEvent) IsRunning() bool { return e == DomainStarted || e == DomainReconnected }
 
 // DomainReport is a call of libvirt's hook.
 type DomainReport struct {
@@ -33,8 +44,10 @@ type DomainReport struct {
 	Event DomainEvent
 	// Sockets are created by DomainStarting, and last until DomainReleased.
 	Sockets []Socket
-	// SaveTime and SaveClockTime are the SaveTimes of DomainRestoring, or zero if those are unknown.
-	SaveTime, SaveClockTime time.Time
+	// SaveDigest identifies the save that DomainRestoring loads, and after DomainStarting the domain's managed save. It may be empty.
+	SaveDigest string
+	// PID is that of QEMU, if Event.IsRunning.
+	PID int
 	// CallTime is when the hook began to report, in nanoseconds of CLOCK_MONOTONIC. 0 selects the present.
 	CallTime int64
 }
@@ -91,7 +104,7 @@ func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {
 }
 
 func (s controlService) applyDomainEvent(report DomainReport) error {
-	err := s.guests.applyDomainEvent(report.UUID, report.Event, SaveTimes{report.SaveTime, report.SaveClockTime})
+	err := s.guests.applyDomainEvent(report)
 	if err != nil || report.Event != DomainStarting && report.Event != DomainReleased {
 		return err
 	}
@@ -148,7 +161,7 @@ func listenInRuntimeDirectory(runtimeDirectory, name string) (*net.UnixListener,
 	if err != nil {
 		return nil, err
 	}
-	listener.SetUnlinkOnClose(false) // Its path is no longer valid, and the control socket's file tells a Controller the agent's release.
+	listener.SetUnlinkOnClose(false) // Its path is no longer valid.
 	return listener, nil
 }
 

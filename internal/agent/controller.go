@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/rpc"
 	"net/rpc/jsonrpc"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,9 +16,6 @@ import (
 )
 
 const controlRetryInterval = 100 * time.Millisecond
-
-// ErrOutdatedAgent means that the running agent is of a release without a control socket.
-var ErrOutdatedAgent = errors.New("the running agent is older than this command; restart it")
 
 // Controller calls the agent that runs on this machine with Settings. Each call
 // waits, until its context ends, for an agent that is starting or restarting.
@@ -52,8 +48,6 @@ func (c Controller) call(ctx context.Context, method string, request, result any
 			return err
 		case errors.Is(err, fs.ErrPermission):
 			return fmt.Errorf("agent %s: %w; run this command as root or as the agent's user", c.Settings.Name, err)
-		case c.isAgentOutdated():
-			return fmt.Errorf("agent %s: %w", c.Settings.Name, ErrOutdatedAgent)
 		}
 		isWaiting := wait.Sleep(ctx, controlRetryInterval)
 		if !isWaiting {
@@ -93,9 +87,4 @@ func (c Controller) callOnce(ctx context.Context, method string, request, result
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
 	return jsonrpc.NewClient(conn).Call(controlServiceName+"."+method, request, result)
-}
-
-// isAgentOutdated relies on the order of server.listen: a current agent has a control socket before it has nbd_socket.
-func (c Controller) isAgentOutdated() bool {
-	return isListening(c.Settings.NBDSocket) && !isSocket(filepath.Join(c.Settings.RuntimeDirectory, controlSocketName))
 }

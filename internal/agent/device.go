@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/nbd"
@@ -106,16 +107,13 @@ func (d *device) GetProperties() block.Properties { return describeFile(d.file) 
 func isModifying(request *block.Request) bool { return request.Operation.IsModifying() }
 
 func (d *device) Submit(requests []*block.Request) {
-	if d.attachment.isRefused.Load() {
+	if d.attachment.getAccess() == guest.Refused {
 		failRequests(requests)
 		return
 	}
 	batch, now := make([]*client.Request, 0, batchCapacity), time.Now()
-	if slices.ContainsFunc(requests, isModifying) {
-		d.attachment.runClock.recordWrite(now)
-		if d.observeWrite != nil {
-			d.observeWrite()
-		}
+	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
+		d.observeWrite()
 	}
 	for _, source := range requests {
 		// Zeroing a part of a sector reads and rewrites it, exactly as a write does.

@@ -2,132 +2,198 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/daemon"
 )
 
 // domainRecord is what libvirt's hook has reported about a domain.
 type domainRecord struct {
-	UUID   string `json:"uuid"`
-	BootID string `json:"boot_id"`
-	// IsMigrationAnnounced means that the next start is the destination of a migration.
+	UUID   string        `json:"uuid"`
+	BootID string        `json:"boot_id"`
+	Domain *guest.Domain `json:"domain"`
+	// Release 0.3.0 wrote these instead of Domain.
 	IsMigrationAnnounced bool `json:"is_migration_announced,omitempty"`
-	// IsMigration means that the latest start was.
-	IsMigration bool `json:"is_migration,omitempty"`
-	// SaveTimes are those of the latest DomainRestoring.
-	SaveTimes
+	IsMigration          bool `json:"is_migration,omitempty"`
 }
 
 func (r domainRecord) getStoreKey() string { return r.UUID }
 
-// writerRecord marks a QEMU with -incoming that has written an image, so its migration is over.
-type writerRecord struct{ process }
+// guestRecord is the state of a system QEMU. Release 0.3.0 wrote only the process, once that was guest.Running.
+type guestRecord struct {
+	process
+	guest.Guest
+	// InitialDigest is the argument of guest.Domain.Release.
+	InitialDigest *string `json:"initial_digest,omitempty"`
+}
 
-func (r writerRecord) getStoreKey() string { return attachmentKey{Peer: r.process}.formatOwner() }
+func (r guestRecord) getStoreKey() string { return attachmentKey{Peer: r.process}.formatOwner() }
 
-// guestTable knows which QEMUs are the destinations of a migration.
+// guestTable stores the states of package guest.
 type guestTable struct {
 	domains store[domainRecord]
-	writers store[writerRecord]
+	guests  store[guestRecord]
 	logger  *slog.Logger
-	mutex   sync.Mutex // Serializes changes of the records.
-	// admittedDisks maps each attachmentKey that has passed checkUnattachedSave to its process. Its next open is a change of media.
-	admittedDisks sync.Map
+	// recordDisks tells the servers. It is set before the first update.
+	recordDisks func(guestID string, disks []client.GuestDisk)
+
+	publishMutex sync.Mutex // Serializes recordDisks. It is taken before mutex.
+	mutex        sync.Mutex
+	byProcess    map[process]guestRecord
 }
 
-func newGuestTable(node *daemon.Node) *guestTable {
-	return &guestTable{
+func loadGuestTable(node *daemon.Node) *guestTable {
+	t := &guestTable{
 		domains: store[domainRecord]{filepath.Join(node.DataDirectory, "domains")},
-		writers: store[writerRecord]{filepath.Join(node.RuntimeDirectory, "writers")}, // In memory, since a write waits for it.
-		logger:  node.Logger,
+		guests:  store[guestRecord]{filepath.Join(node.RuntimeDirectory, "writers")}, // In memory, since a write waits for it.
+		logger:  node.Logger, byProcess: map[process]guestRecord{},
+	}
+	records, _, _ := t.guests.list() // Without its record, a QEMU only needs more evidence.
+	for _, record := range records {
+		t.byProcess[record.process] = record
+	}
+	return t
+}
+
+// getGuest returns the state of p, which is zero unless it is a system QEMU.
+func (t *guestTable) getGuest(p peer) guest.Guest {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getRecordLocked(p).Guest
+}
+
+func (t *guestTable) getRecordLocked(p peer) guestRecord {
+	record, found := t.byProcess[p.process]
+	if !found && p.isSystemQEMU {
+		record = guestRecord{process: p.process, Guest: guest.New(p.uuid, p.channel, t.loadDomain(p.uuid))}
+	}
+	record.ID = p.uuid
+	return record
+}
+
+// updateGuest applies a transition to p, unless that is no system QEMU.
+func (t *guestTable) updateGuest(p peer, apply func(guest.Guest) guest.Guest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if record := t.getRecordLocked(p); p.isSystemQEMU {
+		record.Guest = apply(record.Guest)
+		t.saveLocked(record)
 	}
 }
 
-// chooseOpenOptions returns the role in which p opens an export with the given tag for the first time.
-func (g *guestTable) chooseOpenOptions(p peer, tag string) client.OpenOptions {
-	if RoleReadOnly.isDeclaredBy(tag) {
-		return client.OpenOptions{ReadOnly: true}
+func (t *guestTable) saveLocked(record guestRecord) {
+	previous, found := t.byProcess[record.process]
+	if reflect.DeepEqual(previous, record) {
+		return
 	}
-	options := client.OpenOptions{Guest: p.isSystemQEMU || RoleGuest.isDeclaredBy(tag), GuestID: p.uuid, Incoming: RoleIncoming.isDeclaredBy(tag)}
-	if !options.Incoming && g.mayBeIncoming(p) {
-		// A restore of saved memory has the command line of a migration, but its view of the disk may be outdated.
-		options.MayBeIncoming, options.Exclusive = true, g.isStartedWithoutMigration(p.uuid)
+	if !found {
+		t.removeExitedLocked(func(other guestRecord) bool { return other.InitialDigest == nil })
 	}
-	return options
+	t.byProcess[record.process] = record
+	if err := t.guests.save(record); err != nil {
+		t.logger.Warn("cannot record the state of a guest", "pid", record.PID, "error", errors.Join(err, t.guests.remove(record.getStoreKey())))
+	}
+	if !slices.Equal(previous.ListRecordedDisks(), record.ListRecordedDisks()) {
+		go t.publishDisks(record)
+	}
 }
 
-// mayBeIncoming reports whether p is a QEMU with -incoming that has written no image yet.
-func (g *guestTable) mayBeIncoming(p peer) bool {
-	if !p.hasIncoming {
-		return false
+// publishDisks gives the servers the disks of the newest state of a guest, which is record if it has ended.
+func (t *guestTable) publishDisks(record guestRecord) {
+	t.publishMutex.Lock()
+	defer t.publishMutex.Unlock()
+	t.mutex.Lock()
+	if newest, found := t.byProcess[record.process]; found {
+		record = newest
 	}
-	_, err := g.writers.load(writerRecord{p.process}.getStoreKey())
-	return errors.Is(err, fs.ErrNotExist)
-}
-
-// isStartedWithoutMigration is false for a QEMU that libvirt has not reported, and true if the report is unreadable.
-func (g *guestTable) isStartedWithoutMigration(uuid string) bool {
-	domain, err := g.domains.load(uuid)
-	if err != nil {
-		return !errors.Is(err, fs.ErrNotExist)
+	t.mutex.Unlock()
+	if disks := record.ListRecordedDisks(); disks != nil {
+		t.recordDisks(record.ID, disks)
 	}
-	return isCurrentBoot(domain.BootID) && !domain.IsMigration
 }
 
-// isStartedByMigration reports whether libvirt has started the domain as the destination of a migration.
-func (g *guestTable) isStartedByMigration(uuid string) bool {
-	domain, err := g.domains.load(uuid)
-	return err == nil && isCurrentBoot(domain.BootID) && domain.IsMigration
+// removeExitedLocked returns the last of the removed records that has an InitialDigest.
+func (t *guestTable) removeExitedLocked(isSelected func(guestRecord) bool) (ended guestRecord) {
+	for _, record := range t.byProcess {
+		if isSelected(record) && record.hasExited() {
+			delete(t.byProcess, record.process)
+			_ = t.guests.remove(record.getStoreKey()) // A record that stays only occupies space.
+			if record.InitialDigest != nil {
+				ended = record
+			}
+		}
+	}
+	return ended
 }
 
-// newWriteObserver returns the function to call before the first write of a connection of p, or nil.
-func (g *guestTable) newWriteObserver(p peer) func() {
-	if !g.mayBeIncoming(p) {
+// newWriteObserver returns the function to call before p's first write, or nil.
+func (t *guestTable) newWriteObserver(p peer) func() {
+	if t.getGuest(p).Phase == guest.Running {
 		return nil
 	}
-	return func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		err := g.writers.save(writerRecord{p.process})
-		if err != nil {
-			g.logger.Warn("cannot record the end of a migration", "pid", p.PID, "error", err)
-		}
-		go g.removeExitedWriters()
-	}
+	return func() { t.updateGuest(p, guest.Guest.RecordRun) }
 }
 
-func (g *guestTable) removeExitedWriters() {
-	writers, _, _ := g.writers.list() // A record that stays only occupies space.
-	for _, writer := range writers {
-		if writer.hasExited() {
-			_ = g.writers.remove(writer.getStoreKey())
-		}
+// loadDomain takes an unreadable record for the start of a restore.
+func (t *guestTable) loadDomain(uuid string) (domain guest.Domain) {
+	record, err := t.domains.load(uuid)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return domain
+	case err != nil:
+		return guest.Domain{Start: guest.Start{Kind: guest.StartRestore}}
+	case record.Domain != nil:
+		domain = *record.Domain
+	case record.IsMigrationAnnounced:
+		domain.Announcement.Kind = guest.StartMigration
+	case record.IsMigration:
+		domain.Start.Kind = guest.StartMigration
+	default:
+		domain.Start.Kind = guest.StartRestore
 	}
+	if !isCurrentBoot(record.BootID) {
+		return domain.EndStart()
+	}
+	return domain
 }
 
-// applyDomainEvent updates the record of the domain with the given UUID.
-func (g *guestTable) applyDomainEvent(uuid string, event DomainEvent, save SaveTimes) error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if event == DomainReleased {
-		return g.domains.remove(uuid)
+func (t *guestTable) applyDomainEvent(report DomainReport) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	domain := t.loadDomain(report.UUID)
+	ended := t.removeExitedLocked(func(record guestRecord) bool { return record.ID == report.UUID })
+	switch report.Event {
+	case DomainMigrating:
+		domain.Announcement = guest.Start{Kind: guest.StartMigration}
+	case DomainRestoring:
+		domain.Announcement = guest.Start{Kind: guest.StartRestore, SaveDigest: report.SaveDigest}
+	case DomainStarting:
+		domain = domain.BeginStart()
+	case DomainReleased:
+		domain = domain.Release(ended.Guest, ended.InitialDigest, report.SaveDigest)
+	case DomainStarted, DomainReconnected:
+		p, err := identifyProgram(report.PID)
+		if err != nil || p.uuid != report.UUID {
+			return errors.Join(fmt.Errorf("pid %d is not the QEMU of domain %s", report.PID, report.UUID), err)
+		}
+		record := t.getRecordLocked(p)
+		record.Guest, domain = record.FinishLoading(), domain.EndStart()
+		if record.InitialDigest == nil {
+			record.InitialDigest = &report.SaveDigest
+		}
+		t.saveLocked(record)
 	}
-	domain, err := g.domains.load(uuid)
-	if err != nil || !isCurrentBoot(domain.BootID) {
-		domain = domainRecord{UUID: uuid}
-		domain.BootID, _ = getBootID()
+	if reflect.ValueOf(domain).IsZero() {
+		return t.domains.remove(report.UUID)
 	}
-	if event == DomainStarting {
-		domain.IsMigration = domain.IsMigrationAnnounced
-	}
-	if event == DomainRestoring {
-		domain.SaveTimes = save
-	}
-	domain.IsMigrationAnnounced = event == DomainMigrating
-	return g.domains.save(domain)
+	bootID, _ := getBootID()
+	return t.domains.save(domainRecord{UUID: report.UUID, BootID: bootID, Domain: &domain})
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/agent/guest"
 )
 
 // maxCommandLineSize bounds what the agent reads of a client that it has not admitted yet.
@@ -18,6 +20,9 @@ const maxCommandLineSize = 256 << 10
 
 // systemQEMUPattern matches the names under which distributions install QEMU's system emulator.
 var systemQEMUPattern = regexp.MustCompile(`^(qemu-system-.+|qemu-kvm.*|qemu|kvm)$`)
+
+// liveChannelPattern matches the values of -incoming that name no file, command or descriptor.
+var liveChannelPattern = regexp.MustCompile(`^(defer$|(tcp|unix|vsock|rdma):)`)
 
 // peer is the process at the other end of a connection.
 type peer struct {
@@ -30,9 +35,9 @@ type peer struct {
 // it selects only among the roles that the client could also declare with a tag.
 type program struct {
 	isSystemQEMU bool
-	hasIncoming  bool   // The option -incoming.
-	hasVhostDisk bool   // A vhost-user-blk device.
-	uuid         string // The value of -uuid, in lower case.
+	channel      guest.Channel // Of the option -incoming.
+	hasVhostDisk bool          // A vhost-user-blk device.
+	uuid         string        // The value of -uuid, in lower case.
 }
 
 func getPeerCredentials(conn *net.UnixConn) (credentials *unix.Ucred, err error) {
@@ -57,12 +62,17 @@ func identifyPeer(conn *net.UnixConn) (peer, error) {
 	if credentials.Pid == 0 {
 		return peer{}, errors.New("client process is outside the agent's pid namespace; run the agent in the host's")
 	}
-	identity, err := identifyProcess(int(credentials.Pid))
-	if err != nil {
-		return peer{}, err
+	p, err := identifyProgram(int(credentials.Pid))
+	p.userID = credentials.Uid
+	return p, err
+}
+
+// identifyProgram leaves userID unset.
+func identifyProgram(pid int) (p peer, err error) {
+	if p.process, err = identifyProcess(pid); err == nil {
+		p.program, err = readProgram(pid)
 	}
-	program, err := readProgram(identity.PID)
-	return peer{identity, credentials.Uid, program}, err
+	return p, err
 }
 
 // readCommandLine returns at most one byte more than maxCommandLineSize.
@@ -94,7 +104,9 @@ func classifyProgram(arguments []string) (p program) {
 	for index, argument := range arguments[:len(arguments)-1] {
 		switch value := strings.ToLower(arguments[index+1]); argument { // QEMU accepts one or two hyphens.
 		case "-incoming", "--incoming":
-			p.hasIncoming = true
+			if p.channel = guest.ChannelStream; liveChannelPattern.MatchString(value) {
+				p.channel = guest.ChannelLive
+			}
 		case "-device", "--device":
 			p.hasVhostDisk = p.hasVhostDisk || strings.Contains(value, "vhost-user-blk")
 		case "-uuid", "--uuid":

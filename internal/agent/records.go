@@ -8,9 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/retention"
+	"github.com/fencefs/fencefs/internal/vhostuser"
 )
 
 // attachmentKey identifies an attachment on this host.
@@ -62,18 +63,28 @@ type attachmentRecord struct {
 	// HasLostWrites means that a retention log vanished or was damaged, perhaps with unsynced writes of this attachment.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 	// HasRetentionProof means that the retention directory holds a log or a marker of this attachment, unless it has been deleted.
-	HasRetentionProof bool `json:"has_retention_proof,omitempty"`
-	// IsRefused means that the process is the refused destination of a migration.
-	IsRefused bool `json:"is_refused,omitempty"`
-	// IsOutdated means that the process has started rings that do not continue the image's last stop.
-	IsOutdated bool `json:"is_outdated,omitempty"`
-	// AdmitsNewRings means that the process's save is dated after the image's last write, or has no view of this disk.
-	AdmitsNewRings bool `json:"admits_new_rings,omitempty"`
-	// ExpectedFingerprint, unless it is 0, is that of the only restored rings that may start. It is 0 once rings have started.
+	HasRetentionProof bool         `json:"has_retention_proof,omitempty"`
+	Access            guest.Access `json:"access,omitempty"`
+	// ExpectedFingerprint, unless it is 0, is that of the stop from which the first rings continue. It is 0 once rings have started.
 	ExpectedFingerprint uint64 `json:"expected_fingerprint,omitempty"`
-	// ReportsRun is that of the first open's options. EndedRun is set with IsEnding, unless the run is unknown.
-	ReportsRun bool            `json:"reports_run,omitempty"`
-	EndedRun   client.GuestRun `json:"ended_run,omitzero"`
+	// Release 0.3.0 wrote these instead of Access.
+	IsRefused      bool `json:"is_refused,omitempty"`
+	IsOutdated     bool `json:"is_outdated,omitempty"`
+	AdmitsNewRings bool `json:"admits_new_rings,omitempty"`
+}
+
+// convertFlags sets Access in a record of release 0.3.0.
+func (r attachmentRecord) convertFlags() attachmentRecord {
+	switch {
+	case r.IsRefused || r.IsOutdated:
+		r.Access = guest.Refused
+	case r.Access != guest.Verified || r.ExpectedFingerprint == vhostuser.UnknownFingerprint:
+	case r.AdmitsNewRings || r.ExpectedFingerprint == vhostuser.InitialFingerprint || RoleIncoming.isDeclaredBy(r.Tag):
+		r.Access = guest.Inherited
+	default:
+		r.Access = guest.Unverified
+	}
+	return r
 }
 
 // attachmentRecords holds one file for each attachment that the servers may know,
@@ -102,13 +113,7 @@ func (r attachmentRecords) getStopPath(key attachmentKey) string {
 	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("stopped-%x", sha256.Sum256([]byte(key.getStoreKey()))))
 }
 
-// getRunPath returns the path of the file of a runClock.
-func (r attachmentRecords) getRunPath(key attachmentKey) string {
-	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("run-%x", sha256.Sum256([]byte(key.getStoreKey()))))
-}
-
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.
-// It has the runs of that agent's guests, which cannot have written since, because a reboot deletes each runClock.
 func (r attachmentRecords) getSyncMarkerPath() string { return filepath.Join(r.directory, "synced") }
 
 // markLostWrites finds the attachments whose completed writes may have vanished with

@@ -38,16 +38,16 @@ type server struct {
 	refusalLog      rate.Sometimes
 }
 
-func newServer(ctx context.Context, attachments *attachmentTable, guests *guestTable, limits limits, logger *slog.Logger) *server {
+func newServer(ctx context.Context, attachments *attachmentTable, limits limits, logger *slog.Logger) *server {
 	return &server{
-		ctx: ctx, attachments: attachments, guests: guests, limits: limits, logger: logger,
+		ctx: ctx, attachments: attachments, guests: attachments.guests, limits: limits, logger: logger,
 		memory:     nbd.NewMemoryBudget(sharedMemorySize, reserveMemorySize),
 		ready:      make(chan struct{}),
 		refusalLog: rate.Sometimes{Interval: errorLogInterval},
 	}
 }
 
-// listen creates every socket. The control socket is first: see Controller.isAgentOutdated.
+// listen creates every socket.
 func (s *server) listen(settings config.Agent, node *daemon.Node) (*socketTable, error) {
 	s.keeper = newKeeperClient(node.RuntimeDirectory)
 	sockets := newSocketTable(s, NewSocketDirectory(settings), node.DataDirectory)

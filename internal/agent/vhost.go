@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
@@ -32,15 +32,14 @@ type vhostDisk struct {
 	// sessionMutex makes a connection wait for the requests of its predecessor, which it would repeat.
 	sessionMutex sync.Mutex
 	isNew        atomic.Bool // This agent has made the attachment, and has served no connection of it.
-	// hasOutdatedGuest is attachmentRecord.IsOutdated.
-	hasOutdatedGuest atomic.Bool
-	fetchedSize      atomic.Int64
-	sizeRequests     chan struct{}
-	backlogs         ringBacklogs // Used only by watchStalls.
+	getAccess    func() guest.Access
+	fetchedSize  atomic.Int64
+	sizeRequests chan struct{}
+	backlogs     ringBacklogs // Used only by watchStalls.
 }
 
-func newVhostDisk(markerPath, stopPath string) *vhostDisk {
-	return &vhostDisk{ringOrder: newRingOrder(markerPath, loadStopFile(stopPath)), sizeRequests: make(chan struct{}, 1)}
+func newVhostDisk(getAccess func() guest.Access, markerPath, stopPath string) *vhostDisk {
+	return &vhostDisk{getAccess: getAccess, ringOrder: newRingOrder(markerPath, loadStopFile(stopPath)), sizeRequests: make(chan struct{}, 1)}
 }
 
 func (d *vhostDisk) HandleResize() { sendSignal(d.sizeRequests) }
@@ -58,9 +57,7 @@ type vhostBackend struct {
 	hasAttachment bool
 	// isOutdated means that the running rings do not continue the image's last stop.
 	isOutdated bool
-	// observeStart, unless nil, is called when the rings start, which ends a migration.
-	observeStart func()
-	lastStop     vhostuser.StopKind
+	lastStop   vhostuser.StopKind
 	// mayBePaused holds until the first start of a reconnection.
 	mayBePaused bool
 }
@@ -183,17 +180,11 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 		return context.Cause(s.ctx)
 	}
 	key := attachmentKey{Image: socket.Image, Peer: c.peer.process, Tag: string(socket.Role), Protocol: ProtocolVhostUser, SocketPath: socket.Path}
-	options := s.guests.chooseOpenOptions(c.peer, key.Tag)
+	options := newOpenOptions(c.peer, key.Tag)
 	if !options.ReadOnly {
-		options.Guest, options.RequireWritable, options.ReportsRun = true, true, c.peer.isSystemQEMU
-		options.RequireHandoff = options.Incoming || options.MayBeIncoming
+		options.Guest, options.RequireWritable, options.RequireHandoff = true, true, options.Incoming
 	}
-	a, err := c.openVhostDisk(key, options)
-	if errors.Is(err, client.ErrNoHandoff) && c.peer.isSystemQEMU && !c.peer.hasVhostDisk && !options.Incoming {
-		// The disk is probably plugged in after a migration. Without a handoff, HandleStart accepts only new rings.
-		options.RequireHandoff, options.MayBeIncoming, options.Exclusive = false, false, true
-		a, err = s.attachments.addConnection(openRequest{key, c, options})
-	}
+	a, err := s.attachments.addConnection(openRequest{key, c, options})
 	if lost := s.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume a vhost-user disk; its requests fail", err)
 		return serveFailedDisk(s.ctx, conn, sessionOptions)
@@ -226,20 +217,19 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 	b := &vhostBackend{
 		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
 		conn: conn, peer: c.peer, guests: c.server.guests, hasAttachment: a.file.Load().HasAttachment(),
-		observeStart: c.server.guests.newWriteObserver(c.peer), lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
+		lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
 	}
 	options.WereRingsOrdered = a.disk.hadMarker
 	if c.isAdopted && options.Settings == nil {
 		a.disk.stop.markComplete()
 		options.Bases = a.disk.stop.getRecord().Bases
 	}
-	options.Serial, options.MayHaveOutdatedGuestSize = a.getSerial(), c.peer.hasIncoming
+	options.Serial, options.MayHaveOutdatedGuestSize = a.getSerial(), c.peer.channel != guest.ChannelNone
 	options.GetBlockedReadBytes = b.file.BlockedReadBytes
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { b.watchImage(watchContext) })
-	watcher.Go(func() { b.watchSource(watchContext) })
 	err = b.session.Serve(b.ctx)
 	stopWatching()
 	watcher.Wait()

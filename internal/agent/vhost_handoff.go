@@ -4,17 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/vhostuser"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // QEMU completes a migration or a save whether or not its agent runs, and loses the dirty log with the connection. So a guest
 // continues only if the previous agent confirms its stop, and only from the rings of that stop (safety rule 8).
-
-const sourcePollInterval = 250 * time.Millisecond
 
 // GetFingerprint implements client.FingerprintObserver.
 func (d *vhostDisk) GetFingerprint() (fingerprint uint64, hasStopped bool) {
@@ -28,69 +25,19 @@ func (d *vhostDisk) GetFingerprint() (fingerprint uint64, hasStopped bool) {
 	return record.Fingerprint, record.IsComplete
 }
 
-// PrepareHandoff implements client.Observer. A destination could not recognize an outdated guest that has reset its device.
+// PrepareHandoff implements client.Observer.
 func (d *vhostDisk) PrepareHandoff(ctx context.Context) bool {
-	return !d.hasOutdatedGuest.Load() && d.ringOrder.PrepareHandoff(ctx)
-}
-
-// initializeDiskLocked follows the first open of a vhost-user attachment.
-func (a *attachment) initializeDiskLocked(request openRequest) (err error) {
-	fingerprint, file := vhostuser.InitialFingerprint, a.file.Load()
-	switch {
-	case !file.HasAttachment():
-		fingerprint, err = a.admitUnattachedDisk(request.connection)
-	case request.options.RequireHandoff && !file.IsDestination():
-		fingerprint, err = file.FetchFingerprint(a.table.ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if request.connection.peer.hasIncoming && !file.IsDestination() { // A destination asks again before each start.
-		a.record.ExpectedFingerprint = fingerprint
-		a.record.AdmitsNewRings = file.HasAttachment() && !request.options.SaveTime.IsZero() || request.connection.isHotPlugged()
-	}
-	a.disk.isNew.Store(true)
-	a.disk.stop.saveFingerprint(fingerprint)
-	a.disk.recordStop(vhostuser.StopOrdered) // No ring has run yet.
-	return nil
-}
-
-// clearExpectedFingerprint precedes the first request of rings that have passed the check.
-func (a *attachment) clearExpectedFingerprint() error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.record.ExpectedFingerprint == vhostuser.UnknownFingerprint {
-		return nil
-	}
-	a.record.ExpectedFingerprint = vhostuser.UnknownFingerprint
-	a.updateRunVerificationLocked()
-	return a.table.records.save(a.record)
+	return d.getAccess().MayMigrate() && d.ringOrder.PrepareHandoff(ctx)
 }
 
 func isRefusal(err error) bool {
 	return errors.Is(err, client.ErrNoHandoff) || errors.Is(err, client.ErrOwnershipLost)
 }
 
-// refuseProcess fails the requests of each writable disk of a refused destination, so that its source can resume with all of them.
-func (t *attachmentTable) refuseProcess(refused process) {
-	for _, a := range t.listAttachments() {
-		if a.key.Peer != refused {
-			continue
-		}
-		a.mutex.Lock()
-		if a.phase == phaseActive && !a.record.IsReadOnly {
-			a.record.IsRefused = true
-			a.isRefused.Store(true)
-			a.logFailure("cannot update an attachment record", t.records.save(a.record))
-		}
-		a.mutex.Unlock()
-	}
-}
-
 func (b *vhostBackend) handleRefusal(cause error) {
 	b.attachment.logFailure("a migration's destination is revoked; its requests fail", cause)
-	if b.guests.mayBeIncoming(b.peer) { // Otherwise the guest already runs here, and has started this disk late.
-		b.attachment.table.refuseProcess(b.peer.process)
+	if b.guests.getGuest(b.peer).Phase != guest.Running { // Otherwise the guest already runs here, and has started this disk late.
+		b.attachment.refuseGuest(b.peer)
 	}
 }
 
@@ -113,76 +60,47 @@ func (b *vhostBackend) PrepareStart() error {
 		return err
 	}
 	b.handleRefusal(err)
-	if !b.guests.isStartedByMigration(b.peer.uuid) {
+	if b.guests.getGuest(b.peer).Start != guest.StartMigration {
 		return b.disk.stop.removeRecord()
 	}
 	// No reply makes QEMU's 'cont' fail. libvirt resumes the source only if the destination exits instead of answering.
-	b.killDestination()
+	b.attachment.logFailure("cannot kill a refused destination; run 'virsh destroy' on this host, and libvirt resumes the source", b.peer.kill())
 	return b.peer.waitForExit(b.ctx)
 }
 
-func (b *vhostBackend) killDestination() {
-	b.attachment.logFailure("cannot kill a refused destination; run 'virsh destroy' on this host, and libvirt resumes the source", b.peer.kill())
-}
-
-// watchSource kills a destination as soon as PrepareStart is certain to. For a paused guest, that call follows the end of the source.
-func (b *vhostBackend) watchSource(ctx context.Context) {
-	for ctx.Err() == nil && b.file.IsDestination() && b.guests.mayBeIncoming(b.peer) && b.guests.isStartedByMigration(b.peer.uuid) {
-		if err := b.file.CheckSource(ctx); errors.Is(err, client.ErrNoHandoff) {
-			b.handleRefusal(err)
-			b.killDestination()
-			return
-		}
-		wait.Sleep(ctx, sourcePollInterval)
-	}
-}
-
-// detectOutdatedRings reports whether rings that start with fingerprint do not continue the stop with expected. New rings prove
-// no boot, because a wake-up from a suspend to RAM resets the device and keeps the guest's caches. So a restored guest
-// needs a dated save to start with them, and a verdict on memory from another process lasts as long as this one.
-func (b *vhostBackend) detectOutdatedRings(fingerprint, expected vhostuser.Fingerprint) bool {
-	a := b.attachment
+// checkRings reports whether rings that start with fingerprint may be served.
+func (b *vhostBackend) checkRings(fingerprint vhostuser.Fingerprint) bool {
+	a, expected := b.attachment, b.disk.stop.getRecord().Fingerprint
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	isFirstStart := a.record.ExpectedFingerprint != vhostuser.UnknownFingerprint
-	isRestore := isFirstStart && b.peer.hasVhostDisk && !a.record.AdmitsNewRings && !RoleIncoming.isDeclaredBy(a.key.Tag)
-	isAdmitted := expected == vhostuser.UnknownFingerprint || fingerprint == expected || fingerprint == vhostuser.InitialFingerprint && !isRestore
-	if !isAdmitted && !a.record.IsOutdated && (isFirstStart || b.file.IsDestination()) && a.phase == phaseActive {
-		a.record.IsOutdated = true
-		a.updateRunVerificationLocked()
-		b.disk.hasOutdatedGuest.Store(true)
-		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
+	previous := a.record.Access
+	access, isAdmitted := previous.CheckRings(fingerprint, expected)
+	a.setAccessLocked(b.peer, access)
+	a.mutex.Unlock()
+	if !isAdmitted {
+		a.logFailure("the image may have been used since this copy of the guest ran; its requests fail until a new QEMU starts",
+			fmt.Errorf("its rings have fingerprint %#x, expected %#x; boot the guest afresh or, if its memory matches the disks, "+
+				"run 'fencefs image allow-restore %s' and restore it again", fingerprint, expected, a.key.Image))
 	}
-	return !isAdmitted || a.record.IsOutdated
+	if !isAdmitted && previous == guest.Unverified {
+		a.refuseGuest(b.peer)
+	}
+	return isAdmitted
 }
 
 func (b *vhostBackend) HandleStart(fingerprint vhostuser.Fingerprint) error {
-	expected := b.disk.stop.getRecord().Fingerprint
-	b.isOutdated = b.peer.isSystemQEMU && b.detectOutdatedRings(fingerprint, expected)
-	if b.isOutdated {
-		cause := fmt.Errorf("its rings have fingerprint %#x, expected %#x", fingerprint, expected)
-		if fingerprint == vhostuser.InitialFingerprint {
-			cause = errors.New("it has reset its device, and its save is not dated after the image's last write; restore a save that is current with the socket of 'agent attach --incoming'")
-		}
-		b.attachment.logFailure("the image has been used since this copy of the guest ran; its requests fail until it is booted afresh in a new QEMU", cause)
+	if b.isOutdated = b.peer.isSystemQEMU && !b.checkRings(fingerprint); b.isOutdated {
 		return nil
 	}
-	var err error
-	if !b.attachment.isRefused.Load() {
-		err = b.file.TakeOver(b.ctx)
-	}
-	if isRefusal(err) {
+	if err := b.file.TakeOver(b.ctx); isRefusal(err) {
 		b.handleRefusal(err)
 	} else if err != nil {
 		return err
 	}
-	b.attachment.logFailure("cannot record the start of a restored guest; its requests will fail after a restart of the agent", b.attachment.clearExpectedFingerprint())
-	err = b.disk.stop.removeRecord()
-	if err != nil {
+	if err := b.disk.stop.removeRecord(); err != nil {
 		return err
 	}
-	if b.observeStart != nil {
-		b.observeStart()
+	if b.hasAttachment {
+		b.guests.updateGuest(b.peer, guest.Guest.RecordRun)
 	}
 	b.disk.recordStart(b.session, b.mayBePaused, b.peer.isSystemQEMU)
 	b.mayBePaused = false

@@ -21,6 +21,7 @@ func newImageCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
+		newImageAllowRestoreCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)

@@ -190,8 +190,7 @@ func (s *State) recordWriter(a *access, blocks base.FileRange) {
 		s.storeOwnership(a.file.ID, ownership)
 		a.file, _ = s.files.Get(a.file.ID)
 	}
-	s.recordFirstWrite(&a.file, a.Attachment)
-	s.beginRun(&a.file, a.Attachment)
+	s.recordImageWrite(&a.file, a.Attachment)
 }
 
 func checkFileRange(r base.FileRange) error {

@@ -270,6 +270,7 @@ func (s *State) markAttachmentFenced(layout Layout) {
 func (s *State) deleteAttachment(attachment Attachment) {
 	s.attachedClients.Delete(attachment.Client, attachment.ID)
 	s.attachments.Delete(attachment.File, attachment.ID)
+	s.recordWriterEnd(attachment)
 }
 
 func newRevokedError(image Image) error {

@@ -73,7 +73,8 @@ var commandTypes = [...]commandType{
 	104: describe[RevokeAttachments]().since(base.ClusterVersion2),
 	105: describe[RecordHandoff]().since(base.ClusterVersion2), 106: describe[RefuseDestination]().since(base.ClusterVersion2),
 	107: describe[StartDestination]().since(base.ClusterVersion2), 250: describe[RecordRun]().since(base.ClusterVersion5),
-	108: describe[RecordGuestSize]().since(base.ClusterVersion6),
+	108: describe[RecordGuestSize]().since(base.ClusterVersion6), 109: describe[RecordGuestDisks]().since(base.ClusterVersion7),
+	110: describe[AllowRestore]().since(base.ClusterVersion7), 111: describe[UseRestorePermission]().since(base.ClusterVersion7),
 
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 

@@ -62,7 +62,8 @@ type File struct {
 	Generation uint64 `since:"4"`
 	Naming     Naming `since:"5"`
 	// HasHashedSerial selects the serial number of the file as a disk. Files of earlier versions keep the one that their guests know.
-	HasHashedSerial bool `since:"7"`
+	HasHashedSerial bool    `since:"7"`
+	Content         Content `since:"7"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

@@ -73,7 +73,7 @@ func (s *State) MapOverwrites(command PrepareWrite, parts ...base.FileRange) ([]
 	if err != nil {
 		return nil, err
 	}
-	if a.isTake || a.file.IsWatched || s.findClaimOwners(a.file.ID, a.blocks, a.client.getClaimOwnerID()) != nil {
+	if a.isTake || a.file.IsWatched || s.changesContent(a.file, a.Attachment) || s.findClaimOwners(a.file.ID, a.blocks, a.client.getClaimOwnerID()) != nil {
 		return nil, nil
 	}
 	extents := make([][]base.Extent, len(parts))

@@ -7,8 +7,8 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// Naming dates the last rename of a file, or its last shrink by the operator. Memory that was saved
-// earlier has no view of it. That is all that can be checked for a shared or read-only disk, which others may write.
+// Naming dates the last rename of a file, or its last shrink by the operator, until cluster version 7.
+// The agents of release 0.3.0 compare it with the time of a save.
 type Naming struct {
 	Time Timestamp
 	// A rename back to the entry with FormerEntryHash restores FormerTime. The hash covers
@@ -24,7 +24,7 @@ func (s *State) hashEntry(directory base.FileID, name string) uint64 {
 }
 
 func (s *State) setNaming(file *File, naming Naming) {
-	if s.GetClusterVersion() >= base.ClusterVersion5 {
+	if s.GetClusterVersion() >= base.ClusterVersion5 && !s.recordsContent() {
 		file.Naming = naming
 	}
 }

@@ -216,6 +216,9 @@ func (s *State) checkNoLiveLayouts(id base.FileID) error {
 }
 
 func (s *State) revokeAllAttachments(file base.FileID, cause RevocationCause) {
+	if cause != CauseForce { // Every other cause changes the data.
+		s.resetContent(file, cause)
+	}
 	if ownership := s.GetOwnership(file); len(ownership.Attachments) > 0 || ownership.HasHandoff || s.hasStockRecovery() && s.claims.HasGroup(file) {
 		ownership.revokeAll(cause)
 		s.storeOwnership(file, ownership)

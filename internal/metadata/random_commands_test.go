@@ -182,6 +182,9 @@ func (g *commandGenerator) listImageCommands(client Client, file File) []weighte
 		weighCommand(g, 5, RecordHandoff{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RecordRun{Client: client.ID, File: file.ID, Owner: owner, Run: GuestRun{1, 2, 3}}),
 		weighCommand(g, 2, RecordGuestSize{File: file.ID, Attachment: attachment.ID, Size: 4096}),
+		weighCommand(g, 2, RecordGuestDisks{GuestID: owner, Disks: []base.GuestDisk{{Name: "disk", Identity: base.DiskIdentity{File: file.ID}}}}),
+		weighCommand(g, 2, AllowRestore{File: file.ID}),
+		weighCommand(g, 2, UseRestorePermission{File: file.ID, Host: client.Host, Owner: owner}),
 		weighCommand(g, 10, StartDestination{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RefuseDestination{File: file.ID, Attachment: attachment.ID}),
 	}

@@ -63,6 +63,7 @@ type State struct {
 	attachments     table.Grouped[base.FileID, base.AttachmentID, Attachment]
 	attachedClients table.Grouped[base.ClientID, base.AttachmentID, base.FileID]
 	evictedOwners   table.Grouped[base.FileID, ownerDigest, None]
+	guestDisks      table.Map[string, []base.GuestDisk] // By GuestID.
 
 	committed   extentMap
 	provisional extentMap                                       // Each lies inside the Write ranges of one layout.
@@ -151,6 +152,7 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.pendingWrites),
 		table.OfGrouped(&s.pendingWritesBySlot),
 		table.OfGrouped(&s.pendingFrees),
+		table.OfMap(&s.guestDisks),
 	}
 }
 

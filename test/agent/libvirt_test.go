@@ -42,6 +42,8 @@ remember_owner = 0' > etc/libvirt/qemu.conf
 mount --bind etc /etc
 mount --bind run /run
 for directory in /var/lib/libvirt /var/log/libvirt /var/cache/libvirt; do mount -t tmpfs -o mode=755 tmpfs $directory; done
+mkdir -p save /var/lib/libvirt/qemu/save
+mount --bind save /var/lib/libvirt/qemu/save
 unshare --net --mount sh -c 'mount -t sysfs sysfs /sys; exec libvirtd' &
 exec 3<&0
 while :; do
@@ -57,7 +59,7 @@ wait $! # As process 1, it also reaps QEMU.`
 // domainTemplate takes a name, a UUID, a serial log, and the XML of the disk inside and outside <devices>.
 const domainTemplate = `<domain type='qemu'>
   <name>%s</name><uuid>%s</uuid><memory unit='MiB'>16</memory>
-  <os><type arch='x86_64' machine='pc'>hvm</type></os>
+  <os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/></features>
   <devices>
     <serial type='file'><source path='%s' append='on'><seclabel model='dac' relabel='no'/></source></serial>
     <controller type='usb' model='none'/><memballoon model='none'/>%s
@@ -152,6 +154,7 @@ func formatDomainSocketPath(uuid string) string {
 // libvirtScenario is two hypervisors and a directory that their QEMUs share.
 type libvirtScenario struct {
 	t             *testing.T
+	cluster       *testcluster.Cluster
 	first, second *hypervisor
 	directory     string
 	serial        serialLog
@@ -182,7 +185,7 @@ func startLibvirtScenario(t *testing.T) *libvirtScenario {
 	requireRoot(t)
 	cluster := startCluster(t, 8*config.MiB)
 	copyToExport(t, writeBootDisk(t, "raw"), formatURL(cluster.Agents[0], imageName))
-	s := &libvirtScenario{t: t, directory: createSocketDirectory(t)}
+	s := &libvirtScenario{t: t, cluster: cluster, directory: createSocketDirectory(t)}
 	s.serial = serialLog(filepath.Join(s.directory, "serial"))
 	require.NoError(t, os.WriteFile(string(s.serial), nil, 0o600))
 	require.NoError(t, os.Chmod(string(s.serial), 0o666))
@@ -220,6 +223,7 @@ func TestLibvirtNeedsNoFencefsCommand(t *testing.T) {
 	t.Log("saved memory can be restored, but not beside a newer copy of the guest")
 	savePath := filepath.Join(s.directory, "saved")
 	s.first.runVirsh("save", "vm", savePath)
+	s.cluster.RunCLI("image", "allow-restore", imageName)
 	s.second.runVirsh("restore", savePath)
 	s.serial.requireProgress(t)
 	requireToolFailure(t, s.first.newVirshCommand("restore", savePath), "in use")

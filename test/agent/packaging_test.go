@@ -68,3 +68,17 @@ func TestAppArmorRuleCoversOnlyTheDomainsOwnSockets(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedHookEndsNoRunningGuest(t *testing.T) {
+	t.Parallel()
+	script, err := os.ReadFile("../../packaging/libvirt/hook")
+	require.NoError(t, err)
+	for operation, mustFail := range map[string]bool{
+		"migrate": true, "restore": true, "start": true, "prepare": false, "started": false, "reconnect": false, "stopped": false, "release": false,
+	} {
+		err := newToolCommand(t, "sh", "-c", strings.ReplaceAll(string(script), "/usr/bin/fencefs", "/bin/false"), "hook", "vm", operation).Run()
+		if (err != nil) != mustFail {
+			t.Errorf("with a failing program, operation %q has error %v", operation, err)
+		}
+	}
+}

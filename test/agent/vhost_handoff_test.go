@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
@@ -18,7 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/virtio"
 )
 
-const outdatedGuestMessage = "has been used since this copy of the guest ran"
+const outdatedGuestMessage = "may have been used since this copy of the guest ran"
 
 func (s *guestScenario) restoreVhostGuest(hostIndex int, arguments []string) *machine {
 	s.t.Helper()
@@ -56,7 +55,7 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	guest.kill()
 	requireRefusedBoot := func(outdated *machine) {
 		t.Helper()
-		countRefusals := func() int { return bytes.Count(s.Agents[0].ReadLogTail(1<<16), []byte("it has reset its device")) }
+		countRefusals := func() int { return bytes.Count(s.Agents[0].ReadLogTail(1<<16), []byte(outdatedGuestMessage)) }
 		refusalCount := countRefusals()
 		outdated.execute("system_reset", nil)
 		outdated.execute("cont", nil)
@@ -72,7 +71,6 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 
 	t.Log("from a later save of the outdated guest")
 	unstarted := s.restoreVhostGuest(0, olderArguments)
-	time.Sleep(1100 * time.Millisecond) // Within the resolution of its clock, the save would belong to the last run.
 	laterArguments := unstarted.saveMemory()
 	unstarted.kill()
 	requireRefusedBoot(s.restoreVhostGuest(0, laterArguments))
@@ -80,6 +78,11 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	t.Log("from that save, after a run without a write")
 	s.restoreVhostGuest(0, newerArguments).kill()
 	requireRefusedBoot(s.restoreVhostGuest(0, laterArguments))
+
+	t.Log("after a migration, before which it has not run")
+	unstarted = s.restoreVhostGuest(0, olderArguments)
+	launchMachine(t, s.describeVhostMachine(1, incomingArguments...)).requireFailedStart(vhostRefusalMessage)
+	unstarted.kill()
 
 	t.Log("after a refusal, on a socket that admits new rings, and a restart of the agent")
 	options := s.describeVhostMachine(0, olderArguments...)
@@ -92,17 +95,30 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	s.Agents[0].Stop()
 	s.restartAgent(0)
 	requireRefusedBoot(outdated)
-	s.restoreVhostGuest(0, newerArguments).resume()
+	successor := s.restoreVhostGuest(1, newerArguments)
+	successor.resume()
+
+	t.Log("beside a paused successor")
+	successor.execute("stop", nil)
+	requireRefusedBoot(s.restoreVhostGuest(0, olderArguments))
+	successor.resume()
+	successor.kill()
+
+	t.Log("after a run that has ended with new rings too")
+	startMachine(t, s.describeVhostMachine(0, "-S")).kill()
+	launchMachine(t, s.describeVhostMachine(0, olderArguments...)).requireFailedStart(vhostRefusalMessage)
 }
 
 func TestCurrentVhostUserSaveStartsWithNewRings(t *testing.T) {
-	for name, isDated := range map[string]bool{"dated save": true, "incoming socket": false} {
+	for name, isAllowed := range map[string]bool{"permission": true, "incoming socket": false} {
 		t.Run(name, func(t *testing.T) {
 			s := startGuestScenario(t, "raw")
 			guest := s.bootVhostGuest()
 			options := s.describeVhostMachine(0, guest.saveMemory()...)
 			guest.kill()
-			if !isDated {
+			if isAllowed {
+				s.RunCLI("image", "allow-restore", imageName)
+			} else {
 				options.socketPath = attachVhostSocket(s.Cluster, s.Agents[0], "--incoming")
 			}
 			guest = startMachine(t, options)
@@ -298,23 +314,6 @@ func TestMigratedGuestGetsItsFirstVhostUserDisk(t *testing.T) {
 		guest.executeMonitorCommand(fmt.Sprintf("chardev-add socket,id=%s,path=%s", id, attachVhostSocket(s.Cluster, s.Agents[0], flags...)))
 		guest.execute("device_add", map[string]any{"driver": "vhost-user-blk-pci", "chardev": id})
 	}
-}
-
-func TestNBDRestoreIsRefusedAfterAnotherUsersWrite(t *testing.T) {
-	s := startGuestScenario(t, "raw")
-	guest := s.bootGuest(0)
-	restoreArguments := guest.saveMemory()
-	guest.kill()
-	runTool(t, "qemu-io", "-f", "raw", "-c", "write 1M 4k", formatURL(s.Agents[1], imageName))
-	launchMachine(t, s.describeMachine(0, restoreArguments...)).requireFailedStart("boot the guest afresh")
-
-	guest = s.bootGuest(0)
-	restoreArguments = guest.saveMemory()
-	guest.kill()
-	runTool(t, "qemu-io", "-f", "raw", "-c", "read 1M 4k", formatURL(s.Agents[1], imageName))
-	guest = startMachine(t, s.describeMachine(1, restoreArguments...))
-	guest.waitForStatus("query-status", "paused")
-	guest.resume()
 }
 
 func TestOutdatedVhostUserGuestStaysRefusedWithoutItsStopFile(t *testing.T) {

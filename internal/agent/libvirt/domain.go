@@ -1,5 +1,5 @@
 // Package libvirt implements the package's hook for libvirt's QEMU driver. The hook
-// gives each domain its own sockets, and tells the agent a migration from a restore.
+// gives each domain its own sockets, tells the agent a migration from a restore, and reports each managed save.
 package libvirt
 
 import (
@@ -13,6 +13,7 @@ import (
 
 // domain is the part of a domain's XML that concerns the agent.
 type domain struct {
+	Name      string          `xml:"name"`
 	UUID      string          `xml:"uuid"`
 	Disks     []disk          `xml:"devices>disk"`
 	Labels    []securityLabel `xml:"seclabel"`

@@ -7,7 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,26 +19,19 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 )
 
-// releaseTimeout is short because the domain's next start, or a reboot, also removes the sockets of a missed release.
-const releaseTimeout = 3 * time.Second
+// shortTimeout is for the events that must not delay libvirt. The domain's next start, or a reboot, also removes the sockets of a missed release.
+const shortTimeout = 3 * time.Second
 
-// restoreTimeout replaces the command's timeout, which the decompression of a save may exceed.
-const restoreTimeout = 30 * time.Second
+// pidDirectory has the pid of a running domain's QEMU as NAME.pid.
+const pidDirectory = "/run/libvirt/qemu"
 
-var reportedEvents = []agent.DomainEvent{agent.DomainMigrating, agent.DomainRestoring, agent.DomainStarting, agent.DomainReleased}
-
-// RunHook reports operation on the domain whose XML is input to each of agents
-// that the domain uses. An error makes libvirt refuse the start.
+// RunHook reports operation on the domain whose XML is input to each of agents that the domain uses.
+// After an error the package's script makes libvirt refuse a start, and never end a running guest.
 func RunHook(ctx context.Context, agents []config.Agent, operation string, input io.Reader) error {
 	text, err := io.ReadAll(input)
 	event := agent.DomainEvent(operation)
-	if err != nil || !slices.Contains(reportedEvents, event) {
+	if err != nil || !event.PrecedesLaunch() && !event.IsRunning() && event != agent.DomainReleased {
 		return err
-	}
-	if event == agent.DomainReleased {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, releaseTimeout)
-		defer cancel()
 	}
 	// A machine may keep the configuration of a former agent. Only one agent can listen on a socket.
 	bySocket := map[string][]agent.Controller{}
@@ -44,43 +41,54 @@ func RunHook(ctx context.Context, agents []config.Agent, operation string, input
 	for _, candidates := range bySocket {
 		err = errors.Join(err, reportToAgent(ctx, candidates, event, text))
 	}
+	if err != nil && event.IsRunning() { // An edited copy of an earlier release's script passes every failure on to libvirt.
+		slog.Warn("the agent will refuse this guest's managed save", "error", err)
+		return nil
+	}
 	return err
 }
 
 func reportToAgent(ctx context.Context, candidates []agent.Controller, event agent.DomainEvent, text []byte) error {
 	settings := candidates[0].Settings
 	directory := agent.NewSocketDirectory(settings)
-	d, err := parseDomain(bytes.NewReader(text))
-	report := agent.DomainReport{UUID: d.UUID, Event: event}
-	if !bytes.Contains(text, []byte(settings.NBDSocket)) && !bytes.Contains(text, []byte(directory+"/")) {
-		// Other domains do not depend on the agent, but may have the socket of an unplugged disk.
-		if event == agent.DomainReleased && slices.ContainsFunc(candidates, agent.Controller.IsAgentRunning) {
-			_ = agent.SelectRunningAgent(ctx, candidates).ReportDomain(ctx, report)
-		}
+	// Other domains do not depend on the agent, but may get a disk later, or have the socket of an unplugged one.
+	usesAgent := bytes.Contains(text, []byte(settings.NBDSocket)) || bytes.Contains(text, []byte(directory+"/"))
+	if !usesAgent && (event.PrecedesLaunch() || !slices.ContainsFunc(candidates, agent.Controller.IsAgentRunning)) {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	if event == agent.DomainRestoring {
-		ctx = context.WithoutCancel(ctx)
-		save := findSaveTimes(ctx, d.UUID)
-		report.SaveTime, report.SaveClockTime = save.SaveTime, save.SaveClockTime
+	report, err := newReport(event, text, directory)
+	if !usesAgent || event == agent.DomainReconnected || event == agent.DomainReleased && report.SaveDigest == "" {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, restoreTimeout)
+		ctx, cancel = context.WithTimeout(ctx, shortTimeout)
 		defer cancel()
 	}
-	if event == agent.DomainStarting {
-		report.Sockets, err = listSockets(d, directory)
-		if err != nil {
-			return err
-		}
+	if err == nil {
+		err = agent.SelectRunningAgent(ctx, candidates).ReportDomain(ctx, report)
 	}
-	err = agent.SelectRunningAgent(ctx, candidates).ReportDomain(ctx, report)
-	if errors.Is(err, agent.ErrOutdatedAgent) && len(report.Sockets) == 0 {
-		return nil // The package has been upgraded, and the agent not yet restarted.
+	if !usesAgent {
+		return nil
 	}
 	return err
+}
+
+func newReport(event agent.DomainEvent, text []byte, directory agent.SocketDirectory) (agent.DomainReport, error) {
+	d, err := parseDomain(bytes.NewReader(text))
+	report := agent.DomainReport{UUID: d.UUID, Event: event}
+	switch {
+	case err != nil:
+	case event == agent.DomainRestoring:
+		report.SaveDigest = findLoadedDigest(d.UUID)
+	case event == agent.DomainStarting:
+		report.Sockets, err = listSockets(d, directory)
+	case event == agent.DomainReleased:
+		report.SaveDigest, _ = findManagedDigest(d) // An unreadable save is not recorded.
+	case event.IsRunning():
+		pid, readErr := os.ReadFile(filepath.Join(pidDirectory, d.Name+".pid"))
+		report.PID, _ = strconv.Atoi(strings.TrimSpace(string(pid))) // The agent checks it.
+		report.SaveDigest, err = findManagedDigest(d)
+		err = errors.Join(err, readErr)
+	}
+	return report, err
 }
 
 // resolveRunLink replaces /var/run, a link to /run, in a path that leads into the directory of the domain with the given UUID.

@@ -3,8 +3,6 @@ package libvirt
 import (
 	"context"
 	"fmt"
-	"net"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -94,13 +92,6 @@ func TestHookStopsOnlyDomainsThatNeedTheAgent(t *testing.T) {
 	if err := runStart(settings.NBDSocket); err == nil || !strings.Contains(err.Error(), "does not answer") {
 		t.Errorf("without an agent the hook returned %v", err)
 	}
-
-	t.Log("an agent of release 0.2.0 has only the socket for all images")
-	listener, err := net.Listen("unix", settings.NBDSocket)
-	require.NoError(t, err)
-	defer listener.Close()
-	require.NoError(t, runStart(settings.NBDSocket))
-	require.ErrorIs(t, runStart(filepath.Join("nbd.d", "a.sock")), agent.ErrOutdatedAgent)
 }
 
 func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {

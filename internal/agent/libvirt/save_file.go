@@ -2,90 +2,87 @@ package libvirt
 
 import (
 	"bytes"
-	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-
-	"github.com/fencefs/fencefs/internal/agent"
+	"slices"
 )
 
 const (
+	// managedSaveDirectory has a domain's managed save as NAME.save.
+	managedSaveDirectory = "/var/lib/libvirt/qemu/save"
 	// A save begins with saveMagic and, within saveHeaderSize, the domain's name and UUID (libvirt's qemu_saveimage.h).
 	saveMagic      = "LibvirtQemudSave"
 	saveHeaderSize = 4096
+	// digestSize is how much of a save's end is hashed. The state of the processors and devices, with their counters, follows all memory.
+	digestSize = 32 << 20
 	// ioHelperName is the content of /proc/PID/comm for the process that reads a save under --bypass-cache.
 	ioHelperName = "libvirt_iohelpe\n"
 )
 
 // saveHeader is libvirt's virQEMUSaveHeader. The domain's definition follows it, and then QEMU's stream.
 type saveHeader struct {
-	_                                                [len(saveMagic)]byte
-	Version, DefinitionSize, WasRunning, Compression uint32
-	_                                                [15]uint32
+	_                       [len(saveMagic)]byte
+	Version, DefinitionSize uint32
+	_                       [17]uint32
 }
 
-// decompressors are the programs that libvirt runs for each saveHeader.Compression.
-var decompressors = map[uint32]string{1: "gzip", 2: "bzip2", 3: "xz", 4: "lzop", 5: "zstd"}
-
-// findSaveTimes returns the times of the save from which the domain is being restored, or zero.
-// libvirt does not pass the path to its hook, but has the file open meanwhile.
-func findSaveTimes(ctx context.Context, uuid string) (oldest agent.SaveTimes) {
-	processes := []string{fmt.Sprintf("/proc/%d", os.Getppid())}
-	namePaths, _ := filepath.Glob("/proc/[0-9]*/comm") // The patterns are valid.
-	for _, path := range namePaths {
-		if name, _ := os.ReadFile(path); string(name) == ioHelperName {
-			processes = append(processes, filepath.Dir(path))
-		}
+// computeSaveDigest identifies the memory in the save at path. It omits the definition, which 'virsh managedsave-edit' changes.
+// Its error matches fs.ErrNotExist if path is no save of the domain with the given UUID.
+func computeSaveDigest(path, uuid string) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() < saveHeaderSize {
+		return "", errors.Join(err, fs.ErrNotExist)
 	}
-	for _, process := range processes {
-		paths, _ := filepath.Glob(process + "/fd/*")
-		for _, path := range paths {
-			info, err := os.Stat(path)
-			if err == nil && info.Mode().IsRegular() && info.Size() > saveHeaderSize && mayBeSaveOf(path, uuid) {
-				if save := readSaveTimes(ctx, path, info).DiscardCopyTime(path); oldest.SaveTime.IsZero() || save.Compare(oldest) < 0 {
-					oldest = save
-				}
-			}
-		}
-	}
-	return oldest
-}
-
-func readSaveTimes(ctx context.Context, path string, info fs.FileInfo) agent.SaveTimes {
-	times := agent.SaveTimes{SaveTime: info.ModTime()}
 	file, err := os.Open(path)
 	if err != nil {
-		return times
+		return "", err
 	}
 	defer func() { _ = file.Close() }()
 	var header saveHeader
-	if binary.Read(file, binary.NativeEndian, &header) != nil || decompressors[header.Compression] == "" {
-		return agent.ReadSaveTimes(path, info)
+	prefix, err := io.ReadAll(io.LimitReader(file, saveHeaderSize))
+	if _, decodeErr := binary.Decode(prefix, binary.NativeEndian, &header); err != nil || decodeErr != nil ||
+		!bytes.HasPrefix(prefix, []byte(saveMagic)) || !bytes.Contains(prefix, []byte("<uuid>"+uuid+"</uuid>")) {
+		return "", errors.Join(err, fs.ErrNotExist)
 	}
-	command := exec.CommandContext(ctx, decompressors[header.Compression], "-dc")
-	command.Stdin = io.NewSectionReader(file, int64(binary.Size(header))+int64(header.DefinitionSize), info.Size())
-	stream, err := command.StdoutPipe()
-	if err == nil && command.Start() == nil {
-		if clockTime := agent.ReadClockTime(stream); command.Wait() == nil {
-			times.SaveClockTime = clockTime
-		}
-	}
-	return times
+	hash, offset := sha256.New(), max(int64(binary.Size(header))+int64(header.DefinitionSize), info.Size()-digestSize)
+	_, err = io.Copy(hash, io.NewSectionReader(file, offset, digestSize))
+	return fmt.Sprintf("%d-%x", info.Size(), hash.Sum(nil)), err
 }
 
-// mayBeSaveOf is also true for a file that root cannot read, as on NFS with root_squash.
-func mayBeSaveOf(path, uuid string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return errors.Is(err, fs.ErrPermission)
+// findManagedDigest returns the digest of the managed save of d, or "" if it has none.
+func findManagedDigest(d domain) (string, error) {
+	digest, err := computeSaveDigest(filepath.Join(managedSaveDirectory, d.Name+".save"), d.UUID)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
-	defer func() { _ = file.Close() }()
-	header, _ := io.ReadAll(io.LimitReader(file, saveHeaderSize))
-	return bytes.HasPrefix(header, []byte(saveMagic)) && bytes.Contains(header, []byte("<uuid>"+uuid+"</uuid>"))
+	return digest, err
+}
+
+// findLoadedDigest returns the digest of the save from which the domain is being restored, or "" if that is in doubt.
+// libvirt does not pass the path to its hook, but has the file open meanwhile.
+func findLoadedDigest(uuid string) string {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", os.Getppid())) // The patterns are valid.
+	namePaths, _ := filepath.Glob("/proc/[0-9]*/comm")
+	for _, path := range namePaths {
+		if name, _ := os.ReadFile(path); string(name) == ioHelperName {
+			helperPaths, _ := filepath.Glob(filepath.Dir(path) + "/fd/*")
+			paths = append(paths, helperPaths...)
+		}
+	}
+	var digests []string
+	for _, path := range paths {
+		if digest, err := computeSaveDigest(path, uuid); err == nil {
+			digests = append(digests, digest)
+		}
+	}
+	if len(slices.Compact(digests)) != 1 {
+		return ""
+	}
+	return digests[0]
 }

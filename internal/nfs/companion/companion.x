@@ -410,6 +410,48 @@ struct range_result {
     unsigned hyper length;
 };
 
+const MAX_GUEST_DISK_COUNT = 256;
+
+/* base.GuestDisk. */
+struct guest_disk {
+    opaque name<MAX_NAME_LENGTH>;
+    bool is_writable;
+    unsigned hyper file;
+    unsigned hyper reset_stamp;
+};
+
+struct guest_disks_arguments {
+    unsigned hyper client;
+    opaque guest_id<MAX_NAME_LENGTH>;
+    guest_disk disks<MAX_GUEST_DISK_COUNT>;
+};
+
+struct evidence_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    opaque owner<MAX_OWNER_LENGTH>;
+    opaque guest_id<MAX_NAME_LENGTH>;
+    /* Call GET_USAGE on the members first, as OPEN_ATTACHMENT does. */
+    bool asks_members;
+};
+
+/* base.ImageEvidence. */
+struct evidence_result {
+    status status;
+    unsigned hyper reset_stamp;
+    unsigned hyper generation;
+    unsigned hyper writer;
+    bool is_shared;
+    bool is_open;
+    bool has_had_guest;
+    unsigned hyper attachment;
+    unsigned hyper source;
+    bool has_live_member;
+    unsigned hyper fingerprint;
+    bool is_restore_allowed;
+    guest_disk guest_disks<MAX_GUEST_DISK_COUNT>;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -429,11 +471,11 @@ program COMPANION_PROGRAM {
         role_result CHECK_HANDOFF(handoff_arguments) = 24;
         fingerprint_result GET_FINGERPRINT(attachment_reference) = 26;
         role_result RECORD_FINGERPRINT(fingerprint_arguments) = 27;
+        /* Only release 0.3.0 calls 28 to 31. */
         role_result OPEN_FOR_RESTORE(restore_arguments) = 28;
         role_result OPEN_FOR_RUN(open_run_arguments) = 29;
         status_result RECORD_RUN(record_run_arguments) = 30;
         status_result CHECK_NAMING(naming_arguments) = 31;
-        role_result CHECK_SOURCE(attachment_reference) = 32;
         role_result OPEN_CONSISTENT(open_arguments) = 35;
         role_result WAIT_FOR_SOURCE_END(attachment_reference) = 36;
         disk_result GET_DISK(disk_arguments) = 37;
@@ -448,5 +490,8 @@ program COMPANION_PROGRAM {
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
         version_result GET_CLUSTER_VERSION(void) = 67;
         status_result DECLARE_VERSION(version_arguments) = 68;
+        evidence_result GET_EVIDENCE(evidence_arguments) = 70;
+        status_result RECORD_GUEST_DISKS(guest_disks_arguments) = 71;
+        status_result USE_RESTORE_PERMISSION(attach_arguments) = 72;
     } = 1;
 } = 543581542;

@@ -4221,6 +4221,668 @@ done:
 
 const RangeResultEncodedSizeBytes = 20
 
+const MAX_GUEST_DISK_COUNT = 256
+
+// Type definition "guest_disk".
+
+type GuestDisk struct {
+	Name       []byte
+	IsWritable bool
+	File       uint64
+	ResetStamp uint64
+}
+
+func (m *GuestDisk) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Name
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsWritable
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ResetStamp
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *GuestDisk) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Name
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsWritable
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.ResetStamp
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *GuestDisk) GetEncodedSizeBytes() (nTotal int) {
+	{
+		m := m.Name
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 4
+	nTotal += 8
+	nTotal += 8
+	return
+}
+
+// Type definition "guest_disks_arguments".
+
+type GuestDisksArguments struct {
+	Client  uint64
+	GuestId []byte
+	Disks   []GuestDisk
+}
+
+func (m *GuestDisksArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.GuestId
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Disks
+		var m []GuestDisk
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 256 {
+			err = fmt.Errorf("size of %d elements exceeds guest_disks_arguments.disks's maximum of 256 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, GuestDisk{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *GuestDisksArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.GuestId
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Disks
+		if uint(len(m)) > 256 {
+			err = fmt.Errorf("size of %d elements exceeds guest_disks_arguments.disks's maximum of 256 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *GuestDisksArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	{
+		m := m.GuestId
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.Disks
+		nTotal += 4
+		for _, m := range m {
+			nTotal += m.GetEncodedSizeBytes()
+		}
+	}
+	return
+}
+
+// Type definition "evidence_arguments".
+
+type EvidenceArguments struct {
+	Client      uint64
+	File        uint64
+	Owner       []byte
+	GuestId     []byte
+	AsksMembers bool
+}
+
+func (m *EvidenceArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.GuestId
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.AsksMembers
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *EvidenceArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.GuestId
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.AsksMembers
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *EvidenceArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.GuestId
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 4
+	return
+}
+
+// Type definition "evidence_result".
+
+type EvidenceResult struct {
+	Status           Status
+	ResetStamp       uint64
+	Generation       uint64
+	Writer           uint64
+	IsShared         bool
+	IsOpen           bool
+	HasHadGuest      bool
+	Attachment       uint64
+	Source           uint64
+	HasLiveMember    bool
+	Fingerprint      uint64
+	IsRestoreAllowed bool
+	GuestDisks       []GuestDisk
+}
+
+func (m *EvidenceResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ResetStamp
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Generation
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Writer
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsShared
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsOpen
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.HasHadGuest
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Attachment
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Source
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.HasLiveMember
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Fingerprint
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsRestoreAllowed
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.GuestDisks
+		var m []GuestDisk
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 256 {
+			err = fmt.Errorf("size of %d elements exceeds evidence_result.guest_disks's maximum of 256 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, GuestDisk{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *EvidenceResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.ResetStamp
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Generation
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Writer
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsShared
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsOpen
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.HasHadGuest
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Attachment
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Source
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.HasLiveMember
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Fingerprint
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsRestoreAllowed
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.GuestDisks
+		if uint(len(m)) > 256 {
+			err = fmt.Errorf("size of %d elements exceeds evidence_result.guest_disks's maximum of 256 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *EvidenceResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	nTotal += 8
+	nTotal += 8
+	nTotal += 8
+	nTotal += 4
+	nTotal += 4
+	nTotal += 4
+	nTotal += 8
+	nTotal += 8
+	nTotal += 4
+	nTotal += 8
+	nTotal += 4
+	{
+		m := m.GuestDisks
+		nTotal += 4
+		for _, m := range m {
+			nTotal += m.GetEncodedSizeBytes()
+		}
+	}
+	return
+}
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -4245,7 +4907,6 @@ type CompanionProgram interface {
 	CompanionV1OpenForRun(context.Context, *OpenRunArguments) (*RoleResult, error)
 	CompanionV1RecordRun(context.Context, *RecordRunArguments) (*StatusResult, error)
 	CompanionV1CheckNaming(context.Context, *NamingArguments) (*StatusResult, error)
-	CompanionV1CheckSource(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1OpenConsistent(context.Context, *OpenArguments) (*RoleResult, error)
 	CompanionV1WaitForSourceEnd(context.Context, *AttachmentReference) (*RoleResult, error)
 	CompanionV1GetDisk(context.Context, *DiskArguments) (*DiskResult, error)
@@ -4260,6 +4921,9 @@ type CompanionProgram interface {
 	CompanionV1GetRemainder(context.Context, *RemainderArguments) (*RemainderResult, error)
 	CompanionV1GetClusterVersion(context.Context) (*VersionResult, error)
 	CompanionV1DeclareVersion(context.Context, *VersionArguments) (*StatusResult, error)
+	CompanionV1GetEvidence(context.Context, *EvidenceArguments) (*EvidenceResult, error)
+	CompanionV1RecordGuestDisks(context.Context, *GuestDisksArguments) (*StatusResult, error)
+	CompanionV1UseRestorePermission(context.Context, *AttachArguments) (*StatusResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -4805,34 +5469,6 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 						goto done
 					}
 				}
-			case 32:
-				var a0 AttachmentReference
-				{
-					m := &a0
-					var nField, nTotal int64
-					nField, err = m.ReadFrom(r)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
-				r.Close()
-				r = nil
-				m, errProc := p.CompanionV1CheckSource(ctx, &a0)
-				if errProc != nil {
-					return nil, errProc
-				}
-				var nTotal int
-				nTotal += m.GetEncodedSizeBytes()
-				w := newReturnValue(nTotal)
-				{
-					var nField, nTotal int64
-					nField, err = m.WriteTo(w)
-					nTotal += nField
-					if err != nil {
-						goto done
-					}
-				}
 			case 35:
 				var a0 OpenArguments
 				{
@@ -5187,6 +5823,86 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1DeclareVersion(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 70:
+				var a0 EvidenceArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1GetEvidence(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 71:
+				var a0 GuestDisksArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1RecordGuestDisks(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 72:
+				var a0 AttachArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1UseRestorePermission(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

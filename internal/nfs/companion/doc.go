@@ -58,13 +58,9 @@
 // GET_FINGERPRINT returns the recorded one, or else asks the holder with QUERY_FINGERPRINT.
 // It revokes a destination whose holder has not seen the guest stop, or is silent for a lease.
 //
-// OPEN_FOR_RESTORE is OPEN_ATTACHMENT for a guest that may continue from saved memory. Unless it
-// joins members, it fails with ERR_NO_HANDOFF if a successor of a guest has begun to write the image within save_age.
-//
-// A guest that opens with OPEN_FOR_RUN sends RECORD_RUN when it has ended, and answers QUERY_RUN until then.
-// If all guests since the image's last write do, OPEN_FOR_RUN compares the times of a save with their runs instead.
-// CHECK_NAMING, for a disk without an attachment, fails with ERR_NO_HANDOFF if the file has got its name or was shrunk within save_age.
-// CHECK_SOURCE revokes a destination, with ERR_NO_HANDOFF, if a restart of its source's client would make GET_FINGERPRINT do so.
+// The client decides whether saved memory is current, from GET_EVIDENCE before and after its open. RECORD_GUEST_DISKS stores the
+// files that a guest uses, and USE_RESTORE_PERMISSION ends the operator's override. Those two need cluster version 7.
+// OPEN_FOR_RESTORE, OPEN_FOR_RUN, RECORD_RUN and CHECK_NAMING serve the agents of release 0.3.0, which compare times instead.
 //
 // # Tools and block jobs
 //

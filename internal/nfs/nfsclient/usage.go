@@ -16,7 +16,6 @@ type AttachmentHandler interface {
 	GetUsage(ctx context.Context, file base.FileID, owner string) (companion.Usage, error)
 	QueryHandoff(ctx context.Context, file base.FileID, owner string, stage companion.HandoffStage) companion.HandoffAnswer
 	QueryFingerprint(ctx context.Context, file base.FileID, owner string) companion.FingerprintAnswer
-	QueryRun(file base.FileID, owner string) companion.GuestRun
 	HandleResize(file base.FileID, owner string)
 }
 
@@ -61,13 +60,6 @@ func dispatchAttachmentCall(ctx context.Context, handler AttachmentHandler, requ
 			return nil, err
 		}
 		return new(handler.QueryFingerprint(ctx, base.FileID(arguments.File), string(arguments.Owner))), nil
-	case companion.QueryRunProcedure.Number:
-		var arguments companion.UsageArguments
-		err := nfs.Unmarshal(request.Arguments, &arguments)
-		if err != nil {
-			return nil, err
-		}
-		return new(handler.QueryRun(base.FileID(arguments.File), string(arguments.Owner))), nil
 	case companion.ReportResizeProcedure.Number:
 		var arguments companion.UsageArguments
 		err := nfs.Unmarshal(request.Arguments, &arguments)

@@ -79,6 +79,7 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.MoveImage, leader.moveImage)
 	addChange(r, admin.PinImage, leader.pinImage)
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
+	addQuery(r, admin.AllowRestore, leader.allowRestore)
 	addQuery(r, admin.WatchImage, leader.watchImage)
 
 	addQuery(r, admin.ListHosts, leader.listHosts)

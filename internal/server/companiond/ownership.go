@@ -95,9 +95,6 @@ func (s *service) openAttachment(
 			return 0, companion.ERR_UNSUPPORTED
 		}
 		open, err := c.findOpenForWriting(file, owner)
-		if err == nil && !intent.IsExclusive && intent.Save.ClockTime != 0 { // A file without a clock may be an argument of a live migration's command.
-			err = c.CheckSave(ctx, file, intent.Save)
-		}
 		if err != nil {
 			return 0, err
 		}

@@ -85,8 +85,7 @@ func (c *Coordinator) GetFingerprint(ctx context.Context, file base.FileID, id b
 		}
 		return answer, nil
 	})
-	// A client from before cluster version 3 has no fingerprint, and also confirms a stop that it has not seen.
-	if err != nil || answer == HandoffReady && (fingerprint != 0 || !hasRestartedSource(c.GetOwnership(file), id)) {
+	if err != nil || answer == HandoffReady {
 		return fingerprint, err
 	}
 	return 0, c.refuseDestination(file, id)
@@ -96,71 +95,13 @@ func (c *Coordinator) GetFingerprint(ctx context.Context, file base.FileID, id b
 func (c *Coordinator) queryFingerprint(ctx context.Context, holder metadata.Attachment) (answer HandoffAnswer, fingerprint uint64) {
 	answer = c.queryMemberClient(ctx, holder, c.config.LeaseTime, func(ctx context.Context, client base.ClientID) (answer HandoffAnswer, err error) {
 		answer, fingerprint, err = c.config.Recaller.QueryFingerprint(ctx, client, holder.File, holder.Owner)
-		if answer == HandoffReady && fingerprint == 0 && c.isSourceRestart(holder, client) {
-			answer = HandoffRefused // HasRestartedSource is set only if that client resumes the holder.
-		}
 		return answer, err
 	})
 	return answer, fingerprint
 }
 
-// CheckSource anticipates the refusal of a restarted source by GetFingerprint, which a paused guest would reach only after that source's end.
-func (c *Coordinator) CheckSource(ctx context.Context, file base.FileID, id base.AttachmentID) error {
-	ctx, cancel := context.WithTimeout(ctx, c.config.MaxWait)
-	defer cancel()
-	ownership := c.GetOwnership(file)
-	if holders := listHolders(ownership); len(holders) > 0 && hasRestartedSource(ownership, id) {
-		if answer, fingerprint := c.queryFingerprint(ctx, holders[0]); answer == HandoffReady && fingerprint == 0 {
-			return c.refuseDestination(file, id)
-		}
-	}
-	return nil
-}
-
-func (c *Coordinator) isSourceRestart(holder metadata.Attachment, client base.ClientID) (isRestart bool) {
-	c.View(func(state *metadata.State) { isRestart = state.IsSourceRestart(holder, client) })
-	return isRestart
-}
-
 func listHolders(ownership *metadata.Ownership) []metadata.Attachment {
 	return ownership.ListAttachments(func(role metadata.Role) bool { return role == metadata.RoleHolder })
-}
-
-// CheckSave fails with metadata.ErrNoHandoff if the runs of an image's live members show that save
-// is outdated. metadata.OpenAttachment checks it if no member is live, from the recorded runs.
-func (c *Coordinator) CheckSave(ctx context.Context, file base.FileID, save metadata.GuestSave) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
-	defer cancel()
-	members := c.GetOwnership(file).ListAttachments(metadata.Role.IsMember)
-	runs := make([]metadata.GuestRun, len(members))
-	for index, member := range members {
-		_, err := repeatQuery(ctx, c, HandoffPending, func() (HandoffAnswer, error) {
-			return c.queryMemberClient(ctx, member, c.config.RecallTimeout, func(ctx context.Context, client base.ClientID) (_ HandoffAnswer, err error) {
-				runs[index], err = c.config.Recaller.QueryRun(ctx, client, file, member.Owner)
-				return HandoffReady, err
-			}), nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	ownership, hasLiveRun := c.GetOwnership(file), false // It has the runs of the members that have ended meanwhile.
-	for index, run := range runs {
-		if run.EndTime != 0 {
-			ownership.MergeRun(members[index].ID, run)
-			hasLiveRun = true
-		}
-	}
-	if hasLiveRun && ownership.HasReportedRuns && !ownership.LastRun.Includes(save) {
-		return fmt.Errorf("%w: image %q has been written since the guest's memory was saved", metadata.ErrNoHandoff, ownership.Name)
-	}
-	return nil
-}
-
-func hasRestartedSource(ownership *metadata.Ownership, id base.AttachmentID) bool {
-	return slices.ContainsFunc(ownership.Attachments, func(attachment metadata.Attachment) bool {
-		return attachment.ID == id && attachment.Role != metadata.RoleHolder && attachment.HasRestartedSource
-	})
 }
 
 func hasRecordedHandoff(ownership *metadata.Ownership, id base.AttachmentID) bool {

@@ -107,10 +107,6 @@ func (f *fixture) QueryFingerprint(context.Context, base.ClientID, base.FileID, 
 	return 0, 0, errCannotAnswer
 }
 
-func (f *fixture) QueryRun(context.Context, base.ClientID, base.FileID, string) (metadata.GuestRun, error) {
-	return metadata.GuestRun{}, errCannotAnswer
-}
-
 func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
 	return errCannotAnswer
 }

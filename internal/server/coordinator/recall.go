@@ -40,8 +40,6 @@ type Recaller interface {
 	QueryHandoff(ctx context.Context, client base.ClientID, file base.FileID, owner string, stage HandoffStage) (HandoffAnswer, error)
 	// QueryFingerprint asks client, once, whether the guest of that attachment has stopped, and in which state.
 	QueryFingerprint(ctx context.Context, client base.ClientID, file base.FileID, owner string) (HandoffAnswer, uint64, error)
-	// QueryRun asks client, once, for the run of that attachment up to the present. It is zero if the client does not know it.
-	QueryRun(ctx context.Context, client base.ClientID, file base.FileID, owner string) (metadata.GuestRun, error)
 	// ReportResize tells client, once, that the size of file, which owner has open, has changed.
 	ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
@@ -49,16 +48,6 @@ func (s *Server) QueryFingerprint(ctx context.Context, client base.ClientID, fil
 	var result companion.FingerprintAnswer
 	err := s.callClient(ctx, client, companion.QueryFingerprintProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &result)
 	return answersByWireValue[result.Answer], result.Fingerprint, err
-}
-
-// QueryRun implements coordinator.Recaller.
-func (s *Server) QueryRun(ctx context.Context, client base.ClientID, file base.FileID, owner string) (metadata.GuestRun, error) {
-	var run companion.GuestRun
-	err := s.callClient(ctx, client, companion.QueryRunProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &run)
-	if errors.Is(err, oncrpc.ErrProcedureUnavailable) { // The agent has been downgraded.
-		err = nil
-	}
-	return metadata.NewGuestRun(run.StartTime, run.LastWriteTime, run.EndTime), err
 }
 
 // ReportResize implements coordinator.Recaller.

@@ -8,3 +8,5 @@ Found by a model tester of the fixes. The leader's clock was slow during a later
 A wrong clock admits a save only if it puts it exactly between another run's last write and end.
 
 **Test.** The script `clock_step_admits_outdated_save`, and `TestRunIncludesOnlySavesBetweenItsLastWriteAndItsEnd`.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

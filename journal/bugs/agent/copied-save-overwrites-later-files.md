@@ -51,3 +51,5 @@ The script no longer waits for the detach before a compressed copy.
 |---|---|
 | The guest continues and writes, and the save is copied, all in the second of the save (`--continued --early --same-second`, a race); or the copy overwrites an older file, without libvirt within 10 s | The fix admitted the first in a run. Its three times are those of a busy guest's current save, and the RTC's timers expire on whole seconds, so they add no precision. Ignoring the modification time would refuse every live save of a busy guest |
 | Under libvirt, a save without a clock is copied between the last write and the guest's end; or a memory snapshot is copied, and all later writes fell in its second | Refusing them would refuse every restore of a non-x86 guest or from a server with `root_squash`, and a small guest's `managedsave-define` |
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

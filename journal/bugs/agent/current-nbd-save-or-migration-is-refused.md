@@ -13,3 +13,5 @@ Counting only known magic numbers was rejected: an encrypted outdated save would
 
 **What remains.** A moved save is refused if its guest wrote in the second of the save (the script's default and `--copy`, expected failures). With a time in whole seconds, or none, it
 equals the save of a guest that continued and wrote in that second. A compressed save (`--gzip`, an expected failure), and a live migration that names a large file of binary data or certificates, need the `incoming` tag.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

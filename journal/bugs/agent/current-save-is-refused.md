@@ -13,3 +13,5 @@ So restoring the older and the newer of two saves gives it the same command line
 and NBD does not tell its writes from the guest's. Admitting either would bring back the loss of synced files.
 
 The refusals lose nothing: each message names the `incoming` tag, and `TestLibvirtRestoresOnlyTheLastRun` restores with it.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -17,3 +17,5 @@ Admitting new rings after a stop that was a reset was rejected: a later run that
 An outdated save with new rings passes [where an NBD save would](copied-save-overwrites-later-files.md): also if its guest continued to write under an earlier release's agent,
 which reports no run, or if an outdated guest was saved again before the end of the last writer, or of an NBD guest that wrote nothing.
 A vhost-user guest that has not written [reports no run](resaved-guest-overwrites-later-files.md).
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -9,3 +9,5 @@ Found by a model tester of the fixes, as a regression of [an earlier fix](unwrit
 **Test.** `TestFailedDestinationsRunAdmitsNoOutdatedSave`, and the script `failed_migration_admits_outdated_save`.
 
 **Cost.** The save of a migrated guest that has not written a disk is refused until its source's agent has reported.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -9,3 +9,5 @@ Known from the code or the design, and reproduced by a model.
 **Why it is open.** Refusing them [would end the migration](remaining-agent-limits.md) of running guests that have no UUID. No fix was attempted when the script was written.
 
 **Test.** The script `guest_without_uuid_takes_other_guests_image`, as an expected failure.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -10,3 +10,5 @@ and stamped when gzip ends, so the writes of a continued guest counted as earlie
 **Test.** `TestGzipNBDSaveIsRefused` in `test/agent`, and the script `gzip_save_overwrites_later_files` with and without `--archive`.
 
 **Cost.** Without libvirt, a current save in gzip needs the export name `NAME//incoming`.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

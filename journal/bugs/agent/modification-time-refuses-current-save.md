@@ -13,3 +13,5 @@ The file's birth time was rejected: copying an outdated save over a newer one ke
 
 **Still open** (`--lag`): a file server lags by less than a second, and dates the save before the last write. All four times then equal those of a guest
 that continued and wrote within the second of its save. Admitting both would lose synced files, while the refusal loses nothing.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

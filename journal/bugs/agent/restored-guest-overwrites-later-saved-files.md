@@ -35,3 +35,5 @@ would refuse each save that `scp` has moved, and still admit a copy made during 
 
 The cost: a QEMU whose save the agent cannot find, as with `-incoming defer` or libvirt without the hook, needs the `incoming` tag once the image has had a second writer.
 Four stored fields and one companion procedure are new, at cluster version 4.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -12,3 +12,5 @@ Found by a model tester of the connectors. A guest had slept and woken before it
 
 **What remains.** A destination beside a member still admits new rings, because a guest that migrates during its reboot would otherwise be lost after its source has ended. So does a disk that is not on QEMU's command line, which may be plugged in.
 An outdated copy with new rings therefore passes if it is restored beside its paused successor without libvirt, or migrates before its rings have started. Two stops whose rings are both new have equal fingerprints.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

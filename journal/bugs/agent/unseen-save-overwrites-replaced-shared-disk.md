@@ -9,3 +9,5 @@ Known from the code or the design, and reproduced by a model.
 **Why it is open.** Refusing such a QEMU would end the live migration of guests with shared disks. No fix was attempted when the script was written.
 
 **Test.** The script `unseen_save_overwrites_replaced_shared_disk`, as an expected failure.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -13,3 +13,5 @@ Found by a model tester of the fixes, as three regressions of [the reported runs
 **Cost.** None.
 
 Forgetting a write that has failed for the revocation was rejected too: a part of it may have landed before the fence.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -7,3 +7,5 @@ A model tester of the fixes found it. The guest was saved during a reboot, or re
 **Why it is open.** The old bug lost saved data, and this one loses none. No further fix was attempted.
 
 **Test.** The script, as an expected failure.
+
+**Since 0.4.0** no save is dated. [Exact evidence](../../decisions/saved-memory.md) has replaced that rule and its tests.

@@ -31,7 +31,7 @@ def main():
         print("virsh restore:", host.run_virsh("restore", save_path))
         state, warnings = cluster.get_guest_state("vm"), [line for line in open(host.log_path) if "WARN" in line]
         print("the guest is", state, *warnings)
-        assert state == "writing" or any("ERR_NO_HANDOFF" in line for line in warnings)
+        assert state == "writing" or any("allow-restore" in line for line in warnings)
         return state != "writing"
 
 

@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-"""The newest save of an NBD guest is refused, although nothing has written its image since.
+"""The managed save of an NBD guest is refused, although nothing has written its image since.
 
-Steps: a libvirt domain boots twice. Run 'virsh save' and 'virsh restore', with one of these triggers:
+Steps: a libvirt domain boots twice. Run 'virsh managedsave' and 'virsh start', with any of these triggers:
   --clock         The leader's clock is one hour ahead while the guest boots, and is corrected before the save.
-  --host-clock    The agent's clock is stepped one hour ahead between the save and the restore.
+  --host-clock    The agent's clock is stepped one hour ahead between the save and the start.
   --bypass-cache  Both commands get that option, and the guest has almost no memory in use.
-  --bitmap        The domain also has a qcow2 disk with a persistent bitmap. A 'restore --paused' is destroyed before the guest runs.
-  --no-hook       libvirt has no fencefs hook, and the disk is a socket of 'agent attach'.
+  --bitmap        The domain also has a qcow2 disk with a persistent bitmap, which QEMU writes at the end of the save.
 Expected: the guest continues. --control leaves the trigger out.
 """
 from hypervisors import *
@@ -39,13 +38,10 @@ def has_trigger(flag):
 
 def main():
     with Hypervisors() as cluster:
-        host, leader_pid, save_path = cluster.hosts[0], cluster.nodes["server0"]["pid"], f"{cluster.shared_directory}/save"
+        host, leader_pid = cluster.hosts[0], cluster.nodes["server0"]["pid"]
         cluster.import_boot_image("vm1")
         disks_xml = format_nbd_disk("vm1", get_domain_directory() + "/vda.sock")
-        if has_trigger("--no-hook"):
-            os.remove(f"{host.directory}/etc/libvirt/hooks/qemu.d/fencefs")
-            disks_xml = format_nbd_disk("vm1", host.run_agent_command("attach", "vm1", "--nbd", "--user", "libvirt-qemu"))
-        if "--bitmap" in sys.argv:
+        if has_trigger("--bitmap"):
             path = f"{cluster.directory}/data.qcow2"
             subprocess.run(f"qemu-img create -q -f qcow2 {path} 8M && qemu-img bitmap --add {path} backup && truncate -s 16M {path}", shell=True, check=True)
             cluster.run_command("image", "import", "--raw", path, "data")
@@ -63,16 +59,12 @@ def main():
         if has_trigger("--clock"):
             set_clock_offset(leader_pid, 0)
         options = ["--bypass-cache"] * has_trigger("--bypass-cache")
-        host.run_virsh("save", "vm", save_path, *options, check=True)
+        host.run_virsh("managedsave", "vm", *options, check=True)
         if has_trigger("--host-clock"):
             set_clock_offset(host.agent.pid, 3600)
-        if has_trigger("--bitmap"):
-            host.run_virsh("restore", save_path, "--paused", check=True)
-            host.run_virsh("destroy", "vm", check=True)
-        status, output = host.run_virsh("restore", save_path, *options)
-        print(f"virsh restore: exit status {status} {output[-280:]}")
+        status, output = host.run_virsh("start", "vm", *options)
+        print(f"virsh start: exit status {status} {output[-280:]}")
         return status or cluster.get_guest_state("vm") != "writing"
 
 
-if __name__ == "__main__":
-    run_main(main)
+run_main(main)

@@ -3,7 +3,7 @@
 
 Steps: a QEMU with a writable and a read-only vhost-user disk is saved. 'image import --overwrite' imports the read-only image's file again.
 The restore is tried without and with the writable disk's socket of 'agent attach --incoming'. Expected: one of them restores the guest.
---hot-plug: the disks use NBD. After the restore, the read-only one is unplugged, imported again and plugged in. Expected: the plug succeeds.
+--hot-plug: the disks use NBD, with 'image allow-restore'. After the restore, the read-only one is unplugged, imported again and plugged in. Expected: the plug succeeds.
 --control leaves out the second import.
 """
 import sys
@@ -43,7 +43,9 @@ def is_reproduced():
         assert wait_until(lambda: guest.execute_command("query-migrate")["status"] == "completed", 60)
         guest.kill()
         time.sleep(1)
-        if not is_hot_plug:
+        if is_hot_plug:
+            cluster.run_command("image", "allow-restore", "disk")
+        else:
             import_again()
         for options in (["--read-only"], ["--read-only", "--incoming"]):
             try:

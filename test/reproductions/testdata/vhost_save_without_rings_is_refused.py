@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The current save of a vhost-user guest is refused if its disk had no rings, as early in a boot.
 
-Steps: a libvirt domain writes its disk. It is paused, reset, saved and restored.
+Steps: a libvirt domain writes its disk. It is paused, reset, saved and, after 'image allow-restore', restored.
 Expected: the guest writes again. --control leaves out the reset.
 """
 from hypervisors import IS_CONTROL, SHARED_MEMORY_XML, Hypervisors, format_vhost_disk, get_domain_directory, run_main
@@ -17,6 +17,7 @@ def main():
         if not IS_CONTROL:
             host.run_virsh("reset", "vm", check=True)
         host.run_virsh("save", "vm", save_path, check=True)
+        cluster.run_command("image", "allow-restore", "vm1")
         print("virsh restore:", host.run_virsh("restore", save_path, "--running"))
         state, warnings = cluster.get_guest_state("vm"), [line for line in open(host.log_path) if "WARN" in line]
         print("the guest is", state, *warnings)

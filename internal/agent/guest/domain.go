@@ -1,0 +1,45 @@
+package guest
+
+// Domain is what libvirt's hook has reported about one domain on this host.
+type Domain struct {
+	// Announcement describes the next start.
+	Announcement Start `json:"announcement,omitzero"`
+	// Start describes the QEMU that libvirt is starting. It is zero at any other time.
+	Start       Start       `json:"start,omitzero"`
+	ManagedSave ManagedSave `json:"managed_save,omitzero"`
+}
+
+// Start is one start of a domain.
+type Start struct {
+	Kind StartKind `json:"kind"`
+	// SaveDigest identifies the save that a StartRestore loads. It is empty if that is unknown.
+	SaveDigest string `json:"save_digest,omitempty"`
+}
+
+// ManagedSave is the save with which a guest has ended, and the views that it then had.
+type ManagedSave struct {
+	Digest string `json:"digest"`
+	Disks  []Disk `json:"disks"`
+}
+
+// BeginStart precedes the launch of QEMU. A start without an announcement is a boot.
+func (d Domain) BeginStart() Domain {
+	d.Start, d.Announcement = d.Announcement, Start{}
+	d.Start.Kind = max(d.Start.Kind, StartBoot)
+	return d
+}
+
+// EndStart follows the launch of QEMU, its failure, or a reboot of the host.
+func (d Domain) EndStart() Domain { return Domain{ManagedSave: d.ManagedSave} }
+
+// Release follows the end of the domain's QEMU. digest identifies the domain's managed save, and is empty if it has none.
+// initialDigest is what digest was while ended was running, or nil if that is unknown: libvirt keeps a managed save across other runs.
+func (d Domain) Release(ended Guest, initialDigest *string, digest string) Domain {
+	switch {
+	case digest == "":
+		return Domain{}
+	case initialDigest != nil && *initialDigest != digest:
+		return Domain{ManagedSave: ManagedSave{digest, ended.Disks}}
+	}
+	return d.EndStart()
+}

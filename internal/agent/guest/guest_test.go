@@ -1,0 +1,242 @@
+package guest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+const testFingerprint = 0x1234
+
+var (
+	nbdRoot   = Request{Name: "root"}
+	vhostRoot = Request{Name: "root", IsVhostUser: true, HasVhostDevice: true}
+	nbdBase   = Request{Name: "base", IsReadOnly: true}
+	nbdShared = Request{Name: "shared"}
+
+	rootDisk   = base.GuestDisk{Name: "root", IsWritable: true, Identity: base.DiskIdentity{File: 1}}
+	baseDisk   = base.GuestDisk{Name: "base", Identity: base.DiskIdentity{File: 2}}
+	sharedDisk = base.GuestDisk{Name: "shared", Identity: base.DiskIdentity{File: 3}}
+)
+
+type imageChange func(*Image)
+
+// newImage returns the image of disk, which attachment 5 of a guest has written before it ended.
+func newImage(disk base.GuestDisk, changes ...imageChange) Image {
+	var image Image
+	image.Identity, image.IsShared, image.HasHadGuest, image.Generation = disk.Identity, disk == sharedDisk, true, base.Generation{Number: 3, Writer: 5}
+	image.Attachment = 9
+	for _, change := range changes {
+		change(&image)
+	}
+	return image
+}
+
+func setLiveMember(image *Image)  { image.HasLiveMember, image.IsOpen = true, true }
+func setOpen(image *Image)        { image.IsOpen = true }
+func setUnused(image *Image)      { image.HasHadGuest = false }
+func setPermission(image *Image)  { image.IsRestoreAllowed = true }
+func setHandoff(image *Image)     { image.Fingerprint = testFingerprint }
+func setNewRings(image *Image)    { image.Fingerprint = initialFingerprint }
+func replaceFile(image *Image)    { image.Identity.File += 10 }
+func shrinkFile(image *Image)     { image.Identity.ResetStamp++ }
+func restoreCluster(image *Image) { image.History++ }
+
+func setGeneration(number uint64, writer base.AttachmentID) imageChange {
+	return func(image *Image) { image.Generation = base.Generation{Number: number, Writer: writer} }
+}
+
+func setRecord(disks ...base.GuestDisk) imageChange {
+	return func(image *Image) { image.GuestDisks = disks }
+}
+
+func newGuestIn(phase Phase) Guest { return Guest{ID: "vm", Phase: phase} }
+
+// newManagedGuest loads the managed save of attachment 5, which had joined attachment 4 in generation 2.
+func newManagedGuest(isVerified bool) Guest {
+	g := newGuestIn(Restoring)
+	for _, disk := range []base.GuestDisk{rootDisk, sharedDisk} {
+		g.SavedDisks = append(g.SavedDisks, Disk{GuestDisk: disk, IsVerified: isVerified, Generation: base.Generation{Number: 2, Writer: 1}, Attachment: 5, Source: 4})
+	}
+	return g
+}
+
+func TestPhaseFollowsFromChannelAndHook(t *testing.T) {
+	for _, testCase := range []struct {
+		channel  Channel
+		kind     StartKind
+		expected Phase
+	}{
+		{ChannelNone, StartUnreported, Running}, {ChannelNone, StartMigration, Running}, {ChannelNone, StartRestore, Running},
+		{ChannelLive, StartUnreported, Undetermined}, {ChannelLive, StartMigration, Announced},
+		{ChannelLive, StartBoot, Restoring}, {ChannelLive, StartRestore, Restoring},
+		{ChannelStream, StartUnreported, Restoring}, {ChannelStream, StartMigration, Restoring},
+	} {
+		if actual := New("vm", testCase.channel, Domain{Start: Start{Kind: testCase.kind}}).Phase; actual != testCase.expected {
+			t.Errorf("%+v has phase %d", testCase, actual)
+		}
+	}
+}
+
+func TestDecide(t *testing.T) {
+	undetermined, restoring, managed := newGuestIn(Undetermined), newGuestIn(Restoring), newManagedGuest(true)
+	for name, testCase := range map[string]struct {
+		guest           Guest
+		request         Request
+		image           Image
+		expected        Verdict
+		expectedRefusal string
+	}{
+		"boot":                      {Guest{}, nbdRoot, newImage(rootDisk, replaceFile, setRecord(rootDisk)), OpenFresh, ""},
+		"hot plug":                  {newGuestIn(Loaded), vhostRoot, newImage(rootDisk), OpenFresh, ""},
+		"declared":                  {restoring, Request{Name: "root", IsDeclared: true}, newImage(rootDisk), OpenDeclared, ""},
+		"libvirt migration":         {newGuestIn(Announced), nbdRoot, Image{}, OpenJoining, ""},
+		"migration":                 {undetermined, nbdRoot, newImage(rootDisk, setLiveMember, setPermission), OpenJoining, ""},
+		"migration without a UUID":  {Guest{Phase: Undetermined}, nbdRoot, newImage(rootDisk, setLiveMember), 0, "-uuid"},
+		"storage migration":         {undetermined, nbdRoot, newImage(rootDisk, setUnused), OpenFresh, ""},
+		"second storage migration":  {undetermined, nbdRoot, newImage(rootDisk), 0, `"root//incoming"`},
+		"recreated image":           {undetermined, nbdRoot, newImage(rootDisk, setUnused, replaceFile, setRecord(rootDisk)), 0, "replaced"},
+		"unused vhost-user image":   {undetermined, vhostRoot, newImage(rootDisk, setUnused), 0, "no live source"},
+		"second disk has no source": {newGuestIn(Migrating), nbdRoot, newImage(rootDisk), 0, "no live source"},
+
+		"NBD save":                 {restoring, nbdRoot, newImage(rootDisk, setHandoff, setRecord(rootDisk)), 0, "'fencefs image allow-restore root'"},
+		"NBD save beside a member": {restoring, nbdRoot, newImage(rootDisk, setLiveMember), 0, "in use"},
+		"save on an unused image":  {restoring, nbdRoot, newImage(rootDisk, setUnused), 0, "allow-restore"},
+		"permitted save":           {restoring, nbdRoot, newImage(rootDisk, replaceFile, setRecord(rootDisk), setPermission), OpenPermitted, ""},
+		"rings":                    {restoring, vhostRoot, newImage(rootDisk, setHandoff), OpenByRings, ""},
+		"rings through defer":      {undetermined, vhostRoot, newImage(rootDisk, setHandoff), OpenByRings, ""},
+		"rings beside a member":    {restoring, vhostRoot, newImage(rootDisk, setLiveMember), OpenByRings, ""},
+		"no handoff":               {restoring, vhostRoot, newImage(rootDisk), 0, "allow-restore"},
+		"handoff with new rings":   {restoring, vhostRoot, newImage(rootDisk, setNewRings), 0, "allow-restore"},
+		"rings of an earlier run":  {restoring, vhostRoot, newImage(rootDisk, setHandoff, setRecord(baseDisk)), 0, "allow-restore"},
+
+		"managed save after a write":       {managed, nbdRoot, newImage(rootDisk), OpenManagedSave, ""},
+		"managed save without a write":     {managed, nbdRoot, newImage(rootDisk, setGeneration(2, 1)), OpenManagedSave, ""},
+		"managed save after a late source": {managed, nbdRoot, newImage(rootDisk, setGeneration(3, 4)), OpenManagedSave, ""},
+		"source has resumed":               {managed, nbdRoot, newImage(rootDisk, setGeneration(4, 4)), 0, "has been written"},
+		"another writer":                   {managed, nbdRoot, newImage(rootDisk, setGeneration(3, 6)), 0, "has been written"},
+		"another writer of rings":          {managed, vhostRoot, newImage(rootDisk, setGeneration(3, 6), setHandoff), 0, "has been written"},
+		"managed save on another file":     {managed, nbdRoot, newImage(rootDisk, replaceFile), 0, "replaced"},
+		"managed save in another history":  {managed, nbdRoot, newImage(rootDisk, restoreCluster), 0, "allow-restore"},
+		"managed save of a refused guest":  {newManagedGuest(false), nbdRoot, newImage(rootDisk), 0, "allow-restore"},
+		"managed save with a shared disk":  {managed, nbdShared, newImage(sharedDisk, setGeneration(8, 8)), OpenManagedSave, ""},
+		"managed save with a shrunk disk":  {managed, nbdShared, newImage(sharedDisk, shrinkFile), 0, "shrunk"},
+
+		"recorded read-only disk":          {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk)), OpenByIdentity, ""},
+		"unrecorded read-only disk":        {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk), setOpen), 0, `allow-restore base', also for "root"`},
+		"replaced read-only disk":          {undetermined, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk), replaceFile, setOpen), 0, "base//readonlyincoming"},
+		"only a shared disk":               {restoring, nbdShared, newImage(sharedDisk, setRecord(sharedDisk), setOpen), 0, "allow-restore"},
+		"migration with a shared disk":     {undetermined, nbdShared, newImage(sharedDisk, setOpen), OpenJoining, ""},
+		"shared disk without a source":     {undetermined, nbdShared, newImage(sharedDisk, setRecord(sharedDisk)), 0, "no live source"},
+		"read-only disk follows its image": {newGuestIn(Migrating), nbdBase, newImage(baseDisk), OpenJoining, ""},
+	} {
+		verdict, err := testCase.guest.Decide(testCase.request, testCase.image)
+		if verdict != testCase.expected || (err == nil) != (testCase.expectedRefusal == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedRefusal) {
+			t.Errorf("%s: verdict %d and error %v, expected %d and %q", name, verdict, err, testCase.expected, testCase.expectedRefusal)
+		}
+	}
+}
+
+func TestAdmitDecidesAgainAfterTheOpen(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		guest          Guest
+		request        Request
+		verdict        Verdict
+		image          Image
+		expectedPhase  Phase
+		expectedAccess Access
+	}{
+		"joined":                          {newGuestIn(Undetermined), vhostRoot, OpenJoining, newImage(rootDisk, setLiveMember), Migrating, Inherited},
+		"NBD source has ended":            {newGuestIn(Undetermined), nbdRoot, OpenJoining, newImage(rootDisk), Undetermined, Refused},
+		"vhost-user source has ended":     {newGuestIn(Undetermined), vhostRoot, OpenJoining, newImage(rootDisk, setHandoff), Restoring, Unverified},
+		"libvirt source has ended":        {newGuestIn(Announced), vhostRoot, OpenJoining, newImage(rootDisk, setHandoff), Announced, Unverified},
+		"stream beside a member":          {newGuestIn(Restoring), vhostRoot, OpenByRings, newImage(rootDisk, setLiveMember), Restoring, Unverified},
+		"permission has ended":            {newGuestIn(Restoring), vhostRoot, OpenPermitted, newImage(rootDisk, setHandoff), Restoring, Refused},
+		"written before the open":         {newManagedGuest(true), nbdRoot, OpenManagedSave, newImage(rootDisk, setGeneration(4, 6)), Restoring, Refused},
+		"managed save":                    {newManagedGuest(true), vhostRoot, OpenManagedSave, newImage(rootDisk), Restoring, Inherited},
+		"declared disk without a source":  {newGuestIn(Undetermined), Request{Name: "root", IsDeclared: true}, OpenDeclared, newImage(rootDisk), Undetermined, Verified},
+		"disk of a guest that has booted": {Guest{}, vhostRoot, OpenFresh, newImage(rootDisk), Running, Verified},
+	} {
+		next, access, err := testCase.guest.Admit(testCase.request, testCase.verdict, testCase.image)
+		if next.Phase != testCase.expectedPhase || access != testCase.expectedAccess || (err != nil) != (access == Refused) {
+			t.Errorf("%s: phase %d, access %d and error %v, expected %d and %d", name, next.Phase, access, err, testCase.expectedPhase, testCase.expectedAccess)
+		}
+	}
+}
+
+func TestPendingDiskFollowsTheWritableOne(t *testing.T) {
+	pending, _, err := newGuestIn(Undetermined).Admit(nbdBase, OpenJoining, newImage(baseDisk, setOpen))
+	require.NoError(t, err)
+	pending, _, err = pending.Admit(nbdBase, OpenFresh, newImage(baseDisk, setOpen)) // A second open is no evidence.
+	require.NoError(t, err)
+	if disks := pending.ListRecordedDisks(); disks != nil {
+		t.Errorf("a guest that may load saved memory records %v", disks)
+	}
+	if _, _, err := pending.Admit(vhostRoot, OpenByRings, newImage(rootDisk, setHandoff)); err == nil || !strings.Contains(err.Error(), "allow-restore base") {
+		t.Errorf("saved memory with an unrecorded disk has error %v", err)
+	}
+	migrating, _, err := pending.Admit(vhostRoot, OpenJoining, newImage(rootDisk, setLiveMember))
+	require.NoError(t, err)
+	if disks := migrating.ListRecordedDisks(); !slices.Equal(disks, []base.GuestDisk{baseDisk, rootDisk}) {
+		t.Errorf("a migrating guest records %v", disks)
+	}
+}
+
+func TestCheckRings(t *testing.T) {
+	const otherFingerprint = testFingerprint + 1
+	for _, testCase := range []struct {
+		access           Access
+		actual, expected uint64
+		next             Access
+		isAdmitted       bool
+	}{
+		{Verified, initialFingerprint, testFingerprint, Verified, true},
+		{Verified, testFingerprint, unknownFingerprint, Verified, true},
+		{Verified, otherFingerprint, testFingerprint, Verified, false},
+		{Inherited, testFingerprint, testFingerprint, Verified, true},
+		{Inherited, initialFingerprint, testFingerprint, Verified, true},
+		{Inherited, testFingerprint, initialFingerprint, Refused, false},
+		{Unverified, testFingerprint, testFingerprint, Verified, true},
+		{Unverified, otherFingerprint, testFingerprint, Refused, false},
+		{Unverified, initialFingerprint, testFingerprint, Refused, false},
+		{Unverified, initialFingerprint, initialFingerprint, Refused, false},
+		{Unverified, testFingerprint, unknownFingerprint, Refused, false},
+		{Refused, testFingerprint, testFingerprint, Refused, false},
+	} {
+		if next, isAdmitted := testCase.access.CheckRings(testCase.actual, testCase.expected); next != testCase.next || isAdmitted != testCase.isAdmitted {
+			t.Errorf("%+v gives state %d, admitted: %t", testCase, next, isAdmitted)
+		}
+	}
+}
+
+func TestReleaseRecordsOnlyTheSaveOfThatRun(t *testing.T) {
+	earlier := Domain{Start: Start{Kind: StartBoot}, ManagedSave: ManagedSave{"earlier", []Disk{{GuestDisk: baseDisk}}}}
+	ended := Guest{Disks: []Disk{{GuestDisk: rootDisk}}}
+	for name, testCase := range map[string]struct {
+		initialDigest          *string
+		digest, loadedDigest   string
+		expectedSavedDiskNames string
+	}{
+		"new save":             {new(""), "new", "new", "root"},
+		"replaced save":        {new("earlier"), "new", "new", "root"},
+		"another file":         {new(""), "new", "earlier", ""},
+		"unknown file":         {new(""), "", "", ""},
+		"removed save":         {new("earlier"), "", "earlier", ""},
+		"save of another run":  {new("stale"), "stale", "stale", ""},
+		"failed start":         {nil, "earlier", "earlier", "base"},
+		"start was unreported": {nil, "new", "new", ""},
+	} {
+		domain := earlier.Release(ended, testCase.initialDigest, testCase.digest)
+		domain.Announcement = Start{StartRestore, testCase.loadedDigest}
+		names := ""
+		for _, disk := range New("vm", ChannelLive, domain.BeginStart()).SavedDisks {
+			names += disk.Name
+		}
+		if names != testCase.expectedSavedDiskNames {
+			t.Errorf("%s: the saved disks are %q, expected %q", name, names, testCase.expectedSavedDiskNames)
+		}
+	}
+}

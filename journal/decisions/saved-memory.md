@@ -1,0 +1,49 @@
+# Admitting saved memory on exact evidence
+
+## Problem
+
+Release 0.3.0 dated a save. It read QEMU's command line for files, told a log from a save by counting spaces, decoded the real-time clock in the device state, and compared
+file times with the times of the guest's run. That took about 800 lines, and each fix had exposed another case: three scripts still admitted an outdated or foreign save,
+and ten variants refused a current one. The agent inferred a fact that nobody had recorded.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules about times | Rejected: a copy can have any time |
+| A token in the migration stream, through QEMU's `dbus-vmstate` | Exact in a prototype. But it needs an argument and a bus process for every guest, QEMU ignores a failure of its `Save`, and qcow2 writes afterwards. Too many new ways to fail a live migration |
+| Refuse every NBD restore | Safe, but a host's reboot would need a command for each guest |
+| **Ring fingerprints, a record of each managed save, and an explicit permission for the rest** | Chosen. `virsh save` and `virsh restore` over NBD now need `image allow-restore` |
+
+## Decisions within it
+
+**The agent decides, and the servers only keep facts.** `GET_EVIDENCE` is a query, so it works at cluster version 6, which lasts until the last agent is upgraded. There the last writer and the
+stamp of the last shrink stand in for the generation. The agent decides before the open, so that a refusal takes nothing, and again after it, when nobody else can write.
+
+**A view is recorded at the open, not at the guest's end.** At a site's shutdown the servers may stop before the agent has asked them. An image is unchanged if it has the generation of the open,
+or one that the guest's own attachment has started. That needs no call at the end, and `virsh start` does not wait for its predecessor's detach.
+
+**The permission is replicated, and a write ends it.** The command recalls the write layouts, so a guest that continues after its save ends the permission too. A permission in the leader's memory
+would have worked at version 6, but would vanish at an election.
+
+**The servers record each guest's disks.** A list on the writable image cannot protect a guest whose only disk is shared, and a list on the shared file is deleted with it, which is the very case.
+A row changes only when a disk does, so a migration adds no log entry.
+
+**A silent member is no source.** Without the hook, a QEMU with `-incoming defer` joined a member on a crashed host, whatever it then loaded. A source whose agent is silent cannot finish a migration anyway.
+
+**A restored guest cannot migrate before it has resumed.** Its rings are unchecked until then, and its destination would admit new ones. Passing that state along with the fingerprint would have
+broken migrations to agents of 0.3.0.
+
+**The hook hashes the save.** An inode survives `cp old.save vm.save`. The definition is left out, because `virsh managedsave-edit` rewrites it.
+
+## What we got wrong
+
+- The first rule recorded whatever managed save existed at a domain's release. libvirt keeps that file across an incoming migration or a `virsh restore`, so an old save would have got the views of a later run.
+  The hook now reports the file at `started` too, and only a different one counts. For a guest that was started under 0.3.0, a restart of libvirt supplies that report.
+- The property test found that a managed save passed with a replaced read-only disk: a boot without a write had recorded the new file, and the rule fell back on that record. A managed save's own list is now binding.
+- An overwrite through the leader needs no log entry unless it changes the ownership. A guest takes its image at the open, so such a write would not have raised the generation.
+- A stop with new rings matched every save with new rings. Those now identify nothing.
+
+## What remains of the old rule
+
+The state machine keeps the times, to replay old logs. Four procedures still serve agents of 0.3.0, which would otherwise admit every save. Those agents are refused from version 7.

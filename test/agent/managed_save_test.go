@@ -1,0 +1,129 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func (h *hypervisor) getManagedSavePath() string { return h.getPath("save/vm.save") }
+
+// copyFile keeps the inode of a destination that exists.
+func copyFile(t *testing.T, source, destination string) {
+	content, err := os.ReadFile(source)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(destination, content, 0o600))
+}
+
+func (s *libvirtScenario) startDomain(h *hypervisor, options ...string) {
+	s.t.Helper()
+	h.runVirsh(append([]string{"start", "vm"}, options...)...)
+	s.serial.requireProgress(s.t)
+}
+
+func (s *libvirtScenario) requireRefusedStart(h *hypervisor, expected string) {
+	s.t.Helper()
+	requireToolFailure(s.t, h.newVirshCommand("start", "vm"), expected)
+}
+
+func TestManagedSaveNeedsNoCommand(t *testing.T) {
+	for name, template := range map[string]string{"NBD": commandLineTemplate, "vhost-user": vhostDiskTemplate} {
+		t.Run(name, func(t *testing.T) {
+			s := startLibvirtScenario(t)
+			domainPath := s.writeDomain("vm", guestUUID, template, filepath.Dir(formatDomainSocketPath(guestUUID))+"/"+imageName+"@vhost.sock")
+			for _, h := range []*hypervisor{s.first, s.second} {
+				h.runVirsh("define", domainPath)
+			}
+			s.startDomain(s.first)
+			s.migrate(s.first, s.second)
+			s.second.runVirsh("managedsave", "vm")
+			s.startDomain(s.second)
+
+			t.Log("across restarts of the agent")
+			for _, command := range []string{"managedsave", "start"} {
+				_, err := fmt.Fprintln(s.second.restartRequests)
+				require.NoError(t, err)
+				if command == "managedsave" {
+					s.serial.requireProgress(t)
+				}
+				s.second.runVirsh(command, "vm")
+			}
+			s.serial.requireProgress(t)
+
+			t.Log("after a run without a write, and a reset of the device")
+			s.second.runVirsh("managedsave", "vm")
+			s.second.runVirsh("start", "vm", "--paused")
+			s.second.runVirsh("reset", "vm")
+			s.second.runVirsh("managedsave", "vm", "--running")
+			s.startDomain(s.second)
+			s.migrate(s.second, s.first)
+		})
+	}
+}
+
+func TestLibvirtStartsOnlyTheRecordedManagedSave(t *testing.T) {
+	s := startLibvirtScenario(t)
+	domainPath := s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID))
+	h, older, newer := s.first, filepath.Join(s.directory, "older"), filepath.Join(s.directory, "newer")
+	h.runVirsh("define", domainPath)
+	h.runVirsh("setmaxmem", "vm", "2G", "--config") // A save of a few pages would fit into the pipe of libvirt's I/O helper.
+	s.startDomain(h)
+	h.runVirsh("managedsave", "vm")
+	copyFile(t, h.getManagedSavePath(), older)
+	s.startDomain(h, "--bypass-cache")
+	h.runVirsh("managedsave", "vm")
+	copyFile(t, h.getManagedSavePath(), newer)
+
+	t.Log("an older save is refused, also in the file of the managed one")
+	requireToolFailure(t, h.newVirshCommand("restore", older), refusedSaveMessage)
+	copyFile(t, older, h.getManagedSavePath())
+	s.requireRefusedStart(h, refusedSaveMessage)
+	s.requireRefusedStart(h, refusedSaveMessage)
+	copyFile(t, newer, h.getManagedSavePath())
+	s.startDomain(h)
+
+	t.Log("a managed save that has outlasted another run of the domain is not taken for that run's")
+	h.runVirsh("managedsave", "vm")
+	s.second.runVirsh("create", domainPath)
+	s.serial.requireProgress(t)
+	s.requireRefusedStart(h, "in use")
+	s.migrate(s.second, h)
+	h.runVirsh("destroy", "vm")
+	s.requireRefusedStart(h, "has been written")
+
+	t.Log("a change of the image refuses it")
+	for _, command := range [][]string{
+		{"image", "resize", imageName, "--size=4MiB", "--allow-shrink"}, {"image", "import", writeBootDisk(t, "raw"), imageName, "--overwrite"},
+	} {
+		s.startDomain(h, "--force-boot")
+		h.runVirsh("managedsave", "vm")
+		s.cluster.RunCLI(command...)
+		s.requireRefusedStart(h, replacedDiskMessage)
+	}
+
+	t.Log("the operator can override the refusal")
+	s.cluster.RunCLI("image", "allow-restore", imageName)
+	h.runVirsh("start", "vm", "--paused")
+	h.runVirsh("destroy", "vm")
+	output, err := h.newVirshCommand("save-image-dumpxml", newer).Output()
+	require.NoError(t, err)
+	definition := strings.Replace(string(output), "name='"+imageName+"'", "name='"+imageName+"//incoming'", 1)
+	require.NoError(t, os.WriteFile(newer+".xml", []byte(definition), 0o600))
+	h.runVirsh("restore", newer, "--xml", newer+".xml", "--paused")
+}
+
+func TestMigratedDomainGetsItsFirstDisk(t *testing.T) {
+	s := startLibvirtScenario(t)
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID)))
+	s.first.runVirsh("destroy", "vm")
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, "<!-- %s -->", ""))
+	s.first.runVirsh("migrate", "--live", "vm", s.second.getURI(), "unix://"+filepath.Join(s.directory, "migration"))
+	s.cluster.RunCLI("agent", "attach", imageName, "--nbd", "--domain", guestUUID, "--user", "libvirt-qemu", "--config", s.second.getPath("config.toml"))
+	diskPath := filepath.Join(s.directory, "disk.xml")
+	require.NoError(t, os.WriteFile(diskPath, fmt.Appendf(nil, diskTemplate, filepath.Dir(formatDomainSocketPath(guestUUID))+"/"+imageName+".sock"), 0o600))
+	s.second.runVirsh("attach-device", "vm", diskPath)
+}
