@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/retention"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -193,4 +194,30 @@ func TestPersistentLogOutlastsAFullDisk(t *testing.T) {
 	setUnitFaults(t, cluster, control.Faults{})
 	host.openWithOptions(name, client.OpenOptions{Owner: "first", ResumeWrites: true}).sync()
 	startHost(t, cluster, client.Config{}).openFile(name).requireData(0, slices.Repeat(firstData, 2))
+}
+
+func TestLandedPartOfARejectedAppendStaysInvisible(t *testing.T) {
+	const appendSize = retention.MaxRecordSize + blockSize
+	cluster := startOneUnit(t)
+	host, tap := startTappedHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(client.CreateOptions{Shared: true}))
+	require.NoError(t, file.Allocate(newContext(t), 0, 2*appendSize))
+	file.write(0, firstData)
+	waitForPoolZeroing(t, cluster)
+
+	writeCount := getCounters(t, cluster.Units[0]).WriteCount
+	tap.mutex.Lock()
+	tap.intercept = func(header *iscsi.Header) { // The disk fills before the last block of the append.
+		if _, sectorCount := header.CDB().AddressAndLength(); header.CDB().Opcode() == scsi.OpWrite16 && sectorCount == blockSize/base.SectorSize {
+			tap.intercept = nil
+			testcluster.WaitUntil(t, "a part has landed", func() bool { return getCounters(t, cluster.Units[0]).WriteCount > writeCount })
+			setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
+		}
+	}
+	tap.mutex.Unlock()
+	require.ErrorIs(t, file.tryWrite(blockSize, newRandomBytes(1, appendSize)), client.ErrNoSpace)
+
+	setUnitFaults(t, cluster, control.Faults{})
+	file.write(blockSize+appendSize, secondData)
+	file.requireData(0, slices.Concat(firstData, make([]byte, appendSize), secondData))
 }
