@@ -32,3 +32,6 @@ A client could join between the leader's check and the entry. The leader therefo
 trying with its retained writes, while `status` and the leader's log name its host.
 
 **The socket for all images** no longer admits the agent's group. That served only guests that were configured under 0.2.0, and let each reach every image.
+
+**A bug on the way.** The first refusal took a retention id of 0 as the mark of an old client. A new agent inherits that id from a log of 0.2.0 or 0.3.0~pre1, so after
+a crash and an upgrade it got no key, and could not replay its writes. The leader now records the call instead. `TestUnsyncedWriteOfAnUnsupportedReleaseIsReplayed` covers it.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
@@ -65,6 +66,19 @@ func TestUnsupportedReleasesAreRefused(t *testing.T) {
 			c.waitForWarning(warning)
 		}
 	})
+	t.Run("at version 6", func(t *testing.T) {
+		t.Parallel()
+		c := startCluster(t, buildRelease(t, "0.3.0"), t.TempDir())
+		for _, name := range serverNames {
+			c.upgradeNode(name)
+		}
+		for host, release := range map[string]string{"host0": "0.2.0", "host1": "0.3.0~pre1"} {
+			c.stopNode(host)
+			c.wipeNode(host)
+			c.startNode(testcluster.NewCLI(t, buildRelease(t, release)), host)
+			c.waitForWarning("an agent or client on host " + host + " is refused")
+		}
+	})
 	t.Run("by an agent", func(t *testing.T) {
 		t.Parallel()
 		c := startCluster(t, binary, t.TempDir())
@@ -72,6 +86,39 @@ func TestUnsupportedReleasesAreRefused(t *testing.T) {
 		c.startNode(c.CLI, "host0")
 		c.waitForOutput("host0", "has a server or unit of a release before 0.3.0")
 	})
+}
+
+// dialExport returns the function that runs one call on an export of host, and reconnects like QEMU.
+func (c *cluster) dialExport(host, name string) (execute func(nbd.Call)) {
+	client, err := nbd.Dial(c.t.Context(), nbd.ClientConfig{
+		Network: "unix", Address: c.findNode(host).NBDSocket, ExportName: name, ReconnectTimeout: testcluster.Timeout,
+	})
+	require.NoError(c.t, err)
+	return func(call nbd.Call) {
+		result := make(chan error, 1)
+		call.Length, call.OnComplete = int64(len(call.Data)), func(err error) { result <- err }
+		client.Submit(call)
+		select {
+		case err := <-result:
+			require.NoError(c.t, err)
+		case <-time.After(testcluster.Timeout):
+			c.t.Fatalf("NBD command %d on %s did not complete", call.Command, host)
+		}
+	}
+}
+
+// crashWithUnsyncedWrite kills the agent of host0 after a write to a hole, which only a replay can
+// save. It returns the function that checks that write once an agent runs there again.
+func (c *cluster) crashWithUnsyncedWrite(name string) (verifyWrite func()) {
+	execute, written, read := c.dialExport("host0", name), bytes.Repeat([]byte{7}, base.BlockSize), make([]byte, base.BlockSize)
+	execute(nbd.Call{Command: nbd.CommandWrite, Data: written})
+	c.signalNode("host0", syscall.SIGKILL)
+	return func() {
+		execute(nbd.Call{Command: nbd.CommandFlush})
+		if c.dialExport("host1", name+"//readonly")(nbd.Call{Command: nbd.CommandRead, Data: read}); !bytes.Equal(read, written) {
+			c.t.Error("another host does not read the flushed write")
+		}
+	}
 }
 
 // The servers see no connection of the agent, so the version rises while only its retention log has the write.
@@ -83,27 +130,34 @@ func TestUnsyncedWriteToAnOrdinaryFileOutlastsTheRise(t *testing.T) {
 	for _, name := range slices.Concat(replicaNames, serverNames, []string{"host1"}) {
 		c.upgradeNode(name)
 	}
-	dial := func(host string) func(nbd.Call) {
-		client, err := nbd.Dial(t.Context(), nbd.ClientConfig{
-			Network: "unix", Address: c.findNode(host).NBDSocket, ExportName: "shared", ReconnectTimeout: testcluster.Timeout,
-		})
-		require.NoError(t, err)
-		return func(call nbd.Call) {
-			result := make(chan error, 1)
-			call.OnComplete = func(err error) { result <- err }
-			client.Submit(call)
-			require.NoError(t, <-result)
-		}
-	}
-	execute, written, read := dial("host0"), bytes.Repeat([]byte{7}, base.BlockSize), make([]byte, base.BlockSize)
-	execute(nbd.Call{Command: nbd.CommandWrite, Length: base.BlockSize, Data: written}) // Its extent stays uncommitted, so only a replay saves it.
-	require.NoError(t, syscall.Kill(c.findNode("host0").PID, syscall.SIGKILL))
+	verifyWrite := c.crashWithUnsyncedWrite("shared")
 	c.waitForNewestVersion()
-
 	c.startNode(c.CLI, "host0")
-	execute(nbd.Call{Command: nbd.CommandFlush})
-	if dial("host1")(nbd.Call{Command: nbd.CommandRead, Length: base.BlockSize, Data: read}); !bytes.Equal(read, written) {
-		t.Error("another host does not read the flushed write")
+	verifyWrite()
+}
+
+// Such a log has no retention id, which its successor inherits.
+func TestUnsyncedWriteOfAnUnsupportedReleaseIsReplayed(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"0.2.0", "0.3.0~pre1"} {
+		for _, flag := range []string{"--shared=false", "--shared=true"} {
+			t.Run(release+flag, func(t *testing.T) {
+				t.Parallel()
+				binary := buildRelease(t, release)
+				c := startCluster(t, binary, t.TempDir())
+				testcluster.NewCLI(t, binary, "FENCEFS_CONFIG="+c.AdminConfigPath).RunCLI("image", "create", "disk", "--size=1MiB", flag)
+				verifyWrite := c.crashWithUnsyncedWrite("disk")
+				names := slices.Concat(serverNames, replicaNames, []string{"host1"})
+				for _, name := range names {
+					c.signalNode(name, syscall.SIGKILL)
+				}
+				for _, name := range append(names, "host0") {
+					c.startNode(c.CLI, name)
+				}
+				c.waitForNewestVersion()
+				verifyWrite()
+			})
+		}
 	}
 }
 

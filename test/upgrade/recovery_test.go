@@ -67,7 +67,7 @@ func TestServerIsWipedDuringARollingUpgrade(t *testing.T) {
 	c := startCluster(t, binary, t.TempDir())
 	earlier := testcluster.NewCLI(t, binary)
 	guests := []*testcluster.Guest{c.startGuest("host0", "first", 1)}
-	for _, name := range replicaNames { // The version then rises as soon as the last server has the new release.
+	for _, name := range append([]string{"host0", "host1"}, replicaNames...) { // The version then rises as soon as the last server has the new release.
 		c.upgradeNode(name)
 	}
 	for index, step := range []struct {

@@ -101,8 +101,13 @@ func (c *cluster) stopNode(name string) {
 		require.NoError(c.t, process.Stop(syscall.SIGTERM))
 		return
 	}
+	c.signalNode(name, syscall.SIGTERM)
+}
+
+// signalNode ends the process that 'up' has started for a node.
+func (c *cluster) signalNode(name string, signal syscall.Signal) {
 	node := c.findNode(name)
-	require.NoError(c.t, syscall.Kill(node.PID, syscall.SIGTERM))
+	require.NoError(c.t, syscall.Kill(node.PID, signal))
 	testcluster.WaitUntil(c.t, name+" exits", func() bool { return syscall.Kill(node.PID, 0) != nil })
 }
 

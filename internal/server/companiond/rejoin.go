@@ -15,6 +15,7 @@ import (
 const declarationTimeout = 5 * time.Second
 
 func (s *service) CompanionV1SetRetention(_ context.Context, arguments *companion.RetentionArguments) (*companion.StatusResult, error) {
+	s.hasSetRetention.Store(true)
 	return s.serveStatus(arguments.Client, func(c caller) (err error) {
 		if id := base.RetentionID(arguments.RetentionId); id != c.client.RetentionID {
 			_, err = metastore.Propose(c.Leader, metadata.SetRetentionID{Client: c.client.ID, ID: id})

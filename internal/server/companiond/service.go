@@ -24,6 +24,8 @@ type service struct {
 	host       string
 	// isCurrent is set once the peer has declared base.NewestClusterVersion on this connection.
 	isCurrent atomic.Bool
+	// hasSetRetention is set by SET_RETENTION, whose id is 0 in a process that has inherited a log without one.
+	hasSetRetention atomic.Bool
 }
 
 // caller is a client that has been authenticated at the leader.
@@ -117,7 +119,7 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
 	var key base.Key
 	status := s.serve(arguments.Client, func(c caller) (err error) {
-		if c.client.RetentionID == 0 { // Only releases before base.MinRelease omit SET_RETENTION.
+		if c.client.RetentionID == 0 && !s.hasSetRetention.Load() && !s.isCurrent.Load() { // Only releases before base.MinRelease omit that call.
 			c.ReportOldClient(s.host)
 			return companion.ERR_UNSUPPORTED
 		}

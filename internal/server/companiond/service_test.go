@@ -35,7 +35,7 @@ type host struct {
 	key base.Key
 }
 
-func dialSession(t *testing.T, cluster *testcluster.Cluster, name string) *nfsclient.Session {
+func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
 	connection, err := nfsclient.Dial(t.Context(), nfsclient.Config{
 		Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig(name), Dial: new(net.Dialer).DialContext,
 		Owner: name, Handler: idleHandler{}, Logger: slog.New(slog.DiscardHandler),
@@ -44,12 +44,6 @@ func dialSession(t *testing.T, cluster *testcluster.Cluster, name string) *nfscl
 	t.Cleanup(connection.Close)
 	session, err := connection.GetSession(t.Context())
 	require.NoError(t, err)
-	return session
-}
-
-func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
-	session := dialSession(t, cluster, name)
-	require.NoError(t, session.Companion.SetRetentionID(t.Context(), session.ClientID, 1))
 	key, err := session.Companion.IssueKey(t.Context(), session.ClientID)
 	require.NoError(t, err)
 	return host{session, key}
@@ -142,12 +136,6 @@ func TestProgram(t *testing.T) {
 		require.NoError(t, source.Companion.DetachImage(ctx, source.ClientID, image, []byte("guest")))
 		newest, _, err := source.attachImage(t, image, true)
 		require.NoError(t, errors.Join(err, source.takeImage(ctx, source.key, image, newest)))
-	})
-
-	t.Run("a client of an unsupported release gets no key", func(t *testing.T) {
-		session := dialSession(t, cluster, "old")
-		_, err := session.Companion.IssueKey(ctx, session.ClientID)
-		require.ErrorIs(t, err, companion.ERR_UNSUPPORTED)
 	})
 
 	t.Run("waiting calls are bounded", func(t *testing.T) {
