@@ -38,3 +38,17 @@ func TestPairRecoversIfSecondaryFailsWhilePrimaryWaitsForItsDisk(t *testing.T) {
 		secondary.Start()
 	})
 }
+
+func TestCheckSucceedsRightAfterAUnitsReboot(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ReplicaCounts: []int{1}}, func(c *Cluster) {
+		c.AddImage().StopGuests()
+		c.endFaultPhase() // No guest boots, so the leader's data session stays idle.
+		time.Sleep(time.Second)
+		c.Units[0][0].CutPower()
+		c.Units[0][0].Start()
+		time.Sleep(time.Second)
+		c.WaitUntilHealthy()
+		c.RequireSuccess(checkMetadata(c))
+	})
+}

@@ -2,11 +2,13 @@ package units
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
@@ -25,7 +27,12 @@ func (m *Manager) CheckUnits(ctx context.Context) []string {
 			report := func(format string, arguments ...any) {
 				problems[index] = append(problems[index], fmt.Sprintf("unit %s: ", unit.Name)+fmt.Sprintf(format, arguments...))
 			}
-			if err := m.checkUnit(ctx, unit, report); err != nil {
+			err := m.checkUnit(ctx, unit, report)
+			if errors.Is(err, initiator.ErrSessionLost) { // An idle session learns of the unit's reboot only from a command.
+				problems[index] = nil
+				err = m.checkUnit(ctx, unit, report)
+			}
+			if err != nil {
 				report("cannot be checked: %v", err)
 			}
 		})
@@ -35,7 +42,10 @@ func (m *Manager) CheckUnits(ctx context.Context) []string {
 }
 
 func (m *Manager) checkUnit(ctx context.Context, unit metadata.Unit, report func(format string, arguments ...any)) error {
-	if _, err := m.waitForLink(ctx, unit.ID, func(l *link, _ metadata.Unit) bool { return l.dataSession.Load() != nil }); err != nil {
+	if _, err := m.waitForLink(ctx, unit.ID, func(*link, metadata.Unit) bool {
+		_, err := m.getDataSession(unit.ID)
+		return err == nil
+	}); err != nil {
 		return err
 	}
 	session, err := m.getDataSession(unit.ID)
