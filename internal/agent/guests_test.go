@@ -80,6 +80,22 @@ func TestOnlyAStartThatLibvirtReportsAsAMigrationMayJoinAGuest(t *testing.T) {
 	}
 }
 
+func TestManagedSaveOutlastsAReboot(t *testing.T) {
+	guests, save := newTestGuestTable(t), guest.ManagedSave{Digest: "digest", Disks: make([]guest.Disk, 1)}
+	domain := guest.Domain{Start: guest.Start{Kind: guest.StartMigration}, ManagedSave: save}
+	require.NoError(t, guests.domains.save(domainRecord{UUID: testUUID, BootID: "earlier", Domain: &domain}))
+	qemu := newTestPeer(t, "qemu-system-x86_64 -incoming defer -uuid "+testUUID)
+	if phase := guests.getGuest(qemu).Phase; phase != guest.Undetermined {
+		t.Errorf("a start of the earlier boot gives phase %d", phase)
+	}
+	for _, event := range []DomainEvent{DomainRestoring, DomainStarting} {
+		require.NoError(t, guests.applyDomainEvent(DomainReport{UUID: testUUID, Event: event, SaveDigest: save.Digest}))
+	}
+	if count := len(guests.getGuest(qemu).SavedDisks); count != 1 {
+		t.Errorf("the guest has %d saved disks, expected 1", count)
+	}
+}
+
 func TestRecordsOfThePreviousReleaseKeepTheirMeaning(t *testing.T) {
 	destination := newTestPeer(t, "qemu-system-x86_64 -incoming defer -uuid "+testUUID)
 	for record, expected := range map[domainRecord]guest.Phase{{}: guest.Restoring, {IsMigration: true}: guest.Announced, {IsMigrationAnnounced: true}: guest.Announced} {

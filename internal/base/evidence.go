@@ -31,6 +31,11 @@ func (d GuestDisk) IsSameDisk(other GuestDisk) bool {
 	return d.Name == other.Name && d.IsWritable == other.IsWritable
 }
 
+// IsReplacedBy reports whether the name of d denotes other data in other, in whatever role.
+func (d GuestDisk) IsReplacedBy(other GuestDisk) bool {
+	return d.Name == other.Name && d.Identity != other.Identity
+}
+
 // ImageEvidence is what the servers know about an image, for one owner and one guest (safety rule 8).
 type ImageEvidence struct {
 	Identity   DiskIdentity

@@ -134,7 +134,7 @@ func (c RecordGuestDisks) apply(s *State) (None, error) {
 	}
 	recorded, found := s.guestDisks.Get(c.GuestID)
 	others := slices.DeleteFunc(slices.Clone(recorded), func(disk base.GuestDisk) bool { return slices.Contains(c.Disks, disk) })
-	isReplaced := func(disk base.GuestDisk) bool { return slices.ContainsFunc(c.Disks, disk.IsSameDisk) }
+	isReplaced := func(disk base.GuestDisk) bool { return slices.ContainsFunc(c.Disks, disk.IsReplacedBy) }
 	if slices.ContainsFunc(others, isReplaced) || len(others)+len(c.Disks) > base.MaxGuestDiskCount {
 		others = nil
 	}

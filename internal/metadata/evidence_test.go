@@ -76,6 +76,7 @@ func TestReplacedDiskReplacesTheRecordOfItsGuest(t *testing.T) {
 		{[]base.GuestDisk{newDisk("a", 1), newDisk("b", 2)}, []base.GuestDisk{newDisk("a", 1), newDisk("b", 2)}},
 		{[]base.GuestDisk{newDisk("c", 3)}, []base.GuestDisk{newDisk("c", 3), newDisk("a", 1), newDisk("b", 2)}},
 		{[]base.GuestDisk{newDisk("b", 4)}, []base.GuestDisk{newDisk("b", 4)}},
+		{[]base.GuestDisk{{Name: "b", IsWritable: true}}, []base.GuestDisk{{Name: "b", IsWritable: true}}},
 	} {
 		command := RecordGuestDisks{"vm", step.disks}
 		requireEqual(f.fixture, "recorded before", f.HasGuestDisks(command), false)

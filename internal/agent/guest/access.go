@@ -27,10 +27,15 @@ const (
 // isIdentifying is false for new rings. They prove no boot, because a wake-up from a suspend to RAM resets the device and keeps the guest's caches.
 func isIdentifying(fingerprint uint64) bool { return fingerprint > initialFingerprint }
 
-func (a Access) isVerified() bool { return a == Verified || a == Inherited }
+func (a Access) getView() View {
+	if a.MayMigrate() {
+		return ViewCurrent
+	}
+	return ViewDoubtful
+}
 
 // MayMigrate is false while a destination would admit new rings that this disk would not.
-func (a Access) MayMigrate() bool { return a.isVerified() }
+func (a Access) MayMigrate() bool { return a == Verified || a == Inherited }
 
 // CheckRings reports whether rings with the fingerprint actual may start after a stop with the fingerprint expected, and returns the next state.
 func (a Access) CheckRings(actual, expected uint64) (next Access, isAdmitted bool) {

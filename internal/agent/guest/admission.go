@@ -31,7 +31,7 @@ const (
 	OpenFresh Verdict = iota
 	// OpenDeclared is for the role "incoming".
 	OpenDeclared
-	// OpenJoining is for a live migration. It is pending for a shared or read-only disk of a guest that is Undetermined.
+	// OpenJoining is for a live migration.
 	OpenJoining
 	// OpenPermitted uses up the operator's permission.
 	OpenPermitted
@@ -59,52 +59,88 @@ func (d Disk) isCurrent(image Image) bool {
 	return !d.IsWritable || d.Attachment != 0 && (image.Generation == d.Generation || image.Generation.Writer == d.Attachment || isSourceWrite)
 }
 
+// The causes of a refusal.
+const (
+	causeInUse      = "is in use"
+	causeReplaced   = "has been replaced or shrunk, or its data restored, since this guest had it"
+	causeWritten    = "has been written, replaced or shrunk since this guest's memory was saved"
+	causeNoSource   = "has no live source of a migration, so this QEMU may load outdated memory"
+	causeNoEvidence = "may have changed since this guest's memory was saved"
+)
+
 // Decide returns the ground on which g may open a disk, or the reason why it may not.
 func (g Guest) Decide(request Request, image Image) (Verdict, error) {
 	disk := newDisk(request, image).GuestDisk
-	_, isReopened := findDisk(g.Disks, disk)
-	recordedIndex := slices.IndexFunc(image.GuestDisks, disk.IsSameDisk)
-	isRecorded := recordedIndex >= 0 && image.GuestDisks[recordedIndex] == disk
-	isReplaced := recordedIndex >= 0 && !isRecorded
-	saved, _ := findDisk(g.SavedDisks, disk)
-	mayMigrate := g.Phase == Undetermined || g.Phase == Migrating
-
 	switch {
 	case request.IsDeclared:
 		return OpenDeclared, nil
-	case !g.IsLoading(), !disk.IsWritable && isReopened: // The latter is a change of media.
+	case !g.IsLoading():
 		return OpenFresh, nil
-	case g.Phase == Announced, g.Phase == Migrating && !disk.IsWritable:
+	case g.Phase == Announced:
 		return OpenJoining, nil
-	case disk.IsWritable && mayMigrate && image.HasLiveMember && g.ID == "":
+	case disk.IsWritable:
+		return g.decideWritable(request, disk, image)
+	}
+	return g.decideUnattached(request, disk, image)
+}
+
+func (g Guest) decideWritable(request Request, disk base.GuestDisk, image Image) (Verdict, error) {
+	saved, _ := findDisk(g.SavedDisks, disk)
+	mayMigrate, hasEvidence := g.Phase != Restoring, disk.Identity.File != 0
+	isReplaced := slices.ContainsFunc(image.GuestDisks, disk.IsReplacedBy)
+	isOfLastRun := slices.Contains(image.GuestDisks, disk) || len(image.GuestDisks) == 0
+	switch {
+	case mayMigrate && image.HasLiveMember && g.ID == "":
 		return 0, fmt.Errorf("image %q is in use; give both QEMUs of a migration the same -uuid, or use the export name %q", disk.Name, disk.Name+"//incoming")
-	case disk.IsWritable && mayMigrate && image.HasLiveMember:
+	case mayMigrate && image.HasLiveMember:
 		return OpenJoining, nil
-	case disk.IsWritable && mayMigrate && !image.HasHadGuest && !isReplaced && (!request.IsVhostUser || !request.HasVhostDevice):
+	case mayMigrate && !image.HasHadGuest && !isReplaced && (!request.IsVhostUser || !request.HasVhostDevice):
 		return OpenFresh, nil // The target of a storage migration, or a hot-plugged disk.
 	case image.IsRestoreAllowed:
 		return OpenPermitted, nil
-	case disk.IsWritable && image.HasLiveMember && disk.Identity.File != 0 && (!request.IsVhostUser || g.Start != StartUnreported):
-		return 0, newRefusal(disk, image, "is in use")
+	case image.HasLiveMember && hasEvidence && (!request.IsVhostUser || g.Start != StartUnreported):
+		return 0, newRefusal(disk, image, causeInUse)
 	case saved.isCurrent(image):
 		return OpenManagedSave, nil
-	case isReplaced, !disk.IsWritable && g.SavedDisks != nil: // A later run may have recorded another file without a write.
-		return 0, newRefusal(disk, image, "has been replaced or shrunk, or its data restored, since this guest had it")
-	case !saved.isInDoubt() && disk.Identity.File != 0: // The rings would refuse it only after libvirt has deleted the save.
-		return 0, newRefusal(disk, image, "has been written, replaced or shrunk since this guest's memory was saved")
-	case !disk.IsWritable && isRecorded && slices.ContainsFunc(image.GuestDisks, isWritable):
-		return OpenByIdentity, nil
-	case !disk.IsWritable && mayMigrate && (image.IsOpen || g.ID != "" && !isRecorded && request.IsReadOnly):
-		return OpenJoining, nil
-	case disk.IsWritable && request.IsVhostUser && (isRecorded || len(image.GuestDisks) == 0) && (image.HasLiveMember || isIdentifying(image.Fingerprint)):
+	case isReplaced:
+		return 0, newRefusal(disk, image, causeReplaced)
+	case !saved.isInDoubt() && hasEvidence: // The rings would refuse it only after libvirt has deleted the save.
+		return 0, newRefusal(disk, image, causeWritten)
+	case request.IsVhostUser && isOfLastRun && (image.HasLiveMember || isIdentifying(image.Fingerprint)):
 		return OpenByRings, nil
 	case mayMigrate:
-		return 0, newRefusal(disk, image, "has no live source of a migration, so this QEMU may load outdated memory")
+		return 0, newRefusal(disk, image, causeNoSource)
 	}
-	return 0, newRefusal(disk, image, "may have changed since this guest's memory was saved")
+	return 0, newRefusal(disk, image, causeNoEvidence)
 }
 
-func isWritable(disk base.GuestDisk) bool { return disk.IsWritable }
+// decideUnattached is for a shared or read-only disk. Many guests use it, so only one without evidence uses up its permission.
+func (g Guest) decideUnattached(request Request, disk base.GuestDisk, image Image) (Verdict, error) {
+	saved, _ := findDisk(g.SavedDisks, disk)
+	_, isReopened := findDisk(g.Disks, disk)
+	isRecorded := slices.Contains(image.GuestDisks, disk)
+	// A later run without a write may have recorded another file than a managed save has.
+	isReplaced := g.SavedDisks != nil || slices.ContainsFunc(image.GuestDisks, disk.IsReplacedBy)
+	switch {
+	case isReopened: // A change of media.
+		return OpenFresh, nil
+	case g.Phase == Migrating:
+		return OpenJoining, nil
+	case saved.isCurrent(image):
+		return OpenManagedSave, nil
+	case isRecorded && !isReplaced && slices.ContainsFunc(image.GuestDisks, func(other base.GuestDisk) bool { return other.IsWritable }):
+		return OpenByIdentity, nil
+	case image.IsRestoreAllowed:
+		return OpenPermitted, nil
+	case isReplaced:
+		return 0, newRefusal(disk, image, causeReplaced)
+	case g.Phase == Restoring:
+		return 0, newRefusal(disk, image, causeNoEvidence)
+	case image.IsOpen, request.IsReadOnly && g.ID != "" && !isRecorded: // The latter may be hot-plugged.
+		return OpenJoining, nil
+	}
+	return 0, newRefusal(disk, image, causeNoSource)
+}
 
 // newRefusal names the guest's other writable disks too, because a start that one of them refuses uses up the permissions of those before it.
 func newRefusal(disk base.GuestDisk, image Image, cause string) error {
@@ -141,18 +177,19 @@ func (g Guest) Admit(request Request, verdict Verdict, image Image) (Guest, Acce
 	case !request.IsVhostUser, confirmed == OpenFresh && g.Phase == Running:
 		access = Verified
 	}
-	switch {
+	switch index := slices.IndexFunc(g.Disks, func(other Disk) bool { return other.View == ViewPending }); {
+	case isSaved && index >= 0:
+		return g, Refused, newRefusal(g.Disks[index].GuestDisk, Image{}, causeNoEvidence)
 	case isSaved:
-		if index := slices.IndexFunc(g.Disks, func(other Disk) bool { return !other.IsWritable && !other.IsVerified }); index >= 0 {
-			return g, Refused, newRefusal(g.Disks[index].GuestDisk, Image{}, "is not recorded as a disk of this guest")
-		}
 		g = g.enterPhase(Restoring)
 	case isJoined && g.Phase == Undetermined:
 		g = g.enterPhase(Migrating)
 	}
-	disk.IsVerified = access.isVerified() && (confirmed != OpenJoining || g.Phase != Undetermined)
+	disk.View = access.getView()
 	if earlier, found := findDisk(g.Disks, disk.GuestDisk); found && !disk.IsWritable && earlier.Identity == disk.Identity {
-		disk.IsVerified = earlier.IsVerified
+		disk.View = earlier.View
+	} else if g.Phase == Undetermined && (confirmed == OpenJoining || confirmed == OpenFresh) {
+		disk.View = ViewPending
 	}
 	return g.storeDisk(disk), access, nil
 }

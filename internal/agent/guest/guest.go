@@ -75,11 +75,20 @@ type Guest struct {
 	Disks      []Disk `json:"disks,omitempty"`
 }
 
+// View tells whether a guest's memory matched a disk at its open. Views are stored: never renumber them.
+type View uint8
+
+// The views.
+const (
+	ViewDoubtful View = iota // Its rings have not passed, or the guest is refused.
+	ViewPending              // It is current unless the guest, which is Undetermined, turns out to be Restoring.
+	ViewCurrent
+)
+
 // Disk is the view that a guest's memory has of one disk.
 type Disk struct {
 	base.GuestDisk
-	// IsVerified means that the view was current at the open. Otherwise the evidence is pending, or the guest is refused.
-	IsVerified bool `json:"is_verified,omitempty"`
+	View View `json:"view"`
 	// History is the cluster's, because a restore may issue the other values again.
 	History uint64 `json:"history"`
 	// Generation is that at the open of Attachment, which has joined Source unless that is 0.
@@ -88,7 +97,7 @@ type Disk struct {
 	Source     base.AttachmentID `json:"source,omitempty"`
 }
 
-func (d Disk) isInDoubt() bool { return !d.IsVerified || d.Identity.File == 0 }
+func (d Disk) isInDoubt() bool { return d.View != ViewCurrent || d.Identity.File == 0 }
 
 // New returns the state of a QEMU that has opened no disk.
 func New(id string, channel Channel, domain Domain) Guest {
@@ -120,22 +129,21 @@ func (g Guest) FinishLoading() Guest {
 // RecordRun precedes the guest's first write, and the first start of the rings of a writable disk.
 func (g Guest) RecordRun() Guest { return g.enterPhase(Running) }
 
-// enterPhase verifies the pending disks of a guest that turns out to load no saved memory.
+// enterPhase settles the pending views. A guest that has one cannot enter Restoring.
 func (g Guest) enterPhase(phase Phase) Guest {
-	if g.Phase == Undetermined && phase != Restoring {
-		g.Disks = slices.Clone(g.Disks)
-		for index := range g.Disks {
-			g.Disks[index].IsVerified = g.Disks[index].IsVerified || !g.Disks[index].IsWritable
+	g.Phase, g.Disks = phase, slices.Clone(g.Disks)
+	for index, disk := range g.Disks {
+		if disk.View == ViewPending {
+			g.Disks[index].View = ViewCurrent
 		}
 	}
-	g.Phase = phase
 	return g
 }
 
 // RecordAccess follows each change of the Access of the writable disk with the given name.
 func (g Guest) RecordAccess(name string, access Access) Guest {
 	if disk, found := findDisk(g.Disks, base.GuestDisk{Name: name, IsWritable: true}); found {
-		disk.IsVerified = access.isVerified()
+		disk.View = access.getView()
 		g = g.storeDisk(disk)
 	}
 	return g
@@ -144,7 +152,9 @@ func (g Guest) RecordAccess(name string, access Access) Guest {
 // Resume adds a disk that an earlier agent has admitted, unless its view is recorded.
 func (g Guest) Resume(request Request, image Image, access Access) Guest {
 	disk := newDisk(request, image)
-	disk.IsVerified = access.isVerified() && (disk.IsWritable || g.Phase != Undetermined)
+	if disk.View = access.getView(); g.Phase == Undetermined {
+		disk.View = min(disk.View, ViewPending)
+	}
 	if recorded, _ := findDisk(g.Disks, disk.GuestDisk); recorded.Identity.File == 0 {
 		g = g.storeDisk(disk)
 	}
@@ -152,7 +162,8 @@ func (g Guest) Resume(request Request, image Image, access Access) Guest {
 }
 
 func (g Guest) storeDisk(disk Disk) Guest {
-	g.Disks = append(slices.DeleteFunc(slices.Clone(g.Disks), func(other Disk) bool { return other.IsSameDisk(disk.GuestDisk) }), disk)
+	isSuperseded := func(other Disk) bool { return other.IsSameDisk(disk.GuestDisk) || other.IsReplacedBy(disk.GuestDisk) }
+	g.Disks = append(slices.DeleteFunc(slices.Clone(g.Disks), isSuperseded), disk)
 	return g
 }
 

@@ -56,10 +56,10 @@ func setRecord(disks ...base.GuestDisk) imageChange {
 func newGuestIn(phase Phase) Guest { return Guest{ID: "vm", Phase: phase} }
 
 // newManagedGuest loads the managed save of attachment 5, which had joined attachment 4 in generation 2.
-func newManagedGuest(isVerified bool) Guest {
+func newManagedGuest(view View) Guest {
 	g := newGuestIn(Restoring)
 	for _, disk := range []base.GuestDisk{rootDisk, sharedDisk} {
-		g.SavedDisks = append(g.SavedDisks, Disk{GuestDisk: disk, IsVerified: isVerified, Generation: base.Generation{Number: 2, Writer: 1}, Attachment: 5, Source: 4})
+		g.SavedDisks = append(g.SavedDisks, Disk{GuestDisk: disk, View: view, Generation: base.Generation{Number: 2, Writer: 1}, Attachment: 5, Source: 4})
 	}
 	return g
 }
@@ -82,7 +82,7 @@ func TestPhaseFollowsFromChannelAndHook(t *testing.T) {
 }
 
 func TestDecide(t *testing.T) {
-	undetermined, restoring, managed := newGuestIn(Undetermined), newGuestIn(Restoring), newManagedGuest(true)
+	undetermined, restoring, managed := newGuestIn(Undetermined), newGuestIn(Restoring), newManagedGuest(ViewCurrent)
 	for name, testCase := range map[string]struct {
 		guest           Guest
 		request         Request
@@ -90,17 +90,18 @@ func TestDecide(t *testing.T) {
 		expected        Verdict
 		expectedRefusal string
 	}{
-		"boot":                      {Guest{}, nbdRoot, newImage(rootDisk, replaceFile, setRecord(rootDisk)), OpenFresh, ""},
-		"hot plug":                  {newGuestIn(Loaded), vhostRoot, newImage(rootDisk), OpenFresh, ""},
-		"declared":                  {restoring, Request{Name: "root", IsDeclared: true}, newImage(rootDisk), OpenDeclared, ""},
-		"libvirt migration":         {newGuestIn(Announced), nbdRoot, Image{}, OpenJoining, ""},
-		"migration":                 {undetermined, nbdRoot, newImage(rootDisk, setLiveMember, setPermission), OpenJoining, ""},
-		"migration without a UUID":  {Guest{Phase: Undetermined}, nbdRoot, newImage(rootDisk, setLiveMember), 0, "-uuid"},
-		"storage migration":         {undetermined, nbdRoot, newImage(rootDisk, setUnused), OpenFresh, ""},
-		"second storage migration":  {undetermined, nbdRoot, newImage(rootDisk), 0, `"root//incoming"`},
-		"recreated image":           {undetermined, nbdRoot, newImage(rootDisk, setUnused, replaceFile, setRecord(rootDisk)), 0, "replaced"},
-		"unused vhost-user image":   {undetermined, vhostRoot, newImage(rootDisk, setUnused), 0, "no live source"},
-		"second disk has no source": {newGuestIn(Migrating), nbdRoot, newImage(rootDisk), 0, "no live source"},
+		"boot":                        {Guest{}, nbdRoot, newImage(rootDisk, replaceFile, setRecord(rootDisk)), OpenFresh, ""},
+		"hot plug":                    {newGuestIn(Loaded), vhostRoot, newImage(rootDisk), OpenFresh, ""},
+		"declared":                    {restoring, Request{Name: "root", IsDeclared: true}, newImage(rootDisk), OpenDeclared, ""},
+		"libvirt migration":           {newGuestIn(Announced), nbdRoot, Image{}, OpenJoining, ""},
+		"migration":                   {undetermined, nbdRoot, newImage(rootDisk, setLiveMember, setPermission), OpenJoining, ""},
+		"migration without a UUID":    {Guest{Phase: Undetermined}, nbdRoot, newImage(rootDisk, setLiveMember), 0, "-uuid"},
+		"storage migration":           {undetermined, nbdRoot, newImage(rootDisk, setUnused), OpenFresh, ""},
+		"second storage migration":    {undetermined, nbdRoot, newImage(rootDisk), 0, `"root//incoming"`},
+		"recreated image":             {undetermined, nbdRoot, newImage(rootDisk, setUnused, replaceFile, setRecord(rootDisk)), 0, "replaced"},
+		"shared disk is now an image": {undetermined, nbdShared, newImage(rootDisk, setUnused, setRecord(sharedDisk)), 0, "replaced"},
+		"unused vhost-user image":     {undetermined, vhostRoot, newImage(rootDisk, setUnused), 0, "no live source"},
+		"second disk has no source":   {newGuestIn(Migrating), nbdRoot, newImage(rootDisk), 0, "no live source"},
 
 		"NBD save":                 {restoring, nbdRoot, newImage(rootDisk, setHandoff, setRecord(rootDisk)), 0, "'fencefs image allow-restore root'"},
 		"NBD save beside a member": {restoring, nbdRoot, newImage(rootDisk, setLiveMember), 0, "in use"},
@@ -121,11 +122,11 @@ func TestDecide(t *testing.T) {
 		"another writer of rings":          {managed, vhostRoot, newImage(rootDisk, setGeneration(3, 6), setHandoff), 0, "has been written"},
 		"managed save on another file":     {managed, nbdRoot, newImage(rootDisk, replaceFile), 0, "replaced"},
 		"managed save in another history":  {managed, nbdRoot, newImage(rootDisk, restoreCluster), 0, "allow-restore"},
-		"managed save of a refused guest":  {newManagedGuest(false), nbdRoot, newImage(rootDisk), 0, "allow-restore"},
+		"managed save of a refused guest":  {newManagedGuest(ViewDoubtful), nbdRoot, newImage(rootDisk), 0, "allow-restore"},
 		"managed save with a shared disk":  {managed, nbdShared, newImage(sharedDisk, setGeneration(8, 8)), OpenManagedSave, ""},
 		"managed save with a shrunk disk":  {managed, nbdShared, newImage(sharedDisk, shrinkFile), 0, "shrunk"},
 
-		"recorded read-only disk":          {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk)), OpenByIdentity, ""},
+		"recorded read-only disk":          {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk), setPermission), OpenByIdentity, ""},
 		"unrecorded read-only disk":        {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk), setOpen), 0, `allow-restore base', also for "root"`},
 		"replaced read-only disk":          {undetermined, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk), replaceFile, setOpen), 0, "base//readonlyincoming"},
 		"only a shared disk":               {restoring, nbdShared, newImage(sharedDisk, setRecord(sharedDisk), setOpen), 0, "allow-restore"},
@@ -155,8 +156,8 @@ func TestAdmitDecidesAgainAfterTheOpen(t *testing.T) {
 		"libvirt source has ended":        {newGuestIn(Announced), vhostRoot, OpenJoining, newImage(rootDisk, setHandoff), Announced, Unverified},
 		"stream beside a member":          {newGuestIn(Restoring), vhostRoot, OpenByRings, newImage(rootDisk, setLiveMember), Restoring, Unverified},
 		"permission has ended":            {newGuestIn(Restoring), vhostRoot, OpenPermitted, newImage(rootDisk, setHandoff), Restoring, Refused},
-		"written before the open":         {newManagedGuest(true), nbdRoot, OpenManagedSave, newImage(rootDisk, setGeneration(4, 6)), Restoring, Refused},
-		"managed save":                    {newManagedGuest(true), vhostRoot, OpenManagedSave, newImage(rootDisk), Restoring, Inherited},
+		"written before the open":         {newManagedGuest(ViewCurrent), nbdRoot, OpenManagedSave, newImage(rootDisk, setGeneration(4, 6)), Restoring, Refused},
+		"managed save":                    {newManagedGuest(ViewCurrent), vhostRoot, OpenManagedSave, newImage(rootDisk), Restoring, Inherited},
 		"declared disk without a source":  {newGuestIn(Undetermined), Request{Name: "root", IsDeclared: true}, OpenDeclared, newImage(rootDisk), Undetermined, Verified},
 		"disk of a guest that has booted": {Guest{}, vhostRoot, OpenFresh, newImage(rootDisk), Running, Verified},
 	} {
@@ -182,6 +183,17 @@ func TestPendingDiskFollowsTheWritableOne(t *testing.T) {
 	require.NoError(t, err)
 	if disks := migrating.ListRecordedDisks(); !slices.Equal(disks, []base.GuestDisk{baseDisk, rootDisk}) {
 		t.Errorf("a migrating guest records %v", disks)
+	}
+}
+
+func TestUnusedImageIsNoDiskOfSavedMemory(t *testing.T) {
+	pending, _, err := newGuestIn(Undetermined).Admit(Request{Name: "data"}, OpenFresh, newImage(baseDisk, setUnused))
+	require.NoError(t, err)
+	if _, _, err := pending.Admit(vhostRoot, OpenByRings, newImage(rootDisk, setHandoff)); err == nil || !strings.Contains(err.Error(), "allow-restore data") {
+		t.Errorf("saved memory with an unused image has error %v", err)
+	}
+	if disks := pending.RecordRun().ListRecordedDisks(); len(disks) != 1 {
+		t.Errorf("after a storage migration the guest records %v", disks)
 	}
 }
 
