@@ -97,6 +97,7 @@ func (s *scenario) startMachine(agentIndex int, isIncoming bool) *guest.Machine 
 	if isIncoming {
 		arguments = append(arguments, "-S") // As libvirt does.
 	}
+	arguments = append(arguments, "-uuid", "11111111-2222-3333-4444-555555555555")
 	machine := guest.Start(s.t, s.image, guest.Options{Arguments: arguments, IsIncoming: isIncoming})
 	s.t.Cleanup(func() { // It precedes the clean-up that kills machine.
 		if s.t.Failed() && machine == s.machine {
