@@ -224,10 +224,10 @@ type Space struct {
 // Free returns the bytes that no file owns.
 func (s Space) Free() uint64 { return s.Zeroed + s.Dirty }
 
-// GetUnitSpace returns the space of one unit.
+// GetUnitSpace returns the space of one unit, without its archive areas.
 func (s *State) GetUnitSpace(id base.UnitID) Space {
 	unit, _ := s.units.Get(id)
-	space := Space{Total: unit.Size, Zeroed: s.zeroed.getTotal(id), Dirty: s.dirty.getTotal(id)}
+	space := Space{Total: unit.Size - unit.Archive.getSize(), Zeroed: s.zeroed.getTotal(id), Dirty: s.dirty.getTotal(id)}
 	space.Allocated = space.Total - space.Free()
 	return space
 }

@@ -106,6 +106,9 @@ func (RecordBackup) apply(s *State) (None, error) {
 
 // protectLogPositions adds a Backup for the present state, unless a recent one stands for it.
 func (s *State) protectLogPositions() {
+	if s.IsArchiveActive() {
+		return
+	}
 	backup := Backup{Time: s.now}
 	if s.GetClusterVersion() >= base.ClusterVersion3 {
 		backup.AgeLimit = BackupAgingInterval

@@ -11,7 +11,7 @@ type fileOnUnit struct {
 	unit base.UnitID
 }
 
-// checkStorage verifies that extents and free space tile every unit exactly,
+// checkStorage verifies that extents, archive areas and free space tile every unit exactly,
 // and that the usage counters agree with the extents.
 func (c *checker) checkStorage() {
 	rangesByUnit := make(map[base.UnitID][]base.DeviceRange)
@@ -34,7 +34,7 @@ func (c *checker) checkStorage() {
 	}
 	c.checkUsage(usage)
 	for id, unit := range c.units.All() {
-		c.checkTiling(unit, slices.Concat(rangesByUnit[id], c.checkPool(&c.zeroed, unit), c.checkPool(&c.dirty, unit)))
+		c.checkTiling(unit, slices.Concat(rangesByUnit[id], slices.Concat(unit.Archive.Areas[:]...), c.checkPool(&c.zeroed, unit), c.checkPool(&c.dirty, unit)))
 		delete(rangesByUnit, id)
 	}
 	if len(rangesByUnit) > 0 {

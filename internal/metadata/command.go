@@ -81,6 +81,9 @@ var commandTypes = [...]commandType{
 	120: describe[AssignHistory]().since(base.ClusterVersion2), 121: describe[RecordDisks]().since(base.ClusterVersion2),
 	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
 
+	160: describe[StartArchive]().since(base.ClusterVersion7), 161: describe[SetArchiveMember]().since(base.ClusterVersion7),
+	162: describe[ReserveArchiveArea]().since(base.ClusterVersion7), 163: describe[ReleaseArchiveAreas]().since(base.ClusterVersion7),
+
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 
 	230: describe[PrepareUnitRemoval]().since(base.ClusterVersion3), 231: describe[LeaveLostHome]().since(base.ClusterVersion3),
@@ -174,7 +177,7 @@ func (s *State) Apply(entry []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.now, s.waited = header.Time, header.Waited
+	s.now, s.waited, s.requiredChange = header.Time, header.Waited, requiredChange{}
 	savedCounters := s.last
 	result, err := s.executeContained(header.Request, code, body)
 	if err != nil {
@@ -183,6 +186,7 @@ func (s *State) Apply(entry []byte) (any, error) {
 		return nil, err
 	}
 	s.undo.Commit()
+	s.advanceArchive(entry)
 	return result, nil
 }
 

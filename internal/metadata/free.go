@@ -24,7 +24,7 @@ type FreeNumber uint64
 
 // discardExtents is freeExtents for data that no restore may bring back. A restore maps no provisional extent.
 func (s *State) discardExtents(id base.FileID, blocks base.FileRange) {
-	if s.GetClusterVersion() >= base.ClusterVersion5 && !blocks.IsEmpty() {
+	if s.GetClusterVersion() >= base.ClusterVersion5 && !s.IsArchiveActive() && !blocks.IsEmpty() {
 		for extent := range s.committed.scan(id, blocks) {
 			freed := extent.Clip(blocks)
 			s.last.Free++

@@ -18,7 +18,7 @@ func (s *State) listHostRemovals() (removals []HostRemoval) {
 
 // queueHostRemovals makes the leader add removals to the reuse log of every unit, from cluster version 4 on.
 func (s *State) queueHostRemovals(removals ...HostRemoval) {
-	if len(removals) == 0 || s.GetClusterVersion() < base.ClusterVersion4 {
+	if len(removals) == 0 || s.GetClusterVersion() < base.ClusterVersion4 || s.IsArchiveActive() {
 		return
 	}
 	isReplaced := func(earlier HostRemoval) bool {

@@ -71,26 +71,14 @@ type RestoreReport struct {
 // error the state is unusable.
 func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
-	for _, id := range s.clients.Keys() {
-		s.deleteClient(id, "metadata restored")
-	}
-	for _, id := range s.files.Keys() {
-		s.revokeAllAttachments(id, CauseRestore)
-		s.breakClaims(id, allBlocks, "")
-		file, _ := s.files.Get(id)
-		s.invalidateSaves(&file, File{Image: Image{HasHadGuest: true}}) // Any image may have been saved, and then written, since the backup.
-		s.files.Set(id, file)
-	}
+	s.endClientState()
 	storage := s.newStorageRestore(input)
 	err := storage.run()
 	if err == nil {
-		_, err = BeginTerm{Term: input.Term, Leader: "restore"}.apply(s)
+		err = s.beginRestoredTerm(input.Term)
 	}
 	if err != nil {
 		return RestoreReport{}, err
-	}
-	for _, file := range s.files.Values() { // Any file may have been appended to since the backup.
-		s.abandonTail(file, RangeSet{allBlocks})
 	}
 	if s.GetClusterVersion() >= base.ClusterVersion3 {
 		s.protectLogPositions() // No RecordBackup precedes the backup of a single server.
@@ -101,6 +89,32 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 	report.RemovedHosts = s.repeatHostRemovals(input.HostRemovals)
 	report.MediatedHosts = s.blockInitiators()
 	return report, err
+}
+
+// endClientState drops every client, and revokes all that they held.
+func (s *State) endClientState() {
+	for _, id := range s.clients.Keys() {
+		s.deleteClient(id, "metadata restored")
+	}
+	for _, id := range s.files.Keys() {
+		s.revokeAllAttachments(id, CauseRestore)
+		s.breakClaims(id, allBlocks, "")
+		file, _ := s.files.Get(id)
+		s.invalidateSaves(&file, File{Image: Image{HasHadGuest: true}}) // Any image may have been saved, and then written, since the backup.
+		s.files.Set(id, file)
+	}
+}
+
+// beginRestoredTerm follows the changes of the extents.
+func (s *State) beginRestoredTerm(term base.Term) error {
+	_, err := BeginTerm{Term: term, Leader: "restore"}.apply(s)
+	for _, file := range s.files.Values() { // Any file may have been appended to since the backup.
+		s.abandonTail(file, RangeSet{allBlocks})
+	}
+	if s.last.Archive.Phase != ArchiveOff {
+		s.beginArchiveHistory()
+	}
+	return err
 }
 
 // repeatHostRemovals returns the names of the hosts that it has removed.
@@ -134,20 +148,33 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 	for _, unit := range s.units.Values() {
 		if restored, isPresent := present[unit.ID]; isPresent && !restored.IsRemoved {
 			unit.ZeroingCount, unit.OpenRecordCount = max(unit.ZeroingCount, cmp.Or(restored.LogEnd, unit.GetReuseLogStart()+uint64(len(restored.Records)))), 0
-			unit.Replicas, unit.Mirror, unit.InterruptedMoves = restored.Replicas, restored.Mirror, nil
-			if restored.IsOld {
-				unit.FlushCounter = 0
-			}
 			if unit.ThirdParty && s.GetClusterVersion() >= base.ClusterVersion5 {
 				unit.RestoredLog = RestoredLog{unit.ZeroingCount, restored.LastChecksum}
 			}
-			unit.HasUnconfirmedAllocations = false
-			s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
+			unit.InterruptedMoves, unit.HasUnconfirmedAllocations = nil, false
+			s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld)
 		} else {
-			unit.Draining = true // It is no candidate for a home.
 			absentIDs = append(absentIDs, unit.ID)
 		}
-		s.units.Set(unit.ID, unit)
+	}
+	return s.removeAbsentUnits(absentIDs, followedFiles)
+}
+
+// resumeUnit stores unit with the replicas that the restore has found.
+func (s *State) resumeUnit(unit Unit, replicas []Replica, mirror base.ReplicaSet, isOld bool) {
+	if unit.Replicas, unit.Mirror = replicas, mirror; isOld {
+		unit.FlushCounter = 0
+	}
+	s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
+	s.units.Set(unit.ID, unit)
+}
+
+// removeAbsentUnits first gives a new home to their files, and to those of followedFiles that have left theirs.
+func (s *State) removeAbsentUnits(absentIDs []base.UnitID, followedFiles map[base.FileID]bool) error {
+	for _, id := range absentIDs {
+		unit, _ := s.units.Get(id)
+		unit.Draining = true // It is no candidate for a home.
+		s.units.Set(id, unit)
 	}
 	for _, file := range s.files.Values() {
 		_, hasStorage := s.usage.Get(file.ID, file.HomeUnit)
@@ -179,11 +206,8 @@ func (s *State) advanceIdentifiers(highestKey base.Key) {
 }
 
 func (r *storageRestore) buildReport() RestoreReport {
-	report := RestoreReport{MissingPaths: map[base.UnitID][]string{}}
+	report := r.listLosses()
 	r.walkFiles(RootID, "", func(filePath string, file File) {
-		if r.cleared.rows.HasGroup(file.ID) {
-			report.ClearedPaths = append(report.ClearedPaths, filePath)
-		}
 		if r.hasUndatedBlocks(file.ID) {
 			report.UndatedPaths = append(report.UndatedPaths, filePath)
 		}
@@ -192,11 +216,6 @@ func (r *storageRestore) buildReport() RestoreReport {
 		}
 		if r.followedFiles[file.ID] {
 			report.FollowedPaths = append(report.FollowedPaths, filePath)
-		}
-		for extent := range r.missing.scan(file.ID, allBlocks) {
-			if paths := report.MissingPaths[extent.Unit]; len(paths) == 0 || paths[len(paths)-1] != filePath {
-				report.MissingPaths[extent.Unit] = append(paths, filePath)
-			}
 		}
 	})
 	return report
@@ -247,6 +266,12 @@ func (s *State) ListUnitPaths(unit base.UnitID) (paths []string) {
 			paths = append(paths, filePath)
 		}
 	})
+	return paths
+}
+
+// ListPaths returns the paths of all files but the directories.
+func (s *State) ListPaths() (paths []string) {
+	s.walkFiles(RootID, "", func(filePath string, _ File) { paths = append(paths, filePath) })
 	return paths
 }
 

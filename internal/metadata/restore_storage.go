@@ -15,19 +15,16 @@ import (
 // later record names it as zeroed. The restore therefore unmaps the zeroed blocks
 // and then repeats the moves, in their order, for the targets that are intact.
 type storageRestore struct {
-	*State
+	*storageReset
 	input RestoreInput
-	// reused holds the blocks that the records read so far name as zeroed.
-	// undated holds those of them that only a record with IsUndated names.
-	reused, undated spacePool
-	moves           map[moveID]*tracedMove
-	isCommitted     map[RelocationID]bool
+	// undated holds the reused blocks that only a record with IsUndated names.
+	undated     spacePool
+	moves       map[moveID]*tracedMove
+	isCommitted map[RelocationID]bool
 	// isAbandoned caches the results of hasWrittenSource.
 	isAbandoned map[RelocationID]bool
-	// cleared holds the file ranges that became holes because their blocks were reused.
-	// missing holds those whose newest data may be on a unit that is not in input.
-	// uncertain holds those of which two copies are left, and either may be the newer.
-	cleared, missing, uncertain extentMap
+	// uncertain holds the file ranges of which two copies are left, and either may be the newer.
+	uncertain extentMap
 	// lastSources and lastTargets hold the extents at which each file range may have been after the moves so far, zeroed or not.
 	lastSources, lastTargets extentMap
 	followedFiles            map[base.FileID]bool
@@ -57,14 +54,10 @@ type tracedMove struct {
 }
 
 func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
-	r := &storageRestore{State: s, input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
+	r := &storageRestore{storageReset: s.newStorageReset(), input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
 	r.isCommitted, r.isAbandoned = map[RelocationID]bool{}, map[RelocationID]bool{}
-	for _, pool := range [...]*spacePool{&r.reused, &r.undated} {
-		table.OfGrouped(&pool.runs).Init(&s.undo)
-		table.OfGrouped(&pool.runsBySize).Init(&s.undo)
-		table.OfMap(&pool.totals).Init(&s.undo)
-	}
-	for _, ranges := range [...]*extentMap{&r.cleared, &r.missing, &r.uncertain, &r.lastSources, &r.lastTargets} {
+	r.undated.initTables(&s.undo)
+	for _, ranges := range [...]*extentMap{&r.uncertain, &r.lastSources, &r.lastTargets} {
 		table.OfGrouped(&ranges.rows).Init(&s.undo)
 	}
 	table.OfGrouped(&r.lastSources.rows).CopyFrom(table.OfGrouped(&s.committed.rows))
@@ -80,8 +73,10 @@ func (r *storageRestore) run() error {
 	moves := slices.SortedFunc(maps.Values(r.moves), func(a, b *tracedMove) int {
 		return cmp.Or(a.compare(b.RelocationID), cmp.Compare(a.Source.Range.Start, b.Source.Range.Start))
 	})
-	r.unmapReusedStorage()
-	r.markFreeSpaceDirty()
+	r.unmapStorage(func(id base.UnitID) bool {
+		_, isPresent := r.input.Units[id]
+		return isPresent
+	})
 	for _, move := range moves {
 		err := r.followMove(move)
 		if err != nil {
@@ -162,49 +157,6 @@ func (r *storageRestore) selectEndedMoves() {
 
 // precedesRestore reports whether a restore lies between the terms earlier and later.
 func precedesRestore(earlier, later base.Term) bool { return earlier+RestoreTermGap/2 < later }
-
-// unmapReusedStorage frees the provisional extents, the reused blocks, and all blocks on the units that are not in input.
-func (r *storageRestore) unmapReusedStorage() {
-	for _, row := range slices.Collect(r.provisional.rows.All()) {
-		r.releaseStorage(row.Group, r.provisional.remove(row.Group, allBlocks))
-	}
-	for row := range r.committed.rows.All() {
-		extent := row.Value.toExtent(row.Key)
-		if _, isPresent := r.input.Units[extent.Unit]; !isPresent {
-			r.missing.insert(row.Group, extent)
-		}
-		for storage := range r.reused.scan(extent.Unit, extent.StorageRange()) {
-			r.cleared.insert(row.Group, clipToStorage(extent, storage))
-		}
-	}
-	for _, unmapped := range [...]*extentMap{&r.cleared, &r.missing} {
-		for row := range unmapped.rows.All() {
-			r.freeExtents(row.Group, row.Value.toExtent(row.Key).Range)
-			r.undo.Commit()
-		}
-	}
-}
-
-// clipToStorage returns the part of extent that lies in storage, which extent must contain.
-func clipToStorage(extent base.Extent, storage base.DeviceRange) base.Extent {
-	return extent.Clip(base.NewRange(extent.Range.Start+base.FileOffset(storage.Start-extent.Storage), storage.Length()))
-}
-
-// markFreeSpaceDirty allows for the files that were given zeroed blocks after the backup.
-func (r *storageRestore) markFreeSpaceDirty() {
-	for _, unit := range r.units.Values() {
-		for start, end := range r.zeroed.runs.Scan(unit.ID) {
-			r.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
-			unit.FreedEnd = max(unit.FreedEnd, end)
-		}
-		r.zeroed.removeUnit(unit.ID)
-		r.pendingFrees.DeleteGroup(unit.ID) // A later move can have those blocks.
-		for _, end := range r.reused.runs.Scan(unit.ID) {
-			unit.FreedEnd = max(unit.FreedEnd, end)
-		}
-		r.units.Set(unit.ID, unit)
-	}
-}
 
 // followMove applies move to the ranges of its file that it concerns.
 func (r *storageRestore) followMove(move *tracedMove) (err error) {

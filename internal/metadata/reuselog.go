@@ -9,7 +9,7 @@ import (
 )
 
 // Each unit has a reuse log, which says what happened to its blocks after any
-// earlier state of the metadata (see package units). The state holds its position
+// earlier state of the metadata (see package reuselog), until the archive is active. The state holds its position
 // in that log: the records from GetReuseLogStart onwards name every block that
 // the state maps and that has been zeroed since.
 
@@ -81,6 +81,9 @@ func (s *State) listRecordedMoves(relocation Relocation) (moves []RecordedMove) 
 }
 
 func (s *State) recordInterruptedMoves(relocation Relocation) {
+	if s.IsArchiveActive() {
+		return
+	}
 	moves := s.listRecordedMoves(relocation)
 	for _, unit := range s.units.Values() {
 		incoming := slices.DeleteFunc(slices.Clone(moves), func(move RecordedMove) bool { return move.Target.Unit != unit.ID })
@@ -90,7 +93,7 @@ func (s *State) recordInterruptedMoves(relocation Relocation) {
 }
 
 func (s *State) addUnrecordedCommit(target base.UnitID, id RelocationID) {
-	if unit, _ := s.units.Get(target); s.GetClusterVersion() >= base.ClusterVersion3 && !slices.Contains(unit.UnrecordedCommits, id) {
+	if unit, _ := s.units.Get(target); s.GetClusterVersion() >= base.ClusterVersion3 && !s.IsArchiveActive() && !slices.Contains(unit.UnrecordedCommits, id) {
 		unit.UnrecordedCommits = append(slices.Clip(unit.UnrecordedCommits), id)
 		s.units.Set(target, unit)
 	}
@@ -125,6 +128,8 @@ type MarkZeroed struct {
 	Record RecordKind `since:"2"`
 	// Commits are those of the record.
 	Commits []RelocationID `since:"3"`
+	// BatchIndex is the archive's position when the batch began, if the archive was active.
+	BatchIndex uint64 `since:"7"`
 }
 
 func (c MarkZeroed) apply(s *State) (None, error) {
@@ -135,6 +140,10 @@ func (c MarkZeroed) apply(s *State) (None, error) {
 		s.zeroed.add(c.Unit, r)
 	}
 	_, err := s.updateUnit(c.Unit, func(unit *Unit) error {
+		if s.IsArchiveActive() { // The reuse log is closed, so a record that was being written stays uncounted.
+			s.recordZeroing(unit, c.BatchIndex, c.Ranges)
+			return nil
+		}
 		switch c.Record {
 		case RecordClosed:
 			unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, 0

@@ -50,6 +50,7 @@ type counters struct {
 	LastUnboundFile base.FileID `since:"3"`
 	Write           uint64      `since:"5"`
 	Free            FreeNumber  `since:"5"`
+	Archive         Archive     `since:"7"`
 }
 
 // State is the whole metadata of a cluster.
@@ -73,6 +74,7 @@ type State struct {
 	dirty       spacePool
 	units       table.Map[base.UnitID, Unit]
 	backups     table.Map[Timestamp, Backup]
+	zeroings    table.Grouped[base.UnitID, uint64, []base.DeviceRange] // By the index at which the batch began.
 
 	hosts         table.Map[string, Host]
 	clients       table.Map[base.ClientID, Client]
@@ -104,6 +106,7 @@ type State struct {
 	requestingHost   string        // Empty for the operator and the server, and at cluster version 1.
 	requestingClient base.ClientID // 0 outside an NFS session.
 	request          RequestID     // Zero outside an NFS session.
+	requiredChange   requiredChange
 	undo             table.UndoLog
 	now              Timestamp
 	waited           time.Duration
@@ -153,6 +156,7 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.pendingWritesBySlot),
 		table.OfGrouped(&s.pendingFrees),
 		table.OfMap(&s.guestDisks),
+		table.OfGrouped(&s.zeroings),
 	}
 }
 

@@ -44,7 +44,7 @@ func (t *tallies) isEqual(other *tallies) bool {
 	return isEqual
 }
 
-// observeTables keeps the tallies current. The rows of a client are deleted before it is.
+// observeTables keeps the tallies and requiredChange current. The rows of a client are deleted before it is.
 func (s *State) observeTables() {
 	charge := func(host string, resource Resource, amount int64) {
 		if host != "" { // The operator, or a row from before version 2.
@@ -58,6 +58,7 @@ func (s *State) observeTables() {
 	}
 	s.entriesByName.Observe(func(_ base.FileID, _ string, entry DirectoryEntry, sign int64) {
 		charge(entry.Creator, ResourceFiles, sign*entry.Weight)
+		s.requiredChange.isFound = true
 	})
 	s.opens.Observe(func(file base.FileID, _ StateNumber, open Open, sign int64) {
 		chargeRow(s.getClientHost(open.Client), ResourceOpens, file, 0, sign)
@@ -91,12 +92,16 @@ func (s *State) observeTables() {
 	})
 	s.files.Observe(func(_ base.FileID, file File, sign int64) {
 		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
+		s.requiredChange.observeFile(file, sign)
 	})
 	countExtent := func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
 		s.tallies.fragments.Add(file, sign*row.countFragments())
 		s.tallies.unalignedExtents.Add(file, sign*row.countUnaligned(start))
 	}
-	s.committed.rows.Observe(countExtent)
+	s.committed.rows.Observe(func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
+		countExtent(file, start, row, sign)
+		s.requiredChange.isFound = true
+	})
 	s.provisional.rows.Observe(func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
 		countExtent(file, start, row, sign)
 		s.tallies.provisionalExtents.Add(file, sign)

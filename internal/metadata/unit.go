@@ -79,6 +79,7 @@ type Unit struct {
 	// HasUnconfirmedAllocations is set only in a backup: see ApplyUnconfirmed.
 	HasUnconfirmedAllocations bool        `since:"4"`
 	RestoredLog               RestoredLog `since:"5"`
+	Archive                   UnitArchive `since:"7"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -185,7 +186,9 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 			return Unit{}, err
 		}
 	}
-	if s.GetClusterVersion() >= base.ClusterVersion4 {
+	if s.IsArchiveActive() {
+		unit.countIdentityRecord()
+	} else if s.GetClusterVersion() >= base.ClusterVersion4 {
 		unit.UnrecordedRemovals = s.listHostRemovals()
 	}
 	s.units.Set(unit.ID, unit)
@@ -307,6 +310,7 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	s.dirty.removeUnit(c.Unit)
 	s.pendingFrees.DeleteGroup(c.Unit)
 	s.units.Delete(c.Unit)
+	s.recordUnitRemoval(unit)
 	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "removed"})
 	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)
 }

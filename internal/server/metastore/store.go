@@ -18,14 +18,16 @@ type Store struct {
 	// ObservePanic receives the error of each command that has panicked. Set it before the first Apply.
 	ObservePanic func(error)
 
-	mutex   sync.RWMutex
-	state   *metadata.State
-	history atomic.Pointer[base.History] // That of state.
+	mutex    sync.RWMutex
+	state    *metadata.State
+	history  atomic.Pointer[base.History] // That of state.
+	commands commandList
 }
 
 // NewStore returns a store that takes ownership of state.
 func NewStore(state *metadata.State) *Store {
 	s := &Store{state: state, ObservePanic: func(error) {}}
+	s.commands.reset(state.GetArchive().Position)
 	s.publishHistoryLocked()
 	return s
 }
@@ -77,6 +79,7 @@ func (s *Store) Apply(commands ...[]byte) []any {
 	defer s.mutex.Unlock()
 	for index, command := range commands {
 		outcomes[index] = s.applyCommand(s.state.Apply, command)
+		s.commands.add(command, s.state.GetArchive().Position)
 	}
 	s.publishHistoryLocked()
 	return outcomes
@@ -131,6 +134,7 @@ func (s *Store) Restore(snapshot io.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state = state
+	s.commands.reset(state.GetArchive().Position)
 	s.publishHistoryLocked()
 	return nil
 }

@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// ArchivedUnit is the present state of one unit of a state whose archive is active.
+type ArchivedUnit struct {
+	Replicas []Replica
+	Mirror   base.ReplicaSet
+	// Zeroing is that of its label.
+	Zeroing base.ZeroingStamp
+	// IsOld reports that the disk need not have the flushes that the state has seen.
+	IsOld bool
+	// ForeignRanges may hold the data of another file than the one that the state maps there.
+	ForeignRanges []base.DeviceRange
+}
+
+// ArchiveRestoreInput describes the units and the new history.
+type ArchiveRestoreInput struct {
+	History base.History
+	// Term is the first of History.
+	Term       base.Term
+	HighestKey base.Key
+	// Units lacks the units that cannot be read.
+	Units map[base.UnitID]ArchivedUnit
+	// ReleasesAreas is for a state that is older than the archives, whose areas may have had other owners since.
+	ReleasesAreas bool
+}
+
+// PrepareArchiveRestore is PrepareRestore for a state whose archive is active. It infers nothing: no reply has exposed
+// an extent or a relocation that the state has not committed. Only ForeignRanges and the missing units leave holes.
+func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport, error) {
+	defer s.undo.Commit()
+	s.SetHistory(input.History)
+	s.endClientState()
+	for _, relocation := range s.relocations.Values() {
+		s.endRelocation(relocation, false)
+	}
+	var absentIDs []base.UnitID
+	storage := s.newStorageReset()
+	for _, unit := range s.units.Values() {
+		restored, isPresent := input.Units[unit.ID]
+		if !isPresent {
+			absentIDs = append(absentIDs, unit.ID)
+			continue
+		}
+		if input.ReleasesAreas {
+			s.releaseArchiveAreas(&unit)
+		}
+		if restored.IsOld || restored.Zeroing.StartedIndex > s.last.Archive.Position.Index { // The disk and the state have forked.
+			unit.Archive.ForgottenIndex = uint64(input.Term) * archiveIndexesPerTerm
+		}
+		if restored.IsOld {
+			unit.Stamp = UnitStamp{}
+		}
+		unit.Archive.Zeroing, unit.RestoredLog = restored.Zeroing, RestoredLog{}
+		s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld)
+		for _, r := range restored.ForeignRanges {
+			for _, gap := range storage.reused.listGaps(unit.ID, r) {
+				storage.reused.add(unit.ID, gap)
+			}
+		}
+	}
+	storage.unmapStorage(func(id base.UnitID) bool { return !slices.Contains(absentIDs, id) })
+	report := storage.listLosses()
+	err := s.beginRestoredTerm(input.Term)
+	if err == nil {
+		err = s.removeAbsentUnits(absentIDs, nil)
+	}
+	s.advanceIdentifiers(input.HighestKey)
+	report.MediatedHosts = s.blockInitiators()
+	return report, err
+}

@@ -1,0 +1,92 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/table"
+)
+
+// storageReset is the part of a restore that turns extents into holes.
+type storageReset struct {
+	*State
+	// reused holds the blocks that may have had another owner.
+	reused spacePool
+	// cleared holds the file ranges that became holes because their blocks were reused.
+	// missing holds those whose newest data may be on a unit that is not present.
+	cleared, missing extentMap
+}
+
+func (s *State) newStorageReset() *storageReset {
+	r := &storageReset{State: s}
+	r.reused.initTables(&s.undo)
+	table.OfGrouped(&r.cleared.rows).Init(&s.undo)
+	table.OfGrouped(&r.missing.rows).Init(&s.undo)
+	return r
+}
+
+func (p *spacePool) initTables(undo *table.UndoLog) {
+	table.OfGrouped(&p.runs).Init(undo)
+	table.OfGrouped(&p.runsBySize).Init(undo)
+	table.OfMap(&p.totals).Init(undo)
+}
+
+// unmapStorage frees the provisional extents, the reused blocks, and all blocks on the units that are not present.
+func (r *storageReset) unmapStorage(isPresent func(base.UnitID) bool) {
+	for _, row := range slices.Collect(r.provisional.rows.All()) {
+		r.releaseStorage(row.Group, r.provisional.remove(row.Group, allBlocks))
+	}
+	for row := range r.committed.rows.All() {
+		extent := row.Value.toExtent(row.Key)
+		if !isPresent(extent.Unit) {
+			r.missing.insert(row.Group, extent)
+		}
+		for storage := range r.reused.scan(extent.Unit, extent.StorageRange()) {
+			r.cleared.insert(row.Group, clipToStorage(extent, storage))
+		}
+	}
+	for _, unmapped := range [...]*extentMap{&r.cleared, &r.missing} {
+		for row := range unmapped.rows.All() {
+			r.freeExtents(row.Group, row.Value.toExtent(row.Key).Range)
+			r.undo.Commit()
+		}
+	}
+	r.markFreeSpaceDirty()
+}
+
+// clipToStorage returns the part of extent that lies in storage, which extent must contain.
+func clipToStorage(extent base.Extent, storage base.DeviceRange) base.Extent {
+	return extent.Clip(base.NewRange(extent.Range.Start+base.FileOffset(storage.Start-extent.Storage), storage.Length()))
+}
+
+// markFreeSpaceDirty allows for the files that were given zeroed blocks after the backup.
+func (r *storageReset) markFreeSpaceDirty() {
+	for _, unit := range r.units.Values() {
+		for start, end := range r.zeroed.runs.Scan(unit.ID) {
+			r.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
+			unit.FreedEnd = max(unit.FreedEnd, end)
+		}
+		r.zeroed.removeUnit(unit.ID)
+		r.pendingFrees.DeleteGroup(unit.ID) // A later move can have those blocks.
+		for _, end := range r.reused.runs.Scan(unit.ID) {
+			unit.FreedEnd = max(unit.FreedEnd, end)
+		}
+		r.units.Set(unit.ID, unit)
+	}
+}
+
+// listLosses returns a report with ClearedPaths and MissingPaths.
+func (r *storageReset) listLosses() RestoreReport {
+	report := RestoreReport{MissingPaths: map[base.UnitID][]string{}}
+	r.walkFiles(RootID, "", func(filePath string, file File) {
+		if r.cleared.rows.HasGroup(file.ID) {
+			report.ClearedPaths = append(report.ClearedPaths, filePath)
+		}
+		for extent := range r.missing.scan(file.ID, allBlocks) {
+			if paths := report.MissingPaths[extent.Unit]; len(paths) == 0 || paths[len(paths)-1] != filePath {
+				report.MissingPaths[extent.Unit] = append(paths, filePath)
+			}
+		}
+	})
+	return report
+}
