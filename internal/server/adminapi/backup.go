@@ -31,6 +31,7 @@ func (l *leader) captureBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	l.state.MarkBackupConfirmed()
 	return l.Units.ConfirmUnits(ctx, start, convertSlice(l.state.ListUnits(), func(unit metadata.Unit) base.UnitID { return unit.ID }))
 }
 

@@ -146,6 +146,9 @@ func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Emp
 		err := execute(l, ctx, request)
 		if err == nil && endpoint.Path != admin.RemoveServer.Path { // That can end the term.
 			err = l.ConfirmChange(ctx, start, nil)
+			if err == nil {
+				err = l.ArchiveChange(ctx, isRemedy(endpoint.Path))
+			}
 		}
 		r.Logger.Info("admin request", "path", endpoint.Path, "request", request, "error", err)
 		return admin.Empty{}, err

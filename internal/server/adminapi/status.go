@@ -56,6 +56,7 @@ func (l leader) summarizeCluster() admin.Status {
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
 	status.Warnings = append(status.Warnings, l.listVersionWarnings()...)
 	status.Warnings = append(status.Warnings, l.listUsageWarnings()...)
+	status.Warnings = append(status.Warnings, l.Units.ListArchiveWarnings()...)
 	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
 	status.Warnings = append(status.Warnings, l.listPathWarnings()...)
 	if status.UsedPercent() >= poolWarningPercent {

@@ -11,12 +11,16 @@ import (
 )
 
 // ConfirmFiles precedes a reply that describes the extents or the holder of files, as View has
-// shown them since start. Without files it is ConfirmRead. See units.Manager.ConfirmUnits.
+// shown them since start. Without files it is ConfirmRead. See units.Manager.ConfirmUnits and units.ArchiveRequest.
 func (c *Coordinator) ConfirmFiles(ctx context.Context, start metastore.ReadMark, files ...base.FileID) error {
 	if len(files) == 0 {
 		return c.ConfirmRead(start)
 	}
-	return c.Units.ConfirmUnits(ctx, start, c.listUnitsOfFiles(files...))
+	request := c.Units.RequestArchive()
+	if err := c.Units.ConfirmUnits(ctx, start, c.listUnitsOfFiles(files...)); err != nil {
+		return err
+	}
+	return request.Wait(ctx)
 }
 
 // ConfirmWithinMaxWait is ConfirmFiles that fails with ErrDelay after Config.MaxWait.
@@ -34,6 +38,21 @@ func (c *Coordinator) ConfirmChange(ctx context.Context, start metastore.ReadMar
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, errNoWitness)
 	defer cancel()
 	return c.Units.ConfirmUnits(ctx, start, units)
+}
+
+var errNoArchive = errors.New("the change is logged, but no unit has archived it, so a restore would undo it; " +
+	"it is archived once a unit is in service")
+
+// ArchiveChange follows ConfirmChange. A change that can be the remedy for the lack of an archive does not depend on one.
+func (c *Coordinator) ArchiveChange(ctx context.Context, isRemedy bool) error {
+	request := c.Units.RequestWholeArchive()
+	if isRemedy {
+		request.WaitBriefly(ctx)
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, errNoArchive)
+	defer cancel()
+	return request.Wait(ctx)
 }
 
 // listUnitsOfFiles returns the home and extent units of those files that exist.

@@ -15,9 +15,12 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
+// keepReuseLog is for the tests of a cluster that has not completed its first archive.
+func keepReuseLog(config *Config) { config.Units.KeepsReuseLog = true }
+
 // newFixtureWithFullReserve has units whose zeroing collects freed blocks for a second before it records them.
 func newFixtureWithFullReserve(t *testing.T, unitCount int) *fixture {
-	f := newFixture(t, testcluster.Options{UnitCount: unitCount, UnitSize: 5 << 30}, nil)
+	f := newFixture(t, testcluster.Options{UnitCount: unitCount, UnitSize: 5 << 30}, keepReuseLog)
 	f.waitUntil("the reserves are full", func(state *metadata.State) bool { return state.GetPoolSpace().Zeroed >= uint64(unitCount)<<32 })
 	return f
 }
@@ -143,7 +146,7 @@ func TestRepeatedDiscardWaitsForTheFreeOfAnEarlierLeader(t *testing.T) {
 }
 
 func TestPendingFreeDelaysOnlyRequestsForItsRange(t *testing.T) {
-	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, keepReuseLog)
 	id, writer := f.createFile("file"), f.addHost("writer")
 	requester, unit := Requester{Requester: writer.Requester}, f.getHomeUnit(id)
 	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))
@@ -208,7 +211,7 @@ func TestDiscardWaitsForAUnitThatRejectsItsRecordAfterTheCommit(t *testing.T) {
 }
 
 func TestRestoreMakesTheTailOfAClosedFileStale(t *testing.T) {
-	f := newFixture(t, testcluster.Options{UnitCount: 1}, nil)
+	f := newFixture(t, testcluster.Options{UnitCount: 1}, keepReuseLog)
 	id, writer := f.createOrdinaryFile(), f.addHost("writer")
 	requester := Requester{Requester: writer.Requester}
 	f.check(writer.writeMediated(id, Segment{0, newBlock(1)}))

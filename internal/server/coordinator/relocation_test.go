@@ -193,7 +193,7 @@ func (f *fixture) planRestore(backup *metadata.State) survey.Plan {
 
 // The full source has no record of the move, and only the destination knows where the newest data is.
 func TestRestoreNamesAnImageThatLeftAFullDiskForALostUnit(t *testing.T) {
-	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, keepReuseLog)
 	image := f.createImage()
 	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
 	f.waitForZeroing()
@@ -228,7 +228,7 @@ func TestRestoreNamesAnImageThatLeftAFullDiskForALostUnit(t *testing.T) {
 func TestRestoreFollowsACommitThatItsDestinationHasNotRecorded(t *testing.T) {
 	for name, isSourceFull := range map[string]bool{"RecordedMove": false, "OmittedMove": true} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, testcluster.Options{UnitCount: 2}, nil)
+			f := newFixture(t, testcluster.Options{UnitCount: 2}, keepReuseLog)
 			image := f.createImage()
 			f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
 			f.waitForZeroing()
@@ -258,7 +258,7 @@ func TestRestoreFollowsACommitThatItsDestinationHasNotRecorded(t *testing.T) {
 
 // The backup's flush counter lags, so only the reuse log shows that the disk is old.
 func TestRestoreNamesTheImagesOfAUnitWhoseLogIsShort(t *testing.T) {
-	f := newFixture(t, testcluster.Options{UnitCount: 1}, nil)
+	f := newFixture(t, testcluster.Options{UnitCount: 1}, keepReuseLog)
 	image := f.createImage()
 	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
 	f.waitForZeroing()
@@ -272,7 +272,7 @@ func TestRestoreNamesTheImagesOfAUnitWhoseLogIsShort(t *testing.T) {
 }
 
 func TestCommitIsRecordedAfterMovesHaveUsedTheRecordBudget(t *testing.T) {
-	f := newFixture(t, testcluster.Options{UnitCount: 2, UnitSize: 1 << 30}, nil)
+	f := newFixture(t, testcluster.Options{UnitCount: 2, UnitSize: 1 << 30}, keepReuseLog)
 	image := f.createImage()
 	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
 	f.waitForZeroing()

@@ -50,7 +50,7 @@ func TestFreedEndOfAFullUnitIsReleased(t *testing.T) {
 // Without open records, each of these cycles takes one record, and the ring has 1,020.
 func TestGuestDoesNotWrapTheReuseLogPastABackup(t *testing.T) {
 	const size, cycleCount, recordCapacity = 1 << 30, 1100, 1020
-	f := newFixture(t, testcluster.Options{UnitSize: size}, nil)
+	f := newFixture(t, testcluster.Options{UnitSize: size}, keepReuseLog)
 	filler, file, writer := f.createFile("filler"), f.createFile("file"), f.addHost("writer")
 	requester := Requester{Requester: writer.Requester}
 	f.check(f.AllocateRange(t.Context(), requester, filler, base.NewRange(base.FileOffset(0), f.Clone().GetPoolSpace().Free())))

@@ -17,23 +17,34 @@ import (
 // even zeros, since WaitForFrees would last as long as that. A unit that does not answer passes.
 func (m *Manager) CheckFreesAccepted(ctx context.Context, id base.FileID, fileRange base.FileRange) error {
 	state := m.leader.Clone()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if state.IsArchiveActive() {
+		return m.checkArchiveAccepts(ctx)
+	}
 	if !state.HasHadBackup() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	for _, unit := range state.ListFreedUnits(id, fileRange) {
 		l, found := m.links.find(unit.ID)
 		if !found || l.dataSession.Load() == nil {
 			continue
 		}
-		// The result drops the cause's type: a rejected flush also ends its session, which would ask for a repetition.
-		switch err := l.findFreeRejection(ctx); {
-		case errors.Is(err, metadata.ErrNoSpace) || scsi.GetSense(err) == scsi.SenseSpaceAllocationFailed:
-			return fmt.Errorf("%w: unit %q cannot record a discard or truncation; give its target more space", metadata.ErrNoSpace, unit.Name)
-		case scsi.IsRejection(err):
-			return fmt.Errorf("unit %q cannot record a discard or truncation: %s", unit.Name, err.Error())
+		if err := explainFreeRejection(unit, l.findFreeRejection(ctx)); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// explainFreeRejection returns nil unless err, the result of a probe of unit, is a rejection.
+// The result drops the cause's type: a rejected flush also ends its session, which would ask for a repetition.
+func explainFreeRejection(unit metadata.Unit, err error) error {
+	switch {
+	case errors.Is(err, metadata.ErrNoSpace) || scsi.GetSense(err) == scsi.SenseSpaceAllocationFailed:
+		return fmt.Errorf("%w: unit %q cannot record a discard or truncation; give its target more space", metadata.ErrNoSpace, unit.Name)
+	case scsi.IsRejection(err):
+		return fmt.Errorf("unit %q cannot record a discard or truncation: %s", unit.Name, err.Error())
 	}
 	return nil
 }

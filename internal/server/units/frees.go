@@ -25,7 +25,7 @@ func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.Pen
 			return err
 		}
 	}
-	return nil
+	return m.RequestArchive().Wait(ctx)
 }
 
 // waitForUnitFrees waits until unit id has no pending free up to last, or without awaitsAcceptance until it rejects them.

@@ -35,6 +35,7 @@ type link struct {
 	deferralCount atomic.Uint64
 	reuseLog      reuseWriter
 	frees         *freeQueue
+	archiveStatus archiveStatus
 	// zeroingLock is held during a zeroing batch. It precedes the lock of reuseLog.
 	zeroingLock *semaphore.Weighted
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
@@ -73,7 +74,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.zeroFreeSpace, l.confirmFrees, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.confirmFrees, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

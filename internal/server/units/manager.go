@@ -48,6 +48,8 @@ type Config struct {
 	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
 	WitnessTime time.Duration
 	Logger      *slog.Logger
+	// KeepsReuseLog keeps the archive from starting, for the tests of a cluster that has not been upgraded.
+	KeepsReuseLog bool
 	// SwapSeconds receives the time that each swap takes, with its retries.
 	SwapSeconds prometheus.Observer
 }
@@ -68,6 +70,7 @@ type Manager struct {
 	isLogVerified atomic.Bool // See maySwap.
 	// witnessWaiterCount counts the replies that have waited for witnesses for over pollInterval.
 	witnessWaiterCount atomic.Int32
+	archive            archiveTracker
 }
 
 // NewManager returns the manager for the term of leader.
@@ -81,6 +84,7 @@ func (m *Manager) Run(ctx context.Context) {
 	defer m.links.wait()
 	defer m.Jobs.Close()
 	go m.ageBackups(ctx)
+	go m.superviseArchive(ctx)
 	var hosts []metadata.Host
 	flushRecorder := rate.Sometimes{Interval: flushRecordInterval}
 	m.leader.RunOnChange(ctx, pollInterval, func() {

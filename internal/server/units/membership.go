@@ -88,6 +88,9 @@ func (m *Manager) inspectNewReplica(ctx context.Context, replica metadata.Replic
 
 // AddInitialUnits adds those of units that are missing, and waits for each to answer.
 func (m *Manager) AddInitialUnits(ctx context.Context, units []config.LogicalUnit) error {
+	if err := m.startArchive(); err != nil { // Before its first unit, a cluster needs no reuse log.
+		return err
+	}
 	var group errgroup.Group
 	for _, unit := range units {
 		logLimiter := rate.Sometimes{Interval: 10 * time.Second}

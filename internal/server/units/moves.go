@@ -88,8 +88,11 @@ func (m *Manager) recordOmissions(ctx context.Context, source base.UnitID, reloc
 	return nil
 }
 
-// RecordCommit tells the targets of a relocation that it is committed. A restore then needs nothing from its sources.
+// RecordCommit tells the archive, or before that the targets of a relocation, that it is committed. A restore then needs nothing from its sources.
 func (m *Manager) RecordCommit(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation) error {
+	if m.leader.GetArchive().Phase == metadata.ArchiveActive {
+		return m.RequestArchive().Wait(ctx)
+	}
 	commits := map[base.UnitID][]reuselog.Move{}
 	for _, move := range relocation.Moves {
 		commits[move.Target.Unit] = []reuselog.Move{{Relocation: id}}

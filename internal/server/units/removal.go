@@ -18,7 +18,7 @@ import (
 // reuse log records that, so the restore of an older backup leaves it to its next user.
 func (m *Manager) RemoveUnit(ctx context.Context, unit metadata.Unit) error {
 	m.waitForRemovalRecords(ctx) // The unit may have the only ones.
-	if l, found := m.links.find(unit.ID); found && unit.ThirdParty {
+	if l, found := m.links.find(unit.ID); found && unit.ThirdParty && !l.reuseLog.isClosed() {
 		ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 		defer cancel()
 		run := func(operation Operation) error { return m.RunUnsettled(ctx, operation) }
@@ -53,7 +53,7 @@ const removalTimeout = 4 * requestTimeout
 func (m *Manager) RecordHostRemoval(ctx context.Context, name string) error {
 	state := m.leader.Clone()
 	host, err := state.GetHost(name)
-	if err != nil {
+	if err != nil || state.IsArchiveActive() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

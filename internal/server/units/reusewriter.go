@@ -52,15 +52,28 @@ type reuseWriter struct {
 // runner is Manager.RunWrite, or a function like it.
 type runner func(Operation) error
 
-// begin locks the log. Unless it fails, the caller calls end, and the ZeroingCount of unit is the next sequence number.
-func (w *reuseWriter) begin(ctx context.Context, run runner) (unit metadata.Unit, err error) {
+var errReuseLogClosed = errors.New("the archive has replaced the reuse log")
+
+// lockSlots locks the blocks of the log, which also hold the stamps and the label. Unless it fails, the caller calls end.
+func (w *reuseWriter) lockSlots(ctx context.Context) (unit metadata.Unit, err error) {
 	err = w.lock.Acquire(ctx, 1)
 	if err != nil {
 		return unit, err
 	}
-	unit, _, err = w.getUnit(w.id)
-	if err == nil && !w.isEndKnown {
-		unit, err = w.findEnd(unit, run)
+	if unit, _, err = w.getUnit(w.id); err != nil {
+		w.end()
+	}
+	return unit, err
+}
+
+// lockEnd is lockSlots after which the ZeroingCount of unit is the next sequence number.
+func (w *reuseWriter) lockEnd(ctx context.Context, run runner) (unit metadata.Unit, err error) {
+	unit, err = w.lockSlots(ctx)
+	if err != nil || w.isEndKnown || w.isClosed() {
+		return unit, err
+	}
+	if err = w.findEnd(unit, run); err == nil {
+		unit, _, err = w.getUnit(w.id)
 	}
 	if err != nil {
 		w.end()
@@ -68,11 +81,23 @@ func (w *reuseWriter) begin(ctx context.Context, run runner) (unit metadata.Unit
 	return unit, err
 }
 
+// begin is lockEnd for the writer of a record. It fails with errReuseLogClosed once the archive is active.
+func (w *reuseWriter) begin(ctx context.Context, run runner) (metadata.Unit, error) {
+	unit, err := w.lockEnd(ctx, run)
+	if err == nil && w.isClosed() {
+		w.end()
+		return unit, errReuseLogClosed
+	}
+	return unit, err
+}
+
+func (w *reuseWriter) isClosed() bool { return w.leader.GetArchive().Phase == metadata.ArchiveActive }
+
 func (w *reuseWriter) end() { w.lock.Release(1) }
 
 // findEnd counts the record of an interrupted batch, whose ranges may be zeroed
 // already, so that it is not overwritten. There can be only one such record.
-func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, error) {
+func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) error {
 	var uncountedCount uint64
 	for unit.ZeroingCount > 0 && uncountedCount < 2 { // A new unit can hold the log of an earlier cluster.
 		block, sequence := make([]byte, reuselog.RecordSize), unit.ZeroingCount+uncountedCount
@@ -80,7 +105,7 @@ func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, er
 			return sessions.Read(ctx, mapDevice(unit.ID), reuselog.GetRecordOffset(unit, sequence), block)
 		})
 		if err != nil && scsi.GetSense(err).Key != scsi.MediumError {
-			return unit, err
+			return err
 		}
 		if record, isValid := reuselog.DecodeUnitRecord(unit, block); !isValid || record.Sequence < sequence {
 			break
@@ -90,13 +115,12 @@ func (w *reuseWriter) findEnd(unit metadata.Unit, run runner) (metadata.Unit, er
 	switch uncountedCount {
 	case 0:
 		w.isEndKnown = true
-		return unit, nil
+		return nil
 	case 1:
-		unit.ZeroingCount, unit.OpenRecordCount = unit.ZeroingCount+1, 0
-		return unit, w.commit(metadata.MarkZeroed{Unit: unit.ID})
+		return w.commit(metadata.MarkZeroed{Unit: unit.ID})
 	default: // Writing here would destroy the records with which a restore repairs the metadata.
 		w.isAheadOfMetadata.Store(true)
-		return unit, fmt.Errorf("the reuse log of unit %q is ahead of record %d, so the metadata is old; see 'fencefs recover'", unit.Name, unit.ZeroingCount)
+		return fmt.Errorf("the reuse log of unit %q is ahead of record %d, so the metadata is old; see 'fencefs recover'", unit.Name, unit.ZeroingCount)
 	}
 }
 
@@ -184,7 +208,9 @@ func (w *reuseWriter) rewriteOpenRecord(unit metadata.Unit) error {
 func (w *reuseWriter) appendRecord(ctx context.Context, record reuselog.Record) error {
 	run := func(operation Operation) error { return w.RunUnsettled(ctx, operation) }
 	unit, err := w.begin(ctx, run)
-	if err != nil {
+	if errors.Is(err, errReuseLogClosed) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer w.end()

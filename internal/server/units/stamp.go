@@ -37,7 +37,7 @@ func (l *link) attemptStamp(ctx context.Context) bool {
 // An unreadable block is no sign of that, since the session has passed verifySession.
 func (l *link) advanceStamp(ctx context.Context) error {
 	run := func(operation Operation) error { return l.RunUnsettled(ctx, operation) }
-	unit, err := l.reuseLog.begin(ctx, run)
+	unit, err := l.reuseLog.lockEnd(ctx, run)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
 		session, err := sessions(ctx, unit.ID)
 		if err == nil {
-			err = verifyLogicalUnit(ctx, session, unit, l.leader.GetHistory().ID, true)
+			err = l.verifyDisk(ctx, session, unit, true)
 		}
 		if err != nil {
 			return err

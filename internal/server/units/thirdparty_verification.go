@@ -25,7 +25,7 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 	}
 	isTrusted := l.isDiskTrusted.Load()
 	verifyDisk := func() error {
-		if err := verifyLogicalUnit(ctx, session, unit, l.leader.GetHistory().ID, isTrusted); err != nil {
+		if err := l.verifyDisk(ctx, session, unit, isTrusted); err != nil {
 			return err
 		}
 		return l.checkStoredMark(ctx, session, unit)
@@ -108,6 +108,14 @@ func (l *link) hasLiveSession(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// verifyDisk is verifyLogicalUnit that also compares the label.
+func (l *link) verifyDisk(ctx context.Context, session *initiator.Session, unit metadata.Unit, isTrusted bool) error {
+	if err := verifyLogicalUnit(ctx, session, unit, l.leader.GetHistory().ID, isTrusted); err != nil {
+		return err
+	}
+	return l.verifyLabel(unit, NewBlockReader(ctx, session))
 }
 
 // verifyLogicalUnit only reads. It fails with reuselog.ErrWrongDisk unless session leads to the current disk of unit.

@@ -55,7 +55,12 @@ func (z *zeroer) runStep(ctx context.Context) (jobs.Progress, error) {
 	}
 	var err error
 	previousBatchTime := z.batchTime
-	if ranges := z.listRangesToZero(unit); len(ranges) > 0 || !z.hasCheckedLog {
+	switch ranges, archive := z.listRangesToZero(unit), z.leader.GetArchive(); {
+	case archive.Phase == metadata.ArchiveActive:
+		if len(ranges) > 0 || needsZeroingStamp(unit, archive) {
+			err = z.zeroArchivedBatch(ctx, unit, ranges)
+		}
+	case len(ranges) > 0 || !z.hasCheckedLog:
 		err = z.zeroBatch(ctx, ranges)
 	}
 	if z.batchTime != previousBatchTime {
@@ -78,6 +83,9 @@ type zeroer struct {
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
 	z.leader.View(func(state *metadata.State) {
 		ranges = ListNextBatch(state, unit, time.Since(z.batchTime) > releaseInterval)
+		if state.GetUnitSpace(unit.ID).Zeroed < z.archiveStatus.missingBytes.Load() { // An area can exceed the reserve.
+			ranges = state.ListDirtyRanges(unit.ID, reuselog.MaxRangesPerRecord, maxZeroingBytes)
+		}
 	})
 	return ranges
 }
@@ -129,11 +137,11 @@ func (z *zeroer) planBatch(state *metadata.State, unit metadata.Unit, ranges []b
 }
 
 // isRecordOverdue reports whether unit is short of zeroed space, and the ring has released a record since the zeroing's
-// last. That record goes to the zeroing even if moves have taken the log beyond reuselog.OpenRecordShare, which lasts for hours.
+// last. That record goes to the zeroing even if moves have taken the log beyond OpenRecordShare, which lasts for hours.
 func (z *zeroer) isRecordOverdue(state *metadata.State, unit metadata.Unit, now time.Time) bool {
 	recordInterval := 2 * metadata.BackupProtectionTime / time.Duration(reuselog.GetRecordCapacity(unit.Size))
 	earlier := unit
-	earlier.ZeroingCount -= 2 // The zeroing's own open record and its spare can pass reuselog.OpenRecordShare.
+	earlier.ZeroingCount -= 2 // The zeroing's own open record and its spare can pass OpenRecordShare.
 	return state.GetUnitSpace(unit.ID).Zeroed < contiguousReserve && now.Sub(z.recordTime) >= recordInterval &&
 		!reuselog.HasRecordBudget(state, earlier, reuselog.OpenRecordShare, now) && reuselog.HasRecordBudget(state, unit, reuselog.OverdueRecordShare, now)
 }

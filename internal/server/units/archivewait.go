@@ -1,0 +1,217 @@
+package units
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/archive"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// ArchiveVariable names the environment variable with which a leader starts the archive, if it is "1". With the archive, a
+// restore loses nothing. It is off until it has passed its fault tests, and stays on in a cluster that has started it.
+// See journal/decisions/metadata-archive.md.
+const ArchiveVariable = "FENCEFS_METADATA_ARCHIVE"
+
+// startArchive starts the archive if the cluster's version has it.
+func (m *Manager) startArchive() (err error) {
+	var isDue bool
+	m.leader.View(func(state *metadata.State) {
+		isDue = state.GetArchive().Phase == metadata.ArchiveOff && state.CheckEnabled(metadata.StartArchive{}) == nil
+	})
+	if isDue && os.Getenv(ArchiveVariable) == "1" && !m.config.KeepsReuseLog {
+		_, err = metastore.Propose(m.leader, metadata.StartArchive{})
+	}
+	return err
+}
+
+// archiveTracker connects those who wait for the archive with the writers of one term.
+// A writer appends only on request, so the commands that no restore needs cost no flush.
+type archiveTracker struct {
+	requested, archived indexWatch
+	// snapshotSize is that of the latest snapshot on any unit.
+	snapshotSize atomic.Uint64
+	// isAhead is set for the rest of the term once a unit has shown the metadata to be old.
+	isAhead atomic.Bool
+}
+
+// indexWatch is an index that only rises. The zero value is ready.
+type indexWatch struct {
+	mutex   sync.Mutex
+	index   uint64
+	changed chan struct{}
+}
+
+// watchIndex returns the index, and a channel that is closed when it rises.
+func (w *indexWatch) watchIndex() (uint64, <-chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.changed == nil {
+		w.changed = make(chan struct{})
+	}
+	return w.index, w.changed
+}
+
+func (w *indexWatch) getIndex() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.index
+}
+
+func (w *indexWatch) raiseIndex(index uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if index > w.index && w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+	w.index = max(w.index, index)
+}
+
+// ArchiveRequest is a position that the archives have been asked for. The zero value needs none.
+type ArchiveRequest struct {
+	manager *Manager
+	index   uint64
+}
+
+// RequestArchive starts archiving every extent, name and size that View has shown.
+func (m *Manager) RequestArchive() ArchiveRequest {
+	archive := m.leader.GetArchive()
+	return m.requestIndex(archive, archive.RequiredIndex)
+}
+
+// RequestWholeArchive starts archiving all that View has shown.
+func (m *Manager) RequestWholeArchive() ArchiveRequest {
+	archive := m.leader.GetArchive()
+	return m.requestIndex(archive, archive.Position.Index)
+}
+
+func (m *Manager) requestIndex(archive metadata.Archive, index uint64) ArchiveRequest {
+	if archive.Phase != metadata.ArchiveActive {
+		return ArchiveRequest{}
+	}
+	m.archive.requested.raiseIndex(index)
+	return ArchiveRequest{m, index}
+}
+
+// Wait returns once one archive has the position, or the cluster has no unit (safety rule 16).
+func (r ArchiveRequest) Wait(ctx context.Context) error {
+	for m := r.manager; m != nil; {
+		archivedIndex, changed := m.archive.archived.watchIndex()
+		if archivedIndex >= r.index && !m.archive.isAhead.Load() || len(m.listUnits()) == 0 {
+			break
+		}
+		if err := m.waitForChange(ctx, changed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitBriefly is Wait for a command that must succeed without an archive. It gives up at once if no unit is reachable.
+func (r ArchiveRequest) WaitBriefly(ctx context.Context) {
+	if m := r.manager; m != nil && slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool { return m.IsReachable(unit.ID) }) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		_ = r.Wait(ctx) // The writers continue after a timeout.
+	}
+}
+
+// waitForChange returns once changed is closed, or after pollInterval.
+func (m *Manager) waitForChange(ctx context.Context, changed <-chan struct{}) error {
+	select {
+	case <-changed:
+	case <-time.After(pollInterval):
+	case <-ctx.Done():
+		if m.leader.Context().Err() == nil {
+			return context.Cause(ctx)
+		}
+	case <-m.leader.Context().Done():
+	}
+	if m.leader.Context().Err() != nil {
+		return metastore.ErrTermEnded
+	}
+	return nil
+}
+
+var errArchiveAhead = errors.New("the archive is ahead of the metadata, so the servers' disks are old; see 'fencefs recover'")
+
+// waitForEveryMember returns an index that every member has, and that covers all that View has shown (safety rule 16).
+func (m *Manager) waitForEveryMember(ctx context.Context) (uint64, error) {
+	index := m.RequestWholeArchive().index
+	for !m.archive.isAhead.Load() {
+		var changed <-chan struct{}
+		isLagging := func(unit metadata.Unit) bool {
+			l, found := m.links.find(unit.ID)
+			var archivedIndex uint64
+			if found && unit.Archive.IsMember {
+				archivedIndex, changed = l.archiveStatus.archived.watchIndex()
+			}
+			return unit.Archive.IsMember && archivedIndex < index
+		}
+		if !slices.ContainsFunc(m.listUnits(), isLagging) {
+			return index, nil
+		}
+		if err := m.waitForChange(ctx, changed); err != nil {
+			return 0, err
+		}
+	}
+	return 0, errArchiveAhead
+}
+
+// ListArchiveWarnings says what a restore would lose, or what waits for the archive.
+func (m *Manager) ListArchiveWarnings() (warnings []string) {
+	phase, hasMember, hasStall := m.leader.GetArchive().Phase, false, false
+	for _, unit := range m.listUnits() {
+		l, found := m.links.find(unit.ID)
+		if !found {
+			continue
+		}
+		isStalled := l.archiveStatus.isStalled()
+		hasMember, hasStall = hasMember || unit.Archive.IsMember && !isStalled, hasStall || isStalled
+		if err := l.archiveStatus.failure.Load(); err != nil && isStalled && m.IsReachable(unit.ID) {
+			warnings = append(warnings, fmt.Sprintf("unit %s cannot store the metadata archive: %v", unit.Name, *err))
+		}
+	}
+	switch {
+	case hasMember || !hasStall:
+	case phase == metadata.ArchivePreparing:
+		warnings = append(warnings, "no unit has the metadata archive yet, so a restore needs a backup")
+	case phase == metadata.ArchiveActive:
+		warnings = append(warnings, "first writes, discards and changes of names wait until a unit can store the metadata archive")
+	}
+	return warnings
+}
+
+// checkArchiveAccepts fails if every member rejects writes, as a full thin target can, since a discard would wait for as
+// long as that lasts. The areas of the cluster's own units are preallocated, and a unit that does not answer passes.
+func (m *Manager) checkArchiveAccepts(ctx context.Context) (err error) {
+	members := slices.DeleteFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.Archive.IsMember })
+	if slices.ContainsFunc(members, func(unit metadata.Unit) bool { return !unit.ThirdParty }) {
+		return nil
+	}
+	for _, unit := range members {
+		l, found := m.links.find(unit.ID)
+		if !found {
+			return nil
+		}
+		select {
+		case result := <-l.frees.probeCalls.DoChan("", func() (any, error) {
+			return nil, l.updateLabelUnsettled(m.leader.Context(), unit, func(*archive.Label) {})
+		}):
+			if err = explainFreeRejection(unit, result.Err); err == nil {
+				return nil
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return err
+}
