@@ -67,7 +67,7 @@ func downloadBackup(ctx context.Context, client *admin.Client, serverName string
 
 func newServerRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore BACKUP",
+		Use:   "restore [BACKUP]",
 		Short: "Rebuild the metadata from a backup",
 		Long: `Use it only if 'fencefs recover' advises it. Stop every server and empty its data
 directory. With the units running, run this once, with one server's configuration.
@@ -87,16 +87,22 @@ never as another image's data, and the command names the images affected.`,
 	command.Flags().StringSliceVar(&options.LostReplicas, "lost-replica", nil, "use the mirror of the replica `NAME`, although NAME may be newer; repeatable")
 	command.Flags().StringSliceVar(&options.OldReplicas, "old-replica", nil, "if its unit has no current copy, use the replica `NAME`, although it lacks saved writes; repeatable")
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "accept the other losses that the command has named")
+	command.Flags().BoolVar(&options.DiscardsLaterChanges, "discard-later-changes", false, "restore BACKUP although the archive is newer; blocks reused since read as zeros")
 	unitURLs := command.Flags().StringArray("unit-url", nil, "`NAME=URL` of a third-party unit that was added, or got another secret, after the backup; repeatable")
 	restoreBackup := func(ctx context.Context, settings config.Server, node *daemon.Node) error {
-		backup, err := os.Open(command.Flags().Arg(0))
-		if err != nil {
-			return err
+		var backup io.Reader
+		subject := "from the archive"
+		if command.Flags().NArg() > 0 {
+			file, err := os.Open(command.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			defer io.ReadCloser(file).Close()
+			backup, subject = file, file.Name()
 		}
 		plan, err := server.Restore(ctx, settings, node, backup, options)
-		err = errors.Join(err, backup.Close())
 		if err != nil {
-			return fmt.Errorf("restore %s: %w", backup.Name(), err)
+			return fmt.Errorf("restore %s: %w", subject, err)
 		}
 		printRestorePlan(command.OutOrStdout(), plan)
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Start all servers, the others with empty data directories, and restart the guests.\n",
@@ -151,6 +157,10 @@ func printRestorePlan(output io.Writer, plan survey.Plan) {
 		fmt.Fprintf(output, "Host %s may have cached layouts, so its I/O goes through the server until 'host remove', 'host add' and a new iSCSI login.\n", name)
 	}
 	for _, risk := range plan.Risks {
-		fmt.Fprintf(output, "Images %q may have lost data: %s.\n", risk.Paths, risk.Cause)
+		if len(risk.Paths) == 0 {
+			fmt.Fprintf(output, "The last changes may be lost: %s.\n", risk.Cause)
+		} else {
+			fmt.Fprintf(output, "Images %q may have lost data: %s.\n", risk.Paths, risk.Cause)
+		}
 	}
 }

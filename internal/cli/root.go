@@ -78,9 +78,9 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 func checkArguments(command *cobra.Command, arguments []string) error {
 	expected := strings.Fields(command.Use)[1:]
 	switch {
-	case len(arguments) < len(expected):
+	case len(arguments) < len(expected) && !strings.HasPrefix(expected[len(arguments)], "["):
 		return newUsageError(command, fmt.Errorf("missing argument %s", expected[len(arguments)]))
-	case len(arguments) == len(expected):
+	case len(arguments) <= len(expected):
 		return checkNameEncoding(expected, arguments)
 	case !command.HasSubCommands():
 		return newUsageError(command, fmt.Errorf("unexpected argument %q", arguments[len(expected)]))

@@ -30,7 +30,7 @@ const (
 	restoreMagic = "fencefs-restore-1\n"
 )
 
-// Restore writes the metadata of a lost cluster to RestoreFileName in the empty data directory of node, which founds a new history from it.
+// Restore writes the metadata of a lost cluster to RestoreFileName in the empty data directory of node, which founds a new history from it. backup may be nil.
 func Restore(ctx context.Context, settings config.Server, node *daemon.Node, backup io.Reader, options restore.Options) (plan survey.Plan, err error) {
 	s, err := newServer(settings, node)
 	if err == nil {
@@ -39,8 +39,9 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, bac
 	if err != nil {
 		return plan, err
 	}
-	return restore.Run(ctx, s.newUnitsConfig(), settings.Units, backup, options, func(state *metadata.State) error {
-		return writeStateFile(s.getRestorePath(), restoreMagic, state)
+	return restore.Run(ctx, restore.Request{
+		Options: options, Access: s.newUnitsConfig(), Configured: settings.Units, Backup: backup,
+		SaveState: func(state *metadata.State) error { return writeStateFile(s.getRestorePath(), restoreMagic, state) },
 	})
 }
 

@@ -53,7 +53,7 @@ type forkedUnit struct {
 }
 
 func newForkedUnit(t *testing.T) forkedUnit {
-	f := forkedUnit{newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)}
+	f := forkedUnit{newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)}
 	f.importImage("vm1", "unit0", f.data)
 	f.importImage("deleted", "unit0", generateData(2, mebibyte))
 	f.RunCLI("backup", f.getBackupPath()+".earlier")

@@ -19,7 +19,7 @@ import (
 
 func TestRestoreNeverExposesReusedBlocks(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{UnitCount: 1, UnitSize: 64 * config.MiB})
+	cluster := testcluster.Start(t, testcluster.Options{Environment: withoutArchive, UnitCount: 1, UnitSize: 64 * config.MiB})
 	const reusedSize = 32 * mebibyte // Two images of this size do not fit side by side.
 	keptData, backupPath := generateData(1, 4*mebibyte), filepath.Join(t.TempDir(), "backup")
 	cluster.RunCLI("image", "import", writeTemporaryFile(t, keptData), "kept")

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRestoreNamesTheUnitsWithLaterData(t *testing.T) {
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2})
 	o.importImage("moved", "unit0", generateData(1, mebibyte))
 	o.importImage("kept", "unit0", generateData(2, mebibyte))
 	o.takeBackup()
@@ -42,7 +42,7 @@ func TestRestoreKeepsTheLastDiscard(t *testing.T) {
 }
 
 func TestRestoreDistrustsTheSessionsOfLinuxHosts(t *testing.T) {
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1})
 	addHost := func(number string) (login string) {
 		return o.RunCLI("host", "add", "hv"+number, "--address", "192.0.2."+number, "--initiator-name", "iqn.2027-01.test:hv"+number)
 	}
@@ -59,7 +59,7 @@ func TestRestoreDistrustsTheSessionsOfLinuxHosts(t *testing.T) {
 func TestRestoreSearchesAllOfALargeUnit(t *testing.T) {
 	const lastOffset = 63 << 30
 	t.Parallel()
-	o := operator{testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, UnitSize: 128 * config.GiB}), t, t.TempDir()}
+	o := operator{testcluster.Start(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2, UnitSize: 128 * config.GiB}), t, t.TempDir()}
 	o.takeBackup()
 	ctx := newTimeoutContext(t)
 	for _, unitName := range []string{"unit0", "unit1"} {

@@ -124,7 +124,7 @@ func TestRefusedRestoreLeavesTheOldClusterUsable(t *testing.T) {
 }
 
 func TestUnitThatARestoreGaveUpKeepsItsData(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit1", data)
 	o.takeBackup()
 	o.eraseNodes(o.Servers[0])
@@ -182,7 +182,7 @@ func TestRemoveReplicaKeepsTheOnlyCurrentCopy(t *testing.T) {
 }
 
 func TestRestoreFollowsARelocationToAThirdPartyUnit(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
 	o.RunCLI("unit", "add", "san0", "--url", startThirdPartyUnit(t))
 	o.importImage("vm1", "unit0", data)
 	o.importImage("vm2", "unit1", data[:mebibyte])
@@ -230,7 +230,7 @@ func TestRestoreNamesAReplicaWithoutItsDisk(t *testing.T) {
 }
 
 func TestSecondRestoreIgnoresTheReplicaThatTheFirstLeftOut(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	abandoned, survivor := o.getReplicas()
 	o.takeBackup()
@@ -259,7 +259,7 @@ func TestSecondRestoreIgnoresTheReplicaThatTheFirstLeftOut(t *testing.T) {
 }
 
 func TestRestoreFollowsARelocationToAUnitThatWasAddedAgain(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	o.takeBackup()
 	o.RunCLI("unit", "drain", "unit0")
@@ -277,7 +277,7 @@ func TestRestoreFollowsARelocationToAUnitThatWasAddedAgain(t *testing.T) {
 func TestRestoreOfAServerKeepsBlocksThatAnOpenRecordNames(t *testing.T) {
 	t.Parallel()
 	const closedRecordCount = 130 // An eighth of the unit's reuse log.
-	o, data := operator{testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitSize: config.GiB}), t, t.TempDir()}, generateData(1, 64<<10)
+	o, data := operator{testcluster.Start(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1, UnitSize: config.GiB}), t, t.TempDir()}, generateData(1, 64<<10)
 	o.takeBackup()
 	for index := range closedRecordCount { // This is the quickest command that takes a record.
 		testcluster.CallAdmin(o.Cluster, admin.RemoveHost, admin.RemoveHostRequest{Name: fmt.Sprint("former", index), AllowUnknown: true})
@@ -310,7 +310,7 @@ func TestRestoreOfAServerKeepsBlocksThatAnOpenRecordNames(t *testing.T) {
 }
 
 func TestBackupOfARunningServerIsProtected(t *testing.T) {
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1})
 	for range 2 { // The second shows the effect of the first.
 		o.runBlock("Restoring an old server disk", 0, o.Servers[0])
 	}
@@ -328,7 +328,7 @@ func startThirdPartyUnit(t *testing.T) (url string) {
 }
 
 func TestRestoreTellsTwoAdditionsOfAThirdPartyUnitApart(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	url := startThirdPartyUnit(t)
 	o.RunCLI("unit", "add", "san0", "--url", url)
 	o.importImage("deleted", "san0", generateData(2, mebibyte))
@@ -351,7 +351,7 @@ func TestRestoreTellsTwoAdditionsOfAThirdPartyUnitApart(t *testing.T) {
 }
 
 func TestRestoreLeavesARemovedThirdPartyUnitToItsNextUser(t *testing.T) {
-	options := testcluster.Options{ServerCount: 1, UnitCount: 1}
+	options := testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}
 	first, data := newOperator(t, options), generateData(1, mebibyte)
 	second, url := operator{testcluster.Start(t, options), t, t.TempDir()}, startThirdPartyUnit(t)
 	first.RunCLI("unit", "add", "san0", "--url", url)
@@ -372,7 +372,7 @@ func TestRestoreLeavesARemovedThirdPartyUnitToItsNextUser(t *testing.T) {
 }
 
 func TestRestoreKeepsAHostRemoved(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	o.overwriteImage("vm1", data, 2)
 	o.takeBackup()
@@ -403,7 +403,7 @@ func TestBackupOfAServerHasTheEndOfItsLog(t *testing.T) {
 }
 
 func TestRestoreReadsACorruptRecordFromTheMirror(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	primary, _ := o.getReplicas()
 	logStart := base.DeviceOffset(testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).CapacityBytes)
@@ -415,7 +415,7 @@ func TestRestoreReadsACorruptRecordFromTheMirror(t *testing.T) {
 }
 
 func TestRestoreFindsAThirdPartyUnitByItsURL(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	o.takeBackup()
 	url := startThirdPartyUnit(t)
@@ -452,7 +452,7 @@ func TestRestoreNamesTheSuccessorOfARemovedReplica(t *testing.T) {
 }
 
 func TestHostRemovalOutlastsTheUnitThatRecordedIt(t *testing.T) {
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2})
 	o.RunCLI("unit", "drain", "unit1")
 	o.RunCLI("unit", "remove", "unit1")
 	o.eraseNodes(o.Units[1])
@@ -468,7 +468,7 @@ func TestHostRemovalOutlastsTheUnitThatRecordedIt(t *testing.T) {
 }
 
 func TestHostRemovalOutlastsTheLastUnitAndAReadmission(t *testing.T) {
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 2})
 	o.RunCLI("unit", "drain", "unit1")
 	o.RunCLI("unit", "remove", "unit1")
 	o.RunCLI("host", "add", "stock0", "--address", "127.0.0.7")
@@ -497,7 +497,7 @@ func TestUnitRemovalDoesNotWaitForADeadUnit(t *testing.T) {
 }
 
 func TestBackupWithoutALeaderIsProtectedByTheNext(t *testing.T) {
-	o := newOperator(t, testcluster.Options{UnitCount: 1})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, UnitCount: 1})
 	leader, first, second := o.listServers()
 	for _, server := range o.Servers {
 		server.Stop()

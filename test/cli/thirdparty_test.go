@@ -163,7 +163,7 @@ func copyTargetDisk(t *testing.T, target *unittest.Process) (directory string) {
 }
 
 func TestRestoreUsesOneCurrentCopyOfAThirdPartyDisk(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	target := unittest.StartStandalone(t)
 	newestDirectory := target.Settings.DataDirectory
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
@@ -193,7 +193,7 @@ func TestRestoreUsesOneCurrentCopyOfAThirdPartyDisk(t *testing.T) {
 }
 
 func TestRestoreRefusesAnOldThirdPartyDiskThatAnotherHistoryHasContinued(t *testing.T) {
-	o, target := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), unittest.StartStandalone(t)
+	o, target := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), unittest.StartStandalone(t)
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
 	o.importImage("vm1", "san0", generateData(1, mebibyte))
 	o.takeBackup()

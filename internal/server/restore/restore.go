@@ -3,6 +3,8 @@ package restore
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,58 +22,180 @@ import (
 type Options struct {
 	LostUnits, LostReplicas, OldReplicas []string
 	AcceptsDataLoss                      bool
-	// UnitURLs has the URL of each third-party unit that was added or changed after the backup, by name.
+	// DiscardsLaterChanges restores the backup although an archive is newer.
+	DiscardsLaterChanges bool
+	// UnitURLs has, by name, the URL of each third-party unit that no readable metadata has, or has with another secret.
 	UnitURLs map[string]string
 }
 
-// Run prepares a backup for the units as they are now, and passes the result to save. configured are the units in the server's configuration.
+// Request is one restore.
+type Request struct {
+	Options
+	Access units.Config
+	// Configured are the units in the server's configuration.
+	Configured []config.LogicalUnit
+	// Backup is nil if the operator gives none.
+	Backup io.Reader
+	// SaveState receives the result.
+	SaveState func(*metadata.State) error
+}
+
+// maxAttemptCount allows for a leader that still runs. The first takeover ends its writes.
+const maxAttemptCount = 3
+
+var errArchiveAdvanced = errors.New("a leader of the old cluster is still writing the archive")
+
+// restorer is the state of one Run.
+type restorer struct {
+	Request
+	access survey.Config
+	backup *metadata.State // nil without a backup.
+	// hasTakenOver is set once a unit may have changed.
+	hasTakenOver bool
+}
+
+// Run prepares the newest metadata that it finds for the units as they are now.
 //
-// It first only reads, and refuses any loss that options does not accept. It then
+// It first only reads, and refuses any loss that the options do not accept. It then
 // fences every host, deposes every server that still runs, and reads again.
-func Run(ctx context.Context, access units.Config, configured []config.LogicalUnit, input io.Reader, options Options, save func(*metadata.State) error) (plan survey.Plan, err error) {
-	backup, err := metadata.ReadSnapshot(bufio.NewReader(input))
-	if err != nil {
-		return plan, fmt.Errorf("%w; give a complete file from 'fencefs backup'", err)
+func Run(ctx context.Context, request Request) (plan survey.Plan, err error) {
+	r := restorer{Request: request, access: survey.Config{Config: request.Access, OldReplicas: request.OldReplicas}}
+	if request.Backup != nil {
+		r.backup, err = metadata.ReadSnapshot(bufio.NewReader(request.Backup))
+		if err != nil {
+			return plan, fmt.Errorf("%w; give a complete file from 'fencefs backup'", err)
+		}
 	}
-	err = options.checkNames(backup, configured)
+	for range maxAttemptCount {
+		if plan, err = r.attemptRestore(ctx); !errors.Is(err, errArchiveAdvanced) {
+			break
+		}
+	}
+	if err == nil {
+		err = request.SaveState(plan.State)
+	}
+	switch {
+	case err == nil:
+		return plan, nil
+	case r.hasTakenOver:
+		return plan, fmt.Errorf("the old cluster may have lost its units, so repeat the restore: %w", err)
+	default:
+		return plan, fmt.Errorf("nothing was changed: %w", err)
+	}
+}
+
+func (r *restorer) attemptRestore(ctx context.Context) (plan survey.Plan, err error) {
+	found, err := findNewestArchive(ctx, &survey.DiskSearch{Config: r.access, Configured: r.Configured, URLsByName: r.UnitURLs}, r.backup)
 	if err != nil {
 		return plan, err
 	}
-	s, err := survey.Config{Config: access, OldReplicas: options.OldReplicas}.Begin(ctx, backup, configured, options.UnitURLs)
-	var planner *inference.Planner
+	state, err := r.selectBase(found)
 	if err == nil {
-		defer s.Close(ctx)
-		planner = inference.NewPlanner(s)
-		plan, err = options.makePlan(ctx, planner)
+		err = r.checkNames(state, r.Configured)
 	}
 	if err != nil {
-		return plan, fmt.Errorf("nothing was changed: %w", err)
+		return plan, err
 	}
-	err = s.TakeOver(ctx, plan)
-	if err == nil {
-		plan, err = options.makePlan(ctx, planner)
-	}
-	if err == nil {
-		plan.Notes = append(plan.Notes, planner.DescribeLaterData(ctx, plan)...)
-		err = save(plan.State)
-	}
+	s, err := r.access.Begin(ctx, state, r.Configured, r.UnitURLs)
 	if err != nil {
-		return plan, fmt.Errorf("the old cluster may have lost its units, so repeat the restore: %w", err)
+		return plan, err
+	}
+	defer s.Close(ctx)
+	if !state.IsArchiveActive() {
+		return r.restoreByInference(ctx, s)
+	}
+	isRewind := r.DiscardsLaterChanges && found.state != nil && found.state.GetArchive().Position != state.GetArchive().Position
+	return r.restoreArchivedState(ctx, &archivePlanner{Survey: s, access: r.access, found: found, isRewind: isRewind})
+}
+
+// selectBase returns the state to restore. A backup of one server can have commands that a revert has
+// undone, so only a confirmed one replaces an archive that is shorter.
+func (r *restorer) selectBase(found *searchResult) (*metadata.State, error) {
+	switch {
+	case r.DiscardsLaterChanges && (r.backup == nil || !r.backup.IsArchiveActive() && found.state != nil):
+		return nil, errors.New("--discard-later-changes needs a backup from after the start of the archive")
+	case r.backup == nil && found.state == nil:
+		err := errors.New("no unit that answers has a readable archive; start the units, name a third-party unit with --unit-url, or give a backup")
+		for _, damaged := range found.copies {
+			err = errors.Join(err, fmt.Errorf("%s: %w", damaged.Name, damaged.failure))
+		}
+		return nil, err
+	case r.backup == nil:
+		return found.state, nil
+	case found.state == nil:
+		return r.backup, r.checkReuseLogsAreOpen(found)
+	}
+	backup := r.backup.GetArchive()
+	isNewer := backup.Position.Index > found.state.GetArchive().Position.Index
+	if isNewer && backup.IsConfirmed || !isNewer && r.DiscardsLaterChanges {
+		return r.backup, nil
+	}
+	return found.state, nil
+}
+
+// checkReuseLogsAreOpen refuses a backup from before the archive if the reuse logs no longer say what has happened since.
+func (r *restorer) checkReuseLogsAreOpen(found *searchResult) error {
+	for _, disk := range found.labeledDisks {
+		isOwn := func(unit metadata.Unit) bool {
+			return bytes.Equal(unit.Designator, disk.Spec.Designator) && unit.Incarnation == disk.Spec.Incarnation
+		}
+		if !r.backup.IsArchiveActive() && slices.ContainsFunc(r.backup.ListUnits(), isOwn) {
+			return fmt.Errorf("the backup precedes the archive that %s has used since, and no archive can be read; start the units that have one, or give a later backup", disk.Name)
+		}
+	}
+	return nil
+}
+
+func (r *restorer) restoreArchivedState(ctx context.Context, planner *archivePlanner) (survey.Plan, error) {
+	readings := planner.readUnits(ctx)
+	plan, err := r.checkRisks(planner.makePlan(readings))
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return plan, err
+	}
+	r.hasTakenOver = true
+	if err := planner.TakeOver(ctx, plan); err != nil {
+		return plan, err
+	}
+	latest := planner.readUnits(ctx)
+	isUnchanged := func(a, b unitReading) bool {
+		return a.failure != nil || b.failure == nil && a.stamp == b.stamp && (a.readFailure != nil || b.readFailure == nil)
+	}
+	if planner.hasAdvanced(latest) || !slices.EqualFunc(readings, latest, isUnchanged) {
+		return plan, cmp.Or(ctx.Err(), errArchiveAdvanced)
 	}
 	return plan, nil
 }
 
-func (o Options) checkNames(backup *metadata.State, configured []config.LogicalUnit) error {
+func (r *restorer) restoreByInference(ctx context.Context, s *survey.Survey) (survey.Plan, error) {
+	planner := inference.NewPlanner(s)
+	plan, err := r.checkRisks(planner.MakePlan(ctx))
+	if err != nil {
+		return plan, err
+	}
+	r.hasTakenOver = true
+	if err := s.TakeOver(ctx, plan); err != nil {
+		return plan, err
+	}
+	plan, err = r.checkRisks(planner.MakePlan(ctx))
+	if err == nil {
+		plan.Notes = append(plan.Notes, planner.DescribeLaterData(ctx, plan)...)
+	}
+	return plan, err
+}
+
+func (o Options) checkNames(state *metadata.State, configured []config.LogicalUnit) error {
 	for _, name := range o.LostUnits {
-		if _, err := backup.LookupUnit(name); err != nil {
-			return fmt.Errorf("--lost-unit %q is not a unit in the backup", name)
+		if _, err := state.LookupUnit(name); err != nil && o.UnitURLs[name] == "" &&
+			!slices.ContainsFunc(configured, func(unit config.LogicalUnit) bool { return unit.Name == name }) {
+			return fmt.Errorf("--lost-unit %q is not a unit in the backup, the archive or the configuration", name)
 		}
 	}
 	isReplica := map[string]bool{}
-	for _, unit := range backup.ListUnits() {
+	for _, unit := range state.ListUnits() {
 		for _, replica := range unit.Replicas {
 			isReplica[replica.Name] = true
 		}
+		isReplica[unit.Name] = isReplica[unit.Name] || unit.ThirdParty
 	}
 	for _, unit := range configured {
 		for _, replica := range unit.Replicas {
@@ -81,16 +205,15 @@ func (o Options) checkNames(backup *metadata.State, configured []config.LogicalU
 	for flag, names := range map[string][]string{"--lost-replica": o.LostReplicas, "--old-replica": o.OldReplicas} {
 		for _, name := range names {
 			if !isReplica[name] {
-				return fmt.Errorf("%s %q is not a replica in the backup or in the configuration", flag, name)
+				return fmt.Errorf("%s %q is not a replica in the backup, the archive or the configuration", flag, name)
 			}
 		}
 	}
 	return nil
 }
 
-// makePlan fails if the plan has a risk that o does not accept.
-func (o Options) makePlan(ctx context.Context, planner *inference.Planner) (survey.Plan, error) {
-	plan, err := planner.MakePlan(ctx)
+// checkRisks adds to err each risk of plan that o does not accept.
+func (o Options) checkRisks(plan survey.Plan, err error) (survey.Plan, error) {
 	for _, risk := range plan.Risks {
 		flag, isAccepted := "--accept-data-loss", o.AcceptsDataLoss
 		switch risk.Kind {
@@ -99,8 +222,12 @@ func (o Options) makePlan(ctx context.Context, planner *inference.Planner) (surv
 		case survey.RiskLostReplica:
 			flag, isAccepted = "--lost-replica "+risk.Name, slices.Contains(o.LostReplicas, risk.Name)
 		}
+		subject := fmt.Sprintf("the data of images %q", risk.Paths)
+		if len(risk.Paths) == 0 {
+			subject = "that"
+		}
 		if !isAccepted {
-			err = errors.Join(err, fmt.Errorf("%s; correct that, or pass %s to risk the data of images %q", risk.Cause, flag, risk.Paths))
+			err = errors.Join(err, fmt.Errorf("%s; correct that, or pass %s to risk %s", risk.Cause, flag, subject))
 		}
 	}
 	return plan, err

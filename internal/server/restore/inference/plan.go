@@ -214,10 +214,7 @@ func (p *planner) assessRisks() {
 			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s was removed after the backup, and is left out unchanged.", unit.Name))
 		} else {
 			p.KeptUnits[unit.Unit] = p.newRestorePoint(unit)
-			if cause := p.ExplainPossibleReassignment(unit.Unit); cause != "" {
-				cause = fmt.Sprintf("unit %s may have had another user, whose data the restore would expose or erase: %s", unit.Name, cause)
-				p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: p.State.ListUnitPaths(id)})
-			}
+			p.Risks = append(p.Risks, p.ListReassignmentRisks(unit.Unit, p.State.ListUnitPaths(id))...)
 		}
 		if paths := p.MissingPaths[id]; len(paths) > 0 {
 			p.Risks = append(p.Risks, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("replica %s lacks data that was moved to it", unit.GetPrimary().Name), Paths: paths})
@@ -240,9 +237,7 @@ func (p *planner) assessRisks() {
 			const format = "Unit %s continues from an old disk. Images %q may lack writes, and their newer extents may hold another image's data."
 			p.Notes = append(p.Notes, fmt.Sprintf(format, unit.Name, p.State.ListUnitPaths(id)))
 		}
-		if len(unit.Replicas) > 1 {
-			p.Notes = append(p.Notes, fmt.Sprintf("Unit %s uses replica %s, which will overwrite the other.", unit.Name, unit.GetPrimary().Name))
-		}
+		p.Notes = append(p.Notes, unit.DescribeReplicaChoice()...)
 	}
 	if paths := p.MissingPaths[0]; len(paths) > 0 {
 		const cause = "data was moved to a unit that is not in the backup; start that unit, and restore with a server configuration that lists it, or with its --unit-url"

@@ -305,3 +305,11 @@ func (u *Unit) SeekData(ctx context.Context, offset base.DeviceOffset) (base.Dev
 	}
 	return offset, nil
 }
+
+// DescribeReplicaChoice returns a note if the unit is mirrored.
+func (u *Unit) DescribeReplicaChoice() []string {
+	if len(u.Replicas) == 1 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Unit %s uses replica %s, which will overwrite the other.", u.Name, u.GetPrimary().Name)}
+}

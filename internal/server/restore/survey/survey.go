@@ -27,6 +27,7 @@ type Config struct {
 // Survey is a restore's view of the units. It runs without Raft. Nothing but
 // TakeOver changes a unit, so a restore that is refused leaves the old cluster usable.
 type Survey struct {
+	// Base is the state to restore, from an archive or a backup. The comments call either the backup.
 	Base    *metadata.State
 	Units   []*Unit
 	History base.History
@@ -156,12 +157,13 @@ func (c Config) listCandidates(backup *metadata.State, known []metadata.Unit, co
 	return candidates
 }
 
-// isRelated reports whether one of candidates is one of known, or is connected to it by a restore.
+// AreRelated reports whether a and b are one history, or are connected by a restore.
+func AreRelated(a, b base.History) bool { return a.IsSameAs(b) || a.Succeeds(b.ID) || b.Succeeds(a.ID) }
+
+// isRelated reports whether one of candidates is related to one of known.
 func isRelated(candidates, known []base.History) bool {
 	return slices.ContainsFunc(candidates, func(candidate base.History) bool {
-		return slices.ContainsFunc(known, func(other base.History) bool {
-			return candidate.IsSameAs(other) || candidate.Succeeds(other.ID) || other.Succeeds(candidate.ID)
-		})
+		return slices.ContainsFunc(known, func(other base.History) bool { return AreRelated(candidate, other) })
 	})
 }
 

@@ -102,8 +102,18 @@ func (d *thirdPartyDevice) takeOver(ctx context.Context, _ base.History, term ba
 
 func (d *thirdPartyDevice) ListRisks() []Risk { return nil }
 
-// ExplainPossibleReassignment returns why a third-party unit may have been removed since the backup without a record of that, or "".
-func (s *Survey) ExplainPossibleReassignment(unit *Unit) string {
+// ListReassignmentRisks returns the risk that unit, which has the files at paths, has had another user, if there is one.
+func (s *Survey) ListReassignmentRisks(unit *Unit, paths []string) []Risk {
+	cause := s.explainPossibleReassignment(unit)
+	if cause == "" {
+		return nil
+	}
+	cause = fmt.Sprintf("unit %s may have had another user, whose data the restore would expose or erase: %s", unit.Name, cause)
+	return []Risk{{Kind: RiskOther, Cause: cause, Paths: paths}}
+}
+
+// explainPossibleReassignment returns why a third-party unit may have been removed since the backup without a record of that, or "".
+func (s *Survey) explainPossibleReassignment(unit *Unit) string {
 	switch {
 	case !unit.ThirdParty:
 		return ""
