@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -135,7 +136,12 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 		return nil, err
 	}
 	options := newOpenOptions(c.peer, key.Tag)
+	options.RequireConsistentReads = !options.ReadOnly && !options.Guest && !options.Incoming
 	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, options})
+	if errors.Is(err, client.ErrInUse) && options.RequireConsistentReads {
+		return nil, fmt.Errorf("image %q is being written, so a copy would be inconsistent; "+
+			"stop its writer (see 'fencefs image info'), or read it anyway with the export name %q", key.Image, key.Image+tagSeparator+string(RoleReadOnly))
+	}
 	if lost := c.server.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume an NBD disk; its requests fail", err)
 		return revokedDevice{}, nil

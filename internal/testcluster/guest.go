@@ -35,7 +35,7 @@ func StartGuest(t testing.TB, socket, imageName string, seed uint64) *Guest {
 	t.Helper()
 	ctx, stop := context.WithCancel(t.Context())
 	g := &Guest{t: t, name: imageName, random: rand.New(rand.NewPCG(seed, 0)), contents: map[int64][]byte{}, stop: stop, stopped: make(chan struct{})}
-	g.connect(socket)
+	g.connect(socket, imageName)
 	go func() {
 		defer close(g.stopped)
 		err := g.run(ctx)
@@ -47,11 +47,11 @@ func StartGuest(t testing.TB, socket, imageName string, seed uint64) *Guest {
 	return g
 }
 
-func (g *Guest) connect(socket string) {
+func (g *Guest) connect(socket, exportName string) {
 	g.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
-	client, err := nbd.Dial(ctx, nbd.ClientConfig{Network: "unix", Address: socket, ExportName: g.name, ReconnectTimeout: Timeout})
+	client, err := nbd.Dial(ctx, nbd.ClientConfig{Network: "unix", Address: socket, ExportName: exportName, ReconnectTimeout: Timeout})
 	if err != nil {
 		g.t.Fatal(err)
 	}
@@ -146,8 +146,19 @@ func (g *Guest) Stop() {
 // VerifyAll stops the guest, and reads every block that it has changed through socket.
 func (g *Guest) VerifyAll(socket string) {
 	g.t.Helper()
+	g.verifyExport(socket, g.name)
+}
+
+// VerifyAllReadOnly is VerifyAll for a guest whose agent may have missed its disconnection, so that it still counts as a live writer.
+func (g *Guest) VerifyAllReadOnly(socket string) {
+	g.t.Helper()
+	g.verifyExport(socket, g.name+"//readonly")
+}
+
+func (g *Guest) verifyExport(socket, exportName string) {
+	g.t.Helper()
 	g.Stop()
-	g.connect(socket)
+	g.connect(socket, exportName)
 	for _, offset := range slices.Sorted(maps.Keys(g.contents)) {
 		err := g.verifyBlock(offset)
 		if err != nil {

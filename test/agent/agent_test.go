@@ -79,7 +79,7 @@ func startQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
 }
 
 func startReadOnlyQEMUIO(t *testing.T, agent *localcluster.Node) *qemuIO {
-	return startQEMUIOOnSocket(t, agent.NBDSocket, imageName, "--read-only")
+	return startQEMUIOOnSocket(t, agent.NBDSocket, imageName+"//readonly", "--read-only")
 }
 
 func startQEMUIOOnSocket(t *testing.T, socketPath, exportName string, flags ...string) *qemuIO {
@@ -175,7 +175,7 @@ func TestTrimZeroingAndBlockStatus(t *testing.T) {
 		Start, Length int64
 		Data          bool
 	}
-	require.NoError(t, json.Unmarshal(runTool(t, "qemu-img", "map", "-f", "raw", "--output=json", formatURL(cluster.Agents[0], imageName)), &regions))
+	require.NoError(t, json.Unmarshal(runTool(t, "qemu-img", "map", "-f", "raw", "--output=json", formatURL(cluster.Agents[0], imageName+"//readonly")), &regions))
 	for offset, expected := range map[int64]bool{
 		0: true, 16 << 20: false, 256 << 20: false, 512 << 20: true, 600 << 20: true, 607 << 20: true, 700 << 20: false, 1000 << 20: false,
 	} {

@@ -46,17 +46,20 @@ func (s *guestScenario) restartAgent(hostIndex int) {
 	s.StartNode(s.Agents[hostIndex])
 }
 
-// runOtherWriters runs, on each host, the programs that a local file's lock would refuse.
-func (s *guestScenario) runOtherWriters() {
+// runOtherWriters runs, on each host, the programs that a local file's lock would refuse. A tool's error contains toolMessage.
+func (s *guestScenario) runOtherWriters(toolMessage string) {
 	s.t.Helper()
 	for hostIndex, agent := range s.Agents {
 		url := formatURL(agent, imageName)
 		launchMachine(s.t, s.describeMachine(hostIndex)).requireFailedStart(readOnlyExportMessage)
 		otherGuest := slices.Concat(incomingArguments, []string{"-uuid", strings.Replace(guestUUID, "1", "9", 1)})
 		launchMachine(s.t, s.describeMachine(hostIndex, otherGuest...)).requireFailedStart(readOnlyExportMessage)
-		requireToolFailure(s.t, newToolCommand(s.t, "qemu-img", "resize", "-f", "qcow2", url, "+1M"), readOnlyExportMessage)
+		requireToolFailure(s.t, newToolCommand(s.t, "qemu-img", "resize", "-f", "qcow2", url, "+1M"), toolMessage)
 		// With lazy refcounts, even this open would repair the image.
-		requireToolFailure(s.t, newToolCommand(s.t, "qemu-io", "-f", "qcow2", "-c", "read 0 512", url), readOnlyExportMessage)
+		requireToolFailure(s.t, newToolCommand(s.t, "qemu-io", "-f", "qcow2", "-c", "read 0 512", url), toolMessage)
+		if toolMessage == toolRefusalMessage {
+			url = formatURL(agent, imageName+"//readonly")
+		}
 		runTool(s.t, "qemu-io", "-r", "-U", "-f", "qcow2", "-c", "read 0 512", url)
 		runTool(s.t, "qemu-img", "info", "-U", url)
 	}
@@ -66,11 +69,11 @@ func TestOtherWritersAreRefusedBesideAGuest(t *testing.T) {
 	s := startGuestScenario(t, "qcow2", "-o", "lazy_refcounts=on")
 	guest := startMachine(t, s.describeMachine(0, "-S"))
 	t.Log("the guest is idle and has never written")
-	s.runOtherWriters()
+	s.runOtherWriters(readOnlyExportMessage)
 	guest.resume()
 	t.Log("the guest runs, and has allocated a cluster, which marks the image as dirty")
 	guest.execute("human-monitor-command", map[string]any{"command-line": `qemu-io disk "write 4M 64k"`})
-	s.runOtherWriters()
+	s.runOtherWriters(toolRefusalMessage)
 	guest.serial.requireProgress(t)
 	t.Log("the guest is idle and pinned, and its agent has restarted")
 	guest.execute("stop", nil)
@@ -213,14 +216,14 @@ func TestReadOnlyExportTakesNothingAndStaysReadOnly(t *testing.T) {
 		t.Fatal("the tag readonly gave a writable export")
 	}
 	guest := s.bootGuest(0)
-	if !isReadOnly(imageName) {
+	if !isReadOnly(imageName + "//guest") {
 		t.Fatal("an export beside a live guest is writable")
 	}
 	guest.kill()
 	agent.Kill()
 	require.NoError(t, agent.ClearRuntimeDirectory())
 	s.StartNode(agent)
-	if !isReadOnly(imageName) || !isReadOnly(imageName+"//readonly-shared") {
+	if !isReadOnly(imageName+"//guest") || !isReadOnly(imageName+"//readonly-shared") {
 		t.Fatal("a reconnect made an export writable")
 	}
 	s.bootGuest(1)

@@ -70,7 +70,7 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 				c = startCluster(t, testcluster.BuildBinary(t), directory)
 				c.waitForNewestVersion()
 				c.startGuest("host0", "new", 2).WaitForProgress()
-				guest.VerifyAll(c.findNode("host1").NBDSocket)
+				guest.VerifyAllReadOnly(c.findNode("host1").NBDSocket)
 				c.RunCLI("check")
 			})
 		}

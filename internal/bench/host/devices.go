@@ -35,6 +35,10 @@ func (h *loadHost) openDevice(ctx context.Context, command *Command) (load.Devic
 		return h.openPeerDevice(ctx, command.Image.Index)
 	}
 	device, err := h.openAttachment(ctx, *command)
+	if command.Verb == OpenTool && errors.Is(err, nbd.ErrExportRefused) && strings.Contains(err.Error(), "//"+exportTags[OpenReader]) {
+		command.Verb = OpenReader // As the error advises beside a writer.
+		return h.openAttachment(ctx, *command)
+	}
 	isRefused := errors.Is(err, frontend.ErrRefused) // Where other interfaces make the image read-only.
 	if command.Verb != Open || !isRefused && (err != nil || !isReadOnly(device)) {
 		return device, err
