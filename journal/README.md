@@ -41,6 +41,7 @@
 | [metadata-restore](decisions/metadata-restore.md) | Restoring old metadata without exposing another file's blocks |
 | [metadata-state](decisions/metadata-state.md) | Metadata in memory, at 50 million extents |
 | [minimum-release](decisions/minimum-release.md) | A minimum release for running programs |
+| [mirror-onto-its-source](decisions/mirror-onto-its-source.md) | Refusing a block job whose target is its own source |
 | [mirror-promotion](decisions/mirror-promotion.md) | Deciding a promotion from cached statuses |
 | [mirroring](decisions/mirroring.md) | Mirroring |
 | [nfs-server](decisions/nfs-server.md) | The NFS front end |
@@ -49,6 +50,7 @@
 | [promise-checker](decisions/promise-checker.md) | The promise checker |
 | [quarantine-and-unsynced-writes](decisions/quarantine-and-unsynced-writes.md) | Quarantine and unsynced writes |
 | [rate-search](decisions/rate-search.md) | Searching for the highest rate |
+| [readers-until-a-write](decisions/readers-until-a-write.md) | A write ends a view, not a take |
 | [rejected-writes](decisions/rejected-writes.md) | Writes that a unit rejects after they have completed |
 | [request-shapes](decisions/request-shapes.md) | Requests other than 4 KiB overwrites |
 | [restore-and-recover](decisions/restore-and-recover.md) | A restore that keeps the newest copy, and `fencefs recover` |

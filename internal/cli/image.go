@@ -165,13 +165,14 @@ open on another host can write it again. A pinned image stays pinned, to HOST.
 Live migration of an image that is not pinned needs no command.
 
 After a failed migration, a move to the source's host gives the image back to the
-source, once the destination has ended. This corrupts the disk if the destination
-ran the guest: the source would then write from an outdated view.`,
+source. That needs --force unless the destination has ended without a write. It
+corrupts the disk if the destination ran the guest: the source would then write
+from an outdated view.`,
 		Example: "  fencefs image move vm1 --to host1",
 	}
 	host := command.Flags().String("to", "", "destination `HOST` (required)")
 	requireFlag(command, "to")
-	force := command.Flags().Bool("force", false, "give the image back to a migration source although its destination has not ended")
+	force := command.Flags().Bool("force", false, "give the image back to a migration source although its destination has written or not ended")
 	return newChangeCommand(command, admin.MoveImage, func(arguments []string) admin.MoveImageRequest {
 		return admin.MoveImageRequest{Name: arguments[0], Host: *host, Force: *force}
 	})
