@@ -42,7 +42,13 @@ broken migrations to agents of 0.3.0.
   The hook now reports the file at `started` too, and only a different one counts. For a guest that was started under 0.3.0, a restart of libvirt supplies that report.
 - The property test found that a managed save passed with a replaced read-only disk: a boot without a write had recorded the new file, and the rule fell back on that record. A managed save's own list is now binding.
 - An overwrite through the leader needs no log entry unless it changes the ownership. A guest takes its image at the open, so such a write would not have raised the generation.
+- Without the hook, the order of QEMU's opens decided: an unused image passed as the target of a storage migration, although the next disk showed that the memory was saved. Such a disk is now pending until the phase is known.
+- A managed save with another generation fell back on the ring fingerprint. That refused it only at the resume, when libvirt had deleted the save. A run of a rolling upgrade with real libvirt showed it.
 - A stop with new rings matched every save with new rings. Those now identify nothing.
+
+## Size
+
+We expected the agent to shrink, and it did not: this change added about 100 lines to it. The state machine and the records of guests and managed saves are as long as the dating was, and about 35 lines read the records of 0.3.0.
 
 ## What remains of the old rule
 

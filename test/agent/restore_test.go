@@ -115,6 +115,21 @@ func TestMigrationThroughACommandNeedsTheIncomingRole(t *testing.T) {
 	destination.resume()
 }
 
+func TestRepeatedStorageMigrationNeedsTheIncomingRole(t *testing.T) {
+	s := startGuestScenario(t, "raw")
+	s.CreateImage("target", 64*config.MiB)
+	copyDisk := func(exportName string) {
+		destination, url := s.startMirrorDestination(exportName)
+		runTool(t, "qemu-io", "-f", "raw", "-c", "write 0 1M", url)
+		destination.kill()
+	}
+	copyDisk("target")
+	options := s.describeMachine(1, incomingArguments...)
+	options.exportName = "target"
+	launchMachine(t, options).requireFailedStart("target//incoming")
+	copyDisk("target//incoming")
+}
+
 func (s *guestScenario) formatNBDNode(hostIndex int, exportName string) []string {
 	return []string{"-blockdev", fmt.Sprintf("driver=nbd,node-name=data,auto-read-only=on,export=%s,server.type=unix,server.path=%s", exportName, s.Agents[hostIndex].NBDSocket)}
 }
