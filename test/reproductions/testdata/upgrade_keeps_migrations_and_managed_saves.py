@@ -70,6 +70,16 @@ def main():
         for source, destination in ((first, second), (second, first), (first, second)):
             migrate_domains(source, destination)
             save_and_start_domains(destination)
+        for host, other in ((second, first), (first, second)):
+            host.run_virsh("managedsave", "nbd", check=True)
+            other.run_virsh("start", "nbd", "--force-boot", check=True)
+            check_guests()
+            other.run_virsh("destroy", "nbd", check=True)
+            if host.run_virsh("start", "nbd")[0] == 0:
+                return True
+            host.run_virsh("managedsave-remove", "nbd", check=True)
+            other.run_virsh("start", "nbd", check=True)
+            check_guests()
         assert cluster.query_json("status")["cluster_version"] == 6
 
         print("guests that were started under 0.3.0, after a restart of libvirt")
