@@ -282,14 +282,26 @@ func TestArchiveOnAThirdPartyUnitIsFoundByItsURL(t *testing.T) {
 }
 
 func TestLeaderOnAnOldDiskLeavesTheArchiveAlone(t *testing.T) {
-	o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
-	revert := o.copyDisk(o.Servers[0])
-	o.importImage("vm1", "unit0", data)
-	revert()
-	require.NoError(t, errors.Join(o.Servers[0].ClearRuntimeDirectory(), o.Servers[0].Start()))
-	testcluster.WaitUntil(t, "a restore is advised", func() bool { return strings.Contains(o.diagnose(), "restore") })
-	o.restoreFromArchive()
-	requireImageContents(t, o.CLI, "vm1", data)
+	for name, knowsArchive := range map[string]bool{"AfterTheFirstArchive": true, "BeforeTheFirstZeroing": false} {
+		t.Run(name, func(t *testing.T) {
+			o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: -1}), generateData(1, mebibyte)
+			startUnitReplica(t, o.Cluster, "unit0", "unit0")
+			faults := control.FaultClient{MetricsURL: o.FindNode("unit0").MetricsURL}
+			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{AreWritesHeld: !knowsArchive}))
+			o.RunCLI("unit", "add", "unit0")
+			if knowsArchive {
+				o.waitForMembers(1)
+			}
+			revert := o.copyDisk(o.Servers[0])
+			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
+			o.importImage("vm1", "unit0", data)
+			revert()
+			require.NoError(t, errors.Join(o.Servers[0].ClearRuntimeDirectory(), o.Servers[0].Start()))
+			testcluster.WaitUntil(t, "a restore is advised", func() bool { return strings.Contains(o.diagnose(), "restore") })
+			o.restoreFromArchive()
+			requireImageContents(t, o.CLI, "vm1", data)
+		})
+	}
 }
 
 func TestDamagedArchiveIsReplacedByAnotherOrNamed(t *testing.T) {

@@ -189,7 +189,7 @@ func TestProcedureRestoresAnOldServerDisk(t *testing.T) {
 }
 
 func TestProcedureRestoresAfterARelocationAndADrain(t *testing.T) {
-	o := newOperator(t, testcluster.Options{UnitCount: 2})
+	o := newOperator(t, testcluster.Options{Environment: withoutArchive, UnitCount: 2})
 	relocated, drained := generateData(1, 40*mebibyte), generateData(2, 8*mebibyte)
 	o.importImage("relocated", "unit0", relocated)
 	o.importImage("drained", "unit0", drained)

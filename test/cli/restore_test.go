@@ -431,7 +431,7 @@ func TestRestoreFindsAThirdPartyUnitByItsURL(t *testing.T) {
 }
 
 func TestRestoreNamesTheSuccessorOfARemovedReplica(t *testing.T) {
-	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	o.takeBackup()
 	removed, configPath := o.Units[0], o.Servers[0].ConfigPath

@@ -112,7 +112,8 @@ func TestInterruptedImportLeavesTheOldImage(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
-			cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+			cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+			cluster.RunCLI("unit", "drain", "unit1") // It only keeps the archive.
 			listImages := func() []admin.Image { return queryJSON[[]admin.Image](t, cluster.CLI, "image", "list") }
 			oldData, newData := generateData(1, mebibyte), generateData(2, 2*mebibyte)
 			newPath := writeTemporaryFile(t, newData)

@@ -33,6 +33,8 @@ type Label struct {
 	Zeroing  base.ZeroingStamp
 	// Log has ID 0 if the unit has no archive. Its End may be followed by more frames.
 	Log Log
+	// ZeroingHash is that of the position at Zeroing.StartedIndex.
+	ZeroingHash base.ChainHash
 }
 
 // ReadLabel returns the newest label in groups. It fails if neither copy of a version can be read.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRejectedWriteBreaksClaimsOnlyWhereItIsApplied(t *testing.T) {
-	f := newPendingWriteFixtureWithState(t, metadata.NewVersion1State()) // Begin raises it to version 6.
+	f := newPendingWriteFixtureWithState(t, nil, metadata.NewVersion1State()) // Begin raises it to version 6.
 	fenced, claimed := f.other, base.FileRange{End: 4 * base.BlockSize}
 	f.check(f.writer.writeMediated(f.file, Segment{0, newBlocks(1, 1, 1, 1)}))
 	extent := fenced.getWriteLayout(f.file, claimed)

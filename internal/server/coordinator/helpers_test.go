@@ -141,7 +141,19 @@ func newFixtureWithState(t *testing.T, options testcluster.Options, configure fu
 	for _, unit := range f.Clone().ListUnits() {
 		f.waitForUnitStatus(unit.ID, metadata.UnitInService)
 	}
+	f.waitForArchive()
 	return f
+}
+
+// waitForArchive returns once every unit has all of the archive, if that is active, so that only the test's own requests write to one.
+func (f *fixture) waitForArchive() {
+	f.t.Helper()
+	f.waitUntil("every unit is a member of the archive", func(state *metadata.State) bool {
+		return !state.IsArchiveActive() || !slices.ContainsFunc(state.ListUnits(), func(unit metadata.Unit) bool {
+			return !unit.Archive.IsMember || unit.Archive.Zeroing.CompletedIndex < state.GetArchive().FirstIndex
+		})
+	})
+	f.check(f.Units.RequestWholeArchive().Wait(f.t.Context()))
 }
 
 func newDefaultFixture(t *testing.T) *fixture { return newFixture(t, testcluster.Options{}, nil) }

@@ -22,11 +22,11 @@ type pendingWriteFixture struct {
 }
 
 func newPendingWriteFixture(t *testing.T) pendingWriteFixture {
-	return newPendingWriteFixtureWithState(t, metadata.NewState())
+	return newPendingWriteFixtureWithState(t, nil, metadata.NewState())
 }
 
-func newPendingWriteFixtureWithState(t *testing.T, state *metadata.State) pendingWriteFixture {
-	f := pendingWriteFixture{fixture: newFixtureWithState(t, testcluster.Options{}, nil, state)}
+func newPendingWriteFixtureWithState(t *testing.T, configure func(*Config), state *metadata.State) pendingWriteFixture {
+	f := pendingWriteFixture{fixture: newFixtureWithState(t, testcluster.Options{}, configure, state)}
 	f.file, f.writer, f.other = f.createOrdinaryFile(), f.addHost("writer"), f.addHost("other")
 	f.requester = Requester{Requester: f.writer.Requester, Request: metadata.RequestID{Session: f.writer.session, Sequence: 1, OperationIndex: 2}}
 	f.check(f.writer.writeMediated(f.file, Segment{0, newBlocks(1, 1)}))
@@ -47,6 +47,7 @@ func (f pendingWriteFixture) newWrite(segments ...Segment) func() error {
 // interruptAtUnit ends the term before or after the first writes of request reach the unit.
 func (f pendingWriteFixture) interruptAtUnit(request func() error, doCommandsRun bool) {
 	f.waitForZeroing()
+	f.waitForArchive()
 	faults := control.FaultClient{MetricsURL: f.cluster.Units[0].MetricsURL}
 	if doCommandsRun {
 		f.check(faults.SetFaults(f.t.Context(), control.Faults{AreWritesHeld: true}))
@@ -115,7 +116,7 @@ func TestInterruptedRequestTakesEffectOnce(t *testing.T) {
 }
 
 func TestInterruptedDeallocationFreesItsBlocksOnce(t *testing.T) {
-	f := newPendingWriteFixture(t)
+	f := newPendingWriteFixtureWithState(t, keepReuseLog, metadata.NewState())
 	deallocate := func() error {
 		return f.DeallocateRange(f.Context(), f.requester, f.file, base.FileRange{End: 2 * base.BlockSize})
 	}

@@ -68,7 +68,9 @@ func TestImageOutlivesTheDestinationOfItsRelocation(t *testing.T) {
 
 func TestDrainBacksOffFromACorruptBlock(t *testing.T) {
 	const measurementTime, maxAttemptCount = 3 * time.Second, 4
-	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) { config.Logger = slog.New(slog.DiscardHandler) })
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) {
+		config.Logger, config.Units.KeepsReuseLog = slog.New(slog.DiscardHandler), true
+	})
 	image := f.createImage()
 	f.check(f.addHost("writer").attachImage(image).writeMediated(image, Segment{0, newBlock(1)}))
 	file, _ := f.Clone().GetFile(image)
@@ -124,6 +126,7 @@ func (c observedConn) Write(data []byte) (int, error) {
 func TestCopyIsDurableBeforeItsRecord(t *testing.T) {
 	var onRecord atomic.Pointer[func()]
 	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) {
+		keepReuseLog(config)
 		config.Units.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, network, address)
 			if err != nil {

@@ -190,9 +190,9 @@ func TestFetchSwapsEvenAnUnchangedMark(t *testing.T) {
 }
 
 func TestNewLeaderSwapsAUnitInServiceOnce(t *testing.T) {
-	f := newDefaultFixture(t)
+	f := newFixture(t, testcluster.Options{UnitCount: 2}, nil) // The other unit has the archive.
 	file, unit := f.createWrittenFile("file")
-	f.check(f.cluster.Units[0].Pause())
+	f.check(f.getPrimaryNode(file).Pause())
 	f.failOver()
 	f.requireError(f.confirmFile(file, blockedTime), context.DeadlineExceeded)
 	apply(f, metadata.SuspendUnit{Unit: unit})

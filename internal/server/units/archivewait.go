@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/archive"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -143,9 +144,10 @@ func (m *Manager) waitForChange(ctx context.Context, changed <-chan struct{}) er
 
 var errArchiveAhead = errors.New("the archive is ahead of the metadata, so the servers' disks are old; see 'fencefs recover'")
 
-// waitForEveryMember returns an index that every member has, and that covers all that View has shown (safety rule 16).
-func (m *Manager) waitForEveryMember(ctx context.Context) (uint64, error) {
-	index := m.RequestWholeArchive().index
+// waitForEveryMember returns a position that every member has, and that covers all that View has shown (safety rule 16).
+func (m *Manager) waitForEveryMember(ctx context.Context) (base.ArchivePosition, error) {
+	state := m.leader.GetArchive()
+	index := m.requestIndex(state, state.Position.Index).index
 	for !m.archive.isAhead.Load() {
 		var changed <-chan struct{}
 		isLagging := func(unit metadata.Unit) bool {
@@ -157,13 +159,13 @@ func (m *Manager) waitForEveryMember(ctx context.Context) (uint64, error) {
 			return unit.Archive.IsMember && archivedIndex < index
 		}
 		if !slices.ContainsFunc(m.listUnits(), isLagging) {
-			return index, nil
+			return state.Position, nil
 		}
 		if err := m.waitForChange(ctx, changed); err != nil {
-			return 0, err
+			return state.Position, err
 		}
 	}
-	return 0, errArchiveAhead
+	return state.Position, errArchiveAhead
 }
 
 // ListArchiveWarnings says what a restore would lose, or what waits for the archive.

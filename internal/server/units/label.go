@@ -56,19 +56,40 @@ func GetLabelGroup(unit metadata.Unit) base.DeviceRange {
 	return groups[0]
 }
 
-// readLabel replaces an unreadable label by the one that the metadata describes, without a log.
+// readLabel replaces an unreadable label by the one that the metadata describes, without a log. It checks the label once per session.
 func (l *link) readLabel(volume archive.Volume, unit metadata.Unit) (archive.Label, error) {
 	if l.leader.GetArchive().Phase != metadata.ArchiveActive {
 		return archive.Label{}, nil
 	}
+	session := l.dataSession.Load()
 	label, err := volume.ReadLabel(GetLabelGroup(unit))
 	if scsi.GetSense(err).Key == scsi.MediumError {
 		return archive.Label{Zeroing: unit.Archive.Zeroing}, nil
 	}
-	if err == nil && label.Zeroing.StartedIndex > l.leader.GetArchive().Position.Index {
-		err = l.stopForOldMetadata(fmt.Errorf("it was zeroed at command %d", label.Zeroing.StartedIndex))
+	if err == nil && l.labelSession.Load() != session {
+		if err = l.checkLabel(volume, label); err == nil {
+			l.labelSession.Store(session)
+		}
 	}
 	return label, err
+}
+
+// checkLabel fails if the metadata lacks a command that the unit has seen. It
+// trusts no area of the state, since old metadata may not know the unit's archive.
+func (l *link) checkLabel(volume archive.Volume, label archive.Label) error {
+	positions := []base.ArchivePosition{{Index: label.Zeroing.StartedIndex, Hash: label.ZeroingHash}}
+	if log := label.Log; log.History == l.leader.GetHistory().ID {
+		if err := volume.FindEnd(&log); err != nil && scsi.GetSense(err).Key != scsi.MediumError {
+			return err
+		}
+		positions = append(positions, log.End.Position)
+	}
+	for _, position := range positions {
+		if _, err := l.leader.FindCommand(position); errors.Is(err, metastore.ErrCommandUnknown) && position.Hash != 0 {
+			return l.stopForOldMetadata(err)
+		}
+	}
+	return nil
 }
 
 // stopForOldMetadata ends every write to an archive and every zeroing. They would destroy what a restore needs.
@@ -113,24 +134,25 @@ func needsZeroingStamp(unit metadata.Unit, state metadata.Archive) bool {
 // zeroArchivedBatch is zeroBatch once the archive is active (safety rule 16). Every member has the
 // frees first, and the label brackets the zeroing, so a restore can date both a state and a disk.
 func (z *zeroer) zeroArchivedBatch(ctx context.Context, unit metadata.Unit, ranges []base.DeviceRange) (err error) {
-	index := uint64(metadata.FirstZeroingIndex)
+	position := base.ArchivePosition{Index: metadata.FirstZeroingIndex}
 	if unit.Archive.Zeroing.StartedIndex > 0 || unit.Archive.ForgottenIndex > 0 {
-		index, err = z.waitForEveryMember(ctx)
+		position, err = z.waitForEveryMember(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	index := position.Index
 	z.batchTime = time.Now()
 	if len(ranges) > 0 {
 		// The label's first write needs space, which on a full disk only the zeroing makes.
-		err = z.updateLabelUnsettled(ctx, unit, func(label *archive.Label) { label.Zeroing.StartedIndex = index })
+		err = z.updateLabelUnsettled(ctx, unit, func(label *archive.Label) { label.Zeroing.StartedIndex, label.ZeroingHash = index, position.Hash })
 		if err == nil || errors.Is(err, metadata.ErrNoSpace) {
 			err = z.zeroRanges(unit, ranges)
 		}
 	}
 	if err == nil {
 		err = z.updateLabelUnsettled(ctx, unit, func(label *archive.Label) {
-			label.Zeroing = base.ZeroingStamp{StartedIndex: index, CompletedIndex: index}
+			label.Zeroing, label.ZeroingHash = base.ZeroingStamp{StartedIndex: index, CompletedIndex: index}, position.Hash
 		})
 	}
 	if err == nil {

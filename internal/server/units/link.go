@@ -36,6 +36,8 @@ type link struct {
 	reuseLog      reuseWriter
 	frees         *freeQueue
 	archiveStatus archiveStatus
+	// labelSession is the data session during which checkLabel last passed.
+	labelSession atomic.Pointer[initiator.Session]
 	// zeroingLock is held during a zeroing batch. It precedes the lock of reuseLog.
 	zeroingLock *semaphore.Weighted
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
