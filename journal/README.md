@@ -38,6 +38,7 @@
 | [load-generator](decisions/load-generator.md) | The load generator |
 | [local-cluster](decisions/local-cluster.md) | Ports, sockets and processes of a local cluster |
 | [mediated-io](decisions/mediated-io.md) | Mediated I/O is write-through |
+| [metadata-archive](decisions/metadata-archive.md) | A copy of the metadata on the units, and a restore that replays it |
 | [metadata-restore](decisions/metadata-restore.md) | Restoring old metadata without exposing another file's blocks |
 | [metadata-state](decisions/metadata-state.md) | Metadata in memory, at 50 million extents |
 | [minimum-release](decisions/minimum-release.md) | A minimum release for running programs |

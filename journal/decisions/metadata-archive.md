@@ -1,0 +1,51 @@
+# The metadata archive
+
+## The problem
+
+A restore had a backup and the units' reuse logs, and inferred the rest. It lost every later image and extent, and six known issues were gaps in that inference: relocations without a recorded commit,
+discards on a full disk, forks after an old disk. The ring's budget caused five stalls. Each fix had added a record type or a special case. So the metadata now goes to the units, and a restore replays it.
+
+## What the model changed
+
+`test/models/archive` came first. It has a scenario that fails without each rule, and four rival rules that fail.
+
+| First plan | What is wrong with it | Rule now |
+|---|---|---|
+| Archive committed entries | A revert can drop an entry that an archive has. The archive then forks, and a restore applies a discard that never happened | Archive only confirmed commands. An archive that is ahead of a leader is then always a real loss, so that leader stops |
+| A restore needs a flag if a mark lies beyond the chain | Marks advance without the archive, so a healthy cluster needs the flag after two steps | Each unit's label has the position of its last zeroing, which every member had first |
+| Take the longest of the archives and the backup | The backup of a reverted server is longer, and lacks saved writes | Only a leader's confirmed backup can replace an archive |
+| A reply waits for the archive of the unit with the data | That needs an archive on every unit, and stalls with three | Any one member |
+| One stamp before a zeroing | A disk copied during the batch passes for zeroed | A second stamp after it |
+
+## Other choices
+
+- **The position is part of the state,** and not Raft's index and hash. A snapshot or a backup then names its own position, and `internal/replication` did not change. Failed commands are not archived.
+- **What a reply waits for is observed on the tables,** and not listed by command. A grant to a stock client commits extents, and a native one does not.
+- **A new leader continues its predecessor's log,** from 16 MiB of commands that each server retains. A snapshot per term would put seconds before each failover's first write. The label has an offset near the end, so the leader reads about 1 MiB.
+- **Two fixed areas,** and not an allocation per snapshot. An allocation needs zeroed space, a zeroing needs the archive, and a restore leaves no zeroed space.
+- **The label is in the closed reuse log,** the only blocks with a fixed offset on an upgraded unit. Keeping one record per zeroing in that ring was the alternative: it would make a restore exact after the loss of all three archives, but keeps the ring's forks and gaps.
+- **The zeroing history is bounded.** An exact map from blocks to their last zeroing has up to one row per extent, which would nearly double the metadata. Merging rows instead of dropping them turns a whole unit into holes within about an hour of discards at the target load.
+  Both figures are estimates. A disk from before the history needs `--accept-data-loss`.
+- **The writer appends on request.** Each flush raises a flush counter, which is logged, which would be archived, without end.
+
+A `host remove` while no unit answers reaches no disk but the servers'. It fails with that reason, and is archived when a unit returns. If the servers are lost first, nothing can know of it.
+
+## Wrong guesses
+
+- The first version compared only the archive that the state's own areas named. A sole server on a disk from before a unit's first zeroing knew no area, took the unit for new, and zeroed it. A test found that by a race. Every label is now compared, by hash, once per session.
+- `image relocate` returned before its last batch was archived. No data was lost, since the source was intact, but the restore undid the move.
+- An earlier backup used to restore a third-party unit on an old disk. An archive is always newer, so `--old-replica` now takes such a unit. For the same reason, `--discard-later-changes` exists.
+
+## Cost
+
+`go test ./test/scale -run '^$' -bench FirstWrite -benchtime 500x` times a 4 KiB write to a new extent and its sync. It ran on 32 AMD EPYC cores, alternately, three times each.
+The three servers and six replicas share one ext4 disk or tmpfs, so each commit's six more flushes compete there. The figures are each run's median, and the worst 99th percentile, in ms.
+
+| | 0.3.0 | Archive off | Archive on |
+|---|---|---|---|
+| Disk, one writer | 4.3, 4.3, 5.0; 6.6 | 4.1, 4.7, 4.8; 6.7 | 5.4, 6.9, 8.1; 17.4 |
+| Disk, eight writers | 6.2, 6.4, 6.9; 9.0 | 6.2, 6.5, 7.1; 9.4 | 7.8, 9.4, 9.7; 16.1 |
+| tmpfs, one writer | 2.5, 2.8, 3.0; 3.9 | 2.4, 3.3, 3.8; 5.5 | 3.2, 3.7, 3.8; 5.4 |
+| tmpfs, eight writers | 3.4, 3.8, 4.2; 7.1 | 3.6, 3.9, 4.3; 9.0 | 4.7, 5.3, 5.5; 12.3 |
+
+An overwrite involves no server, and is unchanged. The archive's flush follows the Raft commit, because only confirmed commands may be archived.
