@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
@@ -44,6 +45,10 @@ func (c *Cluster) healAndCheck() {
 		})
 	})
 	c.WaitUntilHealthy()
+	if c.hasFilledDisk {
+		time.Sleep(settlingTime) // A rejection may still be on its way to a guest.
+		c.hasFilledDisk = false
+	}
 	for _, check := range c.listChecks() {
 		c.LogEvent("check that %s", check.Name)
 		c.RequireProgress("the check that "+check.Name, func() {
@@ -94,8 +99,9 @@ func checkSavedData(c *Cluster) error {
 			if err != nil {
 				return fmt.Errorf("open %v on %v: %w", image, host, err)
 			}
-			guest.ReadAll()
-			guest.Save(image.GetSpan(uint32(index%regionCount)*granulesPerRegion, 1))
+			if !guest.ReadAll() || !guest.Save(image.GetSpan(uint32(index%regionCount)*granulesPerRegion, 1)) {
+				return fmt.Errorf("%v cannot read and write", guest)
+			}
 		}
 		image.StopGuests()
 	}

@@ -78,6 +78,10 @@ type Cluster struct {
 	tasks         []*Task
 	soleTask      *Task // Set between Task.ExcludeOthers and Task.AdmitOthers.
 
+	hasRevertedServer, isDraining bool
+	// hasFilledDisk allows the guests to get errors for lack of space.
+	hasFilledDisk bool
+
 	lastImageID history.ImageID
 	relocations []history.Relocation
 	addedChecks []Check

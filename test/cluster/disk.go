@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
@@ -39,11 +41,32 @@ func (n *Node) SnapshotDisk() (snapshot Disk) {
 	return snapshot
 }
 
-// ReplaceDisk gives a node that is down another disk, and returns the previous one.
-func (n *Node) ReplaceDisk(replacement Disk) (previous Disk) {
+// ReplaceDisk gives a node that is down another disk. The node keeps its runtime directory.
+func (n *Node) ReplaceDisk(replacement Disk) {
 	n.cluster.LogEvent("replace the disk of %v", n)
-	previous, n.disk, n.hasReplacedDisk = n.disk, replacement, true
-	return previous
+	_, err := vfs.Clone(vfs.Default, vfs.Default, n.disk.GetRuntimeDirectory(), replacement.GetRuntimeDirectory())
+	n.cluster.RequireSuccess(err)
+	n.disk, n.hasReplacedDisk = replacement, true
+}
+
+// SnapshotMachine returns the disk with its cache and the runtime directory, for RevertMachine. The node keeps running.
+func (n *Node) SnapshotMachine() (snapshot Disk) {
+	n.cluster.LogEvent("snapshot the machine %v", n)
+	n.cluster.runAtQuiescence(func() { snapshot = n.copyDisk(false) })
+	return snapshot
+}
+
+// RevertMachine is ReplaceDisk together with the runtime directory.
+func (n *Node) RevertMachine(snapshot Disk) {
+	n.cluster.LogEvent("revert the machine %v", n)
+	n.disk = snapshot
+}
+
+// FillDisk leaves the store of a unit replica no free space until restore is called.
+func (n *Node) FillDisk() (restore func()) {
+	n.cluster.hasFilledDisk = true
+	n.disk.store.SetAvailableBytes(0)
+	return n.cluster.logFault(fmt.Sprint("fill the disk of ", n), func() { n.disk.store.SetAvailableBytes(uint64(config.TiB)) })
 }
 
 func (n *Node) copyDisk(isPowerLoss bool) Disk {

@@ -145,7 +145,7 @@ func (g *Guest) executeLocked(requests ...Request) bool {
 	g.file.Submit(batch...)
 	var firstError error
 	for range requests {
-		if err := <-results; firstError == nil {
+		if err := <-results; firstError == nil || err != nil && errors.Is(firstError, client.ErrNoSpace) {
 			firstError = err
 		}
 	}
@@ -213,6 +213,9 @@ func (g *Guest) resumeAttachment() error {
 func (g *Guest) handleResult(err error) bool {
 	if g.fileLifetime.Err() != nil {
 		return false
+	}
+	if errors.Is(err, client.ErrNoSpace) && g.Image.cluster.hasFilledDisk {
+		return false // Only that request fails.
 	}
 	if err != nil {
 		g.Image.cluster.LogEvent("%v has failed: %v", g, err)

@@ -60,7 +60,7 @@ func (c *Cluster) CreateImage() *Image {
 func (c *Cluster) createImage() *Image {
 	c.lastImageID++
 	image := &Image{Name: fmt.Sprint("image", uint64(c.lastImageID)), ID: c.lastImageID, cluster: c, random: c.NewRandom()}
-	image.granuleSize = Choose(image.random, base.BlockSize, base.BlockSize/2)
+	image.granuleSize = Choose(image.random, base.SectorSize, base.BlockSize/2, base.BlockSize, base.BlockSize, 8*base.BlockSize)
 	request := admin.CreateImageRequest{
 		Name: image.Name, SizeBytes: imageSize, Verifier: uint64(image.ID),
 		IsStriped: image.random.IntN(2) == 0, ExtentSizeBytes: Choose[uint64](image.random, 0, 0, 64<<10),

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/deployment"
 )
 
 // Operations lists everything that a random run may do. A feature adds its own here.
@@ -20,11 +22,15 @@ var Operations = []Operation{
 	{"slow-disk", slowDisk},
 	{"hang-disk", hangDisk},
 	{"hold-queue", holdQueue},
+	{"fill-disk", fillDisk},
 	{"lose-disk", loseDisk},
+	{"revert-server", revertServer},
 
 	{"replace-replica", replaceReplica},
 	{"fence", fenceHost},
 	{"relocate", relocateImage},
+	{"drain", drainUnit},
+	{"move-image", moveImage},
 	{"replace-image", replaceImage},
 
 	{"migrate", migrateGuest},
@@ -39,7 +45,9 @@ const faultPhaseDuration = 40 * time.Second
 // DrawOptions returns the cluster of a random run.
 func DrawOptions(seed uint64) Options {
 	random := newSeedRandom(seed, 1)
+	idleFenceTimeout := Choose(random, config.NewServer().IdleFenceTimeout, config.NewServer().LeaseTime)
 	return Options{
+		Hooks:         deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
 		Seed:          seed,
 		ServerCount:   Choose(random, 3, 3, 3, 3, 5),
 		ReplicaCounts: Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}),

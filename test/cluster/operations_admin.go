@@ -38,12 +38,52 @@ func relocateImage(t *Task) {
 	image := Choose(t.Random, t.Images...)
 	request := admin.RelocateImageRequest{Name: image.Name, Unit: Choose(t.Random, t.Units...)[0].UnitName}
 	t.LogEvent("relocate %v to %s", image, request.Unit)
-	relocation := history.Relocation{Image: image.ID, StartTime: time.Now()}
+	startTime := time.Now()
 	_, err := CallAdmin(t.Cluster, admin.RelocateImage, request)
-	if relocation.EndTime = time.Now(); err != nil {
-		relocation.EndTime = relocation.EndTime.Add(time.Hour) // The leader may continue it.
+	t.allowCopies(image.ID, startTime, err == nil)
+}
+
+// drainUnit begins a drain, and cancels it.
+func drainUnit(t *Task) {
+	request, startTime := admin.DrainUnitRequest{Name: Choose(t.Random, t.Units...)[0].UnitName}, time.Now()
+	if len(t.Units) < 2 || t.isDraining {
+		return
 	}
-	t.relocations = append(t.relocations, relocation)
+	t.isDraining = true
+	t.LogEvent("drain %s", request.Name)
+	CallUntilSuccess(t.Cluster, admin.DrainUnit, request)
+	t.HoldFault()
+	t.LogEvent("end of: drain %s", request.Name)
+	request.Cancel = true
+	CallUntilSuccess(t.Cluster, admin.DrainUnit, request)
+	t.isDraining = false
+	for id := range t.lastImageID + 1 {
+		t.allowCopies(id, startTime, false)
+	}
+}
+
+// allowCopies tells the checker that the leader may have copied the data of an image since startTime.
+func (c *Cluster) allowCopies(image history.ImageID, startTime time.Time, hasEnded bool) {
+	relocation := history.Relocation{Image: image, StartTime: startTime, EndTime: time.Now()}
+	if !hasEnded {
+		relocation.EndTime = relocation.EndTime.Add(time.Hour)
+	}
+	c.relocations = append(c.relocations, relocation)
+}
+
+// moveImage takes an image from its running guest by command, and boots another.
+func moveImage(t *Task) {
+	image := t.claimRunningImage()
+	if image == nil {
+		return
+	}
+	host := t.chooseOtherHost(t.Random, image.Holder.Host)
+	for _, guest := range image.guests {
+		guest.mayLoseImage = true
+	}
+	t.LogEvent("move %v to %v", image, host)
+	CallUntilSuccess(t.Cluster, admin.MoveImage, admin.MoveImageRequest{Name: image.Name, Host: host.Name})
+	image.replaceRunningGuest(host)
 }
 
 // replaceImage deletes an image and creates another, which may get its space.

@@ -159,7 +159,7 @@ func (t *Task) listMirroredReplicas() []*Node {
 	return slices.Concat(slices.DeleteFunc(slices.Clone(t.Units), func(replicas []*Node) bool { return len(replicas) < 2 })...)
 }
 
-// loseDisk reboots a server, or a replica of a synchronized pair, with an empty or an old disk.
+// loseDisk restarts or reboots a server, or a replica of a synchronized pair, with an empty or an old disk.
 func loseDisk(t *Task) {
 	if !t.ExcludeOthers() {
 		return
@@ -170,9 +170,31 @@ func loseDisk(t *Task) {
 		replacement = victim.SnapshotDisk()
 		t.Sleep(DrawDuration(t.Random, 3*time.Second))
 	}
-	victim.CutPower()
+	Choose(t.Random, victim.CutPower, victim.Kill)()
 	victim.ReplaceDisk(replacement)
 	t.AdmitOthers()
 	t.HoldFault()
 	victim.Start()
+}
+
+// revertServer gives a server an old disk together with the runtime directory that proves it current.
+func revertServer(t *Task) {
+	if t.hasRevertedServer || !t.ExcludeOthers() {
+		return
+	}
+	t.hasRevertedServer = true // The fault model allows one.
+	victim := t.ClaimNode(t.Servers...)
+	snapshot := victim.SnapshotMachine()
+	t.AdmitOthers()
+	t.HoldFault()
+	victim.Kill()
+	victim.RevertMachine(snapshot)
+	victim.Start()
+}
+
+func fillDisk(t *Task) {
+	if victim := t.ClaimNode(t.ListReplicas()...); victim != nil {
+		defer victim.FillDisk()()
+		t.HoldFault()
+	}
 }

@@ -86,13 +86,7 @@ func takeOverFromSilentHost(t *Task) {
 	}
 	defer resumeLoad()
 	done := t.silenceHost(old.Host)
-	if successor, err := image.TakeOver(t.chooseOtherHost(t.Random, old.Host)); err == nil {
-		successor.ReadAll()
-		if span, isSaved := image.Supersede(successor); isSaved {
-			go old.probeAfterTakeover(span)
-		}
-		successor.StartLoad()
-	}
+	image.replaceRunningGuest(t.chooseOtherHost(t.Random, old.Host))
 	<-done
 }
 
@@ -127,4 +121,16 @@ func (t *Task) silenceHost(host *Host) <-chan struct{} {
 		heal()
 	}()
 	return done
+}
+
+// replaceRunningGuest tries to boot a guest on host without stopping the holder.
+func (image *Image) replaceRunningGuest(host *Host) {
+	old := image.Holder
+	if successor, err := image.TakeOver(host); err == nil {
+		successor.ReadAll()
+		if span, isSaved := image.Supersede(successor); isSaved {
+			go old.probeAfterTakeover(span)
+		}
+		successor.StartLoad()
+	}
 }
