@@ -52,10 +52,10 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 	c := image.cluster
 	connected, fileLifetime, _ := host.WaitForClient(context.Background())
 	image.lastEpoch++
-	g := &Guest{Image: image, Host: host, owner: fmt.Sprint(image, ".", image.lastEpoch), random: c.NewRandom(), fileLifetime: fileLifetime}
+	g := &Guest{Image: image, Host: host, owner: fmt.Sprintf("%d.%d", image.ID, image.lastEpoch), random: c.NewRandom(), fileLifetime: fileLifetime}
 	g.Recorder = c.Journal.NewRecorder(history.Attachment{Image: image.ID, Epoch: image.lastEpoch, GranuleSize: image.granuleSize, WritableGranuleCount: granuleCount})
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
-	if !options.ReadOnly {
+	if !options.ReadOnly && !image.isShared {
 		options.Owner = g.owner
 	}
 	host.guests = append(host.guests, g)
@@ -75,7 +75,7 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 	return g, nil
 }
 
-func (g *Guest) String() string { return fmt.Sprintf("guest %s on %v", g.owner, g.Host) }
+func (g *Guest) String() string { return fmt.Sprintf("guest %s of %v on %v", g.owner, g.Image, g.Host) }
 
 // HasEnded reports whether the guest sends no more requests.
 func (g *Guest) HasEnded() bool { return g.lifetime.Err() != nil }
@@ -169,14 +169,16 @@ func (g *Guest) beginRequest(request Request) (submitted *client.Request, record
 		submitted.Data = make([]byte, length)
 		write = recorder.BeginWrite(span, submitted.Data)
 	default:
-		if submitted.Length = int64(length); span.GranuleCount == granulesPerRegion {
+		if submitted.Length = int64(length); span.GranuleCount == granulesPerRegion && !g.Image.isShared {
 			submitted.Length = regionStride // A discard of that size frees extents.
 		}
 		write = recorder.BeginZeroing(span)
 	}
 	return submitted, func() {
 		recorder.AcknowledgeWrite(write)
-		g.unsynced = append(g.unsynced, write)
+		if g.unsynced = append(g.unsynced, write); g.Image.isShared {
+			g.recordSync() // A completed write to a shared file is saved.
+		}
 	}
 }
 
@@ -197,7 +199,11 @@ func (g *Guest) resumeAttachment() error {
 	if err != nil {
 		return err
 	}
-	file, err := connected.Open(fileLifetime, g.Image.Name, client.OpenOptions{Owner: g.owner, Resume: true, ResumeWrites: true})
+	options := client.OpenOptions{Owner: g.owner, Resume: true, ResumeWrites: true}
+	if g.Image.isShared {
+		options = client.OpenOptions{}
+	}
+	file, err := connected.Open(fileLifetime, g.Image.Name, options)
 	switch {
 	case fileLifetime.Err() != nil:
 		return errInterrupted
@@ -253,7 +259,7 @@ func (g *Guest) Stop() {
 
 func (g *Guest) closeFile() error {
 	err := g.file.Close(g.fileLifetime)
-	if connected, _, waitError := g.Host.WaitForClient(g.fileLifetime); waitError == nil && !g.file.IsReadOnly() {
+	if connected, _, waitError := g.Host.WaitForClient(g.fileLifetime); waitError == nil && g.file.HasAttachment() {
 		err = errors.Join(err, connected.Detach(g.fileLifetime, g.Image.Name, g.owner))
 	}
 	return err

@@ -34,9 +34,12 @@ type Image struct {
 	cluster     *Cluster
 	random      *rand.Rand
 	granuleSize int
-	lastEpoch   history.Epoch
-	guests      []*Guest // The writable ones that have not ended.
-	isClaimed   bool
+	// isShared means that this is one host's part of a shared file. The part begins at partOffset in each region.
+	isShared   bool
+	partOffset int
+	lastEpoch  history.Epoch
+	guests     []*Guest // The writable ones that have not ended.
+	isClaimed  bool
 }
 
 func (image *Image) String() string { return image.Name }
@@ -183,7 +186,7 @@ func (image *Image) Delete() {
 
 // GetSpan returns count granules of one region.
 func (image *Image) GetSpan(firstGranule, count uint32) history.Span {
-	offset := int(firstGranule/granulesPerRegion)*regionStride + int(firstGranule%granulesPerRegion)*image.granuleSize
+	offset := image.partOffset + int(firstGranule/granulesPerRegion)*regionStride + int(firstGranule%granulesPerRegion)*image.granuleSize
 	return history.Span{Offset: base.FileOffset(offset), FirstGranule: firstGranule, GranuleCount: count}
 }
 

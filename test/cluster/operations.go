@@ -38,6 +38,7 @@ var Operations = []Operation{
 	{"reboot-guest", rebootGuest},
 	{"take-over", takeOverFromSilentHost},
 	{"read-beside-guest", readBesideGuest},
+	{"share-file", shareFile},
 }
 
 const faultPhaseDuration = 40 * time.Second
