@@ -72,10 +72,12 @@ func (l *localLog) StartProposal(_ context.Context, command []byte) func() (any,
 	return func() (any, error) {
 		l.rounds.RLock()
 		defer l.rounds.RUnlock()
-		if err := l.waitForQuorum(false); err != nil {
-			return nil, err
-		}
 		l.mutex.Lock()
+		// onApply sets isPartitioned under the mutex, so no round that follows it commits.
+		if l.isPartitioned.Load() || l.ctx.Err() != nil {
+			l.mutex.Unlock()
+			return nil, l.waitForQuorum(true)
+		}
 		defer l.mutex.Unlock()
 		for ; len(l.queue) > 0; l.queue = l.queue[1:] {
 			l.queue[0]()

@@ -84,6 +84,9 @@ func (s *session) startRing(ctx context.Context, d *Device) error {
 		Descriptors: memory.getVirtualAddress(descriptorsAddress), Available: memory.getVirtualAddress(availableAddress),
 		Used: memory.getVirtualAddress(usedAddress), UsedGuestAddress: usedAddress,
 	})
+	// A kick may be pending, and qemu-storage-daemon 7.2 disconnects if it completes a request without a call
+	// descriptor. QEMU sends that descriptor after the kick descriptor, so it is sent there too.
+	s.send(protocol.SetRingCall, []int{d.call.descriptor}, uint64(0))
 	s.send(protocol.SetRingKick, []int{d.kick.descriptor}, uint64(0))
 	s.send(protocol.SetRingCall, []int{d.call.descriptor}, uint64(0))
 	s.send(protocol.SetRingEnable, nil, protocol.RingState{Value: 1})
