@@ -134,6 +134,11 @@ func (c *compound) authorizeLayoutRequest(wire nfsv4.Stateid4, command *metadata
 			file.CheckRegular(), err, c.checkOpen(state, file.ID, access), c.checkDenyModes(state, command.Mode), c.adjustStockRequest(state, file, command))
 	})
 	command.Requester = c.newRequester(presented.Attachment).Requester
+	if !c.client.Stock {
+		// A request can wait across a fence. A write layout under the next key would let its
+		// sender repeat an interrupted write where another host has written since (safety rule 9).
+		command.Key = c.client.Key
+	}
 	if err != nil || c.client.Stock || access != metadata.ShareWrite {
 		return presented, err // A stock client writes a file with privilege bits through the server.
 	}
