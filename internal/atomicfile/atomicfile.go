@@ -50,6 +50,15 @@ func (f *File) Commit() error { return f.commitWith(os.Rename) }
 // It needs a file system with hard links. RENAME_NOREPLACE would not work on NFS.
 func (f *File) CommitNew() error { return f.commitWith(os.Link) }
 
+// CheckLinkSupport fails with an *os.LinkError if CommitNew would, because the file system has no hard links.
+func (f *File) CheckLinkSupport() error {
+	probePath := filepath.Join(filepath.Dir(f.destination), getTemporaryPrefix(f.destination)+temporarySuffix) // RemoveAbandoned matches it.
+	if err := os.Link(f.Name(), probePath); err != nil {
+		return err
+	}
+	return os.Remove(probePath)
+}
+
 func (f *File) commitWith(createEntry func(source, destination string) error) error {
 	err := errors.Join(f.Chmod(f.mode), f.Sync(), f.Close())
 	if err == nil {

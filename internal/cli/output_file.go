@@ -28,8 +28,13 @@ func createOutputFile(path string, overwrite bool) (output outputFile, err error
 		return output, err
 	}
 	atomicfile.RemoveAbandoned(path)
-	output.File, err = atomicfile.Create(path, 0o600)
-	return output, err
+	if output.File, err = atomicfile.Create(path, 0o600); err != nil || overwrite {
+		return output, err
+	}
+	if err = output.CheckLinkSupport(); err != nil {
+		output.Discard()
+	}
+	return output, output.explainLinkError(err)
 }
 
 // Commit checks the path again, since another program may have created or locked it during a long export.
@@ -43,7 +48,12 @@ func (f outputFile) Commit() error {
 	err := f.CommitNew()
 	if errors.Is(err, fs.ErrExist) {
 		return f.newExistsError()
-	} else if linkError, ok := errors.AsType[*os.LinkError](err); ok {
+	}
+	return f.explainLinkError(err)
+}
+
+func (f outputFile) explainLinkError(err error) error {
+	if linkError, ok := errors.AsType[*os.LinkError](err); ok {
 		return fmt.Errorf("create %s: %w; on a file system without hard links, pass --overwrite", f.path, linkError.Err)
 	}
 	return err

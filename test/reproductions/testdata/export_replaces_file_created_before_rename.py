@@ -24,7 +24,7 @@ def main(is_control):
                                    BINARY, "image", "export", "vm", destination], env=dict(ENVIRONMENT, FENCEFS_CONFIG=cluster.admin_config))
         cluster.children.append(export)
         if not is_control:
-            assert wait_until(lambda: destination.name in trace.read_text(), 30)
+            assert wait_until(lambda: f'"{destination}"' in trace.read_text(), 30)
             with destination.open("xb") as file:
                 file.write(CONTENT)
         print("the export's exit status:", export.wait(30))
