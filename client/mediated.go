@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -29,7 +31,7 @@ func (n *inode) mutateThroughServer(head *Request) error {
 	default:
 		err = n.zeroUnsavedRanges(head, options)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		// The error may belong to any of the requests, so each is repeated by itself.
 		if len(requests) > 1 && !isTransient(err) {
 			head.isIsolated, err = true, errTransient
@@ -40,7 +42,10 @@ func (n *inode) mutateThroughServer(head *Request) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, request := range requests {
-		if request.finish(nil); request.Operation == OperationWrite && request.remaining.End > n.size {
+		if request.isFinished { // It was saved before the error.
+			continue
+		}
+		if request.finish(err); err == nil && request.Operation == OperationWrite && request.remaining.End > n.size {
 			n.updateSize(request.remaining.End, 0)
 		}
 	}

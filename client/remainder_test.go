@@ -95,3 +95,41 @@ func TestFencedClientRepeatsOnlyTheRemainderOfADiscard(t *testing.T) {
 	require.NoError(t, waitForDiscard())
 	otherFile.requireData(0, slices.Concat(secondData, make([]byte, blockSize)))
 }
+
+func TestWritesFailOnceTheServerHasForgottenTheirSession(t *testing.T) {
+	const recordedSessionCount = 128
+	cluster := startOneUnit(t)
+	host, other := startHost(t, cluster, client.Config{Instance: "service", DisableDirectIO: true}), startHost(t, cluster, client.Config{DisableDirectIO: true})
+	isDropping := reconnectWithReplyFilter(t, host)
+	file := host.openFile(host.createFile(sharedOptions))
+	otherFile, written := other.openFile(file.Name()), make([]byte, blockSize)
+	file.write(0, thirdData)
+
+	isDropping.Store(true)
+	results := make(chan error, 2)
+	requests := []client.Request{newWrite(0, firstData), newWrite(blockSize, firstData)}
+	for index := range requests {
+		requests[index].OnComplete = func(_ *client.Request, err error) { results <- err }
+	}
+	file.Submit(&requests[0], &requests[1]) // They share a compound.
+	testcluster.WaitUntil(t, "the writes have taken effect", func() bool {
+		_, err := otherFile.ReadAt(written, blockSize)
+		return err == nil && slices.Equal(written, firstData)
+	})
+	otherFile.write(0, slices.Concat(secondData, secondData))
+	successor := host.startSuccessor()
+	successor.config.DialServer = successor.serverGate.WrapDialer(successor.dial) // A crash then leaves its session.
+	for range recordedSessionCount + 1 {
+		successor.crash()
+		successor.connect()
+	}
+	require.NoError(t, successor.Close(newContext(t)))
+	isDropping.Store(false)
+	host.dropConnections()
+
+	for range requests {
+		require.ErrorIs(t, <-results, client.ErrOutcomeUnknown)
+	}
+	file.requireData(0, slices.Concat(secondData, secondData))
+	file.write(0, thirdData)
+}

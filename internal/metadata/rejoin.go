@@ -104,7 +104,7 @@ func (s *State) recordExpiredSession(client Client, id SessionID) {
 	s.addExpiredSession(client.Host, id, expired)
 }
 
-// addExpiredSession evicts the oldest record of a host that has maxExpiredSessionsPerHost.
+// addExpiredSession evicts the record of the oldest session of a host that has maxExpiredSessionsPerHost.
 func (s *State) addExpiredSession(host string, id SessionID, expired expiredSession) {
 	if numbers := s.expiredSessions.Keys(host); len(numbers) >= maxExpiredSessionsPerHost {
 		oldest, _ := s.expiredSessions.Get(host, numbers[0])
@@ -125,10 +125,16 @@ func (s *State) GetOutcome(host string, request RequestID) (isApplied bool, err 
 	return slices.Contains(expired.Requests, appliedRequest{request.Slot, request.Sequence}), nil
 }
 
+// IsSessionKnown reports whether a session of host exists or still has its record, so that FindFailedWrite misses none of its writes.
+func (s *State) IsSessionKnown(host string, id SessionID) bool {
+	_, isExpired := s.expiredSessions.Get(host, id.getNumber())
+	return isExpired || s.getClientHost(id.Client()) == host
+}
+
 // FindFailedWrite returns the PendingWrite on a file of a request of host that has failed, or whose session has expired.
 // It ignores request.OperationIndex.
 func (s *State) FindFailedWrite(host string, id base.FileID, request RequestID) (_ PendingWrite, found bool) {
-	if _, isExpired := s.expiredSessions.Get(host, request.Session.getNumber()); !isExpired && s.getClientHost(request.Session.Client()) != host {
+	if !s.IsSessionKnown(host, request.Session) {
 		return PendingWrite{}, false
 	}
 	for _, write := range s.pendingWrites.Scan(id) {

@@ -110,6 +110,9 @@ func (c DestroySession) apply(s *State) (None, error) {
 	if _, err := s.GetSession(c.Session); err != nil {
 		return None{}, err
 	}
+	if client, _ := s.clients.Get(c.Session.Client()); client.Stock {
+		s.recordExpiredStockSession(client, c.Session)
+	}
 	s.deleteSession(c.Session)
 	return None{}, nil
 }

@@ -11,7 +11,7 @@ import (
 // it. A request that has changed a file would then take effect twice, also over another host's later change. From
 // cluster version 7 its slot and sequence number outlast the session, and its retransmission fails (safety rule 14).
 
-// recordExpiredStockSession keeps the requests of a session that may have changed a file, if it has any.
+// recordExpiredStockSession keeps the requests of a session that may have changed a file. An empty record proves that it has none.
 func (s *State) recordExpiredStockSession(client Client, id SessionID) {
 	var expired expiredSession
 	for index, stored := range s.slots.Scan(id.getNumber()) {
@@ -19,7 +19,7 @@ func (s *State) recordExpiredStockSession(client Client, id SessionID) {
 			expired.Requests = append(expired.Requests, appliedRequest{index, stored.Sequence})
 		}
 	}
-	if len(expired.Requests) > 0 && s.GetClusterVersion() >= base.ClusterVersion7 {
+	if s.GetClusterVersion() >= base.ClusterVersion7 {
 		s.addExpiredSession(client.Host, id, expired)
 	}
 }

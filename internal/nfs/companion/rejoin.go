@@ -58,7 +58,7 @@ func (c Client) FindClaim(ctx context.Context, client base.ClientID, key base.Ke
 }
 
 // GetRemainder returns the bytes of file at which a failed request has not taken effect. It fails
-// with ERR_NOT_FOUND if the server has no record of the request's progress.
+// with ERR_NOT_FOUND if the request has made no progress, and with ERR_STALE_CLIENT if the server has forgotten its session.
 func (c Client) GetRemainder(ctx context.Context, request OutcomeArguments, file base.FileID) (remaining []base.FileRange, _ error) {
 	var result RemainderResult
 	err := c.call(ctx, procedureGetRemainder, &RemainderArguments{request, uint64(file)}, &result, &result.Status)

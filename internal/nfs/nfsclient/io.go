@@ -104,11 +104,12 @@ func (s *Session) executeWrites(ctx context.Context, request *compound, writes [
 		return reply.checkWrites(writes)
 	case !errors.Is(err, ErrSessionExpired):
 		return err
-	case s.fetchOutcome(ctx, slot) == nil:
-		return nil
-	default:
-		return s.addRemainder(ctx, slot, request, err)
 	}
+	// Without NeedsRemainder, a key or an attachment guards the repetition.
+	if err = s.fetchOutcome(ctx, slot); err == nil || errors.Is(err, ErrOutcomeUnknown) && request.options.NeedsRemainder {
+		return err
+	}
+	return s.addRemainder(ctx, slot, request, ErrSessionExpired)
 }
 
 func (c *compound) addWrites(stateID StateID, writes []Write) {

@@ -64,14 +64,17 @@ func (s *Session) identifyRequest(slot slot) companion.OutcomeArguments {
 	return companion.OutcomeArguments{Session: [16]byte(s.id), Slot: slot.id, Sequence: slot.sequence}
 }
 
-// addRemainder wraps failure, the error of the request that was sent on slot, in a *PartialError if the server has recorded its progress.
+// addRemainder wraps failure, the error of the request that was sent on slot, in a *PartialError if the server has
+// recorded its progress. If the server cannot tell, it returns ErrOutcomeUnknown instead, so that no byte is repeated.
 func (s *Session) addRemainder(ctx context.Context, slot slot, request *compound, failure error) error {
 	for ; request.options.NeedsRemainder && ctx.Err() == nil; wait.Sleep(ctx, retransmitDelay) {
-		remaining, err := s.Companion.GetRemainder(ctx, s.identifyRequest(slot), request.file)
-		if err == nil {
+		switch remaining, err := s.Companion.GetRemainder(ctx, s.identifyRequest(slot), request.file); {
+		case err == nil:
 			return &PartialError{Err: failure, Remaining: remaining}
-		} else if !errors.Is(err, companion.ERR_DELAY) {
-			break
+		case errors.Is(err, companion.ERR_NOT_FOUND):
+			return failure
+		case !errors.Is(err, companion.ERR_DELAY) && ctx.Err() == nil:
+			return fmt.Errorf("%w: GET_REMAINDER: %s", ErrOutcomeUnknown, err.Error()) // A wrapped status could cause a retry.
 		}
 	}
 	return failure

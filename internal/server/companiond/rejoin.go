@@ -82,8 +82,12 @@ func parseRequestID(arguments companion.OutcomeArguments) metadata.RequestID {
 func (s *service) CompanionV1GetRemainder(ctx context.Context, arguments *companion.RemainderArguments) (*companion.RemainderResult, error) {
 	result, file := &companion.RemainderResult{}, base.FileID(arguments.File)
 	result.Status = s.serveWithoutClient(func(c *coordinator.Coordinator) error {
-		write, found, err := c.ResolveFailedWrite(ctx, s.host, file, parseRequestID(arguments.Request))
+		request := parseRequestID(arguments.Request)
+		write, found, err := c.ResolveFailedWrite(ctx, s.host, file, request)
 		if err == nil && !found {
+			if !c.Clone().IsSessionKnown(s.host, request.Session) {
+				return companion.ERR_STALE_CLIENT
+			}
 			return companion.ERR_NOT_FOUND
 		}
 		for _, part := range write.Remaining {

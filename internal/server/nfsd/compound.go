@@ -48,6 +48,8 @@ type compound struct {
 	operationCount uint32
 	resultCount    uint32 // Includes the operation that is running.
 	countOffset    int    // Of resultCount in results.
+	// encodedOperations is the part of the request that follows operationCount.
+	encodedOperations []byte
 
 	// Set by SEQUENCE.
 	session     *session
@@ -116,6 +118,7 @@ func (c *compound) run() ([]byte, error) {
 	if err := c.arguments.Err(); err != nil {
 		return nil, err
 	}
+	c.encodedOperations = c.arguments.Remaining()
 	statusOffset := c.reserveWord()
 	c.results.PutOpaque(tag)
 	c.countOffset = c.reserveWord()
@@ -158,7 +161,7 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 	if errors.Is(err, metadata.ErrQuarantined) && c.client.Host == pki.AdminIdentity.Name {
 		status = nfsv4.NFS4ERR_IO // The operator's tools must not wait for the operator.
 	}
-	if err != nil && c.wasAppliedBeforeExpiry() {
+	if err != nil && c.mayHaveChangedFiles(err) {
 		status = nfsv4.NFS4ERR_IO // Linux would repeat the request after NFS4ERR_BADSESSION or NFS4ERR_DELAY.
 	}
 	if err != nil {
@@ -168,16 +171,6 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 	}
 	c.recordOutcome(opcode, status, err)
 	return status, nil
-}
-
-// wasAppliedBeforeExpiry reports whether this request of a stock client may have changed a file before its session expired.
-func (c *compound) wasAppliedBeforeExpiry() (isApplied bool) {
-	if c.sequence == nil || c.peer.isNative {
-		return false
-	}
-	request := metadata.RequestID{Session: c.sequence.SaSessionid, Slot: c.sequence.SaSlotid, Sequence: c.sequence.SaSequenceid}
-	c.coordinator.View(func(state *metadata.State) { isApplied, _ = state.GetOutcome(c.peer.Host, request) }) // Most sessions have no record.
-	return isApplied
 }
 
 // beginResult appends the head of a successful result and returns the offset of its status.

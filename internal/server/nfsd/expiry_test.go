@@ -76,15 +76,20 @@ func TestRecoveryByNameIsRefusedForEachOwner(t *testing.T) {
 
 func TestRetransmissionOnAnExpiredSessionFailsIfItHasChangedAFile(t *testing.T) {
 	file, create := newLookup("file"), &nfsv4.Createhow4_UNCHECKED4{}
+	openExisting := &nfsv4.NfsArgop4_OP_OPEN{Opopen: nfsv4.Open4args{
+		ShareAccess: shareBoth, Openhow: &nfsv4.Openflag4_default{}, Claim: &nfsv4.OpenClaim4_CLAIM_NULL{File: "file"},
+	}}
 	for name, test := range map[string]struct {
-		operations []nfsv4.NfsArgop4
-		expected   nfsv4.Nfsstat4
+		operations                      []nfsv4.NfsArgop4
+		expected, expectedWithoutRecord nfsv4.Nfsstat4
 	}{
-		"truncation": {[]nfsv4.NfsArgop4{file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 0)}, nfsv4.NFS4ERR_IO},
-		"removal":    {[]nfsv4.NfsArgop4{newRemove("file")}, nfsv4.NFS4ERR_IO},
-		"creation":   {[]nfsv4.NfsArgop4{newOpen("new", shareBoth, 0, create)}, nfsv4.NFS4ERR_IO},
-		"lock":       {[]nfsv4.NfsArgop4{newOpen("file", shareBoth, 0, create), newWriteLock(currentStateID, 0, 1)}, nfsv4.NFS4ERR_BADSESSION},
-		"lookup":     {[]nfsv4.NfsArgop4{file}, nfsv4.NFS4ERR_BADSESSION},
+		"empty write": {[]nfsv4.NfsArgop4{file, newWrite(anonymousStateID, 0, "")}, nfsv4.NFS4ERR_BADSESSION, nfsv4.NFS4ERR_IO},
+		"truncation":  {[]nfsv4.NfsArgop4{file, newSetAttribute(nfsv4.FATTR4_SIZE, 0, 0)}, nfsv4.NFS4ERR_IO, nfsv4.NFS4ERR_IO},
+		"removal":     {[]nfsv4.NfsArgop4{newRemove("file")}, nfsv4.NFS4ERR_IO, nfsv4.NFS4ERR_IO},
+		"creation":    {[]nfsv4.NfsArgop4{newOpen("new", shareBoth, 0, create)}, nfsv4.NFS4ERR_IO, nfsv4.NFS4ERR_IO},
+		"lock":        {[]nfsv4.NfsArgop4{newOpen("file", shareBoth, 0, create), newWriteLock(currentStateID, 0, 1)}, nfsv4.NFS4ERR_BADSESSION, nfsv4.NFS4ERR_IO},
+		"open":        {[]nfsv4.NfsArgop4{openExisting}, nfsv4.NFS4ERR_BADSESSION, nfsv4.NFS4ERR_BADSESSION},
+		"lookup":      {[]nfsv4.NfsArgop4{file}, nfsv4.NFS4ERR_BADSESSION, nfsv4.NFS4ERR_BADSESSION},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := startTestServer(t)
@@ -94,8 +99,15 @@ func TestRetransmissionOnAnExpiredSessionFailsIfItHasChangedAFile(t *testing.T) 
 			c.send(nfsv4.NFS4_OK, request...)
 			applyCommand(server, metadata.ExpireClient{Client: base.ClientID(c.id)})
 			c.send(test.expected, request...)
-			newTestClient(t, dialFrom(t, "127.0.0.2", server.address)).send(nfsv4.NFS4ERR_BADSESSION, request...)
 			c.expect(nfsv4.NFS4ERR_BADSESSION, test.operations...) // The slot's next request has had no effect.
+
+			newTestClient(t, dialFrom(t, "127.0.0.2", server.address)).send(test.expectedWithoutRecord, request...)
+			other := mount(t, server.address)
+			for range 128 { // These evict the record.
+				applyCommand(server, metadata.ExpireClient{Client: base.ClientID(other.id)})
+				other.startSession(nil)
+			}
+			c.send(test.expectedWithoutRecord, request...)
 		})
 	}
 }
