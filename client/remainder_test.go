@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -97,7 +98,7 @@ func TestFencedClientRepeatsOnlyTheRemainderOfADiscard(t *testing.T) {
 }
 
 func TestWritesFailOnceTheServerHasForgottenTheirSession(t *testing.T) {
-	const recordedSessionCount = 128
+	const recordedSessionCount, instanceCount = 128, 32
 	cluster := startOneUnit(t)
 	host, other := startHost(t, cluster, client.Config{Instance: "service", DisableDirectIO: true}), startHost(t, cluster, client.Config{DisableDirectIO: true})
 	isDropping := reconnectWithReplyFilter(t, host)
@@ -117,13 +118,19 @@ func TestWritesFailOnceTheServerHasForgottenTheirSession(t *testing.T) {
 		return err == nil && slices.Equal(written, firstData)
 	})
 	otherFile.write(0, slices.Concat(secondData, secondData))
-	successor := host.startSuccessor()
-	successor.config.DialServer = successor.serverGate.WrapDialer(successor.dial) // A crash then leaves its session.
-	for range recordedSessionCount + 1 {
-		successor.crash()
-		successor.connect()
+	require.NoError(t, host.startSuccessor().Close(newContext(t)))
+	var restarts sync.WaitGroup
+	for range instanceCount {
+		restarted := &testHost{t: t, cluster: cluster, name: host.name, config: host.config}
+		restarted.config.Instance, restarted.config.DialServer = newName("instance"), restarted.serverGate.WrapDialer(restarted.dial)
+		restarts.Go(func() {
+			for range recordedSessionCount/instanceCount + 1 { // Each but the first ends a session.
+				restarted.connect()
+				restarted.crash()
+			}
+		})
 	}
-	require.NoError(t, successor.Close(newContext(t)))
+	restarts.Wait()
 	isDropping.Store(false)
 	host.dropConnections()
 
