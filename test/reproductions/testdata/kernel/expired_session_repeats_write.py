@@ -3,6 +3,7 @@
 
 Steps: the reply to hv0's write of "1" is lost. hv1 reads "1", and saves "2". hv0 is removed and added again, which ends its session, and then retransmits.
 Expected: the file keeps "2", and hv0 can write again afterwards. With --control the session survives.
+With --renamed it is added under another name, which has no record of that session.
 """
 import traceback
 from lab import *
@@ -22,7 +23,7 @@ try:
         other_host.call("write_direct(fd, b'2' * 4096, 0)")
         if "--control" not in sys.argv:
             lab.admin("host remove hv0")
-            lab.admin(f"host add hv0 --address {guests[0].address}")
+            lab.admin(f"host add {'renamed' if '--renamed' in sys.argv else 'hv0'} --address {guests[0].address}")
         leader = lab.get_leader()  # The failover discards the reply that TCP would still deliver.
         lab.send_signal(leader, signal.SIGKILL)
         run(f"ip netns exec {leader} ss --kill --tcp dst {guests[0].address}")
@@ -30,6 +31,8 @@ try:
         lab.wait_until_healthy()
         run("nft delete table bridge loss")
         result, first_byte = host.receive(), read_first_byte()
+        if "--renamed" in sys.argv:  # Every change fails until another request, or the renewal of the lease, starts a new session.
+            wait_until(lambda: host.call("write_direct(fd, b'4' * 4096, 4096)") == 4096, 60, "hv0 writes again")
         later_result = host.call("write_direct(fd, b'3' * 4096, 0)"), read_first_byte()
 except Exception:
     traceback.print_exc()
