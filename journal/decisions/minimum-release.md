@@ -35,3 +35,6 @@ trying with its retained writes, while `status` and the leader's log name its ho
 
 **A bug on the way.** The first refusal took a retention id of 0 as the mark of an old client. A new agent inherits that id from a log of 0.2.0 or 0.3.0~pre1, so after
 a crash and an upgrade it got no key, and could not replay its writes. The leader now records the call instead. `TestUnsyncedWriteOfAnUnsupportedReleaseIsReplayed` covers it.
+
+**A model tester** paused an agent of 0.3.0 with unsynced writes to an image and a shared one until the version had risen. It was refused on its return, and its upgrade saved
+both (`TestAgentThatIsPausedDuringTheRiseKeepsItsUnsyncedWrites`).

@@ -28,3 +28,8 @@ A log that such a client has left is still replayed with its old meaning. If a u
 other commands of a deep queue would end without a status.
 
 **Cost.** A flush per write, and a layout commit per first write or append. Concurrent writes share both. It has not been measured on a disk.
+
+**A model tester** ran four hosts on the same six blocks under fences, delayed replies, failovers, unit restarts and full disks, and checked that every sector is linearizable
+(`TestContendedWritesTakeEffectOnce`). That found nothing. With the regrant removed, it passed three runs of 30 faults and failed one of 150, so it is a weak detector.
+Reading the code found two ways to apply a write twice: [a layout request that waits across a fence](../bugs/client/queued-layout-request-repeats-write.md), which is fixed, and
+[a guest's retransmission after its agent's crash](../bugs/agent/restart-repeats-shared-write.md), which is open.

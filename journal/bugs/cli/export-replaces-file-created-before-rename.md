@@ -18,5 +18,7 @@ tests for any other lock, and holds its own across the rename. That is QEMU's pr
 
 **Limit.** The lock is advisory. A QEMU with `locking=off` takes none, and one that is paused between its `open` and its lock has none yet.
 
-**Tests.** `TestOutputReplacesNoFileWithoutOverwrite`, `TestOutputReplacesNoLockedFile`, `TestFileThatQEMUHasOpenIsNotOverwritten`, and the script
+On a file system without hard links, the refusal at first came only after the whole copy. The command now links its empty temporary file once before it copies.
+
+**Tests.** `TestExportWithoutHardLinksIsRefusedBeforeTheCopy`, `TestOutputReplacesNoFileWithoutOverwrite`, `TestOutputReplacesNoLockedFile`, `TestFileThatQEMUHasOpenIsNotOverwritten`, and the script
 `export_replaces_file_created_before_rename`, which delays the system call with strace.

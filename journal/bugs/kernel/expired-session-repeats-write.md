@@ -15,6 +15,10 @@ Its retransmission gets `NFS4ERR_IO` from `SEQUENCE`. Linux fails that one reque
 | Replay the successful reply | It would avoid the error, but needs the results and the session's limits after the client is gone, and a pending write has no result |
 | Keep such a session for 24 hours | Nearly every session has a slot whose last request changed a file, and a removed host's must end at once |
 
-**Cost.** `EIO` for a request that has succeeded, if its reply is lost until the expiry. A host has records for its last 128 such sessions.
+**Cost.** `EIO` for a request that has succeeded, if its reply is lost until the expiry. A host has records for its 128 youngest sessions.
+
+**A model tester** found that a missing record still allowed the repetition: after an eviction, which takes the oldest session even if it has only just expired, and after the host was added again
+under another name. Every ended session of a stock client now leaves a record, even an empty one, and without a record each request that is able to change a file fails.
+Failing all requests would be simpler, but then only the lease renewal would start a new session. With Linux 6.12, a buffered write fails and recovers like a direct one.
 
 **Tests.** `TestRetransmissionOnAnExpiredSessionFailsIfItHasChangedAFile`, `TestRetransmissionOfAnInterruptedWriteFailsAfterAnExpiry`, and the script `kernel/expired_session_repeats_write`.

@@ -4,6 +4,7 @@ A model tester of the recent fixes found it. The reply was lost for over 2 minut
 
 **Cause.** The client asked for the [outcome](request-repeats-after-session-expiry.md) of other requests, but not of a WRITE.
 
-**Fix.** It asks, at the cost of one call. If the server does not know, it still repeats the write, because omitting it could lose it.
+**Fix.** It asks, at the cost of one call. If the server did not know, it at first still repeated the write. A write to an ordinary file now gives `ErrOutcomeUnknown` then,
+as do the others of its compound. `GET_REMAINDER` tells a forgotten session from a request without progress, because the record can be evicted between the two calls.
 
-**Test.** `TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect`.
+**Tests.** `TestMediatedWriteRepeatsNoCompoundThatHasTakenEffect`, `TestWritesFailOnceTheServerHasForgottenTheirSession`.
