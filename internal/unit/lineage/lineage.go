@@ -47,7 +47,7 @@ type Lineage struct {
 	StaleRanges []StaleRange
 }
 
-// NewBaseline returns the lineage of replicas that are known to be equal at their record sequence, which is above all their change numbers.
+// NewBaseline returns the lineage of replicas that are known to be equal at their record sequence, which is above both their heads.
 func NewBaseline(id uint64, sequence ring.Sequence) Lineage {
 	return Lineage{Branches: []Branch{{id, sequence - 1}}}
 }

@@ -27,7 +27,7 @@ type RecordLog interface {
 	// Lead returns the position on this process's own branch.
 	Lead() (Position, error)
 	// Attach calls observe with each new record, in order, before the change returns. The first is empty,
-	// and numbered above peerHead and every change number. observe must not retain the record.
+	// and numbered above peerHead. observe must not retain the record.
 	Attach(peerHead ring.Sequence, observe func(ring.Record)) error
 	// Detach returns once observe is no longer called.
 	Detach()
@@ -149,9 +149,6 @@ func (s *sequencer) saveLineageLocked(next lineage.Lineage) error {
 	return nil
 }
 
-// getUnusedSequence returns one above every change number. A copy can have the number after the head.
-func getUnusedSequence(head ring.Sequence) ring.Sequence { return head + 2 }
-
 func (s *sequencer) Lead() (Position, error) {
 	s.recordMutex.Lock()
 	defer s.recordMutex.Unlock()
@@ -165,7 +162,7 @@ func (s *sequencer) Attach(peerHead ring.Sequence, observe func(ring.Record)) er
 	s.recordMutex.Lock()
 	defer s.recordMutex.Unlock()
 	s.observe = observe
-	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: getUnusedSequence(max(s.GetHead().Sequence, peerHead))}})
+	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: max(s.GetHead().Sequence, peerHead) + 1}})
 }
 
 func (s *sequencer) Detach() {
@@ -208,7 +205,7 @@ func (s *sequencer) SaveProgress(offset base.DeviceOffset, isFinished bool) erro
 func (s *sequencer) SetBaseline(id uint64, minimum ring.Sequence) (ring.Sequence, error) {
 	s.recordMutex.Lock()
 	defer s.recordMutex.Unlock()
-	sequence := max(minimum, getUnusedSequence(s.GetHead().Sequence))
+	sequence := max(minimum, s.GetHead().Sequence+1)
 	_, err := s.changeNumberingLocked(numberingUndecided, func(Position) lineage.Lineage { return lineage.NewBaseline(id, sequence) })
 	if err == nil {
 		err = s.Append(ring.Record{Head: ring.Head{Sequence: sequence}})

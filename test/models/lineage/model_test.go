@@ -23,7 +23,9 @@ type phase uint8
 
 const (
 	phaseDisconnected phase = iota
-	// A catch-up takes each block through phaseListing, phaseReading and phaseSending.
+	// In phaseFollowing, the secondary has stored its stale ranges, and gets holes but no record yet.
+	phaseFollowing
+	// A pass then takes each block through phaseListing, phaseReading and phaseSending.
 	phaseListing
 	phaseReading
 	phaseSending
@@ -49,7 +51,7 @@ type stream struct {
 
 // budget is how many events of each kind remain.
 type budget struct {
-	writes, catchUps, powerLosses, promotions, detachments, fallbacks, baselines, oldDisks uint8
+	writes, catchUps, powerLosses, promotions, detachments, fallbacks, baselines, oldDisks, earlyCopies, lostNumbers uint8
 }
 
 type state struct {
@@ -102,8 +104,17 @@ func (m model) AddSuccessors(current *state, successors *checker.Successors[stat
 	isCatchingUp := phase >= phaseListing && phase <= phaseSending
 	for block := range m.blockCount {
 		addStep(remaining.writes > 0 && phase != phaseBaseline, func(s *state) { m.writeBlock(s, block) }, "write block %d", block)
+		addStep(remaining.earlyCopies > 0 && phase == phaseFollowing, func(s *state) {
+			s.budget.earlyCopies--
+			s.replicas[1].blocks[block] = s.replicas[0].blocks[block]
+		}, "copy block %d before the pass", block)
+		addStep(remaining.lostNumbers > 0, func(s *state) {
+			s.budget.lostNumbers--
+			s.replicas[0].blocks[block].number = max(s.replicas[0].blocks[block].number, s.replicas[0].head)
+		}, "the primary keeps only an upper bound of the number of block %d", block)
 	}
 	addStep(remaining.catchUps > 0, m.startCatchUp, "start a catch-up")
+	addStep(phase == phaseFollowing, m.attachRecords, "send new records from now on")
 	addStep(phase == phaseListing, m.listBlock, "list block %d", current.stream.block)
 	addStep(phase == phaseReading, m.readBlock, "read block %d", current.stream.block)
 	addStep(phase == phaseSending, m.sendBlock, "send block %d", current.stream.block)
@@ -184,24 +195,28 @@ func (m model) startCatchUp(s *state) {
 	next := previous.Follow(ring.Sequence(secondary.head), primary.getLineage().Branches, ring.Sequence(primary.head))
 	secondary.saveLineage(next, true)
 	secondary.ownsBranch = false
-
-	first := primary.getHighestNumber() + 1
-	if m.has(ruleStartAboveSecondary) {
-		first = max(first, secondary.getHighestNumber()+1)
-	}
-	primary.head, secondary.head = first, max(secondary.head, first)
-	s.stream = stream{phase: phaseListing, isAttached: true, first: first, sent: first}
+	s.stream = stream{phase: phaseFollowing}
 	for block := range m.blockCount {
 		s.stream.staleSince[block] = uint8(next.Advance(base.DeviceOffset(block)).StaleRanges[0].Since)
 	}
+}
+
+func (m model) attachRecords(s *state) {
+	primary, secondary := &s.replicas[0], &s.replicas[1]
+	first := primary.head + 1
+	if m.has(ruleStartAboveSecondary) {
+		first = max(first, secondary.head+1)
+	}
+	primary.head, secondary.head = first, max(secondary.head, first)
+	s.stream.phase, s.stream.isAttached, s.stream.first, s.stream.sent = phaseListing, true, first, first
 }
 
 func (m model) listBlock(s *state) {
 	stream := &s.stream
 	isListed := func(r *replica) bool {
 		number := r.blocks[stream.block].number
-		wasSent := number >= stream.first && (number <= stream.sent || !m.has(ruleSkipOnlySentRecords))
-		return number > stream.staleSince[stream.block] && !wasSent
+		seemsSent := number >= stream.first && number <= stream.sent
+		return number > stream.staleSince[stream.block] && (!seemsSent || m.has(ruleListSentNumbers))
 	}
 	if isListed(&s.replicas[0]) || isListed(&s.replicas[1]) && m.has(ruleListSecondary) {
 		stream.phase = phaseReading
@@ -216,9 +231,6 @@ func (model) readBlock(s *state) {
 
 func (m model) sendBlock(s *state) {
 	stream := &s.stream
-	if m.has(ruleClampCopyNumber) {
-		stream.copy.number = min(stream.copy.number, stream.sent+1)
-	}
 	if !stream.isOvertaken {
 		s.replicas[1].blocks[stream.block] = stream.copy
 	}
@@ -263,9 +275,9 @@ func (m model) fallBack(s *state) {
 // startBaseline keeps the baseline's sequence in stream.first, and its branch in stream.sent.
 func (m model) startBaseline(s *state) {
 	s.budget.baselines--
-	sequence := s.replicas[0].getHighestNumber() + 1
+	sequence := s.replicas[0].head + 1
 	if m.has(ruleBaselineAboveBothHeads) {
-		sequence = max(sequence, s.replicas[1].getHighestNumber()+1)
+		sequence = max(sequence, s.replicas[1].head+1)
 	}
 	s.stream = stream{phase: phaseBaseline, first: sequence, sent: uint8(s.drawBranchID())}
 	m.appendBaseline(s, &s.replicas[1])

@@ -74,6 +74,3 @@ func (r *replica) saveLineage(next lineage.Lineage, isFlushed bool) {
 }
 
 func (r *replica) losePower() { r.contents, r.ownsBranch = r.disk.contents, false }
-
-// getHighestNumber bounds the change numbers: a copy may have the number after the head.
-func (r *replica) getHighestNumber() uint8 { return r.head + 1 }

@@ -15,13 +15,12 @@ const (
 	ruleFlushBeforeFork        rule = "the head is durable before a fork"
 	ruleStoreLineageWithData   rule = "an old disk has its own lineage"
 	ruleKeepStaleRanges        rule = "stale ranges outlast their stream"
-	ruleStartAboveSecondary    rule = "a catch-up starts above the secondary's numbers"
+	ruleStartAboveSecondary    rule = "a catch-up starts above the secondary's head"
 	ruleListSecondary          rule = "the secondary's changes are copied over"
 	ruleFlushBeforeProgress    rule = "copies are durable before the progress"
 	ruleDropOvertakenCopy      rule = "a copy is dropped after a later record"
 	ruleWatchOnlySentRecords   rule = "but only if that record was sent"
-	ruleSkipOnlySentRecords    rule = "a listing skips only records that were sent"
-	ruleClampCopyNumber        rule = "a copy's number is at most one above the sent records"
+	ruleListSentNumbers        rule = "a number that was sent does not spare a block"
 	ruleRepeatAfterDetachment  rule = "a catch-up that was detached is repeated"
 	ruleBaselineAboveBothHeads rule = "a baseline record is above both heads"
 	ruleFlushBeforeBaseline    rule = "the data is durable before a baseline"
@@ -39,7 +38,10 @@ var scenarios = map[string]struct {
 	"power losses": {2, budget{writes: 2, catchUps: 3, promotions: 1, powerLosses: 2},
 		[]rule{ruleFlushBeforeFork, ruleFlushBeforeProgress}},
 	"slow secondary": {2, budget{writes: 2, catchUps: 2, promotions: 1, powerLosses: 1, detachments: 1},
-		[]rule{ruleWatchOnlySentRecords, ruleSkipOnlySentRecords, ruleClampCopyNumber, ruleRepeatAfterDetachment}},
+		[]rule{ruleWatchOnlySentRecords, ruleRepeatAfterDetachment}},
+	"damaged table and early holes": {2, budget{writes: 2, catchUps: 2, promotions: 1, earlyCopies: 1, lostNumbers: 1},
+		[]rule{ruleListSentNumbers}},
+	"power loss after early holes": {1, budget{writes: 2, catchUps: 3, promotions: 1, powerLosses: 1, earlyCopies: 1}, nil},
 	"old disk": {1, budget{writes: 2, catchUps: 3, promotions: 1, oldDisks: 1},
 		[]rule{ruleStoreLineageWithData}},
 	"switches of protocol": {2, budget{writes: 2, catchUps: 2, promotions: 1, powerLosses: 1, fallbacks: 1, baselines: 1},
