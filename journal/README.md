@@ -52,6 +52,7 @@
 | [quarantine-and-unsynced-writes](decisions/quarantine-and-unsynced-writes.md) | Quarantine and unsynced writes |
 | [rate-search](decisions/rate-search.md) | Searching for the highest rate |
 | [readers-until-a-write](decisions/readers-until-a-write.md) | A write ends a view, not a take |
+| [record-replication](decisions/record-replication.md) | Record replication for pairs |
 | [rejected-writes](decisions/rejected-writes.md) | Writes that a unit rejects after they have completed |
 | [request-shapes](decisions/request-shapes.md) | Requests other than 4 KiB overwrites |
 | [restore-and-recover](decisions/restore-and-recover.md) | A restore that keeps the newest copy, and `fencefs recover` |

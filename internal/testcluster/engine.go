@@ -9,10 +9,18 @@ import (
 // StoreEngineVariable names the environment variable that selects the engine of every unit for which a test selects none.
 const StoreEngineVariable = "FENCEFS_TEST_STORE_ENGINE"
 
-// selectStoreEngine returns a function that applies StoreEngineVariable and then configure, which may be nil.
+// MirrorRecordsVariable names the environment variable that, unless it is empty, sets mirror_records on every unit.
+const MirrorRecordsVariable = "FENCEFS_TEST_MIRROR_RECORDS"
+
+// ApplyEnvironment applies StoreEngineVariable and MirrorRecordsVariable to unit.
+func ApplyEnvironment(unit *config.Unit) {
+	unit.StoreEngine, unit.MirrorRecords = os.Getenv(StoreEngineVariable), os.Getenv(MirrorRecordsVariable) != ""
+}
+
+// selectStoreEngine returns a function that calls ApplyEnvironment and then configure, which may be nil.
 func selectStoreEngine(configure func(*config.Unit)) func(*config.Unit) {
 	return func(unit *config.Unit) {
-		unit.StoreEngine = os.Getenv(StoreEngineVariable)
+		ApplyEnvironment(unit)
 		if configure != nil {
 			configure(unit)
 		}

@@ -163,6 +163,9 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	if err := u.applyInOrder(request.Stamp, func() error { return nil }); err != nil {
 		return err
 	}
+	if request.PermitsRecords {
+		u.volume.PermitRecords()
+	}
 	if err := u.assumeRole(request); err != nil {
 		return err
 	}

@@ -2,6 +2,9 @@ package unit
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"math"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -11,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -60,6 +64,11 @@ func (u *unit) mountFaultControls() {
 	mux.Handle("PUT "+control.FaultsPath, newChangeHandler(u, u.setFaults))
 	mux.Handle("POST "+control.PowerLossPath, newChangeHandler(u, u.cutPower))
 	mux.Handle("POST "+control.CorruptPath, newChangeHandler(u, u.corruptRange))
+	mux.HandleFunc("POST "+control.ScrubPath, func(writer http.ResponseWriter, request *http.Request) {
+		if err := u.scrubUnchangedData(request.Context()); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
 	mux.HandleFunc("GET "+control.CountersPath, func(writer http.ResponseWriter, _ *http.Request) {
 		counters := u.statistics.getCounters()
 		counters.HeldCommandCount += u.faults.injector.CountHeldWrites()
@@ -107,6 +116,21 @@ func (u *unit) cutPower(seed *uint64) error {
 	defer u.shutDown()
 	u.faults.serverGate.Hold()
 	return u.faults.injector.CutPower(*seed)
+}
+
+func (u *unit) scrubUnchangedData(ctx context.Context) error {
+	before := u.volume.GetStatus()
+	if !before.SendsRecords {
+		return nil
+	}
+	_, err := u.volume.Scrub(ctx, 0, time.Time{}, math.MaxUint64)
+	if err == nil {
+		err = mirror.WaitFor(u.volume.Flush)
+	}
+	if after := u.volume.GetStatus(); err == nil && (before.State != control.MirrorSynchronized || after.State != before.State || after.Epoch != before.Epoch) {
+		return errors.New("the pair was not in sync during the whole scrub")
+	}
+	return err
 }
 
 func (u *unit) corruptRange(extent *base.DeviceRange) error {

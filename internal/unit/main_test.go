@@ -9,16 +9,27 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// TestMain runs the tests with the default engine and then with the ring, unless the environment selects one.
+// TestMain runs the tests with the default engine, then with the ring, and then with record replication too, unless the environment selects an engine.
 func TestMain(m *testing.M) {
-	if exitCode := m.Run(); exitCode != 0 || os.Getenv(testcluster.StoreEngineVariable) != "" {
+	exitCode := m.Run()
+	if os.Getenv(testcluster.StoreEngineVariable) != "" {
 		os.Exit(exitCode)
 	}
-	if err := os.Setenv(testcluster.StoreEngineVariable, string(store.EngineRing)); err != nil {
-		panic(err)
+	for _, variable := range [][2]string{{testcluster.StoreEngineVariable, string(store.EngineRing)}, {testcluster.MirrorRecordsVariable, "1"}} {
+		if exitCode != 0 {
+			break
+		}
+		if err := os.Setenv(variable[0], variable[1]); err != nil {
+			panic(err)
+		}
+		fmt.Printf("repeating the tests with %s=%s\n", variable[0], variable[1])
+		exitCode = m.Run()
 	}
-	fmt.Printf("repeating the tests with %s=%s\n", testcluster.StoreEngineVariable, store.EngineRing)
-	os.Exit(m.Run())
+	os.Exit(exitCode)
+}
+
+func areRecordsSelected() bool {
+	return isRingSelected() && os.Getenv(testcluster.MirrorRecordsVariable) != ""
 }
 
 func isRingSelected() bool {

@@ -77,6 +77,7 @@ func (u *unit) collectStateMetrics(sink metricSink) {
 	sink.emitFlag("mirror_degraded", "Whether this is a primary whose secondary is not in sync.",
 		status.IsServing && hasPeer && status.Mirror.State != control.MirrorSynchronized)
 	sink.withLabel("state", string(status.Mirror.State)).emit("mirror_state", "The mirror state of this replica.", 1)
+	sink.emitFlag("mirror_sends_records", "Whether this is a primary whose stream uses record replication.", status.Mirror.SendsRecords)
 	sink.emitCount("mirror_epoch", "The mirror epoch of this replica.", uint64(status.Mirror.Epoch))
 	sink.emitCount("resync_offset_bytes", "How far the secondary has been resynchronized.", uint64(status.Mirror.ResyncOffset))
 	sink.emitCount("resync_copied_bytes_total", "Data copied to the secondary by resynchronization and scrub.", status.Mirror.CopiedBytes)

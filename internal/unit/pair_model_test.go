@@ -50,7 +50,9 @@ type pairModel struct {
 	oldTables     [2][]byte
 	// damagesBothTables makes the model damage both copies of the ring's table, and no data.
 	damagesBothTables bool
-	lastValue         byte
+	// switchesProtocol makes each replica start with a random mirror_records.
+	switchesProtocol bool
+	lastValue        byte
 }
 
 func TestPairMatchesItsModel(t *testing.T) {
@@ -59,6 +61,7 @@ func TestPairMatchesItsModel(t *testing.T) {
 			t.Parallel()
 			m := &pairModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), unit: unittest.StartUnit(t, 2)}
 			skipWithInPlaceEngine(t, getPrimary(m.unit))
+			m.switchesProtocol = areRecordsSelected() && seed%4 >= 2
 			reserveUnit(t, m.unit)
 			m.host = registerKey(t, m.unit, 1)
 			for index := range m.blocks {
@@ -101,6 +104,10 @@ func (m *pairModel) getSecondary() *unittest.Process {
 func (m *pairModel) convergePair() {
 	m.unit.Converge()
 	m.host = logIn(m.t, m.unit, m.host.key)
+	expected := areRecordsSelected() && m.unit.Processes[0].Settings.MirrorRecords && m.unit.Processes[1].Settings.MirrorRecords
+	if m.unit.Record.IsRedundant() && m.unit.GetStatus(m.unit.Record.PrimaryIndex).Mirror.SendsRecords != expected {
+		m.t.Fatalf("SendsRecords is %t, expected %t", !expected, expected)
+	}
 }
 
 func (m *pairModel) waitUntilBlocked() {
@@ -268,6 +275,9 @@ func (m *pairModel) stopProcess(process *unittest.Process) {
 		require.NoError(m.t, process.Faults.CutPower(m.t.Context(), m.random.Uint64()))
 	}
 	process.Stop()
+	if m.switchesProtocol {
+		process.Settings.MirrorRecords = m.random.IntN(3) > 0
+	}
 }
 
 func (m *pairModel) stopSecondary() {

@@ -1,7 +1,6 @@
 package unit
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -20,17 +19,8 @@ func (s rangeSet) coversAll(other rangeSet) bool {
 	return !slices.ContainsFunc(other, func(extent base.DeviceRange) bool { return !s.covers(extent) })
 }
 
-func (s rangeSet) union(ranges []base.DeviceRange) (result rangeSet) {
-	all := slices.Concat(s, ranges)
-	slices.SortFunc(all, func(a, b base.DeviceRange) int { return cmp.Compare(a.Start, b.Start) })
-	for _, extent := range all {
-		if last := len(result) - 1; last >= 0 && extent.Start <= result[last].End {
-			result[last].End = max(result[last].End, extent.End)
-		} else if !extent.IsEmpty() {
-			result = append(result, extent)
-		}
-	}
-	return result
+func (s rangeSet) union(ranges []base.DeviceRange) rangeSet {
+	return base.MergeRanges(slices.Concat(s, ranges))
 }
 
 func (s rangeSet) subtract(ranges []base.DeviceRange) (result rangeSet) {

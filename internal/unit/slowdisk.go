@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // slowDiskCacheSize is the data that a slowDisk accepts between two flushes before a write waits for an access.
@@ -125,4 +126,32 @@ func (d *slowDisk) Close() error {
 	d.setLatency(0)
 	d.flusher.Wait()
 	return d.Store.Close()
+}
+
+// slowRecordLog delays the accesses of record replication.
+type slowRecordLog struct {
+	store.RecordLog
+	disk *slowDisk
+}
+
+func (d *slowDisk) GetRecordLog() store.RecordLog {
+	if log := d.Store.GetRecordLog(); log != nil {
+		return slowRecordLog{log, d}
+	}
+	return nil
+}
+
+func (l slowRecordLog) ReadVersions(buffer []byte, first ring.BlockNumber, versions []ring.Change) error {
+	l.disk.waitForAccess()
+	return l.RecordLog.ReadVersions(buffer, first, versions)
+}
+
+func (l slowRecordLog) AppendRecord(record ring.Record) error {
+	l.disk.waitForCacheSpace(len(record.Changes) * base.BlockSize)
+	return l.RecordLog.AppendRecord(record)
+}
+
+func (l slowRecordLog) SaveProgress(offset base.DeviceOffset, isFinished bool) error {
+	l.disk.waitForAccess()
+	return l.RecordLog.SaveProgress(offset, isFinished)
 }

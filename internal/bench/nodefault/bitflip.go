@@ -7,18 +7,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bench/wait"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // flipsPerFile is high enough that the workload reads some of the corrupt blocks.
 const flipsPerFile = 200
 
-// flipStoredBits corrupts the data file of a running replica's store, and one random file of the store.
+// flipStoredBits corrupts the data files of a running replica's store, and one random file of the store.
 func (i *Injector) flipStoredBits(_ context.Context, victim *node) error {
 	random := rand.New(rand.NewPCG(i.drawSeed(), 0))
 	paths, err := filepath.Glob(filepath.Join(victim.DataDirectory, "store", "*"))
@@ -28,7 +30,7 @@ func (i *Injector) flipStoredBits(_ context.Context, victim *node) error {
 	otherPath := paths[random.IntN(len(paths))]
 	for _, path := range paths {
 		switch name := filepath.Base(path); {
-		case name == "log" || name == "data":
+		case name == "log" || name == "data" || name == "ring" || strings.HasPrefix(name, "home-"):
 			err = errors.Join(err, flipBits(path, flipsPerFile, random))
 		case path == otherPath:
 			err = errors.Join(err, flipBits(path, 1, random))
@@ -83,5 +85,13 @@ func (i *Injector) waitUntilRepaired(ctx context.Context, victim *node) error {
 	if err := wait.UntilTime(ctx, time.Now().Add(statusLag)); err != nil {
 		return err
 	}
-	return i.waitUntilInSync(ctx, victim.Unit)
+	return wait.UntilSuccess(ctx, func() error {
+		err := i.waitUntilInSync(ctx, victim.Unit)
+		for _, replica := range i.cluster.Units {
+			if replica.Unit == victim.Unit && err == nil {
+				err = control.FaultClient{MetricsURL: replica.MetricsURL}.ScrubUnchangedData(ctx)
+			}
+		}
+		return err
+	})
 }

@@ -21,6 +21,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		status := r.getStatus()
 		// The history's id is part of the version, since a reconciliation stores the one that an upgrade assigns.
 		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID) + uint64(l.getIdentity(unit, true).SuspectFlushCounter)
+		version += uint64(l.leader.GetClusterVersion()) // It decides whether records are permitted.
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
@@ -63,12 +64,13 @@ func (r *replica) reconcile(ctx context.Context, client control.Client, unit met
 	defer r.requestMutex.Unlock()
 	state := l.leader.Clone()
 	request := control.ReconcileRequest{
-		ProcessID:  processID,
-		Identity:   l.getIdentity(unit, true),
-		ReceiptKey: l.config.deriveReceiptKey(unit),
-		Admissions: l.listAdmissions(state),
-		HighestKey: state.HighestKey(),
-		Mirror:     getAssignment(unit, r.address),
+		ProcessID:      processID,
+		Identity:       l.getIdentity(unit, true),
+		ReceiptKey:     l.config.deriveReceiptKey(unit),
+		Admissions:     l.listAdmissions(state),
+		HighestKey:     state.HighestKey(),
+		Mirror:         getAssignment(unit, r.address),
+		PermitsRecords: state.GetClusterVersion() >= base.ClusterVersion7,
 	}
 	status, err := sendReconciliation(ctx, client, request, maxRangesPerRequest)
 	if err != nil {

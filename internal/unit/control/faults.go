@@ -21,6 +21,7 @@ const (
 	LandingsPath  = "/faults/landings"
 	CountersPath  = "/faults/counters"
 	DigestPath    = "/faults/digest"
+	ScrubPath     = "/faults/scrub"
 
 	// These are netfault gates on the iSCSI, control and mirror connections.
 	HostGatePath   = "/faults/hosts"
@@ -153,6 +154,12 @@ func (c FaultClient) GetCounters(ctx context.Context) (counters Counters, err er
 func (c FaultClient) GetDigest(ctx context.Context) (digest uint32, err error) {
 	err = c.call(ctx, http.MethodGet, DigestPath, nil, &digest)
 	return digest, err
+}
+
+// ScrubUnchangedData makes a primary that sends records scrub both replicas at full speed, because its
+// catch-up reads only the changed blocks. It has no effect on any other replica.
+func (c FaultClient) ScrubUnchangedData(ctx context.Context) error {
+	return c.call(ctx, http.MethodPost, ScrubPath, struct{}{}, nil)
 }
 
 // GetLandings returns a page that starts at firstIndex. An empty page marks the end of the record.

@@ -171,6 +171,8 @@ type ReconcileRequest struct {
 	HighestKey base.Key `json:"highest_key"`
 	// Mirror is the zero value for a unit that was never mirrored.
 	Mirror MirrorAssignment `json:"mirror"`
+	// PermitsRecords lets a primary offer record replication to its secondary.
+	PermitsRecords bool `json:"permits_records,omitempty"`
 }
 
 // AdmitRequest adds to the admissions of a reconciled unit.

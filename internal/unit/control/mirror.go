@@ -60,6 +60,8 @@ type MirrorStatus struct {
 	IsPeerLagging bool `json:"is_peer_lagging,omitempty"`
 	// ResyncOffset is how far a primary in MirrorAlone has resynchronized its peer.
 	ResyncOffset base.DeviceOffset `json:"resync_offset"`
+	// SendsRecords says that a primary's stream uses record replication.
+	SendsRecords bool `json:"sends_records,omitempty"`
 	// CopiedBytes counts the data that resynchronizations by this process have sent.
 	CopiedBytes uint64 `json:"copied_bytes"`
 }

@@ -12,15 +12,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/records"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // applier is the secondary's end of one stream.
 type applier struct {
-	volume      *Volume
-	outbox      *stream.Outbox
-	comparisons errgroup.Group
+	volume *Volume
+	outbox *stream.Outbox
+	// receiver is nil unless the stream carries records.
+	receiver *records.Receiver
+	// background answers the requests that wait for the disk. In order, each would stall all writes.
+	background errgroup.Group
 	// damagedBlocks are reported in the reply to the next flush.
 	damagedBlocks blockSet
 	// hasCaughtUp is set at the last flush of a resynchronization, after which the primary may ignore those reports.
@@ -32,11 +37,11 @@ type applier struct {
 
 // run applies messages in order. Any error ends the stream, so that the secondary
 // never acknowledges anything after a change that it failed to make.
-func (a *applier) run() error {
-	a.comparisons.SetLimit(2 * concurrentChunkCount) // Of a resynchronization and a scrub.
+func (a *applier) run() (err error) {
+	a.background.SetLimit(2 * concurrentChunkCount) // Of a resynchronization and a scrub.
 	defer func() {
 		_ = a.outbox.Socket.Close()
-		_ = a.comparisons.Wait()
+		err = errors.Join(a.background.Wait(), err)
 	}()
 	for {
 		message, err := a.outbox.Reader.ReadMessage()
@@ -72,7 +77,7 @@ func (a *applier) answerOnlyFetches() {
 // to the store, which would otherwise read partly written blocks one at a time.
 func (a *applier) prefetchWrites() {
 	a.prefetchedCount--
-	if a.prefetchedCount <= 0 {
+	if a.prefetchedCount <= 0 && a.receiver == nil {
 		var extents []base.DeviceRange
 		extents, a.prefetchedCount = a.outbox.Reader.PeekWrites(a.prefetchExtents[:])
 		a.volume.store.Prefetch(extents)
@@ -82,10 +87,6 @@ func (a *applier) prefetchWrites() {
 func (a *applier) applyMessage(message *stream.Message) error {
 	switch message.Type {
 	case stream.TypeHeartbeat:
-	case stream.TypeWrite, stream.TypeDeallocate:
-		return a.applyChange(message)
-	case stream.TypeInvalidate:
-		return a.invalidateBlock(message)
 	case stream.TypeState:
 		a.hasCaughtUp = true
 		return a.volume.options.Owner.AdoptState(message.Payload)
@@ -100,9 +101,51 @@ func (a *applier) applyMessage(message *stream.Message) error {
 		defer chunkBuffers.Put(buffer)
 		a.sendReply(stream.Message{ID: message.ID, Value: unverifiedCopy, Payload: a.readRange(message.GetRange(), buffer)})
 	default:
-		return fmt.Errorf("unknown mirror message type %d", message.Type)
+		if a.receiver != nil {
+			return a.applyRecordMessage(message)
+		}
+		return a.applyWriteMessage(message)
 	}
 	return nil
+}
+
+// applyRecordMessage handles the messages that only recordProtocol sends.
+func (a *applier) applyRecordMessage(message *stream.Message) error {
+	if message.Type == stream.TypeRecord {
+		return a.receiver.ApplyRecord(message)
+	}
+	a.hasCaughtUp = a.hasCaughtUp && message.Type != stream.TypeFollow
+	request := *message
+	request.Payload = bytes.Clone(request.Payload)
+	a.background.Go(func() error {
+		reply, err := a.receiver.AnswerRequest(request)
+		if err != nil {
+			_ = a.outbox.Socket.Close()
+			return err
+		}
+		reply.ID = request.ID
+		a.sendReply(reply)
+		return nil
+	})
+	return nil
+}
+
+// applyWriteMessage handles the messages that only writeProtocol sends.
+func (a *applier) applyWriteMessage(message *stream.Message) error {
+	switch {
+	case message.Type == stream.TypeWrite || message.Type == stream.TypeDeallocate:
+		return a.applyChange(message)
+	case message.Type == stream.TypeInvalidate:
+		return a.invalidateBlock(message)
+	case message.Type == stream.TypeBaseline && a.volume.acceptsRecords():
+		sequence, err := a.volume.store.GetRecordLog().SetBaseline(uint64(message.Offset), ring.Sequence(message.Value))
+		if err == nil {
+			a.sendReply(stream.Message{ID: message.ID, Value: uint64(sequence)})
+		}
+		return err
+	default:
+		return fmt.Errorf("unknown mirror message type %d", message.Type)
+	}
 }
 
 // applyToStore runs a stream.TypeWrite or a stream.TypeDeallocate.
@@ -142,15 +185,12 @@ func (a *applier) invalidateBlock(message *stream.Message) error {
 	if hasPayload {
 		expected = binary.BigEndian.Uint32(message.Payload)
 	}
-	if expected == store.UnknownChecksum { // Only releases 0.3.0~pre2 and 0.3.0~pre3 send that as payload.
-		if err := a.volume.prepareUnprovenInvalidation(message.GetRange(), hasPayload); err != nil {
+	if hasPayload && expected == store.UnknownChecksum { // Only releases 0.3.0~pre2 and 0.3.0~pre3 send that as payload.
+		if err := a.volume.prepareUnprovenInvalidation(message.GetRange(), true); err != nil {
 			return err
 		}
-	}
-	if uint64(message.Offset) < a.volume.store.Size() && expected != store.UnknownChecksum {
-		if actual, err := a.volume.store.GetChecksum(message.Offset); err != nil || actual == expected {
-			return err
-		}
+	} else if isStale, err := a.volume.shouldInvalidate(message.GetRange(), expected); err != nil || !isStale {
+		return err
 	}
 	return a.volume.store.InvalidateBlock(message.Offset, expected)
 }
@@ -158,7 +198,7 @@ func (a *applier) invalidateBlock(message *stream.Message) error {
 // startComparison reads while later messages are applied, which cannot hide a
 // stale byte (see writeProtocol.copyStaleData). In order, each read would stall all writes.
 func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected []byte) {
-	a.comparisons.Go(func() error {
+	a.background.Go(func() error {
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
 		reply := stream.Message{ID: id}

@@ -25,6 +25,8 @@ type link struct {
 	protocol protocol
 	// peerCounter is the flush counter in the reply to the hello.
 	peerCounter uint64
+	// needsBaseline is from that reply too.
+	needsBaseline bool
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
 	ended chan struct{}
 	err   error
@@ -56,7 +58,9 @@ func startLink(volume *Volume, transport stream.Transport) *link {
 		ended:        make(chan struct{}),
 		requestsByID: make(map[uint64]request),
 	}
-	l.protocol = writeProtocol{volume, l}
+	if l.protocol = (writeProtocol{volume, l}); transport.CarriesRecords {
+		l.protocol = newRecordProtocol(volume, l)
+	}
 	go func() {
 		var group sync.WaitGroup
 		group.Go(func() { l.RunSender(l.sealBatch) })

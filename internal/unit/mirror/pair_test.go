@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -28,11 +29,12 @@ const testStoreSize = 64 << 20
 // testReplica is the Owner of a Volume, and a Store that injects faults under it.
 type testReplica struct {
 	store.Store
-	t       *testing.T
-	volume  *Volume
-	address control.Replica
-	// startReplacement returns an empty replica with the same name.
-	startReplacement func() *testReplica
+	t            *testing.T
+	volume       *Volume
+	address      control.Replica
+	authority    *pkitest.Authority
+	storeOptions store.Options
+	stop         func()
 	// beforeRead and beforeWrite fail an access by returning an error.
 	beforeRead, beforeWrite atomic.Pointer[func(base.DeviceRange) error]
 	// beforeNextMatch runs once, in the next MatchesChecksum.
@@ -107,34 +109,42 @@ func (r *testReplica) waitUntilSynchronized() {
 	testcluster.WaitUntil(r.t, "the pair is synchronized", func() bool { return r.volume.GetStatus().State == control.MirrorSynchronized })
 }
 
+// startReplica returns a replica without a role. It allows records if its store is a ring.
+func startReplica(t *testing.T, authority *pkitest.Authority, name string, storeOptions store.Options) *testReplica {
+	opened, err := store.Open(storeOptions)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	r := &testReplica{Store: opened, t: t, address: control.Replica{Name: name, MirrorAddress: listener.Addr().String()}, authority: authority, storeOptions: storeOptions}
+	r.volume = NewVolume(Options{
+		Store: r, Owner: r, Credentials: authority.IssueCredentials(pki.RoleUnit, name), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter), UnprovenBlockPath: filepath.Join(t.TempDir(), "unproven"),
+		AllowsRecords: storeOptions.Engine == store.EngineRing,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- r.volume.Serve(ctx, listener) }()
+	r.stop = sync.OnceFunc(func() {
+		cancel()
+		r.volume.Resign()
+		require.NoError(t, <-result)
+		require.NoError(t, opened.Close())
+	})
+	t.Cleanup(r.stop)
+	return r
+}
+
+// startReplacement returns an empty replica with the same name.
+func (r *testReplica) startReplacement() *testReplica {
+	return startReplica(r.t, r.authority, r.address.Name, store.Options{Directory: r.t.TempDir(), Size: testStoreSize})
+}
+
 // startPair returns a primary without a peer, and an empty replica without a role.
 func startPair(t *testing.T) (first, second *testReplica) {
 	t.Parallel()
 	authority := pkitest.NewAuthority(t)
-	var startReplica func(name string) *testReplica
-	startReplica = func(name string) *testReplica {
-		opened, err := store.Open(store.Options{Directory: t.TempDir(), Size: testStoreSize})
-		require.NoError(t, err)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		r := &testReplica{Store: opened, t: t, address: control.Replica{Name: name, MirrorAddress: listener.Addr().String()}}
-		r.startReplacement = func() *testReplica { return startReplica(name) }
-		r.volume = NewVolume(Options{
-			Store: r, Owner: r, Credentials: authority.IssueCredentials(pki.RoleUnit, name), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-			ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter), UnprovenBlockPath: filepath.Join(t.TempDir(), "unproven"),
-		})
-		ctx, cancel := context.WithCancel(context.Background())
-		result := make(chan error)
-		go func() { result <- r.volume.Serve(ctx, listener) }()
-		t.Cleanup(func() {
-			cancel()
-			r.volume.Resign()
-			require.NoError(t, <-result)
-			require.NoError(t, opened.Close())
-		})
-		return r
-	}
-	first, second = startReplica("a"), startReplica("b")
+	first = startReplica(t, authority, "a", store.Options{Directory: t.TempDir(), Size: testStoreSize})
+	second = startReplica(t, authority, "b", store.Options{Directory: t.TempDir(), Size: testStoreSize})
 	first.volume.BecomePrimary(control.MirrorAssignment{})
 	return first, second
 }

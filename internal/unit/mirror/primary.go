@@ -110,7 +110,8 @@ func (p *primary) runStream(ctx context.Context) error {
 	socket := stream.NewSocket(conn, v.options.Gate)
 	closeSocket := func() { _ = socket.Close() }
 	defer context.AfterFunc(ctx, closeSocket)()
-	transport, err := stream.OpenTransport(socket, stream.RolePrimary, v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), stream.ListProtocols(v.options.AllowsCleartext))
+	tlsConfig, offersRecords := v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), v.offersRecords()
+	transport, err := stream.OpenTransport(socket, stream.RolePrimary, tlsConfig, stream.ListProtocols(v.options.AllowsCleartext, offersRecords))
 	if err != nil {
 		closeSocket()
 		return err
@@ -136,12 +137,14 @@ func (p *primary) runStream(ctx context.Context) error {
 	if err := p.requireSecondary(ctx, link); err != nil {
 		return err
 	}
-	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.PeerName,
+	if err := v.shareBaseline(link); err != nil {
+		return err
+	}
+	v.options.Logger.Info("mirror synchronized", "epoch", assignment.Epoch, "peer", link.PeerName, "sends_records", link.CarriesRecords,
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
 	p.setState(control.MirrorSynchronized)
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
-	<-link.ended
-	return link.err
+	return v.waitForEnd(link, offersRecords)
 }
 
 func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
@@ -157,6 +160,7 @@ func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
 	v.mutex.Lock()
 	v.lowestPeerCounter = min(v.lowestPeerCounter, reply.Value)
 	v.mutex.Unlock()
+	link.needsBaseline = reply.Offset == stream.NeedsBaseline
 	v.crossCounterGap()
 	base.RaiseCounter(&v.issuedCounter, reply.Value) // A former primary may be ahead.
 	return reply.Value, nil

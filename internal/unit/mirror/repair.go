@@ -37,7 +37,15 @@ func (v *Volume) readWithRepair(buffer []byte, offset base.DeviceOffset, repair 
 // recoverChange handles the failure of change with err. Changing part of a block fails if that block is corrupt.
 func (v *Volume) recoverChange(change stream.Message, err error) error {
 	const maxPartialBlockCount = 2
-	err = v.repairAndRetry(err, maxPartialBlockCount, v.repairBlockForHost, func() error { return v.attemptChange(change) })
+	failureCount := int32(1)
+	defer func() { v.failedChangeCount.Add(-failureCount) }()
+	err = v.repairAndRetry(err, maxPartialBlockCount, v.repairBlockForHost, func() error {
+		err := v.attemptChange(change)
+		if err != nil {
+			failureCount++
+		}
+		return err
+	})
 	if link := v.link.Load(); err != nil && link != nil {
 		link.protocol.forwardFailedChange(change)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/mirror/records"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
@@ -121,7 +122,8 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 	handshake, cancel := context.WithTimeout(slot, helloTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(handshake, func() { _ = socket.Close() })
-	transport, err := stream.OpenTransport(socket, stream.RoleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), stream.ListProtocols(v.options.AllowsCleartext))
+	protocols := stream.ListProtocols(v.options.AllowsCleartext, v.acceptsRecords())
+	transport, err := stream.OpenTransport(socket, stream.RoleSecondary, v.options.Credentials.NewServerConfig(pki.RoleUnit), protocols)
 	var hello stream.Message
 	if err == nil {
 		hello, err = transport.Reader.ReadMessage()
@@ -144,7 +146,13 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 	applier := applier{volume: v, outbox: stream.NewOutbox(transport)}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
 	go applier.outbox.RunSender(nil)
-	applier.sendReply(stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())})
+	acceptance := stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())}
+	if transport.CarriesRecords {
+		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), ShouldInvalidate: v.shouldInvalidate}
+	} else if v.acceptsRecords() {
+		acceptance.Offset = stream.NeedsBaseline
+	}
+	applier.sendReply(acceptance)
 	err = applier.run()
 	v.options.Logger.Info("stream from the primary ended", "epoch", hello.Value, "error", err)
 	if errors.Is(err, store.ErrFailed) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // A primary that has lost a block's checksum may be unable to prove the secondary's copy either
@@ -17,6 +18,16 @@ import (
 const maxUnprovenFileSize = 1 << 40
 
 var errUnprovenInvalidation = errors.New("the primary has lost the checksum of a block that is intact here")
+
+// shouldInvalidate reports whether a secondary's block may be another version than the one with
+// checksum, which the primary cannot read. If that checksum is lost, it saves the block first.
+func (v *Volume) shouldInvalidate(block base.DeviceRange, checksum uint32) (bool, error) {
+	if checksum == store.UnknownChecksum {
+		return true, v.prepareUnprovenInvalidation(block, false)
+	}
+	actual, err := v.store.GetChecksum(block.Start)
+	return actual != checksum, err
+}
 
 // prepareUnprovenInvalidation saves the block, if it is intact, in Options.UnprovenBlockPath.
 // It refuses instead if isProvable, which says that the primary can verify the copy after its upgrade.

@@ -11,9 +11,12 @@
 // to wait for it, and only then reports the pair synchronized. From that moment
 // the servers may promote the secondary, so if the stream breaks, barriers wait
 // until the servers assign a new epoch. docs/mirroring.md has the whole protocol.
+//
+// Each stream has a protocol, which forwards the changes and finds the secondary's stale data.
 package mirror
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math"
@@ -63,7 +66,9 @@ type Options struct {
 	Logger      *slog.Logger
 	// AllowsCleartext ends TLS after the handshake, if the peer allows that too.
 	AllowsCleartext bool
-	// ResyncBytesPerSecond limits the data that a resynchronization compares.
+	// AllowsRecords selects fencefs-mirror/3 if both stores are rings, the peer allows that too, and PermitRecords was called.
+	AllowsRecords bool
+	// ResyncBytesPerSecond limits the data that a resynchronization compares or copies.
 	ResyncBytesPerSecond uint64
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
 	AcknowledgedCounter *control.WitnessCounter
@@ -104,6 +109,11 @@ type Volume struct {
 	// unreadableBlocks gave a read error, which may be transient, when the secondary needed them.
 	unreadableBlocks blockSet
 	readErrorLog     rate.Sometimes
+	// failedChangeCount counts the changes that have failed, and whose effects have yet to be forwarded.
+	failedChangeCount atomic.Int32
+	// recordPermission is done once PermitRecords has been called.
+	recordPermission context.Context
+	permitRecords    context.CancelFunc
 
 	mutex      sync.Mutex
 	role       role
@@ -129,7 +139,9 @@ func NewVolume(options Options) *Volume {
 	if options.Dial == nil {
 		options.Dial = pathmtu.Dial
 	}
+	recordPermission, permitRecords := context.WithCancel(context.Background())
 	return &Volume{
+		recordPermission: recordPermission, permitRecords: permitRecords,
 		options: options, store: options.Store, role: unassigned{}, readErrorLog: rate.Sometimes{Interval: time.Minute},
 		lowestPeerCounter: math.MaxUint64,
 	}
@@ -139,7 +151,9 @@ func NewVolume(options Options) *Volume {
 func (v *Volume) GetStatus() control.MirrorStatus {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	link := v.link.Load()
 	return control.MirrorStatus{
+		SendsRecords:      link != nil && link.CarriesRecords,
 		State:             v.role.getState(),
 		Epoch:             v.assignment.Epoch,
 		WasSecondary:      v.assignment.IsSecondary,
@@ -191,6 +205,7 @@ func (v *Volume) applyChange(change stream.Message) error {
 	return nil
 }
 
+// attemptChange raises failedChangeCount if it fails.
 func (v *Volume) attemptChange(change stream.Message) error {
 	extent := change.GetRange()
 	v.locks.forEach(extent, (*sync.RWMutex).RLock)
@@ -198,6 +213,9 @@ func (v *Volume) attemptChange(change stream.Message) error {
 	err := applyToStore(v.store, &change)
 	if link := v.link.Load(); link != nil && err == nil {
 		link.protocol.forwardChange(change)
+	}
+	if err != nil {
+		v.failedChangeCount.Add(1)
 	}
 	if changes := v.changes.Load(); changes != nil {
 		changes.markRange(extent, v.issuedCounter.Load())

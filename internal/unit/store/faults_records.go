@@ -57,3 +57,14 @@ func (l faultyRecordLog) AppendRecord(record ring.Record) error {
 		return l.RecordLog.AppendRecord(record)
 	})
 }
+
+// SetBaseline fails once CutPower may have undone a change that the peer has.
+func (l faultyRecordLog) SetBaseline(id uint64, minimum ring.Sequence) (ring.Sequence, error) {
+	f := l.injector
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if err := f.selectError(false); err != nil {
+		return 0, err
+	}
+	return l.RecordLog.SetBaseline(id, minimum)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/lineage"
@@ -29,7 +30,7 @@ type RecordLog interface {
 	// Attach calls observe with each new record, in order, before the change returns. The first is empty,
 	// and numbered above peerHead. observe must not retain the record.
 	Attach(peerHead ring.Sequence, observe func(ring.Record)) error
-	// Detach returns once observe is no longer called.
+	// Detach ends the calls of observe, without waiting for one in progress. Lead waits for that.
 	Detach()
 
 	// Follow durably notes what this store lacks of a primary, and returns that in the StaleRanges of its own position.
@@ -72,11 +73,11 @@ const (
 // sequencer is a ring.Store whose changes are numbered according to its lineage, which is its annotation. It implements RecordLog.
 type sequencer struct {
 	ring.Store
-	writer *ring.Writer
+	writer  *ring.Writer
+	observe atomic.Pointer[func(ring.Record)]
 
 	// recordMutex orders the records. It precedes lineageMutex, and a change of numbering holds both.
 	recordMutex sync.Mutex
-	observe     func(ring.Record)
 	numbering   numbering
 
 	lineageMutex sync.Mutex
@@ -114,8 +115,8 @@ func (s *sequencer) appendOwnRecordLocked(record ring.Record) error {
 	if err == nil {
 		err = s.Append(record)
 	}
-	if err == nil && s.observe != nil {
-		s.observe(record)
+	if observe := s.observe.Load(); err == nil && observe != nil {
+		(*observe)(record)
 	}
 	return err
 }
@@ -161,15 +162,11 @@ func (s *sequencer) Lead() (Position, error) {
 func (s *sequencer) Attach(peerHead ring.Sequence, observe func(ring.Record)) error {
 	s.recordMutex.Lock()
 	defer s.recordMutex.Unlock()
-	s.observe = observe
+	s.observe.Store(&observe)
 	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: max(s.GetHead().Sequence, peerHead) + 1}})
 }
 
-func (s *sequencer) Detach() {
-	s.recordMutex.Lock()
-	defer s.recordMutex.Unlock()
-	s.observe = nil
-}
+func (s *sequencer) Detach() { s.observe.Store(nil) }
 
 func (s *sequencer) Follow(primary Position) (Position, error) {
 	s.recordMutex.Lock()

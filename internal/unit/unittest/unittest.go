@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"syscall"
 	"testing"
 
@@ -54,7 +53,7 @@ func newProcess(t testing.TB) *Process {
 	settings := config.NewUnit()
 	settings.TargetName, settings.Size = TargetName, 512*config.MiB
 	settings.DataDirectory, settings.FaultInjection = t.TempDir(), true
-	settings.StoreEngine = os.Getenv(testcluster.StoreEngineVariable)
+	testcluster.ApplyEnvironment(&settings)
 	settings.ISCSIAddress, settings.ControlAddress = host+":3261", host+":3262"
 	settings.MirrorAddress, settings.MetricsAddress = host+":3263", host+":3264"
 	return &Process{Settings: settings, Faults: control.FaultClient{MetricsURL: "http://" + settings.MetricsAddress}, t: t}
@@ -157,7 +156,7 @@ func StartUnitInHistory(t testing.TB, replicaCount int, history base.History) *U
 	}
 	u.Record.Epoch = control.Epoch(replicaCount - 1)
 
-	u.Request.ReceiptKey = control.ReceiptKey{1}
+	u.Request.ReceiptKey, u.Request.PermitsRecords = control.ReceiptKey{1}, true
 	admissions := &u.Request.Admissions
 	admissions.Initiators = []control.Initiator{{Name: GetInitiatorName(base.LeaderKey(1)), CHAPSecret: CHAPSecret, IsServer: true}}
 	for key := base.Key(1); key <= HostCount; key++ {

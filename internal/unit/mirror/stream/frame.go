@@ -13,7 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/aesgcm"
 )
 
-// With framedProtocol, TLS authenticates the replicas and yields a secret for each direction.
+// Unless the protocol is cleartext, TLS authenticates the replicas and yields a secret for each direction.
 // The stream then consists of frames: a big-endian length, and that many bytes sealed with
 // AES-128-GCM. Unlike TLS records, frames are large, and are sealed and opened in place.
 const (

@@ -38,15 +38,37 @@ const (
 	TypeCompare
 	// TypeFetch asks for the data of a range. The reply is empty if that is unreadable. Its value is 1.
 	TypeFetch
+	// TypeBaseline has the id of a new lineage as offset, and its lowest possible sequence as value. The reply has the sequence.
+	// It is sent only to a secondary whose reply to the hello had the offset NeedsBaseline.
+	TypeBaseline
+
+	// The following replace TypeWrite, TypeDeallocate and TypeInvalidate if Transport.CarriesRecords. Package records encodes them.
+
+	// TypeRecord has a store's record, or copies. Its value is the sequence, or 0 for copies.
+	TypeRecord
+	// TypeFollow has the primary's head as value, and its lineage as payload. The reply has the secondary's.
+	TypeFollow
+	// TypeListChanges asks which blocks of a range have a number above its payload. The reply has ranges, up to its offset.
+	TypeListChanges
+	// TypeListAllocated asks which blocks of a range have data, with the same reply.
+	TypeListAllocated
+	// TypeProgress says that all copies below offset have been sent, or all of them if its value is 1.
+	TypeProgress
 )
 
-const encodedRangeSize = 16
+// NeedsBaseline is the offset of the reply to a hello if the secondary would accept records, but the stream carries none.
+const NeedsBaseline = 1
+
+const (
+	encodedRangeSize = 16
+	// MaxRangeCount is the number of ranges that EncodeRanges keeps exactly.
+	MaxRangeCount = 1 << 16
+)
 
 // EncodeRanges joins the last of ranges, which ascend, if there are too many for one message.
 func EncodeRanges(ranges []base.DeviceRange) (encoded []byte) {
-	const maxCount = 1 << 16
-	for index, extent := range ranges[:min(len(ranges), maxCount)] {
-		if index == maxCount-1 {
+	for index, extent := range ranges[:min(len(ranges), MaxRangeCount)] {
+		if index == MaxRangeCount-1 {
 			extent.End = ranges[len(ranges)-1].End
 		}
 		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(extent.Start)), uint64(extent.End))
@@ -89,12 +111,16 @@ func (m *Message) GetRange() base.DeviceRange { return base.NewRange(m.Offset, m
 
 // AppendTo encodes the message.
 func (m *Message) AppendTo(buffer []byte) []byte {
+	return append(m.AppendHeader(buffer, len(m.Payload)), m.Payload...)
+}
+
+// AppendHeader is AppendTo for a caller that appends payloadSize bytes itself.
+func (m *Message) AppendHeader(buffer []byte, payloadSize int) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(m.Type))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(m.Payload)))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(payloadSize))
 	buffer = binary.BigEndian.AppendUint64(buffer, m.ID)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.Offset))
-	buffer = binary.BigEndian.AppendUint64(buffer, m.Value)
-	return append(buffer, m.Payload...)
+	return binary.BigEndian.AppendUint64(buffer, m.Value)
 }
 
 // decodeHeader returns the message that encoded starts with, without its payload, and the size of both.

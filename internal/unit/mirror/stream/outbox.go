@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -33,17 +34,30 @@ func NewOutbox(transport Transport) *Outbox {
 
 // Enqueue appends message, or drops it if the stream has ended. A small backlog
 // waits for WakeSender or the next heartbeat, so that writes travel with their flush.
-func (o *Outbox) Enqueue(message Message) {
+func (o *Outbox) Enqueue(message Message) { o.EnqueueEncoded(message.AppendTo) }
+
+// EnqueueEncoded is Enqueue for the message that encode appends to its argument.
+func (o *Outbox) EnqueueEncoded(encode func([]byte) []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.waitForSpaceLocked()
-	o.appendLocked(message.AppendTo)
-}
-
-func (o *Outbox) waitForSpaceLocked() {
 	for len(o.unsent) >= maxUnsentSize {
 		o.hasSpace.Wait()
 	}
+	o.appendLocked(encode)
+}
+
+// UnlimitedBacklog makes TryEnqueueEncoded always succeed.
+const UnlimitedBacklog = math.MaxInt
+
+// TryEnqueueEncoded is EnqueueEncoded without waiting. It returns false instead if the backlog has maxBacklog bytes.
+func (o *Outbox) TryEnqueueEncoded(maxBacklog int, encode func([]byte) []byte) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	hasSpace := len(o.unsent) < maxBacklog
+	if hasSpace {
+		o.appendLocked(encode)
+	}
+	return hasSpace
 }
 
 func (o *Outbox) appendLocked(encode func([]byte) []byte) {

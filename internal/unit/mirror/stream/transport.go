@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,10 @@ import (
 
 const (
 	// The ALPN names carry the version of the stream.
-	framedProtocol    = "fencefs-mirror/2"
-	cleartextProtocol = "fencefs-mirror-cleartext/1"
+	framedProtocol          = "fencefs-mirror/2"
+	cleartextProtocol       = "fencefs-mirror-cleartext/1"
+	framedRecordProtocol    = "fencefs-mirror/3"
+	cleartextRecordProtocol = "fencefs-mirror-cleartext/3"
 
 	heartbeatInterval = 200 * time.Millisecond
 	// maxSilentIntervalCount closes a connection after about 1.2 s without a byte
@@ -111,17 +114,27 @@ const (
 type Transport struct {
 	Socket   *Socket
 	PeerName string
-	Reader   *Reader
+	// CarriesRecords says that both ends have selected record replication.
+	CarriesRecords bool
+	Reader         *Reader
 	// Send writes encoded messages. It may overwrite them and their spare capacity.
 	Send func(messages []byte) error
 }
 
 // ListProtocols returns the protocols that a replica accepts, in order of preference.
-func ListProtocols(allowsCleartext bool) []string {
-	if allowsCleartext {
-		return []string{cleartextProtocol, framedProtocol}
-	}
-	return []string{framedProtocol}
+func ListProtocols(allowsCleartext, allowsRecords bool) []string {
+	protocols := []string{cleartextRecordProtocol, framedRecordProtocol, cleartextProtocol, framedProtocol}
+	return slices.DeleteFunc(protocols, func(protocol string) bool {
+		return isCleartext(protocol) && !allowsCleartext || carriesRecords(protocol) && !allowsRecords
+	})
+}
+
+func isCleartext(protocol string) bool {
+	return protocol == cleartextProtocol || protocol == cleartextRecordProtocol
+}
+
+func carriesRecords(protocol string) bool {
+	return protocol == framedRecordProtocol || protocol == cleartextRecordProtocol
 }
 
 // OpenTransport runs the handshake.
@@ -138,18 +151,20 @@ func OpenTransport(socket *Socket, role Role, config *tls.Config, protocols []st
 	socket.isEstablished = true
 	state := conn.ConnectionState()
 	opened := Transport{Socket: socket, PeerName: pki.GetPeerIdentity(&state).Name}
-	switch state.NegotiatedProtocol {
-	case framedProtocol:
-		sending, sendingErr := exportFrameCipher(&state, role)
-		receiving, receivingErr := exportFrameCipher(&state, peerRole)
-		opened.Send = (&frameWriter{frameCipher: sending, writeBuffers: socket.writeBuffers}).writeFrames
-		opened.Reader = NewReader((&frameReader{frameCipher: receiving, source: socket}).readFrame)
-		return opened, errors.Join(sendingErr, receivingErr)
-	case cleartextProtocol:
-		return NewCleartextTransport(socket, opened.PeerName), nil
-	default:
+	var sendingErr, receivingErr error
+	switch {
+	case state.NegotiatedProtocol == "":
 		return Transport{}, fmt.Errorf("replica %s offers none of the protocols %q", opened.PeerName, protocols)
+	case isCleartext(state.NegotiatedProtocol):
+		opened = NewCleartextTransport(socket, opened.PeerName)
+	default:
+		writer, reader := &frameWriter{writeBuffers: socket.writeBuffers}, &frameReader{source: socket}
+		writer.frameCipher, sendingErr = exportFrameCipher(&state, role)
+		reader.frameCipher, receivingErr = exportFrameCipher(&state, peerRole)
+		opened.Send, opened.Reader = writer.writeFrames, NewReader(reader.readFrame)
 	}
+	opened.CarriesRecords = carriesRecords(state.NegotiatedProtocol)
+	return opened, errors.Join(sendingErr, receivingErr)
 }
 
 // NewCleartextTransport returns a transport that leaves the messages on socket as they are.

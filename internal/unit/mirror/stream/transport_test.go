@@ -76,12 +76,19 @@ func requireMessages(t *testing.T, reader *Reader, messages []Message) {
 
 func TestEveryPairOfProtocolListsExchangesMessages(t *testing.T) {
 	t.Parallel()
-	current := ListProtocols(false)
-	cleartext := ListProtocols(true)
+	current := ListProtocols(false, false)
+	cleartext := ListProtocols(true, false)
 	messages, encoded := drawWriteMessages(60)
-	for _, protocols := range [][2][]string{{current, current}, {cleartext, current}, {cleartext, cleartext}} {
+	records, cleartextRecords := ListProtocols(false, true), ListProtocols(true, true)
+	for _, protocols := range [][2][]string{
+		{current, current}, {cleartext, current}, {cleartext, cleartext},
+		{records, current}, {current, records}, {records, records}, {cleartextRecords, records}, {cleartextRecords, cleartextRecords}, {cleartext, cleartextRecords},
+	} {
 		ends, _ := connectTransports(t, protocols)
 		for index := range ends {
+			if expected := slices.Contains(protocols[0], framedRecordProtocol) && slices.Contains(protocols[1], framedRecordProtocol); ends[index].CarriesRecords != expected {
+				t.Errorf("with the protocols %q, CarriesRecords is %t", protocols, !expected)
+			}
 			var group errgroup.Group
 			group.Go(func() error { return ends[index].Send(bytes.Clone(encoded)) })
 			requireMessages(t, ends[1-index].Reader, messages)
@@ -155,7 +162,7 @@ func TestEachDirectionOfEachStreamHasItsOwnKey(t *testing.T) {
 	messages, encoded := drawWriteMessages(1)
 	seen := map[string]bool{string(encoded): true}
 	for range 2 {
-		ends, conns := connectTransports(t, [2][]string{ListProtocols(false), ListProtocols(false)})
+		ends, conns := connectTransports(t, [2][]string{ListProtocols(false, false), ListProtocols(false, false)})
 		for index := range ends {
 			var group errgroup.Group
 			conns[index].written = nil

@@ -1,0 +1,66 @@
+package records
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
+	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
+)
+
+// Receiver is the secondary's end of one stream. It does not touch the connection, and a record
+// needs nothing but its message, so receiving and decrypting can run ahead on other goroutines.
+type Receiver struct {
+	Store store.Store
+	Log   store.RecordLog
+	// ShouldInvalidate decides whether block, which the primary cannot read, must become unreadable here too.
+	ShouldInvalidate func(block base.DeviceRange, checksum uint32) (bool, error)
+
+	changes []ring.Change // Reused for each record.
+}
+
+// ApplyRecord appends a stream.TypeRecord. The calls are made one at a time, in the order of the stream.
+func (r *Receiver) ApplyRecord(message *stream.Message) error {
+	record, err := decodeRecord(message, r.changes)
+	if err != nil {
+		return err
+	}
+	r.changes = record.Changes
+	accepted := record.Changes[:0]
+	for _, change := range record.Changes {
+		isAccepted := true
+		if change.Kind == ring.ChangeInvalidate {
+			if isAccepted, err = r.ShouldInvalidate(store.GetChangeRange(change), uint32(change.Checksum)); err != nil {
+				return err
+			}
+		}
+		if isAccepted {
+			accepted = append(accepted, change)
+		}
+	}
+	record.Changes = accepted
+	return r.Log.AppendRecord(record)
+}
+
+// AnswerRequest returns the reply to request, once all records before it are applied. Later ones may be applied meanwhile.
+func (r *Receiver) AnswerRequest(request stream.Message) (stream.Message, error) {
+	switch {
+	case request.Type == stream.TypeFollow:
+		position, err := decodePosition(request)
+		if err == nil {
+			position, err = r.Log.Follow(position)
+		}
+		return encodePosition(position), err
+	case request.Type == stream.TypeListChanges && len(request.Payload) == 8:
+		changed, err := listChanges(r.Log, request.GetRange(), ring.Sequence(byteOrder.Uint64(request.Payload)))
+		return changed.encode(), err
+	case request.Type == stream.TypeListAllocated:
+		allocated, err := listAllocated(r.Store, request.GetRange())
+		return allocated.encode(), err
+	case request.Type == stream.TypeProgress:
+		return stream.Message{}, r.Log.SaveProgress(request.Offset, request.Value == 1)
+	default:
+		return stream.Message{}, fmt.Errorf("a request of type %d with %d bytes is malformed", request.Type, len(request.Payload))
+	}
+}

@@ -1,0 +1,82 @@
+# Record replication for pairs
+
+## The problem
+
+The first mirror protocol, `fencefs-mirror/2`, knows what a secondary lacks only while the same primary process runs. After any promotion or restart it compares all data:
+14-32 hours with one copy for 10 TiB, at every upgrade. Its stream also blocks the primary's writes once 8 MiB are queued, even for a secondary that is not in sync.
+
+Commit d32b209 had solved the first with numbered records, and was withdrawn for failures that turned out to be a [livelock in the leader](../bugs/unit/unreconciled-primary-never-gets-next-epoch.md) and a fault injector.
+This is its port, as `fencefs-mirror/3`. It is off (`mirror_records`) until it has passed long fault runs on block devices.
+
+## What it gains
+
+A guest writes 2 GiB, the primary is killed, the guest changes 4,096 random blocks, and the former primary restarts. Both runs use the ring, on one ext4 virtual disk, alternately.
+The machine's load average was 80-150 on 32 cores, so the bytes are reliable and the times are high.
+
+| | `/2` | `/3` |
+|---|---|---|
+| Seconds from the restart until the pair is in sync | 8.9, 14.6, 9.7 | 0.29, 0.40, 0.59 |
+| MiB read from both disks | 4,336, 4,352, 4,313 | 34, 16, 34 |
+| MiB copied | 239, 241, 242 | 16 in each |
+
+With a rebuilding secondary whose disk takes 200 ms per access, guests that offered 40 MiB/s got 1.5 under `/2`, and a quiet guest's longest sync took 12.9 s.
+Under `/3` they got 39.6, and that sync took 0.11 s. That is one run each.
+
+## The rule
+
+Each block has the number of the record that last changed it. A *lineage* lists which process issued which numbers. Two replicas differ only in blocks that either has
+numbered above their last common record. There is no commit point and no truncation: a secondary's divergent records are overwritten by copies.
+
+`test/models/lineage` explores that with the real functions of `unit/lineage`, and has a scenario that fails without each of 16 rules. It takes about 8 million states.
+One run with every kind of fault at once, on one block, took 17 million and found nothing more.
+
+## Changes from d32b209
+
+| | d32b209 | Now | Why |
+|---|---|---|---|
+| The lineage is in | The unit's state file, with a minimum head to expose an older store | The store's checkpoint | A store can be replaced apart from the state. Together, an old disk is just an earlier state, and needs no rule |
+| Who forks | The mirror, at a promotion | The store, before it numbers a change | `/2`, injected power losses and test data all change a store. One place covers them all, and a fallback to `/2` need not erase the lineage |
+| The protocol is selected | By release | Per stream, by ALPN, once the leader permits it at cluster version 7 | See below |
+| A slow secondary that is not in sync | Blocks writes for 250 ms, and is then disconnected | Never blocks one | See below |
+| Blocks that the stream has carried | Are skipped by their number | Are copied too | After damage to both tables, a number is only an upper bound. The model loses a write with that filter |
+| A corrupt block on the primary | Invalidates the secondary's copy | The proofs, retries and `unproven-blocks` of `/2` | Release 0.3.0 had fixed those losses |
+| Holes | In address order | First, before any new record | A full secondary needs the space of its stale data |
+| More than 16 interrupted catch-ups | Merged all stale ranges, and so lost all progress | Merges two | Found by a new test |
+| Three replicas; four connections | Yes | No | Not needed yet; never measured |
+
+**Selection.** The plan was for the leader to choose per epoch, from the engines that both replicas report. But most epochs begin because the secondary is silent, and the replica
+that returns may have another disk or engine. Since the store keeps its lineage under either protocol, a wrong choice cannot be unsafe, so nothing needs to be in Raft.
+
+**Entering from `/2`.** Each replica has numbered its own records, so they share no lineage and everything would be copied. Whenever a `/2` stream synchronizes with a secondary that would accept records, both
+store a *baseline* while changes are excluded. When the leader's permission arrives, the primary renews the baseline and ends the stream, which costs one change of epoch.
+Wrong guess: that the baseline record must be above both heads for safety. The model found no divergence without that, only needless copies.
+
+**Slow secondaries.** Three designs were considered, and only the last was built.
+
+| Design | Verdict |
+|---|---|
+| Disconnect at a full backlog | Each hiccup repeats the handshake and the search for holes, and a secondary that is a little too slow copies nothing |
+| Passes without new records, until few changes remain | A rebuild of 10 TiB would then read every block that changed in those hours again, at random |
+| Send new records while they fit in 32 MiB; otherwise go on copying without them, and add a pass | Chosen. A pass that has lost the records ends after 10 s, so the next stays short |
+
+A record that is not sent must not cancel a copy of its block. If the primary then loses that record in a crash, neither replica would have a high number for a block in which they differ.
+
+The cost is that a secondary which is slower than the sustained writes never joins. Throttling the hosts for a last pass would end that, but the targets forbid it.
+
+## Structure
+
+`mirror` keeps roles, barriers, repairs and scrubs, behind which `protocol` has two implementations. `mirror/stream` has the frames and the outbox, and `mirror/records` the catch-up.
+A record needs nothing but its own message, so receiving, decrypting and applying can become stages. They still share one goroutine, and no speed work has been done.
+
+## Tests
+
+- `TestPairMatchesItsModel` runs under both protocols, and with a random setting at each start: 96 seeds passed with records.
+- `TestReplicasAreEqualAfterEachCatchUpDespitePowerLosses` uses simulated disks that lose a suffix of the log. The unit's own injector cannot: it undoes changes by new writes, which fork.
+- Ten rules were removed from the real code one at a time. The tests noticed eight. A ninth got a test, and the tenth, in `Fork`, is covered by the model, which calls that function.
+- 12 random fault runs of `bench` with 40 s each, and 150 seeds of `test/cluster`, had no violation or stall.
+
+## Left open
+
+- A catch-up no longer reads unchanged blocks, so it no longer repairs them by accident. `bench` therefore scrubs after flipped bits. A replica that has shown corruption should get an early scrub.
+- A primary that is reverted with its memory, and then issues more records than its secondary has, is not detected. `/2` has the same gap. Only a hash of the records would close it.
+- While both tables of a changed region are unreadable on either replica, the catch-up fails and is retried.
