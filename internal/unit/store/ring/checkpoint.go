@@ -110,13 +110,15 @@ func (e *engine) writeCheckpoint(change func(*checkpointHeader)) error {
 		change(&next.checkpointHeader)
 	}
 	e.log.checkInvariants()
-	e.describeState(&next)
-	limit, err := e.log.segments.end(), e.failure
+	next.Incarnation, next.Size, next.DurableHead = e.incarnation, e.options.Size, e.durableHead
+	next.Tail, next.Swept, next.Durable = e.log.tail, e.log.swept, e.log.durable
+	segments, limit, err := e.log.segments.list, e.log.segments.end(), e.failure
 	if !hasRule(ruleCheckpointBeforeReuse) {
 		e.log.limit = limit
 	}
 	e.mutex.Unlock()
 
+	next.segments = listSegmentNumbers(segments)
 	for listed := range e.home.listShards() {
 		next.shards = append(next.shards, shardState{listed.number, listed.roots})
 	}
@@ -137,13 +139,4 @@ func (e *engine) writeCheckpoint(change func(*checkpointHeader)) error {
 		e.spaceFreed.Broadcast()
 	}
 	return nil
-}
-
-func (e *engine) describeState(c *checkpoint) {
-	log := &e.log
-	c.Incarnation, c.Size, c.DurableHead = e.incarnation, e.options.Size, e.durableHead
-	c.Tail, c.Swept, c.Durable = log.tail, log.swept, log.durable
-	for _, listed := range log.segments.list {
-		c.segments = append(c.segments, listed.number)
-	}
 }

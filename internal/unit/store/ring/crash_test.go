@@ -13,7 +13,10 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
-const simulatedBlockCount = 3 * BlocksPerRegion
+const (
+	simulatedBlockCount = 3 * BlocksPerRegion
+	simulatedSize       = simulatedBlockCount * blockSize
+)
 
 // simulatedStore is an engine on a SimulatedDisk, with no background work but the flusher. The data of a write identifies its record.
 type simulatedStore struct {
@@ -23,6 +26,7 @@ type simulatedStore struct {
 	// history has the range of each record, and savedCount counts the flushed ones.
 	history    []Change
 	savedCount atomic.Int64
+	capacity   uint64
 	// mayHaveRebuiltEntries lets a change number exceed that of the last change.
 	mayHaveRebuiltEntries bool
 }
@@ -33,14 +37,15 @@ func newSimulatedStore(t *testing.T) *simulatedStore {
 	return (&simulatedStore{t: t}).reopen(disk)
 }
 
-func openSimulatedEngine(disk *SimulatedDisk) (*engine, error) {
-	return openEngine(Options{Size: simulatedBlockCount * blockSize, Logger: slog.New(slog.DiscardHandler)}, disk, recoverExactly)
+// openSimulatedEngine opens a store whose capacity keeps the log at its minimum size, unless capacity is larger.
+func openSimulatedEngine(disk *SimulatedDisk, capacity uint64) (*engine, error) {
+	return openEngine(Options{Size: max(capacity, simulatedSize), Logger: slog.New(slog.DiscardHandler)}, disk, recoverExactly)
 }
 
 // reopen returns a new store on disk, with the part of the history that it has kept.
 func (s *simulatedStore) reopen(disk *SimulatedDisk) *simulatedStore {
 	s.t.Helper()
-	e, err := openSimulatedEngine(disk)
+	e, err := openSimulatedEngine(disk, s.capacity)
 	require.NoError(s.t, err)
 	e.flusher.Go(e.runFlusher)
 	s.t.Cleanup(func() {
@@ -50,7 +55,7 @@ func (s *simulatedStore) reopen(disk *SimulatedDisk) *simulatedStore {
 	if keptCount := int(e.GetHead().Sequence); keptCount > len(s.history) {
 		s.t.Fatalf("the store has %d records of %d", keptCount, len(s.history))
 	}
-	return &simulatedStore{engine: e, t: s.t, disk: disk, history: slices.Clone(s.history[:e.GetHead().Sequence]), mayHaveRebuiltEntries: s.mayHaveRebuiltEntries}
+	return &simulatedStore{engine: e, t: s.t, disk: disk, history: slices.Clone(s.history[:e.GetHead().Sequence]), capacity: s.capacity, mayHaveRebuiltEntries: s.mayHaveRebuiltEntries}
 }
 
 func (s *simulatedStore) tryAppend(kind ChangeKind, first BlockNumber, count int) error {
@@ -84,7 +89,8 @@ func (s *simulatedStore) saveChange(kind ChangeKind, first BlockNumber, count in
 // destageDurable frees the log up to its last durable change, without a flush.
 func (s *simulatedStore) destageDurable() {
 	s.t.Helper()
-	require.NoError(s.t, s.reclaimWhile(func(cursors logCursors) bool { return cursors.tail < cursors.durable }))
+	cursors, _ := s.getLogSnapshot()
+	reclaimUntil(s.t, s.engine, cursors.durable)
 }
 
 // destageAll is destageDurable, and requires that no step is postponed.
@@ -107,11 +113,11 @@ func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumb
 		copy(expected[change.Block:], slices.Repeat([]Change{change}, int(change.BlockCount)))
 	}
 	since, isListed := Sequence(len(s.history)*9/10), make([]bool, simulatedBlockCount)
-	require.NoError(s.t, s.ListChanges(since, base.DeviceRange{End: base.DeviceOffset(s.Size())}, func(listed Change) error {
+	require.NoError(s.t, s.ListChanges(since, base.DeviceRange{End: simulatedSize}, func(listed Change) error {
 		copy(isListed[listed.Block:], slices.Repeat([]bool{true}, int(listed.BlockCount)))
 		return nil
 	}))
-	buffer, versions, content := make([]byte, s.Size()), make([]Change, simulatedBlockCount), make([]byte, blockSize)
+	buffer, versions, content := make([]byte, simulatedSize), make([]Change, simulatedBlockCount), make([]byte, blockSize)
 	require.NoError(s.t, s.ReadVersions(buffer, 0, versions))
 	for index, actual := range versions {
 		last, dataVersion := expected[index], uint32(expected[index].Number)
@@ -130,23 +136,53 @@ func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumb
 	}
 }
 
+// crashRecorder cuts the power before each sync of a store.
+type crashRecorder struct {
+	mutex   sync.Mutex
+	random  *rand.Rand
+	crashes []crash
+}
+
+type crash struct {
+	disk       *SimulatedDisk
+	savedCount int64
+}
+
+// recordCrashes takes only one in logSampleInterval of the syncs of the log.
+func (r *crashRecorder) recordCrashes(s *simulatedStore, logSampleInterval int) {
+	s.disk.callBeforeSync(func(fileName string) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if savedCount := s.savedCount.Load(); fileName != logFileName || r.random.IntN(logSampleInterval) == 0 {
+			r.crashes = append(r.crashes, crash{s.disk.CutPower(r.random), savedCount})
+		}
+	})
+}
+
+// verifyCrashes recovers from each crash, and destages on a full disk. It returns the disk of the last.
+func (r *crashRecorder) verifyCrashes(s *simulatedStore) (last *SimulatedDisk) {
+	s.disk.SetAccessHook(nil)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, crashed := range r.crashes {
+		s.t.Run("", func(t *testing.T) {
+			recovered := (&simulatedStore{t: t, history: s.history, capacity: s.capacity}).reopen(crashed.disk.KillProcess())
+			recovered.verifyPrefix(crashed.savedCount)
+			recovered.disk.SetAvailableBytes(0)
+			recovered.destageAll()
+			recovered.verifyPrefix(crashed.savedCount)
+		})
+		last = crashed.disk
+	}
+	r.crashes = nil
+	return last
+}
+
 func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 	t.Parallel()
-	type crash struct {
-		disk       *SimulatedDisk
-		savedCount int64
-	}
-	var mutex sync.Mutex
-	var crashes []crash
-	random, crashRandom, s := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0)), newSimulatedStore(t)
+	random, recorder, s := rand.New(rand.NewPCG(1, 0)), crashRecorder{random: rand.New(rand.NewPCG(2, 0))}, newSimulatedStore(t)
 	for range 8 {
-		current := s
-		s.disk.callBeforeSync(func(string) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			savedCount := current.savedCount.Load()
-			crashes = append(crashes, crash{current.disk.CutPower(crashRandom), savedCount})
-		})
+		recorder.recordCrashes(s, 1)
 		for range 60 {
 			first := BlockNumber(random.IntN(simulatedBlockCount))
 			count := min(1+random.IntN(4<<random.IntN(8)), first.countToRegionEnd())
@@ -162,16 +198,7 @@ func TestPowerLossBeforeAnySyncLeavesAPrefixWithEverySavedRecord(t *testing.T) {
 			}
 		}
 		syncStore(t, s)
-		for _, crashed := range crashes {
-			t.Run("", func(t *testing.T) {
-				recovered := (&simulatedStore{t: t, history: s.history}).reopen(crashed.disk.KillProcess())
-				recovered.verifyPrefix(crashed.savedCount)
-				recovered.disk.SetAvailableBytes(0)
-				recovered.destageAll()
-				recovered.verifyPrefix(crashed.savedCount)
-			})
-		}
-		s, crashes = s.reopen(crashes[len(crashes)-1].disk), nil
+		s = s.reopen(recorder.verifyCrashes(s))
 	}
 	if s.log.head < minSegmentCount*slotsPerSegment {
 		t.Errorf("the log has not wrapped around at position %d", s.log.head)

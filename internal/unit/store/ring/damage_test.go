@@ -233,6 +233,7 @@ func TestFullLogOnAnUnreadableDiskFailsTheStoreAndLosesNothing(t *testing.T) {
 	s := newSimulatedStore(t)
 	s.saveChange(ChangeWrite, 0, 3)
 	s.fillLog()
+	s.sweepDurable()
 	s.failReads(logFileName, checkpointFileNames[0], checkpointFileNames[1])
 	s.destager.readFailure.start = time.Now().Add(-permanentErrorDuration)
 	_, err := s.freeTail(minSegmentCount)

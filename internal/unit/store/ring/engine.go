@@ -65,6 +65,8 @@ type engine struct {
 	// flushNeeded wakes the flusher, and spaceFreed those who wait to append.
 	flushNeeded, spaceFreed sync.Cond
 	log                     logState
+	goal                    reclaimGoal
+	refusal                 sizeRefusal
 	incarnation             uint64
 	// The heads at the cursors head, sealed and durable.
 	appendedHead, sealedHead, durableHead Head
@@ -87,8 +89,9 @@ func (s signal) notify() {
 
 func (e *engine) startGoroutines() {
 	e.flusher.Go(e.runFlusher)
-	e.maintenance.Go(e.runDestager)
-	e.maintenance.Go(e.runSweeper)
+	e.maintenance.Go(e.runMaintenance)
+	e.maintenance.Go(func() { e.runOnRequest(e.destageRequests, e.runRound) })
+	e.maintenance.Go(func() { e.runOnRequest(e.sweepRequests, e.sweepIfDue) })
 }
 
 func (e *engine) Size() uint64 { return e.options.Size }

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -37,9 +38,26 @@ func fillSectors(data []byte, offset base.DeviceOffset, version uint32) []byte {
 	return data
 }
 
-// drainLog moves every change to its home.
+// reclaimUntil does the work of the sweeper and the destager until the tail is at drainEnd and enough slots are free, or they make no progress.
+func reclaimUntil(t testing.TB, e *engine, drainEnd position) {
+	t.Helper()
+	for hasProgress := true; hasProgress; {
+		e.mutex.Lock()
+		e.goal.drainEnd = drainEnd
+		e.mutex.Unlock()
+		hasFreed, roundError := e.runRound()
+		hasSwept, sweepError := e.sweepIfDue()
+		require.NoError(t, errors.Join(roundError, sweepError))
+		hasProgress = hasFreed || hasSwept
+	}
+}
+
+// drainLog moves every change to its home, even beside the store's own goroutines.
 func drainLog(t testing.TB, e *engine) {
 	t.Helper()
 	syncStore(t, e)
-	require.NoError(t, e.reclaimWhile(func(cursors logCursors) bool { return cursors.tail < cursors.durable }))
+	cursors, _ := e.getLogSnapshot()
+	_, err := e.sweepTable(cursors.durable)
+	require.NoError(t, err)
+	reclaimUntil(t, e, cursors.durable)
 }

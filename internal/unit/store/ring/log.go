@@ -122,7 +122,8 @@ func (l *logState) advanceDestaged(end position) {
 
 func (l *logState) buildIndexes() {
 	const prefetchDistance = 16
-	l.blocks, l.deallocations = newBlockIndex(int(l.head-l.destaged)), deallocationIndex{}
+	l.blocks.initialize(int(l.head-l.destaged) / slotsPerLiveBlock)
+	l.deallocations = deallocationIndex{}
 	for p, added := range l.segments.listChanges(l.destaged, l.head) {
 		l.blocks.prefetchWord(l.segments.getEntry(min(p+prefetchDistance, l.head-1)).block())
 		l.indexChange(p, added)

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// DefaultLogRatio is the default of Options.LogRatio. With the table, a store then takes under 1.25 times its data.
-	DefaultLogRatio = 0.19
 	// MaxSize is the largest capacity of a store, in bytes: 2 PiB, which is twice that of the largest unit.
 	MaxSize = blockSize << (64 - positionBits)
 )
@@ -28,8 +26,7 @@ type Options struct {
 	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
 	// from one Open to the next, but not shrink.
 	Size uint64
-	// LogRatio is the size of the log on a disk as a multiple of the stored data, while the file
-	// system has space. A shorter log means more random writes. 0 selects DefaultLogRatio.
+	// LogRatio, unless it is 0, bounds the log on a disk as a multiple of the stored data. A shorter log means more random writes.
 	LogRatio float64
 	// IsNew makes Open create the files, and replace any that exist. The caller keeps the manifest.
 	IsNew bool
@@ -59,7 +56,6 @@ func openDirectory(options Options) (*engine, error) {
 	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
 		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, blockSize, MaxSize)
 	}
-	options.LogRatio = cmp.Or(options.LogRatio, DefaultLogRatio)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.SimulatedDisk != nil {
 		return startEngine(options, options.SimulatedDisk)

@@ -5,23 +5,52 @@ import "time"
 const (
 	// minSegmentCount leaves room for destaging to run beside new writes.
 	minSegmentCount = 8
+	// busySegmentCount is the size to which any sustained writes make the log grow, so that the syncs of rounds and sweeps are rare.
+	busySegmentCount = 64
 	// maxSegmentCount, 128 GiB, bounds the index and the time that Open takes to build it.
 	maxSegmentCount = 1<<positionBits/slotsPerSegment - 1
+	// slotsPerLiveBlock is the size of a log whose blocks are nearly all overwritten before they reach the tail.
+	slotsPerLiveBlock = 8
+	// fullDiskLogRatio is the size of the log over the stored data on a nearly full disk. With the table, a store then takes under 1.25 times its data.
+	fullDiskLogRatio = 0.19
 
 	// maintenanceInterval is the longest time for which no checkpoint calls a flushed frame durable.
 	maintenanceInterval = time.Second
-	// idleIntervalCount intervals without a change start a drain, which puts all blocks in address order.
+	// A store is idle after idleIntervalCount intervals that each used at most idleSlotCount slots.
+	// It then drains its log, which puts all blocks in address order, and gives the space back.
 	idleIntervalCount = 5
+	idleSlotCount     = 256
+	// refusalDuration is how long the log stays below a size at which the file system refused space. A quota shows in no other way.
+	refusalDuration = time.Minute
 )
 
-// spaceUsage is the input of computeSegmentTarget, in bytes.
-type spaceUsage struct{ home, log, available uint64 }
+// logDemand is the input of computeSizeRange.
+type logDemand struct {
+	// In bytes. freeSpace is the available space together with that of the log.
+	capacity, storedData, freeSpace uint64
+	// liveBlockCount counts the blocks whose current version is in the log.
+	liveBlockCount int
+	isIdle         bool
+	// logRatio is Options.LogRatio.
+	logRatio float64
+}
 
-// computeSegmentTarget returns the size that the log should have. A longer log absorbs more
-// overwrites before destaging, but it leaves at least as much space to first writes as it takes.
-func computeSegmentTarget(usage spaceUsage, logRatio float64) int {
-	size := min(logRatio*float64(usage.home), float64(usage.log+usage.available)/2)
-	return int(min(max(size/segmentStride, minSegmentCount), maxSegmentCount))
+// sizeRange bounds the segments of the log. A shorter log grows when it runs out of free slots, and a longer one shrinks.
+type sizeRange struct{ lower, upper int }
+
+// computeSizeRange lets the log absorb the overwrites of its working set, but leaves half of the free space to others.
+func (d logDemand) computeSizeRange() sizeRange {
+	if d.isIdle {
+		return sizeRange{minSegmentCount, minSegmentCount}
+	}
+	freeSpace, storedData := float64(d.freeSpace), float64(d.storedData)
+	limit := min(max(freeSpace/2, min(fullDiskLogRatio*storedData, 0.8*freeSpace)), float64(d.capacity))
+	if d.logRatio > 0 {
+		limit = min(limit, d.logRatio*storedData)
+	}
+	limitCount := int(min(limit/segmentStride, maxSegmentCount))
+	usefulCount := max(busySegmentCount, d.liveBlockCount*slotsPerLiveBlock/slotsPerSegment)
+	return sizeRange{max(minSegmentCount, min(usefulCount, limitCount-limitCount/16)), max(minSegmentCount, min(2*usefulCount, limitCount))}
 }
 
 // computeFreeTarget returns the free slots below which destaging runs. They absorb the writes of one round.
@@ -32,6 +61,12 @@ func computeFreeTarget(segmentCount int) position {
 // computeRoundLength returns how many slots one round of destaging frees. Each round ends with three syncs.
 func computeRoundLength(segmentCount int) position {
 	return (computeFreeTarget(segmentCount) / 2).segmentStart()
+}
+
+// isSweepDue reports whether destaging would soon wait for a sweep that has most of the log to do.
+func isSweepDue(cursors logCursors, segmentCount int) bool {
+	isShort := cursors.limit-cursors.head < computeFreeTarget(segmentCount)
+	return isShort && segmentCount > busySegmentCount && 8*(cursors.swept-cursors.tail) < cursors.durable-cursors.tail
 }
 
 // isDrainWorthwhile reports whether destaging the whole log releases more blocks than it can write.

@@ -2,9 +2,7 @@ package ring
 
 import (
 	"errors"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -24,103 +22,39 @@ type destager struct {
 	summaries  []byte
 }
 
-func (e *engine) runDestager() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	lastHead, idleCount := position(0), 0
-	for {
-		var err error
-		select {
-		case <-e.stopped:
-			return
-		case <-e.destageRequests:
-			err = e.reclaimWhile(func(logCursors) bool { return false })
-		case <-ticker.C:
-			cursors, _ := e.getLogSnapshot()
-			idleCount++
-			if cursors.head != lastHead {
-				lastHead, idleCount = cursors.head, 0
-			}
-			err = e.runPeriodicWork(cursors, idleCount >= idleIntervalCount)
-		}
-		if e.recordFailure(err) != nil {
-			return
-		}
-	}
-}
-
-func (e *engine) runPeriodicWork(initial logCursors, isIdle bool) error {
-	e.mutex.Lock()
-	releasesSpace := isDrainWorthwhile(e.log.deallocatedBlockCount, initial.head-initial.tail)
-	if isIdle || releasesSpace {
-		e.sealFrame(frameEndsRecord)
-	}
-	e.mutex.Unlock()
-	err := e.maintainReserve()
-	if last := e.checkpoints.getLast(); err == nil && (last.Durable < initial.durable || last.Swept < initial.swept) {
-		err = e.writeCheckpoint(nil)
-	}
-	if err != nil {
-		return err
-	}
-	return e.reclaimWhile(func(current logCursors) bool {
-		return current.tail < initial.head && (releasesSpace || isIdle && current.head == initial.head)
-	})
-}
-
-// reclaimWhile runs rounds as long as free slots are scarce or isDraining holds, and they make progress.
-func (e *engine) reclaimWhile(isDraining func(logCursors) bool) error {
-	for {
-		select {
-		case <-e.stopped:
-			return nil
-		default:
-		}
-		err := e.summarizeLog()
-		if err != nil {
-			return err
-		}
-		hasProgress, err := e.runRound(isDraining)
-		if !hasProgress || err != nil {
-			return err
-		}
-	}
-}
-
-func (e *engine) runRound(isDraining func(logCursors) bool) (hasProgress bool, err error) {
-	e.destager.mutex.Lock()
-	defer e.destager.mutex.Unlock()
-	if err = e.getFailure(); err != nil {
+// runRound frees or adds some slots, if they are scarce or the goal asks for it.
+func (e *engine) runRound() (hasProgress bool, err error) {
+	if err = e.summarizeLog(); err != nil {
 		return false, err
 	}
-	cursors, segments := e.getLogSnapshot()
-	count := len(segments.list)
+	e.destager.mutex.Lock()
+	defer e.destager.mutex.Unlock()
+	e.mutex.Lock()
+	cursors, count, goal, err := e.log.logCursors, len(e.log.segments.list), e.goal, e.failure
+	e.mutex.Unlock()
 	isShort := cursors.limit-cursors.head < computeFreeTarget(count)
-	if !isShort && !isDraining(cursors) {
-		return false, nil
+	if err != nil || !isShort && !goal.isOversized && cursors.tail >= goal.drainEnd {
+		return false, err
 	}
-	targetCount := e.measureSegmentTarget(count)
-	if isShort && targetCount > count {
-		hasProgress, err = e.growLog(min(targetCount-count, int(computeFreeTarget(count)/slotsPerSegment)))
+	size := e.measureSizeRange()
+	if isShort && count < size.lower {
+		hasProgress, err = e.growLog(min(size.lower-count, max(minSegmentCount, int(computeFreeTarget(count)/slotsPerSegment))))
 		if hasProgress || err != nil {
 			return hasProgress, err
 		}
 	}
-	return e.freeTail(targetCount)
-}
-
-// measureSegmentTarget keeps a mapped log at its minimum: random writes cost nothing extra in memory.
-func (e *engine) measureSegmentTarget(segmentCount int) int {
-	if e.device.isMapped() {
-		return minSegmentCount
+	e.mutex.Lock()
+	if e.log.swept == e.log.tail {
+		e.goal.sweepEnd = e.log.durable
 	}
-	homeBytes := e.home.measureDataBytes()
-	_, availableBytes := e.measureSpace()
-	return computeSegmentTarget(spaceUsage{homeBytes, uint64(segmentCount) * segmentStride, availableBytes}, e.options.LogRatio)
+	e.mutex.Unlock()
+	e.sweepRequests.notify()
+	return e.freeTail(size.upper)
 }
 
 // releaseSpace gives the file system some space of the log or of deallocated blocks. It reports false if there is none.
 func (e *engine) releaseSpace() bool {
+	e.recordRefusal()
 	e.destager.mutex.Lock()
 	defer e.destager.mutex.Unlock()
 	e.mutex.Lock()
@@ -130,6 +64,9 @@ func (e *engine) releaseSpace() bool {
 		return false
 	}
 	_, err := Sync(e)
+	if cursors, _ := e.getLogSnapshot(); err == nil && cursors.swept == cursors.tail {
+		_, err = e.sweepTable(cursors.durable)
+	}
 	hasProgress := false
 	if err == nil {
 		hasProgress, err = e.freeTail(minSegmentCount)
@@ -137,77 +74,31 @@ func (e *engine) releaseSpace() bool {
 	return e.recordFailure(err) == nil && hasProgress
 }
 
-// growLog adds up to count segments. It adds none on a full file system.
-func (e *engine) growLog(count int) (hasGrown bool, err error) {
-	allocated := &e.destager.allocatedSegments
-	var added []*segment
-	for number := uint(0); len(added) < count; number++ {
-		if allocated.Test(number) {
-			continue
-		}
-		if e.logFile.allocate(segmentNumber(number).offset(), segmentStride) != nil {
-			e.logReleaseError(e.logFile.punchHole(segmentNumber(number).offset(), segmentStride))
-			break
-		}
-		allocated.Set(number)
-		added = append(added, &segment{number: segmentNumber(number)})
-	}
-	if len(added) == 0 {
-		return false, nil
-	}
-	err = e.logFile.sync()
-	if err != nil {
-		return false, err
-	}
-	return true, e.writeCheckpoint(func(*checkpointHeader) { e.log.segments.list = append(e.log.segments.list, added...) })
-}
-
-// freeTail destages one round, and shrinks the log towards targetCount segments.
-func (e *engine) freeTail(targetCount int) (hasProgress bool, err error) {
-	d := &e.destager
+// freeTail destages one round of swept changes, and shrinks the log towards maxCount segments.
+func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	cursors, segments := e.getLogSnapshot()
-	end := cursors.tail.segmentStart() + computeRoundLength(len(segments.list))
-	if cursors.swept == cursors.tail && cursors.swept < cursors.durable {
-		err = e.sweepTable(cursors.swept)
-		cursors, _ = e.getLogSnapshot()
-	} else if isSweepDue(cursors, len(segments.list)) {
-		e.sweepRequests.notify()
-	}
-	if end = min(end, cursors.swept); err == nil {
+	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list)), cursors.swept)
+	if end > cursors.tail {
 		err = e.destageChanges(cursors.tail, end)
 	}
 	if errors.Is(err, errPostponed) {
 		end, err = cursors.tail, nil
 	}
-	canShrink := len(segments.list) > targetCount && cursors.limit > cursors.head.segmentEnd()+computeFreeTarget(targetCount)
+	e.mutex.Lock()
+	canShrink := e.log.countKeptSegments(end, maxCount) < len(segments.list)
+	e.mutex.Unlock()
 	if err != nil || end == cursors.tail && !canShrink {
 		return false, e.recordFailure(err)
 	}
 	e.waitForReaders()
 	var released []*segment
 	err = e.writeCheckpoint(func(*checkpointHeader) {
-		released, e.reserve.isExhausted = e.log.advanceTail(end, targetCount), false
+		released, e.reserve.isExhausted = e.log.advanceTail(end, maxCount), false
 	})
-	if err != nil {
-		return false, err
+	if err == nil {
+		e.releaseSegments(released)
 	}
-	for _, unused := range released {
-		e.logReleaseError(e.logFile.punchHole(unused.number.offset(), segmentStride))
-		d.allocatedSegments.Clear(uint(unused.number))
-	}
-	return true, nil
-}
-
-// advanceTail moves the segments before end to the end of the list. It removes
-// and returns free segments beyond targetCount, except for those that writes soon need.
-func (l *logState) advanceTail(end position, targetCount int) (released []*segment) {
-	freedCount := (end - l.segments.start) / slotsPerSegment
-	list := slices.Concat(l.segments.list[freedCount:], l.segments.list[:freedCount])
-	neededCount := int((l.head.segmentEnd() + computeFreeTarget(targetCount) - end.segmentStart()) / slotsPerSegment)
-	keptCount := min(len(list), max(targetCount, neededCount))
-	l.tail, l.segments = end, segmentList{end.segmentStart(), slices.Clip(list[:keptCount])}
-	l.limit = min(l.limit, l.segments.end())
-	return list[keptCount:]
+	return err == nil, err
 }
 
 // summarizeLog is writeSummaries unless the log is mapped. That one is short, and needs none.

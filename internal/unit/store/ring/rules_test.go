@@ -45,7 +45,8 @@ func (s *simulatedStore) saveAll() {
 func (s *simulatedStore) sweepDurable() {
 	s.t.Helper()
 	cursors, _ := s.getLogSnapshot()
-	require.NoError(s.t, s.sweepTable(cursors.swept))
+	_, err := s.sweepTable(cursors.durable)
+	require.NoError(s.t, err)
 }
 
 // damagePages applies damage to the first page of each of the files.
@@ -188,7 +189,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		s.disk.damageBlock(logFileName, 0, flipFirstByte)
 		s.reopen(s.disk.KillProcess()).verifyPrefix(2, 0)
 		s.disk.damageBlock(logFileName, 0, zeroBytes)
-		if _, err := openSimulatedEngine(s.disk.KillProcess()); err == nil {
+		if _, err := openSimulatedEngine(s.disk.KillProcess(), 0); err == nil {
 			s.t.Error("a store opened without the header of a durable frame")
 		}
 	},
@@ -203,6 +204,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	},
 	ruleWriteBothCheckpoints: func(s *simulatedStore) {
 		s.saveUntil(4 * slotsPerSegment)
+		s.sweepDurable()
 		_, err := s.freeTail(minSegmentCount)
 		require.NoError(s.t, err)
 		s.saveUntil(minSegmentCount*slotsPerSegment + 128)

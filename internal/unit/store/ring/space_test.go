@@ -10,7 +10,7 @@ import (
 
 func (s *simulatedStore) reclaimIfShort() {
 	s.t.Helper()
-	require.NoError(s.t, s.reclaimWhile(func(logCursors) bool { return false }))
+	reclaimUntil(s.t, s.engine, 0)
 }
 
 // fillDisk leaves the store no space but the smallest reserve.
@@ -97,22 +97,4 @@ func TestSparseCopyDestagesOnAFullDisk(t *testing.T) {
 		s.saveAll()
 	}
 	s.verifyPrefix(s.savedCount.Load())
-}
-
-func TestLogGrowsWithTheDataAndShrinksOnAFullDisk(t *testing.T) {
-	t.Parallel()
-	s := newSimulatedStore(t)
-	s.options.LogRatio = 50
-	for s.log.head < 3*minSegmentCount*slotsPerSegment {
-		s.saveChange(ChangeWrite, 0, BlocksPerRegion)
-		s.reclaimIfShort()
-	}
-	s = s.reopen(s.disk.applyCrash(dropBlock))
-	grownCount := len(s.log.segments.list)
-	s.fillDisk()
-	s.saveChange(ChangeWrite, BlocksPerRegion, 1)
-	if count := len(s.log.segments.list); count >= grownCount {
-		t.Errorf("a log of %d segments has %d after a first write on a full disk", grownCount, count)
-	}
-	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
 }

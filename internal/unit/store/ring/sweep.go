@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 )
 
 // sweepBatchSize is the number of pages that the sweep requests from the disk at a time.
@@ -40,41 +39,32 @@ func countRegionKeys(keys []sweepKey, regionCount int) (count int) {
 	return count
 }
 
-func (e *engine) runSweeper() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	verifier := tableVerifier{passStart: time.Now()}
-	for e.getFailure() == nil {
-		select {
-		case <-e.stopped:
-			return
-		case <-ticker.C:
-			e.verifyNextPages(&verifier)
-		case <-e.sweepRequests:
-			if cursors, segments := e.getLogSnapshot(); isSweepDue(cursors, len(segments.list)) {
-				_ = e.sweepTable(cursors.swept) // Destaging gets the error from its own call.
-			}
-		}
+// sweepIfDue wakes the destager once it has swept.
+func (e *engine) sweepIfDue() (hasProgress bool, err error) {
+	e.mutex.Lock()
+	end := e.goal.sweepEnd
+	if isSweepDue(e.log.logCursors, len(e.log.segments.list)) {
+		end = e.log.durable
 	}
+	e.mutex.Unlock()
+	if hasProgress, err = e.sweepTable(end); hasProgress {
+		e.destageRequests.notify()
+	}
+	return hasProgress, err
 }
 
-// isSweepDue reports whether destaging would soon wait for a sweep that has most of the log to do.
-func isSweepDue(cursors logCursors, segmentCount int) bool {
-	return segmentCount > 8*minSegmentCount && 8*(cursors.swept-cursors.tail) < cursors.durable-cursors.tail
-}
-
-// sweepTable advances swept to the last durable change, unless another sweep has advanced it from start.
-// After errPostponed, the next call continues the same sweep. Any other error fails the store.
-func (e *engine) sweepTable(start position) error {
+// sweepTable advances swept to the last durable change, unless it has reached minEnd. If
+// the sweep is postponed, the next call continues it. An error fails the store.
+func (e *engine) sweepTable(minEnd position) (hasSwept bool, err error) {
 	s := &e.sweeper
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := e.getFailure()
-	if cursors, _ := e.getLogSnapshot(); err != nil || cursors.swept != start {
-		return err
+	cursors, _ := e.getLogSnapshot()
+	if err = e.getFailure(); err != nil || cursors.swept >= minEnd {
+		return false, err
 	}
 	if s.keys == nil {
-		err = e.beginSweep(start)
+		err = e.beginSweep(cursors.swept)
 	}
 	for err == nil && s.appliedCount < len(s.keys) {
 		err = e.updateNextPages()
@@ -83,9 +73,9 @@ func (e *engine) sweepTable(start position) error {
 		err = e.finishSweep()
 	}
 	if errors.Is(err, errPostponed) {
-		return err
+		return false, nil
 	}
-	return e.recordFailure(err) // A second sync would not report the error again.
+	return err == nil, e.recordFailure(err) // A second sync would not report the error again.
 }
 
 // beginSweep takes only changes that a checkpoint calls durable, so no recovery can end the log before a position in the table (rule 5a).

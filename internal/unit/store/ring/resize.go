@@ -1,0 +1,109 @@
+package ring
+
+import (
+	"slices"
+	"time"
+)
+
+// sizeRefusal is the last time that the file system had no space for the store, and the segments that the log then had. engine.mutex guards it.
+type sizeRefusal struct {
+	time         time.Time
+	segmentCount int
+}
+
+// measureSizeRange also updates goal.isOversized. It keeps a mapped log at its minimum: random writes cost nothing extra in memory.
+func (e *engine) measureSizeRange() sizeRange {
+	if e.device.isMapped() {
+		return sizeRange{minSegmentCount, minSegmentCount}
+	}
+	_, availableBytes := e.measureSpace()
+	dataBytes := e.home.measureDataBytes()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	count := len(e.log.segments.list)
+	demand := logDemand{
+		capacity: e.options.Size, storedData: dataBytes + uint64(e.reserve.owedBytes), freeSpace: availableBytes + uint64(count)*segmentStride,
+		liveBlockCount: e.log.blocks.count, isIdle: e.log.head < e.goal.idleLimit, logRatio: e.options.LogRatio,
+	}
+	if time.Since(e.refusal.time) < refusalDuration {
+		demand.freeSpace = min(demand.freeSpace, uint64(e.refusal.segmentCount)*segmentStride)
+	}
+	size := demand.computeSizeRange()
+	e.goal.isOversized = count > size.upper
+	return size
+}
+
+func (e *engine) recordRefusal() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.refusal = sizeRefusal{time.Now(), len(e.log.segments.list)}
+}
+
+// changeAllocation calls change once for each run of adjacent segments, because each call waits for the commits in flight.
+func changeAllocation(segments []*segment, change func(offset, length int64) error) error {
+	numbers := listSegmentNumbers(segments)
+	slices.Sort(numbers)
+	for len(numbers) > 0 {
+		count := 1
+		for count < len(numbers) && numbers[count] == numbers[0]+segmentNumber(count) {
+			count++
+		}
+		if err := change(numbers[0].offset(), int64(count)*segmentStride); err != nil {
+			return err
+		}
+		numbers = numbers[count:]
+	}
+	return nil
+}
+
+func listSegmentNumbers(segments []*segment) []segmentNumber {
+	numbers := make([]segmentNumber, len(segments))
+	for index, listed := range segments {
+		numbers[index] = listed.number
+	}
+	return numbers
+}
+
+// growLog adds count segments, or none on a full file system. They are allocated durably before a checkpoint lists them.
+func (e *engine) growLog(count int) (hasGrown bool, err error) {
+	var added []*segment
+	for number := uint(0); len(added) < count; number++ {
+		if !e.destager.allocatedSegments.Test(number) {
+			e.destager.allocatedSegments.Set(number)
+			added = append(added, &segment{number: segmentNumber(number)})
+		}
+	}
+	if changeAllocation(added, e.logFile.allocate) != nil {
+		e.releaseSegments(added)
+		e.recordRefusal()
+		return false, nil
+	}
+	if err = e.logFile.sync(); err != nil {
+		return false, err
+	}
+	return true, e.writeCheckpoint(func(*checkpointHeader) { e.log.segments.list = append(e.log.segments.list, added...) })
+}
+
+// releaseSegments punches segments that neither checkpoint lists.
+func (e *engine) releaseSegments(released []*segment) {
+	e.logReleaseError(changeAllocation(released, e.logFile.punchHole))
+	for _, unused := range released {
+		e.destager.allocatedSegments.Clear(uint(unused.number))
+	}
+}
+
+// countKeptSegments returns the size of the log once its tail is at end. Above maxCount it keeps only the free segments that writes soon need.
+func (l *logState) countKeptSegments(end position, maxCount int) int {
+	count := len(l.segments.list)
+	neededCount := int((l.head.segmentEnd() + computeFreeTarget(count) - end.segmentStart()) / slotsPerSegment)
+	return min(count, max(maxCount, neededCount))
+}
+
+// advanceTail moves the segments before end to the end of the list, and removes and returns those that the log does not keep.
+func (l *logState) advanceTail(end position, maxCount int) (released []*segment) {
+	freedCount, keptCount := (end-l.segments.start)/slotsPerSegment, l.countKeptSegments(end, maxCount)
+	list := slices.Concat(l.segments.list[freedCount:], l.segments.list[:freedCount])
+	l.tail, l.segments = end, segmentList{end.segmentStart(), slices.Clone(list[:keptCount])}
+	l.limit = min(l.limit, l.segments.end())
+	return list[keptCount:]
+}

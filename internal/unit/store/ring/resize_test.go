@@ -1,0 +1,115 @@
+package ring
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+// growableSegmentCount is the size that the capacity of newGrowableStore allows.
+const growableSegmentCount = 16
+
+func newGrowableStore(t *testing.T) *simulatedStore {
+	s := newSimulatedStore(t)
+	s.capacity = (growableSegmentCount + 1) * segmentSize
+	return s.reopen(s.disk.KillProcess())
+}
+
+// saveSegments writes about count segments, with the background work that they cause.
+func (s *simulatedStore) saveSegments(count position) {
+	for end := s.log.head + count*slotsPerSegment; s.log.head < end; s.reclaimIfShort() {
+		s.saveChange(ChangeWrite, BlockNumber(len(s.history)%3)*BlocksPerRegion, BlocksPerRegion)
+	}
+}
+
+// passIntervals does the periodic work of count intervals without writes.
+func (s *simulatedStore) passIntervals(count int) {
+	tracker := activityTracker{lastHead: s.log.head}
+	for range count {
+		require.NoError(s.t, s.runPeriodicWork(&tracker))
+		reclaimUntil(s.t, s.engine, s.goal.drainEnd)
+	}
+}
+
+func (s *simulatedStore) requireSegmentCount(lower, upper int) {
+	s.t.Helper()
+	_, usedBytes := s.logFile.measureSize()
+	if count := len(s.log.segments.list); count < lower || count > upper || usedBytes != uint64(count)*segmentStride {
+		s.t.Fatalf("the log has %d segments in %d bytes, expected %d to %d", count, usedBytes, lower, upper)
+	}
+}
+
+func TestPowerLossWhileTheLogGrowsAndShrinksLosesNoSavedRecord(t *testing.T) {
+	t.Parallel()
+	s, recorder := newGrowableStore(t), crashRecorder{random: rand.New(rand.NewPCG(1, 0))}
+	recorder.recordCrashes(s, 16)
+	s.saveSegments(growableSegmentCount - 2)
+	s.requireSegmentCount(growableSegmentCount-1, growableSegmentCount)
+	s.passIntervals(idleIntervalCount)
+	s.requireSegmentCount(minSegmentCount, minSegmentCount)
+	s.passIntervals(1) // The next segments are those that were released.
+	s.saveSegments(minSegmentCount + 1)
+	s.requireSegmentCount(growableSegmentCount-1, growableSegmentCount)
+	recorder.verifyCrashes(s)
+}
+
+func TestLogShrinksForAFirstWriteOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	s := newGrowableStore(t)
+	for s.log.head < growableSegmentCount*slotsPerSegment {
+		s.saveChange(ChangeWrite, 0, BlocksPerRegion)
+		s.reclaimIfShort()
+	}
+	s.fillDisk()
+	s.saveChange(ChangeWrite, BlocksPerRegion, 1)
+	s.requireSegmentCount(minSegmentCount, growableSegmentCount-2)
+	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
+}
+
+func TestLogGivesSpaceBackWhenAnotherProgramFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	s := newGrowableStore(t)
+	s.saveSegments(minSegmentCount)
+	s.fillDisk()
+	s.passIntervals(1)
+	s.requireSegmentCount(minSegmentCount, minSegmentCount)
+	s.verifyPrefix(s.savedCount.Load())
+}
+
+func TestLogDoesNotTakeTheRestOfAQuota(t *testing.T) {
+	t.Parallel()
+	s, refusalCount := newGrowableStore(t), 0
+	s.disk.SetAccessHook(func(access SimulatedAccess) error {
+		if access.Kind == AccessAllocate && access.FileName == logFileName && access.Offset+access.Length > minSegmentCount*segmentStride {
+			refusalCount++
+			return ErrNoSpace
+		}
+		return nil
+	})
+	if s.saveSegments(2 * minSegmentCount); refusalCount != 2 { // One allocation, and the punch after it.
+		t.Errorf("the quota refused %d calls, expected 2", refusalCount)
+	}
+	s.verifyPrefix(s.savedCount.Load())
+}
+
+func TestSizeRange(t *testing.T) {
+	const gibibyte, liveBlockCount = 1 << 30, 1 << 30 / blockSize
+	for name, test := range map[string]struct {
+		demand      logDemand
+		expectedGiB float64
+	}{
+		"working set":  {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 8},
+		"few blocks":   {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: 1}, 0.25},
+		"free space":   {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 4 * gibibyte, liveBlockCount: liveBlockCount}, 2},
+		"full disk":    {logDemand{capacity: 1 << 40, storedData: 20 * gibibyte, freeSpace: 5 * gibibyte, liveBlockCount: liveBlockCount}, 3.8},
+		"capacity":     {logDemand{capacity: gibibyte, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 1},
+		"ratio":        {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, logRatio: 0.5}, 0.5},
+		"largest size": {logDemand{capacity: 1 << 50, freeSpace: 1 << 50, liveBlockCount: 100 * liveBlockCount}, 128},
+	} {
+		size := test.demand.computeSizeRange()
+		if actual := float64(size.lower) * segmentSize / gibibyte; actual > test.expectedGiB || actual < 0.9*test.expectedGiB || size.upper < size.lower || size.upper > maxSegmentCount {
+			t.Errorf("%s: the range is %+v segments, expected about %v GiB", name, size, test.expectedGiB)
+		}
+	}
+}
