@@ -78,6 +78,13 @@ func (c *checkpointer) getLast() checkpointHeader {
 	return c.last
 }
 
+// getSize returns the length of the last checkpoint that this process wrote.
+func (c *checkpointer) getSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.buffer)
+}
+
 func (e *engine) GetAnnotation() []byte {
 	last := e.checkpoints.getLast()
 	return last.Annotation[:last.AnnotationSize]

@@ -49,7 +49,7 @@ func (e *engine) copyBlocks() error {
 	b := &e.destager.destageBatch
 	reads, writes := b.reads, b.writes
 	b.reads, b.writes, b.bufferedSize = reads[:0], writes[:0], 0
-	for _, failed := range readWithRetry(e.device, reads) {
+	for _, failed := range readWithRetry(&e.destager.device, reads) {
 		// A read may include unneeded blocks.
 		if slices.ContainsFunc(writes, func(write transfer) bool { return &write.buffer[0] == &failed.buffer[0] }) {
 			if err := e.checkReadError(&e.destager.readFailure, failed.err); err != nil {
@@ -66,7 +66,7 @@ func (e *engine) copyBlocks() error {
 		writes = merged
 	}
 	return e.runWithReserve(func() error {
-		e.device.writeBatch(writes)
+		e.destager.device.writeBatch(writes)
 		return getFirstError(writes)
 	})
 }

@@ -53,14 +53,15 @@ func (d logDemand) computeSizeRange() sizeRange {
 	return sizeRange{max(minSegmentCount, min(usefulCount, limitCount-limitCount/16)), max(minSegmentCount, min(2*usefulCount, limitCount))}
 }
 
-// computeFreeTarget returns the free slots below which destaging runs. They absorb the writes of one round.
+// computeFreeTarget returns the free slots below which destaging runs. They leave it time to run slowly.
 func computeFreeTarget(segmentCount int) position {
-	return position(min(max(segmentCount/24, 3), 256)) * slotsPerSegment
+	return position(min(max(segmentCount/8, 3), 256)) * slotsPerSegment
 }
 
-// computeRoundLength returns how many slots one round of destaging frees. Each round ends with three syncs.
-func computeRoundLength(segmentCount int) position {
-	return (computeFreeTarget(segmentCount) / 2).segmentStart()
+// computeRoundLength returns how many slots one round of destaging frees. Short rounds keep the free
+// slots, and with them the pace, steady. Each ends with three syncs, and writes the checkpoint twice.
+func computeRoundLength(segmentCount, checkpointSize int) position {
+	return min(computeFreeTarget(segmentCount)/2, max(4*slotsPerSegment, position(64*checkpointSize/blockSize))).segmentStart()
 }
 
 // isSweepDue reports whether destaging would soon wait for a sweep that has most of the log to do.

@@ -14,6 +14,7 @@ const summaryBatchSize = 8
 type destager struct {
 	mutex sync.Mutex
 	destageBatch
+	device            pacedDevice
 	survivors         []position
 	allocatedSegments bitset.BitSet
 	readFailure       readFailure
@@ -77,7 +78,7 @@ func (e *engine) releaseSpace() bool {
 // freeTail destages one round of swept changes, and shrinks the log towards maxCount segments.
 func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	cursors, segments := e.getLogSnapshot()
-	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list)), cursors.swept)
+	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list), e.checkpoints.getSize()), cursors.swept)
 	if end > cursors.tail {
 		err = e.destageChanges(cursors.tail, end)
 	}
