@@ -47,7 +47,7 @@ func (s *simulatedStore) reopen(disk *SimulatedDisk) *simulatedStore {
 	s.t.Helper()
 	e, err := openSimulatedEngine(disk, s.capacity)
 	require.NoError(s.t, err)
-	e.flusher.Go(e.runFlusher)
+	e.startFlushers()
 	s.t.Cleanup(func() {
 		disk.SetAccessHook(nil)
 		_ = e.Close()
@@ -148,15 +148,21 @@ type crash struct {
 	savedCount int64
 }
 
-// recordCrashes takes only one in logSampleInterval of the syncs of the log.
-func (r *crashRecorder) recordCrashes(s *simulatedStore, logSampleInterval int) {
-	s.disk.callBeforeSync(func(fileName string) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if savedCount := s.savedCount.Load(); fileName != logFileName || r.random.IntN(logSampleInterval) == 0 {
-			r.crashes = append(r.crashes, crash{s.disk.CutPower(r.random), savedCount})
-		}
-	})
+// recordCrash takes one in logInterval of the syncs of the log, and one in otherInterval of the others.
+func (r *crashRecorder) recordCrash(s *simulatedStore, otherInterval, logInterval int, fileName string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if fileName == logFileName {
+		otherInterval = logInterval
+	}
+	if savedCount := s.savedCount.Load(); r.random.IntN(otherInterval) == 0 {
+		r.crashes = append(r.crashes, crash{s.disk.CutPower(r.random), savedCount})
+	}
+}
+
+// recordCrashes takes every sync, but only one in logInterval of those of the log.
+func (r *crashRecorder) recordCrashes(s *simulatedStore, logInterval int) {
+	s.disk.callBeforeSync(func(fileName string) { r.recordCrash(s, 1, logInterval, fileName) })
 }
 
 // verifyCrashes recovers from each crash, and destages on a full disk. It returns the disk of the last.

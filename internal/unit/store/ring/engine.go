@@ -58,13 +58,14 @@ type engine struct {
 
 	destageRequests, sweepRequests signal
 	stopped                        chan struct{}
-	maintenance, flusher           sync.WaitGroup
+	maintenance, flushers          sync.WaitGroup
 
 	// mutex guards the fields below. It is never held across I/O.
 	mutex sync.Mutex
-	// flushNeeded wakes the flusher, and spaceFreed those who wait to append.
+	// flushNeeded wakes a flusher, and spaceFreed those who wait to append.
 	flushNeeded, spaceFreed sync.Cond
 	log                     logState
+	commits                 commitQueue
 	goal                    reclaimGoal
 	refusal                 sizeRefusal
 	incarnation             uint64
@@ -87,8 +88,7 @@ func (s signal) notify() {
 	}
 }
 
-func (e *engine) startGoroutines() {
-	e.flusher.Go(e.runFlusher)
+func (e *engine) startMaintenance() {
 	e.maintenance.Go(e.runMaintenance)
 	e.maintenance.Go(func() { e.runOnRequest(e.destageRequests, e.runRound) })
 	e.maintenance.Go(func() { e.runOnRequest(e.sweepRequests, e.sweepIfDue) })
@@ -184,9 +184,9 @@ func (e *engine) Close() error {
 	}
 	e.mutex.Lock()
 	e.isClosing = true
-	e.flushNeeded.Signal()
+	e.flushNeeded.Broadcast()
 	e.mutex.Unlock()
-	e.flusher.Wait()
+	e.flushers.Wait()
 	return errors.Join(err, e.closeFiles())
 }
 

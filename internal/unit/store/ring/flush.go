@@ -2,6 +2,7 @@ package ring
 
 import (
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -48,15 +49,34 @@ func (e *engine) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
 	return 0, false
 }
 
+// maxCommitCount commits are in flight at a time, so that a flush rarely waits for a commit that it is not part of.
+const maxCommitCount = 3
+
+// commitQueue orders the commits in flight. engine.mutex guards it.
+type commitQueue struct {
+	// submitted is the end of the frames that commits have taken.
+	submitted position
+	// A commit has a number below startedCount, and ends once endedCount has reached that.
+	startedCount, endedCount uint64
+	commitEnded              sync.Cond
+}
+
+func (e *engine) startFlushers() {
+	for range maxCommitCount {
+		e.flushers.Go(e.runFlusher)
+	}
+}
+
 // runFlusher seals a frame only when it can write it, so that all flushes until then share one header and one sync.
 func (e *engine) runFlusher() {
 	var waiters []FlushWaiter
 	var transfers []transfer
+	queue := &e.commits
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for {
-		e.mutex.Lock()
-		for len(e.flushWaiters) == 0 && (e.log.sealed == e.log.durable || e.failure != nil) {
+		for len(e.flushWaiters) == 0 && (e.log.sealed == max(queue.submitted, e.log.durable) || e.failure != nil) {
 			if e.isClosing {
-				e.mutex.Unlock()
 				return
 			}
 			e.flushNeeded.Wait()
@@ -66,23 +86,34 @@ func (e *engine) runFlusher() {
 			e.sealFrame(frameEndsRecord)
 		}
 		transfers = e.listSealedTransfers(transfers[:0])
-		end, head, err := e.log.sealed, e.sealedHead, e.failure
+		number, end, head, err := queue.startedCount, e.log.sealed, e.sealedHead, e.failure
+		queue.startedCount, queue.submitted = number+1, end
 		e.mutex.Unlock()
 
 		if err == nil && len(transfers) > 0 {
-			err = e.recordFailure(e.writeFrames(transfers))
+			_ = e.recordFailure(e.writeFrames(transfers)) // It is returned below, as is that of an earlier commit.
 		}
-		if err == nil {
-			e.advanceDurable(end, head)
+
+		e.mutex.Lock()
+		for queue.endedCount < number && hasRule(ruleCompleteInOrder) {
+			queue.commitEnded.Wait()
 		}
-		for _, waiter := range waiters { // Rule 1.
+		if err = e.failure; err == nil && end > e.log.durable {
+			e.log.durable, e.durableHead = end, head
+			e.spaceFreed.Broadcast()
+		}
+		e.mutex.Unlock()
+		for _, waiter := range waiters {
 			waiter.CompleteFlush(head.FlushCounter, err)
 		}
+		e.mutex.Lock()
+		queue.endedCount++
+		queue.commitEnded.Broadcast()
 	}
 }
 
 func (e *engine) listSealedTransfers(transfers []transfer) []transfer {
-	for p := e.log.durable; p < e.log.sealed; p = p.segmentEnd() {
+	for p := max(e.commits.submitted, e.log.durable); p < e.log.sealed; p = p.segmentEnd() {
 		slotCount := min(e.log.sealed, p.segmentEnd()) - p
 		transfers = append(transfers, transfer{file: e.logFile, offset: e.log.segments.getOffset(p), buffer: e.getSlotMemory(p)[:slotCount*blockSize]})
 	}
@@ -110,12 +141,5 @@ func (e *engine) writeFrames(transfers []transfer) error {
 
 func (e *engine) startReadback(offset, length int64) {
 	e.readbackCredit.Add(-length)
-	e.flusher.Go(func() { e.logFile.startReadahead(offset, length) })
-}
-
-func (e *engine) advanceDurable(end position, head Head) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.log.durable, e.durableHead = end, head
-	e.spaceFreed.Broadcast()
+	e.flushers.Go(func() { e.logFile.startReadahead(offset, length) })
 }

@@ -90,7 +90,8 @@ func startEngine(options Options, target device) (*engine, error) {
 		e, err = openEngine(options, target, recoverWithoutCheckpoint)
 	}
 	if err == nil {
-		e.startGoroutines()
+		e.startFlushers()
+		e.startMaintenance()
 	}
 	return e, err
 }

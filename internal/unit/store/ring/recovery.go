@@ -58,7 +58,7 @@ func openEngine(options Options, source device, mode recoveryMode) (*engine, err
 	}
 	e.localChanges, e.damageLog.Interval = newLocalChanges(e), time.Second
 	e.destager.device = pacedDevice{device: source, engine: e}
-	e.flushNeeded.L, e.spaceFreed.L = &e.mutex, &e.mutex
+	e.flushNeeded.L, e.spaceFreed.L, e.commits.commitEnded.L = &e.mutex, &e.mutex, &e.mutex
 	e.home.device, e.home.size, e.home.shards = source, options.Size, make([]atomic.Pointer[shard], (options.Size-1)/homeFileSize+1)
 	err := e.openFiles(0)
 	if err == nil && !source.isMapped() {

@@ -4,7 +4,8 @@ import "github.com/fencefs/fencefs/internal/mutation"
 
 // The ordering rules, numbered as in docs/storage.md. A mutation build can remove each.
 const (
-	ruleAcknowledgeDurable      mutation.Protection = "store-1-acknowledge-only-durable"
+	ruleAcknowledgeDurable      mutation.Protection = "store-1a-acknowledge-only-durable"
+	ruleCompleteInOrder         mutation.Protection = "store-1b-complete-in-order"
 	ruleCheckPosition           mutation.Protection = "store-2a-check-position"
 	ruleCheckIncarnation        mutation.Protection = "store-2b-check-incarnation"
 	ruleVerifyTailPayload       mutation.Protection = "store-2c-verify-tail-payload"

@@ -110,6 +110,7 @@ func (s *simulatedStore) saveUntil(end position) {
 // ruleScenarios has, for each rule, a sequence of faults that only that rule survives.
 var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleAcknowledgeDurable: saveAndCutPower,
+	ruleCompleteInOrder:    func(s *simulatedStore) { overtakeACommit(s, nil) },
 	ruleSyncHomeFirst:      saveAndCutPower,
 	ruleDestageOnlyDurable: destageBesideAnUnflushedOverwrite,
 	ruleSkipOnlyForDurable: destageBesideAnUnflushedOverwrite,
