@@ -121,7 +121,7 @@ func (e *engine) destageChanges(start, end position) error {
 	if !hasRule(ruleSyncHomeFirst) {
 		return nil
 	}
-	return e.syncDiskFiles(changedFiles)
+	return e.runOnDiskFiles(changedFiles, deviceFile.sync)
 }
 
 // logReleaseError reports space that stays allocated. Splitting an extent can fail on a full file system.

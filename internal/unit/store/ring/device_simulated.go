@@ -32,10 +32,11 @@ const (
 	AccessRead AccessKind = iota
 	AccessWrite
 	AccessAllocate
+	AccessWriteBack
 	AccessSync
 )
 
-// SimulatedAccess describes one call of a SimulatedDisk. Offset and Length are in bytes, and 0 for AccessSync.
+// SimulatedAccess describes one call of a SimulatedDisk. Offset and Length are in bytes, and 0 for AccessWriteBack and AccessSync.
 type SimulatedAccess struct {
 	Kind           AccessKind
 	FileName       string
@@ -255,6 +256,10 @@ func (f *simulatedFile) truncate(size int64) error {
 	})
 }
 
+func (f *simulatedFile) writeBack() error {
+	return f.runAccess(AccessWriteBack, 0, 0, func() error { return nil })
+}
+
 func (f *simulatedFile) sync() error {
 	return f.runAccess(AccessSync, 0, 0, func() error {
 		clear(f.durable)
@@ -271,6 +276,5 @@ func (f *simulatedFile) measureSize() (int64, uint64) {
 func (*simulatedFile) tryReadAt([]byte, int64) bool  { return false }
 func (*simulatedFile) startReadahead(int64, int64)   {}
 func (*simulatedFile) getMemory(int64, int64) []byte { return nil }
-func (*simulatedFile) writeBack() error              { return nil }
 func (*simulatedFile) getDirectFile() osFile         { return osFile{} }
 func (*simulatedFile) close() error                  { return nil }

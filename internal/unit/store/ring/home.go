@@ -180,12 +180,14 @@ func closeFiles(files ...deviceFile) (err error) {
 	return err
 }
 
-// syncFiles returns the first error.
-func syncFiles(files []deviceFile) error {
+func syncFiles(files []deviceFile) error { return runOnFiles(files, deviceFile.sync) }
+
+// runOnFiles makes the calls in parallel, and returns the first error.
+func runOnFiles(files []deviceFile, call func(deviceFile) error) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelCalls)
 	for _, file := range files {
-		group.Go(file.sync)
+		group.Go(func() error { return call(file) })
 	}
 	return group.Wait()
 }

@@ -64,10 +64,18 @@ func computeRoundLength(segmentCount, checkpointSize int) position {
 	return min(computeFreeTarget(segmentCount)/2, max(4*slotsPerSegment, position(64*checkpointSize/blockSize))).segmentStart()
 }
 
-// isSweepDue reports whether destaging would soon wait for a sweep that has most of the log to do.
+// countSweepMargin returns how many slots can be written before the log is full unless a sweep ends.
+func (c logCursors) countSweepMargin() position { return c.swept - c.tail + c.limit - c.head }
+
+// computeSweepTarget returns the margin at which a sweep starts, so that it has time to run slowly.
+func computeSweepTarget(segmentCount int) position {
+	return position(segmentCount)*slotsPerSegment/4 + computeFreeTarget(segmentCount)
+}
+
+// isSweepDue is false for a short log, whose sweep is quick and starts only when destaging needs it.
 func isSweepDue(cursors logCursors, segmentCount int) bool {
-	isShort := cursors.limit-cursors.head < computeFreeTarget(segmentCount)
-	return isShort && segmentCount > busySegmentCount && 8*(cursors.swept-cursors.tail) < cursors.durable-cursors.tail
+	return segmentCount > 2*minSegmentCount && cursors.countSweepMargin() < computeSweepTarget(segmentCount) &&
+		cursors.durable-cursors.swept > position(segmentCount)*slotsPerSegment/4
 }
 
 // isDrainWorthwhile reports whether destaging the whole log releases more blocks than it can write.

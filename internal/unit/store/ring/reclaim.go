@@ -33,6 +33,9 @@ func (e *engine) runRound() (hasProgress bool, err error) {
 	e.mutex.Lock()
 	cursors, count, goal, err := e.log.logCursors, len(e.log.segments.list), e.goal, e.failure
 	e.mutex.Unlock()
+	if isSweepDue(cursors, count) {
+		e.sweepRequests.notify()
+	}
 	isShort := cursors.limit-cursors.head < computeFreeTarget(count)
 	if err != nil || !isShort && !goal.isOversized && cursors.tail >= goal.drainEnd {
 		return false, err
@@ -47,9 +50,9 @@ func (e *engine) runRound() (hasProgress bool, err error) {
 	e.mutex.Lock()
 	if e.log.swept == e.log.tail {
 		e.goal.sweepEnd = e.log.durable
+		e.sweepRequests.notify()
 	}
 	e.mutex.Unlock()
-	e.sweepRequests.notify()
 	return e.freeTail(size.upper)
 }
 

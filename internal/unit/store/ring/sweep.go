@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// sweepBatchSize is the number of pages that the sweep requests from the disk at a time.
-const sweepBatchSize = 32
+// pagesPerDepth pages are written back together for each unit of the pacer's depth.
+const pagesPerDepth = 8
 
 // sweeper puts durable changes in the table, far ahead of destaging, so that each page is written
 // once for each pass of the log and not once for each block. It also allocates their home blocks.
@@ -19,6 +19,7 @@ type sweeper struct {
 	appliedCount int
 	page         [blockSize]byte
 	readFailure  readFailure
+	pacer        pacer
 }
 
 // sweepKey is a region and the distance of a change from the start of the sweep. It sorts by page, and then by age.
@@ -104,6 +105,12 @@ func (e *engine) beginSweep(start position) error {
 	return nil
 }
 
+// selectBatchSize returns how many pages may be dirty at a time. A sync of the log, or a commit of the file system's journal, can wait for them.
+func (e *engine) selectBatchSize() int {
+	cursors, segments := e.getLogSnapshot()
+	return pagesPerDepth * e.sweeper.pacer.selectDepth(cursors.head, computeDepth(cursors.countSweepMargin(), computeSweepTarget(len(segments.list))))
+}
+
 func (e *engine) updateNextPages() error {
 	select {
 	case <-e.stopped:
@@ -113,20 +120,23 @@ func (e *engine) updateNextPages() error {
 	s := &e.sweeper
 	_, segments := e.getLogSnapshot()
 	batch := s.keys[s.appliedCount:]
-	batch = batch[:countRegionKeys(batch, sweepBatchSize)]
+	batch = batch[:countRegionKeys(batch, e.selectBatchSize())]
 	for keys := batch; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
 		if region, owner := keys[0].region(), e.home.getOwner(keys[0].region()); owner.getRecord(region).position > 0 {
 			owner.tables[0].startReadahead(region.tableOffset(), blockSize)
 		}
 	}
+	var files []deviceFile
 	for len(batch) > 0 {
+		tables := e.home.getOwner(batch[0].region()).tables
+		files = addFile(addFile(files, tables[0]), tables[1])
 		count := countRegionKeys(batch, 1)
 		if err := e.updatePage(batch[:count], segments); err != nil {
 			return err
 		}
 		batch, s.appliedCount = batch[count:], s.appliedCount+count
 	}
-	return nil
+	return e.runOnDiskFiles(files, deviceFile.writeBack)
 }
 
 // updatePage applies the changes of one region to its page and to its record in memory.
@@ -164,7 +174,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 	}
 	address.sealSectors(page, allSectors, s.end)
 	err := e.allocateBlocks(region, &firstWrites)
-	if err == nil && !hasSpace {
+	if err == nil && !hasSpace && e.device.isMapped() { // A store to a hole in a mapping does not give ErrNoSpace.
 		err = e.runWithReserve(func() error { return owner.tables.allocatePage(region.tableOffset()) })
 	}
 	if err == nil {
@@ -204,19 +214,13 @@ func (e *engine) finishSweep() error {
 			}
 		}
 	}
-	err := e.syncDiskFiles(files)
-	for index := 0; index < len(groups) && err == nil; index++ {
-		err = e.runWithReserve(func() error {
-			if e.device.isMapped() { // A store to a hole in a mapping does not give ErrNoSpace.
-				if err := e.home.directory.allocatePage(groups[index].directoryOffset()); err != nil {
-					return err
-				}
-			}
-			return e.writeGroup(groups[index], s.end)
-		})
+	err := e.runOnDiskFiles(files, deviceFile.sync)
+	for remaining := groups; len(remaining) > 0 && err == nil; {
+		count := min(len(remaining), e.selectBatchSize())
+		err, remaining = e.writeGroups(remaining[:count]), remaining[count:]
 	}
 	if err == nil && len(groups) > 0 && hasRule(ruleSyncDirectoryFirst) {
-		err = e.syncDiskFiles(e.home.directory[:])
+		err = e.runOnDiskFiles(e.home.directory[:], deviceFile.sync)
 	}
 	if err != nil {
 		return err
@@ -233,10 +237,27 @@ func (e *engine) finishSweep() error {
 	return nil
 }
 
-// syncDiskFiles is syncFiles without the goroutines on tmpfs, where it has no effect.
-func (e *engine) syncDiskFiles(files []deviceFile) error {
+func (e *engine) writeGroups(groups []groupNumber) error {
+	for _, group := range groups {
+		err := e.runWithReserve(func() error {
+			if e.device.isMapped() {
+				if err := e.home.directory.allocatePage(group.directoryOffset()); err != nil {
+					return err
+				}
+			}
+			return e.writeGroup(group, e.sweeper.end)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return e.runOnDiskFiles(e.home.directory[:], deviceFile.writeBack)
+}
+
+// runOnDiskFiles is runOnFiles for calls that have no effect on tmpfs.
+func (e *engine) runOnDiskFiles(files []deviceFile, call func(deviceFile) error) error {
 	if e.device.isMapped() {
 		return nil
 	}
-	return syncFiles(files)
+	return runOnFiles(files, call)
 }
