@@ -124,7 +124,7 @@ func (s *simulatedStore) verifyPrefix(minCount int64, corruptBlocks ...BlockNumb
 		if last.Kind == ChangeDeallocate {
 			dataVersion = 0
 		}
-		hasNumber := actual.Number == last.Number || s.mayHaveRebuiltEntries && actual.Number > last.Number && actual.Number <= Sequence(len(s.history))
+		hasNumber := actual.Number == last.Number || s.mayHaveRebuiltEntries && actual.Number > last.Number && actual.Number <= Sequence(len(s.history)+1)
 		isCorrect := actual.Kind == last.Kind && hasNumber && isListed[index] == (actual.Number > since) &&
 			bytes.Equal(sliceBlock(buffer, index), fillSectors(content, actual.Block.Offset(), dataVersion))
 		if slices.Contains(corruptBlocks, actual.Block) {

@@ -166,6 +166,13 @@ func TestLostEntriesAreListedAfterARestart(t *testing.T) {
 		t.Errorf("damaged ranges are %v, expected the first region", actual)
 	}
 	s.verifyPrefix(3, 0)
+	for since, expected := range map[Sequence]bool{2: true, 3: false} {
+		isListed := false
+		require.NoError(t, s.ListChanges(since, base.DeviceRange{End: blockSize}, func(Change) error { isListed = true; return nil }))
+		if isListed != expected {
+			t.Errorf("the lost entry is listed since record %d: %t, expected %t", since, isListed, expected)
+		}
+	}
 }
 
 func TestVerifierRestoresTheSecondCopyOfTheTable(t *testing.T) {

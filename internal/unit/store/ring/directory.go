@@ -90,7 +90,7 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 
 // rebuildRecords computes the records in the lost sectors from the table. They count only if they have the root's digest (rule 7f).
 func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, records *groupRecords, lost sectorSet, root groupRoot) (isRebuilt bool, readError error) {
-	page := make(tablePage, blockSize)
+	page, maxNumber := make(tablePage, blockSize), l.durableHead.Sequence+1 // A copy can have the number after the head.
 	regionCount := int(min(regionsPerGroup, owner.number.countRegions(l.options.Size)-int64(group.firstRegion().indexInShard())))
 	for index := range regionCount {
 		if region := group.firstRegion() + regionNumber(index); lost.hasSector(index / regionRecordsPerSector) {
@@ -102,7 +102,7 @@ func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, record
 				reflected = min(reflected, address.getSectorPosition(page, sector))
 			}
 			if reflected > 0 {
-				records[index] = page.computeRecord(reflected)
+				records[index] = page.computeRecord(reflected, maxNumber)
 			}
 		}
 	}
@@ -111,7 +111,7 @@ func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, record
 	}
 	for index := range regionCount {
 		if lost.hasSector(index / regionRecordsPerSector) {
-			records[index] = newLostRecord(root.position)
+			records[index] = newLostRecord(root.position, maxNumber)
 		}
 	}
 	return false, readError

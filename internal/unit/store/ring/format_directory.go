@@ -63,7 +63,7 @@ func (c *regionChecksums) computeDigest() uint32 {
 type regionRecord struct {
 	// position is that of the page's last write, or 0 if the region has no page.
 	position position
-	// maxNumber is the highest known change number in the page.
+	// maxNumber is at least each change number in the page, including those that are lost.
 	maxNumber Sequence
 	// digest is that of the regionChecksums of the page.
 	digest          uint32
@@ -73,8 +73,8 @@ type regionRecord struct {
 }
 
 // newLostRecord stands in for a record in a page whose last write had position latest. It accepts no older page of the table, and knows of no hole.
-func newLostRecord(latest position) regionRecord {
-	return regionRecord{position: latest, hasInvalidBlock: true, allocated: blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+func newLostRecord(latest position, maxNumber Sequence) regionRecord {
+	return regionRecord{position: latest, maxNumber: maxNumber, hasInvalidBlock: true, allocated: blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
 }
 
 // groupRecords are the content of a page of the directory.

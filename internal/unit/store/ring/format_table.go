@@ -58,7 +58,8 @@ func (p tablePage) restoreHoles(first, end int, record *regionRecord) {
 }
 
 // computeRecord returns the directory's record of a page that reflects every change before reflected.
-func (p tablePage) computeRecord(reflected position) regionRecord {
+// No lost entry had a change number above lostBound.
+func (p tablePage) computeRecord(reflected position, lostBound Sequence) regionRecord {
 	record := regionRecord{position: reflected}
 	var checksums regionChecksums
 	for index := range BlocksPerRegion {
@@ -67,9 +68,10 @@ func (p tablePage) computeRecord(reflected position) regionRecord {
 			record.allocated.addBlock(index)
 			checksums[index] = stored.checksum
 		}
-		if stored.number != MaxSequence {
-			record.maxNumber = max(record.maxNumber, stored.number)
+		if stored.number == MaxSequence {
+			stored.number = lostBound
 		}
+		record.maxNumber = max(record.maxNumber, stored.number)
 		record.hasInvalidBlock = record.hasInvalidBlock || stored.kind == ChangeInvalidate
 	}
 	record.digest = checksums.computeDigest()

@@ -59,7 +59,7 @@ func (e *engine) findCandidates(since Sequence, bounds blockSpan) *changeCandida
 			e.mutex.Lock()
 			for offset := 0; listed.groups[index] != nil && offset < regionsPerGroup; offset++ {
 				region := listed.number.firstRegion() + regionNumber(index*regionsPerGroup+offset)
-				if record := listed.getRecord(region); record.maxNumber > since || record.hasInvalidBlock {
+				if listed.getRecord(region).maxNumber > since {
 					candidates.wholeRegions.Add(uint32(region))
 				}
 			}

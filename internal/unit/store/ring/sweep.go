@@ -168,7 +168,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 			settledBytes += blockSize
 		}
 	}
-	record := page.computeRecord(s.end)
+	record := page.computeRecord(s.end, owner.getRecord(region).maxNumber)
 	for index := range firstWrites {
 		firstWrites[index] &= record.allocated[index]
 	}
