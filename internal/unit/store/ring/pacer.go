@@ -38,20 +38,10 @@ type pacedDevice struct {
 func (d *pacedDevice) readBatch(transfers []transfer)  { d.runInParts(transfers, d.device.readBatch) }
 func (d *pacedDevice) writeBatch(transfers []transfer) { d.runInParts(transfers, d.device.writeBatch) }
 
-func (d *pacedDevice) selectDepth() int {
-	e := d.engine
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	remaining, target := e.log.limit-e.log.head, computeFreeTarget(len(e.log.segments.list))
-	if e.goal.isOversized { // The log shrinks only if destaging is faster than the writes.
-		remaining -= min(remaining, target/2)
-	}
-	return d.pacer.selectDepth(e.log.head, computeDepth(remaining, target))
-}
-
 func (d *pacedDevice) runInParts(transfers []transfer, run func([]transfer)) {
 	for len(transfers) > 0 {
-		budget := d.selectDepth()
+		cursors, segments := d.engine.getLogSnapshot()
+		budget := d.pacer.selectDepth(cursors.head, computeDepth(cursors.limit-cursors.head, computeFreeTarget(len(segments.list))))
 		if budget == maxPacedDepth || d.isMapped() {
 			budget = fullDepthRequestCount
 		}

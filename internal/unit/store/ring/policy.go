@@ -8,7 +8,8 @@ const (
 	// busySegmentCount is the size to which any sustained writes make the log grow, so that the syncs of rounds and sweeps are rare.
 	busySegmentCount = 64
 	// maxSegmentCount, 128 GiB, bounds the index and the time that Open takes to build it.
-	maxSegmentCount = 1<<positionBits/slotsPerSegment - 1
+	maxSegmentCount      = 1<<positionBits/slotsPerSegment - 1
+	minRoundSegmentCount = 4
 	// slotsPerLiveBlock is the size of a log whose blocks are nearly all overwritten before they reach the tail.
 	slotsPerLiveBlock = 8
 	// fullDiskLogRatio is the size of the log over the stored data on a nearly full disk. With the table, a store then takes under 1.25 times its data.
@@ -58,10 +59,11 @@ func computeFreeTarget(segmentCount int) position {
 	return position(min(max(segmentCount/8, 3), 256)) * slotsPerSegment
 }
 
-// computeRoundLength returns how many slots one round of destaging frees. Short rounds keep the free
-// slots, and with them the pace, steady. Each ends with three syncs, and writes the checkpoint twice.
-func computeRoundLength(segmentCount, checkpointSize int) position {
-	return min(computeFreeTarget(segmentCount)/2, max(4*slotsPerSegment, position(64*checkpointSize/blockSize))).segmentStart()
+// computeRoundLength returns how many slots one round of destaging frees. Short rounds keep the free slots, and with them the
+// pace, steady. But each ends with three syncs and writes the checkpoint twice, so they grow with the depth and with that.
+func computeRoundLength(segmentCount, depth, checkpointSize int) position {
+	slotCount := max(minRoundSegmentCount*slotsPerSegment*max(1, depth/8), 64*checkpointSize/blockSize)
+	return min(computeFreeTarget(segmentCount)/2, position(slotCount)).segmentStart()
 }
 
 // countSweepMargin returns how many slots can be written before the log is full unless a sweep ends.

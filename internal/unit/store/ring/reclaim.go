@@ -81,7 +81,7 @@ func (e *engine) releaseSpace() bool {
 // freeTail destages one round of swept changes, and shrinks the log towards maxCount segments.
 func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	cursors, segments := e.getLogSnapshot()
-	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list), e.checkpoints.getSize()), cursors.swept)
+	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list), e.destager.device.pacer.depth, e.checkpoints.getSize()), cursors.swept)
 	if end > cursors.tail {
 		err = e.destageChanges(cursors.tail, end)
 	}

@@ -92,11 +92,12 @@ func (e *engine) releaseSegments(released []*segment) {
 	}
 }
 
-// countKeptSegments returns the size of the log once its tail is at end. Above maxCount it keeps only the free segments that writes soon need.
+// countKeptSegments returns the size of the log once its tail is at end. Above maxCount it keeps only the free segments
+// that writes soon need, and at most half of those that it frees, so that it shrinks even under the fastest writes.
 func (l *logState) countKeptSegments(end position, maxCount int) int {
-	count := len(l.segments.list)
+	count, freedCount := len(l.segments.list), int((end-l.segments.start)/slotsPerSegment)
 	neededCount := int((l.head.segmentEnd() + computeFreeTarget(count) - end.segmentStart()) / slotsPerSegment)
-	return min(count, max(maxCount, neededCount))
+	return min(count, max(maxCount, min(neededCount, count-(freedCount+1)/2)))
 }
 
 // advanceTail moves the segments before end to the end of the list, and removes and returns those that the log does not keep.

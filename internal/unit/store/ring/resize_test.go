@@ -77,6 +77,21 @@ func TestLogGivesSpaceBackWhenAnotherProgramFillsTheDisk(t *testing.T) {
 	s.verifyPrefix(s.savedCount.Load())
 }
 
+func TestFullLogShrinksWhileWritesTakeEveryFreedSlot(t *testing.T) {
+	t.Parallel()
+	s := newGrowableStore(t)
+	s.saveSegments(minSegmentCount)
+	s.options.LogRatio = 1
+	for range 2 * growableSegmentCount {
+		s.fillLog()
+		s.sweepDurable()
+		_, err := s.runRound()
+		require.NoError(t, err)
+	}
+	s.requireSegmentCount(minSegmentCount, minSegmentCount)
+	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(s.savedCount.Load())
+}
+
 func TestLogDoesNotTakeTheRestOfAQuota(t *testing.T) {
 	t.Parallel()
 	s, refusalCount := newGrowableStore(t), 0
