@@ -73,7 +73,8 @@ func (e *engine) growLog(count int) (hasGrown bool, err error) {
 			added = append(added, &segment{number: segmentNumber(number)})
 		}
 	}
-	if changeAllocation(added, e.logFile.allocate) != nil {
+	if refusal := changeAllocation(added, e.logFile.allocate); refusal != nil {
+		e.options.Logger.Info("the log of the store cannot grow", "error", refusal)
 		e.releaseSegments(added)
 		e.recordRefusal()
 		return false, nil
