@@ -7,38 +7,42 @@ import (
 	"sync"
 )
 
-// checkpointer writes the two copies of the checkpoint.
+// checkpointer writes the copies of the checkpoint. They bypass the page cache, which can hold one that the disk
+// has refused, and are whole blocks, so that a write replaces an unreadable sector.
 type checkpointer struct {
-	// files has the older copy first. Only Open changes their order.
-	files [2]deviceFile
+	device device
+	// files has a newest copy last. Only Open changes their order.
+	files [len(checkpointFileNames)]deviceFile
 
 	mutex  sync.Mutex
 	last   checkpointHeader
 	buffer []byte
 }
 
-// loadNewest returns the newer intact copy.
-func (c *checkpointer) loadNewest() (checkpoint, error) {
-	var copies [2]checkpoint
+// loadNewest returns the newest intact copy.
+func (c *checkpointer) loadNewest() (newest checkpoint, err error) {
 	var readErrors error
+	newestIndex, lastIndex := 0, len(c.files)-1
 	for index, file := range c.files {
 		size, _ := file.measureSize()
-		encoded := make([]byte, min(size, computeCheckpointCapacity(MaxSize/homeFileSize)))
-		readErrors = errors.Join(readErrors, file.readAt(encoded, 0))
-		var err error
-		if copies[index], err = decodeCheckpoint(encoded); err != nil {
+		if size = min(size, computeCheckpointCapacity(MaxSize/homeFileSize)) &^ (blockSize - 1); size == 0 {
+			continue
+		}
+		encoded := newAlignedBuffer(int(size))
+		readErrors = errors.Join(readErrors, getFirstError(readWithRetry(c.device, []transfer{{file: file, buffer: encoded}})))
+		decoded, err := decodeCheckpoint(encoded)
+		if err != nil {
 			return checkpoint{}, err
 		}
-	}
-	newest := copies[1]
-	if copies[0].Generation > newest.Generation {
-		newest = copies[0]
-		if hasRule(ruleWriteOlderCopyFirst) {
-			slices.Reverse(c.files[:])
+		if decoded.Generation >= newest.Generation {
+			newest, newestIndex = decoded, index
 		}
 	}
 	if newest.Generation == 0 {
-		return newest, errors.Join(fmt.Errorf("%w: both copies of the checkpoint are damaged", ErrLogCorrupt), readErrors)
+		return newest, errors.Join(fmt.Errorf("%w: every copy of the checkpoint is damaged", ErrLogCorrupt), readErrors)
+	}
+	if hasRule(ruleWriteOlderCopyFirst) {
+		c.files[newestIndex], c.files[lastIndex] = c.files[lastIndex], c.files[newestIndex]
 	}
 	return newest, nil
 }
@@ -54,22 +58,27 @@ func (c *checkpointer) reserveSpace(shardCount int) (err error) {
 	return err
 }
 
-// writeCopies writes one copy after the other, so that a crash tears at most one and corruption of either loses nothing (rules 6d and 6e).
-func (c *checkpointer) writeCopies(encoded []byte) error {
-	for index, file := range c.files {
-		if index > 0 && !hasRule(ruleWriteBothCheckpoints) {
-			slices.Reverse(c.files[:])
-			break
+// writeCopies writes the last copy once the others are durable, so that a crash never tears all, and damage to any two loses nothing (rules 6d and 6e).
+func (c *checkpointer) writeCopies(next *checkpoint) error {
+	c.buffer = next.encode(c.buffer)
+	padded := newAlignedBuffer((len(c.buffer) + blockSize - 1) &^ (blockSize - 1))
+	copy(padded, c.buffer)
+	writeCopy := func(file deviceFile) error {
+		writes := []transfer{{file: file, buffer: padded}}
+		if c.device.writeBatch(writes); writes[0].err != nil {
+			return writes[0].err
 		}
-		err := file.writeAt(encoded, 0)
-		if err == nil {
-			err = file.sync()
-		}
-		if err != nil {
-			return err
-		}
+		return file.sync()
 	}
-	return nil
+	lastIndex := len(c.files) - 1
+	if !hasRule(ruleWriteEveryCheckpoint) {
+		slices.Reverse(c.files[:])
+		return writeCopy(c.files[lastIndex])
+	}
+	if err := runOnFiles(c.files[:lastIndex], writeCopy); err != nil {
+		return err
+	}
+	return writeCopy(c.files[lastIndex])
 }
 
 func (c *checkpointer) getLast() checkpointHeader {
@@ -119,25 +128,24 @@ func (e *engine) writeCheckpoint(change func(*checkpointHeader)) error {
 	e.log.checkInvariants()
 	next.Incarnation, next.Size, next.DurableHead = e.incarnation, e.options.Size, e.durableHead
 	next.Tail, next.Swept, next.Durable = e.log.tail, e.log.swept, e.log.durable
-	segments, limit, err := e.log.segments.list, e.log.segments.end(), e.failure
+	segments, limit, err := e.log.segments, e.log.segments.end(), e.failure
 	if !hasRule(ruleCheckpointBeforeReuse) {
 		e.log.limit = limit
 	}
 	e.mutex.Unlock()
 
-	next.segments = listSegmentNumbers(segments)
+	next.segments = segments.describeSegments(next.Tail, next.Durable)
 	for listed := range e.home.listShards() {
 		next.shards = append(next.shards, shardState{listed.number, listed.roots})
 	}
-	c.buffer = next.encode(c.buffer)
 	if err == nil {
-		err = c.writeCopies(c.buffer)
+		err = c.writeCopies(&next)
 	}
 	if err != nil {
 		return e.recordFailure(err)
 	}
 	c.last = next.checkpointHeader
-	e.writtenBytes.Add(2 * uint64((len(c.buffer)+blockSize-1)&^(blockSize-1)))
+	e.writtenBytes.Add(uint64(len(c.files) * ((len(c.buffer) + blockSize - 1) &^ (blockSize - 1))))
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

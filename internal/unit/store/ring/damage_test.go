@@ -241,7 +241,7 @@ func TestFullLogOnAnUnreadableDiskFailsTheStoreAndLosesNothing(t *testing.T) {
 	s.saveChange(ChangeWrite, 0, 3)
 	s.fillLog()
 	s.sweepDurable()
-	s.failReads(logFileName, checkpointFileNames[0], checkpointFileNames[1])
+	s.failReads(append(checkpointFileNames[:], logFileName)...)
 	s.destager.readFailure.start = time.Now().Add(-permanentErrorDuration)
 	_, err := s.freeTail(minSegmentCount)
 	require.ErrorIs(t, err, ErrFailed)
@@ -286,7 +286,7 @@ func TestDiscardedLogKeepsTheOtherBlocks(t *testing.T) {
 		"truncated log": func(s *simulatedStore, lastFrame position, _ func()) {
 			require.NoError(t, s.logFile.truncate(s.log.segments.getOffset(lastFrame)))
 		},
-		"checkpoints":          func(s *simulatedStore, _ position, _ func()) { s.damagePages(checkpointFileNames, zeroBytes) },
+		"checkpoints":          func(s *simulatedStore, _ position, _ func()) { s.damagePages(checkpointFileNames[:], zeroBytes) },
 		"outdated checkpoints": func(_ *simulatedStore, _ position, restoreCheckpoints func()) { restoreCheckpoints() },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -52,7 +52,8 @@ func (e *engine) copyBlocks() error {
 	for _, failed := range readWithRetry(&e.destager.device, reads) {
 		// A read may include unneeded blocks.
 		if slices.ContainsFunc(writes, func(write transfer) bool { return &write.buffer[0] == &failed.buffer[0] }) {
-			if err := e.checkReadError(&e.destager.readFailure, failed.err); err != nil {
+			repeatRead := func() error { return getFirstError(readWithRetry(e.device, []transfer{failed})) }
+			if err := e.checkReadError(&e.destager.readFailure, failed.err, repeatRead); err != nil {
 				return err
 			}
 		}

@@ -132,7 +132,7 @@ func (e *engine) waitForReaders() {
 
 // listFiles includes nil for the files that a partly open engine lacks.
 func (e *engine) listFiles() []deviceFile {
-	return append(e.home.listFiles(), e.logFile, e.reserve.file, e.checkpoints.files[0], e.checkpoints.files[1])
+	return append(append(e.home.listFiles(), e.logFile, e.reserve.file), e.checkpoints.files[:]...)
 }
 
 // measureSpace returns the space of all files, and what the file system has left for them.

@@ -13,29 +13,30 @@ const (
 	// knownFeatures has the feature flags that this release implements. A store that uses any other is refused.
 	knownFeatures = 0
 
+	segmentStateSize  = 8
 	groupRootSize     = 12
 	maxShardStateSize = 8 + groupsPerShard*groupRootSize
 	// MaxAnnotationSize bounds the argument of Store.SetAnnotation, in bytes.
 	MaxAnnotationSize = 2048
 )
 
-var checkpointFileNames = [2]string{"checkpoint-0", "checkpoint-1"}
+var checkpointFileNames = [...]string{"checkpoint-0", "checkpoint-1", "checkpoint-2"}
 
 // computeCheckpointCapacity returns the size of the largest checkpoint with shardCount shards, in whole blocks.
 func computeCheckpointCapacity(shardCount int) int64 {
-	return int64(2*blockSize+4*maxSegmentCount+shardCount*maxShardStateSize) &^ (blockSize - 1)
+	return int64(2*blockSize+segmentStateSize*maxSegmentCount+shardCount*maxShardStateSize) &^ (blockSize - 1)
 }
 
 // checkpoint is where recovery starts. Fields are exported for encoding/binary.
 type checkpoint struct {
 	checkpointHeader
 	// segments hold the log from the start of the segment of Tail, and then its free space.
-	segments []segmentNumber
+	segments []segmentState
 	shards   []shardState
 }
 
 type checkpointHeader struct {
-	// Generation tells the newer copy from the older one.
+	// Generation tells the newest copy from older ones.
 	Generation uint64
 	// Incarnation is that of every frame from Durable on.
 	Incarnation uint64
@@ -48,6 +49,12 @@ type checkpointHeader struct {
 	Annotation               [MaxAnnotationSize]byte
 }
 
+type segmentState struct {
+	number segmentNumber
+	// digest is the checksum of the segment's entries between Tail and Durable (rule 2d).
+	digest Checksum
+}
+
 type shardState struct {
 	number shardNumber
 	// roots end with the last group that has a page.
@@ -58,8 +65,8 @@ func (c *checkpoint) encode(buffer []byte) []byte {
 	c.SegmentCount, c.ShardCount = uint32(len(c.segments)), uint32(len(c.shards))
 	encoded, err := binary.Append(append(buffer[:0], zeroBlock[:checkpointPrefixSize]...), byteOrder, &c.checkpointHeader)
 	assert(err == nil, "checkpointHeader has a fixed size")
-	for _, number := range c.segments {
-		encoded = byteOrder.AppendUint32(encoded, uint32(number))
+	for _, state := range c.segments {
+		encoded = byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, uint32(state.number)), uint32(state.digest))
 	}
 	for _, state := range c.shards {
 		encoded = byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, uint32(state.number)), uint32(len(state.roots)))
@@ -92,7 +99,7 @@ func decodeCheckpoint(encoded []byte) (c checkpoint, err error) {
 	}
 	encoded = encoded[checkpointPrefixSize+headerSize : length]
 	for range c.SegmentCount {
-		c.segments, encoded = append(c.segments, segmentNumber(byteOrder.Uint32(encoded))), encoded[4:]
+		c.segments, encoded = append(c.segments, segmentState{segmentNumber(byteOrder.Uint32(encoded)), Checksum(byteOrder.Uint32(encoded[4:]))}), encoded[segmentStateSize:]
 	}
 	for range c.ShardCount {
 		state := shardState{shardNumber(byteOrder.Uint32(encoded)), make([]groupRoot, byteOrder.Uint32(encoded[4:]))}

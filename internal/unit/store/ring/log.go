@@ -1,6 +1,9 @@
 package ring
 
-import "iter"
+import (
+	"iter"
+	"sync"
+)
 
 // logCursors divide the log. None is after the next, in the order of the fields.
 type logCursors struct {
@@ -16,7 +19,7 @@ type logCursors struct {
 	sealed position
 	// head is the next slot to use.
 	head position
-	// limit is the end of the segments that both checkpoints list.
+	// limit is the end of the segments that all copies of the checkpoint list.
 	limit position
 }
 
@@ -25,7 +28,20 @@ type segment struct {
 	// maxNumber is at least the number of each entry.
 	maxNumber Sequence
 	entries   [slotsPerSegment]entry
+	// digest is the checksum of the entries in [digestStart, digestEnd). checkpointer.mutex guards all three.
+	digest                 Checksum
+	digestStart, digestEnd position
 }
+
+// updateDigest computes the digest of [start, end), which lies in the segment and is durable.
+func (s *segment) updateDigest(start, end position) Checksum {
+	buffer := digestBuffers.Get().(*[summarySize]byte)
+	defer digestBuffers.Put(buffer)
+	s.digest, s.digestStart, s.digestEnd = ComputeChecksum(appendEntries(buffer[:0], s.entries[start.slot():][:end-start])), start, end
+	return s.digest
+}
+
+var digestBuffers = sync.Pool{New: func() any { return new([summarySize]byte) }}
 
 // logState is the description of the log in memory. It does no I/O.
 type logState struct {
@@ -65,6 +81,22 @@ func (l segmentList) listChanges(start, end position) iter.Seq2[position, *entry
 			}
 		}
 	}
+}
+
+// describeSegments returns the segments of a checkpoint with the cursors tail and durable.
+func (l segmentList) describeSegments(tail, durable position) []segmentState {
+	states := make([]segmentState, len(l.list))
+	for index, listed := range l.list {
+		states[index].number = listed.number
+	}
+	for start := tail; start < durable; start = start.segmentEnd() {
+		listed, end := l.getSegment(start), min(start.segmentEnd(), durable)
+		if listed.digestStart != start || listed.digestEnd != end {
+			listed.updateDigest(start, end)
+		}
+		states[(start-l.start)/slotsPerSegment].digest = listed.digest
+	}
+	return states
 }
 
 func (l *logState) checkInvariants() {

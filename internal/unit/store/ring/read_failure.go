@@ -35,8 +35,9 @@ type readFailure struct {
 }
 
 // checkReadError returns nil if the step may continue, which after an error means that it gives up the unreadable content.
-// It may do so only if writes need the space, the error has lasted, and the disk reads other sectors (rule 10).
-func (e *engine) checkReadError(failure *readFailure, readError error) error {
+// It may do so only if writes need the space, the error has lasted, and repeatRead fails although the disk reads
+// another sector before and after it (rule 10).
+func (e *engine) checkReadError(failure *readFailure, readError error, repeatRead func() error) error {
 	if readError == nil || !hasRule(ruleKeepUnreadable) {
 		return nil
 	}
@@ -47,10 +48,23 @@ func (e *engine) checkReadError(failure *readFailure, readError error) error {
 	if cursors, _ := e.getLogSnapshot(); cursors.limit-cursors.head >= slotsPerSegment || time.Since(failure.start) < permanentErrorDuration {
 		return errPostponed
 	}
-	probe := []transfer{{file: e.checkpoints.files[0], buffer: newAlignedBuffer(blockSize)}}
-	if e.device.readBatch(probe); probe[0].err != nil {
-		return fmt.Errorf("the log is full, and the disk reads nothing: %w", errors.Join(readError, probe[0].err))
+	probeError := e.probeDisk()
+	if probeError == nil {
+		if readError = repeatRead(); readError == nil {
+			return nil
+		}
+		probeError = e.probeDisk()
+	}
+	if probeError != nil {
+		return fmt.Errorf("the log is full, and the disk reads nothing: %w", errors.Join(readError, probeError))
 	}
 	e.options.Logger.Error("the store gives up an unreadable sector, whose blocks are now corrupt", "error", readError)
 	return nil
+}
+
+// probeDisk reads a sector that the store rewrites often.
+func (e *engine) probeDisk() error {
+	probe := []transfer{{file: e.checkpoints.files[0], buffer: newAlignedBuffer(blockSize)}}
+	e.device.readBatch(probe)
+	return probe[0].err
 }

@@ -36,7 +36,7 @@ func createEngineFiles(target device) error {
 		err = errors.Join(e.logFile.allocate(0, minSegmentCount*segmentStride), e.logFile.sync(), e.checkpoints.reserveSpace(0))
 	}
 	if first := newCheckpoint(); err == nil {
-		err = errors.Join(e.checkpoints.writeCopies(first.encode(nil)), target.syncDirectory())
+		err = errors.Join(e.checkpoints.writeCopies(&first), target.syncDirectory())
 	}
 	return errors.Join(err, e.closeFiles())
 }
@@ -45,7 +45,7 @@ func createEngineFiles(target device) error {
 func newCheckpoint() checkpoint {
 	first := checkpoint{checkpointHeader: checkpointHeader{Generation: 1, Incarnation: rand.Uint64()}}
 	for number := range segmentNumber(minSegmentCount) {
-		first.segments = append(first.segments, number)
+		first.segments = append(first.segments, segmentState{number: number})
 	}
 	return first
 }
@@ -78,6 +78,7 @@ func openEngine(options Options, source device, mode recoveryMode) (*engine, err
 
 // openFiles applies flags to the log. A missing checkpoint counts as a damaged one.
 func (e *engine) openFiles(flags int) (err error) {
+	e.checkpoints.device = e.device
 	e.logFile, err = e.device.openFile(logFileName, flags, maxSegmentCount*segmentStride)
 	if err == nil {
 		e.reserve.file, err = e.device.openFile(reserveFileName, flags|unix.O_CREAT, blockSize)
@@ -91,7 +92,7 @@ func (e *engine) openFiles(flags int) (err error) {
 func (e *engine) recoverState(mode recoveryMode) error {
 	// A killed process leaves writes that are readable but not durable. Those to home and the table are repeated.
 	if hasRule(ruleSyncBeforeRecovery) {
-		err := errors.Join(syncFiles([]deviceFile{e.logFile, e.checkpoints.files[0], e.checkpoints.files[1]}), e.device.syncDirectory())
+		err := errors.Join(syncFiles(append([]deviceFile{e.logFile}, e.checkpoints.files[:]...)), e.device.syncDirectory())
 		if err != nil {
 			return err
 		}
@@ -149,7 +150,7 @@ func (e *engine) loadCheckpointAndLog(loader *directoryLoader) error {
 		err = e.checkLogSize(loader.mode)
 	}
 	if err == nil {
-		err = (&logScanner{engine: e, mode: loader.mode, slots: newAlignedBuffer(segmentSize)}).scanLog()
+		err = (&logScanner{engine: e, mode: loader.mode, expected: last.segments, slots: newAlignedBuffer(segmentSize)}).scanLog()
 	}
 	if err == nil && loader.maxPosition > e.log.durable {
 		err = fmt.Errorf("%w: it ends at position %d, but the directory has position %d", ErrLogCorrupt, e.log.durable, loader.maxPosition)
@@ -209,9 +210,9 @@ func (e *engine) restoreCheckpoint(last checkpoint) {
 	log := &e.log
 	e.checkpoints.last, e.incarnation, e.durableHead = last.checkpointHeader, last.Incarnation, last.DurableHead
 	log.segments.start = last.Tail.segmentStart()
-	for _, number := range last.segments {
-		log.segments.list = append(log.segments.list, &segment{number: number})
-		e.destager.allocatedSegments.Set(uint(number))
+	for _, state := range last.segments {
+		log.segments.list = append(log.segments.list, &segment{number: state.number})
+		e.destager.allocatedSegments.Set(uint(state.number))
 	}
 	log.logCursors = logCursors{tail: last.Tail, destaged: last.Tail, swept: last.Swept, durable: last.Durable, limit: log.segments.end()}
 }

@@ -85,7 +85,7 @@ func (e *engine) growLog(count int) (hasGrown bool, err error) {
 	return true, e.writeCheckpoint(func(*checkpointHeader) { e.log.segments.list = append(e.log.segments.list, added...) })
 }
 
-// releaseSegments punches segments that neither checkpoint lists.
+// releaseSegments punches segments that no copy of the checkpoint lists.
 func (e *engine) releaseSegments(released []*segment) {
 	e.logReleaseError(changeAllocation(released, e.logFile.punchHole))
 	for _, unused := range released {

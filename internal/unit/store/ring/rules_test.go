@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,15 +19,17 @@ func zeroBytes(block []byte) { clear(block) }
 
 func flipFirstByte(block []byte) { block[0] ^= 0xff }
 
-// cutPowerAtCheckpoint returns where the disk will be stored as a power loss leaves it before the first sync of a checkpoint with unsynced data.
-func cutPowerAtCheckpoint(disk *SimulatedDisk) **SimulatedDisk {
-	var crashed *SimulatedDisk
-	disk.callBeforeSync(func(name string) {
-		if file := disk.files[name]; crashed == nil && (name == checkpointFileNames[0] || name == checkpointFileNames[1]) && file.durable[0] != nil {
-			crashed = disk.applyCrash(destroyBlock)
+// cutPowerInOpen returns the disk after a power loss that has destroyed the first copies of the checkpoint that Open wrote.
+func cutPowerInOpen(t *testing.T, disk *SimulatedDisk) *SimulatedDisk {
+	disk.SetAccessHook(func(access SimulatedAccess) error {
+		if access.Kind == AccessSync && slices.Contains(checkpointFileNames[:], access.FileName) && disk.KillProcess().files[access.FileName].durable[0] != nil {
+			return syscall.EIO
 		}
+		return nil
 	})
-	return &crashed
+	_, err := openSimulatedEngine(disk, 0)
+	require.ErrorIs(t, err, ErrFailed)
+	return disk.applyCrash(destroyBlock)
 }
 
 func saveAndCutPower(s *simulatedStore) {
@@ -50,7 +54,7 @@ func (s *simulatedStore) sweepDurable() {
 }
 
 // damagePages applies damage to the first page of each of the files.
-func (s *simulatedStore) damagePages(names [2]string, damage func(page []byte)) {
+func (s *simulatedStore) damagePages(names []string, damage func(page []byte)) {
 	for _, name := range names {
 		s.disk.damageBlock(name, 0, damage)
 	}
@@ -116,12 +120,13 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleSkipOnlyForDurable: destageBesideAnUnflushedOverwrite,
 	ruleCheckIncarnation:   replaceALostFrame,
 
+	ruleVerifySegmentDigest:     loseHeaderOverATornFrame,
 	ruleCheckpointAfterRecovery: replaceALostFrame,
 	ruleSyncTableFirst:          saveAndCutPower,
 	ruleSyncDirectoryFirst: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 1)
 		s.destageAll()
-		s.damagePages(tableFileNames, zeroBytes)
+		s.damagePages(tableFileNames[:], zeroBytes)
 		s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(1)
 	},
 	ruleReserveBeforeWrite: func(s *simulatedStore) {
@@ -144,7 +149,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		s.saveChange(ChangeDeallocate, 1, 1)
 		_, err := s.freeTail(minSegmentCount)
 		require.NoError(s.t, err)
-		s.damagePages(tableFileNames, zeroBytes)
+		s.damagePages(tableFileNames[:], zeroBytes)
 		s.reopen(s.disk.KillProcess()).verifyPrefix(3)
 	},
 	ruleKeepUnreadable: func(s *simulatedStore) {
@@ -203,7 +208,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		})
 		s.destageDurable()
 	},
-	ruleWriteBothCheckpoints: func(s *simulatedStore) {
+	ruleWriteEveryCheckpoint: func(s *simulatedStore) {
 		s.saveUntil(4 * slotsPerSegment)
 		s.sweepDurable()
 		_, err := s.freeTail(minSegmentCount)
@@ -218,9 +223,10 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleWriteOlderCopyFirst: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 1)
 		killed := s.disk.KillProcess()
-		killed.damageBlock(checkpointFileNames[1], 0, zeroBytes)
-		crashed := cutPowerAtCheckpoint(killed)
-		s.reopen(killed).reopen(*crashed).verifyPrefix(1)
+		for _, name := range checkpointFileNames[1:] {
+			killed.damageBlock(name, 0, zeroBytes)
+		}
+		s.reopen(cutPowerInOpen(s.t, killed)).verifyPrefix(1)
 	},
 	ruleChecksumPerSector: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 2)
@@ -242,7 +248,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	},
 	ruleVerifyRebuiltPage: func(s *simulatedStore) {
 		s.loseWritesToFiles(homeFileName)
-		s.damagePages(tableFileNames, zeroBytes)
+		s.damagePages(tableFileNames[:], zeroBytes)
 		s.requireCorrupt(0)
 	},
 	ruleVerifyRebuiltRecords: func(s *simulatedStore) {

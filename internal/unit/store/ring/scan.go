@@ -10,11 +10,13 @@ import (
 type logScanner struct {
 	*engine
 	mode recoveryMode
+	// expected are the segments of the checkpoint.
+	expected []segmentState
 	// slots has the content of the segment that ends at loadedEnd.
 	slots     []byte
 	loadedEnd position
-	// readError is that of any unreadable slot of that segment.
-	readError error
+	// unreadable are the slots of that segment which the disk cannot read.
+	unreadable []transfer
 }
 
 // scanLog advances the cursor durable from the checkpoint's to the end of the last intact frame.
@@ -23,15 +25,24 @@ func (s *logScanner) scanLog() error {
 	hasSummary := s.loadSummaries()
 	s.destager.summarized = log.durable.segmentStart()
 	for index, isLoaded := range slices.Backward(hasSummary) {
-		if start := log.segments.start + position(index)*slotsPerSegment; !isLoaded {
-			s.destager.summarized = start
-			err := s.scanDurableFrames(max(start, log.tail), min(start.segmentEnd(), log.durable))
-			if err != nil {
-				return err
-			}
+		segmentStart := log.segments.start + position(index)*slotsPerSegment
+		start, end := max(segmentStart, log.tail), min(segmentStart.segmentEnd(), log.durable)
+		if isLoaded && s.hasExpectedDigest(start, end) {
+			continue
+		}
+		s.destager.summarized = segmentStart
+		clear(log.segments.list[index].entries[:])
+		if err := s.scanDurableFrames(start, end); err != nil && s.mode == recoverExactly {
+			return err
 		}
 	}
 	return s.scanNewFrames()
+}
+
+// hasExpectedDigest rejects a summary or a frame that has the right position, but remains from a log that an earlier Open cut short (rule 2d).
+func (s *logScanner) hasExpectedDigest(start, end position) bool {
+	expected := s.expected[(start-s.log.segments.start)/slotsPerSegment].digest
+	return s.log.segments.getSegment(start).updateDigest(start, end) == expected || !hasRule(ruleVerifySegmentDigest)
 }
 
 // loadSummaries reports for each segment before the cursor durable whether it is full and has a summary.
@@ -54,9 +65,20 @@ func (s *logScanner) loadSummaries() (hasSummary []bool) {
 func (s *logScanner) getSlot(p position) []byte {
 	if s.loadedEnd != p.segmentEnd() {
 		reads := []transfer{{file: s.logFile, offset: s.log.segments.getOffset(p.segmentStart()), buffer: s.slots}}
-		s.loadedEnd, s.readError = p.segmentEnd(), getFirstError(readWithRetry(s.device, reads))
+		s.loadedEnd, s.unreadable = p.segmentEnd(), readWithRetry(s.device, reads)
 	}
 	return sliceBlock(s.slots, p.slot())
+}
+
+// getReadError returns the error of an unreadable slot in [start, end), which lies in the loaded segment.
+func (s *logScanner) getReadError(start, end position) error {
+	startOffset := s.log.segments.getOffset(start)
+	for _, failed := range s.unreadable {
+		if startOffset <= failed.offset && failed.offset < startOffset+int64(end-start)*blockSize {
+			return failed.err
+		}
+	}
+	return nil
 }
 
 // loadFrame copies the entries of the frame at p, if there is one. From the checkpoint's cursor durable on,
@@ -74,22 +96,23 @@ func (s *logScanner) loadFrame(p position) (frameHeader, bool) {
 	return header, isFound
 }
 
-func (s *logScanner) scanDurableFrames(p, end position) error {
-	for p < end {
+// scanDurableFrames loads the frames in [start, end), up to the first damaged one.
+func (s *logScanner) scanDurableFrames(start, end position) error {
+	for p := start; p < end; {
 		header, isFound := s.loadFrame(p)
-		if !isFound && s.mode == recoverIntactFrames {
-			return nil
-		}
 		if !isFound {
-			return s.newCorruptionError(p)
+			return s.newCorruptionError(p, s.getReadError(p, p+1))
 		}
 		p = header.end()
+	}
+	if !s.hasExpectedDigest(start, end) {
+		return fmt.Errorf("%w: the frames from offset %d of %s are not those that the checkpoint records", ErrLogCorrupt, s.log.segments.getOffset(start), logFileName)
 	}
 	return nil
 }
 
-func (s *logScanner) newCorruptionError(p position) error {
-	return errors.Join(fmt.Errorf("%w: the frame at offset %d of %s was durable, or cannot be read", ErrLogCorrupt, s.log.segments.getOffset(p), logFileName), s.readError)
+func (s *logScanner) newCorruptionError(p position, readError error) error {
+	return errors.Join(fmt.Errorf("%w: the frame at offset %d of %s was durable, or cannot be read", ErrLogCorrupt, s.log.segments.getOffset(p), logFileName), readError)
 }
 
 // scanNewFrames reads the frames after the checkpoint. A bad one ends the log, unless a later
@@ -108,7 +131,7 @@ func (s *logScanner) scanNewFrames() error {
 	for p, scanEnd := end, end+stagingSlotCount; p < min(scanEnd, log.limit); {
 		header, isFound := s.loadFrame(p)
 		if !isFound && p == end {
-			endError = s.readError
+			endError = s.getReadError(p, p+1)
 		}
 		if !isFound && !hasRule(ruleScanPastBadFrame) {
 			break
@@ -118,18 +141,17 @@ func (s *logScanner) scanNewFrames() error {
 			continue
 		}
 		if p == end {
-			frames, end = append(frames, scannedFrame{header, s.isPayloadIntact(header), s.readError}), header.end()
+			frames, end = append(frames, scannedFrame{header, s.isPayloadIntact(header), s.getReadError(p, header.end())}), header.end()
 		}
 		p, scanEnd, knownDurable = header.end(), header.end()+stagingSlotCount, max(knownDurable, header.durable)
 	}
 	if (knownDurable > end || endError != nil) && s.mode == recoverExactly {
-		s.readError = endError
-		return s.newCorruptionError(end)
+		return s.newCorruptionError(end, endError)
 	}
 	for _, frame := range frames {
 		if frame.end() > knownDurable && !frame.isIntact && hasRule(ruleVerifyTailPayload) {
-			if s.readError = frame.readError; s.readError != nil && s.mode == recoverExactly {
-				return s.newCorruptionError(frame.start)
+			if frame.readError != nil && s.mode == recoverExactly {
+				return s.newCorruptionError(frame.start, frame.readError)
 			}
 			break
 		}

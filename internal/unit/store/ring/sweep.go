@@ -154,7 +154,8 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 	case owner.tables[0].readAt(page, region.tableOffset()) == nil && address.areSectorsCurrent(page, 0, sectorsPerPage, previous):
 		hasSpace = true
 	default:
-		if err := e.checkReadError(&s.readFailure, e.recoverPage(region, page)); err != nil {
+		readPage := func() error { return e.recoverPage(region, page) }
+		if err := e.checkReadError(&s.readFailure, readPage(), readPage); err != nil {
 			return err
 		}
 	}
