@@ -19,6 +19,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 const startReportInterval = 15 * time.Second
@@ -31,7 +32,8 @@ func getDefaultDirectory() string {
 }
 
 func newUpCommand() *cobra.Command {
-	options := localcluster.Options{UnitSize: 64 * config.GiB}
+	var unitEngine string
+	options := localcluster.Options{UnitSize: 64 * config.GiB, ConfigureUnit: func(unit *config.Unit) { unit.StoreEngine = unitEngine }}
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -46,6 +48,9 @@ Run again on the same directory, it brings the same cluster back with its data.`
 			if options.UnitCount < 1 || options.UnitReplicaCount < 1 {
 				return newUsageError(command, errors.New("--units and --unit-replicas must be at least 1"))
 			}
+			if err := checkUnitEngine(store.Engine(unitEngine)); err != nil {
+				return newUsageError(command, err)
+			}
 			options.Directory = cmp.Or(options.Directory, getDefaultDirectory())
 			return runLocalCluster(command, options)
 		},
@@ -57,8 +62,17 @@ Run again on the same directory, it brings the same cluster back with its data.`
 	flags.IntVar(&options.AgentCount, "hosts", 2, "number of host agents")
 	flags.Var(&options.UnitSize, "unit-size", "capacity of each unit; its file is sparse")
 	flags.IntVar(&options.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.StringVar(&unitEngine, "unit-engine", "", "store `ENGINE` of a new cluster's units: log, ring or in-place (default: as for store_engine)")
 	flags.BoolVar(&options.FaultInjection, "fault-injection", false, "expose unauthenticated fault controls and profiles, for testing")
 	return command
+}
+
+// checkUnitEngine validates the flag --unit-engine.
+func checkUnitEngine(engine store.Engine) error {
+	if !slices.Contains([]store.Engine{store.EngineAutomatic, store.EngineLog, store.EngineInPlace, store.EngineRing}, engine) {
+		return fmt.Errorf("--unit-engine is %q, expected %s, %s or %s", engine, store.EngineLog, store.EngineInPlace, store.EngineRing)
+	}
+	return nil
 }
 
 func runLocalCluster(command *cobra.Command, options localcluster.Options) (err error) {

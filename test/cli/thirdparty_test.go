@@ -3,7 +3,6 @@ package cli_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -12,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -87,20 +87,43 @@ func TestOldClusterLeavesAReassignedThirdPartyUnit(t *testing.T) {
 // corruptBlocks makes blocks that start with magic unreadable: the last maxCount that target has written.
 func corruptBlocks(t *testing.T, target *unittest.Process, magic string, maxCount int) {
 	target.Stop()
-	log, err := os.OpenFile(filepath.Join(target.Settings.DataDirectory, "store", "log"), os.O_RDWR, 0)
-	require.NoError(t, err)
-	content, err := io.ReadAll(log)
+	listFiles := func(pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(target.Settings.DataDirectory, "store", pattern))
+		require.NoError(t, err)
+		return paths
+	}
+	logPath := append(listFiles("log"), listFiles("ring")...)[0]
+	content, err := os.ReadFile(logPath)
 	require.NoError(t, err)
 	if !bytes.Contains(content, []byte(magic)) {
 		t.Fatalf("no block starts with %q", magic)
 	}
 	for ; maxCount > 0 && bytes.Contains(content, []byte(magic)); maxCount-- {
-		content = content[:bytes.LastIndex(content, []byte(magic))]
-		_, writeError := log.WriteAt([]byte("damage"), int64(len(content)+2000))
-		err = errors.Join(err, writeError)
+		offset := bytes.LastIndex(content, []byte(magic))
+		for _, path := range append(listFiles("home-*"), logPath) {
+			damageLastCopy(t, path, content[offset:][:base.BlockSize])
+		}
+		content = content[:offset]
 	}
-	require.NoError(t, errors.Join(err, log.Close()))
 	target.Start()
+}
+
+// damageLastCopy changes the last copy of block in the file at path, if it has one.
+func damageLastCopy(t *testing.T, path string, block []byte) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	stored, lastOffset := make([]byte, len(block)), int64(-1)
+	for offset := int64(0); err == nil; offset += int64(len(block)) {
+		if _, err = file.ReadAt(stored, offset); err == nil && bytes.Equal(stored, block) {
+			lastOffset = offset
+		}
+	}
+	require.ErrorIs(t, err, io.EOF)
+	if lastOffset >= 0 {
+		_, err = file.WriteAt([]byte("damage"), lastOffset+2000)
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Close())
 }
 
 func (o operator) waitForNewStamp() {

@@ -11,16 +11,9 @@ import time
 
 from cluster import MIB, Cluster, read_with_timeout
 from go_client import run_main
+from store_files import damage_entries
 
 DATA_SIZE = 8 * MIB
-
-
-def damage_index(store_directory):
-    with open(f"{store_directory}/index", "r+b") as table:
-        content = table.read()
-        offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 256]
-        table.seek(offsets[len(offsets) // 2])
-        table.write(bytes(512))
 
 
 def main(is_control):
@@ -33,7 +26,7 @@ def main(is_control):
         cluster.stop_node("unit0a", signal.SIGTERM if is_control else signal.SIGKILL)
         assert handle.pread(DATA_SIZE, 0) == data
         cluster.stop_node("unit0b", signal.SIGTERM)
-        damage_index(cluster.nodes["unit0b"]["data_directory"] + "/store")
+        damage_entries(cluster.nodes["unit0b"], "index", data)
         cluster.start_node("unit0b")
         cluster.start_node("unit0a")
         time.sleep(2)

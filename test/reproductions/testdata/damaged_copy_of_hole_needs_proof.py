@@ -6,7 +6,7 @@ The primary is killed. One byte of its 'copies.v1', in the entry of a hole, is i
 --lost-write instead reverts one sector of 'copies.v1' to its content before a discard that both replicas saved.
 --together keeps the pair in sync and idle until both get SIGTERM.
 --empty stops the primary with SIGTERM, and starts the secondary with an empty disk.
---missed-discard stops the secondary before the discard.
+--missed-discard stops the secondary before the discard. On the ring, both copies of the whole table are zeroed or revert.
 Expected: every block is read, also after a failover. --control leaves out the damage.
 """
 import os
@@ -20,18 +20,31 @@ from pathlib import Path
 import nbd
 from cluster import MIB, Cluster, read_with_timeout
 from go_client import run_main
+from store_files import damage_ring_tables, is_ring, read_ring_tables, wait_for_destaging
 
 DATA_SIZE, BLOCK_SIZE = 8 * MIB, 4096
 IS_TOGETHER, MISSES_DISCARD = "--together" in sys.argv, "--missed-discard" in sys.argv
+
+
+def damage_copy_of_hole(store, index, old_index, old_copies):
+    holes = [offset for offset in range(4096, len(index), 8) if any(old_index[offset:offset + 8]) and not any(index[offset + 4:offset + 8])]
+    hole_offset = holes[len(holes) // 2]
+    with (store / "copies.v1").open("r+b") as table:
+        if "--lost-write" in sys.argv:
+            os.pwrite(table.fileno(), old_copies[hole_offset & ~511:][:512], hole_offset & ~511)
+        else:
+            os.pwrite(table.fileno(), bytes([os.pread(table.fileno(), 1, hole_offset)[0] ^ 255]), hole_offset)
 
 
 def main(is_control):
     with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         guest, data = cluster.connect_export("host0", "vm"), bytearray(os.urandom(DATA_SIZE))
-        store = Path(cluster.nodes["unit0a"]["data_directory"], "store")
+        primary = cluster.nodes["unit0a"]
+        store = Path(primary["data_directory"], "store")
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
-        old_index, old_copies = (store / "index").read_bytes(), (store / "copies.v1").read_bytes()
+        wait_for_destaging(primary, data)
+        old_tables = read_ring_tables(primary) if is_ring(primary) else {name: (store / name).read_bytes() for name in ("index", "copies.v1")}
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
         if MISSES_DISCARD:
             cluster.stop_node("unit0b", signal.SIGTERM)
@@ -40,9 +53,7 @@ def main(is_control):
             data[offset:offset + BLOCK_SIZE] = bytes(BLOCK_SIZE)
         guest.flush()
         assert MISSES_DISCARD or cluster.wait_for_health() and cluster.find_primary() == "unit0a"
-        index = (store / "index").read_bytes()
-        holes = [offset for offset in range(4096, len(index), 8) if any(old_index[offset:offset + 8]) and not any(index[offset + 4:offset + 8])]
-        hole_offset = holes[len(holes) // 2]
+        index = b"" if is_ring(primary) else (store / "index").read_bytes()
         if not IS_TOGETHER and not MISSES_DISCARD:
             cluster.stop_node("unit0b", signal.SIGTERM)
         cluster.run_command("image", "create", "other", f"--size={DATA_SIZE}")
@@ -54,12 +65,10 @@ def main(is_control):
             cluster.stop_node("unit0b", signal.SIGTERM)
             time.sleep(3)  # The leader removes it from the in-sync set.
         cluster.stop_node("unit0a", signal.SIGTERM if IS_TOGETHER or "--empty" in sys.argv else signal.SIGKILL)
-        if not is_control:
-            with (store / "copies.v1").open("r+b") as table:
-                if "--lost-write" in sys.argv:
-                    os.pwrite(table.fileno(), old_copies[hole_offset & ~511:][:512], hole_offset & ~511)
-                else:
-                    os.pwrite(table.fileno(), bytes([os.pread(table.fileno(), 1, hole_offset)[0] ^ 255]), hole_offset)
+        if not is_control and is_ring(primary):
+            damage_ring_tables(primary, old_tables if "--lost-write" in sys.argv else None)
+        elif not is_control:
+            damage_copy_of_hole(store, index, old_tables["index"], old_tables["copies.v1"])
         if "--empty" in sys.argv:
             for path in Path(cluster.nodes["unit0b"]["data_directory"]).iterdir():
                 shutil.rmtree(path) if path.is_dir() else path.unlink()

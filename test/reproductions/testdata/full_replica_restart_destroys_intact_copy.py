@@ -16,6 +16,7 @@ from faulty_disk import run_with_disks
 
 import nbd
 from cluster import MIB, Cluster, flush_with_timeout, read_with_timeout, wait_until, write_with_timeout
+from store_files import damage_entries, is_ring, list_table_sectors
 
 DATA_SIZE, WRITE_SIZE = 96 * MIB, 32 * MIB
 
@@ -36,9 +37,7 @@ def run_scenario(cluster, disks):
     for offset in range(0, DATA_SIZE, WRITE_SIZE):
         guest.pwrite(data[offset:offset + WRITE_SIZE], offset, nbd.CMD_FLAG_FUA)
     assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
-    index_path = cluster.nodes["unit0b"]["data_directory"] + "/store/index"
-    content = open(index_path, "rb").read()
-    sector_offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 256]
+    sector_offsets = [None] if is_ring(cluster.nodes["unit0b"]) else list_table_sectors(cluster.nodes["unit0b"], "index")
     stop_event = threading.Event()
     filler_thread = threading.Thread(target=fill_file_system, args=(filler, stop_event), daemon=True)
     filler_thread.start()
@@ -54,8 +53,7 @@ def run_scenario(cluster, disks):
     filler_thread.join()
     time.sleep(3)
     os.remove(filler)
-    with open(index_path, "r+b") as table:
-        os.pwrite(table.fileno(), bytes(512), sector_offsets[len(sector_offsets) // 2])
+    damage_entries(cluster.nodes["unit0b"], "index", data, sector_offsets[len(sector_offsets) // 2])
     cluster.start_node("unit0a")
     time.sleep(2)
     assert cluster.wait_for_health()

@@ -15,19 +15,10 @@ from faulty_disk import run_with_disks
 
 import nbd
 from cluster import MIB, Cluster, read_with_timeout, write_with_timeout
+from store_files import flip_stored_bits
 
 DAMAGED_SIZE = 64 * 4096
 FULL_REPLICA, DAMAGED_REPLICA = ("unit0b", "unit0a") if "--without-promotion" in sys.argv else ("unit0a", "unit0b")
-
-
-def damage_blocks(store_directory, data):
-    blocks = {data[offset:offset + 4096] for offset in range(0, len(data), 4096)}
-    with open(f"{store_directory}/log", "r+b") as log:
-        content = log.read()
-        for offset in range(0, len(content), 4096):
-            if content[offset:offset + 4096] in blocks:
-                os.pwrite(log.fileno(), bytes([content[offset] ^ 1]), offset)
-        os.fsync(log.fileno())
 
 
 def run_scenario(cluster, disks):
@@ -41,7 +32,7 @@ def run_scenario(cluster, disks):
             time.sleep(2)
     assert cluster.find_primary() == DAMAGED_REPLICA
     guest.flush()
-    damage_blocks(cluster.nodes[DAMAGED_REPLICA]["data_directory"] + "/store", saved_data[:DAMAGED_SIZE])
+    assert flip_stored_bits(cluster.nodes[DAMAGED_REPLICA], saved_data[:DAMAGED_SIZE])
     if "--control" in sys.argv:
         os.remove(filler)
     time.sleep(3)

@@ -17,15 +17,9 @@ from faulty_disk import run_with_disks
 
 import nbd
 from cluster import KIB, MIB, Cluster, read_with_timeout, write_with_timeout
+from store_files import damage_entries, is_ring, list_table_sectors
 
 DATA_SIZE, IS_PROMOTION = 8 * MIB, "--promotion" in sys.argv
-
-
-def damage_tags(node):
-    with open(node["data_directory"] + "/store/tags", "r+b") as table:
-        content = table.read()
-        offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 256]
-        os.pwrite(table.fileno(), bytes(512), offsets[-3])
 
 
 def run_scenario(cluster, disks):
@@ -57,7 +51,11 @@ def run_scenario(cluster, disks):
     result, first_data = read_with_timeout(new_guest, DATA_SIZE, 0, 30)
     print("first read:", result, "is the saved data:", first_data == data, "primary:", cluster.find_primary())
     assert result == "ok", cluster.run_command("recover", check=False)
-    damage_tags(cluster.nodes[cluster.find_primary()])
+    primary = cluster.nodes[cluster.find_primary()]
+    if is_ring(primary):  # The damage starts at the block of "X".
+        damage_entries(primary, "tags", data[3 * MIB - 8 * KIB:])
+    else:
+        damage_entries(primary, "tags", data, list_table_sectors(primary, "tags")[-3])
     cluster.start_node("unit0a" if IS_PROMOTION else "unit0b")
     time.sleep(3)
     assert cluster.wait_for_health()

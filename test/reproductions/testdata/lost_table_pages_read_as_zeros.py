@@ -2,7 +2,7 @@
 """Saved blocks read as zeros, with no error, if 'index' and 'copies.v1' lose the same page. The mirror has the data.
 
 Steps: a guest saves 8 MiB. Both replicas get SIGTERM. One page of the primary's 'index' and 'copies.v1'
-becomes a file hole; 'tags' still describes the blocks. Both start.
+becomes a file hole; 'tags' still describes the blocks. Both start. On the ring, both copies of the table lose it.
 --unmirrored uses one replica. --secondary restarts and damages only the secondary. --resync then replaces the secondary's disk.
 Expected: the saved data or EIO, also after a failover. --control leaves out the damage.
 """
@@ -18,6 +18,7 @@ from pathlib import Path
 import nbd
 from cluster import MIB, Cluster, read_with_timeout
 from go_client import run_main
+from store_files import RING_TABLES, is_ring, wait_for_destaging
 
 DATA_SIZE, BLOCK_SIZE = 8 * MIB, 4096
 IS_MIRRORED = "--unmirrored" not in sys.argv
@@ -35,16 +36,18 @@ def main(is_control):
         guest, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
         store = Path(cluster.nodes[DAMAGED_NODE]["data_directory"], "store")
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
+        wait_for_destaging(cluster.nodes[DAMAGED_NODE], data)
+        table_names = RING_TABLES if is_ring(cluster.nodes[DAMAGED_NODE]) else ("index", "copies.v1")
         assert cluster.wait_for_health() and (not IS_MIRRORED or cluster.find_primary() == "unit0a")
         if DAMAGED_NODE == "unit0a":
             cluster.stop_node("unit0b", signal.SIGTERM)
             time.sleep(3)  # The leader removes it from the in-sync set, so that it is not promoted.
         cluster.stop_node(DAMAGED_NODE, signal.SIGTERM)
-        pages = list_stored_pages(store / "index")
+        pages = list_stored_pages(store / table_names[0])
         if not is_control:
-            for name in ("index", "copies.v1"):
+            for name in table_names:
                 subprocess.run(["fallocate", "--punch-hole", f"--offset={pages[len(pages) // 2]}", f"--length={BLOCK_SIZE}", store / name], check=True)
-        print("index pages before:", pages, "after:", {name: list_stored_pages(store / name) for name in ("index", "copies.v1", "tags")})
+        print("pages before:", pages, "after:", {name: list_stored_pages(store / name) for name in table_names})
         cluster.start_node(DAMAGED_NODE)
         if DAMAGED_NODE == "unit0a":
             cluster.start_node("unit0b")

@@ -4,7 +4,7 @@
 Steps: a guest saves 8 MiB and discards every second block. The secondary stops. The guest saves those blocks again, and another image is
 overwritten many times. The primary is killed. One sector of its 'index' reverts to before the rewrite, and so does one of 'tags'. Both start.
 --zeroed-tags zeroes that sector of 'tags' instead. --in-sync keeps the secondary running until the primary is killed.
---empty does so too, but starts the secondary with an empty disk.
+--empty does so too, but starts the secondary with an empty disk. On the ring, both copies of the whole table revert.
 Expected: the saved data or EIO, also after a failover. --control leaves out the damage.
 """
 import os
@@ -18,21 +18,34 @@ from pathlib import Path
 import nbd
 from cluster import MIB, Cluster, read_with_timeout
 from go_client import run_main
+from store_files import damage_ring_tables, is_ring, read_ring_tables, wait_for_destaging
 
 DATA_SIZE, BLOCK_SIZE = 8 * MIB, 4096
 IS_IN_SYNC = "--in-sync" in sys.argv or "--empty" in sys.argv
+
+
+def revert_log_tables(store, index, old_index, old_tags):
+    changed = [offset for offset in range(4096, len(index), 8) if index[offset:offset + 8] != old_index[offset:offset + 8]]
+    index_offset = changed[len(changed) // 2] & ~511
+    tag_offset = (4096 + (index_offset - 4096) // 4) & ~511
+    with (store / "index").open("r+b") as table:
+        os.pwrite(table.fileno(), old_index[index_offset:][:512], index_offset)
+    with (store / "tags").open("r+b") as table:
+        os.pwrite(table.fileno(), bytes(512) if "--zeroed-tags" in sys.argv else old_tags[tag_offset:][:512], tag_offset)
 
 
 def main(is_control):
     with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         guest, data = cluster.connect_export("host0", "vm"), bytearray(os.urandom(DATA_SIZE))
-        store = Path(cluster.nodes["unit0a"]["data_directory"], "store")
+        primary = cluster.nodes["unit0a"]
+        store = Path(primary["data_directory"], "store")
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         for offset in range(0, DATA_SIZE, 2 * BLOCK_SIZE):
             guest.trim(BLOCK_SIZE, offset)
         guest.flush()
-        old_index, old_tags = (store / "index").read_bytes(), (store / "tags").read_bytes()
+        wait_for_destaging(primary, data)
+        old_tables = read_ring_tables(primary) if is_ring(primary) else {name: (store / name).read_bytes() for name in ("index", "tags")}
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
         if not IS_IN_SYNC:
             cluster.stop_node("unit0b", signal.SIGTERM)
@@ -40,10 +53,8 @@ def main(is_control):
             data[offset:offset + BLOCK_SIZE] = os.urandom(BLOCK_SIZE)
             guest.pwrite(data[offset:offset + BLOCK_SIZE], offset)
         guest.flush()
-        index = (store / "index").read_bytes()
-        changed = [offset for offset in range(4096, len(index), 8) if index[offset:offset + 8] != old_index[offset:offset + 8]]
-        index_offset = changed[len(changed) // 2] & ~511
-        tag_offset = (4096 + (index_offset - 4096) // 4) & ~511
+        wait_for_destaging(primary, data[:-BLOCK_SIZE])
+        index = b"" if is_ring(primary) else (store / "index").read_bytes()
         cluster.run_command("image", "create", "other", f"--size={DATA_SIZE}")
         other = cluster.connect_export("host0", "other")
         for _ in range(40):
@@ -52,11 +63,10 @@ def main(is_control):
         if IS_IN_SYNC:
             cluster.stop_node("unit0b")
         cluster.stop_node("unit0a")
-        if not is_control:
-            with (store / "index").open("r+b") as table:
-                os.pwrite(table.fileno(), old_index[index_offset:][:512], index_offset)
-            with (store / "tags").open("r+b") as table:
-                os.pwrite(table.fileno(), bytes(512) if "--zeroed-tags" in sys.argv else old_tags[tag_offset:][:512], tag_offset)
+        if not is_control and is_ring(primary):
+            damage_ring_tables(primary, old_tables)
+        elif not is_control:
+            revert_log_tables(store, index, old_tables["index"], old_tables["tags"])
         if "--empty" in sys.argv:
             for path in Path(cluster.nodes["unit0b"]["data_directory"]).iterdir():
                 shutil.rmtree(path) if path.is_dir() else path.unlink()

@@ -15,17 +15,9 @@ from faulty_disk import run_with_disks
 
 import nbd
 from cluster import KIB, MIB, Cluster, read_with_timeout, write_with_timeout
+from store_files import damage_entries
 
 DAMAGES_TAGS = "--tags" in sys.argv
-
-
-def damage_table(store_directory):
-    """Zero a sector in the middle of the entries that are not holes."""
-    with open(f"{store_directory}/{'tags' if DAMAGES_TAGS else 'index'}", "r+b") as table:
-        content = table.read()
-        offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 256]
-        table.seek(offsets[len(offsets) // 2])
-        table.write(bytes(512))
 
 
 def count_unreadable_blocks(handle, data):
@@ -53,7 +45,7 @@ def run_scenario(cluster, disks):
     for name in ("unit0b", "unit0a"):
         cluster.stop_node(name)
     disks["unit0a"].restore_power(seed=1)
-    damage_table(cluster.nodes["unit0a"]["data_directory"] + "/store")
+    damage_entries(cluster.nodes["unit0a"], "tags" if DAMAGES_TAGS else "index", data)
     cluster.start_node("unit0a")
     time.sleep(1)
     cluster.start_node("unit0b")

@@ -17,16 +17,9 @@ from collections import Counter
 import nbd
 from cluster import MIB, Cluster, read_with_timeout, wait_until
 from go_client import run_main
+from store_files import damage_entries
 
 DATA_SIZE = 8 * MIB
-
-
-def damage_tags(store_directory):
-    with open(f"{store_directory}/tags", "r+b") as table:
-        content = table.read()
-        offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 64]
-        table.seek(offsets[len(offsets) // 2])
-        table.write(bytes(512))
 
 
 def main(is_control):
@@ -56,7 +49,7 @@ def main(is_control):
             cluster.start_node(name)
         assert wait_until(lambda: cluster.find_primary() == "unit0b", 30)
         time.sleep(2)
-        damage_tags(cluster.nodes["unit0b"]["data_directory"] + "/store")
+        damage_entries(cluster.nodes["unit0b"], "tags", new_data)
         cluster.start_node("unit0a")
         time.sleep(2)
         assert cluster.wait_for_health()

@@ -14,17 +14,15 @@ import time
 import nbd
 from cluster import MIB, Cluster, read_with_timeout
 from go_client import run_main
+from store_files import damage_entries, get_store_path, list_table_sectors, write_file_range
 
 DATA_SIZE = 8 * MIB
 
 
-def damage_tags(store_directory):
-    with open(f"{store_directory}/tags", "r+b") as table:
-        content = table.read()
-        offsets = [offset for offset in range(4096, len(content), 512) if content[offset:offset + 512].count(0) < 64]
-        offset = offsets[len(offsets) // 2] + 100 * ("--two-bits" in sys.argv)
-        table.seek(offset)
-        table.write(bytes([content[offset] ^ 3]) if "--two-bits" in sys.argv else bytes(512))
+def flip_two_tag_bits(node):
+    offsets, path = list_table_sectors(node, "tags"), get_store_path(node, "tags")
+    offset = offsets[len(offsets) // 2] + 100
+    write_file_range(path, offset, bytes([path.read_bytes()[offset] ^ 3]))
 
 
 def main(is_control):
@@ -38,7 +36,10 @@ def main(is_control):
         for offset in range(0, DATA_SIZE, MIB):
             handle.pwrite(b"n" * 4096, offset)
         assert handle.pread(MIB, 4 * MIB)[:4096] == b"n" * 4096
-        damage_tags(cluster.nodes["unit0a"]["data_directory"] + "/store")
+        if "--two-bits" in sys.argv:
+            flip_two_tag_bits(cluster.nodes["unit0a"])
+        else:
+            damage_entries(cluster.nodes["unit0a"], "tags", data)
         if not is_control:
             subprocess.run(["ss", "--kill", "--tcp", "dst", mirror_address], check=True, stdout=subprocess.DEVNULL)
         time.sleep(3)

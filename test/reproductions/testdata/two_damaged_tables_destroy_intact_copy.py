@@ -3,7 +3,7 @@
 
 Steps: a guest saves 8 MiB, and the secondary stops, then the primary. One sector of each of those tables is zeroed on the primary. Both start.
 --aged first overwrites another image many times, so that the log no longer has every later record. --alone does that after the secondary has stopped.
---kill ends the primary with SIGKILL.
+--kill ends the primary with SIGKILL. On the ring, both copies of the whole table are zeroed.
 Expected: every block is read. --control damages only 'index'.
 """
 import os
@@ -15,6 +15,7 @@ from pathlib import Path
 import nbd
 from cluster import MIB, Cluster, read_with_timeout
 from go_client import run_main
+from store_files import damage_ring_tables, get_store_path, is_ring, list_table_sectors, wait_for_destaging, write_file_range
 
 DATA_SIZE = 8 * MIB
 
@@ -32,10 +33,9 @@ def main(is_control):
         guest, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
-        directory = cluster.nodes["unit0a"]["data_directory"] + "/store"
-        content = Path(directory, "index").read_bytes()
-        offsets = [offset for offset in range(4096, len(content), 2048) if content[offset:offset + 512].count(0) < 256]
-        offset = offsets[len(offsets) // 2]
+        primary = cluster.nodes["unit0a"]
+        wait_for_destaging(primary, data)
+        offsets = [] if is_ring(primary) else [offset for offset in list_table_sectors(primary, "index") if offset % 2048 == 0]
         if "--aged" in sys.argv:
             overwrite_other_image(cluster)
         cluster.stop_node("unit0b", signal.SIGTERM)
@@ -45,10 +45,13 @@ def main(is_control):
         if "--kill" in sys.argv:
             time.sleep(6)  # A checkpoint passes the writes.
         cluster.stop_node("unit0a", signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
-        with open(f"{directory}/index", "r+b") as index, open(f"{directory}/tags", "r+b") as tags:
-            os.pwrite(index.fileno(), bytes(512), offset)
+        if is_ring(primary):
+            damage_ring_tables(primary)
+        else:
+            offset = offsets[len(offsets) // 2]
+            write_file_range(get_store_path(primary, "index"), offset, bytes(512))
             if not is_control:
-                os.pwrite(tags.fileno(), bytes(512), 4096 + (offset - 4096) // 4)
+                write_file_range(get_store_path(primary, "tags"), 4096 + (offset - 4096) // 4, bytes(512))
         cluster.start_node("unit0a")
         cluster.start_node("unit0b")
         time.sleep(2)
