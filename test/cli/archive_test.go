@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -409,4 +410,37 @@ func TestOldThirdPartyDiskIsUsedOnlyByFlag(t *testing.T) {
 	o.waitForZeroing()
 	restartTarget(target, newestDirectory)
 	o.waitForStatusText("the target has the wrong disk")
+}
+
+// Only a zeroing gives the archive more space, and a zeroing waits for the archive.
+func TestArchiveThatHasOutgrownAFullPoolRecoversAfterADeletion(t *testing.T) {
+	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o.waitForMembers(1)
+	size := testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).CapacityBytes
+	o.RunCLI("image", "create", "filler", "--size", fmt.Sprint(size))
+	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "filler")
+	require.NoError(t, errors.Join(file.Allocate(ctx, 0, int64(size)), file.Close(ctx)))
+
+	creationContext, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	var createdCount atomic.Int64
+	for worker := range 16 {
+		group.Go(func() {
+			for index := worker; creationContext.Err() == nil; index += 16 {
+				if _, err := admin.CreateImage.Call(creationContext, o.Admin, admin.CreateImageRequest{Name: fmt.Sprintf("%0200d", index), SizeBytes: mebibyte}); err == nil {
+					createdCount.Add(1)
+				}
+			}
+		})
+	}
+	o.waitForStatusText("lacks zeroed space for the archive")
+	cancel()
+	group.Wait()
+	o.RunCLI("image", "delete", "filler")
+	o.importImage("vm1", "unit0", generateData(1, mebibyte))
+	o.restoreFromArchive()
+	requireImageContents(t, o.CLI, "vm1", generateData(1, mebibyte))
+	if count := testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).ImageCount; int64(count) <= createdCount.Load() {
+		t.Errorf("the restore has %d images, expected over %d", count, createdCount.Load())
+	}
 }
