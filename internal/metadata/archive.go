@@ -87,25 +87,41 @@ type archivedAttributes struct {
 	mode, uid, gid uint32
 }
 
-// requiredChange collects whether the present command raises Archive.RequiredIndex. A table whose
-// rows a restore must not lose sets isFound from its observer, so that no list of commands is needed.
+// requiredChange collects the files for which the present command raises Archive.RequiredIndex. A table
+// whose rows a restore must not lose calls addFile from its observer, so that no list of commands is needed.
 type requiredChange struct {
-	isFound  bool
+	files    []base.FileID
 	replaced archivedAttributes
+}
+
+func (c *requiredChange) addFile(id base.FileID) {
+	const recentCount = 4 // A command changes few files, in many rows.
+	if !slices.Contains(c.files[max(0, len(c.files)-recentCount):], id) {
+		c.files = append(c.files, id)
+	}
+}
+
+// addFileAndRoot also adds RootID, which stands for every name and attribute in the reply to an open.
+func (c *requiredChange) addFileAndRoot(id base.FileID) {
+	c.addFile(id)
+	c.addFile(RootID)
 }
 
 func (c *requiredChange) observeFile(file File, sign int64) {
 	if attributes := (archivedAttributes{file.ID, file.Size, file.Mode, file.UID, file.GID}); sign < 0 {
 		c.replaced = attributes
 	} else if attributes != c.replaced {
-		c.isFound = true
+		c.addFileAndRoot(file.ID)
 	}
 }
+
+// ListRequiredFiles returns the files whose replies must wait until the last command is archived, if it has succeeded.
+func (s *State) ListRequiredFiles() []base.FileID { return s.requiredChange.files }
 
 // advanceArchive follows each entry that has succeeded.
 func (s *State) advanceArchive(entry []byte) {
 	if archive := &s.last.Archive; archive.Phase != ArchiveOff {
-		if archive.Position = archive.Position.Advance(entry); s.requiredChange.isFound {
+		if archive.Position = archive.Position.Advance(entry); len(s.requiredChange.files) > 0 {
 			archive.RequiredIndex = archive.Position.Index
 		}
 	}

@@ -56,9 +56,10 @@ func (s *State) observeTables() {
 		charge(host, ResourceRanges, sign*int64(rangeCount))
 		s.tallies.stateRows.Add(file, sign)
 	}
-	s.entriesByName.Observe(func(_ base.FileID, _ string, entry DirectoryEntry, sign int64) {
+	s.entriesByName.Observe(func(directory base.FileID, _ string, entry DirectoryEntry, sign int64) {
 		charge(entry.Creator, ResourceFiles, sign*entry.Weight)
-		s.requiredChange.isFound = true
+		s.requiredChange.addFile(directory)
+		s.requiredChange.addFileAndRoot(entry.File)
 	})
 	s.opens.Observe(func(file base.FileID, _ StateNumber, open Open, sign int64) {
 		chargeRow(s.getClientHost(open.Client), ResourceOpens, file, 0, sign)
@@ -100,7 +101,7 @@ func (s *State) observeTables() {
 	}
 	s.committed.rows.Observe(func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
 		countExtent(file, start, row, sign)
-		s.requiredChange.isFound = true
+		s.requiredChange.addFile(file)
 	})
 	s.provisional.rows.Observe(func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
 		countExtent(file, start, row, sign)
@@ -132,6 +133,7 @@ func (s *State) recountTallies() {
 		unalignedCount += row.Value.countUnaligned(row.Key)
 	}
 	addCounts()
+	s.requiredChange = requiredChange{}
 }
 
 func (c *checker) checkTallies() {

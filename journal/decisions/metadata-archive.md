@@ -33,6 +33,7 @@ A `host remove` while no unit answers reaches no disk but the servers'. It fails
 ## Wrong guesses
 
 - The first version compared only the archive that the state's own areas named. A sole server on a disk from before a unit's first zeroing knew no area, took the unit for new, and zeroed it. A test found that by a race. Every label is now compared, by hash, once per session.
+- Every reply first waited for the last change of any file. When all units rejected writes, one pending commit then stalled every grant and return, and a migration that should be refused waited instead. The wait is now per file.
 - `image relocate` returned before its last batch was archived. No data was lost, since the source was intact, but the restore undid the move.
 - An earlier backup used to restore a third-party unit on an old disk. An archive is always newer, so `--old-replica` now takes such a unit. For the same reason, `--discard-later-changes` exists.
 

@@ -16,7 +16,7 @@ func (c *Coordinator) ConfirmFiles(ctx context.Context, start metastore.ReadMark
 	if len(files) == 0 {
 		return c.ConfirmRead(start)
 	}
-	request := c.Units.RequestArchive()
+	request := c.Units.RequestFileArchive(files)
 	if err := c.Units.ConfirmUnits(ctx, start, c.listUnitsOfFiles(files...)); err != nil {
 		return err
 	}

@@ -27,7 +27,9 @@ type AppliedCommand struct {
 	Entry []byte
 	// Position follows Entry.
 	Position base.ArchivePosition
-	next     atomic.Pointer[AppliedCommand]
+	// files are those whose replies wait for it.
+	files []base.FileID
+	next  atomic.Pointer[AppliedCommand]
 }
 
 // GetNext returns nil while c is the last.
@@ -37,25 +39,53 @@ func (c *AppliedCommand) GetNext() *AppliedCommand { return c.next.Load() }
 type commandList struct {
 	first, last *AppliedCommand
 	byteCount   int // Of those after first.
+	// requiredIndexes has the last command after first that each file waits for, and earlierRequiredIndex bounds the earlier ones.
+	requiredIndexes      map[base.FileID]uint64
+	earlierRequiredIndex uint64
 }
 
-func (l *commandList) reset(position base.ArchivePosition) {
-	start := &AppliedCommand{Position: position}
-	*l = commandList{first: start, last: start}
+func (l *commandList) reset(state *metadata.State) {
+	archive := state.GetArchive()
+	start := &AppliedCommand{Position: archive.Position}
+	*l = commandList{first: start, last: start, requiredIndexes: map[base.FileID]uint64{}, earlierRequiredIndex: archive.RequiredIndex}
 }
 
-// add follows each entry, with the position that the state then has.
-func (l *commandList) add(entry []byte, position base.ArchivePosition) {
-	if position == l.last.Position {
+// add follows each entry that state has applied.
+func (l *commandList) add(entry []byte, state *metadata.State) {
+	position := state.GetArchive().Position
+	switch {
+	case position == l.last.Position:
+		return
+	case position.Index != l.last.Position.Index+1: // The archive has started.
+		l.reset(state)
 		return
 	}
-	command := &AppliedCommand{Entry: entry, Position: position}
+	command := &AppliedCommand{Entry: entry, Position: position, files: state.ListRequiredFiles()}
+	for _, id := range command.files {
+		l.requiredIndexes[id] = position.Index
+	}
 	l.last.next.Store(command)
 	l.last, l.byteCount = command, l.byteCount+len(entry)+commandOverheadBytes
 	for l.byteCount > retainedCommandBytes {
 		l.first = l.first.GetNext()
 		l.byteCount -= len(l.first.Entry) + commandOverheadBytes
+		for _, id := range l.first.files {
+			if l.earlierRequiredIndex = l.first.Position.Index; l.requiredIndexes[id] == l.earlierRequiredIndex {
+				delete(l.requiredIndexes, id)
+			}
+		}
 	}
+}
+
+// GetRequiredIndex returns an index up to which an archive has every extent, name and size of files.
+func (s *Store) GetRequiredIndex(files []base.FileID) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index := s.commands.earlierRequiredIndex
+	for _, id := range files {
+		index = max(index, s.commands.requiredIndexes[id])
+	}
+	return index
 }
 
 // GetArchive returns the archive's part of the state.

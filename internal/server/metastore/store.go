@@ -27,7 +27,7 @@ type Store struct {
 // NewStore returns a store that takes ownership of state.
 func NewStore(state *metadata.State) *Store {
 	s := &Store{state: state, ObservePanic: func(error) {}}
-	s.commands.reset(state.GetArchive().Position)
+	s.commands.reset(state)
 	s.publishHistoryLocked()
 	return s
 }
@@ -79,7 +79,7 @@ func (s *Store) Apply(commands ...[]byte) []any {
 	defer s.mutex.Unlock()
 	for index, command := range commands {
 		outcomes[index] = s.applyCommand(s.state.Apply, command)
-		s.commands.add(command, s.state.GetArchive().Position)
+		s.commands.add(command, s.state)
 	}
 	s.publishHistoryLocked()
 	return outcomes
@@ -134,7 +134,7 @@ func (s *Store) Restore(snapshot io.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state = state
-	s.commands.reset(state.GetArchive().Position)
+	s.commands.reset(state)
 	s.publishHistoryLocked()
 	return nil
 }

@@ -88,6 +88,11 @@ func (m *Manager) RequestArchive() ArchiveRequest {
 	return m.requestIndex(archive, archive.RequiredIndex)
 }
 
+// RequestFileArchive is RequestArchive for files only, so that the changes of other files delay no reply.
+func (m *Manager) RequestFileArchive(files []base.FileID) ArchiveRequest {
+	return m.requestIndex(m.leader.GetArchive(), m.leader.GetRequiredIndex(files))
+}
+
 // RequestWholeArchive starts archiving all that View has shown.
 func (m *Manager) RequestWholeArchive() ArchiveRequest {
 	archive := m.leader.GetArchive()
