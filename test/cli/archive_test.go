@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -443,4 +444,43 @@ func TestArchiveThatHasOutgrownAFullPoolRecoversAfterADeletion(t *testing.T) {
 	if count := testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).ImageCount; int64(count) <= createdCount.Load() {
 		t.Errorf("the restore has %d images, expected over %d", count, createdCount.Load())
 	}
+}
+
+func TestRestoreKeepsADiscardAfterAnAbandonedRelocation(t *testing.T) {
+	o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.takeBackup()
+	o.waitForZeroing()
+	destination := control.FaultClient{MetricsURL: o.Units[1].MetricsURL}
+	require.NoError(t, destination.SetFaults(t.Context(), control.Faults{AreWritesHeld: true}))
+	relocation := o.StartCLI("image", "relocate", "vm1", "--to", "unit1")
+	testcluster.WaitUntil(t, "the relocation has its targets", func() bool {
+		return testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).AllocatedBytes == 2*uint64(len(data))
+	})
+	_ = relocation.Stop(syscall.SIGKILL)
+	require.NoError(t, o.Servers[0].Pause())
+	require.NoError(t, destination.SetFaults(t.Context(), control.Faults{})) // The copy lands, and is never committed.
+	o.Servers[0].Kill()
+	o.Units[1].Kill()
+	o.startNodes(o.Servers[0])
+	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1")
+	require.NoError(t, errors.Join(file.Discard(ctx, 0, 4*mebibyte), file.Sync(ctx)))
+
+	o.eraseNodes(o.Servers...)
+	o.rebootNodes(o.Units[1])
+	o.restoreFromArchive(o.getBackupPath())
+	requireImageContents(t, o.CLI, "vm1", slices.Concat(make([]byte, 4*mebibyte), data[4*mebibyte:]))
+}
+
+func TestDiscardDoesNotWaitForItsUnit(t *testing.T) {
+	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o.importImage("vm1", "unit0", generateData(1, 48*mebibyte))
+	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1")
+	require.NoError(t, saveData(ctx, file, generateData(2, base.BlockSize), 0))
+	o.Units[0].Kill()
+	require.NoError(t, file.Discard(ctx, 0, 48*mebibyte))
+	o.eraseNodes(o.Servers...)
+	o.rebootNodes(o.Units[0])
+	o.restoreFromArchive()
+	requireImageContents(t, o.CLI, "vm1", make([]byte, 48*mebibyte))
 }

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import nbd
 from cluster import MIB, Cluster, write_with_timeout
-from disaster import SERVERS, destroy_node, restore_backup, revert_snapshot, take_snapshot
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup, revert_snapshot, take_snapshot
 from go_client import run_main
 
 
@@ -67,4 +67,5 @@ def reproduce_fault(is_control):
         return result != "ok"
 
 
+keep_reuse_log()
 run_main(reproduce_fault)

@@ -12,7 +12,7 @@ import time
 
 import nbd
 from cluster import MIB, Cluster
-from disaster import SERVERS, destroy_node, restore_backup, revert_snapshot, take_snapshot
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup, revert_snapshot, take_snapshot
 from go_client import run_main
 
 
@@ -68,4 +68,5 @@ def reproduce_fault(is_control):
         return read_first_block(cluster) != b"a" * 4096
 
 
+keep_reuse_log()
 run_main(reproduce_fault)

@@ -10,7 +10,7 @@ import subprocess
 
 import nbd
 from cluster import BINARY, ENVIRONMENT, MIB, Cluster, wait_until
-from disaster import SERVERS, destroy_node, restore_backup, revert_snapshot, take_snapshot
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup, revert_snapshot, take_snapshot
 from go_client import run_main
 
 
@@ -46,4 +46,5 @@ def main(is_control):
         return byte_count > 0
 
 
+keep_reuse_log()
 run_main(main)

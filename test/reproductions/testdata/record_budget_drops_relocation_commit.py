@@ -14,7 +14,7 @@ import time
 
 import nbd
 from cluster import MIB, Cluster, write_with_timeout
-from disaster import SERVERS, destroy_node, restore_backup
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup
 from go_client import run_main
 
 IMAGE_SIZE, ATTEMPT_COUNT = 2 * MIB, 6
@@ -84,4 +84,5 @@ def reproduce_fault(is_control):
         print("every commit was recorded")
 
 
+keep_reuse_log()
 run_main(reproduce_fault)

@@ -7,7 +7,7 @@ write at 8 MiB, and the image by 'image resize'.
 Expected: the new parts read as zeros. --control leaves out the writes after the backup.
 """
 from cluster import MIB, Cluster
-from disaster import SERVERS, destroy_node, restore_backup
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup
 from go_client import dial_host, run_main
 
 SIZES = {"file": 5000, "image": 3 * MIB + 512}
@@ -48,4 +48,5 @@ def main(is_control):
         return stale_byte_count > 0
 
 
+keep_reuse_log()
 run_main(main)

@@ -16,7 +16,7 @@ import time
 
 import nbd
 from cluster import BINARY, ENVIRONMENT, MIB, Cluster, wait_until
-from disaster import SERVERS, destroy_node, restore_backup
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup
 from go_client import run_main
 from unit_faults import hold_next_write, set_writes_held
 
@@ -67,4 +67,5 @@ def reproduce_fault(is_control):
         return data != expected_data
 
 
+keep_reuse_log()
 run_main(reproduce_fault)

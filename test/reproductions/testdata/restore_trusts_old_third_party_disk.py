@@ -18,7 +18,7 @@ import time
 
 import nbd
 from cluster import BINARY, MIB, Cluster, read_with_timeout
-from disaster import SERVERS, destroy_node, restore_backup
+from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup
 from go_client import run_main
 
 TARGET_NAME = "iqn.2027-01.test.example:san0"
@@ -93,4 +93,5 @@ def reproduce_fault(is_control):
         return data != expected_block and (result == "ok" or not is_later_copy)
 
 
+keep_reuse_log()
 run_main(reproduce_fault)
