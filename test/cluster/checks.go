@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
@@ -44,11 +43,8 @@ func (c *Cluster) healAndCheck() {
 			return len(c.tasks) == 0 && !slices.ContainsFunc(c.Images, func(image *Image) bool { return image.isClaimed })
 		})
 	})
-	c.WaitUntilHealthy()
-	if c.hasFilledDisk {
-		time.Sleep(settlingTime) // A rejection may still be on its way to a guest.
-		c.hasFilledDisk = false
-	}
+	c.WaitUntilSettled()
+	c.hasFilledDisk = false
 	for _, check := range c.listChecks() {
 		c.LogEvent("check that %s", check.Name)
 		c.RequireProgress("the check that "+check.Name, func() {

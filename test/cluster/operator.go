@@ -39,6 +39,17 @@ func (c *Cluster) WaitUntilHealthy() {
 	})
 }
 
+// WaitUntilSettled is WaitUntilHealthy for a status that is still healthy after settlingTime.
+// One healthy status does not prove that the leader has noticed a fault that has just ended.
+func (c *Cluster) WaitUntilSettled() {
+	c.RequireProgress("the wait for a status that stays healthy", func() {
+		for isSettled := false; !isSettled; isSettled = c.isHealthy() {
+			c.WaitUntilHealthy()
+			time.Sleep(settlingTime)
+		}
+	})
+}
+
 // isHealthy first acknowledges the disks that operations have replaced.
 func (c *Cluster) isHealthy() bool {
 	for _, n := range c.ListDaemons() {

@@ -93,13 +93,8 @@ func (t *Task) ExcludeOthers() bool {
 	if !WaitUntil(t.faultPhase, func() bool { return len(t.tasks) == 1 }) {
 		return false
 	}
-	// The status lags: the leader may be about to act on a fault that has just ended.
-	for {
-		t.WaitUntilHealthy()
-		if time.Sleep(settlingTime); t.isHealthy() {
-			return true
-		}
-	}
+	t.WaitUntilSettled()
+	return true
 }
 
 // AdmitOthers ends ExcludeOthers.
