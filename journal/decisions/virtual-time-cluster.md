@@ -69,4 +69,4 @@ No lost write and no wrong read.
 1. [A busy loop in the wait for witnesses](../bugs/replication/witness-wait-spins.md), in 2 of the first 84 runs.
 2. [A false problem from `fencefs check`](../bugs/unit/check-uses-session-from-before-reboot.md), in 3 of 500.
 
-RUNS
+It also had a mistake of its own, in 2 of 1,274 seeds: it compared the mirrors on the strength of one healthy status, 200 ms after a replica had been wiped.
