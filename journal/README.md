@@ -73,5 +73,6 @@
 | [unit-write-path](decisions/unit-write-path.md) | CPU per write on a mirrored unit |
 | [vhost-user-handoff](decisions/vhost-user-handoff.md) | Migrating a guest whose agent may be dead |
 | [vhost-user-reconnection](decisions/vhost-user-reconnection.md) | QEMU loses its reconnection while a guest is paused |
+| [virtual-time-cluster](decisions/virtual-time-cluster.md) | The shipped daemons on a virtual clock |
 | [withdrawn-store-and-replication](decisions/withdrawn-store-and-replication.md) | The circular log and record replication are withdrawn |
 | [write-through-files](decisions/write-through-files.md) | Ordinary files write through |
