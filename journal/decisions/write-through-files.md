@@ -31,5 +31,6 @@ other commands of a deep queue would end without a status.
 
 **A model tester** ran four hosts on the same six blocks under fences, delayed replies, failovers, unit restarts and full disks, and checked that every sector is linearizable
 (`TestContendedWritesTakeEffectOnce`). That found nothing. With the regrant removed, it passed three runs of 30 faults and failed one of 150, so it is a weak detector.
+Interrupted overwrites, appends and zeroings undid no later truncation, discard, zeroing or write (`TestInterruptedMutationUndoesNoLaterChange`).
 Reading the code found two ways to apply a write twice: [a layout request that waits across a fence](../bugs/client/queued-layout-request-repeats-write.md), which is fixed, and
 [a guest's retransmission after its agent's crash](../bugs/agent/restart-repeats-shared-write.md), which is open.
