@@ -62,6 +62,9 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 		root = records.computeRoot(reflected)
 		owner.setRoot(group, root)
 	case lost != 0:
+		if err := syncFiles(owner.tables[:]); err != nil { // No record may be durable before its page (rule 6b).
+			return err
+		}
 		var readError error
 		isComplete, readError = l.rebuildRecords(owner, group, records, lost, root)
 		if readError = errors.Join(copies.readError, readError); !isComplete && readError != nil && l.mode == recoverExactly {
@@ -89,24 +92,31 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 }
 
 // rebuildRecords computes the records in the lost sectors from the table. They count only if they have the root's digest (rule 7f).
+// For a page that an interrupted sweep has written, that digest has the page's rooted position.
 func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, records *groupRecords, lost sectorSet, root groupRoot) (isRebuilt bool, readError error) {
 	page, maxNumber := make(tablePage, blockSize), l.durableHead.Sequence+1 // A copy can have the number after the head.
 	regionCount := int(min(regionsPerGroup, owner.number.countRegions(l.options.Size)-int64(group.firstRegion().indexInShard())))
+	rooted := *records
 	for index := range regionCount {
-		if region := group.firstRegion() + regionNumber(index); lost.hasSector(index / regionRecordsPerSector) {
-			copies, address := owner.tables.readCopies(l.device, region.tableOffset())[0], region.getPageAddress()
-			readError = errors.Join(readError, copies.readError)
-			address.mergeCopies(page, copies.contents, 0)
-			reflected := address.getSectorPosition(page, 0)
-			for sector := range sectorsPerPage {
-				reflected = min(reflected, address.getSectorPosition(page, sector))
-			}
-			if reflected > 0 {
-				records[index] = page.computeRecord(reflected, maxNumber)
-			}
+		region, isLost := group.firstRegion()+regionNumber(index), lost.hasSector(index/regionRecordsPerSector)
+		if !isLost && records[index].position <= root.position {
+			continue
+		}
+		copies, address := owner.tables.readCopies(l.device, region.tableOffset())[0], region.getPageAddress()
+		readError = errors.Join(readError, copies.readError)
+		address.mergeCopies(page, copies.contents, 0)
+		reflected := address.getSectorPosition(page, 0)
+		for sector := range sectorsPerPage {
+			reflected = min(reflected, address.getSectorPosition(page, sector))
+		}
+		if isLost && reflected > 0 {
+			records[index] = page.computeRecord(reflected, maxNumber)
+		}
+		if rooted[index].position = records[index].position; records[index].position > root.position {
+			rooted[index].position = page.getRootedPosition()
 		}
 	}
-	if records.computeRoot(root.position) == root || !hasRule(ruleVerifyRebuiltRecords) {
+	if rooted.computeRoot(root.position) == root || !hasRule(ruleVerifyRebuiltRecords) {
 		return true, nil
 	}
 	for index := range regionCount {

@@ -3,6 +3,8 @@ package ring
 const (
 	tableEntrySize        = 12
 	tableEntriesPerSector = BlocksPerRegion / sectorsPerPage
+	// rootedPositionOffset follows the entries of a sector.
+	rootedPositionOffset = sectorHeaderSize + tableEntriesPerSector*tableEntrySize
 )
 
 // version is the state of one block. The checksum is 0 for a hole.
@@ -44,6 +46,20 @@ func (p tablePage) setVersions(first, count int, stored version) {
 		encoded := p.sliceEntry(index)
 		byteOrder.PutUint64(encoded, uint64(stored.number)<<8|uint64(stored.kind))
 		byteOrder.PutUint32(encoded[8:], uint32(stored.checksum))
+	}
+}
+
+// getRootedPosition returns the position that the checkpoint's root had for the page when the sweep wrote it. A rebuilt sector has none.
+func (p tablePage) getRootedPosition() (rooted position) {
+	for index := range sectorsPerPage {
+		rooted = max(rooted, position(byteOrder.Uint64(sliceSector(p, index)[rootedPositionOffset:])))
+	}
+	return rooted
+}
+
+func (p tablePage) setRootedPosition(rooted position) {
+	for index := range sectorsPerPage {
+		byteOrder.PutUint64(sliceSector(p, index)[rootedPositionOffset:], uint64(rooted))
 	}
 }
 

@@ -80,6 +80,14 @@ func (s *shard) setRecord(region regionNumber, record regionRecord) {
 	(*group)[region%regionsPerGroup] = record
 }
 
+// getRoot may also be called by the sweep without checkpointer.mutex, because only that changes a root.
+func (s *shard) getRoot(group groupNumber) groupRoot {
+	if index := int(group % groupsPerShard); index < len(s.roots) {
+		return s.roots[index]
+	}
+	return groupRoot{}
+}
+
 func (s *shard) setRoot(group groupNumber, root groupRoot) {
 	index := int(group % groupsPerShard)
 	s.roots = append(s.roots, make([]groupRoot, max(0, index+1-len(s.roots)))...)

@@ -2,7 +2,9 @@ package ring
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -146,5 +148,52 @@ func TestOutageThatEndsBeforeTheProbeLosesNoBlock(t *testing.T) {
 			s.destageAll()
 			s.verifyPrefix(s.savedCount.Load())
 		})
+	}
+}
+
+// interruptSweep returns the disk as a kill or a power loss leaves it at each access of a sweep, and before its checkpoint.
+func (s *simulatedStore) interruptSweep(random *rand.Rand) (crashes []*SimulatedDisk) {
+	var mutex sync.Mutex
+	s.disk.SetAccessHook(func(SimulatedAccess) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashes = append(crashes, s.disk.KillProcess(), s.disk.CutPower(random))
+		return nil
+	})
+	s.sweepDurable()
+	s.disk.SetAccessHook(nil)
+	return append(crashes, s.disk.KillProcess())
+}
+
+func TestBothDirectoriesAreRebuiltAfterInterruptedSweeps(t *testing.T) {
+	t.Parallel()
+	random, s := rand.New(rand.NewPCG(3, 0)), newSimulatedStore(t)
+	s.mayHaveRebuiltEntries, s.capacity = true, regionsPerGroup*regionSize
+	s = s.reopen(s.disk.KillProcess())
+	s.saveAll()
+	s.destageAll()
+	for round := range 6 {
+		if round%3 == 0 { // A sweep that no checkpoint has recorded precedes the next.
+			s.saveChange(ChangeWrite, BlocksPerRegion, 5)
+			s.sweepDurable()
+		}
+		s.saveChange(ChangeWrite, BlocksPerRegion+BlockNumber(round), 2)
+		s.saveChange(ChangeDeallocate, 2*BlocksPerRegion+BlockNumber(round), 1)
+		otherSector := Change{Kind: ChangeInvalidate, BlockCount: 1, Block: BlockNumber(regionRecordsPerSector+round/2) * BlocksPerRegion}
+		require.NoError(t, s.Append(Record{Changes: []Change{otherSector}}))
+		syncStore(t, s)
+		crashes := s.interruptSweep(random)
+		for _, crashed := range crashes {
+			t.Run("", func(t *testing.T) {
+				disk := crashed.KillProcess()
+				for _, name := range directoryFileNames {
+					disk.damageBlock(name, 0, func(page []byte) { clear(sliceSector(page, 0)) })
+				}
+				recovered := (&simulatedStore{t: t, history: s.history, capacity: s.capacity, mayHaveRebuiltEntries: true}).reopen(disk)
+				recovered.verifyPrefix(int64(len(s.history)))
+				recovered.reopen(disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
+			})
+		}
+		s = s.reopen(crashes[len(crashes)-1-random.IntN(len(crashes)/2)])
 	}
 }

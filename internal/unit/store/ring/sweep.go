@@ -80,10 +80,11 @@ func (e *engine) sweepTable(minEnd position) (hasSwept bool, err error) {
 }
 
 // beginSweep takes only changes that a checkpoint calls durable, so no recovery can end the log before a position in the table (rule 5a).
+// That checkpoint also has the current roots, to which the pages refer.
 func (e *engine) beginSweep(start position) error {
 	s := &e.sweeper
 	cursors, _ := e.getLogSnapshot()
-	if e.checkpoints.getLast().Durable < cursors.durable {
+	if last := e.checkpoints.getLast(); last.Durable < cursors.durable || last.Swept < start {
 		if err := e.writeCheckpoint(nil); err != nil {
 			return err
 		}
@@ -159,6 +160,11 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 			return err
 		}
 	}
+	rooted := previous
+	if previous > owner.getRoot(region.group()).position { // The record is from an interrupted sweep.
+		rooted = page.getRootedPosition()
+	}
+	page.setRootedPosition(rooted)
 	page.restoreHoles(0, BlocksPerRegion, owner.getRecord(region))
 	var firstWrites blockSet
 	for _, key := range keys {
