@@ -31,6 +31,8 @@ type Unit struct {
 	// replica then gets only the changed blocks, where otherwise all data is compared. It is off until it has passed
 	// long fault runs; turn it on to test it. See journal/decisions/record-replication.md.
 	MirrorRecords bool `toml:"mirror_records,omitempty"`
+	// SwitchoverTimeout is how long a replica of a synchronized pair works on after SIGTERM, until the leader has left it out. 0 selects the default.
+	SwitchoverTimeout Duration `toml:"switchover_timeout,omitempty"`
 	// ResyncRate is the data per second that a resynchronization of the mirror compares.
 	ResyncRate Size `toml:"resync_rate"`
 	// ScrubInterval is the time between two verifications of all stored data.
@@ -62,6 +64,7 @@ func (u *Unit) Validate(v *Validator) {
 	v.CheckAddress("iscsi_address", u.ISCSIAddress)
 	v.Require(u.ResyncRate >= MiB, "resync_rate = %q is too low; use at least 1MiB", u.ResyncRate)
 	v.Require(u.ScrubRate >= MiB, "scrub_rate = %q is too low; use at least 1MiB", u.ScrubRate)
+	v.Require(u.SwitchoverTimeout.Duration >= 0, "switchover_timeout must not be negative")
 	v.Require(u.ScrubInterval.Duration > 0, "scrub_interval must be positive")
 	v.Require(u.TargetName != "", "target_name is missing; set it to an iSCSI qualified name")
 	v.CheckUnitSize("size", u.Size)

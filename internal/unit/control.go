@@ -77,6 +77,7 @@ func (u *unit) getStatus() control.Status {
 		IsRefusingWrites: space.AvailableBytes < minAvailableBytes && u.hasRefusedWrite.Load(),
 		PathWarnings:     pathmtu.ListWarnings(),
 		Mirror:           u.volume.GetStatus(),
+		IsStopping:       u.isStopping.Load(),
 		IsDiskHung:       u.watchdog.IsHung(),
 		Counters:         u.statistics.getCounters(),
 	}

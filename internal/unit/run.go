@@ -26,7 +26,7 @@ func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
 
 // RunOnDisk is Run with the store on simulatedDisk, unless that is nil.
 func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, simulatedDisk *ring.SimulatedDisk) error {
-	runContext, stop := context.WithCancelCause(ctx)
+	runContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	u, err := openUnit(settings, node, simulatedDisk, stop)
 	if err != nil {
@@ -37,7 +37,12 @@ func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, sim
 	if err := u.startServices(runContext, &group); err != nil {
 		stop(err)
 	}
-	<-runContext.Done()
+	select {
+	case <-runContext.Done():
+	case <-ctx.Done():
+		u.waitForSwitchover(runContext)
+		stop(nil)
+	}
 	u.faults.disk.setLatency(0)
 	u.shutDown()
 	err = errors.Join(group.Wait(), u.closeStorage())

@@ -45,6 +45,7 @@ type unit struct {
 	statistics          sharedStatistics
 	watchdog            store.Watchdog
 	hasRefusedWrite     atomic.Bool    // For lack of space, since a status last found some.
+	isStopping          atomic.Bool    // See waitForSwitchover.
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.

@@ -122,7 +122,7 @@ func getAssignment(unit metadata.Unit, replica metadata.Replica) control.MirrorA
 func describeMirrorChange(unit metadata.Unit, next base.ReplicaSet) string {
 	switch {
 	case next.PrimaryIndex != unit.Mirror.PrimaryIndex:
-		return fmt.Sprintf("primary %s failed or restarted", unit.GetPrimary().Name)
+		return fmt.Sprintf("primary %s failed, stopped or restarted", unit.GetPrimary().Name)
 	case next.IsRedundant():
 		return "resynchronization finished"
 	default:

@@ -79,6 +79,8 @@ type Status struct {
 	RestorePoints []RestorePoint `json:"restore_points,omitempty"`
 	// IsServing reports whether the process accepts logins.
 	IsServing bool `json:"is_serving"`
+	// IsStopping reports that the process will exit soon, and works until the next epoch leaves it out.
+	IsStopping bool `json:"is_stopping,omitempty"`
 	// IsDiskHung reports that an access to the disk is overdue.
 	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// DiskWarning says why a disk that works delays or refuses writes, if it does.

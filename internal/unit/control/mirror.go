@@ -84,7 +84,7 @@ func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status)
 	secondaryIndex := set.GetSecondaryIndex()
 	primary, secondary := statuses[set.PrimaryIndex], statuses[secondaryIndex]
 	isCandidate := set.IsInSync(secondaryIndex) && HasCurrentData(set, identity, secondary) && !secondary.Mirror.IsResynchronizing
-	canPromote := isCandidate && !secondary.IsDiskHung
+	canPromote := isCandidate && !secondary.IsDiskHung && !secondary.IsStopping
 	promoted, degraded := set.BeginEpoch(secondaryIndex), set.BeginEpoch(set.PrimaryIndex)
 
 	if !HasCurrentData(set, identity, primary) {
@@ -99,7 +99,7 @@ func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status)
 	}
 	// A full secondary ends its stream, so either replica leaves the in-sync set rather than refuse a write.
 	isOnlyPrimaryFull := canPromote && primary.IsRefusingWrites && primary.Mirror.State == MirrorSynchronized && secondary.DiskWarning == ""
-	if canPromote && (primary.Mirror.State == MirrorUnassigned || primary.IsDiskHung || isOnlyPrimaryFull) &&
+	if canPromote && (primary.Mirror.State == MirrorUnassigned || primary.IsDiskHung || primary.IsStopping || isOnlyPrimaryFull) &&
 		(secondary.Mirror.IsProvenCurrent || secondary.Mirror.LocalFlushCounter >= primary.Mirror.LocalFlushCounter) {
 		return promoted
 	}
@@ -117,6 +117,9 @@ func PlanReplicaSet(set base.ReplicaSet, identity Identity, statuses [2]*Status)
 	case MirrorBlocked:
 		return degraded
 	case MirrorSynchronized:
+		if secondary != nil && secondary.IsStopping && !primary.IsStopping { // A pair that stops together stays in sync.
+			return degraded
+		}
 		return set.AddInSync(secondaryIndex)
 	default:
 		return set

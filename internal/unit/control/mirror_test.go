@@ -17,6 +17,7 @@ func TestPlanReplicaSet(t *testing.T) {
 	}
 	secondary := newStatus(MirrorSecondary, func(s *Status) { s.Mirror.IsProvenCurrent = true })
 	hangDisk := func(s *Status) { s.IsDiskHung, s.Mirror.IsProvenCurrent = true, true }
+	stop := func(s *Status) { s.IsStopping, s.Mirror.IsProvenCurrent = true, true }
 	fullPrimary := newStatus(MirrorSynchronized, func(s *Status) { s.IsRefusingWrites = true })
 	newSecondary := func(diskWarning string) *Status {
 		return newStatus(MirrorSecondary, func(s *Status) { s.DiskWarning = diskWarning })
@@ -45,6 +46,11 @@ func TestPlanReplicaSet(t *testing.T) {
 		"RebootedSecondaryWaits": {inSync, nil, newStatus(MirrorSecondary, nil), inSync},
 		"FullPrimary":            {inSync, fullPrimary, newSecondary(""), promoted},
 		"BothFull":               {inSync, fullPrimary, newSecondary("full"), inSync},
+		"StoppingPrimary":        {inSync, newStatus(MirrorSynchronized, stop), secondary, promoted},
+		"StoppingOnlyCopy":       {alone, newStatus(MirrorAlone, stop), secondary, alone},
+		"StoppingSecondary":      {inSync, newStatus(MirrorSynchronized, nil), newStatus(MirrorSecondary, stop), degraded},
+		"BothStopping":           {inSync, newStatus(MirrorSynchronized, stop), newStatus(MirrorSecondary, stop), inSync},
+		"StoppingSurvivor":       {inSync, nil, newStatus(MirrorSecondary, stop), inSync},
 		"HungPrimary":            {inSync, newStatus(MirrorSynchronized, hangDisk), secondary, promoted},
 		"HungBlockedPrimary":     {inSync, newStatus(MirrorBlocked, hangDisk), nil, inSync},
 		"HungSecondary":          {inSync, nil, newStatus(MirrorSecondary, hangDisk), inSync},

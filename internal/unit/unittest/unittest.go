@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
@@ -53,6 +54,7 @@ func newProcess(t testing.TB) *Process {
 	settings := config.NewUnit()
 	settings.TargetName, settings.Size = TargetName, 512*config.MiB
 	settings.DataDirectory, settings.FaultInjection = t.TempDir(), true
+	settings.SwitchoverTimeout.Duration = time.Nanosecond // No leader runs beside Stop.
 	testcluster.ApplyEnvironment(&settings)
 	settings.ISCSIAddress, settings.ControlAddress = host+":3261", host+":3262"
 	settings.MirrorAddress, settings.MetricsAddress = host+":3263", host+":3264"
