@@ -48,10 +48,11 @@ func DrawOptions(seed uint64) Options {
 	random := newSeedRandom(seed, 1)
 	idleFenceTimeout := Choose(random, config.NewServer().IdleFenceTimeout, config.NewServer().LeaseTime)
 	return Options{
-		Hooks:         deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
-		Seed:          seed,
-		ServerCount:   Choose(random, 3, 3, 3, 3, 5),
-		ReplicaCounts: Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}),
+		Hooks:          deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
+		Seed:           seed,
+		ServerCount:    Choose(random, 3, 3, 3, 3, 5),
+		ReplicaCounts:  Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}),
+		RecordsPercent: Choose(random, 0, 100, 100, 70), // With 70, restarts switch the protocol.
 	}
 }
 
