@@ -66,6 +66,7 @@
 | [standards-nfs-nbd](decisions/standards-nfs-nbd.md) | Reading the NFS and NBD code against the specifications |
 | [standards-storage](decisions/standards-storage.md) | The storage code against the texts that it assumes |
 | [stricter-fault-tests](decisions/stricter-fault-tests.md) | Fault tests that avoided bugs |
+| [switchover](decisions/switchover.md) | Switching over before an orderly stop |
 | [third-party-targets](decisions/third-party-targets.md) | Fencing on a third-party target |
 | [unit-fencing](decisions/unit-fencing.md) | Fencing and rollback detection inside a unit |
 | [unit-store](decisions/unit-store.md) | The unit store |
