@@ -290,9 +290,14 @@ func TestLeaderOnAnOldDiskLeavesTheArchiveAlone(t *testing.T) {
 			startUnitReplica(t, o.Cluster, "unit0", "unit0")
 			faults := control.FaultClient{MetricsURL: o.FindNode("unit0").MetricsURL}
 			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{AreWritesHeld: !knowsArchive}))
-			o.RunCLI("unit", "add", "unit0")
+			o.StartCLI("unit", "add", "unit0") // The next mark, 10 s later, would expose the old disk by itself.
 			if knowsArchive {
 				o.waitForMembers(1)
+			} else {
+				testcluster.WaitUntil(t, "the unit holds its first write", func() bool {
+					counters, _ := faults.GetCounters(t.Context())
+					return counters.HeldCommandCount > 0
+				})
 			}
 			revert := o.copyDisk(o.Servers[0])
 			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
