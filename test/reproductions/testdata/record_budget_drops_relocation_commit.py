@@ -2,7 +2,8 @@
 """A relocation is committed although the reuse logs have no budget for its commit record, so a restore misjudges it.
 
 1. A guest saves "a". Take a backup. Relocate the image between two units until the budget ends.
-   Repeat that on up to 6 clusters, until a commit record is refused.
+   Repeat that on 6 clusters or more. Continue on each that refuses a commit record, and on the first whose last move has no record.
+   A move that only its target has recorded is an abandoned relocation, which restore_maps_abandoned_copy covers.
 2. The guest saves "b". With --discard it then discards the image. With --no-overwrite it does nothing.
 3. The leader restarts. Another guest fills the image's unit (--discard) or the other one, so that unit zeroes its freed blocks.
 4. The servers are lost. Restore the backup without a flag.
@@ -17,17 +18,17 @@ from cluster import MIB, Cluster, write_with_timeout
 from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup
 from go_client import run_main
 
-IMAGE_SIZE, ATTEMPT_COUNT = 2 * MIB, 6
+IMAGE_SIZE, MIN_ATTEMPT_COUNT, MAX_ATTEMPT_COUNT = 2 * MIB, 6, 16
 
 
 def relocate_until_refused(cluster, max_count):
-    """Return the index of the unit that has the image."""
+    """Return the index of the unit that has the image, and whether the target has recorded an abandoned move."""
     for index in range(max_count):
         output = cluster.run_command("image", "relocate", "vm", f"--to=unit{(index + 1) % 2}", check=False)
         if "no record to spare" in output:
             print(f"after {index} relocations: {output}")
-            return index % 2
-    return max_count % 2
+            return index % 2, f'"unit{index % 2}"' in output
+    return max_count % 2, False
 
 
 def fill_unit(cluster, unit_index):
@@ -38,8 +39,8 @@ def fill_unit(cluster, unit_index):
     print(cluster.run_command("unit", "list"))
 
 
-def run_attempt(is_control, is_last):
-    """Return whether the fault reproduces, or None if the budget has ended after a commit record and another attempt follows."""
+def run_attempt(is_control, has_restored):
+    """Return whether the fault reproduces, or None if the attempt ends before the restore."""
     with Cluster("--units=2", "--unit-size=1GiB", "--hosts=2") as cluster:
         backup_path, expected_data = f"{cluster.directory}/metadata.backup", b"a" * IMAGE_SIZE
         for name, size, unit in (("vm", IMAGE_SIZE, "unit0"), ("filler0", "1GiB", "unit0"), ("filler1", "1GiB", "unit1")):
@@ -50,9 +51,9 @@ def run_attempt(is_control, is_last):
         guest.shutdown()
         time.sleep(2)
         cluster.run_command("backup", backup_path)
-        unit_index = relocate_until_refused(cluster, 2 if is_control else 1000)
+        unit_index, is_abandoned = relocate_until_refused(cluster, 2 if is_control else 1000)
         leader = cluster.query_json("status")["leader"]
-        if not is_control and not is_last and "cannot record the commit" not in cluster.read_log(leader, 1000):
+        if (has_restored or is_abandoned) and "cannot record the commit" not in cluster.read_log(leader, 1000):
             return None
         if "--no-overwrite" not in sys.argv:
             guest, expected_data = cluster.connect_export("host0", "vm"), b"b" * IMAGE_SIZE
@@ -78,10 +79,13 @@ def run_attempt(is_control, is_last):
 
 
 def reproduce_fault(is_control):
-    for index in range(ATTEMPT_COUNT):
-        if (result := run_attempt(is_control, index == ATTEMPT_COUNT - 1)) is not None:
+    has_restored = False
+    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
+        result = run_attempt(is_control, has_restored)
+        has_restored = has_restored or result is not None
+        if result or has_restored and (is_control or attempt_count >= MIN_ATTEMPT_COUNT):
             return result
-        print("every commit was recorded")
+    raise RuntimeError(f"the source refused the last move in all {MAX_ATTEMPT_COUNT} attempts")
 
 
 keep_reuse_log()
