@@ -68,5 +68,11 @@ No lost write and no wrong read.
 
 1. [A busy loop in the wait for witnesses](../bugs/replication/witness-wait-spins.md), in 2 of the first 84 runs.
 2. [A false problem from `fencefs check`](../bugs/unit/check-uses-session-from-before-reboot.md), in 3 of 500.
+3. **Open:** one revert can stop the servers until a restore (seed 30311 on bbfdfdb). A leader commits and marks an entry with one follower, while the other's disk is slow.
+   It is reverted, and elects the slow one. The first follower restarts at that moment, and afterwards no log has the mark.
+   That it truncates the entry is inferred, since no log line says so. The known issue had named only a leader that also loses its disk. No script repeats it yet.
 
 It also had a mistake of its own, in 2 of 1,274 seeds: it compared the mirrors on the strength of one healthy status, 200 ms after a replica had been wiped.
+
+About 3,100 distinct seeds ran, on several commits, as operations were added: about 330 of them with record replication among the draws.
+Four at a time on a loaded 32-core VM, with files on tmpfs, they took 2-4 s each. No single commit has had the 10,000 of a release.
