@@ -96,6 +96,7 @@ func (r *Record) validate(size uint64) error {
 
 // lockWithSpace returns an error, or holds e.mutex while changes have space both in the log and in the reserve (rule 9a).
 func (e *engine) lockWithSpace(changes []Change) error {
+	var priorUsedBytes uint64 // What the store releases for these changes is theirs.
 	for mayHaveSpace := true; ; {
 		err := e.createShards(changes)
 		if err == nil {
@@ -107,9 +108,12 @@ func (e *engine) lockWithSpace(changes []Change) error {
 				return nil
 			}
 			e.mutex.Unlock()
-			err = e.growReserve(cost)
+			err = e.growReserve(cost, priorUsedBytes)
 		}
 		if errors.Is(err, ErrNoSpace) && mayHaveSpace {
+			if priorUsedBytes == 0 {
+				priorUsedBytes, _ = e.measureSpace()
+			}
 			mayHaveSpace = e.releaseSpace() // One more attempt follows, because a round in the background may have released the rest.
 		} else if err != nil {
 			return err

@@ -120,7 +120,8 @@ func (e *engine) recoverState(mode recoveryMode) error {
 		return err
 	}
 	// A full file system refuses only first writes.
-	_, _ = e.checkpoints.reserveSpace(e.home.shardCount), e.growReserve(0)
+	_ = e.checkpoints.reserveSpace(e.home.shardCount)
+	e.restoreReserve()
 	e.firstStaged, e.sealedHead, e.appendedHead = e.log.head, e.durableHead, e.durableHead
 	if !hasRule(ruleCheckpointAfterRecovery) {
 		return nil

@@ -19,6 +19,9 @@ const (
 	reserveSlackDivisor = 64
 	// The reserve grows by an eighth, within these bounds.
 	minReserveStep, maxReserveStep = 4 << 20, 64 << 20
+	// First writes leave exchangeMargin free, and so do sweeps, which give their reserve back in smaller
+	// steps. So no other store on the file system takes that space before the sweep has allocated it.
+	exchangeMargin = 4 << 20
 )
 
 type spaceReserve struct {
@@ -112,7 +115,8 @@ func (e *engine) createShard(number shardNumber) error {
 }
 
 // growReserve makes the reserve cover addedBytes more than is owed. If there is space, it covers the next writes too.
-func (e *engine) growReserve(addedBytes int64) error {
+// It leaves exchangeMargin free, unless the store then takes at most priorUsedBytes.
+func (e *engine) growReserve(addedBytes int64, priorUsedBytes uint64) error {
 	r := &e.reserve
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -122,10 +126,27 @@ func (e *engine) growReserve(addedBytes int64) error {
 	if neededSize <= r.size {
 		return nil
 	}
-	if addedBytes > 0 && e.resizeReserve(neededSize+min(max(neededSize/8, minReserveStep), maxReserveStep)&^(blockSize-1)) == nil {
+	maxSize := r.size + int64(e.device.measureAvailableBytes()) - exchangeMargin
+	if ampleSize := neededSize + min(max(neededSize/8, minReserveStep), maxReserveStep)&^(blockSize-1); ampleSize <= maxSize && e.resizeReserve(ampleSize) == nil {
 		return nil
 	}
+	if neededSize > maxSize {
+		if usedBytes, _ := e.measureSpace(); usedBytes+uint64(neededSize-r.size) > priorUsedBytes {
+			return fmt.Errorf("a first write must leave %d MiB of the file system free: %w", exchangeMargin>>20, ErrNoSpace)
+		}
+	}
 	return e.resizeReserve(neededSize)
+}
+
+// restoreReserve makes the reserve cover what is owed, if there is space. First writes report a full file system.
+func (e *engine) restoreReserve() {
+	r := &e.reserve
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	e.mutex.Lock()
+	neededSize := r.computeNeededSize(0)
+	e.mutex.Unlock()
+	_ = e.resizeReserve(max(neededSize, r.size))
 }
 
 // resizeReserve leaves the size as it is if the reserve cannot grow. The caller holds reserve.mutex.
@@ -148,25 +169,46 @@ func (e *engine) resizeReserve(size int64) (err error) {
 	return err
 }
 
-// maintainReserve syncs a reserve that is growing, and otherwise trims it or restores its slack.
-func (e *engine) maintainReserve() error {
+// trimReserve gives back what the reserve has beyond addedBytes more than is owed. The caller holds reserve.mutex.
+func (e *engine) trimReserve(addedBytes int64) {
 	r := &e.reserve
-	r.mutex.Lock()
-	hasGrown := r.hasGrown
-	r.hasGrown = false
 	e.mutex.Lock()
-	size, keptBytes := r.size, int64(0)
-	if hasGrown {
-		keptBytes = maxReserveStep
-	}
+	size := r.size
 	// Lowered before the file shrinks, so that no Append relies on the difference.
-	r.size = min(size, r.computeNeededSize(keptBytes))
+	r.size = min(size, max(0, r.computeNeededSize(addedBytes)))
 	e.mutex.Unlock()
 	if r.size < size {
 		e.logReleaseError(r.file.truncate(r.size))
 	}
+}
+
+// exchangeReserve gives back the space of settledBytes, which the sweep is about to allocate, if that would take from exchangeMargin.
+func (e *engine) exchangeReserve(settledBytes int64) {
+	if settledBytes == 0 || int64(e.device.measureAvailableBytes()) >= exchangeMargin+settledBytes {
+		return
+	}
+	r := &e.reserve
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	e.mutex.Lock()
+	isGivenBack := r.size <= r.computeNeededSize(-settledBytes)
+	e.mutex.Unlock()
+	if !isGivenBack {
+		e.trimReserve(-max(settledBytes, regionSize))
+	}
+}
+
+// maintainReserve syncs a reserve that is growing, and otherwise trims it or restores its slack.
+func (e *engine) maintainReserve() error {
+	r := &e.reserve
+	r.mutex.Lock()
+	hasGrown, keptBytes := r.hasGrown, int64(0)
+	if r.hasGrown = false; hasGrown {
+		keptBytes = maxReserveStep
+	}
+	e.trimReserve(keptBytes)
 	r.mutex.Unlock()
-	_ = e.growReserve(0) // First writes report a full file system.
+	e.restoreReserve()
 	if !hasGrown {
 		return nil
 	}

@@ -180,6 +180,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 		firstWrites[index] &= record.allocated[index]
 	}
 	address.sealSectors(page, allSectors, s.end)
+	e.exchangeReserve(settledBytes)
 	err := e.allocateBlocks(region, &firstWrites)
 	if err == nil && !hasSpace && e.device.isMapped() { // A store to a hole in a mapping does not give ErrNoSpace.
 		err = e.runWithReserve(func() error { return owner.tables.allocatePage(region.tableOffset()) })

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+// fillAndOverwrite appends to store until it is refused, and then alternates overwrites with more attempts.
+func fillAndOverwrite(store Store) error {
+	const writeSize, overwriteCount = 16 * blockSize, 1500 // The overwrites exceed the log.
+	data, end := make([]byte, writeSize), base.DeviceOffset(0)
+	for refusalCount := 0; refusalCount < overwriteCount; {
+		err := store.Write(data, end)
+		if err == nil {
+			end += writeSize
+			continue
+		}
+		if !errors.Is(err, ErrNoSpace) {
+			return err
+		}
+		refusalCount++
+		if err = store.Write(data, base.DeviceOffset(refusalCount)*writeSize%end); err != nil {
+			return fmt.Errorf("overwrite %d in %d bytes of data: %w", refusalCount, end, err)
+		}
+	}
+	if err := store.Deallocate(base.DeviceRange{End: end}); err != nil {
+		return fmt.Errorf("deallocate: %w", err)
+	}
+	return nil
+}
+
+func TestRingsThatFillOneFileSystemAcceptOverwrites(t *testing.T) {
+	t.Parallel()
+	for _, mkfsCommand := range []string{"mkfs.ext4 -q -m0 -b4096", "mkfs.xfs -q"} {
+		t.Run(mkfsCommand, func(t *testing.T) {
+			options := mountFileSystem(t, mkfsCommand)
+			var stores []Store
+			for index := range 3 {
+				store, err := Open(Options{Directory: fmt.Sprint(options.Directory, index), Size: options.Size, Engine: EngineRing})
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, store.Close()) })
+				require.NoError(t, store.Write(make([]byte, segmentSize), 0))
+				stores = append(stores, store)
+			}
+			var group errgroup.Group
+			for _, store := range stores {
+				group.Go(func() error { return fillAndOverwrite(store) })
+			}
+			require.NoError(t, group.Wait())
+		})
+	}
+}
