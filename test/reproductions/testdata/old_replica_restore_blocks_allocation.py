@@ -9,16 +9,16 @@ Expected: that write completes, at the latest after one record's interval (176 s
 """
 import re
 import time
-from pathlib import Path
 
 import nbd
 from cluster import MIB, Cluster, write_with_timeout
 from disaster import SERVERS, destroy_node, keep_reuse_log, restore_backup, revert_snapshot, take_snapshot
 from go_client import run_main
+from store_files import list_data_paths, read_stored_blocks
 
 
 def count_reuse_records(cluster):
-    content = Path(cluster.nodes["unit0"]["data_directory"], "store/log").read_bytes()
+    content = b"".join(block for path in list_data_paths(cluster.nodes["unit0"]) for block in read_stored_blocks(path).values())
     return max(int.from_bytes(sequence, "big") for sequence in re.findall(rb"fencefs-reuse-\d\n(.{8})", content, re.DOTALL))
 
 
