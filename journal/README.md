@@ -59,6 +59,7 @@
 | [reverted-servers](decisions/reverted-servers.md) | Reverted servers |
 | [ring-engine](decisions/ring-engine.md) | The ring engine returns, with a table that can be verified |
 | [saved-memory](decisions/saved-memory.md) | Admitting saved memory on exact evidence |
+| [ring-speed](decisions/ring-speed.md) | The size of the ring, and the pace of its background work |
 | [separate-machines](decisions/separate-machines.md) | 4, 16 and 64 units on separate machines |
 | [server-recovery](decisions/server-recovery.md) | Recovering a server whose disk may be old |
 | [simulation](decisions/simulation.md) | Deterministic simulation |

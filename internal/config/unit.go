@@ -18,7 +18,7 @@ type Unit struct {
 
 	// StoreEngine is the engine of a new store. Empty selects "in-place" on tmpfs and "log" elsewhere.
 	StoreEngine string `toml:"store_engine,omitempty"`
-	// StoreSpareRatio is the obsolete data that the log engine keeps per byte of live data. 0 selects the default.
+	// StoreSpareRatio bounds the obsolete data of the log engine, or the log of the ring, per byte of live data. 0 selects the default.
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
 	// StoreSpaceLimit makes the store size its log as if its file system had only that size. 0 selects the real size.
 	StoreSpaceLimit Size `toml:"store_space_limit,omitempty"`

@@ -1,0 +1,85 @@
+# The size of the ring, and the pace of its background work
+
+## Problem
+
+With a log of 0.19 times the data, the [ring](ring-engine.md) destaged three quarters of all warm writes at random, and saved half of what the log engine did. A sweep of a wide working set stalled it for seconds.
+
+## Each change by itself
+
+Two stores on one ext4 virtual disk of an otherwise idle 32-core AMD EPYC VM, three rounds of all variants in turn. Each row adds one change to the row above. fio did not run beside them.
+
+```sh
+go test ./internal/unit/store -run - -bench FlushLatency -benchtime 1x -engine ring -units 2 -working-set-mib 250 -warmup 5s -duration 5s FLAGS
+```
+
+| Empty disk: `-rate 94000` | Thousand writes/s | Flush p50, ms | p99, ms | Write amplification |
+|---|---|---|---|---|
+| Before, with the reserve file | 51, 40, 45 | over 1,000 | over 2,000 | 1.79 |
+| The log grows | 94 | 0.5, 0.7, 0.8 | 3.2, 4.6, 4.8 | 1.05 |
+| Paced destaging | 94 | 0.6, 0.7, 0.6 | 47, 2.3, 1.8 | 1.06 |
+| Three commits in flight | 94 | 0.6, 0.7, 0.6 | 1.9, 3.9, 1.7 | 1.09 |
+| Early, paced sweep | 94 | 0.6, 0.6, 0.9 | 2.0, 2.1, 49 | 1.08 |
+| `-engine log`, in 3.3 times the data instead of 9.1 | 94 | 1.0, 1.5, 1.5 | 3.9, 16, 8.7 | 1.02, without its tables |
+
+| 90% cold: `-rate 94000 -cold-mib 2250 -space-ratio 1.25` | p50, ms | p99, ms | Space |
+|---|---|---|---|
+| The log grows | 1.9, 2.6, 2.1 | 5.5, 11, 174 | 1.20 |
+| Paced destaging | 1.5, 1.1, 1.6 | 4.0, 3.0, 5.6 | 1.20 |
+| Three commits, and the early sweep | 1.6, 2.8, 2.3 | 5.3, 53, 43 | 1.22, 1.28, 1.25 |
+
+| Wide: `-rate 55000 -stride 256` | Thousand writes/s | Longest flush, ms | Write amplification |
+|---|---|---|---|
+| The log grows | 31 | 3,918, 2,835, 2,865 | 1.88 |
+| Paced destaging, and three commits | 32, 29, 29 | 15,143, 15,279, 12,805 | 1.94 |
+| Early, paced sweep | 55 | 6, 7, 14 | 1.44 |
+
+- **Pacing without the sweep's change made the wide case five times worse.** The two belong together.
+- **The last row of the cold case was worse than the one before.** A trace showed that the prefill had left the log too large, and that writes took every freed segment, so it stayed so, with destaging at a high depth throughout. Now half of the
+  freed segments go back. On a busy machine, one store's space then fell from 1.41 to 1.19. The row was not measured again on the idle one.
+- **Three commits showed no gain above.** Switched every 250 ms within six runs of one store at 47,000 writes/s, on a machine with a load average of 190, they lowered the median in the four runs that kept up: from 2.5 to 1.6 ms, 1.8 to 1.3, 1.9 to 1.3, and 2.9 to 2.3.
+  The p99 moved both ways. They cost 0.03 in write amplification, for more headers.
+- Two runs on the empty disk had one stall of about 80 ms, of unknown cause.
+- Moving `fallocate` off the write path is part of the format, and was not measured by itself.
+
+## Prewriting loses
+
+A commit to an unwritten extent needs the file system's journal, so we expected that writing zeros to new segments would pay. While the log grows (`-working-set-mib 1000 -warmup 1s`), it doubles the bytes written:
+
+| | p50, ms | p99, ms | Write amplification |
+|---|---|---|---|
+| Allocated only | 1.4, 1.3, 1.1 | 3.2, 3.2, 2.3 | 1.05 |
+| Prewritten, in paced writes of 1 MiB before `growLog`'s sync | 1.1, 0.9, 0.7 | 18, 135, 11 | 2.19 |
+
+## The size
+
+Always growing to half of the free space would give 128 GiB to a working set of 2 MiB. Growing while the tail has many live blocks never ends once cold blocks sit there. The index already counts the live blocks in the log,
+so the log grows to eight times those. An import makes it grow to its limit, which costs space and restart time until the unit is idle, but no extra writes.
+
+On a disk of 1.25 times the data, half of the free space is only 0.12 of it. There the log may take up to 0.19 of the data and four fifths of the free space. A quota does not show in `statfs`, so a refused allocation counts as the end of the free space for a minute.
+
+A unit in a cluster is rarely without any write, so up to 256 slots a second count as idle.
+
+## Through a whole pair, it is not yet faster
+
+A second VM of the same kind, whose host was busy (22 to 65 s of waiting for processors in each round of 4 minutes), with the mirror protocol of release 0.3.0:
+
+```sh
+fencefs bench --workload WORKLOAD --unit-engine ENGINE --interface vhost-user --unit-replicas 2 --set rate_ops_per_s=94000 --set warmup_s=10 --set duration_s=10
+```
+
+| | Thousand saved/s | Sync p50, ms | p99, ms | Space | Write amplification |
+|---|---|---|---|---|---|
+| `curlew-unit`, ring | 87, 71, 94 | 281, 19, 3.8 | 5,906, 3,859, 10.4 | 9.07 | 1.06 |
+| `curlew-unit`, log | 94, 94, 94 | 6.3, 7.7, 6.6 | 71, 201, 187 | 3.17 | 1.14 |
+| `curlew-unit-full`, ring | 87, 92, 94 | 68, 28, 12 | 7,583, 12,348, 7,852 | 1.19 | 1.23 |
+| `curlew-unit-full`, log | 94, 94, 91 | 9.0, 12, 16 | 440, 2,483, 2,550 | 1.29 | 1.22 |
+
+No run had a violation. The ring was worse in five of six, so it stays opt-in. `curlew-unit-wide` was cut off by our time limit during its final check, and gave no figure.
+
+The cause is not known. Two guesses remain untested:
+
+- `curlew-unit` improved with each round. Its log was growing for nearly the whole run, and a thin virtual disk is slow where it is written for the first time.
+- In `curlew-unit-full`, destaging may not keep up. It reads, writes and syncs in turn, and writers stop abruptly when the log is full. A backlog at the busiest image then lasts for seconds.
+
+Random first writes are the ring's worst case: each needs an allocation and a write at home, and a sparse region two table pages. One store with a log of 500 MiB saved 13,000 a second on the busy machine
+(`-working-set-mib 16000 -zipf 0 -no-prefill -space-ratio 0.12`).
