@@ -62,6 +62,7 @@ Wrong guess: that the baseline record must be above both heads for safety. The m
 A record that is not sent must not cancel a copy of its block. If the primary then loses that record in a crash, neither replica would have a high number for a block in which they differ.
 
 The cost is that a secondary which is slower than the sustained writes never joins. Throttling the hosts for a last pass would end that, but the targets forbid it.
+Under a closed loop that saturated one pair with 256 MiB of hot data, a killed secondary joined again after 2.3 s on tmpfs. On a disk it took 6.5 s, and 381 MiB of copies. That is one run each.
 
 ## Structure
 
@@ -74,9 +75,11 @@ A record needs nothing but its own message, so receiving, decrypting and applyin
 - `TestReplicasAreEqualAfterEachCatchUpDespitePowerLosses` uses simulated disks that lose a suffix of the log. The unit's own injector cannot: it undoes changes by new writes, which fork.
 - Ten rules were removed from the real code one at a time. The tests noticed eight. A ninth got a test, and the tenth, in `Fork`, is covered by the model, which calls that function.
 - 12 random fault runs of `bench` with 40 s each, and 150 seeds of `test/cluster`, had no violation or stall.
+- An independent checker ran 240 unit faults in 9 minutes on ext4 and XFS over block devices that lose power, with old, full and slow disks. It found no violation, hang or stall.
 
 ## Left open
 
 - A catch-up no longer reads unchanged blocks, so it no longer repairs them by accident. `bench` therefore scrubs after flipped bits. A replica that has shown corruption should get an early scrub.
 - A primary that is reverted with its memory, and then issues more records than its secondary has, is not detected. `/2` has the same gap. Only a hash of the records would close it.
+- The repair of a corrupt block holds its range lock while it waits for the secondary, so a slow one can then delay some writes although it is not in sync.
 - While both tables of a changed region are unreadable on either replica, the catch-up fails and is retried.
