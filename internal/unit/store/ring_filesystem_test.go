@@ -56,3 +56,11 @@ func TestRingsThatFillOneFileSystemAcceptOverwrites(t *testing.T) {
 		})
 	}
 }
+
+func TestRingWhoseManifestHasLostItsLastWriteKeepsItsData(t *testing.T) {
+	t.Parallel()
+	options, extent := Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineRing}, base.DeviceRange{End: blockSize}
+	withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
+	require.NoError(t, writeManifest(Options{Directory: options.Directory, Engine: EngineRing}))
+	withStore(t, options, func(store Store) { requireVersion(t, store, extent, 1) })
+}

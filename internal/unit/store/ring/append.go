@@ -130,7 +130,7 @@ func (e *engine) lockWithSlots(changeCount int) error {
 	}
 	e.mutex.Lock()
 	for e.failure == nil && e.log.head+slotCount > min(e.log.limit, e.log.durable+stagingSlotCount) {
-		if changeCount > 0 && e.reserve.isExhausted && e.log.head+slotCount > e.log.limit {
+		if changeCount > 0 && e.reserve.isExhausted.Load() && e.log.head+slotCount > e.log.limit {
 			e.mutex.Unlock()
 			return fmt.Errorf("the log is full, and its blocks have no space at home: %w", ErrNoSpace)
 		}

@@ -13,7 +13,7 @@ import (
 
 // device is the directory of a store. The engine does no I/O but through it, so tests can wrap or simulate it.
 type device interface {
-	// openFile opens name with flags, which are 0 or O_CREAT and O_TRUNC. The file never grows beyond maxSize.
+	// openFile opens name with flags, which are 0 or O_CREAT. The file never grows beyond maxSize.
 	openFile(name string, flags int, maxSize int64) (deviceFile, error)
 	// readBatch and writeBatch run transfers concurrently, bypass the page cache, and set each err.
 	readBatch(transfers []transfer)

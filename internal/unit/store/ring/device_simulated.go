@@ -144,7 +144,7 @@ func (d *SimulatedDisk) openFile(name string, flags int, _ int64) (deviceFile, e
 	if d.files[name] == nil && flags&unix.O_CREAT == 0 {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: unix.ENOENT}
 	}
-	if d.files[name] == nil || flags&unix.O_TRUNC != 0 {
+	if d.files[name] == nil {
 		d.files[name] = &simulatedFile{disk: d, name: name, cached: blockMap{}, durable: blockMap{}}
 	}
 	return d.files[name], nil

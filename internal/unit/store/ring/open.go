@@ -28,7 +28,7 @@ type Options struct {
 	Size uint64
 	// LogRatio, unless it is 0, bounds the log on a disk as a multiple of the stored data. A shorter log means more random writes.
 	LogRatio float64
-	// IsNew makes Open create the files, and replace any that exist. The caller keeps the manifest.
+	// IsNew makes Open create the files, unless an earlier Open has succeeded. The caller keeps the manifest.
 	IsNew bool
 	// DiscardsCorruptLog makes Open give up the changes that it cannot find. Any block may then be
 	// old or corrupt, so the flush counter becomes 0 and the annotation empty, even if nothing was lost.

@@ -96,9 +96,7 @@ func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	}
 	e.waitForReaders()
 	var released []*segment
-	err = e.writeCheckpoint(func(*checkpointHeader) {
-		released, e.reserve.isExhausted = e.log.advanceTail(end, maxCount), false
-	})
+	err = e.writeCheckpoint(func(*checkpointHeader) { released = e.log.advanceTail(end, maxCount) })
 	if err == nil {
 		e.releaseSegments(released)
 	}

@@ -26,12 +26,21 @@ const (
 // restartDistance is how far beyond the directory's last position a log restarts. No interrupted sweep has come that far.
 const restartDistance = 1 << 32
 
+// firstGeneration is that of a checkpoint which no Open has replaced.
+const firstGeneration = 1
+
 var errUnknownFormat = errors.New("the store was written by a later release")
 
-// createEngineFiles makes an empty store on target.
+// createEngineFiles makes an empty store on target, unless that has one which has been opened.
 func createEngineFiles(target device) error {
 	e := &engine{device: target}
-	err := e.openFiles(unix.O_CREAT | unix.O_TRUNC)
+	err := e.openFiles(unix.O_CREAT)
+	if err == nil {
+		last, loadError := e.checkpoints.loadNewest()
+		if last.Generation > firstGeneration || errors.Is(loadError, errUnknownFormat) {
+			return e.closeFiles()
+		}
+	}
 	if err == nil {
 		err = errors.Join(e.logFile.allocate(0, minSegmentCount*segmentStride), e.logFile.sync(), e.checkpoints.reserveSpace(0))
 	}
@@ -43,7 +52,7 @@ func createEngineFiles(target device) error {
 
 // newCheckpoint describes an empty log of the minimum size.
 func newCheckpoint() checkpoint {
-	first := checkpoint{checkpointHeader: checkpointHeader{Generation: 1, Incarnation: rand.Uint64()}}
+	first := checkpoint{checkpointHeader: checkpointHeader{Generation: firstGeneration, Incarnation: rand.Uint64()}}
 	for number := range segmentNumber(minSegmentCount) {
 		first.segments = append(first.segments, segmentState{number: number})
 	}

@@ -197,3 +197,32 @@ func TestBothDirectoriesAreRebuiltAfterInterruptedSweeps(t *testing.T) {
 		s = s.reopen(crashes[len(crashes)-1-random.IntN(len(crashes)/2)])
 	}
 }
+
+func TestWriteWaitsForAFullLogOnceTheSweepHasSpaceAgain(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveAll()
+	s.disk.SetAccessHook(func(access SimulatedAccess) error {
+		if access.Kind == AccessAllocate && access.FileName == homeFileName {
+			return ErrNoSpace
+		}
+		return nil
+	})
+	s.destageDurable()
+	for s.tryAppend(ChangeWrite, 0, BlocksPerRegion) == nil {
+		syncStore(t, s)
+	}
+	s.disk.SetAccessHook(nil)
+	s.sweepDurable()
+
+	<-s.destageRequests
+	result := make(chan error)
+	go func() { result <- s.tryAppend(ChangeWrite, 0, BlocksPerRegion) }()
+	select {
+	case err := <-result:
+		t.Fatalf("a write to the full log returned %v", err)
+	case <-s.destageRequests:
+	}
+	s.destageDurable()
+	require.NoError(t, <-result)
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,6 +27,8 @@ const (
 
 type spaceReserve struct {
 	file deviceFile
+	// isExhausted is set while the sweep or destaging has no space even without the reserve.
+	isExhausted atomic.Bool
 
 	// mutex serializes changes of the file's size.
 	mutex sync.Mutex
@@ -36,8 +39,6 @@ type spaceReserve struct {
 	size int64
 	// owedBytes is the cost of the changes that the sweep has not applied.
 	owedBytes int64
-	// isExhausted is set while the sweep or destaging has no space even without the reserve.
-	isExhausted bool
 }
 
 // computeNeededSize returns the size that the reserve must have before changes that cost addedBytes.
@@ -218,25 +219,23 @@ func (e *engine) maintainReserve() error {
 // runWithReserve repeats action with more and more of the reserve given back, as long as it finds the file system full.
 // If another program takes that space, or the file system needs new space for each write, the result is errPostponed.
 func (e *engine) runWithReserve(action func() error) error {
-	err := action()
-	if !errors.Is(err, ErrNoSpace) {
-		return err
+	r, err := &e.reserve, action()
+	if errors.Is(err, ErrNoSpace) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 	}
-	r := &e.reserve
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for step := int64(regionSize); errors.Is(err, ErrNoSpace) && r.size > 0; step *= 2 {
 		// A file system may reuse freed space only once that is durable.
 		if err = errors.Join(e.resizeReserve(max(0, r.size-step)), r.file.sync()); err == nil {
 			err = action()
 		}
 	}
+	r.isExhausted.Store(errors.Is(err, ErrNoSpace))
 	if !errors.Is(err, ErrNoSpace) {
 		return err
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	r.isExhausted = true
 	e.spaceFreed.Broadcast()
 	return fmt.Errorf("%w: %w", errPostponed, err)
 }
