@@ -147,7 +147,7 @@ func newUnitRecheckCommand() *cobra.Command {
 		Long: `Run it after restarting the unit on its current disk. A disk that is still old or
 empty is quarantined again.`,
 	}
-	trustsDisk := command.Flags().Bool("trust-disk", false, "assert that a third-party unit is current, if 'fencefs recover' advises it; never for a copy or a snapshot")
+	trustsDisk := command.Flags().Bool("trust-disk", false, "assert that the disk of the unit is current, if 'fencefs recover' advises it; never for a copy or a snapshot")
 	return newChangeCommand(command, admin.RecheckUnit, func(arguments []string) admin.RecheckUnitRequest {
 		return admin.RecheckUnitRequest{Name: arguments[0], TrustsDisk: *trustsDisk}
 	})

@@ -98,9 +98,14 @@ func (s *service) CompanionV1GetLeader(context.Context) (*companion.LeaderResult
 
 // CompanionV1Heartbeat is the only procedure whose success is not confirmed, because it promises nothing.
 func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.HeartbeatArguments) (*companion.StatusResult, error) {
+	isRecorded := false // A refused heartbeat runs handle twice.
 	handle := func(c caller) error {
 		for _, witness := range arguments.Witnesses {
 			c.Units.RecordWitness(base.UnitID(witness.Unit), base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature})
+		}
+		if !isRecorded {
+			c.Units.RecordHeartbeat(c.client.ID)
+			isRecorded = true
 		}
 		if arguments.Key == 0 {
 			return nil

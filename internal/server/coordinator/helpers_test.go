@@ -147,13 +147,16 @@ func newFixtureWithState(t *testing.T, options testcluster.Options, configure fu
 	return f
 }
 
-// waitForArchive returns once every unit has all of the archive, if that is active, so that only the test's own requests write to one.
+// waitForArchive returns once every member has all of the archive, if that is active, so that only the test's own requests write to one.
 func (f *fixture) waitForArchive() {
 	f.t.Helper()
-	f.waitUntil("every unit is a member of the archive", func(state *metadata.State) bool {
-		return !state.IsArchiveActive() || !slices.ContainsFunc(state.ListUnits(), func(unit metadata.Unit) bool {
-			return !unit.Archive.IsMember || unit.Archive.Zeroing.CompletedIndex < state.GetArchive().FirstIndex
+	f.waitUntil("the archive has all its members", func(state *metadata.State) bool {
+		allUnits := state.ListUnits()
+		isLabeled := !slices.ContainsFunc(allUnits, func(unit metadata.Unit) bool {
+			return unit.Archive.Zeroing.CompletedIndex < state.GetArchive().FirstIndex
 		})
+		members := slices.DeleteFunc(slices.Clone(allUnits), func(unit metadata.Unit) bool { return !unit.Archive.IsMember })
+		return !state.IsArchiveActive() || isLabeled && len(members) >= min(len(allUnits), 3)
 	})
 	f.check(f.Units.RequestWholeArchive().Wait(f.t.Context()))
 }

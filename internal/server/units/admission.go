@@ -47,7 +47,7 @@ func (r *replica) mayResume(unit metadata.Unit) bool {
 	if next, isKnown := r.link.planMirror(unit); !isKnown || next != unit.Mirror {
 		return false
 	}
-	return unit.Term == 0 || r.haveHostsReported()
+	return unit.Term == 0 || len(r.listAwaitedHosts(unit)) == 0 && r.haveHostsReported()
 }
 
 func (r *replica) haveHostsReported() bool {

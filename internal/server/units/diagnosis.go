@@ -91,6 +91,8 @@ const (
 	WaitForTrust
 	// WaitForCredentials is a third-party unit whose target refuses the stored CHAP user or secret.
 	WaitForCredentials
+	// WaitForHosts is a rebooted replica without a mirror, which lacks the flush receipts of ListAwaitedHosts.
+	WaitForHosts
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -136,6 +138,8 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 		return Wait{WaitForProof, primary}
 	case status == nil:
 		return Wait{WaitForReplica, primary}
+	case !m.HasOldDisk(unit, primary) && len(m.ListAwaitedHosts(unit)) > 0:
+		return Wait{WaitForHosts, primary}
 	case isOld && isSecondaryAwaited:
 		return Wait{WaitForReplica, secondary}
 	case isOld:

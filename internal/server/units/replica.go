@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -21,6 +22,8 @@ type replica struct {
 	// requestMutex makes each request that changes the process atomic with the
 	// read of the state that it carries, so an older state never follows a newer one.
 	requestMutex sync.Mutex
+	// trustedProcessID is that of the process whose disk its peer has shown, or an operator has asserted, to be current.
+	trustedProcessID atomic.Uint64
 
 	mutex sync.Mutex
 	observation

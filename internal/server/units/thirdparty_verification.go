@@ -79,14 +79,16 @@ func (m *Manager) GetDiskRejection(id base.UnitID) error {
 	return nil
 }
 
-// TrustDisk accepts the disk of a third-party unit that is refused with reuselog.ErrUnprovenDisk, until it has a new stamp.
+// TrustDisk accepts the disk of a third-party unit that is refused with reuselog.ErrUnprovenDisk, until it has a new stamp,
+// or that of a unit with WaitForHosts. It overrides no evidence of an old disk.
 func (m *Manager) TrustDisk(unit metadata.Unit) error {
 	l, found := m.links.find(unit.ID)
 	switch {
 	case found && errors.Is(m.GetDiskRejection(unit.ID), reuselog.ErrUnprovenDisk):
 		l.isDiskTrusted.Store(true)
-	case !unit.ThirdParty || !m.IsReachable(unit.ID):
-		return fmt.Errorf("%w: unit %q is not a third-party unit that waits because of unreadable blocks; see 'fencefs recover'", metadata.ErrInvalid, unit.Name)
+	case m.endWriterWait(unit):
+	case !m.IsReachable(unit.ID) || !unit.ThirdParty && !m.waitsForWriters:
+		return fmt.Errorf("%w: unit %q waits neither for a host nor because of a third-party target's unreadable blocks; see 'fencefs recover'", metadata.ErrInvalid, unit.Name)
 	}
 	return nil
 }

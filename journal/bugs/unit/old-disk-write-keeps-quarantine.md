@@ -14,7 +14,7 @@ voids all receipts, ends the guests that have seen the other disk, and zeroes th
 
 **Cost.** A restore ends the guests of all units.
 
-**Why no fix is possible.** The script fails without `--restore`, and stays an expected failure. A fix would have to prevent the second branch, or end the quarantine after it.
+**Why no fix is possible without an operator.** The script fails without `--restore`, and stays an expected failure. A fix would have to prevent the second branch, or end the quarantine after it.
 
 - *Prevention.* Compare the script with a run in which the paused host flushed nothing after the copy, and died. Until that host speaks, the unit, the servers and every other host have the same inputs in both.
   In the second run the disk is current, and the unit must serve, because progress needs no particular host. So it also serves in the first, if the pause is long enough. A longer wait only moves that limit, and lengthens the outage after every reboot.
@@ -23,3 +23,6 @@ voids all receipts, ends the guests that have seen the other disk, and zeroes th
   Merging both disks would combine the writes of guests that have read different data.
 
 Refusing both is the only answer that is never wrong, and it destroys neither disk. A mirrored unit has a second witness of each flush while it is in sync.
+
+**Prevention with an operator.** The first argument assumes that the unit must serve by itself. DRBD and Ceph wait instead, and `FENCEFS_WAIT_FOR_WRITERS=1` does too. It needs no new state: a write layout names each
+possible witness, and outlasts a fence until the unit confirms that. A client counts as reported at its second heartbeat after the restart, since the first can have been delayed. The script passes with `--wait-for-writers`.

@@ -6,6 +6,7 @@ reboots on the copy and the servers return, while the guest's host is paused. A 
 resumes, which quarantines the unit. The unit is then restarted on its right disk.
 
 Expected: the quarantine ends. --control leaves out the write on the copy. --restore uses 'server restore --old-replica', which ends it.
+With --wait-for-writers the unit waits for the paused host, so the write on the copy does not complete.
 """
 import os
 import signal
@@ -15,7 +16,7 @@ import time
 from faulty_disk import run_with_disks
 
 import nbd
-from cluster import Cluster, read_with_timeout
+from cluster import ENVIRONMENT, Cluster, read_with_timeout, write_with_timeout
 from disaster import SERVERS, destroy_node, empty_directories, restore_backup, take_snapshot
 
 
@@ -40,7 +41,7 @@ def run_scenario(cluster, _):
         cluster.start_node(name)
     time.sleep(4)
     if "--control" not in sys.argv:
-        other.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+        print("write on the copy:", write_with_timeout(other, block, 0, 10, nbd.CMD_FLAG_FUA))
     time.sleep(2)
     cluster.signal_node("host0", signal.SIGCONT)
     print("read on the old disk:", read_with_timeout(handle, 4096, 0)[0], "; unit:", cluster.query_json("unit", "list")[0]["state"])
@@ -69,4 +70,6 @@ def run_scenario(cluster, _):
     return data != block
 
 
+if "--wait-for-writers" in sys.argv:
+    ENVIRONMENT["FENCEFS_WAIT_FOR_WRITERS"] = "1"
 run_with_disks(Cluster("--units=1", "--hosts=2", "--unit-size=1GiB"), {}, run_scenario)
