@@ -68,7 +68,7 @@ func downloadBackup(ctx context.Context, client *admin.Client, serverName string
 func newServerRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore [BACKUP]",
-		Short: "Rebuild the metadata from a backup",
+		Short: "Rebuild the metadata from a backup or the archive",
 		Long: `Use it only if 'fencefs recover' advises it. Stop every server and empty its data
 directory. With the units running, run this once, with one server's configuration.
 Then start all servers.
@@ -77,7 +77,8 @@ It uses the newest replica of each unit, and follows relocations and drains. If 
 would lose data that a disk may still hold, it changes nothing, and names the images
 and the flag that accepts the loss.
 
-Every host is fenced, and every guest must be restarted. Images and extents created
+Every host is fenced, and every guest must be restarted. If the units hold a metadata
+archive, it is replayed, and BACKUP is optional. Otherwise images and extents created
 after the backup are lost. Blocks that have been freed since then read as zeros,
 never as another image's data, and the command names the images affected.`,
 		Example: "  fencefs server restore metadata.backup --config /etc/fencefs/server0/config.toml",
