@@ -32,7 +32,7 @@ func skipWithoutLogEngine(t *testing.T) {
 // listCheckpointFiles returns the files that start with a copy of the checkpoint.
 func listCheckpointFiles() []string {
 	if isRingSelected() {
-		return []string{"checkpoint-0", "checkpoint-1"}
+		return []string{"checkpoint-0", "checkpoint-1", "checkpoint-2"}
 	}
 	return []string{"log"}
 }
