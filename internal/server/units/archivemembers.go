@@ -51,6 +51,12 @@ func (s *archiveStatus) getWaitDuration() time.Duration {
 
 func (s *archiveStatus) isStalled() bool { return s.getWaitDuration() > archiveStallTimeout }
 
+// lacksSpace reports whether the writer waits for space in the unit, or on the disk under it.
+func (s *archiveStatus) lacksSpace() bool {
+	failure := s.failure.Load()
+	return s.missingBytes.Load() > 0 || failure != nil && errors.Is(*failure, metadata.ErrNoSpace)
+}
+
 func (s *archiveStatus) recordFailure(err error) {
 	s.failure.Store(&err)
 	s.waitTime.CompareAndSwap(nil, new(time.Now()))
@@ -172,11 +178,11 @@ func listMachines(unit metadata.Unit) (machines []string) {
 }
 
 // dropStalledMembers lets the zeroing continue without a member that another has overtaken. It also
-// drops one that has outgrown its areas, even the last, since only a zeroing can give it more space.
+// drops one that lacks space, even the last, since only a zeroing can give it more space.
 func (m *Manager) dropStalledMembers(candidates []archiveCandidate) (err error) {
 	for _, candidate := range candidates {
 		isOvertaken := candidate.status.archived.getIndex() < m.archive.archived.getIndex()
-		if candidate.Archive.IsMember && candidate.isStalled && (isOvertaken || candidate.status.missingBytes.Load() > 0) {
+		if candidate.Archive.IsMember && candidate.isStalled && (isOvertaken || candidate.status.lacksSpace()) {
 			m.config.Logger.Warn("dropping a unit from the archive's members until it catches up", "unit", candidate.Name)
 			_, dropErr := metastore.Propose(m.leader, metadata.SetArchiveMember{Unit: candidate.ID})
 			err = errors.Join(err, dropErr)

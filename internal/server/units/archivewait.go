@@ -197,14 +197,14 @@ func (m *Manager) ListArchiveWarnings() (warnings []string) {
 	return warnings
 }
 
-// checkArchiveAccepts fails if every member rejects writes, as a full thin target can, since a discard would wait for as
+// checkArchiveAccepts fails if every unit with areas rejects writes, as a full thin target can, since a discard would wait for as
 // long as that lasts. The areas of the cluster's own units are preallocated, and a unit that does not answer passes.
 func (m *Manager) checkArchiveAccepts(ctx context.Context) (err error) {
-	members := slices.DeleteFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.Archive.IsMember })
-	if slices.ContainsFunc(members, func(unit metadata.Unit) bool { return !unit.ThirdParty }) {
+	holders := slices.DeleteFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.Archive.HasAreas() })
+	if slices.ContainsFunc(holders, func(unit metadata.Unit) bool { return !unit.ThirdParty }) {
 		return nil
 	}
-	for _, unit := range members {
+	for _, unit := range holders {
 		l, found := m.links.find(unit.ID)
 		if !found {
 			return nil
