@@ -169,6 +169,7 @@ func (w *archiveWriter) resumeLog(ctx context.Context) error {
 	}
 	label, err := w.readLabel(w.volume, unit)
 	log := label.Log
+	w.labeledLog.Store(&label.Log)
 	if w.areaIndex = findArea(unit, log.Area); err != nil || w.areaIndex < 0 {
 		return err
 	}
@@ -261,7 +262,10 @@ func (w *archiveWriter) joinMembers() error {
 
 func (w *archiveWriter) labelLog(ctx context.Context, log archive.Log) error {
 	w.labeledOffset = log.End.Offset
-	return w.updateLabel(ctx, w.volume, func(label *archive.Label) { label.Log = log })
+	return w.updateLabel(ctx, w.volume, func(label *archive.Label) {
+		label.Log = log
+		w.labeledLog.Store(&log)
+	})
 }
 
 // switchLog points the label to a new log, once that has every command of the current one.

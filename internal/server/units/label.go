@@ -110,6 +110,9 @@ func (l *link) updateLabel(ctx context.Context, volume archive.Volume, update fu
 	if err != nil {
 		return err
 	}
+	if log := l.labeledLog.Load(); label.Sequence == 0 && log != nil { // The label was unreadable, and the writer continues that log.
+		label.Log = *log
+	}
 	if findArea(unit, label.Log.Area) < 0 {
 		label.Log = archive.Log{}
 	}

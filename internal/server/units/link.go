@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/archive"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -38,6 +39,8 @@ type link struct {
 	archiveStatus archiveStatus
 	// labelSession is the data session during which checkLabel last passed.
 	labelSession atomic.Pointer[initiator.Session]
+	// labeledLog is the log that the writer has last found in the label or put there, or nil.
+	labeledLog atomic.Pointer[archive.Log]
 	// zeroingLock is held during a zeroing batch. It precedes the lock of reuseLog.
 	zeroingLock *semaphore.Weighted
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
