@@ -59,7 +59,7 @@ func (s *server) checkNoStateRemains(ctx context.Context) error {
 	for _, peer := range s.settings.Peers {
 		peers.AdminAddresses = append(peers.AdminAddresses, peer.AdminAddress)
 	}
-	client, err := admin.NewClient(peers)
+	client, err := admin.NewClientWithDialer(peers, s.dial)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/fencefs/fencefs/internal/deployment"
 	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/mutation"
+	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/simnet"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	HostCount     int
 	// RecordsPercent is the probability that a unit replica starts with mirror_records.
 	RecordsPercent int
+	// HasArchive starts the metadata archive, whatever the environment says.
+	HasArchive bool
 	// DisabledProtection, if it is set, is removed from the product.
 	DisabledProtection mutation.Protection
 	// Hooks adjust the nodes' configurations.
@@ -80,13 +83,16 @@ type Cluster struct {
 	tasks         []*Task
 	soleTask      *Task // Set between Task.ExcludeOthers and Task.AdmitOthers.
 
-	hasRevertedServer, isDraining bool
+	hasRevertedServer, isDraining, isLosingServers bool
+	// restoreCount rises before and after each restore, which fails every guest that was opened earlier.
+	restoreCount int
 	// hasFilledDisk allows the guests to get errors for lack of space.
 	hasFilledDisk bool
 
-	lastImageID history.ImageID
-	relocations []history.Relocation
-	addedChecks []Check
+	emptyImageCount uint64
+	lastImageID     history.ImageID
+	relocations     []history.Relocation
+	addedChecks     []Check
 }
 
 func startCluster(directory string, options Options) *Cluster {
@@ -98,6 +104,9 @@ func startCluster(directory string, options Options) *Cluster {
 		network:    simnet.NewNetwork(),
 	}
 	c.faultPhase, c.endFaultPhase = context.WithCancel(context.Background())
+	if options.HasArchive {
+		c.RequireSuccess(os.Setenv(units.ArchiveVariable, "1"))
+	}
 	description := c.addNodes(options)
 	c.RequireSuccess(c.deployment.Generate(description, options.Hooks))
 	var adminSettings config.Admin

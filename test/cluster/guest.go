@@ -30,6 +30,7 @@ type Guest struct {
 	cancel   context.CancelFunc
 	// mayLoseImage is set once another attachment may have taken the image. Until then every error fails the run.
 	mayLoseImage bool
+	restoreCount int // That of the cluster when the guest was opened.
 	isSuperseded bool
 	isIdle       bool // Suspends the random requests.
 	failure      error
@@ -52,7 +53,7 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 	c := image.cluster
 	connected, fileLifetime, _ := host.WaitForClient(context.Background())
 	image.lastEpoch++
-	g := &Guest{Image: image, Host: host, owner: fmt.Sprintf("%d.%d", image.ID, image.lastEpoch), random: c.NewRandom(), fileLifetime: fileLifetime}
+	g := &Guest{Image: image, Host: host, owner: fmt.Sprintf("%d.%d", image.ID, image.lastEpoch), random: c.NewRandom(), fileLifetime: fileLifetime, restoreCount: c.restoreCount}
 	g.Recorder = c.Journal.NewRecorder(history.Attachment{Image: image.ID, Epoch: image.lastEpoch, GranuleSize: image.granuleSize, WritableGranuleCount: granuleCount})
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	if !options.ReadOnly && !image.isShared {
@@ -61,7 +62,7 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 	host.guests = append(host.guests, g)
 	c.LogEvent("open %v", g)
 	var err error
-	if g.file, err = connected.Open(fileLifetime, image.Name, options); fileLifetime.Err() != nil {
+	if g.file, err = connected.Open(fileLifetime, image.Name, options); fileLifetime.Err() != nil || errors.Is(err, client.ErrDataLost) && g.precedesRestore() {
 		err = errInterrupted
 	}
 	if err != nil {
@@ -235,10 +236,12 @@ func (g *Guest) handleResult(err error) bool {
 	return err == nil
 }
 
-// checkFailure requires that only lost ownership has failed the guest.
+func (g *Guest) precedesRestore() bool { return g.restoreCount != g.Image.cluster.restoreCount }
+
+// checkFailure requires that only lost ownership or a restore has failed the guest.
 func (g *Guest) checkFailure() {
 	isLoss := errors.Is(g.failure, client.ErrOwnershipLost) || errors.Is(g.failure, client.ErrDataLost)
-	if g.failure != nil && (!isLoss || !g.mayLoseImage) {
+	if g.failure != nil && (!isLoss || !g.mayLoseImage && !g.precedesRestore()) {
 		g.Image.cluster.Fail("unexpected error: %v: %v", g, g.failure)
 	}
 }

@@ -25,6 +25,7 @@ var Operations = []Operation{
 	{"fill-disk", fillDisk},
 	{"lose-disk", loseDisk},
 	{"revert-server", revertServer},
+	{"lose-all-servers", loseAllServers},
 
 	{"replace-replica", replaceReplica},
 	{"fence", fenceHost},
@@ -32,6 +33,7 @@ var Operations = []Operation{
 	{"drain", drainUnit},
 	{"move-image", moveImage},
 	{"replace-image", replaceImage},
+	{"grow-metadata", growMetadata},
 
 	{"migrate", migrateGuest},
 	{"cancel-migration", cancelMigration},
@@ -51,8 +53,9 @@ func DrawOptions(seed uint64) Options {
 		Hooks:          deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
 		Seed:           seed,
 		ServerCount:    Choose(random, 3, 3, 3, 3, 5),
-		ReplicaCounts:  Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}),
+		ReplicaCounts:  Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}, []int{2, 1, 1, 1, 1}),
 		RecordsPercent: Choose(random, 0, 100, 100, 70), // With 70, restarts switch the protocol.
+		HasArchive:     random.IntN(4) > 0,
 	}
 }
 
