@@ -61,11 +61,11 @@ type cluster struct {
 	restarted map[string]*testcluster.Process
 }
 
-func startCluster(t *testing.T, binary, directory string) *cluster {
+func startCluster(t *testing.T, binary, directory string, flags ...string) *cluster {
 	manifestPath := filepath.Join(directory, "cluster.json")
 	require.NoError(t, os.RemoveAll(manifestPath))
 	c := &cluster{t: t, restarted: map[string]*testcluster.Process{}}
-	c.up = testcluster.NewCLI(t, binary).StartCLI("up", "--dir", directory, "--units=2", "--unit-replicas=2", "--unit-size=4GiB")
+	c.up = testcluster.NewCLI(t, binary).StartCLI(append([]string{"up", "--dir", directory, "--units=2", "--unit-replicas=2", "--unit-size=4GiB"}, flags...)...)
 	c.up.WaitForOutput("qemu-img")
 	testcluster.WaitUntil(t, "cluster.json exists", func() bool {
 		manifest, _ := os.ReadFile(manifestPath)
