@@ -50,3 +50,20 @@ The three servers and six replicas share one ext4 disk or tmpfs, so each commit'
 | tmpfs, eight writers | 3.4, 3.8, 4.2; 7.1 | 3.6, 3.9, 4.3; 9.0 | 4.7, 5.3, 5.5; 12.3 |
 
 An overwrite involves no server, and is unchanged. The archive's flush follows the Raft commit, because only confirmed commands may be archived.
+
+## What a model tester tried
+
+The virtual-time cluster gained two operations. One erases all servers beside any other fault, and restores without a backup. The other grows the metadata until the archive does.
+About 300 seeds drew mostly the first, and 200 more drew any operations. No saved write, image or rename was lost.
+Real processes covered a rolling upgrade from 0.3.0, also of a full pool, and two restores on a full ext4 file system with either engine.
+A stopped member delayed the other unit's first writes by 2.6 s at most, once.
+
+| Found | How | Result |
+|---|---|---|
+| An area that grew on a full disk could not be written, and the zeroing that would free space waited for it. Even `image delete` did not end that | Reading: the last member was dropped only for a full pool | It is dropped for any lack of space |
+| A zeroing replaced an unreadable label by one without a log, while the writer continued that log. The restore then found only an older archive, or none | Reading | The replacement names the writer's log |
+| A unit that was added while every member was silent, and that the restore is not told of, is lost without a flag | Reading | Open. No disk that the restore reads can know of it |
+| A unit without space for areas depends on the others' archive, so one silent unit can stall its discards | Reading | Open. Dropping the silent member would let a discard make space, but would cost the next restore its exactness |
+| A restore undid an `image delete` that had succeeded while no unit could archive it | One seed | As designed: the deletion is the remedy for a full archive, and its blocks are not zeroed before the members have it |
+
+The injected full disk also rejects overwrites, which ext4 and XFS do not, so the archive of a sole unit stops there. Three tests of the client now keep it on a drained second unit.
