@@ -65,3 +65,30 @@ So a discard drops only the rest of a damaged frame's segment. Only without a us
 
 The ring's own fault injector is replaced by a simulated disk with a volatile cache. The tests of `internal/unit` run once with each engine.
 `TestProtections` was unsteady with the old injector, which could not lose a record that destaging had passed. With the common injector it passed 4 of 4 runs on a busy machine.
+
+## What a model tester tried and found
+
+It read the recovery, sweep and space code, and wrote a failing test for each suspicion before its fix. Random faults had found none of these.
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| Lost writes to both checkpoints, from before a restart | The log's frames had another incarnation, and the old roots named no page of the directory. Saved writes read as zeros | A third copy |
+| A lost write of a header over one that a power loss had torn; or a crash after a discarded log, before a summary was rewritten | The old frame or summary had the right position, and was accepted. Saved writes were missing, with no error | The checkpoint has a digest of each segment's entries |
+| A stop during a sweep, and one sector damaged in both directories | 8 MiB were corrupt, although both tables were intact. Paced sweeps make that state common | Each page keeps the position that the root has for it |
+| A read outage that ends between a failed read and the probe, with a full log | Readable sectors were given up | One more attempt, between two probes |
+| An outdated `store.json` | The store was created again over its data | A checkpoint that an Open has written prevents that |
+| One unreadable data sector in the last segment | The start was refused, for the error of any slot counted for all | Errors by slot |
+| One unreadable sector of a checkpoint | The start failed, because the page cache had to read the rest of the page | Whole blocks, with O_DIRECT |
+| Three stores fill one file system | In 8 of 8 runs one lost its reserve to the others, and refused overwrites | First writes and sweeps leave 4 MiB free; 20 of 20 pass |
+| Space returns after the sweep lacked it | A full log refused writes until the next round of destaging | Any success clears that state |
+
+For the checkpoints, detection was the alternative. A frame of a later incarnation would show them outdated, but a guest's old data can imitate a header, and so could stop a unit.
+Two copies are written together, so the third adds no wait. Its cost, and that of the digests, was not measured.
+
+The first fix for the shared file system, a margin for first writes alone, still failed 6 of 10 runs. A trace showed that the other stores' sweeps took the space, and then used their own reserves for more first writes.
+A program that keeps taking every free block still wins that race.
+
+Nothing more was found by 5,760 cases of a crash and damage to two random files (`TestCrashAndDamageToAnyTwoFilesNeverGiveWrongData` with 120 seeds), or by
+`ring_loses_data_to_disk_faults.py` on ext4 and XFS, unmirrored and in ring and mixed pairs. The black-box checker had no violation, error or hang in 8 runs of 75 s
+with 365 power losses, kills, old disks, bit flips and full disks. Of 50 runs of `bench --random-faults 2`, of 30 s each, none lost data or hung. One reported a takeover before a preempt, which is unexplained:
+the source had been killed during a handoff, so the checker may have mistaken that for a forced takeover.

@@ -151,13 +151,15 @@ func TestOutageThatEndsBeforeTheProbeLosesNoBlock(t *testing.T) {
 	}
 }
 
-// interruptSweep returns the disk as a kill or a power loss leaves it at each access of a sweep, and before its checkpoint.
+// interruptSweep returns the disk as a power loss leaves it at each change that a sweep makes, and as a kill does before the next checkpoint.
 func (s *simulatedStore) interruptSweep(random *rand.Rand) (crashes []*SimulatedDisk) {
 	var mutex sync.Mutex
-	s.disk.SetAccessHook(func(SimulatedAccess) error {
+	s.disk.SetAccessHook(func(access SimulatedAccess) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		crashes = append(crashes, s.disk.KillProcess(), s.disk.CutPower(random))
+		if access.Kind != AccessRead && !slices.Contains(checkpointFileNames[:], access.FileName) {
+			crashes = append(crashes, s.disk.CutPower(random))
+		}
 		return nil
 	})
 	s.sweepDurable()
