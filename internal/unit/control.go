@@ -2,6 +2,7 @@ package unit
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -111,8 +112,13 @@ func (u *unit) syncDisk(*struct{}) error {
 	if u.isFileClosed {
 		return os.ErrClosed
 	}
-	_, err := store.Sync(u.store)
-	return err
+	if _, err := store.Sync(u.store); err != nil {
+		return err
+	}
+	if u.isStopping.Load() { // The leader's last status may predate the SIGTERM, and a pair that stops together must stay in sync.
+		return errors.New("unit is stopping, so it cannot become the only in-sync replica")
+	}
+	return nil
 }
 
 // applyInOrder runs change under the mutex, unless stamp is a foreign leader's, or a request with a later one has arrived.

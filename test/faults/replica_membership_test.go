@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/localcluster"
@@ -46,6 +47,24 @@ func TestReplicaRemovedBeforeItsFirstSynchronizationIsAddedAgain(t *testing.T) {
 	cluster.RunCLI("unit", "add-replica", secondary.Name)
 	require.NoError(t, netfault.SetHeld(t.Context(), mirrorGate, false))
 	cluster.RequireHealthy()
+}
+
+// The disk was assigned to a unit of the same name, target and history, but another designator.
+func TestSecondaryOfARemovedUnitIsRefusedByItsSuccessor(t *testing.T) {
+	cluster, primary, secondary := startPair(t)
+	cluster.RunCLI("unit", "drain", "unit0")
+	cluster.RunCLI("unit", "remove", "unit0")
+	cluster.RestartWithDisks((*localcluster.Node).HideDisk, primary, secondary)
+	require.NoError(t, localcluster.WaitUntilAllReady(t.Context(), cluster.Units))
+	cluster.RunCLI("unit", "add", "unit0")
+	cluster.RequireHealthy()
+	cluster.RunCLI("unit", "remove-replica", secondary.Name)
+	secondary.Kill()
+	require.NoError(t, secondary.RevealDisk())
+	cluster.StartNode(secondary)
+	if _, err := cluster.TryCLI("unit", "add-replica", secondary.Name); err == nil || !strings.Contains(err.Error(), "holds the data of a cluster") {
+		t.Fatalf("unit add-replica returned %v, expected a refusal of the removed unit's disk", err)
+	}
 }
 
 // The primary serves, but its reconciliation waits first for its own disk and then for the lost secondary.

@@ -79,7 +79,7 @@ func (c Client) Reconcile(ctx context.Context, request ReconcileRequest) (status
 	return status, err
 }
 
-// SyncDisk returns once the process has written to its disk and flushed it.
+// SyncDisk returns once the process has written to its disk and flushed it. It fails if the process is stopping.
 func (c Client) SyncDisk(ctx context.Context) error {
 	return callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(SyncPath), struct{}{}, nil)
 }
