@@ -67,3 +67,16 @@ func TestMigratedGuestGetsOneForcedResize(t *testing.T) {
 	g.startRing()
 	g.requireAnnouncedSize(channel, diskSize)
 }
+
+// QEMU ignores the correction if its rings stop first, or loses it with the agent.
+func TestForcedResizeIsCorrectedAtTheNextStart(t *testing.T) {
+	g := newGuest(t)
+	channel := g.connectWithChannel(Options{MayHaveOutdatedGuestSize: true})
+	g.startRing()
+	g.requireAnnouncedSize(channel, diskSize+virtio.SectorSize)
+	g.stopRing()
+	_, err := protocol.ReadMessage(channel)
+	require.NoError(t, err)
+	g.startRing()
+	g.requireAnnouncedSize(channel, diskSize)
+}

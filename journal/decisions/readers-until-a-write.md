@@ -17,9 +17,12 @@
 | Make the displaced reader read-only | Its syncs would succeed, and a failing sync is what keeps an outdated guest from migrating. It yields instead |
 | Clear the fact where the first-write time is recorded | The leader overwrites committed extents without a log entry. A first write now counts as a take, which always has one |
 
-**Found by reading.** The server checked a revocation only before a READ, so a read could return the data of the write that had revoked it. It checks again afterwards. No test forces that race.
+**Found by reading.** The server checked a revocation only before a READ, so a read could return the data of the write that had revoked it. It checks again afterwards. `TestReadThroughTheServerFailsIfItsReaderIsRevokedMeanwhile` in `client` forces that race, and fails without the check.
 
 **Cost.** One log entry at the first write of an attachment that writes through the server. A yielded reader gets the extents that it has not cached through the server, until its guest restarts.
 A tool on a pinned image's other hosts now has the members asked, which fences a silent one.
 
 **Test.** `readers_test.go` in `internal/metadata` and in `test/agent`.
+
+**A model tester** let a tool and a base image's reader miss a write, through an agent's kill, a failover and a fence. Each read and block status failed afterwards; after a kill, `qemu-io` first waits out its `reconnect-delay`.
+By reading it found the READ's race in SEEK, which could report the holes of the revoking write. SEEK now checks in the same view of the state as each of its steps. No test forces that one.

@@ -200,13 +200,14 @@ func (c *compound) seekContent(arguments *nfsv4.Seek4args) error {
 	if !findsData && arguments.SaWhat != nfsv4.NFS4_CONTENT_HOLE {
 		return nfs.Error(nfsv4.NFS4ERR_UNION_NOTSUPP)
 	}
-	if _, err := c.authorizeIO(arguments.SaStateid, metadata.ShareRead); err != nil {
-		return err
-	}
 	var size uint64
 	offset, isFinal := base.FileOffset(arguments.SaOffset), false
-	for !isFinal { // Commands are applied between the steps.
+	for !isFinal { // Commands are applied between the steps, and one may revoke the reader.
 		err := c.viewCurrentFile(func(state *metadata.State, file metadata.File) error {
+			_, err := c.checkIOStateID(state, file, arguments.SaStateid, metadata.ShareRead)
+			if err := cmp.Or(file.CheckRegular(), err); err != nil {
+				return err
+			}
 			if arguments.SaOffset >= file.Size {
 				return nfs.Error(nfsv4.NFS4ERR_NXIO)
 			}

@@ -15,3 +15,5 @@ Found by a model tester of the connectors. An image grew while its guest was sav
 In 100 live migrations of a Linux guest under TCG, on a busy machine, the guest read the size 100 times and always got the true one. KVM was not available.
 
 **Test.** `TestStoppedVhostUserGuestSeesAResizeAtItsResume` in `test/agent`, `TestMigratedGuestGetsOneForcedResize` in `internal/vhostuser`, and the script `vhost_guest_misses_resize`, also with `--shared`.
+
+A model tester saw both Go tests fail without the forced answer. If the rings stop or the agent dies before the correction, QEMU keeps the false size until their next start, which announces the true one (`TestForcedResizeIsCorrectedAtTheNextStart`).
