@@ -24,10 +24,10 @@ func (f *File) FetchDiskProperties(ctx context.Context) (DiskProperties, error) 
 }
 
 // WaitForSourceEnd precedes a destination's modification that would destroy the image if its source still used it.
-// If an older member is still attached after 5 s, the File is revoked, with ErrNoHandoff.
-// It does nothing for another File, and before cluster version 7.
+// If that is still attached after 5 s, it fails with ErrNoHandoff, and the File is revoked unless it has taken the image.
+// It does nothing for a File without a source, and before cluster version 7.
 func (f *File) WaitForSourceEnd(ctx context.Context) error {
-	if !f.IsDestination() {
+	if !f.HasAttachment() {
 		return nil
 	}
 	err := f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) error {

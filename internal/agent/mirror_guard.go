@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/blockjob"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // A block job whose target is its own source erases the image: it zeroes the target, and then copies those zeros.
-// NBD shows neither the job nor whether a migration's source has stopped. But a job begins with the start of the disk,
-// and a guest almost never does. So that first modification is refused while a possible source of the job is attached.
+// So a modification that looks like the start of a job is refused while a possible source of that job is attached.
 
 // reorderTimeout is how long the copy of the disk's start may follow that of a later part, which the job sends concurrently.
 const reorderTimeout = time.Second
@@ -26,7 +28,7 @@ var errSecondConnection = errors.New("the same QEMU has another connection to th
 type guardState int32
 
 const (
-	guardArmed      guardState = iota // No modification has arrived.
+	guardArmed      guardState = iota // No modification is held.
 	guardInspecting                   // Modifications are held.
 	guardPassed
 	guardRefused // It is final, because QEMU ignores a failed discard, and keeps the qcow2 tables that the job has cleared.
@@ -35,21 +37,25 @@ const (
 // mirrorGuard is the device of a QEMU's connection that could be the target of such a job.
 type mirrorGuard struct {
 	nbdDevice
-	ctx      context.Context // Ends with the agent.
-	arrivals chan struct{}   // Signals an append to held.
+	ctx context.Context // Ends with the agent.
 
-	mutex sync.Mutex
-	state atomic.Int32 // A guardState. It changes under mutex.
-	held  []*block.Request
+	mutex       sync.Mutex
+	state       atomic.Int32 // A guardState. It changes under mutex.
+	held        []*block.Request
+	passedCount int // Of modifications. It changes only at the end of an inspection.
 }
 
 func newMirrorGuard(ctx context.Context, device nbdDevice) *mirrorGuard {
-	return &mirrorGuard{nbdDevice: device, ctx: ctx, arrivals: make(chan struct{}, 1)}
+	g, c := &mirrorGuard{nbdDevice: device, ctx: ctx}, device.connection
+	if c.server.guests.getGuest(c.peer).Phase == guest.Running && !g.file.IsDestination() && !c.opened.hasOtherOpenConnection(c) {
+		g.passedCount = 1 // An earlier agent may have passed only the allocation that precedes a job's start.
+	}
+	return g
 }
 
-// mayBeMirrorTarget reports whether the image of c has another user that a block job could read it through.
+// mayBeMirrorTarget reports whether the image of c may have another user that a block job could read it through.
 func (c *connection) mayBeMirrorTarget() bool {
-	return c.peer.isSystemQEMU && (c.opened.file.Load().IsDestination() || c.opened.hasOtherOpenConnection(c))
+	return c.peer.isSystemQEMU && (c.peer.channel != guest.ChannelNone || c.opened.file.Load().IsDestination() || c.opened.hasOtherOpenConnection(c))
 }
 
 func (g *mirrorGuard) getState() guardState { return guardState(g.state.Load()) }
@@ -65,9 +71,6 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 	defer g.mutex.Unlock()
 	var admitted []*block.Request
 	for _, request := range requests {
-		if g.getState() == guardArmed && isModifying(request) {
-			g.startInspectionLocked(request)
-		}
 		switch state := g.getState(); {
 		case state == guardPassed || !isModifying(request):
 			admitted = append(admitted, request)
@@ -75,24 +78,23 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 			request.Completer.Complete(syscall.EPERM)
 		default:
 			g.held = append(g.held, request)
-			sendSignal(g.arrivals)
 		}
+	}
+	if len(g.held) > 0 && g.getState() == guardArmed {
+		g.setState(guardInspecting)
+		go g.inspectHeldRequests()
 	}
 	g.nbdDevice.Submit(admitted)
 }
 
-func (g *mirrorGuard) startInspectionLocked(first *block.Request) {
-	if first.Operation == block.Write && first.Length < mirrorChunkSize {
-		g.setState(guardPassed)
-		return
-	}
-	g.setState(guardInspecting)
-	go g.inspectHeldRequests()
-}
-
 func (g *mirrorGuard) inspectHeldRequests() {
+	inspector := blockjob.NewInspector(g.readImage)
+	if g.passedCount == 0 && inspector.MayOvertakeJobStart(g.listHeldRequests()[0]) {
+		wait.Sleep(g.ctx, reorderTimeout)
+	}
 	var refusal error
-	if g.detectMirror() {
+	inspected := g.listHeldRequests()
+	if g.passedCount < inspector.GetWindowSize() && slices.ContainsFunc(inspected, inspector.IsJobStart) {
 		refusal = g.checkNoSource()
 	}
 	if g.ctx.Err() != nil {
@@ -100,7 +102,7 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	switch {
+	switch g.passedCount += len(inspected); {
 	case refusal != nil:
 		g.attachment.logFailure("refused a block job whose target is the image of its source; migrate or copy without this disk", refusal)
 		for _, request := range g.held {
@@ -110,9 +112,16 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	case !g.connection.canReceiveReplies(): // The source may have been killed together with its destination.
 		failRequests(g.held)
 		g.setState(guardRefused)
-	default:
+	case g.passedCount >= inspector.GetWindowSize():
 		g.nbdDevice.Submit(g.held)
 		g.setState(guardPassed)
+	default:
+		g.nbdDevice.Submit(inspected)
+		if g.held = g.held[len(inspected):]; len(g.held) > 0 {
+			go g.inspectHeldRequests()
+			return
+		}
+		g.setState(guardArmed)
 	}
 	g.held = nil
 }
@@ -121,32 +130,6 @@ func (g *mirrorGuard) listHeldRequests() []*block.Request {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return slices.Clone(g.held)
-}
-
-// detectMirror reports whether a held request starts a job. Others can precede that only if they copy the image onto itself.
-func (g *mirrorGuard) detectMirror() bool {
-	inspector := requestInspector{g.readImage}
-	start := inspector.findDiskStart()
-	isJobStart := func(request *block.Request) bool { return inspector.isJobStart(request, start) }
-	held := g.listHeldRequests()
-	var timeout <-chan time.Time
-	for inspectedCount := 0; ; held = g.listHeldRequests() {
-		if slices.ContainsFunc(held[inspectedCount:], isJobStart) {
-			return true
-		}
-		if inspectedCount == 0 {
-			if !inspector.isSelfCopy(held[0]) {
-				return false
-			}
-			timeout = time.After(reorderTimeout)
-		}
-		inspectedCount = len(held)
-		select {
-		case <-g.arrivals:
-		case <-timeout:
-			return false
-		}
-	}
 }
 
 // readImage returns nil for a range that cannot be read, which a job could not have copied either.
@@ -162,7 +145,13 @@ func (g *mirrorGuard) checkNoSource() error {
 	if g.attachment.hasOtherOpenConnection(g.connection) {
 		return errSecondConnection
 	}
-	if err := g.file.WaitForSourceEnd(g.ctx); err != nil {
+	destination := g.file
+	for _, other := range g.attachment.listPeerAttachments() { // The servers know no source of a shared image.
+		if file := other.file.Load(); !g.file.HasAttachment() && file != nil && file.IsDestination() {
+			destination = file
+		}
+	}
+	if err := destination.WaitForSourceEnd(g.ctx); err != nil {
 		return fmt.Errorf("the migration's source is still attached: %w", err)
 	}
 	return nil

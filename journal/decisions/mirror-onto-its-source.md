@@ -20,7 +20,7 @@ The missing fact is whether the source has stopped. NBD does not show it, so eve
 | With `discard=unmap` | A zeroing from offset 0. In qcow2 it arrives as a discard of the guest's first cluster, so the agent reads three short parts of the tables. If that frees nothing, as with compressed clusters that share storage, it is a write that clears the cluster's L2 entry |
 | Without | A write of the disk's first chunk, with the data that is there. Zeroings of later holes can overtake it, because they need no read. So a first modification of 64 KiB or more that changes nothing is held for 1 s |
 
-A first write below 64 KiB passes without a read. The refusal is final, because qcow2 ignores a failed discard and would write its cleared tables at exit.
+The refusal is final, because qcow2 ignores a failed discard and would write its cleared tables at exit.
 The same test applies to a second connection of one QEMU, as for a block copy onto the disk itself.
 
 **Measured** with QEMU 7.2 and libvirt 9.0:
@@ -32,7 +32,7 @@ The same test applies to a second connection of one QEMU, as for a block copy on
 | qcow2 with an internal snapshot; compressed qcow2 without `discard=unmap` | Not recognized. The data is intact, but the source loses the image |
 | Sparse qcow2 of 20 GiB, and only the source has `discard=unmap` | Not recognized, and erased |
 
-In the last two rows the first request allocates a qcow2 cluster, as any guest's can. They are known issues, and so is a shared image, for which the servers know no source.
+In the last two rows the first request allocates a qcow2 cluster, as any guest's can. The last section returns to them.
 Two wrong guesses: the first version took a discard for the only start in qcow2, and a compressed image of 20 GiB was still erased.
 It also required an identical first chunk, and missed 2 jobs of 5 under load, whose guest kept writing a sector there. Most of its sectors now suffice.
 
@@ -40,3 +40,32 @@ It also required an identical first chunk, and missed 2 jobs of 5 under load, wh
 If the source is killed within those 5 s and the destination is not, the held zeroing takes effect. An immediate refusal would avoid that, but would hit a guest under libvirt, which ends the source just after the resume.
 
 **Test.** `TestMirrorIntoItsOwnImageIsRefused`, `TestMirrorIntoAnotherImageMigratesTheGuest`, `TestMigratedGuestModifiesItsDiskBesideTheSource` and `TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded` in `test/agent`.
+
+## A model tester's search for exact evidence
+
+It traced both QEMUs' NBD requests (`-trace nbd_send_request`, QEMU 7.2) through a switchover and through a job.
+
+| Candidate | Result |
+|---|---|
+| The destination's requests | None differ. `nbd-server-add` activates a disk as the switchover does: the same five reads for qcow2, and none for raw |
+| The source's requests at a job's start | There are none before the zeroing |
+| The source's flush at the switchover | It arrived even from a guest that had never written: one for raw, three for qcow2. So a source that has not flushed since the destination joined has not stopped. But any flush of the guest looks the same, so this could only add to the recognition, with a new callback and a fact that an agent's restart loses. Not built |
+| The source's first request after the destination's write | Exact, but the zeroing has been acknowledged by then. With snapshots, a take could keep the old extents until the source ends, and return to them. That would replace the recognition |
+| libvirt's hook | Not traced. It gets no flags or list of disks, and has no event between the start of the destination's QEMU and its resume |
+| The destination's run state | Only the monitor tells it, and the agent has none |
+
+So the recognition stays, in package `internal/agent/blockjob`. The traces showed what it missed, and two costs for real guests:
+
+| Case | Before | Change |
+|---|---|---|
+| qcow2 with clusters of 4 KiB | Erased: the write of its table was too short to be inspected | Every first write is inspected |
+| qcow2 with its first data at 100 MiB or 1 GiB | Erased: up to four writes allocate a table first | The first 8 modifications of a qcow2 disk are inspected, and a zero flag for the guest's first cluster counts. The wait also covers a source that has yielded |
+| qcow2 with an internal snapshot | The job succeeded | Refused likewise |
+| A shared image | Erased | It waits for the source of another disk of that QEMU |
+| A guest's first request discards a whole raw disk, as `mkfs` does | Refused after 5 s | It passes, because a job sends only zeroings to a raw disk |
+| A guest's first request prepares a new qcow2 cluster or table | Held for 1 s, since it changes almost nothing | Only a write of several clusters is held |
+
+The first version of this change lost the disk if the destination's agent restarted after that allocation, because only a destination was guarded. Now each connection of a QEMU with `-incoming` is.
+Where a table is allocated first, the destination has taken the image before the refusal, so the data is intact but the source cannot write.
+Treating that allocation as a job's start would keep the source, but would refuse any guest whose first write needs a table. By reading, a job can still discard later data first if the disk's first 32 MiB are empty; four such layouts stayed intact.
+The tests are in `test/agent/mirror_kinds_test.go`.

@@ -141,7 +141,7 @@ func (m *machine) requireNoDiskError() {
 
 func TestMigratedGuestModifiesItsDiskBesideTheSource(t *testing.T) {
 	t.Parallel()
-	for _, command := range []string{"write -P 1 0 1M", "write -P 0 2M 1M", "write -z 2M 1M", "write -z 512 1M", "discard 8M 8M"} {
+	for _, command := range []string{"write -P 1 0 1M", "write -P 0 2M 1M", "write -z 2M 1M", "write -z 512 1M", "discard 8M 8M", "discard 0 16M"} {
 		t.Run(command, func(t *testing.T) {
 			_, _, destination := startMigratedScenario(t)
 			destination.execute("human-monitor-command", destination.formatDiskCommand(command))
@@ -154,7 +154,7 @@ func TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded(t *testing.T) {
 	s, source, destination := startMigratedScenario(t)
 	result := make(chan error, 1)
 	go func() {
-		result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("discard 0 16M"), nil)
+		result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("write -z -u 0 16M"), nil)
 	}()
 	requireWaiting(t, result)
 	source.kill()

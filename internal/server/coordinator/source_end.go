@@ -14,19 +14,21 @@ import (
 // sourceEndTimeout is how long management gets to end the source of a migration that has completed.
 const sourceEndTimeout = 5 * time.Second
 
-// WaitForSourceEnd revokes a destination, and fails with metadata.ErrNoHandoff, if an older member stays
-// attached for sourceEndTimeout. A silent one counts until its client expires, because its QEMU may outlive its agent.
+// WaitForSourceEnd revokes a destination, and fails with metadata.ErrNoHandoff, if an older member, or the source that has yielded,
+// stays attached for sourceEndTimeout. A silent one counts until its client expires, because its QEMU may outlive its agent.
 func (c *Coordinator) WaitForSourceEnd(ctx context.Context, file base.FileID, id base.AttachmentID) error {
-	isSource := func(member metadata.Attachment) bool {
-		client, _ := c.findMemberClient(member)
-		return member.ID < id && client.ID != 0
+	hasSource := func(ownership *metadata.Ownership) bool {
+		return slices.ContainsFunc(ownership.Attachments, func(other metadata.Attachment) bool {
+			client, _ := c.findMemberClient(other)
+			return other.ID < id && client.ID != 0 && (other.Role.IsMember() || other.ID == ownership.Source && id == ownership.Successor)
+		})
 	}
 	deadline := time.Now().Add(sourceEndTimeout)
 	_, err := repeatQuery(ctx, c, HandoffPending, func() (HandoffAnswer, error) {
 		switch ownership := c.GetOwnership(file); {
-		case !ownership.GetRole(id).IsMember():
+		case !ownership.GetRole(id).IsWritable():
 			return HandoffRefused, fmt.Errorf("%w: attachment %d is %s", metadata.ErrOwnershipLost, id, ownership.GetRole(id))
-		case !slices.ContainsFunc(ownership.ListAttachments(metadata.Role.IsMember), isSource):
+		case !hasSource(ownership):
 			return HandoffReady, nil
 		case time.Now().Before(deadline):
 			return HandoffPending, nil
