@@ -26,3 +26,4 @@ A tool on a pinned image's other hosts now has the members asked, which fences a
 
 **A model tester** let a tool and a base image's reader miss a write, through an agent's kill, a failover and a fence. Each read and block status failed afterwards; after a kill, `qemu-io` first waits out its `reconnect-delay`.
 By reading it found the READ's race in SEEK, which could report the holes of the revoking write. SEEK now checks in the same view of the state as each of its steps. No test forces that one.
+It also migrated a vhost-user guest both ways between an agent of 0.3.0 and a new one, across a resize, and QEMU had the true size each time. Tools beside a writer were admitted until the version rose, and refused afterwards.
