@@ -2,11 +2,13 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/agent/guest"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 )
 
@@ -45,7 +47,7 @@ func (a *attachment) openForGuestLocked(c *connection, options client.OpenOption
 	request.IsDeclared = request.IsDeclared || request.IsReadOnly && request.IsVhostUser && c.hasIncomingSocket()
 	var before guest.Image
 	g := guests.getGuest(c.peer)
-	if g.IsLoading() && g.Phase != guest.Announced && !request.IsDeclared {
+	if g.IsLoading() && (g.Phase != guest.Announced || request.IsReadOnly) && !request.IsDeclared {
 		if before, err = a.fetchImage(g.ID, !request.IsReadOnly); err != nil {
 			return err
 		}
@@ -65,7 +67,7 @@ func (a *attachment) openForGuestLocked(c *connection, options client.OpenOption
 
 	image, err := a.fetchImage(g.ID, false)
 	file := a.file.Load()
-	image.HasLiveMember = file.IsDestination() || file.HasAttachment() && file.IsReadOnly()
+	image.HasLiveMember = file.IsDestination() || file.HasAttachment() && file.IsReadOnly() || image.IsShared && before.HasLiveMember
 	image.HasHadGuest, image.Fingerprint, image.IsRestoreAllowed = before.HasHadGuest, fingerprint, verdict == guest.OpenPermitted
 	if err == nil && image.IsRestoreAllowed {
 		err = file.UseRestorePermission(a.table.ctx)
@@ -174,6 +176,25 @@ func (a *attachment) refuseGuest(p peer) {
 		}
 		other.mutex.Unlock()
 	}
+}
+
+// isDependent reports whether a is a shared disk that may serve only reads yet.
+func (a *attachment) isDependent() bool {
+	isDependent := a.table.guests.findGuest(a.key.Peer).GetView(a.key.Image) == guest.ViewDependent
+	if isDependent {
+		a.faultLog.Do(func() {
+			a.logFailure("no writable disk has shown that this guest's saved memory is current, so it cannot write a shared one",
+				fmt.Errorf("boot the guest afresh or, if its memory matches the disk, run 'fencefs image allow-restore %s' and restore it again", a.key.Image))
+		})
+	}
+	return isDependent
+}
+
+// isSourceFor reports whether owner stands for the guest of a, and a is a shared disk that its memory may use.
+func (a *attachment) isSourceFor(owner string) bool {
+	g := a.table.guests.findGuest(a.key.Peer)
+	view := g.GetView(a.key.Image)
+	return owner == base.FormatGuestOwner(g.ID) && (view == guest.ViewCurrent || view == guest.ViewPending)
 }
 
 // listPeerAttachments returns the attachments of the process of a, which include a.

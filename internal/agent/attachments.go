@@ -198,7 +198,7 @@ func (t *attachmentTable) hasRunningPeer() bool {
 // isOwnerLive implements client.Config.IsOwnerLive.
 func (t *attachmentTable) isOwnerLive(ctx context.Context, imageID uint64, owner string) bool {
 	return slices.ContainsFunc(t.listAttachments(), func(a *attachment) bool {
-		return a.imageID == imageID && a.key.formatOwner() == owner && a.isLive(ctx)
+		return a.imageID == imageID && (a.key.formatOwner() == owner || a.isSourceFor(owner)) && a.isLive(ctx)
 	})
 }
 

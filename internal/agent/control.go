@@ -44,7 +44,7 @@ type DomainReport struct {
 	Event DomainEvent
 	// Sockets are created by DomainStarting, and last until DomainReleased.
 	Sockets []Socket
-	// SaveDigest identifies the save that DomainRestoring loads, and after DomainStarting the domain's managed save. It may be empty.
+	// SaveDigest identifies the save that DomainStarting loads, and at later events the domain's managed save. It may be empty.
 	SaveDigest string
 	// PID is that of QEMU, if Event.IsRunning.
 	PID int

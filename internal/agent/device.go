@@ -50,10 +50,13 @@ type device struct {
 	stagedSize atomic.Int64
 	// observeWrite, unless nil, is called before modifying requests.
 	observeWrite func()
+	// mayBeDependent holds for a shared disk until attachment.isDependent has been false.
+	mayBeDependent atomic.Bool
 }
 
 func newDevice(a *attachment, observeFirstWrite func()) *device {
 	d := &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	d.mayBeDependent.Store(!d.file.HasAttachment() && !d.file.IsReadOnly())
 	if observeFirstWrite != nil {
 		d.observeWrite = sync.OnceFunc(observeFirstWrite)
 	}
@@ -106,8 +109,18 @@ func (d *device) GetProperties() block.Properties { return describeFile(d.file) 
 
 func isModifying(request *block.Request) bool { return request.Operation.IsModifying() }
 
+// checkDependentRequests refuses even a flush, so that the memory cannot pass as current by a migration or another save.
+func (d *device) checkDependentRequests(requests []*block.Request) (isAdmitted bool) {
+	if !slices.ContainsFunc(requests, func(request *block.Request) bool { return request.Operation != block.Read }) {
+		return true
+	}
+	isDependent := d.attachment.isDependent()
+	d.mayBeDependent.Store(isDependent)
+	return !isDependent
+}
+
 func (d *device) Submit(requests []*block.Request) {
-	if d.attachment.getAccess() == guest.Refused {
+	if d.attachment.getAccess() == guest.Refused || d.mayBeDependent.Load() && !d.checkDependentRequests(requests) {
 		failRequests(requests)
 		return
 	}

@@ -70,6 +70,13 @@ func (t *guestTable) getGuest(p peer) guest.Guest {
 	return t.getRecordLocked(p).Guest
 }
 
+// findGuest returns the recorded state of p, or zero.
+func (t *guestTable) findGuest(p process) guest.Guest {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byProcess[p].Guest
+}
+
 func (t *guestTable) getRecordLocked(p peer) guestRecord {
 	record, found := t.byProcess[p.process]
 	if !found && p.isSystemQEMU {
@@ -153,7 +160,7 @@ func (t *guestTable) loadDomain(uuid string) (domain guest.Domain) {
 	case record.Domain != nil:
 		domain = *record.Domain
 	case record.IsMigrationAnnounced:
-		domain.Announcement.Kind = guest.StartMigration
+		domain.Announcement = guest.StartMigration
 	case record.IsMigration:
 		domain.Start.Kind = guest.StartMigration
 	default:
@@ -172,11 +179,11 @@ func (t *guestTable) applyDomainEvent(report DomainReport) error {
 	ended := t.removeExitedLocked(func(record guestRecord) bool { return record.ID == report.UUID })
 	switch report.Event {
 	case DomainMigrating:
-		domain.Announcement = guest.Start{Kind: guest.StartMigration}
+		domain.Announcement = guest.StartMigration
 	case DomainRestoring:
-		domain.Announcement = guest.Start{Kind: guest.StartRestore, SaveDigest: report.SaveDigest}
+		domain.Announcement = guest.StartRestore
 	case DomainStarting:
-		domain = domain.BeginStart()
+		domain = domain.BeginStart(report.SaveDigest)
 	case DomainReleased:
 		domain = domain.Release(ended.Guest, ended.InitialDigest, report.SaveDigest)
 	case DomainStarted, DomainReconnected:

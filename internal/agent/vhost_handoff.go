@@ -73,7 +73,8 @@ func (b *vhostBackend) checkRings(fingerprint vhostuser.Fingerprint) bool {
 	a, expected := b.attachment, b.disk.stop.getRecord().Fingerprint
 	a.mutex.Lock()
 	previous := a.record.Access
-	access, isAdmitted := previous.CheckRings(fingerprint, expected)
+	access := previous.CheckRings(fingerprint, expected)
+	isAdmitted := access == guest.Verified
 	a.setAccessLocked(b.peer, access)
 	a.mutex.Unlock()
 	if !isAdmitted {

@@ -36,6 +36,9 @@ func (d GuestDisk) IsReplacedBy(other GuestDisk) bool {
 	return d.Name == other.Name && d.Identity != other.Identity
 }
 
+// FormatGuestOwner returns the owner about which the leader asks a host to learn whether a guest runs there with a shared file.
+func FormatGuestOwner(guestID string) string { return "guest " + guestID }
+
 // ImageEvidence is what the servers know about an image, for one owner and one guest (safety rule 8).
 type ImageEvidence struct {
 	Identity   DiskIdentity
@@ -48,7 +51,7 @@ type ImageEvidence struct {
 	Attachment AttachmentID
 	// Source is the newest other member, or 0.
 	Source AttachmentID
-	// HasLiveMember means that the members were asked, and one is live.
+	// HasLiveMember means that the members were asked, and one is live. For a shared file it means that a live process of the guest has it open.
 	HasLiveMember bool
 	// Fingerprint is that of the guest's rings, if it was the last holder and has ended in order. Otherwise it is 0.
 	Fingerprint uint64

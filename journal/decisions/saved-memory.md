@@ -46,6 +46,27 @@ broken migrations to agents of 0.3.0.
 - A managed save with another generation fell back on the ring fingerprint. That refused it only at the resume, when libvirt had deleted the save. A run of a rolling upgrade with real libvirt showed it.
 - A stop with new rings matched every save with new rings. Those now identify nothing.
 
+## What a model tester found
+
+It ran real libvirt with two hosts, three servers and a guest with four disks, over NBD and over vhost-user. The agent had the user, capability and read-only mounts of its service, set up by hand and not by systemd.
+Migrations, managed saves, failed starts and permitted restores met kills of the leader, the agent and libvirtd, and reboots with a new boot id. That refused no current memory and admitted no older save.
+Reading the rule found these, and a test with a real QEMU showed each:
+
+| Defect | Fix |
+|---|---|
+| A shared disk passed because the guest's row named a writable disk. The row is a union over runs, so a save without that disk passed with no evidence, and wrote | The shared disk serves only reads until a writable disk of the same memory has passed |
+| A live migration did not compare read-only disks, so a guest silently got the new image of a replaced base | The recorded identity binds migrations too |
+| libvirt calls the `restore` and `migrate` hooks before it locks the domain. A restore took a concurrent migration's announcement, and joined the running guest | The `start` hook, which runs under the lock, looks for the open save |
+| A vhost-user disk that had refused the rings of a `loadvm` served again after a reset of the device, which a wake-up has too | The refusal is final |
+| A restore with other evidence left a shared disk's permission in force, for any later save | The next restore uses it up |
+| Without the hook, any owner's open of a shared disk counted as a migration's source | The leader asks the hosts that have it open for a live process with that UUID. A UUID in the open's record would have admitted a save beside the open of a crashed host |
+| Without the hook, any memory passed over NBD on an image that no guest had opened | Refused. A first storage migration now needs `NAME//incoming`, as a repeated one did. Admitting only never-written images would still show a guest a blank disk, and refuse a formatted qcow2 target |
+
+Refusing a vhost-user disk that `device_add` adds on an unused image left a migrated guest no way to get its first one, so that still admits new rings. So does a running QEMU after `loadvm`, which looks like a reset.
+
+Another case stays open: a file that is put into the directory of managed saves while its domain runs. libvirt has closed its save before any hook runs, and passes neither a path nor a reason.
+Its log has the reason, but `virsh save` to another path gives the same one, and a file's times say nothing about its memory.
+
 ## Size
 
 We expected the agent to shrink, and it did not: this change added about 100 lines to it. The state machine and the records of guests and managed saves are as long as the dating was, and about 35 lines read the records of 0.3.0.

@@ -5,9 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func (h *hypervisor) getManagedSavePath() string { return h.getPath("save/vm.save") }
@@ -126,4 +129,43 @@ func TestMigratedDomainGetsItsFirstDisk(t *testing.T) {
 	diskPath := filepath.Join(s.directory, "disk.xml")
 	require.NoError(t, os.WriteFile(diskPath, fmt.Appendf(nil, diskTemplate, filepath.Dir(formatDomainSocketPath(guestUUID))+"/"+imageName+".sock"), 0o600))
 	s.second.runVirsh("attach-device", "vm", diskPath)
+}
+
+func TestLibvirtRefusesAMigrationOntoAReplacedReadOnlyDisk(t *testing.T) {
+	s := startLibvirtScenario(t)
+	s.cluster.CreateImage("base", config.MiB)
+	baseDisk := strings.NewReplacer("name='disk'", "name='base'", "%s", filepath.Dir(formatDomainSocketPath(guestUUID))+"/vdb.sock",
+		"vda", "vdb", " discard='unmap'", "", "</disk>", "<readonly/></disk>").Replace(diskTemplate)
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, diskTemplate+baseDisk, formatDomainSocketPath(guestUUID)))
+	s.migrate(s.first, s.second)
+	s.cluster.RunCLI("image", "rename", "base", "original", "--force")
+	s.cluster.CreateImage("base", config.MiB)
+	requireToolFailure(t, s.second.newVirshCommand("migrate", "--live", "vm", s.first.getURI(), "unix://"+filepath.Join(s.directory, "migration")), replacedDiskMessage)
+	s.serial.requireProgress(t)
+}
+
+// Another hook of the site delays a restore, and meanwhile refuses a migration of the same domain.
+func TestRestoreDoesNotPassAsAConcurrentMigration(t *testing.T) {
+	s := startLibvirtScenario(t)
+	savePath, waitingPath := filepath.Join(s.directory, "saved"), filepath.Join(s.directory, "waiting")
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID)))
+	s.first.runVirsh("save", "vm", savePath)
+	s.first.runVirsh("create", filepath.Join(s.directory, "vm.xml"))
+	s.serial.requireProgress(t)
+	hook := fmt.Sprintf("#!/bin/sh\ncat > /dev/null\ncase $2 in migrate) exit 1;; restore) touch %[1]s; while [ -e %[1]s ]; do sleep 0.05; done;; esac\n", waitingPath)
+	require.NoError(t, os.WriteFile(s.second.getPath("etc/libvirt/hooks/qemu.d/site"), []byte(hook), 0o755))
+
+	var output []byte
+	var restore sync.WaitGroup
+	restore.Go(func() { output, _ = s.second.newVirshCommand("restore", savePath, "--paused").CombinedOutput() })
+	testcluster.WaitUntil(t, "the restore waits in the hook", func() bool {
+		_, err := os.Stat(waitingPath)
+		return err == nil
+	})
+	requireToolFailure(t, s.first.newVirshCommand("migrate", "--live", "vm", s.second.getURI(), "unix://"+filepath.Join(s.directory, "migration")), "Hook script")
+	require.NoError(t, os.Remove(waitingPath))
+	restore.Wait()
+	if !strings.Contains(string(output), "in use") {
+		t.Errorf("the restore beside the running guest has printed %q", output)
+	}
 }

@@ -106,7 +106,7 @@ func TestMirrorIntoItsOwnImageIsRefused(t *testing.T) {
 func TestMirrorIntoAnotherImageMigratesTheGuest(t *testing.T) {
 	s, source, contents := startMirrorScenario(t, "raw", "unmap")
 	s.CreateImage("other", 64*config.MiB)
-	destination, url := s.startMirrorDestination("other")
+	destination, url := s.startMirrorDestination("other//incoming")
 	if !source.mirrorDisk(url, "raw") {
 		t.Fatal("the mirror has failed")
 	}

@@ -115,19 +115,17 @@ func TestMigrationThroughACommandNeedsTheIncomingRole(t *testing.T) {
 	destination.resume()
 }
 
-func TestRepeatedStorageMigrationNeedsTheIncomingRole(t *testing.T) {
+func TestImageWithoutASourceNeedsTheIncomingRole(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	s.CreateImage("target", 64*config.MiB)
-	copyDisk := func(exportName string) {
-		destination, url := s.startMirrorDestination(exportName)
+	options := s.describeMachine(1, incomingArguments...)
+	options.exportName = "target"
+	for range 2 { // No guest has opened it before the first storage migration.
+		launchMachine(t, options).requireFailedStart("target//incoming")
+		destination, url := s.startMirrorDestination("target//incoming")
 		runTool(t, "qemu-io", "-f", "raw", "-c", "write 0 1M", url)
 		destination.kill()
 	}
-	copyDisk("target")
-	options := s.describeMachine(1, incomingArguments...)
-	options.exportName = "target"
-	launchMachine(t, options).requireFailedStart("target//incoming")
-	copyDisk("target//incoming")
 }
 
 func (s *guestScenario) formatNBDNode(hostIndex int, exportName string) []string {
@@ -186,4 +184,20 @@ func TestRestoreIsRefusedOnAReplacedDiskWithoutAnAttachment(t *testing.T) {
 			requireRefusal()
 		})
 	}
+}
+
+// A reset of the device proves no boot, because a wake-up from a suspend to RAM has one too.
+func TestOutdatedMemorySnapshotStaysRefusedAfterAReset(t *testing.T) {
+	s, path := startGuestScenario(t, "raw"), filepath.Join(t.TempDir(), "snapshots")
+	runTool(t, "qemu-img", "create", "-f", "qcow2", path, "1M")
+	guest := startMachine(t, s.describeVhostMachine(0, "-drive", "if=none,file="+path))
+	for _, command := range []string{"savevm first", "loadvm first"} {
+		guest.serial.requireProgress(t)
+		if output := guest.executeMonitorCommand(command); output != "" {
+			t.Fatalf("%s has printed %q", command, output)
+		}
+	}
+	guest.serial.requireError(t)
+	guest.execute("system_reset", nil)
+	s.waitForLog(0, "its rings have fingerprint 0x1,")
 }

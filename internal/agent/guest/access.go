@@ -37,17 +37,12 @@ func (a Access) getView() View {
 // MayMigrate is false while a destination would admit new rings that this disk would not.
 func (a Access) MayMigrate() bool { return a == Verified || a == Inherited }
 
-// CheckRings reports whether rings with the fingerprint actual may start after a stop with the fingerprint expected, and returns the next state.
-func (a Access) CheckRings(actual, expected uint64) (next Access, isAdmitted bool) {
-	switch a {
-	case Verified, Inherited:
-		isAdmitted = actual == expected || actual == initialFingerprint || expected == unknownFingerprint
-	case Unverified:
-		isAdmitted = actual == expected && isIdentifying(expected)
-	case Refused:
+// CheckRings returns the state in which rings with the fingerprint actual start after a stop with the fingerprint expected.
+// A running QEMU gets other rings from a memory snapshot. Its refusal is final too, since a later reset would prove no boot.
+func (a Access) CheckRings(actual, expected uint64) Access {
+	isContinued := actual == expected && isIdentifying(expected)
+	if a != Refused && isContinued || a.MayMigrate() && (actual == initialFingerprint || expected == unknownFingerprint) {
+		return Verified
 	}
-	if isAdmitted || a == Verified {
-		return Verified, isAdmitted
-	}
-	return Refused, false
+	return Refused
 }

@@ -76,26 +76,29 @@ func (g Guest) Decide(request Request, image Image) (Verdict, error) {
 		return OpenDeclared, nil
 	case !g.IsLoading():
 		return OpenFresh, nil
+	case !disk.IsWritable:
+		return g.decideUnattached(request, disk, image)
 	case g.Phase == Announced:
 		return OpenJoining, nil
-	case disk.IsWritable:
-		return g.decideWritable(request, disk, image)
 	}
-	return g.decideUnattached(request, disk, image)
+	return g.decideWritable(request, disk, image)
 }
 
 func (g Guest) decideWritable(request Request, disk base.GuestDisk, image Image) (Verdict, error) {
 	saved, _ := findDisk(g.SavedDisks, disk)
 	mayMigrate, hasEvidence := g.Phase != Restoring, disk.Identity.File != 0
 	isReplaced := slices.ContainsFunc(image.GuestDisks, disk.IsReplacedBy)
+	isUnused := !image.HasHadGuest && !isReplaced
 	isOfLastRun := slices.Contains(image.GuestDisks, disk) || len(image.GuestDisks) == 0
 	switch {
 	case mayMigrate && image.HasLiveMember && g.ID == "":
 		return 0, fmt.Errorf("image %q is in use; give both QEMUs of a migration the same -uuid, or use the export name %q", disk.Name, disk.Name+"//incoming")
 	case mayMigrate && image.HasLiveMember:
 		return OpenJoining, nil
-	case mayMigrate && !image.HasHadGuest && !isReplaced && (!request.IsVhostUser || !request.HasVhostDevice):
-		return OpenFresh, nil // The target of a storage migration, or a hot-plugged disk.
+	case isUnused && g.Phase == Migrating && !request.IsVhostUser:
+		return OpenFresh, nil // The target of a storage migration, beside a disk that has a source.
+	case isUnused && mayMigrate && request.IsVhostUser && !request.HasVhostDevice:
+		return OpenFresh, nil // A hot-plugged disk, which admits only new rings.
 	case image.IsRestoreAllowed:
 		return OpenPermitted, nil
 	case image.HasLiveMember && hasEvidence && (!request.IsVhostUser || g.Start != StartUnreported):
@@ -114,29 +117,31 @@ func (g Guest) decideWritable(request Request, disk base.GuestDisk, image Image)
 	return 0, newRefusal(disk, image, causeNoEvidence)
 }
 
-// decideUnattached is for a shared or read-only disk. Many guests use it, so only one without evidence uses up its permission.
+// decideUnattached is for a shared or read-only disk. No write ends its permission, so a restore uses that up even if it has evidence.
 func (g Guest) decideUnattached(request Request, disk base.GuestDisk, image Image) (Verdict, error) {
 	saved, _ := findDisk(g.SavedDisks, disk)
 	_, isReopened := findDisk(g.Disks, disk)
 	isRecorded := slices.Contains(image.GuestDisks, disk)
 	// A later run without a write may have recorded another file than a managed save has.
 	isReplaced := g.SavedDisks != nil || slices.ContainsFunc(image.GuestDisks, disk.IsReplacedBy)
+	// The source of a shared disk is a live process with the guest's ID.
+	isJoining := g.Phase == Announced || g.Phase == Migrating || g.Phase == Undetermined && image.HasLiveMember
 	switch {
 	case isReopened: // A change of media.
 		return OpenFresh, nil
-	case g.Phase == Migrating:
+	case isJoining && !isReplaced:
 		return OpenJoining, nil
+	case image.IsRestoreAllowed:
+		return OpenPermitted, nil
 	case saved.isCurrent(image):
 		return OpenManagedSave, nil
 	case isRecorded && !isReplaced && slices.ContainsFunc(image.GuestDisks, func(other base.GuestDisk) bool { return other.IsWritable }):
 		return OpenByIdentity, nil
-	case image.IsRestoreAllowed:
-		return OpenPermitted, nil
 	case isReplaced:
 		return 0, newRefusal(disk, image, causeReplaced)
 	case g.Phase == Restoring:
 		return 0, newRefusal(disk, image, causeNoEvidence)
-	case image.IsOpen, request.IsReadOnly && g.ID != "" && !isRecorded: // The latter may be hot-plugged.
+	case request.IsReadOnly && (image.IsOpen || g.ID != "" && !isRecorded): // The latter may be hot-plugged.
 		return OpenJoining, nil
 	}
 	return 0, newRefusal(disk, image, causeNoSource)
@@ -190,6 +195,11 @@ func (g Guest) Admit(request Request, verdict Verdict, image Image) (Guest, Acce
 		disk.View = earlier.View
 	} else if g.Phase == Undetermined && (confirmed == OpenJoining || confirmed == OpenFresh) {
 		disk.View = ViewPending
+	} else if confirmed == OpenByIdentity && !request.IsReadOnly && !slices.ContainsFunc(g.Disks, Disk.isWritableAndCurrent) {
+		disk.View = ViewDependent
+	}
+	if g.IsLoading() && disk.isWritableAndCurrent() {
+		g = g.settleViews(ViewDependent)
 	}
 	return g.storeDisk(disk), access, nil
 }

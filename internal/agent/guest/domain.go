@@ -3,7 +3,7 @@ package guest
 // Domain is what libvirt's hook has reported about one domain on this host.
 type Domain struct {
 	// Announcement describes the next start.
-	Announcement Start `json:"announcement,omitzero"`
+	Announcement StartKind `json:"announcement,omitempty"`
 	// Start describes the QEMU that libvirt is starting. It is zero at any other time.
 	Start       Start       `json:"start,omitzero"`
 	ManagedSave ManagedSave `json:"managed_save,omitzero"`
@@ -22,10 +22,13 @@ type ManagedSave struct {
 	Disks  []Disk `json:"disks"`
 }
 
-// BeginStart precedes the launch of QEMU. A start without an announcement is a boot.
-func (d Domain) BeginStart() Domain {
-	d.Start, d.Announcement = d.Announcement, Start{}
-	d.Start.Kind = max(d.Start.Kind, StartBoot)
+// BeginStart precedes the launch of QEMU. A start without an announcement is a boot. loadedDigest identifies the save that
+// libvirt has open, if any. It overrides the announcement, which libvirt makes without a lock, perhaps for a concurrent migration.
+func (d Domain) BeginStart(loadedDigest string) Domain {
+	d.Start, d.Announcement = Start{max(d.Announcement, StartBoot), loadedDigest}, StartUnreported
+	if loadedDigest != "" {
+		d.Start.Kind = StartRestore
+	}
 	return d
 }
 

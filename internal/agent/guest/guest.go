@@ -83,6 +83,7 @@ const (
 	ViewDoubtful View = iota // Its rings have not passed, or the guest is refused.
 	ViewPending              // It is current unless the guest, which is Undetermined, turns out to be Restoring.
 	ViewCurrent
+	ViewDependent // A shared disk serves only reads until a writable disk of the same memory has passed.
 )
 
 // Disk is the view that a guest's memory has of one disk.
@@ -98,6 +99,14 @@ type Disk struct {
 }
 
 func (d Disk) isInDoubt() bool { return d.View != ViewCurrent || d.Identity.File == 0 }
+
+func (d Disk) isWritableAndCurrent() bool { return d.IsWritable && d.View == ViewCurrent }
+
+// GetView returns the view of the shared or read-only disk with the given name.
+func (g Guest) GetView(name string) View {
+	disk, _ := findDisk(g.Disks, base.GuestDisk{Name: name})
+	return disk.View
+}
 
 // New returns the state of a QEMU that has opened no disk.
 func New(id string, channel Channel, domain Domain) Guest {
@@ -131,9 +140,14 @@ func (g Guest) RecordRun() Guest { return g.enterPhase(Running) }
 
 // enterPhase settles the pending views. A guest that has one cannot enter Restoring.
 func (g Guest) enterPhase(phase Phase) Guest {
-	g.Phase, g.Disks = phase, slices.Clone(g.Disks)
+	g.Phase = phase
+	return g.settleViews(ViewPending)
+}
+
+func (g Guest) settleViews(view View) Guest {
+	g.Disks = slices.Clone(g.Disks)
 	for index, disk := range g.Disks {
-		if disk.View == ViewPending {
+		if disk.View == view {
 			g.Disks[index].View = ViewCurrent
 		}
 	}
@@ -143,6 +157,9 @@ func (g Guest) enterPhase(phase Phase) Guest {
 // RecordAccess follows each change of the Access of the writable disk with the given name.
 func (g Guest) RecordAccess(name string, access Access) Guest {
 	if disk, found := findDisk(g.Disks, base.GuestDisk{Name: name, IsWritable: true}); found {
+		if disk.View == ViewDoubtful && access == Verified {
+			g = g.settleViews(ViewDependent)
+		}
 		disk.View = access.getView()
 		g = g.storeDisk(disk)
 	}

@@ -90,18 +90,19 @@ func TestDecide(t *testing.T) {
 		expected        Verdict
 		expectedRefusal string
 	}{
-		"boot":                        {Guest{}, nbdRoot, newImage(rootDisk, replaceFile, setRecord(rootDisk)), OpenFresh, ""},
-		"hot plug":                    {newGuestIn(Loaded), vhostRoot, newImage(rootDisk), OpenFresh, ""},
-		"declared":                    {restoring, Request{Name: "root", IsDeclared: true}, newImage(rootDisk), OpenDeclared, ""},
-		"libvirt migration":           {newGuestIn(Announced), nbdRoot, Image{}, OpenJoining, ""},
-		"migration":                   {undetermined, nbdRoot, newImage(rootDisk, setLiveMember, setPermission), OpenJoining, ""},
-		"migration without a UUID":    {Guest{Phase: Undetermined}, nbdRoot, newImage(rootDisk, setLiveMember), 0, "-uuid"},
-		"storage migration":           {undetermined, nbdRoot, newImage(rootDisk, setUnused), OpenFresh, ""},
-		"second storage migration":    {undetermined, nbdRoot, newImage(rootDisk), 0, `"root//incoming"`},
-		"recreated image":             {undetermined, nbdRoot, newImage(rootDisk, setUnused, replaceFile, setRecord(rootDisk)), 0, "replaced"},
-		"shared disk is now an image": {undetermined, nbdShared, newImage(rootDisk, setUnused, setRecord(sharedDisk)), 0, "replaced"},
-		"unused vhost-user image":     {undetermined, vhostRoot, newImage(rootDisk, setUnused), 0, "no live source"},
-		"second disk has no source":   {newGuestIn(Migrating), nbdRoot, newImage(rootDisk), 0, "no live source"},
+		"boot":                               {Guest{}, nbdRoot, newImage(rootDisk, replaceFile, setRecord(rootDisk)), OpenFresh, ""},
+		"hot plug":                           {newGuestIn(Loaded), vhostRoot, newImage(rootDisk), OpenFresh, ""},
+		"declared":                           {restoring, Request{Name: "root", IsDeclared: true}, newImage(rootDisk), OpenDeclared, ""},
+		"libvirt migration":                  {newGuestIn(Announced), nbdRoot, Image{}, OpenJoining, ""},
+		"migration":                          {undetermined, nbdRoot, newImage(rootDisk, setLiveMember, setPermission), OpenJoining, ""},
+		"migration without a UUID":           {Guest{Phase: Undetermined}, nbdRoot, newImage(rootDisk, setLiveMember), 0, "-uuid"},
+		"storage migration":                  {undetermined, nbdRoot, newImage(rootDisk, setUnused), 0, `"root//incoming"`},
+		"storage migration of a second disk": {newGuestIn(Migrating), nbdRoot, newImage(rootDisk, setUnused), OpenFresh, ""},
+		"second storage migration":           {undetermined, nbdRoot, newImage(rootDisk), 0, `"root//incoming"`},
+		"recreated image":                    {undetermined, nbdRoot, newImage(rootDisk, setUnused, replaceFile, setRecord(rootDisk)), 0, "replaced"},
+		"shared disk is now an image":        {undetermined, nbdShared, newImage(rootDisk, setUnused, setRecord(sharedDisk)), 0, "replaced"},
+		"unused vhost-user image":            {undetermined, vhostRoot, newImage(rootDisk, setUnused), 0, "no live source"},
+		"second disk has no source":          {newGuestIn(Migrating), nbdRoot, newImage(rootDisk), 0, "no live source"},
 
 		"NBD save":                 {restoring, nbdRoot, newImage(rootDisk, setHandoff, setRecord(rootDisk)), 0, "'fencefs image allow-restore root'"},
 		"NBD save beside a member": {restoring, nbdRoot, newImage(rootDisk, setLiveMember), 0, "in use"},
@@ -126,11 +127,14 @@ func TestDecide(t *testing.T) {
 		"managed save with a shared disk":  {managed, nbdShared, newImage(sharedDisk, setGeneration(8, 8)), OpenManagedSave, ""},
 		"managed save with a shrunk disk":  {managed, nbdShared, newImage(sharedDisk, shrinkFile), 0, "shrunk"},
 
-		"recorded read-only disk":          {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk), setPermission), OpenByIdentity, ""},
+		"recorded read-only disk":          {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk)), OpenByIdentity, ""},
+		"needless permission":              {managed, nbdShared, newImage(sharedDisk, setPermission), OpenPermitted, ""},
 		"unrecorded read-only disk":        {restoring, nbdBase, newImage(baseDisk, setRecord(rootDisk), setOpen), 0, `allow-restore base', also for "root"`},
 		"replaced read-only disk":          {undetermined, nbdBase, newImage(baseDisk, setRecord(rootDisk, baseDisk), replaceFile, setOpen), 0, "base//readonlyincoming"},
 		"only a shared disk":               {restoring, nbdShared, newImage(sharedDisk, setRecord(sharedDisk), setOpen), 0, "allow-restore"},
-		"migration with a shared disk":     {undetermined, nbdShared, newImage(sharedDisk, setOpen), OpenJoining, ""},
+		"migration with a shared disk":     {undetermined, nbdShared, newImage(sharedDisk, setLiveMember), OpenJoining, ""},
+		"shared disk of another guest":     {undetermined, nbdShared, newImage(sharedDisk, setOpen), 0, "no live source"},
+		"replaced during a libvirt run":    {newGuestIn(Announced), nbdBase, newImage(baseDisk, setRecord(baseDisk), replaceFile), 0, "replaced"},
 		"shared disk without a source":     {undetermined, nbdShared, newImage(sharedDisk, setRecord(sharedDisk)), 0, "no live source"},
 		"read-only disk follows its image": {newGuestIn(Migrating), nbdBase, newImage(baseDisk), OpenJoining, ""},
 	} {
@@ -187,13 +191,42 @@ func TestPendingDiskFollowsTheWritableOne(t *testing.T) {
 }
 
 func TestUnusedImageIsNoDiskOfSavedMemory(t *testing.T) {
-	pending, _, err := newGuestIn(Undetermined).Admit(Request{Name: "data"}, OpenFresh, newImage(baseDisk, setUnused))
+	pending, _, err := newGuestIn(Undetermined).Admit(Request{Name: "data", IsVhostUser: true}, OpenFresh, newImage(baseDisk, setUnused))
 	require.NoError(t, err)
 	if _, _, err := pending.Admit(vhostRoot, OpenByRings, newImage(rootDisk, setHandoff)); err == nil || !strings.Contains(err.Error(), "allow-restore data") {
 		t.Errorf("saved memory with an unused image has error %v", err)
 	}
 	if disks := pending.RecordRun().ListRecordedDisks(); len(disks) != 1 {
-		t.Errorf("after a storage migration the guest records %v", disks)
+		t.Errorf("after a hot plug the guest records %v", disks)
+	}
+}
+
+func TestSharedDiskDependsOnAWritableDiskOfTheSameMemory(t *testing.T) {
+	admit := func(g Guest, request Request, verdict Verdict, image Image) Guest {
+		g, _, err := g.Admit(request, verdict, image)
+		require.NoError(t, err)
+		return g
+	}
+	admitShared := func(g Guest) Guest {
+		return admit(g, nbdShared, OpenByIdentity, newImage(sharedDisk, setRecord(rootDisk, sharedDisk)))
+	}
+	dependent := admitShared(newGuestIn(Restoring))
+	unverified := admit(dependent, vhostRoot, OpenByRings, newImage(rootDisk, setHandoff))
+	for name, testCase := range map[string]struct {
+		guest    Guest
+		expected View
+	}{
+		"no writable disk": {dependent.RecordRun(), ViewDependent},
+		"hot-plugged disk": {admit(dependent.FinishLoading(), vhostRoot, OpenFresh, newImage(rootDisk)).RecordAccess("root", Verified), ViewDependent},
+		"unchecked rings":  {unverified.FinishLoading(), ViewDependent},
+		"refused rings":    {unverified.RecordAccess("root", Refused), ViewDependent},
+		"admitted rings":   {unverified.FinishLoading().RecordAccess("root", Verified), ViewCurrent},
+		"later disk":       {admit(dependent, nbdRoot, OpenPermitted, newImage(rootDisk, setPermission)), ViewCurrent},
+		"earlier disk":     {admitShared(admit(newGuestIn(Restoring), nbdRoot, OpenPermitted, newImage(rootDisk, setPermission))), ViewCurrent},
+	} {
+		if actual := testCase.guest.GetView("shared"); actual != testCase.expected {
+			t.Errorf("%s: the view is %d, expected %d", name, actual, testCase.expected)
+		}
 	}
 }
 
@@ -203,23 +236,22 @@ func TestCheckRings(t *testing.T) {
 		access           Access
 		actual, expected uint64
 		next             Access
-		isAdmitted       bool
 	}{
-		{Verified, initialFingerprint, testFingerprint, Verified, true},
-		{Verified, testFingerprint, unknownFingerprint, Verified, true},
-		{Verified, otherFingerprint, testFingerprint, Verified, false},
-		{Inherited, testFingerprint, testFingerprint, Verified, true},
-		{Inherited, initialFingerprint, testFingerprint, Verified, true},
-		{Inherited, testFingerprint, initialFingerprint, Refused, false},
-		{Unverified, testFingerprint, testFingerprint, Verified, true},
-		{Unverified, otherFingerprint, testFingerprint, Refused, false},
-		{Unverified, initialFingerprint, testFingerprint, Refused, false},
-		{Unverified, initialFingerprint, initialFingerprint, Refused, false},
-		{Unverified, testFingerprint, unknownFingerprint, Refused, false},
-		{Refused, testFingerprint, testFingerprint, Refused, false},
+		{Verified, initialFingerprint, testFingerprint, Verified},
+		{Verified, testFingerprint, unknownFingerprint, Verified},
+		{Verified, otherFingerprint, testFingerprint, Refused},
+		{Inherited, testFingerprint, testFingerprint, Verified},
+		{Inherited, initialFingerprint, testFingerprint, Verified},
+		{Inherited, testFingerprint, initialFingerprint, Refused},
+		{Unverified, testFingerprint, testFingerprint, Verified},
+		{Unverified, otherFingerprint, testFingerprint, Refused},
+		{Unverified, initialFingerprint, testFingerprint, Refused},
+		{Unverified, initialFingerprint, initialFingerprint, Refused},
+		{Unverified, testFingerprint, unknownFingerprint, Refused},
+		{Refused, testFingerprint, testFingerprint, Refused},
 	} {
-		if next, isAdmitted := testCase.access.CheckRings(testCase.actual, testCase.expected); next != testCase.next || isAdmitted != testCase.isAdmitted {
-			t.Errorf("%+v gives state %d, admitted: %t", testCase, next, isAdmitted)
+		if next := testCase.access.CheckRings(testCase.actual, testCase.expected); next != testCase.next {
+			t.Errorf("%+v gives state %d", testCase, next)
 		}
 	}
 }
@@ -242,9 +274,9 @@ func TestReleaseRecordsOnlyTheSaveOfThatRun(t *testing.T) {
 		"start was unreported": {nil, "new", "new", ""},
 	} {
 		domain := earlier.Release(ended, testCase.initialDigest, testCase.digest)
-		domain.Announcement = Start{StartRestore, testCase.loadedDigest}
+		domain.Announcement = StartRestore
 		names := ""
-		for _, disk := range New("vm", ChannelLive, domain.BeginStart()).SavedDisks {
+		for _, disk := range New("vm", ChannelLive, domain.BeginStart(testCase.loadedDigest)).SavedDisks {
 			names += disk.Name
 		}
 		if names != testCase.expectedSavedDiskNames {

@@ -86,8 +86,8 @@ func (m *model) setGuest(p *modelProcess, next Guest) {
 // startProcess returns nil if a disk is refused at its open.
 func (m *model) startProcess(channel Channel, start Start, memory modelMemory) *modelProcess {
 	if m.hasHook {
-		m.domain.Announcement, channel = start, min(channel, ChannelLive)
-		m.domain = m.domain.BeginStart()
+		m.domain.Announcement, channel = start.Kind, min(channel, ChannelLive)
+		m.domain = m.domain.BeginStart(start.SaveDigest)
 	}
 	p := &modelProcess{guest: New("vm", channel, m.domain), memory: memory.clone()}
 	p.attachments, p.accesses, p.stops = map[string]base.AttachmentID{}, map[string]Access{}, map[string]uint64{}
@@ -108,6 +108,7 @@ func (m *model) openDisk(p *modelProcess, request Request) bool {
 	image := m.images[request.Name]
 	evidence := Image{ImageEvidence: image.ImageEvidence}
 	evidence.GuestDisks, evidence.IsOpen = m.recordedDisks, m.running != nil
+	evidence.HasLiveMember = image.IsShared && m.running != nil
 	if len(image.members) > 0 {
 		evidence.HasLiveMember, evidence.Source = true, image.members[0]
 	}
@@ -148,8 +149,8 @@ func (m *model) resumeGuest() bool {
 	p, isAdmitted := m.running, true
 	for _, request := range m.requests {
 		if name := request.Name; request.IsVhostUser && isWritableRequest(request) {
-			access, isDiskAdmitted := p.accesses[name].CheckRings(p.memory.rings[name], p.stops[name])
-			p.accesses[name], isAdmitted = access, isAdmitted && isDiskAdmitted
+			access := p.accesses[name].CheckRings(p.memory.rings[name], p.stops[name])
+			p.accesses[name], isAdmitted = access, isAdmitted && access == Verified
 			m.setGuest(p, p.guest.RecordAccess(name, access))
 		}
 	}
@@ -181,7 +182,7 @@ func (m *model) endGuest() {
 func (m *model) isSettled() bool {
 	return !slices.ContainsFunc(m.requests, func(request Request) bool {
 		p, name := m.running, request.Name
-		_, isAdmitted := p.accesses[name].CheckRings(p.memory.rings[name], p.stops[name])
+		isAdmitted := p.accesses[name].CheckRings(p.memory.rings[name], p.stops[name]) == Verified
 		return !p.accesses[name].MayMigrate() || request.IsVhostUser && !isAdmitted
 	})
 }

@@ -76,9 +76,8 @@ func newReport(event agent.DomainEvent, text []byte, directory agent.SocketDirec
 	report := agent.DomainReport{UUID: d.UUID, Event: event}
 	switch {
 	case err != nil:
-	case event == agent.DomainRestoring:
-		report.SaveDigest = findLoadedDigest(d.UUID)
 	case event == agent.DomainStarting:
+		report.SaveDigest = findLoadedDigest(d.UUID)
 		report.Sockets, err = listSockets(d, directory)
 	case event == agent.DomainReleased:
 		report.SaveDigest, _ = findManagedDigest(d) // An unreadable save is not recorded.

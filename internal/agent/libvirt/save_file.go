@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 const (
@@ -64,7 +65,7 @@ func findManagedDigest(d domain) (string, error) {
 	return digest, err
 }
 
-// findLoadedDigest returns the digest of the save from which the domain is being restored, or "" if that is in doubt.
+// findLoadedDigest returns the digest of the save from which the domain is being restored, or "". Several saves give a value that equals no digest.
 // libvirt does not pass the path to its hook, but has the file open meanwhile.
 func findLoadedDigest(uuid string) string {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", os.Getppid())) // The patterns are valid.
@@ -81,8 +82,5 @@ func findLoadedDigest(uuid string) string {
 			digests = append(digests, digest)
 		}
 	}
-	if len(slices.Compact(digests)) != 1 {
-		return ""
-	}
-	return digests[0]
+	return strings.Join(slices.Compact(digests), " ")
 }

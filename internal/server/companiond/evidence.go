@@ -14,6 +14,7 @@ func (s *service) CompanionV1GetEvidence(ctx context.Context, arguments *compani
 	file := base.FileID(arguments.File)
 	status := s.serve(arguments.Client, func(c caller) (err error) {
 		var answers metadata.Answers
+		var version base.ClusterVersion
 		if arguments.AsksMembers {
 			if answers, err = c.AskMembers(ctx, file); err != nil {
 				return err
@@ -21,8 +22,16 @@ func (s *service) CompanionV1GetEvidence(ctx context.Context, arguments *compani
 		}
 		c.View(func(state *metadata.State) {
 			evidence, err = state.GetEvidence(file, c.client, string(arguments.Owner), string(arguments.GuestId))
+			version = state.GetClusterVersion()
 		})
-		evidence.HasLiveMember = len(answers.Live) > 0
+		switch {
+		case err != nil || !evidence.IsShared || !arguments.AsksMembers:
+			evidence.HasLiveMember = len(answers.Live) > 0
+		case version < base.ClusterVersion7: // An agent of release 0.3.0 would deny its guest.
+			evidence.HasLiveMember = evidence.IsOpen
+		default:
+			evidence.HasLiveMember, err = c.AskForGuest(ctx, file, string(arguments.GuestId))
+		}
 		return err
 	}, file)
 	return companion.NewEvidenceResult(status, evidence), nil
