@@ -181,7 +181,7 @@ func TestOpenRefusesIncompatibleDirectory(t *testing.T) {
 
 // Truncation stands in for a full or failing file system: all raise SIGBUS.
 func TestInaccessibleMappingIsAnError(t *testing.T) {
-	withStore(t, Options{Directory: createMemoryDirectory(t), Size: regionSize}, func(store Store) {
+	withStore(t, Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineInPlace}, func(store Store) {
 		require.NoError(t, store.(*inPlaceStore).checksums.file.truncate(blockSize))
 		if err := store.Write(zeroBlock[:], 0); !strings.Contains(fmt.Sprint(err), "access mapping") {
 			t.Errorf("Write returned %v, expected a mapping error", err)

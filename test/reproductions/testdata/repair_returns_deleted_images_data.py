@@ -28,7 +28,7 @@ def main(is_control):
     is_first_write = "--first-write" in sys.argv or damages_tags
     if not damages_tags:
         sys.modules["cluster"].BINARY = build_release("52786e6")
-    with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
+    with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2", *["--unit-engine=log"] * damages_tags) as cluster:
         path = Path(cluster.nodes["unit0a"]["data_directory"], "store", "index")
         if not is_first_write:
             cluster.run_command("image", "create", "deleted", "--size=16MiB")
