@@ -18,7 +18,7 @@ import (
 // rejectOverwrite saves firstData in block 0, fills the disks, and leaves a rejected write of secondData there.
 func rejectOverwrite(t *testing.T, cluster *testcluster.Cluster, file testFile) {
 	file.save(0, firstData)
-	require.NoError(t, control.FaultClient{MetricsURL: cluster.Units[0].MetricsURL}.SetFaults(newContext(t), control.Faults{IsDiskFull: true}))
+	setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
 	file.write(0, secondData)
 	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrWriteRejected)
 }
@@ -43,7 +43,7 @@ func TestRejectedWritesOutlastTheirFile(t *testing.T) {
 }
 
 func TestRejectedWritesAreNotReadAfterATakeover(t *testing.T) {
-	cluster, _ := startOneDataUnit(t)
+	cluster := startOneUnit(t)
 	host := startHost(t, cluster, client.Config{})
 	source := host.openFile(host.createFile(imageOptions))
 	reader := host.openReadOnly(source.Name())

@@ -115,25 +115,14 @@ func TestRejectedWritesSurviveARestart(t *testing.T) {
 	startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, slices.Concat(secondData, firstData, thirdData))
 }
 
-// startOneDataUnit is startOneUnit for Faults.IsDiskFull. Unlike a full file system, that also rejects the
-// overwrites of the metadata archive, so a drained unit keeps it. setFaults affects only the unit with the data.
-func startOneDataUnit(t *testing.T) (cluster *testcluster.Cluster, setFaults func(control.Faults)) {
-	t.Parallel()
-	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, ConfigureServer: preventFences})
-	cluster.RunCLI("unit", "drain", cluster.Units[1].Name)
-	return cluster, func(faults control.Faults) {
-		require.NoError(t, control.FaultClient{MetricsURL: cluster.Units[0].MetricsURL}.SetFaults(newContext(t), faults))
-	}
-}
-
 func TestFullDiskKeepsCompletedWrites(t *testing.T) {
-	cluster, setFaults := startOneDataUnit(t)
+	cluster := startOneUnit(t)
 	for _, isMediated := range []bool{false, true} {
 		host := startHost(t, cluster, client.Config{DisableDirectIO: isMediated, HoldTimeout: time.Hour})
 		file := host.openFile(host.createFile(imageOptions))
 		file.save(0, slices.Concat(firstData, firstData, firstData))
 		file.save(8*mebibyte, firstData)
-		setFaults(control.Faults{IsDiskFull: true})
+		setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
 		file.write(0, slices.Concat(secondData, thirdData))
 		for range 2 { // A guest that pauses at ENOSPC repeats its flush.
 			err := file.Sync(newContext(t))
@@ -147,7 +136,7 @@ func TestFullDiskKeepsCompletedWrites(t *testing.T) {
 		file.requireData(0, expected)
 		file.requireData(8*mebibyte, make([]byte, blockSize))
 
-		setFaults(control.Faults{})
+		setUnitFaults(t, cluster, control.Faults{})
 		file.sync()
 		startHost(t, cluster, client.Config{}).openFile(file.Name()).requireData(0, expected)
 	}
@@ -178,13 +167,13 @@ func TestRecallKeepsTheRejectedWritesOfAnImage(t *testing.T) {
 
 // TestModelWithAFullDisk compares every read with the writes that completed, while the disk fills and empties.
 func TestModelWithAFullDisk(t *testing.T) {
-	cluster, setFaults := startOneDataUnit(t)
+	cluster := startOneUnit(t)
 	host := startHost(t, cluster, client.Config{MaxRetainedBytes: mebibyte})
 	model, file := newFileModel(host, 6, false)
 	rejectedCount := 0
 	for range 12 {
 		model.runRound(file, nil)
-		setFaults(control.Faults{IsDiskFull: true})
+		setUnitFaults(t, cluster, control.Faults{IsDiskFull: true})
 		for range 12 {
 			start, end := model.drawRange()
 			start, end = start/blockSize*blockSize, min((end/blockSize+1)*blockSize, start/blockSize*blockSize+64<<10, modelFileSize)
@@ -207,7 +196,7 @@ func TestModelWithAFullDisk(t *testing.T) {
 		if errors.Is(file.Sync(newContext(t)), client.ErrWriteRejected) {
 			rejectedCount++
 		}
-		setFaults(control.Faults{})
+		setUnitFaults(t, cluster, control.Faults{})
 		file.sync()
 	}
 	if rejectedCount == 0 {
