@@ -13,7 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
-// mountFileSystem returns the options of a store on a new file system of 320 MiB.
+// mountFileSystem returns the options of a log store on a new file system of 320 MiB.
 func mountFileSystem(t *testing.T, mkfsCommand string) Options {
 	if os.Geteuid() != 0 {
 		t.Skip("a loop device needs root")
@@ -21,7 +21,7 @@ func mountFileSystem(t *testing.T, mkfsCommand string) Options {
 	image, mountPoint := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	runShell(t, `truncate -s 320M "$0"; `+mkfsCommand+` "$0"; mount -o loop "$0" "$1"`, image, mountPoint)
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
-	return Options{Directory: filepath.Join(mountPoint, "store"), Size: 64 << 30}
+	return Options{Directory: filepath.Join(mountPoint, "store"), Size: 64 << 30, Engine: EngineLog}
 }
 
 func runShell(t *testing.T, script string, arguments ...string) {
