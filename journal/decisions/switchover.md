@@ -29,3 +29,24 @@ On a disk, the new primary's saves of its state add to that. Hundreds of hosts t
 ## Cost
 
 A stop of a whole cluster whose servers are already down takes 1 s longer. If the replicas are stopped one after the other while the servers run, only the last is in sync afterwards. Before, that needed a gap of 1.2 s.
+
+## What a model tester tried
+
+**Found and fixed: a pair that got SIGTERM at one instant did not always stay in sync.** The leader polls a replica that was added later at other times than its peer, and plans after every commit.
+It saw one replica stopping, took the other's older status, and made that one the only copy. If that disk was then lost, the unit stayed quarantined beside an intact copy: 6 of 8 seeds of
+`TestPairThatStopsTogetherSurvivesLossOfEitherDisk`, and 0 of 24 with the fix. A stopping replica now fails the disk check, which is the one fresh answer that precedes this step.
+Without commits the test had passed, because an idle leader plans only at its next tick, when it has both statuses.
+
+A gap between the two signals still leaves one replica in sync. In virtual time, with a commit every 10 ms or so, that happened in 0, 1 and 29 of 40 stops with gaps of 20, 100 and 250 ms. The manual therefore says to stop the servers first.
+
+These found nothing:
+
+| Run | Size |
+|---|---|
+| `TestSwitchoverDuringFaults`: 14 faults of the peer, the leader or the network around the SIGTERM, with an exit within 2 s | 100 seeds, half with record replication |
+| `TestSeeds` with stops, power losses, crash loops, takeovers, replaced replicas, and old, empty and full disks | 150 seeds |
+| Real processes: all servers and both replicas stop within 0.6 s and reboot under a guest | 18 times, with `log`, record replication and a mixed pair. The longest exit took 1.1 s |
+| A peer of 0.3.0; servers of 0.3.0 | 7 stops. Those servers ignore the request, so the replica exits after 1 s |
+| `bench --workload smoke` with 32 `stop_unit` events on 8 pairs, NBD, record replication, 2,000 requests/s, ext4 on a busy machine | The longest sync took 45 ms |
+
+A stop of a replica whose own disk hangs was not tried: closing the store waits for that disk.

@@ -11,5 +11,6 @@ Four of the 16 random fault runs on release 0.3.0 found it. Release 0.3.0~pre4 h
 **Rejected.** Accepting any replica of this history that is resynchronizing. That is an inference: the former primary of a removed unit of the same name can be in that state, with its data intact.
 
 **Test.** `TestReplicaRemovedBeforeItsFirstSynchronizationIsAddedAgain` in `test/faults`.
+A model tester found no way in for the disk of another cluster or of a removed unit of the same name (`TestSecondaryOfARemovedUnitIsRefusedByItsSuccessor`), and could not make the partial copy serve.
 
 **Limit.** A replica that release 0.3.0 left in this state has no such record, and must still be emptied.
