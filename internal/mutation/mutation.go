@@ -30,4 +30,6 @@ const (
 	ConfirmLocalReads Protection = "confirm-local-reads"
 	// ReconcileServingPrimary gives a serving primary its next epoch, even if it was never reconciled. Without it, a pair can stay down.
 	ReconcileServingPrimary Protection = "reconcile-serving-primary"
+	// WaitForArchive withholds a reply until an archive has the changes that it shows.
+	WaitForArchive Protection = "wait-for-archive"
 )

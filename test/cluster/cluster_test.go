@@ -75,6 +75,7 @@ func TestRemovedProtections(t *testing.T) {
 		mutation.ReplayUnsyncedWrites:    {1, "power-loss", "violation of (durability|latest-read)"},
 		mutation.ZeroBeforeReuse:         {1, "replace-image", "violation of latest-read"},
 		mutation.ConfirmLocalReads:       {1, "take-over", "violation of latest-read"},
+		mutation.WaitForArchive:          {1, "lose-all-servers,replace-image", "violation of (durability|latest-read)"},
 		mutation.ReconcileServingPrimary: {2, "crash-loop", "no progress.*unit0 is out of service"},
 	} {
 		t.Run(string(protection), func(t *testing.T) {
@@ -83,7 +84,8 @@ func TestRemovedProtections(t *testing.T) {
 				t.Skipf("about one seed in 20 finds it; run with -seeds=%d or more. A scripted test finds it at once", maxSeed)
 			}
 			for seed := uint64(1); seed <= maxSeed; seed++ {
-				result := Try(t, Options{Seed: seed, ReplicaCounts: []int{test.replicaCount}, DisabledProtection: protection}, NewRandomScenario(findOperations(t, test.operations)))
+				options := Options{Seed: seed, ReplicaCounts: []int{test.replicaCount}, DisabledProtection: protection, HasArchive: protection == mutation.WaitForArchive}
+				result := Try(t, options, NewRandomScenario(findOperations(t, test.operations)))
 				t.Logf("seed %d: %.200s", seed, result.Failure)
 				if regexp.MustCompile(test.expectedFailure).MatchString(result.Failure) {
 					return

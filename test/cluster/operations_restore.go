@@ -30,7 +30,11 @@ func loseAllServers(t *Task) {
 	for range t.Servers {
 		t.ClaimNode(t.Servers...)
 	}
+	// A healthy archive lags by a millisecond. This leaves the leader with changes that some or all archives lack.
+	restoreLinks := t.CutLinks(t.Servers, Choose(t.Random, nil, t.ListReplicas(), t.ListReplicas(), Choose(t.Random, t.Units...)))
+	t.Sleep(DrawDuration(t.Random, 5*time.Second))
 	t.EraseServers()
+	restoreLinks()
 	t.HoldFault()
 	t.RestoreServers(Choose(t.Random, t.Servers...))
 	t.Sleep(DrawDuration(t.Random, 10*time.Second))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/server/archive"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -109,7 +110,7 @@ func (m *Manager) requestIndex(archive metadata.Archive, index uint64) ArchiveRe
 
 // Wait returns once one archive has the position, or the cluster has no unit (safety rule 16).
 func (r ArchiveRequest) Wait(ctx context.Context) error {
-	for m := r.manager; m != nil; {
+	for m := r.manager; m != nil && !mutation.IsDisabled(mutation.WaitForArchive); {
 		archivedIndex, changed := m.archive.archived.watchIndex()
 		if archivedIndex >= r.index && !m.archive.isAhead.Load() || len(m.listUnits()) == 0 {
 			break
