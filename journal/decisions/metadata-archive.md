@@ -54,7 +54,8 @@ An overwrite involves no server, and is unchanged. The archive's flush follows t
 ## What a model tester tried
 
 The virtual-time cluster gained two operations. One erases all servers beside any other fault, and restores without a backup. The other grows the metadata until the archive does.
-About 300 seeds drew mostly the first, and 200 more drew any operations. No saved write, image or rename was lost.
+About 500 seeds drew mostly the first, and 200 more drew any operations. No saved write, image or rename was lost.
+The first 300 proved less than they seemed to: with the replies' wait removed, 40 seeds still passed, because a healthy archive lags by a millisecond. The operation now first cuts the servers off from the units, and the third seed fails without the wait.
 Real processes covered a rolling upgrade from 0.3.0, also of a full pool, and two restores on a full ext4 file system with either engine.
 A stopped member delayed the other unit's first writes by 2.6 s at most, once.
 
