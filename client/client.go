@@ -21,17 +21,20 @@ import (
 // Client is one host's membership in a cluster. A process needs only one.
 type Client struct {
 	// Constant after Dial.
-	config      Config
-	connection  *nfsclient.Connection
-	root        base.FileID
-	bootID      bootid.ID
-	retentionID base.RetentionID
-	lifetime    context.Context
-	cancel      context.CancelCauseFunc
-	background  sync.WaitGroup
+	config       Config
+	connection   *nfsclient.Connection
+	root         base.FileID
+	bootID       bootid.ID
+	retentionID  base.RetentionID
+	processIndex uint64 // One more than that of the previous process with retentionID.
+	lifetime     context.Context
+	cancel       context.CancelCauseFunc
+	background   sync.WaitGroup
 
 	retentionMutex sync.Mutex // No other mutex is taken under it.
 	retentionLock  *os.File   // Nil without a retention directory, and after Close.
+
+	modifiedRanges sync.Map // An *extentio.Map by base.FileID, which the mutex of that inode guards.
 
 	hasStarted       atomic.Bool // Every File of an earlier process's retention logs exists.
 	counters         counters
@@ -101,6 +104,9 @@ func (c *Client) start(ctx context.Context) (err error) {
 		return err
 	}
 	logs, err := c.recoverLogs()
+	if err == nil {
+		err = c.advanceProcessRecord(len(logs) > 0)
+	}
 	if err == nil {
 		err = c.joinCluster(ctx, history)
 	}

@@ -23,6 +23,7 @@ import (
 // the client starts a new epoch, and each inode that notices replays its
 // unsynced writes under it.
 type epoch struct {
+	isFirst   bool // No key of this process has been fenced or retired before it.
 	client    *Client
 	session   *nfsclient.Session
 	key       base.Key
@@ -79,7 +80,7 @@ func (c *Client) waitForEpoch(ctx context.Context) (*epoch, error) {
 
 // startEpoch retires the previous key, if any, and publishes an epoch with a new one.
 func (c *Client) startEpoch(ctx context.Context) (err error) {
-	next := &epoch{client: c, nexuses: map[base.UnitID]*nexus{}, prefetchSlots: make(chan struct{}, maxConcurrentPrefetches)}
+	next := &epoch{client: c, isFirst: c.getEpoch() == nil, nexuses: map[base.UnitID]*nexus{}, prefetchSlots: make(chan struct{}, maxConcurrentPrefetches)}
 	if previous := c.getEpoch(); previous != nil && previous.session.IsExpired() {
 		// A new session would fence a client that has replaced this one, which would then do the same.
 		err := previous.session.Companion.CheckRejoin(ctx, c.config.Instance, c.retentionID)

@@ -87,6 +87,9 @@ type inode struct {
 	mustRegrant bool
 	regranted   extentio.Map // Those of their ranges that are held again.
 
+	// lastStarted is the newest incomplete request with a Progress. Only it can have a saved part and an unsent one.
+	lastStarted *Request
+
 	files         []*File
 	mediatedReads map[*Request]base.FileRange // In flight.
 	// Until these times, a request that lacks a layout or a session goes through the server.
@@ -143,6 +146,9 @@ func (n *inode) deliverCompletions() {
 func (n *inode) advance() {
 	if n.isStepRunning {
 		return
+	}
+	if n.lastStarted != nil && n.log.IsEmpty() { // Its layout may now be returned.
+		n.recordRelease(n.lastStarted)
 	}
 	if n.hasReturnedCall {
 		n.applyReturnedCalls()
@@ -265,6 +271,7 @@ func (n *inode) complete(request *Request, err error) {
 	} else if request.Operation == OperationRead && request.remaining.Length() < uint64(len(request.Data)) {
 		err = io.EOF
 	}
+	n.recordRelease(request)
 	request.err = err
 	request.file.pendingCount--
 	n.completed.push(request)

@@ -58,14 +58,16 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	requests := []*Request{head}
+	n.recordMediatedStart(head)
 	canBatch := head.Operation == OperationWrite && !head.isIsolated && len(n.blocked) == 0
 	for next := head.next; canBatch && next != nil && len(requests) < maxMediatedRequestCount; next = next.next {
 		if next.Operation == OperationSync {
 			continue
 		}
 		canBatch = next.Operation == OperationWrite && next.file == head.file && !next.isFinished &&
-			!next.remaining.IsEmpty() && (next.remaining.End <= n.size || !head.file.isImage()) && !n.mustFollowRead(next)
+			!next.remaining.IsEmpty() && (next.remaining.End <= n.size || !head.file.isImage()) && !n.mustFollowRead(next) && !next.isUnresolvedRepetition()
 		if canBatch {
+			n.recordMediatedStart(next)
 			requests = append(requests, next)
 		}
 	}

@@ -66,6 +66,11 @@ type Request struct {
 	// IsPartial lets the sync of an image omit the mutations that have not completed, except
 	// for those that overlap Length bytes from Offset. That suffices for a write with FUA.
 	IsPartial bool
+	// Progress, unless nil, records how much of a write, discard or zeroing of an ordinary file may have taken effect.
+	// To repeat a request whose result was lost, submit it again with the same Progress, in this process or in the next
+	// one with the same RetentionDirectory. It then replaces no later write, and fails with ErrOutcomeUnknown if it might.
+	// Later writes of the same host are protected only if they have a Progress too.
+	Progress *Progress
 	// OnComplete is called exactly once, possibly before Submit returns. Calls
 	// for one File never overlap. It may call Submit, and must not block.
 	OnComplete func(request *Request, err error)
@@ -89,6 +94,7 @@ type requestState struct {
 	isIsolated        bool // It must not share a compound with other writes.
 	isConfirmed       bool // It is a sync, or a read of holes, that needs no further proof (safety rule 12).
 	isBackgroundClose bool // It is a close that other Files' requests may pass.
+	ownsProgress      bool // Progress describes this attempt, and no unresolved earlier one.
 	isFinished        bool // Finished while waiting; err is its result.
 	err               error
 

@@ -33,6 +33,9 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if !n.canModify(request.file) {
 		return n.afterDrain((*inode).addWriter), false
 	}
+	if request.isUnresolvedRepetition() {
+		return n.afterDrain((*inode).resolveRepetition), false
+	}
 	if request.file.attachment.isWriteThrough {
 		n.checkDestinations(request.file)
 	}
@@ -63,6 +66,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		if sectors.IsEmpty() {
 			return (*inode).patchSector, false
 		}
+		n.recordStart(request, sectors.End)
 		if err := n.retain(request.file, retention.Record{Range: sectors, Data: request.getData(sectors)}, extent); errors.Is(err, retention.ErrFull) {
 			return nil, false
 		} else if err != nil {
@@ -152,6 +156,7 @@ func (n *inode) patchSector(request *Request) error {
 	if !extentio.IsWritable(extent) { // A zeroing inside a hole.
 		record = retention.Record{Range: sector}
 	}
+	n.recordStart(request, patch.End)
 	if err := n.retain(request.file, record, extent); errors.Is(err, retention.ErrFull) {
 		return errTransient
 	} else if err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/agent/guest"
+	"github.com/fencefs/fencefs/internal/agent/resend"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -39,9 +40,10 @@ type attachment struct {
 	imageID uint64
 	disk    *vhostDisk // Nil for NBD.
 
-	file        atomic.Pointer[client.File] // Set once, under mutex.
-	isBarred    atomic.Bool                 // A request was refused permanently, and no write has succeeded since.
-	access      atomic.Uint32               // That of record, for the data path.
+	file        atomic.Pointer[client.File]  // Set once, under mutex.
+	resendTable atomic.Pointer[resend.Table] // Set before file, for a writable shared image.
+	isBarred    atomic.Bool                  // A request was refused permanently, and no write has succeeded since.
+	access      atomic.Uint32                // That of record, for the data path.
 	counters    [len(operationLabels)]requestCounters
 	pending     pendingRequests
 	faultLog    rate.Sometimes
@@ -232,6 +234,13 @@ func (a *attachment) openFileLocked(options client.OpenOptions) error {
 	if err != nil {
 		return err
 	}
+	if !file.HasAttachment() && !file.IsReadOnly() && a.resendTable.Load() == nil {
+		table, err := resend.Open(t.records.getResendTablePath(a.key))
+		if err != nil {
+			return errors.Join(err, file.Close(t.ctx))
+		}
+		a.resendTable.Store(table)
+	}
 	a.file.Store(file)
 	t.logger.Info("attached", "image", a.key.Image, "pid", a.key.Peer.PID, "read_only", file.IsReadOnly())
 	return nil
@@ -303,6 +312,9 @@ func (a *attachment) endLocked() {
 		}
 		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
 	}
+	if table := a.resendTable.Load(); table != nil {
+		table.Close()
+	}
 	isDeferred := !a.record.IsReadOnlyExport && errors.Is(a.detach(), client.ErrWriteRejected)
 	if t.ctx.Err() != nil {
 		return // The record stays, so the next agent finishes this.
@@ -311,6 +323,7 @@ func (a *attachment) endLocked() {
 		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
 		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getStopPath(a.key)))
 	}
+	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getResendTablePath(a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getOrderMarkerPath(a.key)))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }

@@ -150,7 +150,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 		return nil, explainMissingImage(key.Image, err)
 	}
 	c.opened.drainHalfClosedConnections(c)
-	device := nbdDevice{newDevice(c.opened, c.server.guests.newWriteObserver(c.peer)), c, c.opened.fetchProperties(ctx)}
+	device := nbdDevice{newResendGuard(newDevice(c.opened, c.server.guests.newWriteObserver(c.peer)), c), c, c.opened.fetchProperties(ctx)}
 	if c.mayBeMirrorTarget() {
 		return newMirrorGuard(ctx, device), nil
 	}

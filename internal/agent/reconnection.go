@@ -19,7 +19,7 @@ import (
 // The client of a half-closed connection may still wait for its replies. So that is drained instead, by a sibling's handshake
 // or request. A request cannot wait for the drain, so the remaining modifications that it overlaps fail.
 type nbdDevice struct {
-	*device
+	resendGuard
 	connection *connection
 	properties block.Properties
 }
@@ -44,9 +44,9 @@ func (d nbdDevice) Submit(requests []*block.Request) {
 				sibling.recordOverwrites(requests)
 			}
 		}
-		d.device.Submit(requests)
+		d.resendGuard.Submit(requests)
 	default:
-		d.device.Submit(c.failOverwrittenRequests(requests))
+		d.resendGuard.Submit(c.failOverwrittenRequests(requests))
 	}
 }
 

@@ -46,7 +46,7 @@ func (d *vhostDisk) HandleResize() { sendSignal(d.sizeRequests) }
 
 // vhostBackend implements vhostuser.Backend for one connection.
 type vhostBackend struct {
-	*device
+	resendGuard
 	ctx           context.Context
 	disk          *vhostDisk
 	session       *vhostuser.Session
@@ -78,7 +78,7 @@ func (b *vhostBackend) Submit(requests []*block.Request) {
 		failRequests(requests)
 		return
 	}
-	b.device.Submit(requests)
+	b.resendGuard.Submit(requests)
 }
 
 func (b *vhostBackend) ReportFault(err error) {
@@ -215,7 +215,7 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 	defer a.disk.sessionMutex.Unlock()
 	isReconnection := !a.disk.isNew.Swap(false)
 	b := &vhostBackend{
-		device: newDevice(a, nil), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
+		resendGuard: newResendGuard(newDevice(a, nil), c), ctx: c.server.ctx, disk: a.disk, isReadOnly: a.file.Load().IsReadOnly(),
 		conn: conn, peer: c.peer, guests: c.server.guests, hasAttachment: a.file.Load().HasAttachment(),
 		lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
 	}

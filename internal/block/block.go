@@ -28,6 +28,8 @@ const (
 	Allocate
 	// FastOnly makes WriteZeroes fail with ENOTSUP unless it is faster than a write.
 	FastOnly
+	// Resubmitted marks a request with an Identity that an earlier connection has left unanswered.
+	Resubmitted
 )
 
 // Request is one operation. It and its buffers belong to the Device from Submit until its completion.
@@ -39,6 +41,10 @@ type Request struct {
 	// A guest may change their contents at any time.
 	Buffers   [][]byte
 	Completer Completer
+	// Tag is reused on a connection only once the client has received the reply.
+	Tag uint64
+	// Identity, unless it is 0, is equal in a request and in its resubmission.
+	Identity uint64
 	// DeviceState is the Device's own. A front end recycles its requests and keeps
 	// this field, so that a Device need not allocate.
 	DeviceState any

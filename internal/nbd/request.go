@@ -30,6 +30,7 @@ type request struct {
 // translate returns the block request of a valid command.
 func (r *request) translate() *block.Request {
 	r.Operation, r.Flags, r.Buffers, r.Completer = operationsByCommand[r.command], 0, nil, r
+	r.Tag = r.cookie
 	if r.buffer != nil {
 		r.Buffers = r.data[:]
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/eventloop"
@@ -206,6 +207,18 @@ func (q *queue) takeRequests() error {
 	return nil
 }
 
+// identifyRequest precedes the update of the inflight table for next, whose entry is the tag among all queues.
+func (q *queue) identifyRequest(operation *block.Request, next inflightRequest) {
+	entry := &q.inflight.entries[next.head]
+	operation.Tag, operation.Identity = uint64(uintptr(unsafe.Pointer(entry))), 0
+	if !q.isUntracked {
+		operation.Identity = uint64(next.sequence)<<16 | uint64(next.head)
+	}
+	if *entry == next.sequence {
+		operation.Flags |= block.Resubmitted
+	}
+}
+
 func (q *queue) takeRequest(next inflightRequest) error {
 	var r *request
 	if last := len(q.free) - 1; last >= 0 {
@@ -224,6 +237,7 @@ func (q *queue) takeRequest(next inflightRequest) error {
 	if err != nil {
 		return err
 	}
+	q.identifyRequest(&r.operation, next)
 	r.inflightRequest, q.inflight.entries[next.head], q.isPending[next.head] = next, next.sequence, true
 	r.older, r.newer = q.pending.older, &q.pending
 	r.older.newer, r.newer.older = r, r

@@ -99,6 +99,7 @@ func (r *request) decode(d *disk) error {
 // selectNextPart advances r.operation to the next maxTransferBytes of r.remainingBuffers.
 func (r *request) selectNextPart() {
 	part := &r.operation
+	part.Tag += 1 << 56 // The guest sees no reply between the parts.
 	part.Offset, part.Length, part.Buffers = part.Offset+part.Length, 0, nil
 	for len(r.remainingBuffers) > 0 && part.Length < maxTransferBytes {
 		buffer := r.remainingBuffers[0]

@@ -16,8 +16,8 @@ What remains is a write that a fence interrupts. It may have landed, so repeatin
 
 Reading those blocks back was left out. It could only turn the error into a success when the other host has written the same bytes or none, and equal bytes may be that host's unsaved ones.
 
-**What version 7 changes.** No bitmap is created, no claim is restored, and a fence frees uncommitted extents. A host keeps its newest 4,096 claims, and a restarted
-process ends its predecessor's, which would otherwise limit each of its grants to the requested blocks. Existing claims stay valid, so the rise needs no condition on them.
+**What version 7 changes.** No bitmap is created, no claim is restored, and a fence frees uncommitted extents. A host keeps its newest 4,096 claims, and a process with a new
+retention id ends its predecessor's, which would otherwise limit each of its grants to the requested blocks. Existing claims stay valid, so the rise needs no condition on them.
 
 **What could not be deleted.** The bitmaps and `RestoreClaims` replay the logs of versions 4 to 6, and protect clients of 0.3.0 during a rolling upgrade.
 A log that such a client has left is still replayed with its old meaning. If a unit rejects it, the file waits instead of serving other requests beside it.
@@ -33,4 +33,4 @@ other commands of a deep queue would end without a status.
 (`TestContendedWritesTakeEffectOnce`). That found nothing. With the regrant removed, it passed three runs of 30 faults and failed one of 150, so it is a weak detector.
 Interrupted overwrites, appends and zeroings undid no later truncation, discard, zeroing or write (`TestInterruptedMutationUndoesNoLaterChange`).
 Reading the code found two ways to apply a write twice: [a layout request that waits across a fence](../bugs/client/queued-layout-request-repeats-write.md), which is fixed, and
-[a guest's retransmission after its agent's crash](../bugs/agent/restart-repeats-shared-write.md), which is open.
+[a guest's retransmission after its agent's crash](../bugs/agent/restart-repeats-shared-write.md), which has a fix of its own.

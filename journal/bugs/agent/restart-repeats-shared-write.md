@@ -1,15 +1,43 @@
-# A guest repeats a write to a shared image after its agent's crash (open)
+# A guest repeated a write to a shared image after its agent's crash
 
-A model tester found it over NBD. A vhost-user guest's requests are resubmitted too, but that was not run.
+A model tester found it over NBD. A vhost-user guest had it too.
 
 **Symptom.** A write lands, and its agent dies before the reply. Another host reads it and writes the block. QEMU reconnects and sends the write again, which replaces the later one.
 
-**Cause.** The log of an ordinary file [ends with its process](../../decisions/write-through-files.md), so the next agent takes the retransmission for a new write. An agent that was only fenced fails it.
+**Cause.** The log of an ordinary file [ends with its process](../../decisions/write-through-files.md), so the next agent took the retransmission for a new write.
 
 | Option | Verdict |
 |---|---|
-| Keep that log in the runtime directory, and regrant a write that matches a record | It misses a write that was saved and released but not yet answered, and those through the server |
+| Keep that log in the runtime directory, and replay it at the start | It misses a write that was saved but not answered, and those through the server. It would also apply the write of a dead guest hours later |
 | Fail every write that may be a retransmission | Each crash would give the guests of shared disks I/O errors |
-| The agent records each request until its reply is sent, and passes a match to the client as a repetition, which needs the claim of the earlier process | Not built. Claims must then outlast a restart without retained writes, and a layout that was returned before the crash leaves none |
+| Answer a recorded, completed write with success | Over NBD a new write can look the same, and would be lost |
+| Mark a repetition, and write it only under the claim of the earlier process | The first plan. A write that waited for its layout has no claim, and neither has any after an orderly stop: both false errors. A claim also proves too little, see below |
+| **Record how far each attempt got** | Chosen |
 
-**Script.** `agent_restart_repeats_shared_write`.
+**Fix.** The agent keeps each modification of a shared attachment in a mapped file of 1 MiB (`internal/agent/resend`), with a `client.Progress` that the client advances under the inode's mutex.
+vhost-user matches a resubmission by its sequence and head. NBD matches offset, length and checksum, once, against the requests of closed connections.
+An entry ends when its cookie or head is reused, which proves that the reply was read. For NBD it also ends after 1,024 later completions, or when the guest overwrites it.
+
+| Bytes of the earlier attempt | The repetition |
+|---|---|
+| Never sent | writes them |
+| Under a layout when the process ended | writes them under the claim, or fails |
+| Saved, or sent through the server | writes nothing. It succeeds if the file has those bytes, and fails otherwise |
+
+The retention id now persists in `process.json`, so the claims outlast a restart. The limits per host still bound them.
+
+**A claim alone proves too little.** It says that no other host has written since the latest fence that added to it. Each of these would replace a later write, and has a case in `TestRepetitionReplacesNoLaterWrite` that fails without its check:
+
+- The write was saved, another host wrote, and the first host got the layout back before its crash. So saved bytes are only compared.
+- The new process has a layout there, which the server accepts in place of a claim. So it returns its layouts first.
+- A second fence or crash has turned that layout into a claim. So only the first key of the very next process repeats.
+- Another guest of the same host has written. So the process records what it has modified.
+
+**What remains.** [Known issues](../../../docs/known-issues.md) has both.
+
+- False errors: a request through the server that had not landed, a second crash or fence before the repetition, and a new NBD write that equals a recent one which another host has replaced.
+- An NBD guest with overlapping writes in flight can end the entry of the first too early. Keeping overwritten entries would instead fail an uncontended guest that writes A, B and A around a restart.
+
+**Not measured.** A modification of a shared image now costs two allocations, a scan of the live entries, and over NBD a CRC-32C. Other images pay one atomic load per batch.
+
+**Tests.** `agent_restart_repeats_shared_write`, `TestResubmittedVhostUserWriteReplacesNoLaterWrite`, `TestUncontendedWritesToASharedImageSurviveAgentRestarts`.

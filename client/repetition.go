@@ -1,0 +1,203 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
+)
+
+// A repetition is a mutation of an ordinary file whose Progress an earlier attempt has advanced. Its bytes are in three parts:
+//
+//   - Before releasedLength, another writer may have followed the attempt unrecorded. They are only compared.
+//   - Before startedLength, the attempt held a write layout until its process ended. They are written
+//     under the claim that this layout has become (safety rule 9).
+//   - The others have never been sent, and are written as usual.
+
+const (
+	processFileName      = "process.json"
+	processFormatVersion = 1
+	// maxModifiedRangeCount bounds the memory of one file in Client.modifiedRanges.
+	maxModifiedRangeCount = 4096
+)
+
+var errUnsafeRepetition = fmt.Errorf("%w: its earlier attempt may have taken effect, and another writer may have followed", ErrOutcomeUnknown)
+
+// Progress records how much of a mutation may have taken effect: see Request.Progress. The zero value means nothing.
+// It is three 64-bit words without pointers, so a file that is mapped into memory can keep it for the next process.
+type Progress struct {
+	startedLength, releasedLength atomic.Int64
+	processIndex                  atomic.Uint64 // Of the first attempt.
+}
+
+// processRecord lets a process use the claims of its predecessor in the retention directory.
+type processRecord struct {
+	RetentionID base.RetentionID `json:"retention_id"`
+	Index       uint64           `json:"index"`
+}
+
+// advanceProcessRecord follows recoverLogs. Retained writes keep their retention id.
+func (c *Client) advanceProcessRecord(hasRetainedWrites bool) error {
+	c.processIndex = rand.Uint64()
+	if c.config.RetentionDirectory == "" {
+		return nil
+	}
+	var previous processRecord
+	path := filepath.Join(c.config.RetentionDirectory, processFileName)
+	if _, err := atomicfile.ReadJSON(path, processFormatVersion, &previous); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.config.Logger.Warn("ignoring the record of the previous process", "error", err) // That only fails its repetitions.
+		previous = processRecord{}
+	}
+	if previous.RetentionID != 0 && !hasRetainedWrites {
+		c.retentionID = previous.RetentionID
+	}
+	if previous.RetentionID == c.retentionID {
+		c.processIndex = previous.Index + 1
+	}
+	if err := atomicfile.WriteJSON(path, processFormatVersion, processRecord{c.retentionID, c.processIndex}, 0o600); err != nil {
+		c.config.Logger.Warn("cannot record this process", "error", err) // A full directory must not prevent a replay.
+		return os.RemoveAll(path)
+	}
+	return nil
+}
+
+func (r *Request) hasProgress() bool {
+	return r.Progress != nil && !r.file.isImage() && (r.Operation == OperationWrite || r.isZeroing())
+}
+
+// isUnresolvedRepetition reports whether the bytes that an earlier attempt has started are still in r.remaining.
+func (r *Request) isUnresolvedRepetition() bool {
+	return r.hasProgress() && !r.ownsProgress && r.Progress.startedLength.Load() > 0
+}
+
+// recordStart precedes anything that lets the bytes of request before end take effect.
+func (n *inode) recordStart(request *Request, end base.FileOffset) {
+	if !request.hasProgress() {
+		return
+	}
+	progress := request.Progress
+	if progress.startedLength.Load() == 0 {
+		progress.processIndex.Store(n.client.processIndex)
+	}
+	progress.startedLength.Store(max(progress.startedLength.Load(), int64(end)-request.Offset))
+	request.ownsProgress, n.lastStarted = true, request
+	modified := n.getModifiedRanges()
+	modified.Insert(base.Extent{Range: base.FileRange{Start: base.FileOffset(request.Offset), End: end}, State: base.NoneData})
+	if len(*modified) > maxModifiedRangeCount {
+		*modified = extentio.Map{{Range: base.WholeFile(), State: base.NoneData}}
+	}
+}
+
+// recordRelease precedes anything that lets another writer follow the started bytes of request.
+// A closed client returns no layout, so what it abandons stays under its claim.
+func (n *inode) recordRelease(request *Request) {
+	if request.ownsProgress && n.client.lifetime.Err() == nil {
+		request.Progress.releasedLength.Store(request.Progress.startedLength.Load())
+	}
+	if n.lastStarted == request {
+		n.lastStarted = nil
+	}
+}
+
+// recordMediatedStart precedes a mutation through the server, which leaves no claim.
+func (n *inode) recordMediatedStart(request *Request) {
+	n.recordStart(request, request.remaining.End)
+	n.recordRelease(request)
+}
+
+// getModifiedRanges returns what this process has started with a Progress. A claim does not record the writes of its own host.
+func (n *inode) getModifiedRanges() *extentio.Map {
+	modified, found := n.client.modifiedRanges.Load(n.id)
+	if !found {
+		modified, _ = n.client.modifiedRanges.LoadOrStore(n.id, new(extentio.Map))
+	}
+	return modified.(*extentio.Map)
+}
+
+// resolveRepetition is the step, on a drained inode, that settles the bytes that an earlier attempt has started.
+func (n *inode) resolveRepetition(request *Request) error {
+	start, progress := base.FileOffset(request.Offset), request.Progress
+	submitted := request.getSubmittedRange()
+	released := submitted.Intersect(base.NewRange(start, uint64(progress.releasedLength.Load())))
+	started := submitted.Intersect(base.NewRange(start, uint64(progress.startedLength.Load())))
+	err := n.compareRange(request, released)
+	if claimed := (base.FileRange{Start: start + base.FileOffset(released.Length()), End: started.End}); err == nil && !claimed.IsEmpty() {
+		err = n.writeUnderClaim(request, claimed)
+	}
+	if isTransient(err) || errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	} else if err != nil { // The cause is not wrapped, because ErrNoSpace invites a retry as a new request.
+		return fmt.Errorf("%w (%s)", errUnsafeRepetition, err.Error())
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.recordStart(request, started.End)
+	n.recordRelease(request)
+	progress.processIndex.Store(n.client.processIndex)
+	if request.Operation == OperationWrite && started.End > n.size {
+		n.updateSize(started.End, 0)
+	}
+	if request.remaining.Start = started.End; request.remaining.IsEmpty() {
+		request.finish(nil)
+	}
+	return nil
+}
+
+// compareRange fails unless fileRange already has the contents that request would give it.
+func (n *inode) compareRange(request *Request, fileRange base.FileRange) error {
+	buffer := make([]byte, min(fileRange.Length(), nfs.MaxIOSize))
+	for !fileRange.IsEmpty() {
+		part := fileRange.Intersect(base.NewRange(fileRange.Start, nfs.MaxIOSize))
+		actual, expected := buffer[:part.Length()], request.getData(part)
+		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, request.file.stateID, part.Start, actual)
+		if err != nil {
+			return err
+		}
+		if request.isZeroing() {
+			expected = make([]byte, byteCount)
+		}
+		if !bytes.Equal(actual[:byteCount], expected) {
+			return errUnsafeRepetition
+		}
+		fileRange.Start = part.End
+	}
+	return nil
+}
+
+// writeUnderClaim applies fileRange of request if nobody has written there since the previous process ended.
+func (n *inode) writeUnderClaim(request *Request, fileRange base.FileRange) error {
+	c, e, blocks := n.client, n.epoch, extentio.AlignOutward(fileRange, base.BlockSize)
+	// Each later fence of this host adds its layouts to the claim, whoever has written in between.
+	isFirstFence := request.Progress.processIndex.Load()+1 == c.processIndex && e.isFirst
+	if !isFirstFence || len(slices.Collect(n.getModifiedRanges().Clip(fileRange))) > 0 {
+		return errUnsafeRepetition
+	}
+	if err := n.returnAllLayouts(); err != nil { // The server accepts a layout in place of the claim.
+		return err
+	}
+	if err := e.session.Companion.RegrantRange(c.lifetime, e.session.ClientID, e.key, n.id, blocks); err != nil {
+		return err
+	}
+	n.unnamedGrant = &unnamedGrant{request.file, blocks.Start}
+	options := nfsclient.MutationOptions{Key: e.key}
+	if request.isZeroing() {
+		return e.session.WriteZeroes(c.lifetime, n.id, request.file.stateID, fileRange, options)
+	}
+	var writes []nfsclient.Write
+	for offset := fileRange.Start; offset < fileRange.End; offset += nfs.MaxIOSize {
+		writes = append(writes, nfsclient.Write{Offset: offset, Data: request.getData(fileRange.Intersect(base.NewRange(offset, nfs.MaxIOSize)))})
+	}
+	_, err := n.writeThroughServer(request.file, writes, options)
+	return err
+}

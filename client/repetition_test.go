@@ -1,0 +1,131 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
+)
+
+// repetitionScenario is a write of secondData over firstData, in the second block of an ordinary file.
+type repetitionScenario struct {
+	t            *testing.T
+	host         *testHost
+	file, other  testFile
+	request      client.Request
+	dropsReplies atomic.Bool
+}
+
+func startRepetitionScenario(t *testing.T, cluster *testcluster.Cluster) *repetitionScenario {
+	s := &repetitionScenario{t: t, host: startRetainingHost(t, cluster), request: newWrite(blockSize, secondData)}
+	s.request.Progress = new(client.Progress)
+	s.host.config.DialUnit = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := s.host.dial(ctx, network, address)
+		return replyDroppingConn{conn, &s.dropsReplies}, err
+	}
+	s.other = startHost(t, cluster, client.Config{DisableDirectIO: true}).openFile(s.host.createFile(client.CreateOptions{Shared: true}))
+	s.restartHost()
+	s.file.write(0, slices.Concat(firstData, firstData))
+	return s
+}
+
+func (s *repetitionScenario) restartHost() {
+	s.host.crash()
+	s.dropsReplies.Store(false)
+	s.host.connect()
+	s.file = s.host.openFile(s.other.Name())
+}
+
+// crashBeforeLanding interrupts the write on its way to the unit.
+func (s *repetitionScenario) crashBeforeLanding() {
+	s.host.isolate()
+	s.host.dropConnections()
+	s.file.start(s.request)
+	s.restartHost()
+}
+
+func (s *repetitionScenario) crashAfterLanding() {
+	s.dropsReplies.Store(true)
+	s.file.start(s.request)
+	testcluster.WaitUntil(s.t, "the write has landed", func() bool { return bytes.Equal(s.other.readAll()[blockSize:], secondData) })
+	s.restartHost()
+}
+
+func (s *repetitionScenario) crashAfterCompletion() {
+	require.NoError(s.t, s.file.start(s.request)())
+	s.restartHost()
+}
+
+func (s *repetitionScenario) requireRepetition(expectedError error, expected []byte) {
+	s.t.Helper()
+	require.ErrorIs(s.t, s.file.start(s.request)(), expectedError)
+	s.other.requireData(blockSize, expected)
+	s.file.requireData(blockSize, expected)
+}
+
+func TestRepetitionReplacesNoLaterWrite(t *testing.T) {
+	cluster := startOneUnit(t)
+	for crashName, crash := range map[string]func(*repetitionScenario){
+		"landed": (*repetitionScenario).crashAfterLanding, "completed": (*repetitionScenario).crashAfterCompletion,
+	} {
+		for changeName, change := range map[string]func(*repetitionScenario){
+			"another host": func(s *repetitionScenario) { s.other.write(blockSize, thirdData) },
+			"another host, and a new layout": func(s *repetitionScenario) {
+				s.other.write(blockSize, thirdData)
+				s.file.write(0, thirdData)
+			},
+			"another host, and a new claim by a fence": func(s *repetitionScenario) {
+				s.other.write(blockSize, thirdData)
+				s.file.write(0, thirdData)
+				s.host.fence()
+				s.file.write(2*mebibyte, thirdData)
+			},
+			"another host, and a new claim by a crash": func(s *repetitionScenario) {
+				s.other.write(blockSize, thirdData)
+				s.file.write(0, thirdData)
+				s.restartHost()
+			},
+			"the same host": func(s *repetitionScenario) {
+				later := newWrite(blockSize, thirdData)
+				later.Progress = new(client.Progress)
+				require.NoError(s.t, s.file.start(later)())
+			},
+		} {
+			t.Run(crashName+" before "+changeName, func(t *testing.T) {
+				s := startRepetitionScenario(t, cluster)
+				crash(s)
+				change(s)
+				s.requireRepetition(client.ErrOutcomeUnknown, thirdData)
+			})
+		}
+	}
+	t.Run("completed before another host and a new layout of the same process", func(t *testing.T) {
+		s := startRepetitionScenario(t, cluster)
+		require.NoError(t, s.file.start(s.request)())
+		s.other.write(blockSize, thirdData)
+		s.file.write(blockSize, thirdData)
+		s.restartHost()
+		s.requireRepetition(client.ErrOutcomeUnknown, thirdData)
+	})
+}
+
+func TestUncontendedRepetitionSucceeds(t *testing.T) {
+	cluster := startOneUnit(t)
+	for name, crash := range map[string]func(*repetitionScenario){
+		"not landed": (*repetitionScenario).crashBeforeLanding, "landed": (*repetitionScenario).crashAfterLanding,
+		"completed": (*repetitionScenario).crashAfterCompletion,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startRepetitionScenario(t, cluster)
+			crash(s)
+			s.other.write(0, thirdData)
+			s.requireRepetition(nil, secondData)
+		})
+	}
+}

@@ -1,0 +1,194 @@
+// Package resend recognizes the modifications that a guest sends again after a reconnection, and gives
+// each the client.Progress of its earlier attempt. See journal/bugs/agent/restart-repeats-shared-write.md.
+package resend
+
+import (
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/block"
+)
+
+const (
+	// slotCount exceeds the requests that a guest has in flight on one disk.
+	slotCount = 16384
+	// maxUnreadReplyCount is how many later completions prove that a client without request identities has read a reply.
+	maxUnreadReplyCount = 1024
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// key is what a repetition has in common with its original.
+type key struct {
+	offset, length int64
+	// identity is block.Request.Identity. If that is 0, checksum covers the data.
+	identity            uint64
+	checksum, operation uint32
+}
+
+// slot is the format of the file, in the host's byte order. A later release must read it, because guests outlive upgrades.
+type slot struct {
+	isUsed atomic.Uint64 // Set last, so a kill at any instruction leaves no partial slot.
+	key
+	progress client.Progress
+}
+
+// Connection is one connection of the guest.
+type Connection struct {
+	// IsOpen reports whether the guest can still send requests on it.
+	IsOpen func() bool
+}
+
+// Entry is a modification whose reply the guest may not have read.
+type Entry struct {
+	*slot
+	connection      *Connection // Nil for one of an earlier process.
+	tag             uint64
+	pendingCount    int // The original and its repetitions.
+	completionIndex uint64
+}
+
+// GetProgress returns the progress that all attempts share. It is valid until Table.Complete.
+func (e *Entry) GetProgress() *client.Progress { return &e.progress }
+
+// Table holds the entries of one attachment in a mapped file. It is safe for concurrent use.
+type Table struct {
+	mutex           sync.Mutex
+	memory          []byte // Nil once it is unmapped.
+	entries         []*Entry
+	freeSlots       []*slot
+	completionCount uint64
+	isClosed        bool
+}
+
+// Open creates the file at path, or continues the one that an earlier process has left.
+func Open(path string) (*Table, error) {
+	const size = slotCount * int(unsafe.Sizeof(slot{}))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // The mapping outlives it.
+	t := &Table{}
+	if err = unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err == nil { // A store to a hole of a full file system raises SIGBUS.
+		t.memory, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("allocate and map %d bytes of %s: %w", size, path, err)
+	}
+	slots := unsafe.Slice((*slot)(unsafe.Pointer(&t.memory[0])), slotCount)
+	for index := range slots {
+		if s := &slots[index]; s.isUsed.Load() != 0 {
+			t.entries = append(t.entries, &Entry{slot: s})
+		} else {
+			t.freeSlots = append(t.freeSlots, s)
+		}
+	}
+	return t, nil
+}
+
+// Close unmaps the file once no entry is pending.
+func (t *Table) Close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isClosed = true
+	t.unmapIfUnused()
+}
+
+func (t *Table) unmapIfUnused() {
+	if t.isClosed && t.memory != nil && !slices.ContainsFunc(t.entries, (*Entry).isPending) {
+		_ = unix.Munmap(t.memory) // It fails only for memory that is not mapped.
+		t.memory, t.entries, t.freeSlots = nil, nil, nil
+	}
+}
+
+func (e *Entry) isPending() bool { return e.pendingCount > 0 }
+
+func newKey(request *block.Request) key {
+	k := key{offset: request.Offset, length: request.Length, identity: request.Identity, operation: uint32(request.Operation)}
+	if k.identity == 0 {
+		for _, buffer := range request.Buffers {
+			k.checksum = crc32.Update(k.checksum, castagnoliTable, buffer)
+		}
+	}
+	return k
+}
+
+// Add returns the entry of the request that request repeats, or a new one. A match moves to connection, so it counts once.
+func (t *Table) Add(connection *Connection, request *block.Request) (*Entry, error) {
+	k := newKey(request)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return nil, os.ErrClosed
+	}
+	var entry *Entry
+	if k.identity == 0 || request.Flags&block.Resubmitted != 0 {
+		isOriginal := func(e *Entry) bool {
+			return e.key == k && e.connection != connection && (e.connection == nil || !e.connection.IsOpen())
+		}
+		if index := slices.IndexFunc(t.entries, isOriginal); index >= 0 {
+			entry = t.entries[index]
+		}
+	}
+	t.entries = slices.DeleteFunc(t.entries, func(e *Entry) bool {
+		isReplaced := entry == nil && (e.key == k || k.identity == 0 && e.offset < k.offset+k.length && k.offset < e.offset+e.length)
+		isExpired := e.identity == 0 && t.completionCount-e.completionIndex > maxUnreadReplyCount
+		isTagReused := e.connection == connection && e.tag == request.Tag
+		return e != entry && (isReplaced || isExpired || isTagReused) && t.freeEntry(e)
+	})
+	if entry == nil {
+		s, err := t.allocateSlot()
+		if err != nil {
+			return nil, err
+		}
+		s.key, s.progress = k, client.Progress{}
+		s.isUsed.Store(1)
+		entry = &Entry{slot: s}
+		t.entries = append(t.entries, entry)
+	}
+	entry.connection, entry.tag = connection, request.Tag
+	entry.pendingCount++
+	return entry, nil
+}
+
+// freeEntry frees the slot of e unless e is pending. The caller then removes e from t.entries.
+func (t *Table) freeEntry(e *Entry) (isFreed bool) {
+	if !e.isPending() {
+		e.isUsed.Store(0)
+		t.freeSlots = append(t.freeSlots, e.slot)
+	}
+	return !e.isPending()
+}
+
+// allocateSlot takes a free slot, or that of the oldest completed entry.
+func (t *Table) allocateSlot() (*slot, error) {
+	if len(t.freeSlots) == 0 {
+		index := slices.IndexFunc(t.entries, t.freeEntry)
+		if index < 0 {
+			return nil, fmt.Errorf("a shared disk has reached its limit of %d modifications in flight", slotCount)
+		}
+		t.entries = slices.Delete(t.entries, index, index+1)
+	}
+	last := len(t.freeSlots) - 1
+	s := t.freeSlots[last]
+	t.freeSlots = t.freeSlots[:last]
+	return s, nil
+}
+
+// Complete ends one Add. The entry stays, because the reply may be lost.
+func (t *Table) Complete(entry *Entry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.completionCount++
+	entry.pendingCount, entry.completionIndex = entry.pendingCount-1, t.completionCount
+	t.unmapIfUnused()
+}

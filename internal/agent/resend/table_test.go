@@ -1,0 +1,77 @@
+package resend
+
+import (
+	"path/filepath"
+	"testing"
+	"unsafe"
+
+	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func newWrite(tag uint64, offset int64, data string) *block.Request {
+	return &block.Request{Operation: block.Write, Tag: tag, Offset: offset, Length: int64(len(data)), Buffers: [][]byte{[]byte(data)}}
+}
+
+// addAndComplete reports whether request got the progress of an earlier one.
+func addAndComplete(t *testing.T, table *Table, connection *Connection, request *block.Request) (isRepetition bool) {
+	entry, err := table.Add(connection, request)
+	require.NoError(t, err)
+	firstWord := (*uint64)(unsafe.Pointer(entry.GetProgress()))
+	isRepetition, *firstWord = *firstWord != 0, 1
+	table.Complete(entry)
+	return isRepetition
+}
+
+func TestSlotFormatIsUnchanged(t *testing.T) {
+	if size, offset := unsafe.Sizeof(slot{}), unsafe.Offsetof(slot{}.progress); size != 64 || offset != 40 {
+		t.Errorf("a slot has %d bytes and its progress at %d; expected 64 and 40", size, offset)
+	}
+}
+
+func TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition(t *testing.T) {
+	type requests = []*block.Request
+	original := newWrite(1, 0, "data")
+	identified, resubmitted := newWrite(1, 0, "data"), newWrite(1, 0, "edit")
+	identified.Identity, resubmitted.Identity, resubmitted.Flags = 7, 7, block.Resubmitted
+	expiring := requests{original}
+	for index := range int64(maxUnreadReplyCount + 2) {
+		expiring = append(expiring, newWrite(2, 100+index, "x"))
+	}
+	for name, test := range map[string]struct {
+		before, after requests
+		isRepetition  bool // Of the last of after.
+	}{
+		"resent":                  {requests{original, newWrite(2, 8, "data")}, requests{newWrite(1, 16, "data"), original}, true},
+		"resent a second time":    {requests{original}, requests{original, original}, false},
+		"other data":              {requests{original}, requests{newWrite(1, 0, "edit")}, false},
+		"reused tag":              {requests{original, newWrite(1, 8, "data")}, requests{original}, false},
+		"overwritten":             {requests{original, newWrite(2, 0, "edit")}, requests{original}, false},
+		"expired":                 {expiring, requests{original}, false},
+		"resubmitted":             {requests{identified}, requests{resubmitted}, true},
+		"identity of a new guest": {requests{identified}, requests{identified}, false},
+	} {
+		for _, isRestart := range []bool{false, true} {
+			path, isOpen := filepath.Join(t.TempDir(), "table"), true
+			table, err := Open(path)
+			require.NoError(t, err)
+			first, second := &Connection{IsOpen: func() bool { return isOpen }}, &Connection{}
+			for _, request := range test.before {
+				addAndComplete(t, table, first, request)
+			}
+			if isOpen = false; isRestart {
+				table.Close()
+				table, err = Open(path)
+				require.NoError(t, err)
+			}
+			var isRepetition bool
+			for _, request := range test.after {
+				isRepetition = addAndComplete(t, table, second, request)
+			}
+			if isRepetition != test.isRepetition {
+				t.Errorf("%s, restart %v: repetition is %v, expected %v", name, isRestart, isRepetition, test.isRepetition)
+			}
+			table.Close()
+		}
+	}
+}

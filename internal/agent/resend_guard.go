@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+	"syscall"
+
+	"github.com/fencefs/fencefs/internal/agent/resend"
+	"github.com/fencefs/fencefs/internal/block"
+)
+
+// resendGuard is a device that keeps a resent modification of a shared image from replacing another writer's data.
+type resendGuard struct {
+	*device
+	sender *resend.Connection
+}
+
+func newResendGuard(d *device, c *connection) resendGuard {
+	return resendGuard{d, &resend.Connection{IsOpen: c.isOpen}}
+}
+
+// getResendTablePath returns the path of a resend.Table, which is in memory.
+func (r attachmentRecords) getResendTablePath(key attachmentKey) string {
+	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("modifications-%x", sha256.Sum256([]byte(key.getStoreKey()))))
+}
+
+func (g resendGuard) Submit(requests []*block.Request) {
+	table := g.attachment.resendTable.Load()
+	if table == nil {
+		g.device.Submit(requests)
+		return
+	}
+	recorded := make([]*block.Request, 0, len(requests))
+	for _, source := range requests {
+		if !isModifying(source) {
+			recorded = append(recorded, source)
+			continue
+		}
+		entry, err := table.Add(g.sender, source)
+		if err != nil {
+			source.Completer.Complete(g.convertError(err))
+			continue
+		}
+		m := &recordedModification{Request: *source, source: source, table: table, entry: entry}
+		m.Completer, m.DeviceState = m, nil
+		if len(source.Buffers) > 1 { // A progress describes one client request.
+			m.staging = block.AcquireBuffer(int(source.Length))
+			block.GatherBuffers(*m.staging, source.Buffers)
+			m.Buffers = [][]byte{*m.staging}
+		}
+		g.getTask(&m.Request).operation.Progress = entry.GetProgress()
+		recorded = append(recorded, &m.Request)
+	}
+	g.device.Submit(recorded)
+}
+
+// recordedModification stands in for source at the device.
+type recordedModification struct {
+	block.Request
+	source  *block.Request
+	table   *resend.Table
+	entry   *resend.Entry
+	staging *[]byte
+}
+
+// Complete implements block.Completer.
+func (m *recordedModification) Complete(errno syscall.Errno) {
+	if m.staging != nil {
+		block.ReleaseBuffer(m.staging)
+	}
+	m.table.Complete(m.entry)
+	m.source.Completer.Complete(errno)
+}
