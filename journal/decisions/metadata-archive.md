@@ -67,4 +67,7 @@ A stopped member delayed the other unit's first writes by 2.6 s at most, once.
 | A unit without space for areas depends on the others' archive, so one silent unit can stall its discards | Reading | Open. Dropping the silent member would let a discard make space, but would cost the next restore its exactness |
 | A restore undid an `image delete` that had succeeded while no unit could archive it | One seed | As designed: the deletion is the remedy for a full archive, and its blocks are not zeroed before the members have it |
 
-The injected full disk also rejects overwrites, which ext4 and XFS do not, so the archive of a sole unit stops there. Three tests of the client now keep it on a drained second unit.
+The injected full disk also rejects overwrites, which ext4 and XFS do not, so the archive of a sole unit stops there. Three tests of the client then wait.
+A drained second unit made them pass, but that hid the wait, and was reverted.
+
+With the [wait for the writers](../../docs/units.md#waiting-for-the-writers) on too, 39 of 100 seeds with restores needed an operator. In 15 no host had restarted: a restore drops the clients that a rebooted replica waits for.
