@@ -3,29 +3,46 @@ package unit_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// TestMain runs the tests with the default engine, then with the ring, and then with record replication too, unless the environment selects an engine.
+// TestMain runs the tests with the default engine. Unless the environment selects an engine, child
+// processes run them at the same time with the ring, and with the ring and record replication.
 func TestMain(m *testing.M) {
-	exitCode := m.Run()
 	if os.Getenv(testcluster.StoreEngineVariable) != "" {
-		os.Exit(exitCode)
+		os.Exit(m.Run())
 	}
-	for _, variable := range [][2]string{{testcluster.StoreEngineVariable, string(store.EngineRing)}, {testcluster.MirrorRecordsVariable, "1"}} {
-		if exitCode != 0 {
-			break
+	ringVariable := testcluster.StoreEngineVariable + "=" + string(store.EngineRing)
+	environments := [][]string{{ringVariable}, {ringVariable, testcluster.MirrorRecordsVariable + "=1"}}
+	results := make(chan error, len(environments))
+	for _, variables := range environments {
+		go func() { results <- repeatTests(variables) }()
+	}
+	exitCode := m.Run()
+	for range environments {
+		if err := <-results; err != nil {
+			fmt.Println(err)
+			exitCode = 1
 		}
-		if err := os.Setenv(variable[0], variable[1]); err != nil {
-			panic(err)
-		}
-		fmt.Printf("repeating the tests with %s=%s\n", variable[0], variable[1])
-		exitCode = m.Run()
 	}
 	os.Exit(exitCode)
+}
+
+// repeatTests runs this test binary with variables added to its environment.
+func repeatTests(variables []string) error {
+	isLogFlag := func(argument string) bool { return strings.HasPrefix(argument, "-test.testlogfile") } // That file is the parent's.
+	command := exec.Command(os.Args[0], slices.DeleteFunc(slices.Clone(os.Args[1:]), isLogFlag)...)
+	command.Env = append(command.Environ(), variables...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("the tests with %q: %w\n%s", variables, err, output)
+	}
+	return nil
 }
 
 func areRecordsSelected() bool {
