@@ -76,10 +76,76 @@ fencefs bench --workload WORKLOAD --unit-engine ENGINE --interface vhost-user --
 
 No run had a violation. The ring was worse in five of six, so it stays opt-in. `curlew-unit-wide` was cut off by our time limit during its final check, and gave no figure.
 
-The cause is not known. Two guesses remain untested:
-
-- `curlew-unit` improved with each round. Its log was growing for nearly the whole run, and a thin virtual disk is slow where it is written for the first time.
-- In `curlew-unit-full`, destaging may not keep up. It reads, writes and syncs in turn, and writers stop abruptly when the log is full. A backlog at the busiest image then lasts for seconds.
-
 Random first writes are the ring's worst case: each needs an allocation and a write at home, and a sparse region two table pages. One store with a log of 500 MiB saved 13,000 a second on the busy machine
 (`-working-set-mib 16000 -zipf 0 -no-prefill -space-ratio 0.12`).
+
+## Why the pair is slow: the disk is saturated
+
+It is sustained saturation, not one stall. In no traced run did a single commit's write or sync take more than 0.23 s, or a single wait for slots more than 0.45 s. The workload is an open loop, so a shortfall becomes a backlog of seconds.
+
+The runs used the command above on an idle 32-core VM, with both replicas on one ext4 virtual disk, which must take 0.82 GB/s for the logs alone. A temporary patch timed each access through `Options.BeginAccess`, by caller,
+and the two waits in `lockWithSlots`: for a commit (the staging buffer is full) and for destaging (the log is full). It also sampled the cursors and `/proc/diskstats` each second. Every finished run exited with 0.
+
+| Workload, engine, `warmup_s` + `duration_s` | Sync p50, ms | p99, ms | Steal, cores |
+|---|---|---|---|
+| `curlew-unit`, ring, 4 + 12 | 19, 365, 4.4 | 6,711, 7,315, 1,879 | 2-9, 0-4, under 2 |
+| `curlew-unit-full`, ring, 4 + 12 | 172, 990, 403 | 10,066, 13,288, 11,409 | 0-4, 0-8, under 2 |
+| `curlew-unit`, ring, 30 + 10, on a second VM | 638, 1,208; one run hit our timeout of 72 s | 22,928, 9,664 | under 1 |
+| `curlew-unit`, log, 4 + 10, alternating with that | 4.8, 6.8, 5.3 | 50, 478, 59 | under 1 |
+
+The last two rows differ in length, so they do not compare the engines fairly: a run of the log engine wrote 14 GB, and one of the ring over 30.
+
+### On an empty disk, the disk's bandwidth halves
+
+The third run of the first row, for each second around the drop:
+
+| | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|
+| Disk, MB/s | 820 | 820 | 820 | 370 | 410 | 400 |
+| Longest write or sync of a commit, ms | 3 | 3 | 3 | 54 | 63 | 64 |
+| Writers wait for a commit, ms | 0 | 0 | 0 | 662 | 681 | 719 |
+| Writers wait for destaging, ms | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Nothing was destaged, and no sweep ended then. The accesses that wait are the log's own write and `fdatasync` in `writeFrames`, in both replicas alike. fio alone shows the same drop:
+
+```sh
+fio --name=b --directory=DIRECTORY --numjobs=2 --direct=1 --rw=write --bs=1m --sync=dsync --size=7g --runtime=14
+```
+
+| fio, GB/s in whole seconds | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| New files, the first 13 GB | 1.6-2.5 | 1.6-1.8 | 1.6-2.0 |
+| New files, after that | 0.49-0.52 | 0.44-0.51 | 0.47-0.48 |
+| The same files again | 1.0-1.3 | 1.2-2.3 | 0.8-1.7 |
+| `--size=1g --time_based` | 2.5-2.8 | 1.9-2.1 | 1.2-2.7 |
+
+So this disk is fast only for a small footprint. The ring grows to eight times its live blocks, 16.8 GB for the pair, and the log engine stays near 6.5 GB. The store's benchmark above had a quarter of this working set, so it never got there.
+A write-back cache in the host would explain it, but we cannot see the host.
+
+This does not explain everything. The five runs of the ring slowed after about 5, 6, 13, 13 and 26 GB. The last was in its second pass over the log, and another stayed slow in its second pass, whereas fio's second pass was mostly above 1 GB/s.
+fio ran before or between the runs, never during a drop. No run with a smaller log has confirmed the cause.
+
+### On a full disk, random destaging takes the rest
+
+The log has 0.9 GB for a working set of 0.5 GB. It was full for half of the time: one replica's writers waited 10-12 s of 24 for destaging, and the other's 3-6 s. The destager spent 15-16 s in `copyBlocks` writing and 5 s reading.
+
+- After the prefill, most blocks at the tail are live. A replica destaged 16,000-80,000 a second then, and the load starts with a backlog.
+- Later, 16-20% of the slots are destaged. In the last seconds of the third run, the logs took 0.8 of fio's 1.78 GB/s (45%), and 33,000 random writes took 37% of fio's 89,000 a second. The reads of the log come on top.
+  The pair then saved 91,000-104,000 a second, with the log still full, which leaves next to nothing for the backlog. These fio figures are from bursts of at most 1 s, so they flatter the disk.
+
+### Wrong guesses
+
+- **The growth of the log ends within the warm-up, so 30 s cure it.** Those runs were the worst.
+- **A busy host.** It happens without steal. Steal does add to it: the first run stayed just under its rate, with 9 cores stolen.
+- **The destager's syncs and checkpoints should overlap its copying.** They are a small part: copying alone fills 20 of 24 s.
+- **`fallocate`, growth or the sweep stall the commits.** On the empty disk, the allocations and syncs of `growLog` took under 0.3 s in a whole run.
+
+### What to try next
+
+Nothing was changed, and the ring stays opt-in. None of these is measured:
+
+1. Lower `slotsPerLiveBlock` from 8 to 3 or 4, which tests the footprint directly. It costs random destaging, so compare both engines with the same 30 s of warm-up, and on a disk with steady bandwidth too.
+2. For a short log, append the tail's live blocks again if they are likely to be overwritten, in place of a random write each. The log engine relocates sequentially.
+3. Give each replica its own disk, as a real pair has. That halves the load in both cases.
+
+Delaying writers gradually would shorten single waits, but adds no bandwidth.
