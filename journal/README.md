@@ -1,7 +1,7 @@
 # Journal
 
 `decisions/` has one file for each design decision: the problem, the options with their figures, and what failed.
-`bugs/` has one file for each bug, by component.
+`bugs/` has one file for each bug, by component. [remaining-work.md](remaining-work.md) lists what the unfinished features of 0.4.0 still need.
 
 | Decision | Subject |
 |---|---|

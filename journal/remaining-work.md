@@ -1,0 +1,71 @@
+# What the unfinished features of 0.4.0 still need
+
+Open bugs are in [known-issues.md](../docs/known-issues.md). This file has what is not a bug yet: the state of each feature that is off by default, and what other changes must respect.
+
+| Feature | Switch | Decision |
+|---|---|---|
+| Metadata archive | `FENCEFS_METADATA_ARCHIVE=1` on every server | [metadata-archive](decisions/metadata-archive.md) |
+| Wait for the writers | `FENCEFS_WAIT_FOR_WRITERS=1` on every server | [units](../docs/units.md#waiting-for-the-writers) |
+| Ring engine | `store_engine = "ring"`; in tests `FENCEFS_TEST_STORE_ENGINE=ring` | [ring-engine](decisions/ring-engine.md), [ring-speed](decisions/ring-speed.md) |
+| Record replication | `mirror_records = true`; in tests also `FENCEFS_TEST_MIRROR_RECORDS=1` | [record-replication](decisions/record-replication.md) |
+
+Pass `-count=1` to `go test` after a change of these variables.
+
+## The wait for the writers
+
+It must be on before the archive is, or with it: the archive's own writes to an old sole disk make the right disk look old (`TestLateReceiptQuarantinesAnOldDiskUntilTheRightOneReturns`, which must then expect the wait).
+
+1. After a restore, revoked layouts name clients that never report. With both switches, 39 of 100 seeds of `test/cluster` that favour `lose-all-servers` waited for the operator, 15 of them with no restart of a host. Untested idea: skip the layouts that a restore has revoked.
+2. A restarted agent, or a client that was silent for `idle_fence_timeout`, needs the operator even if it has its receipts. Accept the successor of a rejoin.
+3. `test/cluster`, the simulation and two power-loss tests of `test/faults` need an operator who runs `recover --apply`.
+4. A layout return does not log its receipt. The operator's trust is only in the leader's memory, so a failover waits again.
+5. Third-party units are not begun. They need restart detection (power-on attention, PRgeneration), a report from `client/rollback.go`, and a stamp at each return and fence.
+6. Only its author has tried to break it directly.
+
+## The archive
+
+1. If every member rejects overwrites, a discard waits: `TestFullDiskKeepsCompletedWrites`, `TestRejectedWritesAreNotReadAfterATakeover` and `TestModelWithAFullDisk` hang. `checkArchiveAccepts` probes only third-party members.
+   Two of those tests require the discard to succeed, which the archive's rules forbid there. A second unit in the tests hid the hang, and was reverted. A really full ext4 works.
+2. `TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation/write` failed in its one run, perhaps because it takes the archive's flush for its own.
+   The mutation of `TestPairRecoversIfSecondaryFailsWhilePrimaryWaitsForItsDisk` no longer triggers.
+3. Never run with it: `test/interop`, the kernel scripts, `bench --random-faults`, third-party units under load, and metadata of gigabytes.
+4. Seven scripts call `keep_reuse_log()`, so they test only the inference. `restore_undoes_unrecorded_host_removal` and `backup_blocks_discard --stopped` cannot pass, because no unit is up.
+5. The reuse log's writer (`units/{frees,moves,reusewriter}.go`) and `metadata/restore_storage.go` are not yet confined to the packages of old backups.
+6. To switch it on, change `startArchive`, and rewrite the restore in the manual and the advice of `recover`. The upgrade steps: a backup rolls forward, unless `--discard-later-changes` is given;
+   an unreachable unit needs `--lost-unit`; capacity excludes the areas; changes wait or fail while no unit can archive; a backup from before the archive is refused if no archive is readable.
+
+## The ring
+
+| Condition for the default | State |
+|---|---|
+| No slower than `log` through a pair | Not met: the shared disk saturates. [ring-speed](decisions/ring-speed.md) has the next steps |
+| CI with the ring as the default | The scripts and most packages passed. Not run: `test/migration`, most of `test/interop`, most of the race detector. The parent process in `internal/unit` must then select `log` |
+| 50 random fault runs | 49 were clean, at 30 s each and before the last fixes. The other had the `bench` violation below |
+| The promise checker on ext4 and XFS | 11 runs of 75 s with 523 faults of units were clean |
+| Space and write amplification | 1.19 and 1.23, before the third checkpoint was added |
+| CPU, also for 512-byte writes; restart time with a large log; extent counts; sequential reads; tmpfs | Not measured |
+
+No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test has a log above about 200 MiB. `unit convert` is not begun.
+The ring and the `log` engine each have their own non-temporal copy and block helpers.
+
+**The `bench` violation** (seed 7045 at 2069ad6): a destination wrote 3.4 s before the killed source's key was preempted. The source had been killed during two ordinary migrations, and the leader granted both images without a recall.
+So the source had most likely returned its layouts at the destinations' opens, and no fence was due. `recordMove` expects a fence whenever the source is disabled. The checker is unchanged, and no script has confirmed this.
+
+## Record replication
+
+1. Not run: all of CI with it; 50 random fault runs; a peer of 0.3.0 beside a replica that has the setting; a real rise to version 7; a pass that is abandoned; listings above 16 GiB. Only its author has read its code.
+2. Its CPU and rebuild rate are not measured. `resync_rate` is 256 MiB/s. One goroutine receives, decrypts and applies.
+3. A catch-up retries without end if both tables of a changed region are unreadable.
+4. A killed primary still takes 1.2 s to detect. A rolling restart of 16 pairs has not been timed, nor a SIGTERM to a replica whose disk hangs, whose exit waits for that disk.
+
+## The agent
+
+The non-test code of `internal/agent` has 6,618 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard is a [heuristic](decisions/mirror-onto-its-source.md); snapshots would make it exact.
+
+## What snapshots must respect
+
+- A rollback calls `revokeAllAttachments` with a cause other than `CauseForce`, which raises the image's generation.
+- The observer of each table that a restore needs calls `requiredChange.addFile`, or replies do not wait for the archive.
+- Clones set `HasHashedSerial`. The refusal of a tool, in `connection.OpenDevice`, should name snapshots.
+- Migrations to version 7 go in `State.migrateToVersion7`. A replica of 0.3.0 in a cluster of version 7 only gets a warning, so check `SupportedVersion`.
+- `ring.MaxSize` is 2 PiB, `store.MaxSize` 1 PiB, and `IsSizeFixed` refuses growth. Every change of a ring's data goes through `sequencer.appendChanges`.
