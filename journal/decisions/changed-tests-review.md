@@ -26,3 +26,44 @@ Other model reviewers read the later changes. `TestAuthorityRotationRevokesWitho
 `TestEveryUseOfTheAgentGetsASocket` are as strict as before. `testTruncateAndPunchHole` exempts only the page that is now written through the server.
 `TestLibvirtRestoresOnlyTheLastRun` no longer covers a run that starts within a second of the save. `TestUnorderedRingsMigrateSafelyOnFullDisks` requires no refusal,
 so no test shows the destination's wait of 10 s.
+
+## Release 0.4.0
+
+Model testers that had not written them checked the changes to existing tests since 23bc6d2, mostly by their diffs.
+The scripts and the mirror and coordinator cases that ran releases before 0.3.0 were judged by their descriptions only.
+
+| Tests | Why they changed |
+|---|---|
+| Those that ran a release before 0.3.0 beside this one: deleted, or converted to a full stop | Such programs are refused. Their data still opens in `TestDataOfEarlierReleasesOpensWhole` |
+| Claims and replays of completed writes to ordinary files: replaced by `client/ordinary_test.go`, or run at cluster version 6 | Such a write is saved when it completes |
+| Dating of saves: replaced by tests that require a refusal, even of the current NBD save. A storage migration's target uses `NAME//incoming` | Saved memory is admitted only on exact evidence |
+| The recorded guest size: deleted. Tools beside a writer use `NAME//readonly`, and a move back to a source uses `--force` | The size is announced instead. Both refusals are new, and are tested too |
+| Linux write layouts: opens are direct, and buffered ones must use WRITE | Only `O_DIRECT` opens get write layouts |
+| A migrated guest's discard of a raw disk must pass at once; the test of the wait zeroes instead | A block job never starts with that request |
+| The ring's own fault injector and its copies of the store's tests: deleted. Scripts that damage a store name their engine | The store's tests and the scripts run on the ring too |
+| Tests of the reuse log: unchanged, but pinned to a cluster without the archive. Two others have a second unit | With the archive a restore infers nothing, and replies wait for one unit |
+| `internal/unit` runs its three configurations at the same time | One after another took over 15 minutes under the race detector. A failure in any still fails the package |
+
+One change was rejected and reverted (8752c6f): it kept the archive off the full unit in three tests, and so hid a wait that is now a known issue.
+
+### Weaker than before
+
+| Test | How |
+|---|---|
+| `TestHostKeepsOnlyItsNewestClaims` | It allows 4,096 claims of dead clients, and the script that it replaces allowed none. No data depends on them |
+| `TestManagedSaveOutlastsAReboot` | A reboot between a save and its start is now only a unit test. It passed once with real libvirt |
+| `TestSeedReplays` | It needs one equal pair among 8 seeds, because only 37 of 40 replay exactly. It guards no promise of the product |
+| `test/cluster`, after a restore | The last check deletes every remaining image that has space, because a restore can undo an `image delete` that no unit has archived. So it would miss an undone deletion that was archived. Older guests may fail with either `ErrDataLost` or `ErrOwnershipLost` |
+| `flip_unit_replica_bits` | Under record replication only, it scrubs before the replicas are compared, because a catch-up reads no unchanged data |
+| `record_budget_drops_relocation_commit` | It no longer restores after a refusal by the source. That case is the open `restore_maps_abandoned_copy` |
+| `old_disk_write_keeps_quarantine` | It ignores the result of its write on the copy |
+
+### Gaps
+
+- Only one random run of `test/cluster` in four is without the archive, which is the default.
+- No test has a log of retained writes that 0.3.0 left for an ordinary file, after a restore or with a rejected regrant.
+- With the archive, nothing covers a drain's back-off or an interrupted DEALLOCATE, and `replica_membership_test.go` keeps it off for its timing.
+- Nine tests of the log engine's tables are skipped on the ring. The case of a partly resynchronized empty peer has no equivalent there.
+- `internal/unit` sets `switchover_timeout` to 1 ns, so it never exercises a switchover.
+- `repair_from_old_disk_reverts_saved_write` and `stream_reset_destroys_intact_copy` select their damaged sector among those that are half full, instead of 7/8.
+  The check did not run them against the code before their fixes.
