@@ -31,7 +31,8 @@ It must be on before the archive is, or with it: the archive's own writes to an 
 3. Never run with it: `test/interop`, the kernel scripts, `bench --random-faults`, third-party units under load, and metadata of gigabytes.
 4. Seven scripts call `keep_reuse_log()`, so they test only the inference. `restore_undoes_unrecorded_host_removal` and `backup_blocks_discard --stopped` cannot pass, because no unit is up.
 5. The reuse log's writer (`units/{frees,moves,reusewriter}.go`) and `metadata/restore_storage.go` are not yet confined to the packages of old backups.
-6. To switch it on, change `startArchive`, and rewrite the restore in the manual and the advice of `recover`. The upgrade steps: a backup rolls forward, unless `--discard-later-changes` is given;
+6. `image delete` succeeds while no unit can archive it, so a restore can undo it. Decide whether it should wait instead. `checkSpaceIsReleased` in `test/cluster` accepts every undone deletion, and should accept only those.
+7. To switch it on, change `startArchive`, and rewrite the restore in the manual and the advice of `recover`. The upgrade steps: a backup rolls forward, unless `--discard-later-changes` is given;
    an unreachable unit needs `--lost-unit`; capacity excludes the areas; changes wait or fail while no unit can archive; a backup from before the archive is refused if no archive is readable.
 
 ## The ring
