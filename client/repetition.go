@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -45,6 +47,8 @@ type Progress struct {
 type processRecord struct {
 	RetentionID base.RetentionID `json:"retention_id"`
 	Index       uint64           `json:"index"`
+	// Origin names the boot and the inode of the directory. A process in a copy, as on a cloned machine, is another writer.
+	Origin string `json:"origin"`
 }
 
 // advanceProcessRecord follows recoverLogs. Retained writes keep their retention id.
@@ -53,10 +57,17 @@ func (c *Client) advanceProcessRecord(hasRetainedWrites bool) error {
 	if c.config.RetentionDirectory == "" {
 		return nil
 	}
+	var directory unix.Stat_t
+	if err := unix.Stat(c.config.RetentionDirectory, &directory); err != nil {
+		return fmt.Errorf("stat retention directory %s: %w", c.config.RetentionDirectory, err)
+	}
+	origin := fmt.Sprintf("%s/%d/%d", c.bootID[:], directory.Dev, directory.Ino)
 	var previous processRecord
 	path := filepath.Join(c.config.RetentionDirectory, processFileName)
 	if _, err := atomicfile.ReadJSON(path, processFormatVersion, &previous); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.config.Logger.Warn("ignoring the record of the previous process", "error", err) // That only fails its repetitions.
+		previous = processRecord{}
+	} else if previous.Origin != origin {
 		previous = processRecord{}
 	}
 	if previous.RetentionID != 0 && !hasRetainedWrites {
@@ -65,7 +76,7 @@ func (c *Client) advanceProcessRecord(hasRetainedWrites bool) error {
 	if previous.RetentionID == c.retentionID {
 		c.processIndex = previous.Index + 1
 	}
-	if err := atomicfile.WriteJSON(path, processFormatVersion, processRecord{c.retentionID, c.processIndex}, 0o600); err != nil {
+	if err := atomicfile.WriteJSON(path, processFormatVersion, processRecord{c.retentionID, c.processIndex, origin}, 0o600); err != nil {
 		c.config.Logger.Warn("cannot record this process", "error", err) // A full directory must not prevent a replay.
 		return os.RemoveAll(path)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -128,4 +129,27 @@ func TestUncontendedRepetitionSucceeds(t *testing.T) {
 			s.requireRepetition(nil, secondData)
 		})
 	}
+}
+
+func TestCopyOfARetentionDirectoryIsAnotherWriter(t *testing.T) {
+	cluster, copyDirectory := startOneUnit(t), t.TempDir()
+	original := startHost(t, cluster, client.Config{Instance: "service", RetentionDirectory: t.TempDir()})
+	require.NoError(t, original.Close(newContext(t)))
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(original.config.RetentionDirectory)))
+	original.connect()
+	file := original.openWithOptions(original.createFile(imageOptions), guestOptions)
+	file.write(0, firstData)
+	original.isolate()
+	original.fence()
+
+	clone := &testHost{t: t, cluster: cluster, name: original.name, config: original.config}
+	clone.config.DialServer, clone.config.DialUnit, clone.config.RetentionDirectory = nil, nil, copyDirectory
+	clone.connect()
+	clone.openWithOptions(file.Name(), guestOptions).save(0, secondData)
+	clone.crash()
+	require.NoError(t, original.startSuccessor().Close(newContext(t))) // It deletes the clone's session, as an expiry does.
+
+	original.reconnect()
+	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrOwnershipLost)
+	original.openReadOnly(file.Name()).requireData(0, secondData)
 }
