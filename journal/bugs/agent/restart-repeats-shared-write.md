@@ -41,3 +41,12 @@ The retention id now persists in `process.json`, so the claims outlast a restart
 **Not measured.** A modification of a shared image now costs two allocations, a scan of the live entries, and over NBD a CRC-32C. Other images pay one atomic load per batch.
 
 **Tests.** `agent_restart_repeats_shared_write`, `TestResubmittedVhostUserWriteReplacesNoLaterWrite`, `TestUncontendedWritesToASharedImageSurviveAgentRestarts`.
+
+## What a model tester found
+
+- **A loss that this fix had added, on images that are not shared.** A copy of a retention directory kept the retention id, so the server took a clone and its original for one writer.
+  The fenced original replayed over what the clone had saved, and its sync succeeded. `process.json` now names its boot and the directory's inode, and is ignored elsewhere (`TestCopyOfARetentionDirectoryIsAnotherWriter`).
+- The false error for a new NBD request has no time limit, covers zeroings and discards, and needs no restart: the close of a second connection suffices. A retry succeeded each time.
+- 16 NBD workloads, each with 5 kills or 5 orderly restarts of the agent, gave no error and no wrong read. They had writes of 1,000 bytes to 4 MiB, zeroings and discards, and 4 had a second host on adjacent blocks.
+- Only read, not reproduced: `recordStart` precedes a `retain` that can find the log full. If the log then drains, those unsent bytes count as saved, so a crash before they land would give `EIO`.
+- Not tried: a restore, a failover or a power loss between the crash and the repetition.
