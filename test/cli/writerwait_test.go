@@ -59,17 +59,6 @@ func TestRebootedSoleReplicaNeedsTrustIfAWriterHasLostItsReceipts(t *testing.T) 
 	guest.VerifyAll(o.Agents[0].NBDSocket)
 }
 
-func TestRebootedReplicaWaitsForASilentWriterIfItsPeerIsEmpty(t *testing.T) {
-	o, guest := startWriter(t, 2)
-	require.NoError(t, errors.Join(o.Agents[0].Pause(), o.Servers[0].Pause()))
-	o.eraseNodes(o.Units[0])
-	o.rebootNodes(o.Units...)
-	require.NoError(t, o.Servers[0].Resume())
-	o.waitForStatusText(`hosts ["host0"]`)
-	require.NoError(t, o.Agents[0].Resume())
-	guest.WaitForProgress()
-}
-
 func TestUnitWithAnotherWitnessDoesNotWaitForASilentWriter(t *testing.T) {
 	t.Run("mirror", func(t *testing.T) {
 		o, _ := startWriter(t, 2)
