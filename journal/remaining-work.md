@@ -21,6 +21,7 @@ It must be on before the archive is, or with it: the archive's own writes to an 
 4. A layout return does not log its receipt. The operator's trust is only in the leader's memory, so a failover waits again.
 5. Third-party units are not begun. They need restart detection (power-on attention, PRgeneration), a report from `client/rollback.go`, and a stamp at each return and fence.
 6. `TestRebootedReplicaWaitsForASilentWriterIfItsPeerIsEmpty` fails intermittently: the promoted replica serves without the wait. The test is unchanged, but runs only in `.ci/nightly` until that is fixed.
+   The likely cause, from reading: the rebooted replica is reconciled as a secondary before its promotion, which sets `ReconciledTerm`, so `isUnproven` is false. Record instead whether it has served or synchronized since its reboot.
 7. Only its author has tried to break it directly.
 
 ## The archive
@@ -58,7 +59,7 @@ So the source had most likely returned its layouts at the destinations' opens, a
 1. Not run: all of CI with it; 50 random fault runs; a peer of 0.3.0 beside a replica that has the setting; a real rise to version 7; a pass that is abandoned; listings above 16 GiB. Only its author has read its code.
 2. Its CPU and rebuild rate are not measured. `resync_rate` is 256 MiB/s. One goroutine receives, decrypts and applies.
 3. A catch-up retries without end if both tables of a changed region are unreadable.
-4. `TestTwoDamagedTablesOfTheRingLoseNothing` lost its stream once during its set-up, under the race detector at a load of over 100. The link's 15 s timeout is the likely cause. CI now runs at most 8 race tests of a package at a time.
+4. `TestTwoDamagedTablesOfTheRingLoseNothing` lost its stream once during its set-up, under the race detector at a load of over 100. The link's 15 s timeout is the likely cause. It is not fixed.
 5. A killed primary still takes 1.2 s to detect. A rolling restart of 16 pairs has not been timed, nor a SIGTERM to a replica whose disk hangs, whose exit waits for that disk.
 
 ## The agent
