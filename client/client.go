@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fencefs/fencefs/client/internal/receipts"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bootid"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -34,6 +35,7 @@ type Client struct {
 	retentionMutex sync.Mutex // No other mutex is taken under it.
 	retentionLock  *os.File   // Nil without a retention directory, and after Close.
 
+	receipts       receipts.Store
 	modifiedRanges sync.Map // An *extentio.Map by base.FileID, which the mutex of that inode guards.
 
 	hasStarted       atomic.Bool // Every File of an earlier process's retention logs exists.
@@ -103,6 +105,7 @@ func (c *Client) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	c.loadReceipts(history != nil)
 	logs, err := c.recoverLogs()
 	if err == nil {
 		err = c.advanceProcessRecord(len(logs) > 0)
@@ -182,7 +185,7 @@ func (c *Client) stop() error {
 		c.connection.Close()
 	}
 	c.background.Wait()
-	return c.unlockRetentionDirectory()
+	return errors.Join(c.receipts.Close(), c.unlockRetentionDirectory())
 }
 
 // Err returns nil until the client has been closed or its host removed from the cluster.

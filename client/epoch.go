@@ -101,12 +101,16 @@ func (c *Client) startEpoch(ctx context.Context) (err error) {
 			return fmt.Errorf("retire key %v: %w", previous.key, err)
 		}
 	}
+	if err := c.recordEndedKey(ctx, next.session); err != nil {
+		return fmt.Errorf("record the receipts of the previous key: %w", err)
+	}
 	if err := server.SetRetentionID(ctx, clientID, c.retentionID); err != nil {
 		return fmt.Errorf("declare the retention id: %w", err)
 	}
 	if next.key, err = server.IssueKey(ctx, clientID); err != nil {
 		return fmt.Errorf("get a reservation key: %w", err)
 	}
+	c.receipts.SetKey(next.key)
 	next.lifetime, next.cancel = context.WithCancelCause(c.lifetime)
 
 	c.mutex.Lock()
@@ -176,11 +180,7 @@ func (s serverEvents) DescribeKey() (key base.Key, witnesses []companion.FlushWi
 	if current := s.client.epoch; current != nil && !current.isRevoked.Load() {
 		key = current.key
 	}
-	for id, unit := range s.client.units {
-		receipt := unit.getFlushReceipt()
-		witnesses = append(witnesses, companion.FlushWitness{Unit: uint32(id), FlushCounter: uint64(receipt.Counter), FlushSignature: receipt.Signature})
-	}
-	return key, witnesses
+	return key, s.client.receipts.ListWitnesses()
 }
 
 func (s serverEvents) RevokeKey(key base.Key, cause error) {

@@ -82,6 +82,7 @@ func (c *Client) invalidateInodes() {
 	inodes := slices.Collect(maps.Values(c.inodes))
 	clear(c.inodes)
 	clear(c.units) // Their ids and receipts are the predecessor's.
+	c.receipts.Clear()
 	c.mutex.Unlock()
 	for _, n := range inodes {
 		n.mutex.Lock()

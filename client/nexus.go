@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/receipts"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi"
@@ -49,24 +50,17 @@ var errWrongUnit = errors.New("the login reached another logical unit")
 
 // unit is what the client remembers about a unit across epochs.
 type unit struct {
+	receipts      *receipts.Unit
 	lastSession   atomic.Pointer[initiator.Session]
 	isUnreachable atomic.Bool
 	isThirdParty  atomic.Bool
-}
-
-// getFlushReceipt returns the latest flush receipt, which proves a later rollback (safety rule 13).
-func (u *unit) getFlushReceipt() base.FlushReceipt {
-	if session := u.lastSession.Load(); session != nil {
-		return session.FlushReceipt()
-	}
-	return base.FlushReceipt{}
 }
 
 func (c *Client) getUnit(id base.UnitID) *unit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.units[id] == nil {
-		c.units[id] = &unit{}
+		c.units[id] = &unit{receipts: c.receipts.GetUnit(id)}
 	}
 	return c.units[id]
 }
@@ -233,17 +227,18 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		x.unit.isThirdParty.Store(true)
 	}
 	session, err := initiator.Login(ctx, initiator.Config{
-		InitiatorName:  x.parameters.InitiatorName,
-		TargetName:     x.parameters.TargetName,
-		Portals:        x.parameters.Portals,
-		LUN:            uint16(x.parameters.Lun),
-		ISID:           iscsi.NewISID(x.epoch.key),
-		CHAP:           initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
-		Responder:      x.getResponder(),
-		FlushReceipt:   cmp.Or(x.unit.getFlushReceipt(), leaderReceipt),
-		LeaderReceipt:  leaderReceipt,
-		SilenceTimeout: unitSilenceTimeout,
-		Dial:           x.epoch.client.config.DialUnit,
+		InitiatorName:     x.parameters.InitiatorName,
+		TargetName:        x.parameters.TargetName,
+		Portals:           x.parameters.Portals,
+		LUN:               uint16(x.parameters.Lun),
+		ISID:              iscsi.NewISID(x.epoch.key),
+		CHAP:              initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
+		Responder:         x.getResponder(),
+		FlushReceipt:      cmp.Or(x.unit.receipts.GetReceipt(), leaderReceipt),
+		StoreFlushReceipt: x.unit.receipts.RaiseReceipt,
+		LeaderReceipt:     leaderReceipt,
+		SilenceTimeout:    unitSilenceTimeout,
+		Dial:              x.epoch.client.config.DialUnit,
 	})
 	if err != nil {
 		return nil, err

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"errors"
+
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
@@ -62,6 +65,9 @@ func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID
 	n.forgetLayout(fileRange)
 	if stateID.IsZero() {
 		return nil
+	}
+	if err := n.epoch.recordReceipts(); errors.Is(err, companion.ERR_DELAY) { // After another error the return fails too.
+		return err
 	}
 	remaining, err := n.epoch.session.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
 	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {

@@ -51,25 +51,6 @@ func rebootOnOtherDisk(node *localcluster.Node) error {
 	return errors.Join(node.SwapDisks(), node.ClearRuntimeDirectory())
 }
 
-func TestLateReceiptQuarantinesAnOldDiskUntilTheRightOneReturns(t *testing.T) {
-	cluster := startOneUnit(t)
-	host := startHost(t, cluster, client.Config{})
-	file := host.openFile(host.createFile(imageOptions))
-	file.save(0, firstData)
-	saveAfterDiskCopy(t, cluster, cluster.Units[0], file)
-	host.isolate()
-	cluster.RestartWithDisks(rebootOnOtherDisk, cluster.Units...)
-	cluster.StartNode(cluster.Servers[0])
-	cluster.RequireHealthy()
-
-	host.serverGate.Release() // The host does not log in, so only its heartbeat has the receipt.
-	waitForQuarantine(t, cluster)
-	host.reconnect()
-	cluster.RestartWithDisks(rebootOnOtherDisk, cluster.Units...)
-	cluster.RequireHealthy()
-	file.requireData(0, secondData)
-}
-
 func TestRebootedSecondaryWaitsForItsSilentPrimary(t *testing.T) {
 	host, file, primary, secondary := startPairWithImage(t)
 	cluster := host.cluster

@@ -39,6 +39,7 @@
 | [local-cluster](decisions/local-cluster.md) | Ports, sockets and processes of a local cluster |
 | [mediated-io](decisions/mediated-io.md) | Mediated I/O is write-through |
 | [metadata-archive](decisions/metadata-archive.md) | A copy of the metadata on the units, and a restore that replays it |
+| [wait-for-writers](decisions/wait-for-writers.md) | A rebooted unit without a mirror waits for the receipts of its writers |
 | [metadata-restore](decisions/metadata-restore.md) | Restoring old metadata without exposing another file's blocks |
 | [metadata-state](decisions/metadata-state.md) | Metadata in memory, at 50 million extents |
 | [minimum-release](decisions/minimum-release.md) | A minimum release for running programs |

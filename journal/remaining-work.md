@@ -5,7 +5,6 @@ Open bugs are in [known-issues.md](../docs/known-issues.md). This file has what 
 | Feature | Switch | Decision |
 |---|---|---|
 | Metadata archive | `FENCEFS_METADATA_ARCHIVE=1` on every server | [metadata-archive](decisions/metadata-archive.md) |
-| Wait for the writers | `FENCEFS_WAIT_FOR_WRITERS=1` on every server | [units](../docs/units.md#waiting-for-the-writers) |
 | Ring engine | `store_engine = "ring"`; in tests `FENCEFS_TEST_STORE_ENGINE=ring` | [ring-engine](decisions/ring-engine.md), [ring-speed](decisions/ring-speed.md) |
 | Record replication | `mirror_records = true`; in tests also `FENCEFS_TEST_MIRROR_RECORDS=1` | [record-replication](decisions/record-replication.md) |
 
@@ -13,16 +12,11 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 ## The wait for the writers
 
-It must be on before the archive is, or with it: the archive's own writes to an old sole disk make the right disk look old (`TestLateReceiptQuarantinesAnOldDiskUntilTheRightOneReturns`, which must then expect the wait).
+It is on for the cluster's own units ([decision](decisions/wait-for-writers.md)).
 
-1. After a restore, revoked layouts name clients that never report. With both switches, 39 of 100 seeds of `test/cluster` that favour `lose-all-servers` waited for the operator, 15 of them with no restart of a host. Untested idea: skip the layouts that a restore has revoked.
-2. A restarted agent, or a client that was silent for `idle_fence_timeout`, needs the operator even if it has its receipts. Accept the successor of a rejoin.
-3. `test/cluster`, the simulation and two power-loss tests of `test/faults` need an operator who runs `recover --apply`.
-4. A layout return does not log its receipt. The operator's trust is only in the leader's memory, so a failover waits again.
-5. Third-party units are not begun. They need restart detection (power-on attention, PRgeneration), a report from `client/rollback.go`, and a stamp at each return and fence.
-6. `TestRebootedReplicaWaitsForASilentWriterIfItsPeerIsEmpty` fails intermittently: the promoted replica serves without the wait. The test is unchanged, but runs only in `.ci/nightly` until that is fixed.
-   The likely cause, from reading: the rebooted replica is reconciled as a secondary before its promotion, which sets `ReconciledTerm`, so `isUnproven` is false. Record instead whether it has served or synchronized since its reboot.
-7. Only its author has tried to break it directly.
+1. Third-party units are not begun. They need restart detection, a report from `client/rollback.go`, and a stamp at each return and fence.
+2. Only its author has tried to break it directly. `test/simulation` has its own unit manager, which does not wait.
+3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return.
 
 ## The archive
 

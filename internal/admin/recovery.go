@@ -56,6 +56,8 @@ type Finding struct {
 	Loss   string `json:"loss"`
 	// Images are those that Loss concerns, if it is known.
 	Images []string `json:"images,omitempty"`
+	// AwaitedHosts are those for whose flush receipts a unit waits.
+	AwaitedHosts []string `json:"awaited_hosts,omitempty"`
 	// Steps carry out Remedy. There are none if only an operator can.
 	Steps []RecoveryStep `json:"steps,omitempty"`
 }

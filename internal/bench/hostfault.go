@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/wait"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/bench/writerwait"
 )
 
 // hostVerbs holds the verbs that begin and end each host fault.
@@ -112,6 +113,9 @@ func (r *runner) injectHostFault(ctx context.Context, action workload.Action, vi
 		}
 		return err
 	}
+	if action == workload.KillHost {
+		r.killedHosts.Store(r.getClientName(victim), true)
+	}
 	healAgent := func() error { return nil }
 	if r.UseAgents {
 		if healAgent, err = r.injector.InjectFault(ctx, action, r.cluster.Agents[victim]); err != nil {
@@ -130,6 +134,20 @@ func (r *runner) injectHostFault(ctx context.Context, action workload.Action, vi
 		defer p.update(func() { p.hosts[victim].restartCount = target.RestartCount })
 		return errors.Join(healAgent(), applyVerb(verbs.heal))
 	}, err
+}
+
+// trustDisksOfKilledHosts ends the wait of a rebooted unit for hosts that the run has killed, until ctx ends. It leaves a cluster of others alone.
+func (r *runner) trustDisksOfKilledHosts(ctx context.Context) {
+	isKilled := func(name string) bool {
+		_, found := r.killedHosts.Load(name)
+		return found
+	}
+	hasKills := slices.ContainsFunc(r.Workload.Events, func(event workload.Event) bool { return event.Action == workload.KillHost })
+	for hasKills && r.cluster != nil && wait.UntilTime(ctx, time.Now().Add(time.Second)) == nil {
+		if units, _ := writerwait.TrustDisks(ctx, r.admin, isKilled); len(units) > 0 { // A failure is retried.
+			r.logger.Printf("trusted the disks of %q, whose writers were killed", units)
+		}
+	}
 }
 
 // recoverOrphans makes a restarted host take the images that nobody took from its previous process.

@@ -51,6 +51,7 @@ type runner struct {
 	cluster           *localcluster.Cluster // Nil unless the run started it, as is injector.
 	injector          *nodefault.Injector
 	faults            nodefault.Timeline
+	killedHosts       sync.Map // By client name.
 	unitDataDirectory string
 	machines          []host.Remote
 	localMachine      sync.WaitGroup
@@ -130,6 +131,7 @@ func (r *runner) runPhases(parent context.Context) (result *Result, err error) {
 			return nil, err
 		}
 	}
+	go r.trustDisksOfKilledHosts(ctx)
 	for _, phase := range []func(context.Context) error{r.runLoad, r.closeImages, r.readBackImages, r.removeImages} {
 		if err = phase(ctx); err != nil {
 			break

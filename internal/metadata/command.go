@@ -84,6 +84,8 @@ var commandTypes = [...]commandType{
 	160: describe[StartArchive]().since(base.ClusterVersion7), 161: describe[SetArchiveMember]().since(base.ClusterVersion7),
 	162: describe[ReserveArchiveArea]().since(base.ClusterVersion7), 163: describe[ReleaseArchiveAreas]().since(base.ClusterVersion7),
 
+	164: describe[RecordReceipts]().since(base.ClusterVersion7), 165: describe[TrustReplica]().since(base.ClusterVersion7),
+
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 
 	230: describe[PrepareUnitRemoval]().since(base.ClusterVersion3), 231: describe[LeaveLostHome]().since(base.ClusterVersion3),

@@ -26,6 +26,8 @@ type Fence struct {
 	StartTime    Timestamp
 	LayoutCount  int // When the fence began.
 	PendingUnits []base.UnitID
+	// AwaitsReceipts is set until RecordReceipts names Key, or a restore invalidates the receipts.
+	AwaitsReceipts bool `since:"7"`
 }
 
 // FindFence returns the pending fence of key.
@@ -76,7 +78,7 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 		return
 	}
 	layouts := s.ListKeyLayouts(client.Key)
-	fence := Fence{client.Key, id, client.Host, cause, s.now, len(layouts), s.units.Keys()}
+	fence := Fence{client.Key, id, client.Host, cause, s.now, len(layouts), s.units.Keys(), s.recordsWriters() && !client.Stock}
 	s.clientsByKey.Delete(client.Key)
 	client.Key = 0
 	s.clients.Set(id, client)
@@ -102,9 +104,12 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 type ConfirmFence struct {
 	Unit base.UnitID
 	Keys []base.Key
+	// FlushCounter covers the receipts of Keys, whose holders stop being witnesses of Unit.
+	FlushCounter base.FlushCounter `since:"7"`
 }
 
 func (c ConfirmFence) apply(s *State) (None, error) {
+	s.raiseFlushCounters(UnitFlushCounter{c.Unit, c.FlushCounter})
 	for _, key := range c.Keys {
 		fence, _ := s.fences.Get(key)
 		if index := slices.Index(fence.PendingUnits, c.Unit); index >= 0 {

@@ -20,7 +20,7 @@ func TestFenceBlocksOnlyFilesOnUnconfirmedUnits(t *testing.T) {
 	f.returnLayout(victim, onUnit1)
 	requireEqual(f, "revoked", requireConflict(f, newWriteLayout(newRequester(waiter), onUnit1, 0, 1), victim).Layout.Revoked, true)
 
-	mustApply(f, ConfirmFence{1, []base.Key{victim.Key}})
+	mustApply(f, ConfirmFence{Unit: 1, Keys: []base.Key{victim.Key}})
 	mustApply(f, newWriteLayout(newRequester(waiter), onUnit1, 0, 1))
 	requireConflict(f, newMediatedWrite(newRequester(waiter), onUnit2, 0, 1), victim)
 	_, _, err := f.MapRead(onUnit2, newBlockRange(0, 1))
@@ -29,7 +29,7 @@ func TestFenceBlocksOnlyFilesOnUnconfirmedUnits(t *testing.T) {
 	requireConflict(f, ReclaimFile{onUnit2}, victim)
 
 	mustApply(f, SuspendUnit{2, "silent"})
-	mustApply(f, ActivateUnit{2, []base.Key{victim.Key}})
+	mustApply(f, ActivateUnit{Unit: 2, FencedKeys: []base.Key{victim.Key}})
 	requireEqual(f, "reclaim is done", mustApply(f, ReclaimFile{onUnit2}), true)
 	requireEqual(f, "pending fences", len(f.ListFences()), 0)
 	requireEqual(f, "logged cause", f.ListEvents(f.last.Event - 1)[0].Cause, "recall timeout")

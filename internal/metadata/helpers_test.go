@@ -138,7 +138,7 @@ func (f *fixture) returnLayout(client Client, file base.FileID) {
 
 func (f *fixture) confirmFences() {
 	for _, unit := range f.ListUnits() {
-		mustApply(f, ConfirmFence{unit.ID, f.fences.Keys()})
+		mustApply(f, ConfirmFence{Unit: unit.ID, Keys: f.fences.Keys()})
 	}
 }
 

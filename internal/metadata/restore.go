@@ -96,6 +96,9 @@ func (s *State) endClientState() {
 	for _, id := range s.clients.Keys() {
 		s.deleteClient(id, "metadata restored")
 	}
+	for _, key := range s.fences.Keys() { // A receipt is valid only in the history that issued it.
+		s.endReceiptWait(key)
+	}
 	for _, id := range s.files.Keys() {
 		s.revokeAllAttachments(id, CauseRestore)
 		s.breakClaims(id, allBlocks, "")

@@ -80,6 +80,8 @@ type Unit struct {
 	HasUnconfirmedAllocations bool        `since:"4"`
 	RestoredLog               RestoredLog `since:"5"`
 	Archive                   UnitArchive `since:"7"`
+	// TrustedProcessID is that of the latest TrustReplica.
+	TrustedProcessID uint64 `since:"7"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -201,8 +203,9 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 // reserved it, preempted all older leaders, and seen that FencedKeys are gone.
 // Fences that began after that observation stay pending, and block their files.
 type ActivateUnit struct {
-	Unit       base.UnitID
-	FencedKeys []base.Key
+	Unit         base.UnitID
+	FencedKeys   []base.Key
+	FlushCounter base.FlushCounter `since:"7"` // See ConfirmFence.
 }
 
 func (c ActivateUnit) apply(s *State) (None, error) {
@@ -217,7 +220,7 @@ func (c ActivateUnit) apply(s *State) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
-	return ConfirmFence{Unit: c.Unit, Keys: c.FencedKeys}.apply(s)
+	return ConfirmFence{Unit: c.Unit, Keys: c.FencedKeys, FlushCounter: c.FlushCounter}.apply(s)
 }
 
 // SuspendUnit logs a silent unit out of service (safety rule 4).
@@ -283,13 +286,17 @@ type RecordFlushCounters struct {
 }
 
 func (c RecordFlushCounters) apply(s *State) (None, error) {
-	for _, seen := range c.Counters {
+	s.raiseFlushCounters(c.Counters...)
+	return None{}, nil
+}
+
+func (s *State) raiseFlushCounters(counters ...UnitFlushCounter) {
+	for _, seen := range counters {
 		if unit, found := s.units.Get(seen.Unit); found && seen.Counter > unit.FlushCounter {
 			unit.FlushCounter = seen.Counter
 			s.units.Set(unit.ID, unit)
 		}
 	}
-	return None{}, nil
 }
 
 // RemoveUnit removes a unit that no file uses: one that has been drained, or a

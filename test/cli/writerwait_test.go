@@ -7,14 +7,12 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/require"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 // startWriter starts one unit with replicaCount replicas, and a guest that has written to it.
 func startWriter(t *testing.T, replicaCount int) (operator, *testcluster.Guest) {
-	environment := []string{units.WriterWaitVariable + "=1"}
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: replicaCount, AgentCount: 1, Environment: environment})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: replicaCount, AgentCount: 1})
 	o.CreateImage("vm1", 16*config.MiB)
 	guest := testcluster.StartGuest(t, o.Agents[0].NBDSocket, "vm1", 1)
 	guest.WaitForProgress()
@@ -57,6 +55,17 @@ func TestRebootedSoleReplicaNeedsTrustIfAWriterHasLostItsReceipts(t *testing.T) 
 		requireImageContents(t, o.CLI, name, data)
 	}
 	guest.VerifyAll(o.Agents[0].NBDSocket)
+}
+
+func TestRebootedReplicaWaitsForASilentWriterIfItsPeerIsEmpty(t *testing.T) {
+	o, guest := startWriter(t, 2)
+	require.NoError(t, errors.Join(o.Agents[0].Pause(), o.Servers[0].Pause()))
+	o.eraseNodes(o.Units[0])
+	o.rebootNodes(o.Units...)
+	require.NoError(t, o.Servers[0].Resume())
+	o.waitForStatusText(`hosts ["host0"]`)
+	require.NoError(t, o.Agents[0].Resume())
+	guest.WaitForProgress()
 }
 
 func TestUnitWithAnotherWitnessDoesNotWaitForASilentWriter(t *testing.T) {

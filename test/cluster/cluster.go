@@ -125,6 +125,7 @@ func startCluster(directory string, options Options) *Cluster {
 		c.RequireSuccess(err)
 	})
 	c.WaitUntilHealthy()
+	go c.trustDisksOfLostWriters()
 	for _, host := range c.Hosts {
 		host.Start() // Its goroutine runs once the scenario blocks, and so after that has set ConfigureClient.
 	}

@@ -16,12 +16,15 @@ type Host struct {
 	ConfigureClient func(*client.Config)
 
 	guests []*Guest // Those that have not ended.
+	// hasLostReceipts is set from a power loss until every unit has confirmed the fence of the earlier key.
+	hasLostReceipts bool
 }
 
 func (c *Cluster) newHost(name string) *Host {
 	h := &Host{Node: c.NewNode(name)}
 	h.run = h.runClient
 	h.beforeExit = func(isPowerLoss bool) {
+		h.hasLostReceipts = h.hasLostReceipts || isPowerLoss
 		for _, guest := range slices.Clone(h.guests) {
 			if isPowerLoss {
 				guest.markEnded()

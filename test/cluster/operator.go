@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/bench/writerwait"
 )
 
 // settlingTime exceeds the time in which the leader notices a broken mirror stream or a silent replica.
@@ -59,6 +60,35 @@ func (c *Cluster) isHealthy() bool {
 	}
 	status, err := CallAdmin(c, admin.GetStatus, admin.Empty{})
 	return err == nil && status.IsHealthy && status.PendingFenceCount == 0
+}
+
+// trustDisksOfLostWriters ends the wait of a rebooted unit for hosts that have lost power. Every other wait must end by itself.
+func (c *Cluster) trustDisksOfLostWriters() {
+	for range time.Tick(time.Second) {
+		lostProcesses := map[string]*Process{} // Each has joined the cluster, or is nil.
+		for _, host := range c.Hosts {
+			if host.hasLostReceipts {
+				if lostProcesses[host.Name] = nil; host.IsRunning() && host.process.service != nil {
+					lostProcesses[host.Name] = host.process
+				}
+			}
+		}
+		if len(lostProcesses) == 0 {
+			continue
+		}
+		units, _ := writerwait.TrustDisks(context.Background(), c.Admin, func(name string) bool { // A failure is retried.
+			_, found := lostProcesses[name]
+			return found
+		})
+		if len(units) > 0 {
+			c.LogEvent("trust the disks of %v", units)
+		}
+		if status, err := CallAdmin(c, admin.GetStatus, admin.Empty{}); err == nil && status.PendingFenceCount == 0 {
+			for _, host := range c.Hosts {
+				host.hasLostReceipts = host.hasLostReceipts && (!host.IsRunning() || host.process != lostProcesses[host.Name])
+			}
+		}
+	}
 }
 
 // FindLeader returns the server that answers as the leader, or nil.

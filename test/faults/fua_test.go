@@ -6,6 +6,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/bench/writerwait"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -24,6 +25,10 @@ func TestFUAWriteSurvivesPowerLossOfHostAndUnit(t *testing.T) {
 	s.injectFault(workload.KillHost, s.Agents[0])
 	restorePower := s.injectFault(workload.PowerCycleUnit, s.Units[0])
 	restorePower()
+	testcluster.WaitUntil(t, "the operator has trusted the disk", func() bool {
+		units, _ := writerwait.TrustDisks(t.Context(), s.Admin, func(host string) bool { return host == s.Agents[0].Name })
+		return len(units) > 0
+	})
 
 	file, err := s.dialNewHost(client.Config{}).Open(t.Context(), testImage.String(), client.OpenOptions{})
 	s.requireSuccess(err)

@@ -39,6 +39,8 @@ type Config struct {
 	Responder Responder
 	// FlushReceipt is the latest one received from this unit on earlier sessions.
 	FlushReceipt base.FlushReceipt
+	// StoreFlushReceipt, unless it is nil, receives each later one before the command that carried it completes. It must not block.
+	StoreFlushReceipt func(base.FlushReceipt)
 	// LeaderReceipt is the optional value of iscsi.KeyLeaderReceipt.
 	LeaderReceipt base.FlushReceipt
 	// SilenceTimeout ends a session whose target answers neither commands nor
@@ -77,11 +79,12 @@ func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session
 		return nil, err
 	}
 	session := &Session{
-		conn:           rawsocket.New(conn),
-		portal:         portal,
-		lun:            encodeLUN(config.LUN),
-		silenceTimeout: config.SilenceTimeout,
-		done:           make(chan struct{}),
+		conn:              rawsocket.New(conn),
+		portal:            portal,
+		lun:               encodeLUN(config.LUN),
+		silenceTimeout:    config.SilenceTimeout,
+		done:              make(chan struct{}),
+		storeFlushReceipt: config.StoreFlushReceipt,
 	}
 	session.sender = rawsocket.Sender{Conn: session.conn, BuildBatch: session.buildBatch, HandleError: session.fail}
 	session.send = session.Send

@@ -91,8 +91,8 @@ func (n *negotiator) negotiate(ctx context.Context) error {
 			getLength(answer, "MaxBurstLength", iscsi.DefaultMaxBurstLength))
 	}
 	receipt, err := iscsi.ParseFlushReceipt(answer.Get(iscsi.KeyFlushReceipt))
-	n.limits.isFencefsUnit = err == nil // Other targets answer NotUnderstood.
-	n.flushReceipt = n.config.FlushReceipt.Latest(receipt)
+	n.limits.isFencefsUnit = err == nil                              // Other targets answer NotUnderstood.
+	n.raiseFlushReceiptLocked(n.config.FlushReceipt.Latest(receipt)) // No other goroutine has the session yet.
 	return nil
 }
 

@@ -143,7 +143,7 @@ func (r *receiver) findTask(hasStatus bool) (*Command, error) {
 	}
 	r.updateWindowLocked(hasStatus)
 	if r.limits.isFencefsUnit && r.header.Opcode() == iscsi.OpResponse {
-		r.flushReceipt = r.flushReceipt.Latest(r.header.FlushReceipt())
+		r.raiseFlushReceiptLocked(r.header.FlushReceipt())
 	}
 	command := r.tasks[tag]
 	if hasStatus {

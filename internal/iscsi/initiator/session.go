@@ -64,14 +64,15 @@ func (c *Command) isWrite() bool { return len(c.Output) > 0 }
 // Session is a logged-in iSCSI session. Its methods are safe for concurrent use.
 type Session struct {
 	// Constant after login.
-	conn           *rawsocket.Conn
-	sender         rawsocket.Sender
-	send           func() // Send, bound once so that deferring it does not allocate.
-	portal         string
-	lun            uint64
-	limits         limits
-	silenceTimeout time.Duration
-	done           chan struct{}
+	conn              *rawsocket.Conn
+	sender            rawsocket.Sender
+	send              func() // Send, bound once so that deferring it does not allocate.
+	portal            string
+	lun               uint64
+	limits            limits
+	silenceTimeout    time.Duration
+	done              chan struct{}
+	storeFlushReceipt func(base.FlushReceipt)
 
 	guard atomic.Pointer[identityGuard] // Set by RequireDesignator.
 	batch batch                         // Owned by the goroutine that set isSending.
@@ -193,6 +194,15 @@ func (s *Session) FlushReceipt() base.FlushReceipt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.flushReceipt
+}
+
+func (s *Session) raiseFlushReceiptLocked(receipt base.FlushReceipt) {
+	if receipt.Counter <= s.flushReceipt.Counter {
+		return
+	}
+	if s.flushReceipt = receipt; s.storeFlushReceipt != nil {
+		s.storeFlushReceipt(receipt)
+	}
 }
 
 func (s *Session) fail(cause error) {

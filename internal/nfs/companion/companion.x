@@ -87,6 +87,13 @@ struct heartbeat_arguments {
     flush_witness witnesses<MAX_UNIT_COUNT>;
 };
 
+struct receipts_arguments {
+    unsigned hyper client;
+    /* 0, or a dead key of the client or of its predecessor on the host. The witnesses cover all that was saved under it. */
+    unsigned hyper ended_key;
+    flush_witness witnesses<MAX_UNIT_COUNT>;
+};
+
 struct units_arguments {
     unsigned hyper client;
     unsigned hyper key;
@@ -490,6 +497,7 @@ program COMPANION_PROGRAM {
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
         version_result GET_CLUSTER_VERSION(void) = 67;
         status_result DECLARE_VERSION(version_arguments) = 68;
+        status_result RECORD_RECEIPTS(receipts_arguments) = 69;
         evidence_result GET_EVIDENCE(evidence_arguments) = 70;
         status_result RECORD_GUEST_DISKS(guest_disks_arguments) = 71;
         status_result USE_RESTORE_PERMISSION(attach_arguments) = 72;

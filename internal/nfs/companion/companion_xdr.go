@@ -632,6 +632,116 @@ func (m *HeartbeatArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "receipts_arguments".
+
+type ReceiptsArguments struct {
+	Client    uint64
+	EndedKey  uint64
+	Witnesses []FlushWitness
+}
+
+func (m *ReceiptsArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.EndedKey
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Witnesses
+		var m []FlushWitness
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds receipts_arguments.witnesses's maximum of 1024 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, FlushWitness{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *ReceiptsArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.EndedKey
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Witnesses
+		if uint(len(m)) > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds receipts_arguments.witnesses's maximum of 1024 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *ReceiptsArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Witnesses
+		nTotal += 4 + 20*len(m)
+	}
+	return
+}
+
 // Type definition "units_arguments".
 
 type UnitsArguments struct {
@@ -4921,6 +5031,7 @@ type CompanionProgram interface {
 	CompanionV1GetRemainder(context.Context, *RemainderArguments) (*RemainderResult, error)
 	CompanionV1GetClusterVersion(context.Context) (*VersionResult, error)
 	CompanionV1DeclareVersion(context.Context, *VersionArguments) (*StatusResult, error)
+	CompanionV1RecordReceipts(context.Context, *ReceiptsArguments) (*StatusResult, error)
 	CompanionV1GetEvidence(context.Context, *EvidenceArguments) (*EvidenceResult, error)
 	CompanionV1RecordGuestDisks(context.Context, *GuestDisksArguments) (*StatusResult, error)
 	CompanionV1UseRestorePermission(context.Context, *AttachArguments) (*StatusResult, error)
@@ -5823,6 +5934,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1DeclareVersion(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 69:
+				var a0 ReceiptsArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1RecordReceipts(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

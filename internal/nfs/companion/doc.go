@@ -20,7 +20,8 @@
 //     verifier is new in every process. The client owner is constant for a client
 //     that resumes after a restart, and random for any other.
 //  3. SET_RETENTION, and ISSUE_KEY, which returns the live key if there is one.
-//     Layouts and mediated writes both need a live key.
+//     Layouts and mediated writes both need a live key. RECORD_RECEIPTS precedes them if the client
+//     or its predecessor has had a key. It also precedes each LAYOUTRETURN (safety rule 13).
 //  4. HEARTBEAT every HeartbeatInterval from then on. It renews the NFS lease.
 //  5. Per unit, eagerly or on first use: GET_UNITS, log in with the key's ISID,
 //     REGISTER once, CONFIRM_KEY, and only then send I/O (safety rule 3). One

@@ -112,9 +112,9 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Loss = "nothing, unless the disk is a copy or a snapshot: then the writes after it"
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
 	case units.WaitForHosts:
-		hosts := l.Units.ListAwaitedHosts(unit)
-		finding.Cause = fmt.Sprintf("replica %s has rebooted, and hosts %q, which wrote to it, have not shown that its disk is current", name, hosts)
-		finding.Remedy = "reconnect those hosts, which loses nothing. If they have restarted or cannot return, assert that the disk is current"
+		finding.AwaitedHosts = l.Units.ListAwaitedHosts(unit)
+		finding.Cause = fmt.Sprintf("replica %s has rebooted, and hosts %q, which wrote to it, have not shown that its disk is current", name, finding.AwaitedHosts)
+		finding.Remedy = "reconnect those hosts, which loses nothing. If they have rebooted or cannot return, assert that the disk is current"
 		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", name)
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
 	case units.WaitForCredentials:

@@ -147,7 +147,7 @@ func isClusterChange(command any) bool {
 		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
 		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
 		metadata.CreateImage, metadata.CreateImageForHost, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters,
-		metadata.OpenAttachment, metadata.TakeImage, metadata.ReleaseAttachment, metadata.RecordUnitStamp, metadata.ConfirmFrees:
+		metadata.OpenAttachment, metadata.TakeImage, metadata.ReleaseAttachment, metadata.RecordUnitStamp, metadata.ConfirmFrees, metadata.RecordReceipts:
 		return false
 	default:
 		return true

@@ -24,6 +24,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		version += uint64(l.leader.GetClusterVersion()) // It decides whether records are permitted.
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
+		case len(r.listAwaitedHosts(unit)) > 0:
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
 			// A primary whose reconciliation waits for a lost secondary serves with ReconciledTerm 0. Each of its
 			// statuses extends witnessDeadline, so mayResume would withhold the next epoch from it for ever.
@@ -47,7 +48,7 @@ func (r *replica) mayResume(unit metadata.Unit) bool {
 	if next, isKnown := r.link.planMirror(unit); !isKnown || next != unit.Mirror {
 		return false
 	}
-	return unit.Term == 0 || len(r.listAwaitedHosts(unit)) == 0 && r.haveHostsReported()
+	return unit.Term == 0 || r.haveHostsReported()
 }
 
 func (r *replica) haveHostsReported() bool {

@@ -37,7 +37,9 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 	if next, isKnown := l.planMirror(unit); !isKnown {
 		return nil
 	} else if next != unit.Mirror {
-		l.trustWitnessedPrimary(unit, next.PrimaryIndex)
+		if err = l.trustWitnessedPrimary(unit, next.PrimaryIndex); err != nil {
+			return err
+		}
 		command := metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: describeMirrorChange(unit, next)}
 		_, err = metastore.Propose(l.leader, command)
 		l.setPortalPending(false)

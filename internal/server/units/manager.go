@@ -71,17 +71,13 @@ type Manager struct {
 	// witnessWaiterCount counts the replies that have waited for witnesses for over pollInterval.
 	witnessWaiterCount atomic.Int32
 	archive            archiveTracker
-	waitsForWriters    bool // See WriterWaitVariable.
 	heartbeats         heartbeatTimes
 }
 
 // NewManager returns the manager for the term of leader.
 func NewManager(config Config, leader *metastore.Leader) *Manager {
 	config.GetHistory = leader.GetHistory
-	return &Manager{
-		Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader, initialIndex: leader.GetCommittedMark().Index,
-		waitsForWriters: isWriterWaitEnabled(),
-	}
+	return &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader, initialIndex: leader.GetCommittedMark().Index}
 }
 
 // Run manages the units of the replicated state until the term ends.

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -22,8 +21,6 @@ type replica struct {
 	// requestMutex makes each request that changes the process atomic with the
 	// read of the state that it carries, so an older state never follows a newer one.
 	requestMutex sync.Mutex
-	// trustedProcessID is that of the process whose disk its peer has shown, or an operator has asserted, to be current.
-	trustedProcessID atomic.Uint64
 
 	mutex sync.Mutex
 	observation
@@ -111,7 +108,7 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 		previous.IsServing != status.IsServing || previous.Mirror.State != status.Mirror.State {
 		defer r.link.leader.NotifyChange()
 	}
-	if r.answerTime = time.Now(); status.ReconciledTerm == 0 && (r.status == nil || r.status.ReconciledTerm != 0) {
+	if r.answerTime = time.Now(); status.ReconciledTerm == 0 && (r.status == nil || r.status.ReconciledTerm != 0 || r.status.ProcessID != status.ProcessID) {
 		r.restartTime = r.answerTime
 	}
 	status.IsDiskHung = status.IsDiskHung || !r.syncRequestTime.IsZero() && time.Since(r.syncRequestTime) > requestTimeout

@@ -89,7 +89,7 @@ func (l *link) runFenceDriver(ctx context.Context, session *initiator.Session) {
 	l.fenceSession.Store(session)
 	defer l.fenceSession.Store(nil)
 	term := l.leader.Term()
-	driver := fence.NewDriver(term, l.id, l.newFenceDevice(session), fenceLog{l.leader, l})
+	driver := fence.NewDriver(term, l.id, l.newFenceDevice(session), fenceLog{l.leader, l, session})
 	driver.RunPreempts = l.runPreempts
 	prober, keyChecker := rate.Sometimes{Interval: pollInterval}, rate.Sometimes{Interval: requestTimeout}
 	l.leader.RunOnChange(ctx, pollInterval, func() {
@@ -252,7 +252,8 @@ func (d fenceDevice) Flush(ctx context.Context) error {
 // fenceLog implements fence.Log.
 type fenceLog struct {
 	*metastore.Leader
-	link *link
+	link    *link
+	session *initiator.Session
 }
 
 func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error {
@@ -267,8 +268,25 @@ func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error 
 
 func (l fenceLog) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
 	l.link.fenceRequestTime.Store(nil)
-	_, err := metastore.Propose(l.Leader, command)
+	_, err := metastore.Propose(l.Leader, l.addFlushCounter(command))
 	return err
+}
+
+// addFlushCounter gives a confirmation the counter of the unit's last response, which followed the preempts.
+func (l fenceLog) addFlushCounter(command metadata.Command[metadata.None]) metadata.Command[metadata.None] {
+	if unit, _, _ := l.link.getUnit(l.link.id); unit.ThirdParty || l.GetClusterVersion() < base.ClusterVersion7 {
+		return command
+	}
+	switch confirmation := command.(type) {
+	case metadata.ConfirmFence:
+		confirmation.FlushCounter = l.session.FlushReceipt().Counter
+		return confirmation
+	case metadata.ActivateUnit:
+		confirmation.FlushCounter = l.session.FlushReceipt().Counter
+		return confirmation
+	default:
+		return command
+	}
 }
 
 // OpenFenceSession logs in to unit as the leader of term does for its fences.

@@ -83,11 +83,12 @@ func (m *Manager) GetDiskRejection(id base.UnitID) error {
 // or that of a unit with WaitForHosts. It overrides no evidence of an old disk.
 func (m *Manager) TrustDisk(unit metadata.Unit) error {
 	l, found := m.links.find(unit.ID)
-	switch {
+	switch wasWaiting, err := m.endWriterWait(unit); {
+	case wasWaiting:
+		return err
 	case found && errors.Is(m.GetDiskRejection(unit.ID), reuselog.ErrUnprovenDisk):
 		l.isDiskTrusted.Store(true)
-	case m.endWriterWait(unit):
-	case !m.IsReachable(unit.ID) || !unit.ThirdParty && !m.waitsForWriters:
+	case !m.IsReachable(unit.ID):
 		return fmt.Errorf("%w: unit %q waits neither for a host nor because of a third-party target's unreadable blocks; see 'fencefs recover'", metadata.ErrInvalid, unit.Name)
 	}
 	return nil

@@ -1,24 +1,18 @@
 package units
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // A rebooted replica without a mirror can be on an old disk whose only witnesses are the hosts that wrote to
-// it. It therefore waits for their flush receipts (safety rule 13). The layouts name those hosts, also after
-// a fence, because a revoked layout remains until its units have confirmed the fence.
-
-// WriterWaitVariable is the environment variable that enables the wait, if its value is 1.
-const WriterWaitVariable = "FENCEFS_WAIT_FOR_WRITERS"
-
-func isWriterWaitEnabled() bool { return os.Getenv(WriterWaitVariable) == "1" }
+// it. It therefore waits for their flush receipts (safety rule 13). metadata.State.ListWitnessLayouts names those hosts.
 
 // heartbeatTimes holds the arrival times of the last two heartbeats of each client that a unit has waited for.
 type heartbeatTimes struct {
@@ -49,18 +43,42 @@ func (h *heartbeatTimes) hasReportedSince(client base.ClientID, startTime time.T
 	return times[0].After(startTime)
 }
 
+// RecordReceipts logs the authentic receipts of host that are later than the log's. Unless endedKey is 0, they cover all that was saved under it.
+func (m *Manager) RecordReceipts(host string, receipts map[base.UnitID]base.FlushReceipt, endedKey base.Key) (err error) {
+	var command metadata.RecordReceipts
+	m.leader.View(func(state *metadata.State) {
+		if fence, _ := state.FindFence(endedKey); fence.AwaitsReceipts && fence.Host == host && fence.LayoutCount > 0 {
+			command.EndedKey = endedKey
+		}
+	})
+	for _, unit := range m.listUnits() {
+		receipt := receipts[unit.ID]
+		m.RecordWitness(unit.ID, receipt)
+		switch {
+		case receipt.Counter <= unit.FlushCounter || !m.config.deriveReceiptKey(unit).NewSigner().IsAuthentic(receipt):
+		case unit.HasUnverifiedReplicaSet(): // The counter may be of an epoch that the log lacks, whose stale replica would then look reverted.
+			command.EndedKey = 0
+		default:
+			command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: receipt.Counter})
+		}
+	}
+	if command.EndedKey != 0 || len(command.Counters) > 0 {
+		_, err = metastore.Propose(m.leader, command)
+	}
+	return err
+}
+
 // listAwaitedHosts returns the sorted hosts whose receipts the replica needs before it may serve unit.
 func (r *replica) listAwaitedHosts(unit metadata.Unit) (hosts []string) {
 	l := r.link
 	latest, _ := r.observe()
-	if !l.waitsForWriters || unit.Mirror.IsRedundant() || r.address != unit.GetPrimary() || !r.isUnproven(latest.status) {
+	if unit.Mirror.IsRedundant() || r.address != unit.GetPrimary() || !isUnproven(unit, latest.status) {
 		return nil
 	}
 	var layouts []metadata.Layout
-	l.leader.View(func(state *metadata.State) { layouts = state.ListUnitWriteLayouts(unit.ID) })
+	l.leader.View(func(state *metadata.State) { layouts = state.ListWitnessLayouts(unit.ID) })
 	for _, layout := range layouts {
-		// A stock client has no receipts.
-		if !layout.Stock && !l.heartbeats.hasReportedSince(layout.Client, latest.restartTime) {
+		if !l.heartbeats.hasReportedSince(layout.Client, latest.restartTime) {
 			hosts = append(hosts, layout.Host)
 		}
 	}
@@ -68,22 +86,22 @@ func (r *replica) listAwaitedHosts(unit metadata.Unit) (hosts []string) {
 	return slices.Compact(hosts)
 }
 
-// isUnproven reports whether status is that of a rebooted process which has not served, and whose disk is not trusted.
-func (r *replica) isUnproven(status *control.Status) bool {
-	return status != nil && status.ReconciledTerm == 0 && !status.IsServing && !status.Mirror.IsProvenCurrent &&
-		status.ProcessID != r.trustedProcessID.Load()
+// isUnproven reports whether status is that of an untrusted process whose machine has neither served nor
+// applied a flush of its primary since its boot. A reconciliation as a secondary proves nothing.
+func isUnproven(unit metadata.Unit, status *control.Status) bool {
+	return status != nil && !status.IsServing && !status.Mirror.IsProvenCurrent && status.ProcessID != unit.TrustedProcessID
 }
 
 // trustWitnessedPrimary precedes a new epoch, which every restart of a pair begins with one member.
 // That replica, at primaryIndex, needs no host if its peer was in sync and has seen no later flush.
-func (l *link) trustWitnessedPrimary(unit metadata.Unit, primaryIndex int) {
+func (l *link) trustWitnessedPrimary(unit metadata.Unit, primaryIndex int) (err error) {
 	statuses, areKnown := l.listStatuses(unit)
 	own, peer := statuses[primaryIndex], statuses[1-primaryIndex]
-	r, found := l.replicas.find(unit.Replicas[primaryIndex])
-	if areKnown && found && own != nil && unit.Mirror.IsRedundant() && control.HasCurrentData(unit.Mirror, l.getIdentity(unit, true), peer) &&
-		own.Mirror.LocalFlushCounter >= peer.Mirror.LocalFlushCounter {
-		r.trustedProcessID.Store(own.ProcessID)
+	if areKnown && isUnproven(unit, own) && unit.Mirror.IsRedundant() && control.HasCurrentData(unit.Mirror, l.getIdentity(unit, true), peer) &&
+		own.Mirror.LocalFlushCounter >= peer.Mirror.LocalFlushCounter && l.leader.GetClusterVersion() >= base.ClusterVersion7 {
+		_, err = metastore.Propose(l.leader, metadata.TrustReplica{Unit: unit.ID, ProcessID: own.ProcessID})
 	}
+	return err
 }
 
 // ListAwaitedHosts returns the sorted hosts for whose flush receipts unit waits.
@@ -94,19 +112,18 @@ func (m *Manager) ListAwaitedHosts(unit metadata.Unit) []string {
 	return nil
 }
 
-// endWriterWait ends the wait of unit for its hosts until its next reboot, and reports whether there was one.
-func (m *Manager) endWriterWait(unit metadata.Unit) bool {
+// endWriterWait ends the wait of unit for its hosts until its next restart, and reports whether there was one.
+func (m *Manager) endWriterWait(unit metadata.Unit) (wasWaiting bool, err error) {
 	r, found := m.findPrimary(unit)
 	if !found {
-		return false
+		return false, nil
 	}
 	status := r.getStatus()
 	if status == nil || len(r.listAwaitedHosts(unit)) == 0 {
-		return false
+		return status != nil && status.ProcessID == unit.TrustedProcessID, nil
 	}
-	r.trustedProcessID.Store(status.ProcessID)
-	m.leader.NotifyChange()
-	return true
+	_, err = metastore.Propose(m.leader, metadata.TrustReplica{Unit: unit.ID, ProcessID: status.ProcessID})
+	return true, err
 }
 
 func (m *Manager) findPrimary(unit metadata.Unit) (*replica, bool) {

@@ -24,5 +24,5 @@ voids all receipts, ends the guests that have seen the other disk, and zeroes th
 
 Refusing both is the only answer that is never wrong, and it destroys neither disk. A mirrored unit has a second witness of each flush while it is in sync.
 
-**Prevention with an operator.** The first argument assumes that the unit must serve by itself. DRBD and Ceph wait instead, and `FENCEFS_WAIT_FOR_WRITERS=1` does too. It needs no new state: a write layout names each
+**Prevention with an operator.** The first argument assumes that the unit must serve by itself. DRBD and Ceph wait instead, and so does [a unit now](../../decisions/wait-for-writers.md). It needs no new state: a write layout names each
 possible witness, and outlasts a fence until the unit confirms that. A client counts as reported at its second heartbeat after the restart, since the first can have been delayed. The script passes with `--wait-for-writers`.

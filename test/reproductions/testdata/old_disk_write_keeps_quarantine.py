@@ -5,8 +5,8 @@ Steps: the servers are down, and a guest continues to overwrite and flush. The u
 reboots on the copy and the servers return, while the guest's host is paused. A guest of another host saves a write on the copy. The first host
 resumes, which quarantines the unit. The unit is then restarted on its right disk.
 
-Expected: the quarantine ends. --control leaves out the write on the copy. --restore uses 'server restore --old-replica', which ends it.
-With --wait-for-writers the unit waits for the paused host, so the write on the copy does not complete.
+Expected: the unit waits for the paused host, so the write on the copy does not complete, and the quarantine ends.
+--control leaves out the write on the copy. --restore also uses 'server restore --old-replica'.
 """
 import os
 import signal
@@ -16,7 +16,7 @@ import time
 from faulty_disk import run_with_disks
 
 import nbd
-from cluster import ENVIRONMENT, Cluster, read_with_timeout, write_with_timeout
+from cluster import Cluster, read_with_timeout, write_with_timeout
 from disaster import SERVERS, destroy_node, empty_directories, restore_backup, take_snapshot
 
 
@@ -70,6 +70,4 @@ def run_scenario(cluster, _):
     return data != block
 
 
-if "--wait-for-writers" in sys.argv:
-    ENVIRONMENT["FENCEFS_WAIT_FOR_WRITERS"] = "1"
 run_with_disks(Cluster("--units=1", "--hosts=2", "--unit-size=1GiB"), {}, run_scenario)
