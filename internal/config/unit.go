@@ -22,6 +22,8 @@ type Unit struct {
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
 	// StoreSpaceLimit makes the store size its log as if its file system had only that size. 0 selects the real size.
 	StoreSpaceLimit Size `toml:"store_space_limit,omitempty"`
+	// LayerCacheSize bounds the cached maps of snapshots and clones. 0 selects the default.
+	LayerCacheSize Size `toml:"layer_cache_size,omitempty"`
 	// MirrorCleartext, set on both replicas, uses TLS only to authenticate the mirror
 	// stream. That saves some of the units' CPU time.
 	// It is off because the stream is then as open to reading and tampering as

@@ -15,6 +15,8 @@ type Disk struct {
 	Designator        [16]byte // NAA format 6.
 	Size              uint64   // In bytes.
 	MaxTransferLength uint64   // In bytes.
+	// HasLayers admits addresses with a layer handle, and the vendor-specific commands of layers.
+	HasLayers bool
 }
 
 // Operation is what a command does to the medium.
@@ -26,6 +28,7 @@ const (
 	OperationRead
 	OperationGetLBAStatus
 	OperationFlush
+	OperationLayerCommand // It has no Ranges.
 	OperationWrite
 	OperationWriteSame // Data is one sector to repeat.
 	OperationDeallocate
@@ -34,22 +37,40 @@ const (
 // Request is a validated command. It may be reused to avoid allocation.
 type Request struct {
 	Operation Operation
-	// Ranges lie inside the disk. Only UNMAP has a number of them other than one.
+	// Ranges lie inside the disk, or inside one layer of it. Only UNMAP has a number of them other than one.
 	Ranges []base.DeviceRange
 	Data   []byte // Aliases the command's data.
 	IsFUA  bool
 	// ConsumedLength is the amount of output data that the CDB calls for.
 	ConsumedLength int
+	LayerCommand   scsi.LayerCommand // Valid only for OperationLayerCommand.
 }
 
 // IsChange reports whether r changes data.
 func (r *Request) IsChange() bool { return r.Operation >= OperationWrite }
 
+func (r *Request) reset(operation Operation) {
+	r.Operation, r.Ranges, r.Data, r.IsFUA, r.ConsumedLength = operation, r.Ranges[:0], nil, false, 0
+}
+
+// IsLayerCommand reports whether cdb is for DecodeLayerRequest. GetRequiredAccess does not support it.
+func (d *Disk) IsLayerCommand(cdb *scsi.CDB) bool {
+	return (cdb.Opcode() == scsi.OpLayerIn || cdb.Opcode() == scsi.OpLayerOut) && d.HasLayers
+}
+
+// DecodeLayerRequest is DecodeRequest for a command of layers.
+func (d *Disk) DecodeLayerRequest(request *Request, cdb *scsi.CDB, data []byte) (err error) {
+	request.reset(OperationLayerCommand)
+	request.LayerCommand, err = scsi.DecodeLayerCommand(cdb, data, d.Size)
+	request.ConsumedLength = len(data)
+	return err
+}
+
 var zeroSector [base.SectorSize]byte
 
 // DecodeRequest validates a supported command with its output data, and stores it in request.
 func (d *Disk) DecodeRequest(request *Request, cdb *scsi.CDB, data []byte) error {
-	*request = Request{Ranges: request.Ranges[:0]}
+	request.reset(OperationNone)
 	address, sectorCount := cdb.AddressAndLength()
 	switch cdb.Opcode() {
 	case scsi.OpRead6:
@@ -73,7 +94,7 @@ func (d *Disk) DecodeRequest(request *Request, cdb *scsi.CDB, data []byte) error
 	case scsi.OpServiceActionIn16:
 		if cdb.ServiceAction() == scsi.ServiceActionGetLBAStatus {
 			request.Operation = OperationGetLBAStatus
-			return d.addRange(request, address, max(1, min(d.getSectorCount()-address, 1<<31)))
+			return d.addRange(request, address, max(1, min(d.getSectorCount()-d.stripHandle(address), 1<<31)))
 		}
 	}
 	return nil
@@ -81,8 +102,17 @@ func (d *Disk) DecodeRequest(request *Request, cdb *scsi.CDB, data []byte) error
 
 func (d *Disk) getSectorCount() uint64 { return d.Size / base.SectorSize }
 
+// stripHandle returns the sector of the disk that a logical block address refers to.
+func (d *Disk) stripHandle(address uint64) uint64 {
+	const sectorsPerLayer = base.MaxLayeredUnitSize / base.SectorSize
+	if d.HasLayers && address/sectorsPerLayer <= uint64(base.MaxLayerHandle) {
+		return address % sectorsPerLayer
+	}
+	return address
+}
+
 func (d *Disk) addRange(request *Request, address, sectorCount uint64) error {
-	if limit := d.getSectorCount(); address > limit || sectorCount > limit-address {
+	if limit, sector := d.getSectorCount(), d.stripHandle(address); sector > limit || sectorCount > limit-sector {
 		return scsi.SenseLBAOutOfRange.Err()
 	}
 	request.Ranges = append(request.Ranges, base.NewRange(base.LBA(address).Offset(), sectorCount*base.SectorSize))

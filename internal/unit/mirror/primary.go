@@ -200,5 +200,5 @@ func (p *primary) requireSecondary(ctx context.Context, link *link) error {
 }
 
 func (v *Volume) getBounds() base.DeviceRange {
-	return base.DeviceRange{End: base.DeviceOffset(v.store.Size())}
+	return base.DeviceRange{End: base.DeviceOffset(v.GetSize())}
 }

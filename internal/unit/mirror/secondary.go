@@ -172,8 +172,8 @@ func (v *Volume) findSecondary(peerName string, hello stream.Message) (*secondar
 	switch s, isSecondary := v.role.(*secondary); {
 	case v.options.Watchdog.IsHung(): // The stream would fill up, and stall the primary's writes.
 		return nil, errors.New("the disk of this replica hangs")
-	case uint64(hello.Offset) > v.store.Size():
-		return nil, fmt.Errorf("size %d is below the primary's size %d", v.store.Size(), hello.Offset)
+	case uint64(hello.Offset) > v.GetSize():
+		return nil, fmt.Errorf("size %d is below the primary's size %d", v.GetSize(), hello.Offset)
 	case !isSecondary || s.assignment.Epoch != control.Epoch(hello.Value) || s.assignment.Peer.Name != peerName:
 		return nil, fmt.Errorf("this replica is not the secondary of %s in epoch %d", peerName, hello.Value)
 	default:

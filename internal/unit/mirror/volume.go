@@ -16,6 +16,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -95,6 +96,7 @@ type Volume struct {
 	store   store.Store
 	locks   rangeLocks
 
+	size          atomic.Uint64 // See SetSize.
 	issuedCounter atomic.Uint64 // Of the latest flush started.
 	// skippedCounter is the end of a gap, which issuedCounter crosses at the first change or stream.
 	skippedCounter atomic.Uint64
@@ -146,6 +148,13 @@ func NewVolume(options Options) *Volume {
 		lowestPeerCounter: math.MaxUint64,
 	}
 }
+
+// SetSize limits the comparison with a peer to the first size bytes of the store, which a secondary must have.
+// It may grow during a stream, provided that neither replica has data in the added range.
+func (v *Volume) SetSize(size uint64) { v.size.Store(size) }
+
+// GetSize returns the argument of SetSize, or else the size of the store.
+func (v *Volume) GetSize() uint64 { return cmp.Or(v.size.Load(), v.store.Size()) }
 
 // GetStatus returns the replica's status.
 func (v *Volume) GetStatus() control.MirrorStatus {
