@@ -75,6 +75,7 @@ func (u *unit) getStatus() control.Status {
 		SizeBytes:        u.store.Size(),
 		AllocatedBytes:   space.UsedBytes,
 		DiskWarning:      u.getDiskWarning(space),
+		IsDiskFull:       space.AvailableBytes < minAvailableBytes || u.faults.isDiskFull.Load(),
 		IsRefusingWrites: space.AvailableBytes < minAvailableBytes && u.hasRefusedWrite.Load(),
 		PathWarnings:     pathmtu.ListWarnings(),
 		Mirror:           u.volume.GetStatus(),

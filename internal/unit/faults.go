@@ -30,6 +30,7 @@ type faultState struct {
 
 	isQueueHeld atomic.Bool
 	isPowerCut  atomic.Bool
+	isDiskFull  atomic.Bool
 	heldBytes   atomic.Int64
 }
 
@@ -93,6 +94,7 @@ func (u *unit) mountFaultControls() {
 }
 
 func (u *unit) setFaults(faults *control.Faults) error {
+	u.faults.isDiskFull.Store(faults.IsDiskFull)
 	u.faults.disk.setLatency(faults.DiskLatency)
 	u.faults.injector.SetFaults(store.Faults{
 		TrackUnflushed: faults.IsCacheVolatile,

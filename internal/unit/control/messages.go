@@ -85,6 +85,8 @@ type Status struct {
 	IsDiskHung bool `json:"is_disk_hung,omitempty"`
 	// DiskWarning says why a disk that works delays or refuses writes, if it does.
 	DiskWarning string `json:"disk_warning,omitempty"`
+	// IsDiskFull reports that writes may fail for lack of space.
+	IsDiskFull bool `json:"is_disk_full,omitempty"`
 	// IsRefusingWrites reports that a write has failed for lack of space, and that the file system is still full.
 	IsRefusingWrites bool `json:"is_refusing_writes,omitempty"`
 	// IsIntactOldCopy reports that the only cause of a quarantine is a missing flush, and that the data is unchanged since.
