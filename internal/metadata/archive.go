@@ -57,6 +57,8 @@ type UnitArchive struct {
 	Zeroing base.ZeroingStamp
 	// ForgottenIndex bounds the zeroing batches that the state does not list, and ZeroingWeight measures those that it does.
 	ForgottenIndex, ZeroingWeight uint64
+	// AdditionIndex is that of its AddUnit, if other units had archives then, until ConfirmUnitAddition. It gets no areas meanwhile.
+	AdditionIndex uint64
 }
 
 // HasAreas reports whether any blocks are reserved.
@@ -172,6 +174,26 @@ func (u *Unit) countIdentityRecord() {
 	if u.Incarnation != 0 {
 		u.ZeroingCount = max(u.ZeroingCount, 1)
 	}
+}
+
+// getAdditionIndex returns the UnitArchive.AdditionIndex for the present command.
+func (s *State) getAdditionIndex() uint64 {
+	if !slices.ContainsFunc(s.units.Values(), func(unit Unit) bool { return unit.Archive.HasAreas() }) {
+		return 0
+	}
+	return s.last.Archive.Position.Index + 1
+}
+
+// ConfirmUnitAddition records that a restore would find Unit, or no earlier archive.
+type ConfirmUnitAddition struct {
+	Unit base.UnitID
+}
+
+func (c ConfirmUnitAddition) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		unit.Archive.AdditionIndex = 0
+		return nil
+	})
 }
 
 // ReserveArchiveArea replaces an area of Unit by Size zeroed bytes. Its proposer has seen that the unit's label does not point to that area.

@@ -85,6 +85,7 @@ var commandTypes = [...]commandType{
 	162: describe[ReserveArchiveArea]().since(base.ClusterVersion7), 163: describe[ReleaseArchiveAreas]().since(base.ClusterVersion7),
 
 	164: describe[RecordReceipts]().since(base.ClusterVersion7), 165: describe[TrustReplica]().since(base.ClusterVersion7),
+	166: describe[ConfirmUnitAddition]().since(base.ClusterVersion7),
 
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 

@@ -188,6 +188,7 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 			return Unit{}, err
 		}
 	}
+	unit.Archive.AdditionIndex = s.getAdditionIndex()
 	if s.IsArchiveActive() {
 		unit.countIdentityRecord()
 	} else if s.GetClusterVersion() >= base.ClusterVersion4 {
